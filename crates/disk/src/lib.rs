@@ -1,0 +1,1 @@
+//! Live disks: journals, folds, caches and boot profiles.

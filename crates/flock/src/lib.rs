@@ -1,0 +1,1 @@
+//! Flocks, snapshots and jobs.

@@ -1,0 +1,1 @@
+//! Fingerprints, chunks, map pages and names, with no I/O.

@@ -1,0 +1,1 @@
+//! The host agent: served disks, guests and cuts.

@@ -1,0 +1,1 @@
+//! Flock files and disk images on the client's side.

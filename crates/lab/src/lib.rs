@@ -1,0 +1,1 @@
+//! Local clusters, the link emulator, synthetic flocks and benchmarks.

@@ -1,0 +1,1 @@
+//! Placement, replication and repair inside a site.

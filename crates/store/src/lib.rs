@@ -1,0 +1,1 @@
+//! One node's packs and index.

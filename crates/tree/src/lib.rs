@@ -1,0 +1,1 @@
+//! Reading and writing Merkle maps over any chunk store.
