@@ -1,0 +1,246 @@
+//! Calls to one site's API, carried past dead and paused nodes.
+//!
+//! A request has no deadline, since a move or an upload may rightly take minutes. Instead its
+//! node is pinged while it waits. When the node falls silent, the request goes to another one
+//! under the same request id, so it takes effect once.
+
+mod nodes;
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use reqwest::Method;
+use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+
+use self::nodes::{Node, Nodes, root_cause};
+use crate::{Access, Code, Problem};
+
+/// How long a request keeps trying after its first failure, while no node answers at all.
+const SILENCE_PATIENCE: Duration = Duration::from_secs(8);
+/// The same while nodes answer "unavailable", as they do during an election.
+const UNAVAILABLE_PATIENCE: Duration = Duration::from_secs(30);
+const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub enum ClientError {
+    #[error(transparent)]
+    Problem(#[from] Problem),
+    #[error(
+        "site {site} is unreachable ({causes}); check that its link nodes are running, and its \
+         `urls` and `ca` in the client configuration"
+    )]
+    Unreachable { site: String, causes: String },
+    #[error(
+        "{cause}. The request may have taken effect: repeat it with --request-id {request_id}, \
+         which never acts twice"
+    )]
+    Unknown { cause: Box<ClientError>, request_id: String },
+    #[error("site {site} gave a reply that this version cannot read ({cause}); upgrade the client")]
+    Unreadable { site: String, cause: String },
+}
+
+impl ClientError {
+    pub fn code(&self) -> Code {
+        match self {
+            Self::Problem(problem) => problem.code,
+            Self::Unreachable { .. } | Self::Unknown { .. } => Code::Unavailable,
+            Self::Unreadable { .. } => Code::Failed,
+        }
+    }
+}
+
+/// A handle on one site. Clones share their connections.
+#[derive(Clone)]
+pub struct Client {
+    site: String,
+    nodes: Arc<Nodes>,
+    project: Option<String>,
+    request_id: Option<String>,
+}
+
+/// One request, kept whole so that it can be sent again.
+struct Request<'a> {
+    method: Method,
+    path: &'a str,
+    content_type: &'static str,
+    body: Bytes,
+    /// Set on requests that change something.
+    id: Option<String>,
+    /// Bulk data goes to the least busy node, and everything else stays with one.
+    spread: bool,
+}
+
+enum Failure {
+    NotSent(String),
+    Lost(String),
+    Answered(Problem),
+}
+
+impl Client {
+    pub(crate) fn new(access: &Access) -> Result<Self, String> {
+        let mut bearer = HeaderValue::try_from(format!("Bearer {}", access.token.trim()))
+            .map_err(|_| "the token holds characters that no token has; copy it again")?;
+        bearer.set_sensitive(true);
+        let authorities = reqwest::Certificate::from_pem_bundle(access.ca_pem.as_bytes())
+            .ok()
+            .filter(|found| !found.is_empty())
+            .ok_or("`ca` does not name a PEM certificate")?;
+        let http = reqwest::Client::builder()
+            .tls_certs_only(authorities)
+            .https_only(true)
+            .http1_only()
+            .no_proxy()
+            .default_headers([(AUTHORIZATION, bearer)].into_iter().collect())
+            .build()
+            .map_err(|error| root_cause(&error))?;
+        let nodes = Arc::new(Nodes::new(http, &access.urls)?);
+        Ok(Self { site: access.site.clone(), nodes, project: None, request_id: None })
+    }
+
+    pub fn site(&self) -> &str {
+        &self.site
+    }
+
+    /// Works in `project` instead of the credential's own or the default one.
+    pub fn in_project(self, project: Option<String>) -> Self {
+        Self { project, ..self }
+    }
+
+    /// Sends changes under `request_id` instead of a fresh id each.
+    pub fn with_request_id(self, request_id: Option<String>) -> Self {
+        Self { request_id, ..self }
+    }
+
+    /// Passes `request` to the site's enrolment of new nodes.
+    pub async fn enrol<R: DeserializeOwned>(
+        &self,
+        request: &impl Serialize,
+    ) -> Result<R, ClientError> {
+        self.post("/v1/enrol", request).await
+    }
+
+    pub async fn get<R: DeserializeOwned>(&self, path: &str) -> Result<R, ClientError> {
+        self.parse(&self.send(Request::new(Method::GET, path)).await?)
+    }
+
+    /// Sends a request that may safely arrive twice.
+    pub async fn post<R: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<R, ClientError> {
+        let body = serde_json::to_vec(body).expect("requests have string keys").into();
+        self.parse(&self.send(Request { body, ..Request::new(Method::POST, path) }).await?)
+    }
+
+    /// Sends a request with its `request_id` filled in, so that it takes effect once.
+    pub async fn change<R: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<R, ClientError> {
+        let mut body = serde_json::to_value(body).expect("requests have string keys");
+        let id = body["request_id"].as_str().map_or_else(|| self.request_id(), str::to_owned);
+        body["request_id"] = id.as_str().into();
+        let (body, id) = (body.to_string().into(), Some(id));
+        self.parse(&self.send(Request { body, id, ..Request::new(Method::POST, path) }).await?)
+    }
+
+    /// The id for the next change.
+    pub fn request_id(&self) -> String {
+        self.request_id.clone().unwrap_or_else(crate::random_id)
+    }
+
+    fn parse<R: DeserializeOwned>(&self, body: &[u8]) -> Result<R, ClientError> {
+        serde_json::from_slice(body).map_err(|error| self.unreadable(error))
+    }
+
+    fn unreadable(&self, cause: impl ToString) -> ClientError {
+        ClientError::Unreadable { site: self.site.clone(), cause: cause.to_string() }
+    }
+
+    async fn send(&self, request: Request<'_>) -> Result<Bytes, ClientError> {
+        let mut failing_since = None;
+        let mut pause = Duration::from_millis(10);
+        let mut maybe_applied = false;
+        let mut answer = None;
+        loop {
+            if let Some(node) = self.nodes.choose(request.spread).await {
+                match self.attempt(&node, &request).await {
+                    Ok(body) => return Ok(body),
+                    Err(Failure::Answered(problem)) if problem.code != Code::Unavailable => {
+                        return Err(problem.into());
+                    }
+                    Err(Failure::Answered(problem)) => {
+                        maybe_applied = true;
+                        node.failed(problem.error.clone());
+                        answer = Some(problem);
+                    }
+                    Err(Failure::Lost(cause)) => {
+                        maybe_applied = true;
+                        node.failed(cause);
+                    }
+                    Err(Failure::NotSent(cause)) => node.failed(cause),
+                }
+            }
+            let patience = if answer.is_some() { UNAVAILABLE_PATIENCE } else { SILENCE_PATIENCE };
+            if failing_since.get_or_insert_with(Instant::now).elapsed() > patience {
+                break;
+            }
+            tokio::time::sleep(pause).await;
+            pause = RETRY_PAUSE_MAX.min(pause * 2);
+        }
+        let cause = match answer {
+            Some(problem) => problem.into(),
+            None => {
+                ClientError::Unreachable { site: self.site.clone(), causes: self.nodes.causes() }
+            }
+        };
+        Err(match request.id {
+            Some(request_id) if maybe_applied => {
+                ClientError::Unknown { cause: Box::new(cause), request_id }
+            }
+            _ => cause,
+        })
+    }
+
+    async fn attempt(&self, node: &Node, request: &Request<'_>) -> Result<Bytes, Failure> {
+        let mut builder = node
+            .request(request.method.clone(), request.path)
+            .header(CONTENT_TYPE, request.content_type)
+            .body(request.body.clone());
+        if let Some(project) = &self.project {
+            builder = builder.query(&[("project", project)]);
+        }
+        let exchange = async {
+            let response = builder.send().await?;
+            Ok::<_, reqwest::Error>((response.status(), response.bytes().await?))
+        };
+        let (status, body) = tokio::select! {
+            biased;
+            reply = exchange => reply.map_err(|error| match root_cause(&error) {
+                cause if error.is_builder() => Failure::Answered(Code::Invalid.because(cause)),
+                cause if error.is_connect() => Failure::NotSent(cause),
+                cause => Failure::Lost(cause),
+            })?,
+            cause = node.fallen_silent() => return Err(Failure::Lost(cause)),
+        };
+        node.heard();
+        if status.is_success() {
+            return Ok(body);
+        }
+        Err(Failure::Answered(serde_json::from_slice(&body).unwrap_or_else(|_| {
+            Code::Failed.because(format!("{status}: {}", String::from_utf8_lossy(&body)))
+        })))
+    }
+}
+
+impl<'a> Request<'a> {
+    fn new(method: Method, path: &'a str) -> Self {
+        let content_type = "application/json";
+        Self { method, path, content_type, body: Bytes::new(), id: None, spread: false }
+    }
+}

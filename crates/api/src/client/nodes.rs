@@ -1,0 +1,191 @@
+//! Which of a site's API nodes answer, and which one gets the next request.
+
+use std::ops::Deref;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use reqwest::{Method, RequestBuilder};
+
+/// A node that was heard from this recently needs no ping.
+const PING_INTERVAL: Duration = Duration::from_millis(500);
+const PING_TIMEOUT_MIN: Duration = Duration::from_millis(1500);
+const PING_TIMEOUT_MAX: Duration = Duration::from_secs(12);
+/// How long a node has to answer a ping before the next one is tried as well.
+const STAGGER: Duration = Duration::from_millis(100);
+/// How long a node that failed is passed over, while others work.
+const SHUN: Duration = Duration::from_secs(30);
+
+pub(super) struct Nodes(Vec<Node>);
+
+pub(super) struct Node {
+    http: reqwest::Client,
+    url: String,
+    in_flight: AtomicUsize,
+    seen: Mutex<Seen>,
+    /// Held by the one request that pings on behalf of all.
+    pinging: tokio::sync::Mutex<()>,
+}
+
+struct Seen {
+    heard: Option<Instant>,
+    failure: Option<(Instant, String)>,
+    /// Doubles whenever it runs out, so that a slow network is not taken for a dead node forever.
+    ping_timeout: Duration,
+}
+
+/// A node with one more request counted against it.
+pub(super) struct Chosen<'a>(&'a Node);
+
+impl Nodes {
+    pub fn new(http: reqwest::Client, urls: &[String]) -> Result<Self, String> {
+        if urls.is_empty() {
+            return Err("`urls` is empty; list at least one API node".into());
+        }
+        let node = |url: &String| match reqwest::Url::parse(url) {
+            Ok(parsed) if parsed.scheme() == "https" => Ok(Node {
+                http: http.clone(),
+                url: url.trim_end_matches('/').to_owned(),
+                in_flight: AtomicUsize::new(0),
+                seen: Mutex::new(Seen {
+                    heard: None,
+                    failure: None,
+                    ping_timeout: PING_TIMEOUT_MIN,
+                }),
+                pinging: tokio::sync::Mutex::new(()),
+            }),
+            _ => Err(format!("{url:?} is not of the form https://HOST:PORT")),
+        };
+        urls.iter().map(node).collect::<Result<_, _>>().map(Self)
+    }
+
+    /// Returns `None` when no node answers.
+    pub async fn choose(&self, spread: bool) -> Option<Chosen<'_>> {
+        let mut usable = self.0.iter().filter(|node| !node.shunned());
+        let known = if spread {
+            usable.min_by_key(|node| node.in_flight.load(Relaxed))
+        } else {
+            usable.find(|node| node.seen.lock().heard.is_some())
+        };
+        let node = match known {
+            Some(node) => node,
+            None => self.first_to_answer().await?,
+        };
+        node.in_flight.fetch_add(1, Relaxed);
+        Some(Chosen(node))
+    }
+
+    /// Pings the nodes one shortly after another, those that failed most recently last.
+    async fn first_to_answer(&self) -> Option<&Node> {
+        let mut order: Vec<_> = self.0.iter().collect();
+        order.sort_by_cached_key(|node| node.seen.lock().failure.as_ref().map(|(at, _)| *at));
+        let mut untried = order.into_iter();
+        let mut pings = FuturesUnordered::new();
+        loop {
+            pings.extend(untried.next().map(|node| async move { (node, node.ping().await) }));
+            tokio::select! {
+                answer = pings.next() => if let (node, Ok(())) = answer? {
+                    node.seen.lock().failure = None;
+                    return Some(node);
+                },
+                () = tokio::time::sleep(STAGGER) => {}
+            }
+        }
+    }
+
+    /// Each node's last failure.
+    pub fn causes(&self) -> String {
+        let cause = |node: &Node| {
+            node.seen.lock().failure.as_ref().map(|(_, cause)| format!("{}: {cause}", node.url))
+        };
+        self.0.iter().filter_map(cause).collect::<Vec<_>>().join("; ")
+    }
+}
+
+impl Node {
+    pub fn request(&self, method: Method, path: &str) -> RequestBuilder {
+        self.http.request(method, format!("{}{path}", self.url))
+    }
+
+    pub fn heard(&self) {
+        self.seen.lock().heard = Some(Instant::now());
+    }
+
+    pub fn failed(&self, cause: String) {
+        self.seen.lock().failure = Some((Instant::now(), cause));
+    }
+
+    fn shunned(&self) -> bool {
+        self.seen.lock().failure.as_ref().is_some_and(|(at, _)| at.elapsed() < SHUN)
+    }
+
+    /// Returns, with the cause, once the node stops answering pings.
+    pub async fn fallen_silent(&self) -> String {
+        let since = Instant::now();
+        loop {
+            tokio::time::sleep(PING_INTERVAL).await;
+            let _turn = self.pinging.lock().await;
+            {
+                let seen = self.seen.lock();
+                if seen.heard.is_some_and(|at| at.elapsed() < PING_INTERVAL) {
+                    continue;
+                }
+                if let Some((at, cause)) = &seen.failure
+                    && *at > since
+                    && seen.heard < Some(*at)
+                {
+                    return cause.clone();
+                }
+            }
+            if let Err(cause) = self.ping().await {
+                return cause;
+            }
+        }
+    }
+
+    /// Any reply will do, whatever its status.
+    async fn ping(&self) -> Result<(), String> {
+        let (sent, timeout) = (Instant::now(), self.seen.lock().ping_timeout);
+        let cause = match self.request(Method::GET, "/v1/ping").timeout(timeout).send().await {
+            Ok(_) => {
+                self.heard();
+                return Ok(());
+            }
+            Err(error) if error.is_timeout() => {
+                let mut seen = self.seen.lock();
+                seen.ping_timeout = PING_TIMEOUT_MAX.min(timeout * 2);
+                if seen.heard > Some(sent) {
+                    return Ok(());
+                }
+                format!("no answer in {:.1} s", timeout.as_secs_f32())
+            }
+            Err(error) => root_cause(&error),
+        };
+        self.failed(cause.clone());
+        Err(cause)
+    }
+}
+
+impl Deref for Chosen<'_> {
+    type Target = Node;
+
+    fn deref(&self) -> &Node {
+        self.0
+    }
+}
+
+impl Drop for Chosen<'_> {
+    fn drop(&mut self) {
+        self.0.in_flight.fetch_sub(1, Relaxed);
+    }
+}
+
+/// The innermost error, which is the one that says "connection refused" or "unknown issuer".
+pub(super) fn root_cause(mut error: &dyn std::error::Error) -> String {
+    while let Some(source) = error.source() {
+        error = source;
+    }
+    error.to_string()
+}

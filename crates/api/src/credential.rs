@@ -1,0 +1,71 @@
+//! Who may do what. The catalog keeps only a token's hash, as the key of its record.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "kebab-case")]
+pub enum Role {
+    /// Everything. Limited to a project: that project's flocks and credentials.
+    Admin,
+    /// Imports, exports, runs, moves and deletes flocks.
+    Operator,
+    /// Lists and describes. It cannot read a disk's bytes.
+    ReadOnly,
+    /// Enrols nodes, and nothing else.
+    Join,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Credential {
+    pub name: String,
+    pub role: Role,
+    /// The one project that it works in. With none it works in all, and on the site itself.
+    #[serde(default)]
+    pub project: Option<String>,
+    #[serde(default)]
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub expires: Option<Timestamp>,
+}
+
+/// A new secret, and the catalog key under which to store its [`Credential`].
+pub struct Token {
+    pub secret: String,
+    pub key: String,
+}
+
+impl Role {
+    /// Whether this role may do what `needed` may.
+    pub(crate) fn covers(self, needed: Self) -> bool {
+        self == needed || self == Self::Admin || (self, needed) == (Self::Operator, Self::ReadOnly)
+    }
+
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Admin => "admin",
+            Self::Operator => "operator",
+            Self::ReadOnly => "read-only",
+            Self::Join => "join",
+        }
+    }
+}
+
+impl Credential {
+    /// A site's first credential.
+    pub fn first_admin() -> Self {
+        Self { name: "admin".into(), role: Role::Admin, project: None, expires: None }
+    }
+}
+
+impl Token {
+    pub fn generate() -> Self {
+        Self::from_secret(format!("fs1_{}", hex::encode(rand::random::<[u8; 24]>())))
+    }
+
+    /// Secrets are random and long, so a fast hash protects them as well as a slow one would.
+    pub fn from_secret(secret: String) -> Self {
+        let key = hex::encode(blake3::derive_key("flockshift 2027 api token", secret.as_bytes()));
+        Self { secret, key }
+    }
+}
