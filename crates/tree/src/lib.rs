@@ -1,1 +1,13 @@
 //! Reading and writing Merkle maps over any chunk store.
+//!
+//! Every function works a whole level at a time, so its round trips follow the map's depth.
+
+mod memory;
+mod read;
+mod store;
+mod write;
+
+pub use memory::Memory;
+pub use read::{Mapped, assemble, extents, leaf_refs, leaves, map_leaf, read, read_blob};
+pub use store::{ChunkSink, ChunkSource, ReadError, UpdateError, WriteError};
+pub use write::{build, update, write_blob, write_span};

@@ -1,0 +1,1 @@
+//! Boot profiles: the order in which boots first touch a disk.

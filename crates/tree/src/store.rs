@@ -1,0 +1,64 @@
+//! What a map needs from whatever holds its chunks.
+
+use std::sync::Arc;
+
+use async_trait::async_trait;
+use format::{Chunk, Fingerprint, Malformed};
+use serde::{Deserialize, Serialize};
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum ReadError {
+    #[error("no good copy of chunk {0} was found; bring back the nodes that are down")]
+    Missing(Fingerprint),
+    /// Worth retrying. The text names the cause.
+    #[error("{0}")]
+    Unavailable(String),
+    #[error("{}", Malformed(*.0))]
+    Malformed(Fingerprint),
+}
+
+impl From<Malformed> for ReadError {
+    fn from(error: Malformed) -> Self {
+        Self::Malformed(error.0)
+    }
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum WriteError {
+    /// The text names the nodes.
+    #[error("the disk is full on {0}; delete snapshots and run `gc`, or add storage nodes")]
+    Full(String),
+    /// Worth retrying. The text names the cause.
+    #[error("{0}")]
+    Unavailable(String),
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum UpdateError {
+    #[error(transparent)]
+    Read(#[from] ReadError),
+    #[error(transparent)]
+    Write(#[from] WriteError),
+}
+
+#[async_trait]
+pub trait ChunkSource: Send + Sync {
+    /// One chunk for each id, in the same order. An id may be repeated.
+    async fn get(&self, ids: &[Fingerprint]) -> Result<Vec<Chunk>, ReadError>;
+}
+
+#[async_trait]
+pub trait ChunkSink: Send + Sync {
+    /// Returns once every chunk is durable. A chunk may be repeated.
+    async fn put(&self, chunks: Vec<Chunk>) -> Result<(), WriteError>;
+
+    /// Records that these stored pages, and everything below them, are durable.
+    async fn seal(&self, pages: &[Fingerprint]) -> Result<(), WriteError>;
+}
+
+#[async_trait]
+impl<S: ChunkSource + ?Sized> ChunkSource for Arc<S> {
+    async fn get(&self, ids: &[Fingerprint]) -> Result<Vec<Chunk>, ReadError> {
+        S::get(self, ids).await
+    }
+}
