@@ -1,1 +1,15 @@
-//! The NBD protocol.
+//! The Network Block Device protocol: a server over the [`Export`] trait, and a [`Client`].
+
+mod client;
+mod export;
+mod handshake;
+mod outbox;
+mod server;
+mod uri;
+mod wire;
+
+pub use client::{Client, ClientError};
+pub use export::{Errno, Export, Exports, Extent, Piece};
+pub use server::serve;
+pub use uri::{Address, Uri};
+pub use wire::PAYLOAD_BYTES_MAX;

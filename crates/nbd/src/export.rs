@@ -1,0 +1,94 @@
+//! What a server serves.
+
+use bytes::Bytes;
+
+/// The disks behind one socket.
+pub trait Exports: Sync {
+    type Export: Export;
+
+    fn names(&self) -> Vec<String>;
+
+    /// The export lives as long as the connection and its unfinished writes.
+    /// An error is shown to the client.
+    fn open(&self, name: &str) -> Result<Self::Export, String>;
+}
+
+/// One disk. Ranges arrive checked: never empty, never past the end, at any alignment.
+///
+/// Each call is first polled on the connection's own task, so one that needs no waiting costs no
+/// task switch. `read` and `block_status` are dropped if the client leaves; the rest always finish.
+pub trait Export: Send + Sync + 'static {
+    fn size(&self) -> u64;
+
+    /// Pieces that add up to `len`.
+    fn read(&self, offset: u64, len: u32)
+    -> impl Future<Output = Result<Vec<Piece>, Errno>> + Send;
+
+    /// `data` owns an allocation of exactly its own size, so keeping it pins nothing else.
+    fn write(
+        &self,
+        offset: u64,
+        data: Bytes,
+        fua: bool,
+    ) -> impl Future<Output = Result<(), Errno>> + Send;
+
+    /// Serves both TRIM and WRITE_ZEROES.
+    fn zero(
+        &self,
+        offset: u64,
+        len: u32,
+        fua: bool,
+    ) -> impl Future<Output = Result<(), Errno>> + Send;
+
+    /// Must cover every change acknowledged on any connection to this disk.
+    fn flush(&self) -> impl Future<Output = Result<(), Errno>> + Send;
+
+    /// Consecutive extents from `offset`. They may stop short of `len`.
+    fn block_status(
+        &self,
+        offset: u64,
+        len: u32,
+    ) -> impl Future<Output = Result<Vec<Extent>, Errno>> + Send;
+}
+
+/// Part of the answer to a read.
+#[derive(Clone, Debug)]
+pub enum Piece {
+    Data(Bytes),
+    Zeros(u32),
+}
+
+impl Piece {
+    pub(crate) fn len(&self) -> u64 {
+        match self {
+            Self::Data(bytes) => bytes.len() as u64,
+            Self::Zeros(len) => u64::from(*len),
+        }
+    }
+}
+
+/// A run of bytes that either certainly reads as zeros, or may hold data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Extent {
+    pub len: u32,
+    pub zero: bool,
+}
+
+/// An error as the protocol numbers them.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Errno(pub u32);
+
+impl Errno {
+    pub const PERMISSION: Self = Self(1);
+    pub const IO: Self = Self(5);
+    pub const INVALID: Self = Self(22);
+    pub const NO_SPACE: Self = Self(28);
+    pub const OVERFLOW: Self = Self(75);
+}
+
+impl std::fmt::Display for Errno {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        // The protocol borrows Linux's numbers.
+        std::io::Error::from_raw_os_error(self.0 as i32).fmt(f)
+    }
+}

@@ -1,0 +1,314 @@
+//! One client's connection, from handshake to hang-up.
+//!
+//! A single task reads requests, answers those that need no waiting on the spot, and sends all
+//! ready replies in one `writev`. Only a request that must wait gets a task of its own. When too
+//! much is in flight the socket is left unread, so memory stays bounded whatever the client does.
+
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Buf, BufMut, Bytes, BytesMut};
+use futures::FutureExt;
+use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
+use tokio::task::JoinSet;
+
+use crate::outbox::Outbox;
+use crate::wire::{self, Request, command, part};
+use crate::{Errno, Export, Exports, Extent, Piece, handshake};
+
+const HANDSHAKE_TIMEOUT: Duration = Duration::from_secs(60);
+const IN_FLIGHT_REQUESTS_MAX: usize = 256;
+/// Counts payloads being worked on and replies not yet sent. One more request may overshoot it.
+const IN_FLIGHT_BYTES_MAX: usize = 32 << 20;
+/// Replies leave once this much is ready, so the client works on them while the next are made.
+const BATCH_BYTES: usize = 64 << 10;
+const INPUT_BYTES: usize = 64 << 10;
+const EXTENTS_MAX: usize = 16 << 10;
+
+/// Serves one connection until the client leaves or breaks the protocol.
+///
+/// Returns only once the client's writes have finished. If the future is dropped instead, they
+/// finish in the background, unacknowledged.
+pub async fn serve<X: Exports>(
+    mut stream: impl AsyncRead + AsyncWrite + Unpin,
+    exports: &X,
+) -> io::Result<()> {
+    let handshake = handshake::accept(&mut stream, exports);
+    let Some(agreed) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await?? else {
+        return Ok(());
+    };
+    let mut connection = Connection {
+        export: Arc::new(agreed.export),
+        structured: agreed.structured,
+        block_status: agreed.block_status,
+        input: BytesMut::with_capacity(INPUT_BYTES),
+        receiving: None,
+        closing: false,
+        queries: JoinSet::new(),
+        changes: JoinSet::new(),
+        working_bytes: 0,
+        outbox: Outbox::default(),
+    };
+    let result = connection.run(stream).await;
+    connection.queries.abort_all();
+    while connection.changes.join_next().await.is_some() {}
+    result
+}
+
+enum Done {
+    Nothing,
+    Read(Vec<Piece>),
+    Status(Vec<Extent>),
+}
+
+type Finished = (Request, Result<Done, Errno>);
+
+struct Connection<E> {
+    export: Arc<E>,
+    structured: bool,
+    block_status: bool,
+    input: BytesMut,
+    /// A write whose data is still arriving, straight into its own buffer.
+    receiving: Option<(Request, Vec<u8>)>,
+    /// No more requests will be read.
+    closing: bool,
+    queries: JoinSet<Finished>,
+    changes: JoinSet<Finished>,
+    working_bytes: usize,
+    outbox: Outbox,
+}
+
+impl<E> Drop for Connection<E> {
+    fn drop(&mut self) {
+        self.changes.detach_all();
+    }
+}
+
+impl<E: Export> Connection<E> {
+    async fn run(&mut self, stream: impl AsyncRead + AsyncWrite) -> io::Result<()> {
+        let (mut reader, mut writer) = tokio::io::split(stream);
+        loop {
+            while let Some(task) =
+                self.queries.try_join_next().or_else(|| self.changes.try_join_next())
+            {
+                self.finish(task?);
+            }
+            let starved = self.take_requests()?;
+            let sending = self.outbox.has_remaining();
+            if self.closing && !sending && self.queries.is_empty() && self.changes.is_empty() {
+                return Ok(());
+            }
+            let backlog = !starved && self.has_room();
+            let receive = async {
+                match &mut self.receiving {
+                    Some((request, data)) => {
+                        let missing = request.len as usize - data.len();
+                        reader.read_buf(&mut data.limit(missing)).await
+                    }
+                    None => {
+                        self.input.reserve(INPUT_BYTES - self.input.len().min(INPUT_BYTES));
+                        reader.read_buf(&mut self.input).await
+                    }
+                }
+            };
+            tokio::select! {
+                biased;
+                sent = writer.write_buf(&mut self.outbox), if sending => {
+                    if sent? == 0 {
+                        return Err(io::ErrorKind::WriteZero.into());
+                    }
+                }
+                Some(task) = self.queries.join_next() => self.finish(task?),
+                Some(task) = self.changes.join_next() => self.finish(task?),
+                received = receive, if starved => {
+                    if received? == 0 {
+                        return Ok(());
+                    }
+                }
+                // A batch is ready and the socket is full. A client may send all its requests
+                // before it reads any reply, so go on taking them.
+                () = std::future::ready(()), if backlog => {}
+            }
+        }
+    }
+
+    fn has_room(&self) -> bool {
+        !self.closing
+            && self.queries.len() + self.changes.len() < IN_FLIGHT_REQUESTS_MAX
+            && self.working_bytes + self.outbox.remaining() < IN_FLIGHT_BYTES_MAX
+    }
+
+    /// Starts requests that have arrived whole. Returns whether it stopped for want of input.
+    fn take_requests(&mut self) -> io::Result<bool> {
+        let batch_end = self.outbox.remaining() + BATCH_BYTES;
+        while self.has_room() && self.outbox.remaining() < batch_end {
+            if let Some((request, data)) = &self.receiving {
+                if data.len() < request.len as usize {
+                    return Ok(true);
+                }
+                let (request, data) = self.receiving.take().expect("matched above");
+                self.begin(request, data.into());
+                continue;
+            }
+            let Some(request) = Request::decode(&mut self.input)? else { return Ok(true) };
+            match request.command {
+                command::DISCONNECT => self.closing = true,
+                // Its data would have to be read to find the next request.
+                command::WRITE if request.len > wire::PAYLOAD_BYTES_MAX => {
+                    self.reply(request, Err(Errno::OVERFLOW));
+                    self.closing = true;
+                }
+                command::WRITE => {
+                    let mut data = Vec::with_capacity(request.len as usize);
+                    data.put((&mut self.input).take(request.len as usize));
+                    self.receiving = Some((request, data));
+                }
+                _ => self.begin(request, Bytes::new()),
+            }
+        }
+        Ok(false)
+    }
+
+    fn begin(&mut self, request: Request, data: Bytes) {
+        if let Err(errno) = check(&request, self.export.size(), self.block_status) {
+            return self.reply(request, Err(errno));
+        }
+        let export = self.export.clone();
+        let mut work = Box::pin(async move { (request, perform(&*export, request, data).await) });
+        self.working_bytes += payload_bytes(&request);
+        match (&mut work).now_or_never() {
+            Some(finished) => self.finish(finished),
+            None if matches!(request.command, command::READ | command::BLOCK_STATUS) => {
+                self.queries.spawn(work);
+            }
+            None => drop(self.changes.spawn(work)),
+        }
+    }
+
+    fn finish(&mut self, (request, result): Finished) {
+        self.working_bytes -= payload_bytes(&request);
+        self.reply(request, result);
+    }
+
+    fn reply(&mut self, request: Request, result: Result<Done, Errno>) {
+        let must_structure =
+            self.structured && matches!(request.command, command::READ | command::BLOCK_STATUS);
+        match result {
+            Ok(Done::Nothing) => self.simple(&request, 0),
+            Err(errno) if !must_structure => self.simple(&request, errno.0),
+            Err(errno) => {
+                let out = self.only_part(&request, part::ERROR, 6);
+                out.put_u32(errno.0);
+                out.put_u16(0);
+            }
+            Ok(Done::Read(pieces)) => self.reply_to_read(&request, pieces),
+            Ok(Done::Status(extents)) => {
+                let out =
+                    self.only_part(&request, part::BLOCK_STATUS, 4 + 8 * extents.len() as u32);
+                out.put_u32(wire::ALLOCATION_ID);
+                for extent in extents {
+                    out.put_u32(extent.len);
+                    out.put_u32(if extent.zero { wire::STATE_HOLE | wire::STATE_ZERO } else { 0 });
+                }
+            }
+        }
+    }
+
+    /// Always one part: each further part costs QEMU more system calls than the zeros it saves.
+    fn reply_to_read(&mut self, request: &Request, pieces: Vec<Piece>) {
+        if !self.structured {
+            self.simple(request, 0);
+        } else if pieces.iter().all(|piece| matches!(piece, Piece::Zeros(_))) {
+            let out = self.only_part(request, part::HOLE, 12);
+            out.put_u64(request.offset);
+            out.put_u32(request.len);
+            return;
+        } else {
+            self.only_part(request, part::DATA, 8 + request.len).put_u64(request.offset);
+        }
+        for piece in pieces {
+            match piece {
+                Piece::Data(bytes) => self.outbox.push(bytes),
+                Piece::Zeros(len) => self.outbox.push_zeros(len as usize),
+            }
+        }
+    }
+
+    fn simple(&mut self, request: &Request, errno: u32) {
+        let out = self.outbox.header();
+        out.put_u32(wire::SIMPLE_REPLY_MAGIC);
+        out.put_u32(errno);
+        out.put_u64(request.cookie);
+    }
+
+    /// Starts a structured reply of one part, whose `len` bytes the caller adds.
+    fn only_part(&mut self, request: &Request, kind: u16, len: u32) -> &mut BytesMut {
+        let out = self.outbox.header();
+        out.put_u32(wire::STRUCTURED_REPLY_MAGIC);
+        out.put_u16(part::FLAG_DONE);
+        out.put_u16(kind);
+        out.put_u64(request.cookie);
+        out.put_u32(len);
+        out
+    }
+}
+
+fn payload_bytes(request: &Request) -> usize {
+    match request.command {
+        command::READ | command::WRITE => request.len as usize,
+        _ => 0,
+    }
+}
+
+fn check(request: &Request, size: u64, block_status: bool) -> Result<(), Errno> {
+    let (own_flags, past_end) = match request.command {
+        command::READ | command::TRIM | command::FLUSH => (0, Errno::INVALID),
+        command::WRITE => (0, Errno::NO_SPACE),
+        command::WRITE_ZEROES => (command::FLAG_NO_HOLE, Errno::NO_SPACE),
+        command::BLOCK_STATUS if block_status => (command::FLAG_ONE_EXTENT, Errno::INVALID),
+        _ => return Err(Errno::INVALID),
+    };
+    if request.flags & !(own_flags | command::FLAG_FUA) != 0 {
+        Err(Errno::INVALID)
+    } else if request.command == command::FLUSH {
+        Ok(())
+    } else if payload_bytes(request) > wire::PAYLOAD_BYTES_MAX as usize {
+        Err(Errno::OVERFLOW)
+    } else if request.len == 0 {
+        Err(Errno::INVALID)
+    } else if request.offset.checked_add(request.len.into()).is_none_or(|end| end > size) {
+        Err(past_end)
+    } else {
+        Ok(())
+    }
+}
+
+async fn perform(export: &impl Export, request: Request, data: Bytes) -> Result<Done, Errno> {
+    let Request { offset, len, flags, .. } = request;
+    let fua = flags & command::FLAG_FUA != 0;
+    match request.command {
+        command::READ => {
+            let pieces = export.read(offset, len).await?;
+            // A wrong length would shift every later reply.
+            if pieces.iter().map(Piece::len).sum::<u64>() != u64::from(len) {
+                return Err(Errno::IO);
+            }
+            return Ok(Done::Read(pieces));
+        }
+        command::BLOCK_STATUS => {
+            let mut extents = export.block_status(offset, len).await?;
+            extents.retain(|extent| extent.len > 0);
+            extents.truncate(if flags & command::FLAG_ONE_EXTENT == 0 { EXTENTS_MAX } else { 1 });
+            let total: u64 = extents.iter().map(|extent| u64::from(extent.len)).sum();
+            if total == 0 || total > u64::from(len) {
+                return Err(Errno::IO);
+            }
+            return Ok(Done::Status(extents));
+        }
+        command::WRITE => export.write(offset, data, fua).await?,
+        command::FLUSH => export.flush().await?,
+        _ => export.zero(offset, len, fua).await?,
+    }
+    Ok(Done::Nothing)
+}
