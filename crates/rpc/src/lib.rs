@@ -1,1 +1,61 @@
 //! Typed calls between nodes over mutual TLS.
+//!
+//! A request is a [`Method`]. An [`Endpoint`] sends it, and a [`Router`] at the other end answers.
+//! Many calls share a connection and may be answered in any order. A call is sent at most once:
+//! whether to repeat it is the caller's decision.
+
+mod certificate;
+mod connection;
+mod endpoint;
+mod frame;
+pub mod metrics;
+mod network;
+mod router;
+mod server;
+#[cfg(feature = "sim")]
+pub mod sim;
+mod tls;
+mod wire;
+
+pub use certificate::{Authority, CertificateError, Identity, NodeKey};
+pub use connection::Connection;
+pub use endpoint::Endpoint;
+use format::Name;
+pub use frame::PAYLOAD_BYTES_MAX;
+pub use network::{Listener, Network, Stream, Tcp};
+pub use router::{Call, Router};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+pub use wire::Traffic;
+
+/// A request, encoded with postcard. Postcard is positional, so a change to the request or its
+/// reply needs a new `NAME`. Carry bulk bytes as `Bytes`: a `Vec<u8>` is coded byte by byte.
+pub trait Method: Serialize + DeserializeOwned + Send + Sync + 'static {
+    /// Unique and versioned, as in `site.put.v1`.
+    const NAME: &'static str;
+    type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// A node to call. TLS checks that whoever answers at `address` holds a certificate for `name`.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Peer {
+    pub name: Name,
+    /// `HOST:PORT`.
+    pub address: String,
+}
+
+#[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum RpcError {
+    /// The request was never sent.
+    #[error("cannot reach {0}")]
+    Unreachable(String),
+    /// The request may or may not have been acted on.
+    #[error("the connection to {0} broke before it answered")]
+    Lost(Name),
+    /// The request may or may not have been acted on, and may still be.
+    #[error("{0} did not answer in time")]
+    TimedOut(Name),
+    /// The method is not served there, or a message was malformed or too large.
+    #[error("{0}")]
+    Refused(String),
+}

@@ -1,0 +1,135 @@
+//! A site's certificate authority, and the identities that it issues to nodes.
+
+use format::Name;
+use rcgen::{
+    BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
+    KeyUsagePurpose, PublicKeyData, SubjectPublicKeyInfo,
+};
+use serde::{Deserialize, Serialize};
+use time::{Duration, OffsetDateTime};
+
+const NODE_SUFFIX: &str = ".node.flockshift";
+const AUTHORITY_LIFE: Duration = Duration::days(50 * 365);
+const NODE_LIFE: Duration = Duration::days(2 * 365);
+/// Certificates are valid from long before they are issued, so a wrong clock cuts nobody off.
+const BACKDATED: Duration = Duration::days(10 * 365);
+
+#[derive(Debug, thiserror::Error)]
+pub enum CertificateError {
+    #[error("{0:?} cannot name a node; use up to 63 lower-case ASCII letters, digits and '-'")]
+    NodeName(Name),
+    #[error("cannot make a certificate: {0}")]
+    Issue(#[from] rcgen::Error),
+    #[error("a certificate or key is not valid PEM: {0}")]
+    Pem(#[from] rustls::pki_types::pem::Error),
+    #[error("a certificate or key cannot be used: {0}")]
+    Tls(#[from] rustls::Error),
+    #[error("a certificate authority cannot be used: {0}")]
+    Trust(#[from] rustls::server::VerifierBuilderError),
+}
+
+/// What a node proves itself with, and its own site's authority.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Identity {
+    pub name: Name,
+    pub cert_pem: String,
+    pub key_pem: String,
+    pub ca_pem: String,
+}
+
+/// A new key pair. Only the public half leaves the node.
+pub struct NodeKey {
+    pub key_pem: String,
+    pub public_pem: String,
+}
+
+impl NodeKey {
+    pub fn generate() -> Result<Self, CertificateError> {
+        Ok(Self::of(&KeyPair::generate()?))
+    }
+
+    pub fn from_pem(key_pem: &str) -> Result<Self, CertificateError> {
+        Ok(Self::of(&KeyPair::from_pem(key_pem)?))
+    }
+
+    fn of(key: &KeyPair) -> Self {
+        Self { key_pem: key.serialize_pem(), public_pem: key.public_key_pem() }
+    }
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Authority {
+    pub cert_pem: String,
+    pub key_pem: String,
+}
+
+impl Authority {
+    pub fn generate(site: &Name) -> Result<Self, CertificateError> {
+        let key = KeyPair::generate()?;
+        let mut params = params(Vec::new(), format!("Flockshift site {site}"), AUTHORITY_LIFE)?;
+        params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
+        params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
+        Ok(Self { cert_pem: params.self_signed(&key)?.pem(), key_pem: key.serialize_pem() })
+    }
+
+    /// A certificate for the node `name`, also valid for HTTPS at `hosts` (names or addresses).
+    pub fn issue(
+        &self,
+        name: &Name,
+        hosts: &[String],
+        public_pem: &str,
+    ) -> Result<String, CertificateError> {
+        let is_label = name.len() <= 63
+            && !name.ends_with('-')
+            && name.bytes().all(|b| b.is_ascii_lowercase() || b.is_ascii_digit() || b == b'-');
+        if !is_label {
+            return Err(CertificateError::NodeName(name.clone()));
+        }
+        // A host under the suffix would let this node answer for another.
+        let hosts = hosts.iter().filter(|host| !host.to_lowercase().ends_with(NODE_SUFFIX));
+        let names = [tls_name(name)].into_iter().chain(hosts.cloned()).collect();
+        let mut params = params(names, name.to_string(), NODE_LIFE)?;
+        params.extended_key_usages =
+            vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
+        params.use_authority_key_identifier_extension = true;
+        let public = SubjectPublicKeyInfo::from_pem(public_pem)?;
+        let mut serial = xxhash_rust::xxh3::xxh3_64(public.der_bytes()).to_be_bytes().to_vec();
+        serial.extend(OffsetDateTime::now_utc().unix_timestamp().to_be_bytes());
+        params.serial_number = Some(serial.into());
+        let issuer = Issuer::from_ca_cert_pem(&self.cert_pem, KeyPair::from_pem(&self.key_pem)?)?;
+        Ok(params.signed_by(&public, &issuer)?.pem())
+    }
+
+    /// A new key and its certificate in one step, for a node on this machine.
+    pub fn identity(&self, name: &Name, hosts: &[String]) -> Result<Identity, CertificateError> {
+        let key = NodeKey::generate()?;
+        Ok(Identity {
+            name: name.clone(),
+            cert_pem: self.issue(name, hosts, &key.public_pem)?,
+            key_pem: key.key_pem,
+            ca_pem: self.cert_pem.clone(),
+        })
+    }
+}
+
+fn params(
+    names: Vec<String>,
+    common_name: String,
+    life: Duration,
+) -> Result<CertificateParams, rcgen::Error> {
+    let mut params = CertificateParams::new(names)?;
+    params.distinguished_name.push(DnType::CommonName, common_name);
+    params.not_before = OffsetDateTime::now_utc() - BACKDATED;
+    params.not_after = OffsetDateTime::now_utc() + life;
+    Ok(params)
+}
+
+pub(crate) fn tls_name(name: &Name) -> String {
+    format!("{name}{NODE_SUFFIX}")
+}
+
+/// The node that a verified certificate was issued to.
+pub(crate) fn holder(cert: &rustls::pki_types::CertificateDer<'_>) -> Option<Name> {
+    let cert = webpki::EndEntityCert::try_from(cert).ok()?;
+    Name::new(cert.valid_dns_names().next()?.strip_suffix(NODE_SUFFIX)?).ok()
+}

@@ -1,0 +1,164 @@
+//! The calling end of one connection.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
+use std::time::Duration;
+
+use format::Name;
+use parking_lot::Mutex;
+use tokio::io::AsyncRead;
+use tokio::sync::oneshot;
+use tokio_rustls::client::TlsStream;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use crate::frame::{self, Header};
+use crate::wire::{Meter, Metered, Outbox};
+use crate::{Method, RpcError, Traffic};
+
+/// Calls that await a reply's tag and payload. `None` once the connection has ended.
+type Waiting = Mutex<Option<HashMap<u32, oneshot::Sender<(u32, Vec<u8>)>>>>;
+
+/// Closes when the last clone is dropped.
+#[derive(Clone)]
+pub struct Connection(Arc<Inner>);
+
+struct Inner {
+    peer: Name,
+    outbox: Outbox,
+    waiting: Arc<Waiting>,
+    next_call: AtomicU32,
+    meter: Arc<Meter>,
+    closed: CancellationToken,
+    _close_on_drop: DropGuard,
+}
+
+impl Connection {
+    pub(crate) fn spawn(peer: Name, stream: TlsStream<Metered>, closed: CancellationToken) -> Self {
+        let meter = stream.get_ref().0.meter.clone();
+        let (reader, writer) = tokio::io::split(stream);
+        let (outbox, drain) = Outbox::new(writer);
+        let waiting = Arc::new(Mutex::new(Some(HashMap::new())));
+        tokio::spawn({
+            let (waiting, closed) = (waiting.clone(), closed.clone());
+            async move {
+                tokio::select! {
+                    biased;
+                    () = closed.cancelled() => {}
+                    _ = drain => {}
+                    _ = deliver(reader, &waiting) => {}
+                }
+                closed.cancel();
+                waiting.lock().take();
+            }
+        });
+        Self(Arc::new(Inner {
+            peer,
+            outbox,
+            waiting,
+            next_call: AtomicU32::new(0),
+            meter,
+            _close_on_drop: closed.clone().drop_guard(),
+            closed,
+        }))
+    }
+
+    /// Waits for as long as the connection lasts. Dropping the future forgets the reply, but does
+    /// not recall a request that is already queued.
+    pub async fn call<M: Method>(&self, request: &M) -> Result<M::Reply, RpcError> {
+        let payload = self.exchange(M::NAME, |call, tag| frame::encode(call, tag, request)).await?;
+        postcard::from_bytes(&payload).map_err(|_| self.refused(M::NAME, "the reply is malformed"))
+    }
+
+    /// As [`Self::call`], for a relay that has the request already encoded.
+    pub async fn call_raw(&self, method: &str, request: &[u8]) -> Result<Vec<u8>, RpcError> {
+        self.exchange(method, |call, tag| {
+            frame::start(call, tag, request.len()).map(|header| [&header, request].concat())
+        })
+        .await
+    }
+
+    async fn exchange(
+        &self,
+        method: &str,
+        encode: impl FnOnce(u32, u32) -> Option<Vec<u8>>,
+    ) -> Result<Vec<u8>, RpcError> {
+        let Inner { peer, outbox, waiting, next_call, .. } = &*self.0;
+        let refused = |why| self.refused(method, why);
+        let unsent = || RpcError::Unreachable(format!("{peer}: the connection is closed"));
+
+        let call = next_call.fetch_add(1, Relaxed);
+        let frame = encode(call, frame::method_tag(method))
+            .ok_or_else(|| refused("the request is too large"))?;
+        let (sender, reply) = oneshot::channel();
+        waiting.lock().as_mut().ok_or_else(unsent)?.insert(call, sender);
+        let _forget = Forget { waiting, call };
+        if !outbox.send(frame).await {
+            return Err(unsent());
+        }
+        let (tag, payload) = reply.await.map_err(|_| RpcError::Lost(peer.clone()))?;
+        match tag {
+            frame::ANSWERED => Ok(payload),
+            frame::UNKNOWN_METHOD => {
+                Err(refused("the node is still starting, lacks that role or runs another release"))
+            }
+            frame::MALFORMED => Err(refused("the request is malformed")),
+            frame::TOO_LARGE => Err(refused("the reply is too large")),
+            _ => Err(RpcError::Lost(peer.clone())),
+        }
+    }
+
+    fn refused(&self, method: &str, why: &str) -> RpcError {
+        RpcError::Refused(format!("{method} to {} failed: {why}", self.0.peer))
+    }
+
+    pub fn close(&self) {
+        self.0.closed.cancel();
+    }
+
+    pub fn is_closed(&self) -> bool {
+        self.0.closed.is_cancelled()
+    }
+
+    pub async fn closed(&self) {
+        self.0.closed.cancelled().await;
+    }
+
+    pub fn bytes(&self) -> Traffic {
+        self.0.meter.traffic()
+    }
+
+    /// The time since a byte last arrived, even part of a reply.
+    pub fn idle_for(&self) -> Duration {
+        self.0.meter.idle_for()
+    }
+
+    pub(crate) fn is(&self, other: &Self) -> bool {
+        Arc::ptr_eq(&self.0, &other.0)
+    }
+}
+
+async fn deliver(mut reader: impl AsyncRead + Unpin, waiting: &Waiting) -> io::Result<()> {
+    loop {
+        let header = Header::read(&mut reader).await?;
+        let payload = header.payload(&mut reader).await?;
+        let caller = waiting.lock().as_mut().and_then(|calls| calls.remove(&header.call));
+        if let Some(caller) = caller {
+            _ = caller.send((header.tag, payload));
+        }
+    }
+}
+
+struct Forget<'a> {
+    waiting: &'a Waiting,
+    call: u32,
+}
+
+impl Drop for Forget<'_> {
+    fn drop(&mut self) {
+        if let Some(calls) = self.waiting.lock().as_mut() {
+            calls.remove(&self.call);
+        }
+    }
+}

@@ -1,0 +1,185 @@
+//! A node's identity on one network, and its pool of connections.
+
+use std::collections::HashMap;
+use std::io;
+use std::sync::Arc;
+use std::time::Duration;
+
+use arc_swap::ArcSwap;
+use format::Name;
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared};
+use parking_lot::Mutex;
+use rustls::pki_types::ServerName;
+use tokio::time::{Instant, timeout, timeout_at};
+use tokio_util::sync::CancellationToken;
+
+use crate::server::{self, HANDSHAKE_TIME_MAX};
+use crate::tls::Tls;
+use crate::wire::Metered;
+use crate::{
+    CertificateError, Connection, Identity, Method, Network, Peer, Router, RpcError, Tcp,
+    certificate,
+};
+
+/// A pooled connection that was silent for this long, and all through a call that timed out, is
+/// replaced. After a partition heals, a new one works sooner than TCP's back-off would.
+const SILENCE_BEFORE_REPLACING: Duration = Duration::from_secs(2);
+
+type Dial = Shared<BoxFuture<'static, Result<Connection, RpcError>>>;
+
+#[derive(Clone)]
+pub struct Endpoint(Arc<Inner>);
+
+struct Inner {
+    name: Name,
+    tls: Arc<ArcSwap<Tls>>,
+    network: Arc<dyn Network>,
+    pool: Mutex<HashMap<(Peer, u8), Dial>>,
+    closed: CancellationToken,
+}
+
+impl Endpoint {
+    /// On TCP, trusting only the identity's own site.
+    pub fn new(identity: Identity) -> Result<Self, CertificateError> {
+        Self::on(Arc::new(Tcp), identity)
+    }
+
+    pub fn on(network: Arc<dyn Network>, identity: Identity) -> Result<Self, CertificateError> {
+        Ok(Self(Arc::new(Inner {
+            name: identity.name.clone(),
+            tls: Arc::new(ArcSwap::from_pointee(Tls::new(identity, Vec::new())?)),
+            network,
+            pool: Mutex::default(),
+            closed: CancellationToken::new(),
+        })))
+    }
+
+    pub fn name(&self) -> &Name {
+        &self.0.name
+    }
+
+    pub fn identity(&self) -> Identity {
+        self.0.tls.load().identity.clone()
+    }
+
+    /// Uses a renewed certificate for new connections.
+    pub fn set_identity(&self, identity: Identity) -> Result<(), CertificateError> {
+        let also_trusted = self.0.tls.load().also_trusted.clone();
+        self.0.tls.store(Arc::new(Tls::new(identity, also_trusted)?));
+        Ok(())
+    }
+
+    /// Sets which other sites' authorities new connections trust.
+    pub fn set_trust(&self, ca_pems: Vec<String>) -> Result<(), CertificateError> {
+        self.0.tls.store(Arc::new(Tls::new(self.identity(), ca_pems)?));
+        Ok(())
+    }
+
+    /// Answers calls at `address` until [`Self::close`]. Returns the address that was bound.
+    pub async fn listen(&self, address: &str, router: Router) -> io::Result<String> {
+        let listener = self.0.network.listen(address).await?;
+        let bound = listener.address()?.to_string();
+        tokio::spawn(server::accept(listener, self.0.tls.clone(), router, self.0.closed.clone()));
+        Ok(bound)
+    }
+
+    /// Ends every listener and connection for good, as the death of the process would.
+    pub fn close(&self) {
+        self.0.closed.cancel();
+    }
+
+    /// Calls over the pooled connection of lane 0.
+    pub async fn call<M: Method>(
+        &self,
+        peer: &Peer,
+        request: &M,
+        limit: Duration,
+    ) -> Result<M::Reply, RpcError> {
+        self.call_on(0, peer, request, limit).await
+    }
+
+    /// Each lane has its own connection, so that small calls need not queue behind large ones.
+    pub async fn call_on<M: Method>(
+        &self,
+        lane: u8,
+        peer: &Peer,
+        request: &M,
+        limit: Duration,
+    ) -> Result<M::Reply, RpcError> {
+        let deadline = Instant::now() + limit;
+        let connection = timeout_at(deadline, self.pooled(lane, peer))
+            .await
+            .map_err(|_| unreachable(peer, "no answer"))??;
+        let reply = timeout_at(deadline, connection.call(request)).await;
+        reply.unwrap_or_else(|_| {
+            if connection.idle_for() >= limit.max(SILENCE_BEFORE_REPLACING) {
+                self.retire(lane, peer, &connection);
+            }
+            Err(RpcError::TimedOut(peer.name.clone()))
+        })
+    }
+
+    /// The lane's connection, opened if need be. Callers that arrive together share one attempt.
+    pub async fn pooled(&self, lane: u8, peer: &Peer) -> Result<Connection, RpcError> {
+        let dial = {
+            let mut pool = self.0.pool.lock();
+            let key = (peer.clone(), lane);
+            match pool.get(&key).map(|dial| (dial, dial.peek())) {
+                Some((_, Some(Ok(connection)))) if !connection.is_closed() => {
+                    return Ok(connection.clone());
+                }
+                Some((dial, None)) => dial.clone(),
+                _ => {
+                    let dial = self.dial(peer.clone()).boxed().shared();
+                    // Spawned, so that a handshake outlives callers with short time limits.
+                    tokio::spawn(dial.clone());
+                    pool.insert(key, dial.clone());
+                    dial
+                }
+            }
+        };
+        dial.await
+    }
+
+    /// A connection of the caller's own, outside the pool.
+    pub async fn connect(&self, peer: &Peer) -> Result<Connection, RpcError> {
+        self.dial(peer.clone()).await
+    }
+
+    fn dial(&self, peer: Peer) -> impl Future<Output = Result<Connection, RpcError>> + use<> {
+        let (network, tls) = (self.0.network.clone(), self.0.tls.load_full());
+        let closed = self.0.closed.child_token();
+        async move {
+            let handshake = async {
+                if closed.is_cancelled() {
+                    return Err(io::Error::other("this node is stopping"));
+                }
+                let name = ServerName::try_from(certificate::tls_name(&peer.name))
+                    .map_err(io::Error::other)?;
+                let stream = Metered::new(network.connect(&peer.address).await?);
+                tls.connector.connect(name, stream).await
+            };
+            match timeout(HANDSHAKE_TIME_MAX, handshake).await {
+                Ok(Ok(stream)) => Ok(Connection::spawn(peer.name, stream, closed)),
+                Ok(Err(error)) => Err(unreachable(&peer, error)),
+                Err(_) => Err(unreachable(&peer, "no answer")),
+            }
+        }
+    }
+
+    /// Calls that are still using the connection carry on until their own limits.
+    fn retire(&self, lane: u8, peer: &Peer, silent: &Connection) {
+        let mut pool = self.0.pool.lock();
+        let key = (peer.clone(), lane);
+        if let Some(Ok(pooled)) = pool.get(&key).and_then(Shared::peek)
+            && pooled.is(silent)
+        {
+            pool.remove(&key);
+        }
+    }
+}
+
+fn unreachable(peer: &Peer, cause: impl std::fmt::Display) -> RpcError {
+    RpcError::Unreachable(format!("{} at {}: {cause}", peer.name, peer.address))
+}

@@ -1,0 +1,61 @@
+//! Both sides' TLS settings for one identity and one set of trusted authorities.
+
+use std::sync::Arc;
+
+use rustls::crypto::aws_lc_rs;
+use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::server::WebPkiClientVerifier;
+use rustls::{ClientConfig, RootCertStore, ServerConfig, version};
+use tokio_rustls::{TlsAcceptor, TlsConnector};
+
+use crate::{CertificateError, Identity};
+
+/// The version of the framing. Nodes that share none fail the handshake.
+const PROTOCOL: &[u8] = b"flockshift/1";
+
+pub(crate) struct Tls {
+    pub identity: Identity,
+    pub also_trusted: Vec<String>,
+    pub connector: TlsConnector,
+    pub acceptor: TlsAcceptor,
+}
+
+impl Tls {
+    pub fn new(identity: Identity, also_trusted: Vec<String>) -> Result<Self, CertificateError> {
+        let mut roots = RootCertStore::empty();
+        for pem in also_trusted.iter().chain([&identity.ca_pem]) {
+            roots.add(CertificateDer::from_pem_slice(pem.as_bytes())?)?;
+        }
+        let roots = Arc::new(roots);
+        let chain = vec![CertificateDer::from_pem_slice(identity.cert_pem.as_bytes())?];
+        let key = PrivateKeyDer::from_pem_slice(identity.key_pem.as_bytes())?;
+        let provider = Arc::new(rustls::crypto::CryptoProvider {
+            cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
+            ..aws_lc_rs::default_provider()
+        });
+
+        let mut client = ClientConfig::builder_with_provider(provider.clone())
+            .with_protocol_versions(&[&version::TLS13])?
+            .with_root_certificates(roots.clone())
+            .with_client_auth_cert(chain.clone(), key.clone_key())?;
+        client.alpn_protocols = vec![PROTOCOL.to_vec()];
+        client.resumption = rustls::client::Resumption::disabled();
+
+        let verifier =
+            WebPkiClientVerifier::builder_with_provider(roots, provider.clone()).build()?;
+        let mut server = ServerConfig::builder_with_provider(provider)
+            .with_protocol_versions(&[&version::TLS13])?
+            .with_client_cert_verifier(verifier)
+            .with_single_cert(chain, key)?;
+        server.alpn_protocols = vec![PROTOCOL.to_vec()];
+        server.send_tls13_tickets = 0;
+
+        Ok(Self {
+            identity,
+            also_trusted,
+            connector: Arc::new(client).into(),
+            acceptor: Arc::new(server).into(),
+        })
+    }
+}
