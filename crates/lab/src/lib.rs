@@ -1,1 +1,4 @@
 //! Local clusters, the link emulator, synthetic flocks and benchmarks.
+
+pub mod emulator;
+pub mod synthetic;
