@@ -1,1 +1,225 @@
-//! One node's packs and index.
+//! One node's chunk store: append-only packs, and an exact index of them.
+//!
+//! The packs are the only log. Every change (a new chunk, a raised stamp, a seal, a deletion) is a
+//! record appended to the newest pack, and a call returns only once its records are synced. The
+//! index is a checkpoint of that log, so a restart replays just the tail, and a lost index is
+//! rebuilt from the packs.
+//!
+//! Every method blocks on the disk. Ranges are ranges of [`Fingerprint::prefix`].
+
+mod edit;
+mod error;
+mod index;
+mod ledger;
+mod log;
+mod marks;
+mod node;
+mod pack;
+mod record;
+mod recover;
+mod runs;
+mod space;
+mod sweep;
+mod upkeep;
+
+use std::ops::RangeInclusive;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use format::{Fingerprint, Packed};
+use serde::{Deserialize, Serialize};
+
+use crate::edit::Edit;
+pub use crate::error::{Error, Result};
+pub use crate::ledger::{DIGEST_BITS, Digest};
+pub use crate::marks::{Marked, Marking, Missing};
+pub use crate::node::Lost;
+use crate::node::Node;
+pub use crate::space::Usage;
+pub use crate::sweep::Freed;
+use crate::upkeep::Upkeep;
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The most that the store may occupy. `None` leaves only the file system's own limit.
+    pub capacity_bytes: Option<u64>,
+    /// The wait before the first scrubbing pass. Later passes are a hundred times as far apart.
+    pub scrub_delay: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { capacity_bytes: None, scrub_delay: Duration::from_secs(30) }
+    }
+}
+
+/// What a node knows about a chunk that it holds.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Entry {
+    pub id: Fingerprint,
+    /// The highest floor at which a writer relied on the chunk. Collection's marks are kept apart.
+    pub stamp: u64,
+    /// For a page: everything below it is durable, and stamped or marked at this or later.
+    pub seal: Option<u64>,
+}
+
+impl Entry {
+    fn unsealed(id: Fingerprint, stamp: u64) -> Self {
+        Self { id, stamp, seal: None }
+    }
+
+    fn sealed(id: Fingerprint, stamp: u64) -> Self {
+        Self { id, stamp, seal: Some(stamp) }
+    }
+}
+
+/// A handle to the store. The folder stays locked until the last clone is dropped.
+#[derive(Clone)]
+pub struct Store {
+    node: Arc<Node>,
+    _upkeep: Arc<Upkeep>,
+}
+
+impl Store {
+    /// Opens or creates the store in `dir`, recovering from any crash.
+    pub fn open(dir: impl AsRef<Path>, options: Options) -> Result<Self> {
+        let node = Arc::new(recover::open(dir.as_ref(), options)?);
+        Ok(Self { _upkeep: Arc::new(Upkeep::start(node.clone())?), node })
+    }
+
+    /// Stores chunks stamped at least `floor`. The caller has checked them against their names.
+    pub fn put(&self, chunks: &[(Fingerprint, Packed)], floor: u64) -> Result<()> {
+        let add = chunks.iter().map(|(id, packed)| (Entry::unsealed(*id, floor), packed));
+        self.node.commit(add.map(|(entry, packed)| Edit::Add(entry, packed.bytes()))).map(drop)
+    }
+
+    /// Stores copies from another node, keeping their stamps and seals.
+    pub fn adopt(&self, chunks: &[(Entry, Packed)]) -> Result<()> {
+        let edits = chunks.iter().map(|(entry, packed)| Edit::Add(*entry, packed.bytes()));
+        self.node.commit(edits).map(drop)
+    }
+
+    /// Says which chunks are here, having durably raised their stamps to `floor`.
+    pub fn have(&self, ids: &[Fingerprint], floor: u64) -> Result<Vec<bool>> {
+        self.node.commit(ids.iter().map(|&id| Edit::Raise(Entry::unsealed(id, floor))))
+    }
+
+    /// Seals pages at `floor`, raising their stamps too. `false` means that the page is not here.
+    pub fn seal(&self, pages: &[Fingerprint], floor: u64) -> Result<Vec<bool>> {
+        self.node.commit(pages.iter().map(|&id| Edit::Raise(Entry::sealed(id, floor))))
+    }
+
+    /// Raises stamps and seals to another node's. `false` means that the chunk is not here.
+    pub fn merge(&self, entries: &[Entry]) -> Result<Vec<bool>> {
+        self.node.commit(entries.iter().copied().map(Edit::Raise))
+    }
+
+    /// Says which pages are durably sealed at `floor` or later.
+    pub fn sealed(&self, pages: &[Fingerprint], floor: u64) -> Result<Vec<bool>> {
+        let seals = self.entries(pages)?.into_iter().map(|entry| entry?.seal);
+        Ok(seals.map(|seal| seal >= Some(floor)).collect())
+    }
+
+    /// Looks chunks up without raising them. What it reports is durable.
+    pub fn entries(&self, ids: &[Fingerprint]) -> Result<Vec<Option<Entry>>> {
+        let entries = ids.iter().map(|&id| Ok(self.node.index.get(id)?.map(|slot| slot.entry(id))));
+        let entries = entries.collect::<Result<_>>()?;
+        self.node.log.sync()?;
+        Ok(entries)
+    }
+
+    /// Reads chunks. A copy that fails its checksum is dropped, reported lost, and read as `None`.
+    pub fn get(&self, ids: &[Fingerprint]) -> Result<Vec<Option<Packed>>> {
+        ids.iter().map(|&id| Ok(self.node.read(id)?.map(Packed::from_bytes))).collect()
+    }
+
+    /// Lists up to `limit` durable entries of a range in order, starting past `after`.
+    pub fn list(
+        &self,
+        range: RangeInclusive<u64>,
+        after: Option<Fingerprint>,
+        limit: usize,
+    ) -> Result<Vec<Entry>> {
+        let slots = self.node.index.list(&range, after, limit)?;
+        self.node.log.sync()?;
+        Ok(slots.into_iter().map(|(id, slot)| slot.entry(id)).collect())
+    }
+
+    /// Sums a range up, for comparison with another node's.
+    ///
+    /// A range aligned to the top [`DIGEST_BITS`] bits is answered from memory. Ragged ends are
+    /// read from the index.
+    pub fn digest(&self, range: RangeInclusive<u64>) -> Result<Digest> {
+        self.node.digest(range)
+    }
+
+    /// Deletes a range that other nodes now own. The packs shrink in the background.
+    pub fn drop_range(&self, range: RangeInclusive<u64>) -> Result<Freed> {
+        let freed = self.node.delete_where(&range, u64::MAX, |_| Ok(true))?;
+        self.node.wake.signal();
+        Ok(freed)
+    }
+
+    /// Drops copies that the caller found to be wrong, and reports them lost.
+    pub fn discard(&self, ids: &[Fingerprint]) -> Result<()> {
+        for &id in ids {
+            if let Some(slot) = self.node.index.get(id)? {
+                self.node.lose(id, slot.place)?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Takes the copies that were found damaged since the last call, for repair.
+    pub fn take_lost(&self) -> Lost {
+        std::mem::take(&mut self.node.lost.lock())
+    }
+
+    /// Counts the copies found damaged since the store was opened.
+    pub fn losses(&self) -> tokio::sync::watch::Receiver<u64> {
+        self.node.losses.subscribe()
+    }
+
+    pub fn usage(&self) -> Usage {
+        self.node.usage()
+    }
+
+    /// The highest stamp that this store has ever been given.
+    pub fn highest_stamp(&self) -> u64 {
+        self.node.ledger.lock().highest_stamp
+    }
+
+    /// Checks every pack now, and returns the number of copies that were lost.
+    pub fn scrub(&self) -> Result<u64> {
+        let before = *self.node.losses.borrow();
+        self.node.packs.numbers().into_iter().try_for_each(|pack| self.node.scrub(pack))?;
+        Ok(*self.node.losses.borrow() - before)
+    }
+
+    /// Starts gathering a cycle's marks, and forgets those of earlier cycles that are not in `keep`.
+    pub fn marking(&self, cycle: u64, keep: &[u64]) -> Result<Marking> {
+        Marking::start(self.clone(), cycle, keep)
+    }
+
+    /// Deletes what is stamped under `below` and marked by none of `cycles`, then compacts the packs.
+    ///
+    /// Only ranges for which this node holds the finished marks of every one of `cycles` are
+    /// swept. A chunk whose stamp is raised meanwhile either stays, or is reported absent to the
+    /// raiser.
+    pub fn sweep(&self, below: u64, cycles: &[u64]) -> Result<Freed> {
+        self.node.sweep(below, cycles)
+    }
+
+    /// The bound of the last sweep, or 0.
+    pub fn swept_below(&self) -> u64 {
+        self.node.ledger.lock().swept_below
+    }
+
+    /// Says which of another node's entries the last sweep here would have deleted.
+    ///
+    /// Repair skips these, or it would copy garbage back from a node that has yet to sweep.
+    pub fn doomed(&self, entries: &[Entry]) -> Result<Vec<bool>> {
+        self.node.doomed(entries)
+    }
+}

@@ -1,0 +1,200 @@
+//! The exact index: an LSM tree from fingerprint to [`Slot`], with no journal of its own.
+//!
+//! Entries reach the disk only at a checkpoint, in one atomic step with the [`Ledger`] that says how
+//! much of the log they cover.
+
+use std::fs;
+use std::ops::{Bound, RangeInclusive};
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use format::Fingerprint;
+use lsm_tree::compaction::Leveled;
+use lsm_tree::config::PinningPolicy;
+use lsm_tree::{AbstractTree, AnyTree, Cache, Config, Guard, SeqNo, SequenceNumberCounter};
+
+use crate::edit::Slot;
+use crate::ledger::Ledger;
+use crate::{Error, Result};
+
+/// Sorts before every fingerprint, so the large value has a block to itself.
+const LEDGER_KEY: [u8; 1] = [0];
+/// An index of another version is rebuilt from the packs.
+const VERSION: u8 = 1;
+/// A file of this name in the folder has the next start rebuild the index.
+const DAMAGED: &str = "damaged";
+/// The cache fills only as far as the index's own size.
+const CACHE_BYTES: u64 = 64 << 20;
+const TABLE_BYTES: u64 = 64 << 20;
+const SCAN_ENTRIES: usize = 16_384;
+
+pub struct Index {
+    dir: PathBuf,
+    tree: AnyTree,
+    seqno: SequenceNumberCounter,
+}
+
+impl Index {
+    /// Opens the index with its ledger, which a new index does not have.
+    pub fn open(dir: &Path) -> Result<(Self, Option<Ledger>)> {
+        if Self::is_damaged(dir) {
+            fs::remove_dir_all(dir)?;
+        }
+        let seqno = SequenceNumberCounter::default();
+        // Unpartitioned filters and block indexes would be read whole for each look-up.
+        let tree = Config::new(dir, seqno.clone(), SequenceNumberCounter::default())
+            .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)))
+            .filter_block_partitioning_policy(PinningPolicy::all(true))
+            .index_block_partitioning_policy(PinningPolicy::all(true))
+            .open()
+            .map_err(|error| failure(dir, error))?;
+        seqno.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
+        let index = Self { dir: dir.into(), tree, seqno };
+        let ledger = match index.check(index.tree.get(LEDGER_KEY, SeqNo::MAX))?.as_deref() {
+            None if index.tree.table_count() == 0 => None,
+            Some([VERSION, ledger @ ..]) => Some(index.decode(ledger)?),
+            _ => return Err(damaged(dir, "it has no ledger of this version")),
+        };
+        Ok((index, ledger))
+    }
+
+    pub fn is_damaged(dir: &Path) -> bool {
+        dir.join(DAMAGED).exists()
+    }
+
+    fn check<T>(&self, result: lsm_tree::Result<T>) -> Result<T> {
+        result.map_err(|error| failure(&self.dir, error))
+    }
+
+    fn decode<T: serde::de::DeserializeOwned>(&self, bytes: &[u8]) -> Result<T> {
+        postcard::from_bytes(bytes).map_err(|error| damaged(&self.dir, error))
+    }
+
+    pub fn get(&self, id: Fingerprint) -> Result<Option<Slot>> {
+        let value = self.check(self.tree.get(id.as_bytes(), SeqNo::MAX))?;
+        value.map(|value| self.decode(&value)).transpose()
+    }
+
+    pub fn set(&self, id: Fingerprint, slot: Option<Slot>) {
+        let key = &id.as_bytes()[..];
+        match slot {
+            Some(slot) => {
+                let mut buffer = [0; 40];
+                let value =
+                    postcard::to_slice(&slot, &mut buffer).expect("a slot takes 36 bytes at most");
+                self.tree.insert(key, &*value, self.seqno.next())
+            }
+            None => self.tree.remove(key, self.seqno.next()),
+        };
+    }
+
+    pub fn list(
+        &self,
+        range: &RangeInclusive<u64>,
+        after: Option<Fingerprint>,
+        limit: usize,
+    ) -> Result<Vec<(Fingerprint, Slot)>> {
+        let (first, last) = (key(*range.start(), 0), key(*range.end(), 0xff));
+        let start = match after.map(|id| *id.as_bytes()) {
+            Some(after) if after >= last => return Ok(Vec::new()),
+            _ if range.is_empty() => return Ok(Vec::new()),
+            Some(after) if after >= first => Bound::Excluded(after),
+            _ => Bound::Included(first),
+        };
+        let pairs = self.tree.range((start, Bound::Included(last)), SeqNo::MAX, None).take(limit);
+        pairs
+            .map(|pair| {
+                let (key, value) = self.check(pair.into_inner())?;
+                let id = (*key).try_into().map_err(|error| damaged(&self.dir, error))?;
+                Ok((Fingerprint::from_bytes(id), self.decode(&value)?))
+            })
+            .collect()
+    }
+
+    /// Visits a range in order, a batch at a time. No snapshot is held between batches, so a long
+    /// scan does not keep replaced tables on the disk.
+    pub fn scan(
+        &self,
+        range: &RangeInclusive<u64>,
+        mut visit: impl FnMut(&[(Fingerprint, Slot)]) -> Result<()>,
+    ) -> Result<()> {
+        let mut after = None;
+        loop {
+            let batch = self.list(range, after, SCAN_ENTRIES)?;
+            visit(&batch)?;
+            match batch.last() {
+                Some((last, _)) if batch.len() == SCAN_ENTRIES => after = Some(*last),
+                _ => return Ok(()),
+            }
+        }
+    }
+
+    /// Sets the entries so far aside for [`Self::flush`]. The caller holds the writers' lock.
+    pub fn freeze(&self, ledger: &Ledger) {
+        let value = postcard::to_extend(ledger, vec![VERSION]).expect("a ledger is plain data");
+        self.tree.insert(LEDGER_KEY, value, self.seqno.next());
+        self.tree.rotate_memtable();
+    }
+
+    pub fn flush(&self) -> Result<()> {
+        self.check(self.tree.flush(&self.tree.get_flush_lock(), SeqNo::MAX)).map(drop)
+    }
+
+    /// Does one merge of tables if any is due, and says whether the tree changed.
+    pub fn compact(&self) -> Result<bool> {
+        let before = self.tree.current_version().id();
+        let strategy = Arc::new(Leveled::default().with_table_target_size(TABLE_BYTES));
+        self.check(self.tree.compact(strategy, SeqNo::MAX))?;
+        Ok(self.tree.current_version().id() != before)
+    }
+
+    /// Rewrites the tables if they are mostly the remains of deleted entries.
+    pub fn shrink(&self, live_entries: u64) -> Result<()> {
+        if self.tree.approximate_len() as u64 > 4 * live_entries + 256 {
+            self.check(self.tree.major_compact(TABLE_BYTES, SeqNo::MAX))?;
+        }
+        Ok(())
+    }
+
+    /// The number of overlapping runs that every look-up has to try.
+    pub fn unmerged_runs(&self) -> usize {
+        self.tree.l0_run_count()
+    }
+
+    pub fn disk_bytes(&self) -> u64 {
+        self.tree.disk_space()
+    }
+}
+
+/// The first or last key with this prefix.
+fn key(prefix: u64, filler: u8) -> [u8; 32] {
+    let mut key = [filler; 32];
+    key[..8].copy_from_slice(&prefix.to_be_bytes());
+    key
+}
+
+fn failure(dir: &Path, error: lsm_tree::Error) -> Error {
+    use rustix::io::Errno;
+    const PASSING: [Errno; 6] =
+        [Errno::NOSPC, Errno::DQUOT, Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::ACCESS];
+    match error {
+        lsm_tree::Error::Io(e)
+            if Errno::from_io_error(&e).is_some_and(|n| PASSING.contains(&n)) =>
+        {
+            e.into()
+        }
+        error => damaged(dir, error),
+    }
+}
+
+fn damaged(dir: &Path, cause: impl std::fmt::Display) -> Error {
+    tracing::error!(%cause, "the index is damaged, and will be rebuilt from the packs");
+    match fs::write(dir.join(DAMAGED), []) {
+        Ok(()) => {
+            Error::Failed(format!("its index is damaged ({cause}), and a restart rebuilds it"))
+        }
+        Err(_) => {
+            Error::Failed(format!("its index is damaged ({cause}): delete {}", dir.display()))
+        }
+    }
+}

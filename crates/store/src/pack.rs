@@ -1,0 +1,202 @@
+//! The folder of packs. Each is named `NUMBER-SALT.pack`, so damage inside one never hides its salt.
+
+use std::collections::BTreeMap;
+use std::fs::{self, File};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+use bytes::Bytes;
+use format::Fingerprint;
+use parking_lot::RwLock;
+use serde::{Deserialize, Serialize};
+
+use crate::Result;
+use crate::record::{BODY_BYTES_MAX, HEADER_BYTES, MAGIC, Record};
+
+const OPEN_FILES_MAX: usize = 256;
+const WINDOW_BYTES: usize = 2 << 20;
+
+/// A point in the log.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Position {
+    pub pack: u32,
+    pub offset: u32,
+}
+
+/// Where a whole record lies.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Place {
+    pub pack: u32,
+    pub offset: u32,
+    pub bytes: u32,
+}
+
+#[derive(Clone, Copy)]
+struct Known {
+    salt: u64,
+    bytes: u32,
+}
+
+pub struct Packs {
+    dir: PathBuf,
+    known: RwLock<BTreeMap<u32, Known>>,
+    total_bytes: AtomicU64,
+    files: quick_cache::sync::Cache<u32, Arc<File>>,
+}
+
+impl Packs {
+    pub fn open(dir: &Path) -> Result<Self> {
+        fs::create_dir_all(dir)?;
+        let mut known = BTreeMap::new();
+        for file in fs::read_dir(dir)? {
+            let file = file?;
+            if let Some((number, salt)) = file.file_name().to_str().and_then(parse_name) {
+                let bytes = file.metadata()?.len().try_into().unwrap_or(u32::MAX);
+                known.insert(number, Known { salt, bytes });
+            }
+        }
+        Ok(Self {
+            dir: dir.into(),
+            total_bytes: known.values().map(|pack| u64::from(pack.bytes)).sum::<u64>().into(),
+            known: known.into(),
+            files: quick_cache::sync::Cache::new(OPEN_FILES_MAX),
+        })
+    }
+
+    fn path(&self, number: u32, salt: u64) -> PathBuf {
+        self.dir.join(format!("{number:010}-{salt:016x}.pack"))
+    }
+
+    pub fn numbers(&self) -> Vec<u32> {
+        self.known.read().keys().copied().collect()
+    }
+
+    /// A pack's length, or zero if there is no such pack.
+    pub fn bytes(&self, number: u32) -> u32 {
+        self.known.read().get(&number).map_or(0, |pack| pack.bytes)
+    }
+
+    pub fn total_bytes(&self) -> u64 {
+        self.total_bytes.load(Relaxed)
+    }
+
+    /// Makes an empty pack whose name survives a power cut, and returns it with its salt.
+    pub fn create(&self, number: u32) -> Result<(File, u64)> {
+        let salt = rand::random();
+        let file = File::create_new(self.path(number, salt))?;
+        self.known.write().insert(number, Known { salt, bytes: 0 });
+        File::open(&self.dir)?.sync_all()?;
+        Ok((file, salt))
+    }
+
+    pub fn grew(&self, number: u32, bytes: u32) {
+        if let Some(pack) = self.known.write().get_mut(&number) {
+            pack.bytes += bytes;
+            self.total_bytes.fetch_add(bytes.into(), Relaxed);
+        }
+    }
+
+    pub fn remove(&self, number: u32) -> Result<()> {
+        let Some(pack) = self.known.write().remove(&number) else { return Ok(()) };
+        self.total_bytes.fetch_sub(pack.bytes.into(), Relaxed);
+        self.files.remove(&number);
+        unless_damaged(fs::remove_file(self.path(number, pack.salt))).map(drop)
+    }
+
+    fn file(&self, number: u32) -> Result<Option<(Arc<File>, Known)>> {
+        // Held while opening, so that `remove` cannot leave a deleted file open in the cache.
+        let known = self.known.read();
+        let Some(&pack) = known.get(&number) else { return Ok(None) };
+        let open = || File::open(self.path(number, pack.salt)).map(Arc::new);
+        Ok(unless_damaged(self.files.get_or_insert_with(&number, open))?.map(|file| (file, pack)))
+    }
+
+    pub fn sync(&self, number: u32) -> Result<()> {
+        Ok(self.file(number)?.map_or(Ok(()), |(file, _)| file.sync_data())?)
+    }
+
+    /// A chunk's packed bytes, or `None` if no sound record of it lies at that place.
+    pub fn read(&self, id: Fingerprint, place: Place) -> Result<Option<Bytes>> {
+        let Some((file, pack)) = self.file(place.pack)? else { return Ok(None) };
+        let mut bytes = vec![0; place.bytes as usize];
+        let sound = unless_damaged(file.read_exact_at(&mut bytes, place.offset.into()))?.is_some()
+            && Record::decode(&bytes, pack.salt, place.offset).is_some_and(|r| r.entry.id == id);
+        Ok(sound.then(|| Bytes::from(bytes).slice(HEADER_BYTES..)))
+    }
+
+    /// Shows `visit` the sound records from `from` to the end of its pack, a window at a time, and
+    /// returns whether there was no damage between them.
+    pub fn scan(
+        &self,
+        from: Position,
+        mut visit: impl FnMut(&[(Record, Place)]) -> Result<()>,
+    ) -> Result<bool> {
+        // Opened afresh: a cached descriptor would go on reading a file that someone has deleted.
+        self.files.remove(&from.pack);
+        let Some((file, pack)) = self.file(from.pack)? else { return Ok(false) };
+        let (mut at, mut sound, mut window) = (from, true, Vec::new());
+        while at.offset < pack.bytes {
+            let left = (pack.bytes - at.offset) as usize;
+            window.resize(left.min(WINDOW_BYTES), 0);
+            read_what_is_left(&file, &mut window, at.offset.into())?;
+            // A record that starts before `stop` ends inside the window.
+            let stop = match left <= WINDOW_BYTES {
+                true => left,
+                false => WINDOW_BYTES - HEADER_BYTES - BODY_BYTES_MAX,
+            };
+            let (records, used) = parse(&window, stop, pack.salt, at);
+            sound &= records.iter().map(|(_, place)| place.bytes as usize).sum::<usize>() == used;
+            visit(&records)?;
+            at.offset += used as u32;
+        }
+        Ok(sound)
+    }
+}
+
+fn parse_name(name: &str) -> Option<(u32, u64)> {
+    let (number, salt) = name.strip_suffix(".pack")?.split_once('-')?;
+    Some((number.parse().ok()?, u64::from_str_radix(salt, 16).ok()?))
+}
+
+/// The sound records that start before `stop`, and the number of bytes dealt with.
+fn parse(window: &[u8], stop: usize, salt: u64, at: Position) -> (Vec<(Record<'_>, Place)>, usize) {
+    let (mut records, mut used) = (Vec::new(), 0);
+    while used < stop {
+        let offset = at.offset + used as u32;
+        used += match Record::decode(&window[used..], salt, offset) {
+            Some(record) => {
+                let bytes = record.stored_bytes();
+                records.push((record, Place { pack: at.pack, offset, bytes }));
+                bytes as usize
+            }
+            None => 1 + window[used + 1..stop].iter().take_while(|&&b| b != MAGIC[0]).count(),
+        };
+    }
+    (records, used)
+}
+
+/// Fills `window`, with zeros in place of sectors that cannot be read.
+fn read_what_is_left(file: &File, window: &mut [u8], offset: u64) -> Result<()> {
+    if unless_damaged(file.read_exact_at(window, offset))?.is_none() {
+        window.fill(0);
+        for (sector, offset) in window.chunks_mut(4096).zip((offset..).step_by(4096)) {
+            unless_damaged(file.read_exact_at(sector, offset))?;
+        }
+    }
+    Ok(())
+}
+
+/// Tells bytes that are gone (`None`) from passing trouble, such as too many open files.
+fn unless_damaged<T>(result: io::Result<T>) -> Result<Option<T>> {
+    match result {
+        Ok(value) => Ok(Some(value)),
+        Err(e) if matches!(e.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => {
+            Ok(None)
+        }
+        Err(e) if rustix::io::Errno::from_io_error(&e) == Some(rustix::io::Errno::IO) => Ok(None),
+        Err(e) => Err(e.into()),
+    }
+}

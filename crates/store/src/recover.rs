@@ -1,0 +1,126 @@
+//! Opening a store after a clean stop, a crash, a power cut or the loss of its index.
+
+use std::fs::{self, File, TryLockError};
+use std::path::Path;
+
+use crate::edit::Slot;
+use crate::index::Index;
+use crate::ledger::Ledger;
+use crate::log::Log;
+use crate::node::{Node, checkpoint_is_due};
+use crate::pack::{Packs, Position};
+use crate::record::Kind;
+use crate::space::Space;
+use crate::{Error, Options, Result};
+
+/// Names the layout of the folder. A release that changes the pack format changes this too.
+const FORMAT: &str = "flockshift store 1\n";
+
+pub fn open(dir: &Path, options: Options) -> Result<Node> {
+    match open_once(dir, options.clone()) {
+        Err(_) if Index::is_damaged(&dir.join("index")) => open_once(dir, options),
+        other => other,
+    }
+}
+
+fn open_once(dir: &Path, options: Options) -> Result<Node> {
+    let folder_lock = claim(dir)?;
+    let packs = Packs::open(&dir.join("packs"))?;
+    let (index, ledger) = Index::open(&dir.join("index"))?;
+    let ledger = ledger.map_or_else(|| ledger_for_rebuild(&packs), Ok)?;
+    folder_lock.sync_all()?;
+    let node = Node {
+        dir: dir.into(),
+        space: Space::new(dir, options.capacity_bytes)?,
+        options,
+        log: Log::after(ledger.replay_from.pack.max(packs.numbers().pop().unwrap_or(0))),
+        packs,
+        index,
+        writers: Default::default(),
+        ledger: ledger.into(),
+        checkpointing: Default::default(),
+        compacting: Default::default(),
+        lost: Default::default(),
+        losses: Default::default(),
+        wake: Default::default(),
+        _folder_lock: folder_lock,
+    };
+    node.adjust_ballast();
+    replay(&node)?;
+    let used = node.ledger.lock().packs.clone();
+    let short = used.into_iter().filter(|(pack, used)| node.packs.bytes(*pack) < used.end);
+    node.drop_unreadable(&short.map(|(pack, _)| pack).collect())?;
+    Ok(node)
+}
+
+/// Locks the folder, and checks that it is in this release's format.
+fn claim(dir: &Path) -> Result<File> {
+    let shown = dir.display();
+    fs::create_dir_all(dir).map_err(|e| Error::Failed(format!("creating {shown}: {e}")))?;
+    let folder = File::open(dir)?;
+    folder.try_lock().map_err(|error| match error {
+        TryLockError::WouldBlock => Error::Refused(format!("{shown} is in use by another node")),
+        TryLockError::Error(error) => error.into(),
+    })?;
+    let path = dir.join("format");
+    match fs::read_to_string(&path).unwrap_or_default() {
+        found if found == FORMAT => {}
+        found if found.starts_with("flockshift store ") && found.ends_with('\n') => {
+            let found = found.trim();
+            return Err(Error::Refused(format!("{shown} is a `{found}`; run a newer release")));
+        }
+        _ => {
+            fs::write(&path, FORMAT)?;
+            File::open(path)?.sync_all()?;
+            File::open(dir.join(".."))?.sync_all()?;
+        }
+    }
+    Ok(folder)
+}
+
+/// Compaction discards raises once a checkpoint holds them, so a rebuilt index gives every chunk the
+/// highest stamp ever seen. That only delays collection. Seals that are lost are merely absent.
+fn ledger_for_rebuild(packs: &Packs) -> Result<Ledger> {
+    let (mut highest_stamp, mut covers_earlier_packs) = (0, false);
+    for pack in packs.numbers().into_iter().rev() {
+        packs.scan(Position { pack, offset: 0 }, |records| {
+            for (record, _) in records {
+                highest_stamp = highest_stamp.max(record.entry.stamp);
+                covers_earlier_packs |= record.kind == Kind::Start;
+            }
+            Ok(())
+        })?;
+        if covers_earlier_packs {
+            break;
+        }
+    }
+    let mut ledger = Ledger::default();
+    (ledger.highest_stamp, ledger.rebuild_stamp) = (highest_stamp, highest_stamp);
+    Ok(ledger)
+}
+
+fn replay(node: &Node) -> Result<()> {
+    let mut ledger = node.ledger.lock();
+    let from = ledger.replay_from;
+    for pack in node.packs.numbers().into_iter().filter(|&pack| pack >= from.pack) {
+        // After a mere crash the records may be in the page cache only, and they are about to count.
+        node.packs.sync(pack)?;
+        let start = Position { pack, offset: 0 }.max(from);
+        node.packs.scan(start, |records| {
+            for &(mut record, place) in records.iter().filter(|(r, _)| r.kind != Kind::Start) {
+                record.entry.stamp = record.entry.stamp.max(ledger.rebuild_stamp);
+                let old = node.index.get(record.entry.id)?;
+                node.apply(&mut ledger, &record, old, Slot::after(old, &record, place));
+                ledger.replay_from = Position { pack, offset: place.offset + place.bytes };
+            }
+            if checkpoint_is_due(&ledger) {
+                node.freeze(&mut ledger);
+                // A full disk must still open. What could not be saved stays in memory.
+                node.flush().or_else(|e| if e == Error::Full { Ok(()) } else { Err(e) })?;
+            }
+            Ok(())
+        })?;
+    }
+    ledger.rebuild_stamp = 0;
+    Ok(())
+}

@@ -1,0 +1,102 @@
+//! How much room is left, and the slack that new chunks may not use.
+
+use std::fs::{self, File};
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Result;
+use crate::node::Node;
+
+/// A file of this size is given up when something else has filled the disk to the last byte, so
+/// that marks and deletions can still be written.
+const BALLAST_BYTES: u64 = 2 << 20;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Usage {
+    pub chunks: u64,
+    /// The records of those chunks.
+    pub live_bytes: u64,
+    /// The packs, with what compaction has yet to remove, and the index.
+    pub disk_bytes: u64,
+    pub index_bytes: u64,
+    /// The configured capacity, or else the file system's size.
+    pub capacity_bytes: u64,
+    /// Room for new chunks, with the slack left out.
+    pub free_bytes: u64,
+    /// The largest chunk no longer fits.
+    pub full: bool,
+}
+
+pub struct Space {
+    capacity_bytes: u64,
+    /// A pack is closed at this length: small enough to compact inside the slack.
+    pub pack_bytes: u32,
+    file_system_slack_bytes: u64,
+}
+
+/// The room kept for write journals, the catalog, marks and compaction.
+fn slack(capacity_bytes: u64) -> u64 {
+    (capacity_bytes / 100).max((capacity_bytes / 8).min(2 << 30))
+}
+
+impl Space {
+    pub fn new(dir: &Path, configured_bytes: Option<u64>) -> Result<Self> {
+        let stat = rustix::fs::statvfs(dir).map_err(std::io::Error::from)?;
+        let file_system_bytes = stat.f_blocks * stat.f_frsize;
+        let capacity_bytes = configured_bytes.unwrap_or(u64::MAX).min(file_system_bytes);
+        Ok(Self {
+            capacity_bytes,
+            pack_bytes: (slack(capacity_bytes) / 4).clamp(64 << 10, 256 << 20) as u32,
+            file_system_slack_bytes: slack(file_system_bytes),
+        })
+    }
+}
+
+impl Node {
+    /// Zero if the file system cannot say, which refuses writes.
+    fn available_bytes(&self) -> u64 {
+        rustix::fs::statvfs(&self.dir).map_or(0, |stat| stat.f_bavail * stat.f_frsize)
+    }
+
+    pub fn free_bytes(&self) -> u64 {
+        let Space { capacity_bytes, file_system_slack_bytes, .. } = self.space;
+        let used = self.packs.total_bytes() + self.index.disk_bytes();
+        let within_capacity = capacity_bytes.saturating_sub(slack(capacity_bytes) + used);
+        within_capacity.min(self.available_bytes().saturating_sub(file_system_slack_bytes))
+    }
+
+    pub fn usage(&self) -> Usage {
+        let total = self.ledger.lock().total;
+        let (index_bytes, free_bytes) = (self.index.disk_bytes(), self.free_bytes());
+        Usage {
+            chunks: total.chunks,
+            live_bytes: total.bytes,
+            disk_bytes: self.packs.total_bytes() + index_bytes,
+            index_bytes,
+            capacity_bytes: self.space.capacity_bytes,
+            free_bytes,
+            full: free_bytes < format::CHUNK_BYTES_MAX as u64,
+        }
+    }
+
+    /// Gives the ballast up if the disk is at its last bytes, and takes it back once there is room.
+    pub fn adjust_ballast(&self) {
+        let (path, available) = (self.dir.join("ballast"), self.available_bytes());
+        let result = match path.exists() {
+            true if available < BALLAST_BYTES => fs::remove_file(path),
+            false if available > 4 * BALLAST_BYTES => File::create(path).and_then(|file| {
+                Ok(rustix::fs::fallocate(
+                    file,
+                    rustix::fs::FallocateFlags::empty(),
+                    0,
+                    BALLAST_BYTES,
+                )?)
+            }),
+            _ => Ok(()),
+        };
+        if let Err(error) = result {
+            tracing::warn!(%error, "could not adjust the ballast file");
+        }
+    }
+}
