@@ -1,1 +1,19 @@
-//! A site's replicated records.
+//! A site's replicated records: a typed, transactional key-value store on Raft.
+//!
+//! Other crates define their own [`Record`] types and reach them through a [`Catalog`]. Nodes with
+//! the catalog role call [`start`]; they become voters, and replace dead ones, by themselves.
+
+mod client;
+mod dump;
+mod node;
+mod protocol;
+mod record;
+mod server;
+#[cfg(feature = "testing")]
+pub mod testing;
+
+pub use client::{Catalog, Mirror, Txn};
+pub use dump::Dump;
+pub use node::{Members, Node, NodeState, Role};
+pub use record::{CatalogError, Record, Restored};
+pub use server::{Server, StartError, bootstrap, restore, start};

@@ -1,0 +1,109 @@
+//! Telling the leader that this node is up, and hearing who else is.
+
+use std::sync::Arc;
+
+use format::Name;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use super::mirror;
+use super::route::{PATIENCE, Route};
+use crate::protocol::{HEARTBEAT_PERIOD, Heartbeat, Leader, Presence, PresenceDelta};
+use crate::{Members, Node};
+
+pub fn follow(route: Arc<Route>) -> watch::Receiver<Arc<Members>> {
+    let (sender, receiver) = watch::channel(Arc::default());
+    tokio::spawn(async move {
+        tokio::select! {
+            biased;
+            () = sender.closed() => {}
+            () = keep_fresh(&route, &sender) => {}
+        }
+    });
+    receiver
+}
+
+async fn keep_fresh(route: &Arc<Route>, members: &watch::Sender<Arc<Members>>) {
+    let mut nodes = mirror::start::<Node>(route.clone(), "").await;
+    let records = async {
+        loop {
+            let nodes_now = nodes.borrow_and_update().clone();
+            members.send_modify(|members| Arc::make_mut(members).nodes = nodes_now);
+            if nodes.changed().await.is_err() {
+                return;
+            }
+        }
+    };
+    let presence = async {
+        let mut cursor = Presence::default();
+        loop {
+            let PresenceDelta { next, changes } = route.poll(&cursor).await;
+            cursor = next;
+            members.send_if_modified(|members| {
+                let news =
+                    !members.loaded || changes.iter().any(|(name, up)| members.is_up(name) != *up);
+                if news {
+                    let members = Arc::make_mut(members);
+                    members.loaded = true;
+                    let set = Arc::make_mut(&mut members.up);
+                    for (name, up) in changes {
+                        if up {
+                            set.insert(name)
+                        } else {
+                            set.remove(&name)
+                        };
+                    }
+                }
+                news
+            });
+        }
+    };
+    // Biased, so that the records are in place before the first answer marks them loaded.
+    tokio::select! {
+        biased;
+        () = records => {}
+        () = presence => {}
+    }
+}
+
+pub async fn beat(route: Arc<Route>, name: Name) {
+    loop {
+        let leader = route.current().await;
+        tokio::select! {
+            biased;
+            () = route.changed_from(Some(&leader)) => {}
+            _ = beat_to(&route, &leader, &name) => route.doubt(&leader).await,
+        }
+    }
+}
+
+/// Returns when the connection or the leader fails. The connection carries nothing else, so that
+/// its closing means that this task has ended, and no large reply delays a beat.
+async fn beat_to(route: &Route, leader: &Leader, name: &Name) -> Option<()> {
+    let connection = answered(route, leader, route.endpoint.connect(&leader.peer)).await?.ok()?;
+    let mut beat = Heartbeat { name: name.clone(), voters_revision: 0 };
+    loop {
+        if let Some(voters) = answered(route, leader, connection.call(&beat)).await?.ok()?.ok()? {
+            beat.voters_revision = voters.revision;
+            if *route.voter_peers.borrow() != voters.peers {
+                route.voter_peers.send_replace(voters.peers.clone());
+            }
+            route.saw_voters(voters);
+        }
+        tokio::select! {
+            biased;
+            _ = connection.closed() => return None,
+            () = sleep(HEARTBEAT_PERIOD) => {}
+        }
+    }
+}
+
+/// Waits for a slow leader while looking for its successor. This is what moves a node's idle
+/// long polls away from a leader that is paused or cut off.
+async fn answered<T>(route: &Route, leader: &Leader, reply: impl Future<Output = T>) -> Option<T> {
+    tokio::select! {
+        biased;
+        reply = timeout(5 * HEARTBEAT_PERIOD, reply) => reply.ok(),
+        () = route.replaced(leader, PATIENCE) => None,
+    }
+}

@@ -1,0 +1,118 @@
+//! Following changes through long polls that carry only what changed.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use tokio::sync::watch;
+
+use super::route::Route;
+use super::transact;
+use crate::protocol::{Expired, Watch};
+use crate::record::{decode, key_of, path};
+use crate::{CatalogError, Record};
+
+/// A copy of some records, by key. See [`crate::Catalog::mirror`].
+pub type Mirror<R> = watch::Receiver<Arc<BTreeMap<String, R>>>;
+
+/// The changes under one prefix, in order.
+struct Feed {
+    route: Arc<Route>,
+    prefix: String,
+    revision: Option<u64>,
+}
+
+struct Batch {
+    /// These are all the rows, rather than the changed ones.
+    whole: bool,
+    changes: Vec<(String, Option<Bytes>)>,
+}
+
+impl Feed {
+    async fn next(&mut self) -> Batch {
+        while let Some(after) = self.revision {
+            match self.route.poll(&Watch { prefix: self.prefix.clone(), after }).await {
+                Ok(delta) => {
+                    self.revision = Some(delta.revision);
+                    if !delta.changes.is_empty() {
+                        return Batch { whole: false, changes: delta.changes };
+                    }
+                }
+                Err(Expired) => self.revision = None,
+            }
+        }
+        let prefix = &self.prefix;
+        loop {
+            let load = |tx: super::Txn| async move {
+                Ok::<_, CatalogError>((tx.list_paths(prefix).await?, tx.revision()))
+            };
+            match transact(&self.route, load).await {
+                Ok((rows, revision)) => {
+                    self.revision = revision;
+                    let changes =
+                        rows.into_iter().map(|(path, value)| (path, Some(value))).collect();
+                    return Batch { whole: true, changes };
+                }
+                Err(error) => tracing::warn!(%error, prefix, "still waiting for the catalog"),
+            }
+        }
+    }
+}
+
+pub async fn start<R>(route: Arc<Route>, prefix: &str) -> Mirror<R>
+where
+    R: Record + Clone + Send + Sync + 'static,
+{
+    let mut feed = Feed { route, prefix: path::<R>(prefix), revision: None };
+    let mut records = BTreeMap::new();
+    apply(&mut records, feed.next().await);
+    let (sender, receiver) = watch::channel(Arc::new(records));
+    tokio::spawn(async move {
+        loop {
+            tokio::select! {
+                biased;
+                () = sender.closed() => return,
+                batch = feed.next() => sender.send_modify(|records| apply(Arc::make_mut(records), batch)),
+            }
+        }
+    });
+    receiver
+}
+
+fn apply<R: Record>(records: &mut BTreeMap<String, R>, batch: Batch) {
+    if batch.whole {
+        records.retain(|key, _| {
+            let path = path::<R>(key);
+            batch.changes.binary_search_by(|(other, _)| other.cmp(&path)).is_ok()
+        });
+    }
+    for (path, value) in batch.changes {
+        match value.map(|value| decode(&path, &value)) {
+            None => drop(records.remove(&key_of::<R>(&path))),
+            Some(Ok(record)) => drop(records.insert(key_of::<R>(&path), record)),
+            // Dropping it would look like a deletion, which readers act on.
+            Some(Err(error)) => tracing::error!(%error, "keeping the last readable value"),
+        }
+    }
+}
+
+pub async fn wait<R: Record>(
+    route: &Arc<Route>,
+    key: &str,
+    mut done: impl FnMut(Option<&R>) -> bool,
+) -> Result<Option<R>, CatalogError> {
+    let path = path::<R>(key);
+    let mut feed = Feed { route: route.clone(), prefix: path.clone(), revision: None };
+    loop {
+        let batch = feed.next().await;
+        let value = match batch.changes.into_iter().find(|(changed, _)| *changed == path) {
+            Some((_, value)) => value,
+            None if batch.whole => None,
+            None => continue,
+        };
+        let record = value.map(|value| decode(&path, &value)).transpose()?;
+        if done(record.as_ref()) {
+            return Ok(record);
+        }
+    }
+}

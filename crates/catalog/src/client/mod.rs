@@ -1,0 +1,184 @@
+//! The handle through which any node reads and changes the catalog.
+
+mod members;
+mod mirror;
+mod route;
+mod txn;
+
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use format::Name;
+use rpc::{Endpoint, Peer};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+pub use self::mirror::Mirror;
+use self::route::{DEADLINE, Route};
+pub use self::txn::Txn;
+use crate::protocol::Commit;
+use crate::{CatalogError, Dump, Members, Record};
+
+const CONFLICT_PAUSE_MAX: Duration = Duration::from_millis(128);
+/// A transaction that loses every race for this long fails as unavailable.
+const CONTENTION_DEADLINE: Duration = DEADLINE.saturating_mul(3);
+
+/// A client of one site's catalog. Clones share connections and what they know of the leader.
+///
+/// Requests ride out elections and restarts for 20 seconds before they fail.
+#[derive(Clone)]
+pub struct Catalog {
+    route: Arc<Route>,
+    members: Arc<OnceLock<watch::Receiver<Arc<Members>>>>,
+}
+
+impl Catalog {
+    /// Does no I/O. `seeds` are some catalog nodes, from which the rest are learnt.
+    pub fn connect(endpoint: Endpoint, seeds: Vec<Peer>) -> Self {
+        Self { route: Arc::new(Route::new(endpoint, seeds)), members: Arc::default() }
+    }
+
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.route.endpoint
+    }
+
+    /// Sees every transaction acknowledged before the call.
+    pub async fn get<R: Record>(&self, key: &str) -> Result<Option<R>, CatalogError> {
+        self.transact(|tx| async move { tx.get(key).await }).await
+    }
+
+    /// The records whose keys start with `prefix`, in key order, at one instant during the call.
+    pub async fn list<R: Record>(&self, prefix: &str) -> Result<Vec<(String, R)>, CatalogError> {
+        self.transact(|tx| async move { tx.list(prefix).await }).await
+    }
+
+    /// Writes one record, whatever was there.
+    pub async fn put<R: Record>(&self, key: &str, record: &R) -> Result<(), CatalogError> {
+        self.transact(|tx| {
+            tx.put(key, record);
+            std::future::ready(Ok(()))
+        })
+        .await
+    }
+
+    pub async fn delete<R: Record>(&self, key: &str) -> Result<(), CatalogError> {
+        self.transact(|tx| {
+            tx.delete::<R>(key);
+            std::future::ready(Ok(()))
+        })
+        .await
+    }
+
+    /// A number above all that any client got before this call, across restores too. It costs one
+    /// write, never conflicts, and stays below 2^53.
+    pub async fn tick(&self) -> Result<u64, CatalogError> {
+        let nothing = Commit { id: self.route.random(), ..Commit::default() };
+        let revision = txn::submit(&self.route, &nothing).await?;
+        revision.ok_or(CatalogError::Unavailable)
+    }
+
+    /// Two whole tables at one instant.
+    pub async fn snapshot2<A: Record, B: Record>(
+        &self,
+    ) -> Result<(Vec<(String, A)>, Vec<(String, B)>), CatalogError> {
+        self.transact(|tx| async move { Ok((tx.list("").await?, tx.list("").await?)) }).await
+    }
+
+    /// Runs `body` as one strictly serializable transaction, again after each conflict.
+    ///
+    /// If `body` returns an error nothing is written. A body that writes nothing never conflicts.
+    /// Dropping the future is like [`CatalogError::Unknown`]: the writes happen once or not at all.
+    pub async fn transact<T, E, F, Fut>(&self, body: F) -> Result<T, E>
+    where
+        F: FnMut(Txn) -> Fut,
+        Fut: Future<Output = Result<T, E>>,
+        E: From<CatalogError>,
+    {
+        transact(&self.route, body).await
+    }
+
+    /// A copy of the records under `prefix`, kept fresh until every receiver is dropped.
+    ///
+    /// Waits, however long the catalog is away, for a first copy that is as new as the call. From
+    /// then on it may lag, but it is always a state that existed and never goes back. A change is
+    /// applied in place unless a reader still holds the `Arc`.
+    pub async fn mirror<R>(&self, prefix: &str) -> Mirror<R>
+    where
+        R: Record + Clone + Send + Sync + 'static,
+    {
+        mirror::start(self.route.clone(), prefix).await
+    }
+
+    /// Waits until the record satisfies `done`, and returns it. Has no deadline, and rides out
+    /// the catalog's absence. Looks at the present value first, and may skip short-lived ones.
+    pub async fn wait<R: Record>(
+        &self,
+        key: &str,
+        done: impl FnMut(Option<&R>) -> bool,
+    ) -> Result<Option<R>, CatalogError> {
+        mirror::wait(&self.route, key, done).await
+    }
+
+    /// The site's nodes and who is up. Empty until [`Members::is_loaded`].
+    pub fn members(&self) -> watch::Receiver<Arc<Members>> {
+        self.members.get_or_init(|| members::follow(self.route.clone())).clone()
+    }
+
+    /// [`Catalog::members`], once the catalog has answered.
+    pub async fn members_loaded(&self) -> watch::Receiver<Arc<Members>> {
+        let mut members = self.members();
+        let _ = members.wait_for(|members| members.is_loaded()).await;
+        members
+    }
+
+    /// Spawns a task that keeps `name` up until `stop`, when it goes down at once.
+    pub fn heartbeat(&self, name: Name, stop: CancellationToken) {
+        tokio::spawn(stop.run_until_cancelled_owned(members::beat(self.route.clone(), name)));
+    }
+
+    /// The current voters (at first, the seeds), kept fresh while this client sends heartbeats.
+    /// Save each new value outside the data folder, and pass it as the seeds at the next start.
+    pub fn voters(&self) -> watch::Receiver<Vec<Peer>> {
+        self.route.voter_peers.subscribe()
+    }
+
+    /// The node that led when this client last heard.
+    pub fn leader(&self) -> Option<Peer> {
+        self.route.leader.borrow().as_ref().map(|leader| leader.peer.clone())
+    }
+
+    /// Every record at one instant.
+    pub async fn backup(&self) -> Result<Dump, CatalogError> {
+        self.transact(|tx| async move {
+            let rows = tx.list_paths("").await?;
+            Dump::from_rows(tx.revision().unwrap_or(0), rows)
+        })
+        .await
+    }
+}
+
+async fn transact<T, E, F, Fut>(route: &Arc<Route>, mut body: F) -> Result<T, E>
+where
+    F: FnMut(Txn) -> Fut,
+    Fut: Future<Output = Result<T, E>>,
+    E: From<CatalogError>,
+{
+    let deadline = Instant::now() + CONTENTION_DEADLINE;
+    let mut pause = Duration::ZERO;
+    loop {
+        let tx = Txn::new(route.clone());
+        let result = body(tx.clone()).await;
+        if !tx.expired() && (result.is_err() || tx.commit().await?) {
+            return result;
+        }
+        drop(result);
+        if Instant::now() > deadline {
+            return Err(CatalogError::Unavailable.into());
+        }
+        if !pause.is_zero() {
+            sleep(Duration::from_micros((route.random() % pause.as_micros()) as u64)).await;
+        }
+        pause = (2 * pause).clamp(Duration::from_millis(2), CONFLICT_PAUSE_MAX);
+    }
+}

@@ -1,0 +1,208 @@
+//! Finding the leader, and following it when it changes.
+
+use std::sync::atomic::{AtomicU64, Ordering};
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rand::RngExt;
+use rand::rngs::StdRng;
+use rpc::{Endpoint, Method, Peer, RpcError};
+use tokio::sync::{Mutex, watch};
+use tokio::time::{Instant, sleep, timeout_at};
+
+use crate::CatalogError;
+use crate::protocol::{FIND_WAIT, Find, LONG_POLL, Leader, NotLeader, Voters};
+
+/// How long a request rides out elections and restarts before it fails.
+pub const DEADLINE: Duration = Duration::from_secs(20);
+/// A leader that takes longer may be paused or cut off, so the other voters are asked who leads.
+pub const PATIENCE: Duration = Duration::from_millis(400);
+pub const RETRY_PAUSE: Duration = Duration::from_millis(25);
+const FIND_TIMEOUT: Duration = Duration::from_secs(3);
+
+pub struct Route {
+    pub endpoint: Endpoint,
+    seeds: Vec<Peer>,
+    pub leader: watch::Sender<Option<Leader>>,
+    pub voters: watch::Sender<Voters>,
+    /// The voters as a leader last gave them. Only these are fit to save: a rolled-back node's
+    /// would undo the seeds' record of what it has forgotten.
+    pub voter_peers: watch::Sender<Vec<Peer>>,
+    searching: Mutex<()>,
+    /// The highest revision that this client has heard of.
+    revision: AtomicU64,
+    /// Transaction ids and retry jitter. Simulations seed it.
+    pub rng: parking_lot::Mutex<StdRng>,
+}
+
+impl Route {
+    pub fn new(endpoint: Endpoint, seeds: Vec<Peer>) -> Self {
+        Self {
+            endpoint,
+            voter_peers: watch::Sender::new(seeds.clone()),
+            seeds,
+            leader: watch::Sender::new(None),
+            voters: watch::Sender::new(Voters::default()),
+            searching: Mutex::new(()),
+            revision: AtomicU64::new(0),
+            rng: parking_lot::Mutex::new(rand::make_rng()),
+        }
+    }
+
+    pub fn random(&self) -> u128 {
+        self.rng.lock().random()
+    }
+
+    pub fn revision(&self) -> u64 {
+        self.revision.load(Ordering::Relaxed)
+    }
+
+    pub fn saw_revision(&self, revision: u64) {
+        self.revision.fetch_max(revision, Ordering::Relaxed);
+    }
+
+    pub fn saw_voters(&self, voters: Voters) {
+        self.voters.send_if_modified(|known| {
+            let newer = voters.revision > known.revision;
+            if newer {
+                *known = voters;
+            }
+            newer
+        });
+    }
+
+    /// Sends a request that is safe to repeat until a leader answers it.
+    pub async fn call<M, T>(&self, request: &M) -> Result<T, CatalogError>
+    where
+        M: Method<Reply = Result<T, NotLeader>>,
+    {
+        self.send(request, PATIENCE, Instant::now() + DEADLINE, &mut false).await
+    }
+
+    /// Keeps a long poll open until it is answered, however long the catalog is away.
+    pub async fn poll<M, T>(&self, request: &M) -> T
+    where
+        M: Method<Reply = Result<T, NotLeader>>,
+    {
+        loop {
+            let deadline = Instant::now() + 2 * LONG_POLL;
+            if let Ok(reply) = self.send(request, LONG_POLL + PATIENCE, deadline, &mut false).await
+            {
+                return reply;
+            }
+        }
+    }
+
+    /// Sets `unanswered` if a copy of the request may have reached a leader that did not reply.
+    pub async fn send<M, T>(
+        &self,
+        request: &M,
+        patience: Duration,
+        deadline: Instant,
+        unanswered: &mut bool,
+    ) -> Result<T, CatalogError>
+    where
+        M: Method<Reply = Result<T, NotLeader>>,
+    {
+        let attempts = async {
+            loop {
+                let leader = self.current().await;
+                let before = std::mem::replace(unanswered, true);
+                // A connection can die silently while its leader lives, so an attempt has its own limit.
+                let limit = patience + DEADLINE / 4;
+                let result = tokio::select! {
+                    biased;
+                    result = self.endpoint.call(&leader.peer, request, limit) => result,
+                    () = self.replaced(&leader, patience) => continue,
+                };
+                match result {
+                    Ok(Ok(reply)) => {
+                        *unanswered = before;
+                        return reply;
+                    }
+                    Ok(Err(NotLeader)) | Err(RpcError::Unreachable { .. }) => *unanswered = before,
+                    Err(error) => tracing::debug!(%error, method = M::NAME, "catalog call failed"),
+                }
+                self.doubt(&leader).await;
+            }
+        };
+        timeout_at(deadline, attempts).await.map_err(|_| CatalogError::Unavailable)
+    }
+
+    /// The last known leader, searching for as long as there has never been one.
+    pub async fn current(&self) -> Leader {
+        loop {
+            if let Some(leader) = self.leader.borrow().clone() {
+                return leader;
+            }
+            self.search(None).await;
+        }
+    }
+
+    /// Looks once for a successor to a leader that failed a request.
+    pub async fn doubt(&self, leader: &Leader) {
+        tokio::select! {
+            biased;
+            () = self.changed_from(Some(leader)) => {}
+            () = self.search(Some(leader)) => {}
+        }
+    }
+
+    /// Returns once another leader is known, and looks for one each time `patience` runs out.
+    pub async fn replaced(&self, leader: &Leader, patience: Duration) {
+        while tokio::time::timeout(patience, self.changed_from(Some(leader))).await.is_err() {
+            self.doubt(leader).await;
+        }
+    }
+
+    pub async fn changed_from(&self, leader: Option<&Leader>) {
+        let _ = self.leader.subscribe().wait_for(|now| now.as_ref() != leader).await;
+    }
+
+    /// Asks every known catalog node. Callers that arrive during a round share its result.
+    async fn search(&self, known: Option<&Leader>) {
+        let Ok(_round) = self.searching.try_lock() else {
+            drop(self.searching.lock().await);
+            return;
+        };
+        let started = Instant::now();
+        let mut peers = self.voters.borrow().peers.clone();
+        for peer in self.seeds.iter().chain(known.map(|leader| &leader.peer)) {
+            if !peers.contains(peer) {
+                peers.push(peer.clone());
+            }
+        }
+        let find = Find { known: known.map(|leader| leader.ballot) };
+        let ask = async |peer| (peer, self.endpoint.call(peer, &find, FIND_TIMEOUT).await);
+        let mut replies: FuturesUnordered<_> = peers.iter().map(ask).collect();
+        // Silent nodes are waited for only while nobody has answered: one of them may be the old leader.
+        let mut until = started + FIND_TIMEOUT;
+        while let Ok(Some((peer, reply))) = timeout_at(until, replies.next()).await {
+            let Ok(sighting) = reply else { continue };
+            until = until.min(Instant::now() + FIND_WAIT / 4).max(started + FIND_WAIT);
+            self.saw_voters(sighting.voters);
+            let Some(seen) = sighting.leader else { continue };
+            let confirmed = known == Some(&seen) && seen.peer.name == peer.name;
+            if self.saw_leader(seen) {
+                return;
+            }
+            if confirmed {
+                return sleep(RETRY_PAUSE).await;
+            }
+        }
+        // When every node refuses connections at once, this keeps the search from spinning.
+        tokio::time::sleep_until(started + FIND_WAIT / 4).await;
+    }
+
+    fn saw_leader(&self, seen: Leader) -> bool {
+        self.leader.send_if_modified(|known| {
+            let newer =
+                known.as_ref().is_none_or(|known| seen.ballot >= known.ballot && seen != *known);
+            if newer {
+                *known = Some(seen);
+            }
+            newer
+        })
+    }
+}

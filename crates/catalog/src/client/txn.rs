@@ -1,0 +1,247 @@
+//! Optimistic transactions.
+//!
+//! The first read fixes a revision and every later read sees that same revision, so a closure
+//! never acts on a state that did not exist. The commit lists what was read, and the voters apply
+//! it only if none of that has changed.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Bound;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use parking_lot::Mutex;
+use tokio::sync::OnceCell;
+use tokio::time::Instant;
+
+use super::route::{DEADLINE, PATIENCE, Route};
+use crate::protocol::{CHANGE_BYTES_MAX, Commit, Expired, Outcome, Page, Query, Read, Row};
+use crate::record::{decode, encode, key_of, path};
+use crate::{CatalogError, Record, Restored};
+
+/// One attempt at a transaction. Clones share it. Reads see the transaction's own writes.
+///
+/// Each read of something new is a round trip, so read many keys with [`Txn::get_many`],
+/// [`Txn::list`] or joined futures. Repeated reads, and keys under a listed prefix, are free.
+#[derive(Clone)]
+pub struct Txn(Arc<Shared>);
+
+struct Shared {
+    route: Arc<Route>,
+    revision: OnceCell<u64>,
+    seen: Mutex<Seen>,
+}
+
+#[derive(Default)]
+struct Seen {
+    rows: BTreeMap<String, Row>,
+    /// Keys read singly, whether or not they exist.
+    keys: BTreeSet<String>,
+    prefixes: BTreeSet<String>,
+    writes: BTreeMap<String, Option<Bytes>>,
+    expired: bool,
+    /// A write that could not be encoded, which fails the commit.
+    failed: Option<CatalogError>,
+}
+
+fn under<'a, V>(
+    map: &'a BTreeMap<String, V>,
+    prefix: &'a str,
+) -> impl Iterator<Item = (&'a String, &'a V)> {
+    let from = map.range::<str, _>((Bound::Included(prefix), Bound::Unbounded));
+    from.take_while(move |(key, _)| key.starts_with(prefix))
+}
+
+impl Seen {
+    fn listed(&self, key: &str) -> bool {
+        self.prefixes.iter().any(|prefix| key.starts_with(prefix))
+    }
+
+    fn knows(&self, key: &str) -> bool {
+        self.writes.contains_key(key) || self.keys.contains(key) || self.listed(key)
+    }
+
+    fn value(&self, key: &str) -> Option<&Bytes> {
+        match self.writes.get(key) {
+            Some(written) => written.as_ref(),
+            None => self.rows.get(key).map(|row| &row.value),
+        }
+    }
+}
+
+impl Txn {
+    pub(super) fn new(route: Arc<Route>) -> Self {
+        Self(Arc::new(Shared { route, revision: OnceCell::new(), seen: Mutex::default() }))
+    }
+
+    pub async fn get<R: Record>(&self, key: &str) -> Result<Option<R>, CatalogError> {
+        Ok(self.get_many(&[key]).await?.pop().flatten())
+    }
+
+    /// One round trip. The answers are in the order of `keys`.
+    pub async fn get_many<R: Record>(
+        &self,
+        keys: &[impl AsRef<str>],
+    ) -> Result<Vec<Option<R>>, CatalogError> {
+        let paths: Vec<String> = keys.iter().map(|key| path::<R>(key.as_ref())).collect();
+        let wanted: BTreeSet<String> = {
+            let seen = self.0.seen.lock();
+            paths.iter().filter(|path| !seen.knows(path)).cloned().collect()
+        };
+        if !wanted.is_empty() {
+            self.fetch(Query::Keys(wanted.iter().cloned().collect())).await?;
+        }
+        let mut seen = self.0.seen.lock();
+        seen.keys.extend(wanted);
+        paths
+            .iter()
+            .map(|path| seen.value(path).map(|value| decode(path, value)).transpose())
+            .collect()
+    }
+
+    /// The records whose keys start with `prefix`, in key order. Any change under the prefix,
+    /// a new key included, conflicts with this transaction's writes.
+    pub async fn list<R: Record>(&self, prefix: &str) -> Result<Vec<(String, R)>, CatalogError> {
+        let rows = self.list_paths(&path::<R>(prefix)).await?;
+        rows.iter().map(|(path, value)| Ok((key_of::<R>(path), decode(path, value)?))).collect()
+    }
+
+    pub fn put<R: Record>(&self, key: &str, record: &R) {
+        let path = path::<R>(key);
+        let mut seen = self.0.seen.lock();
+        match encode(&path, record) {
+            Ok(value) => drop(seen.writes.insert(path, Some(value))),
+            Err(error) => seen.failed = Some(error),
+        }
+    }
+
+    pub fn delete<R: Record>(&self, key: &str) {
+        self.0.seen.lock().writes.insert(path::<R>(key), None);
+    }
+
+    /// The next value of a counter that must never repeat, such as a fencing number.
+    ///
+    /// This is `previous + 1`, except that after a restore from a backup it jumps past every
+    /// value that the lost catalog may have given out. It stays below 2^53.
+    pub async fn next_number(&self, previous: u64) -> Result<u64, CatalogError> {
+        let restored = self.get::<Restored>(Restored::KEY).await?;
+        Ok((previous + 1).max(restored.map_or(0, |restored| restored.number_floor)))
+    }
+
+    pub(super) async fn list_paths(
+        &self,
+        prefix: &str,
+    ) -> Result<Vec<(String, Bytes)>, CatalogError> {
+        if !self.0.seen.lock().listed(prefix) {
+            self.fetch(Query::Prefix { prefix: prefix.to_owned(), after: None }).await?;
+            self.0.seen.lock().prefixes.insert(prefix.to_owned());
+        }
+        let seen = self.0.seen.lock();
+        let stored = under(&seen.rows, prefix).map(|(key, _)| key);
+        let keys: BTreeSet<&String> =
+            stored.chain(under(&seen.writes, prefix).map(|(key, _)| key)).collect();
+        Ok(keys
+            .into_iter()
+            .filter_map(|key| Some((key.clone(), seen.value(key)?.clone())))
+            .collect())
+    }
+
+    /// The revision that reads see, once there has been one.
+    pub(super) fn revision(&self) -> Option<u64> {
+        self.0.revision.get().copied()
+    }
+
+    /// Whether the attempt outlived the leader's history, so that its result means nothing.
+    pub(super) fn expired(&self) -> bool {
+        self.0.seen.lock().expired
+    }
+
+    async fn fetch(&self, mut query: Query) -> Result<(), CatalogError> {
+        loop {
+            let page = self.page(query.clone()).await?;
+            let last = page.rows.last().filter(|_| page.more).map(|(key, _)| key.clone());
+            self.0.seen.lock().rows.extend(page.rows);
+            let Some(last) = last else { return Ok(()) };
+            match &mut query {
+                Query::Keys(keys) => keys.retain(|key| *key > last),
+                Query::Prefix { after, .. } => *after = Some(last),
+            }
+        }
+    }
+
+    /// Reads that race the first one wait for it to fix the revision.
+    async fn page(&self, query: Query) -> Result<Page, CatalogError> {
+        let mut first = None;
+        let fix = async {
+            let page = first.insert(self.read(None, query.clone()).await?);
+            self.0.route.saw_revision(page.revision);
+            Ok::<_, CatalogError>(page.revision)
+        };
+        let revision = *self.0.revision.get_or_try_init(|| fix).await?;
+        match first {
+            Some(page) => Ok(page),
+            None => self.read(Some(revision), query).await,
+        }
+    }
+
+    async fn read(&self, at: Option<u64>, query: Query) -> Result<Page, CatalogError> {
+        self.0.route.call(&Read { at, query }).await?.map_err(|Expired| {
+            self.0.seen.lock().expired = true;
+            CatalogError::Unavailable
+        })
+    }
+
+    /// Returns false if nothing was applied and the transaction should run again.
+    pub(super) async fn commit(&self) -> Result<bool, CatalogError> {
+        let Some(commit) = self.change()? else { return Ok(true) };
+        Ok(submit(&self.0.route, &commit).await?.is_some())
+    }
+
+    fn change(&self) -> Result<Option<Commit>, CatalogError> {
+        let seen = self.0.seen.lock();
+        if let Some(error) = &seen.failed {
+            return Err(error.clone());
+        }
+        if seen.writes.is_empty() {
+            return Ok(None);
+        }
+        let version = |key: &String| (key.clone(), seen.rows.get(key).map(|row| row.version));
+        let count = |prefix: &String| (prefix.clone(), under(&seen.rows, prefix).count() as u64);
+        let commit = Commit {
+            id: self.0.route.random(),
+            base: self.revision().unwrap_or_else(|| self.0.route.revision()),
+            keys: seen.keys.iter().map(version).collect(),
+            prefixes: seen.prefixes.iter().map(count).collect(),
+            writes: seen.writes.iter().map(|(key, value)| (key.clone(), value.clone())).collect(),
+        };
+        match commit.bytes() {
+            bytes if bytes > CHANGE_BYTES_MAX => {
+                Err(CatalogError::TooLarge { bytes, bytes_max: CHANGE_BYTES_MAX })
+            }
+            _ => Ok(Some(commit)),
+        }
+    }
+}
+
+/// Sends copies until one is answered. Returns a revision that holds the writes, if they applied.
+pub async fn submit(route: &Route, commit: &Commit) -> Result<Option<u64>, CatalogError> {
+    let deadline = Instant::now() + DEADLINE;
+    let mut unanswered = false;
+    loop {
+        let (outcome, revision) =
+            match route.send(commit, PATIENCE, deadline, &mut unanswered).await {
+                Ok(Some(answer)) => answer,
+                Ok(None) => {
+                    unanswered = true;
+                    continue;
+                }
+                Err(_) if unanswered => return Err(CatalogError::Unknown),
+                Err(error) => return Err(error),
+            };
+        route.saw_revision(revision);
+        return match outcome {
+            Outcome::Applied => Ok(Some(revision)),
+            Outcome::Forgotten if unanswered => Err(CatalogError::Unknown),
+            Outcome::Conflict | Outcome::Forgotten => Ok(None),
+        };
+    }
+}

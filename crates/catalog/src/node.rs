@@ -1,0 +1,113 @@
+//! The nodes of a site.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use format::Name;
+use rpc::Peer;
+use serde::{Deserialize, Serialize};
+
+use crate::Record;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Role {
+    Storage,
+    Catalog,
+    Link,
+    Host,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum NodeState {
+    #[default]
+    Active,
+    /// Down on purpose and coming back, so it keeps its data and its vote.
+    Maintenance,
+    /// Leaving, so it hands its data and its vote to others.
+    Draining,
+}
+
+/// A node's record, keyed by its name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Node {
+    pub name: Name,
+    pub address: String,
+    #[serde(default)]
+    pub wan_address: Option<String>,
+    #[serde(default)]
+    pub api_address: Option<String>,
+    pub roles: BTreeSet<Role>,
+    /// Empty when not given.
+    #[serde(default)]
+    pub rack: String,
+    /// This node's share of the site's data, relative to the others'.
+    pub weight: u32,
+    #[serde(default)]
+    pub state: NodeState,
+}
+
+impl Record for Node {
+    const TABLE: &'static str = "node";
+}
+
+impl Node {
+    /// An active node of weight 1 with no rack.
+    pub fn new(peer: Peer, roles: impl IntoIterator<Item = Role>) -> Self {
+        Self {
+            name: peer.name,
+            address: peer.address,
+            wan_address: None,
+            api_address: None,
+            roles: roles.into_iter().collect(),
+            rack: String::new(),
+            weight: 1,
+            state: NodeState::Active,
+        }
+    }
+
+    pub fn peer(&self) -> Peer {
+        Peer { name: self.name.clone(), address: self.address.clone() }
+    }
+
+    pub fn has(&self, role: Role) -> bool {
+        self.roles.contains(&role)
+    }
+}
+
+/// The site's nodes and which of them are up. Being up is a hint: no promise may rest on it.
+#[derive(Clone, Debug, Default)]
+pub struct Members {
+    pub(crate) nodes: Arc<BTreeMap<String, Node>>,
+    pub(crate) up: Arc<BTreeSet<Name>>,
+    pub(crate) loaded: bool,
+}
+
+impl Members {
+    /// False, with no nodes, until the catalog has answered once.
+    pub fn is_loaded(&self) -> bool {
+        self.loaded
+    }
+
+    /// In order of name.
+    pub fn nodes(&self) -> impl Iterator<Item = &Node> {
+        self.nodes.values()
+    }
+
+    pub fn get(&self, name: &Name) -> Option<&Node> {
+        self.nodes.get(name.as_str())
+    }
+
+    pub fn is_up(&self, name: &Name) -> bool {
+        self.up.contains(name)
+    }
+
+    pub fn with_role(&self, role: Role) -> impl Iterator<Item = &Node> {
+        self.nodes().filter(move |node| node.has(role))
+    }
+
+    pub fn up_with_role(&self, role: Role) -> impl Iterator<Item = &Node> {
+        self.with_role(role).filter(|node| self.is_up(&node.name))
+    }
+}

@@ -1,0 +1,195 @@
+//! What clients and voters say to each other.
+//!
+//! A *revision* is the index of a Raft entry, and names the catalog's state just after it.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use format::Name;
+use rpc::{Method, Peer};
+use serde::{Deserialize, Serialize};
+
+/// A reply stops growing past this, and the client asks for the rest.
+pub const PAGE_BYTES: usize = 4 << 20;
+/// The most that one transaction may read-check and write.
+pub const CHANGE_BYTES_MAX: usize = 16 << 20;
+/// How long the leader keeps a long poll that has no news.
+pub const LONG_POLL: Duration = Duration::from_secs(15);
+/// How long a follower keeps a [`Find`] while it knows no newer leader.
+pub const FIND_WAIT: Duration = Duration::from_millis(400);
+pub const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
+
+/// One candidate's campaign, and its time as leader if it wins. Later ballots overrule earlier ones.
+#[derive(
+    Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize,
+)]
+pub struct Ballot {
+    pub term: u64,
+    pub candidate: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leader {
+    pub ballot: Ballot,
+    pub peer: Peer,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Voters {
+    /// When this set was chosen; the highest is the newest.
+    pub revision: u64,
+    pub peers: Vec<Peer>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Row {
+    /// The revision that last wrote it.
+    pub version: u64,
+    pub value: Bytes,
+}
+
+/// The request had no effect. Find the leader and send it again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct NotLeader;
+
+/// The revision asked for is older than the history that the leader keeps.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Expired;
+
+/// Asks any catalog node who leads. The leader answers at once; others wait for a newer ballot.
+#[derive(Serialize, Deserialize)]
+pub struct Find {
+    pub known: Option<Ballot>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sighting {
+    pub leader: Option<Leader>,
+    pub voters: Voters,
+}
+
+impl Method for Find {
+    const NAME: &'static str = "catalog.find.v1";
+    type Reply = Sighting;
+}
+
+/// Reads at revision `at`, or else at one that includes every transaction acknowledged so far.
+#[derive(Serialize, Deserialize)]
+pub struct Read {
+    pub at: Option<u64>,
+    pub query: Query,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub enum Query {
+    /// In ascending order.
+    Keys(Vec<String>),
+    Prefix {
+        prefix: String,
+        after: Option<String>,
+    },
+}
+
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Page {
+    pub revision: u64,
+    /// In key order, and only those that exist.
+    pub rows: Vec<(String, Row)>,
+    /// Keys after the last row were left out.
+    pub more: bool,
+}
+
+impl Method for Read {
+    const NAME: &'static str = "catalog.read.v1";
+    type Reply = Result<Result<Page, Expired>, NotLeader>;
+}
+
+/// A transaction: applied if all that it read is unchanged. This is also the stored log entry.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Commit {
+    pub id: u128,
+    /// A revision from before this was first sent. Any earlier copy was applied after it.
+    pub base: u64,
+    /// Each key's version, or `None` if it was absent.
+    pub keys: Vec<(String, Option<u64>)>,
+    /// Each prefix's count of rows at `base`.
+    pub prefixes: Vec<(String, u64)>,
+    /// `None` deletes.
+    pub writes: Vec<(String, Option<Bytes>)>,
+}
+
+impl Commit {
+    pub fn bytes(&self) -> usize {
+        let checks =
+            self.keys.iter().map(|(key, _)| key).chain(self.prefixes.iter().map(|(key, _)| key));
+        let writes =
+            self.writes.iter().map(|(key, value)| key.len() + value.as_ref().map_or(0, Bytes::len));
+        checks.map(String::len).chain(writes).map(|bytes| bytes + 16).sum()
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Outcome {
+    Applied,
+    /// No copy of this transaction was or ever will be applied.
+    Conflict,
+    /// This copy was not applied, and the catalog no longer remembers whether an earlier one was.
+    Forgotten,
+}
+
+impl Method for Commit {
+    const NAME: &'static str = "catalog.commit.v1";
+    /// With the entry's revision. `None` if the leader lost its place after logging the entry.
+    type Reply = Result<Option<(Outcome, u64)>, NotLeader>;
+}
+
+/// A long poll for changes under a prefix.
+#[derive(Serialize, Deserialize)]
+pub struct Watch {
+    pub prefix: String,
+    pub after: u64,
+}
+
+/// The latest value of each key that changed.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delta {
+    pub revision: u64,
+    pub changes: Vec<(String, Option<Bytes>)>,
+}
+
+impl Method for Watch {
+    const NAME: &'static str = "catalog.watch.v1";
+    type Reply = Result<Result<Delta, Expired>, NotLeader>;
+}
+
+/// The node is up until these stop or their connection closes.
+#[derive(Serialize, Deserialize)]
+pub struct Heartbeat {
+    pub name: Name,
+    pub voters_revision: u64,
+}
+
+impl Method for Heartbeat {
+    const NAME: &'static str = "catalog.heartbeat.v1";
+    /// The voters, if the sender's are out of date.
+    type Reply = Result<Option<Voters>, NotLeader>;
+}
+
+/// A long poll for nodes going up and down.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Presence {
+    pub ballot: Ballot,
+    pub after: u64,
+}
+
+/// A node that is not named keeps its last state, so a new leader's ignorance changes nothing.
+#[derive(Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct PresenceDelta {
+    pub next: Presence,
+    pub changes: Vec<(Name, bool)>,
+}
+
+impl Method for Presence {
+    const NAME: &'static str = "catalog.presence.v1";
+    type Reply = Result<PresenceDelta, NotLeader>;
+}

@@ -1,0 +1,71 @@
+//! Typed records, and how they map to the keys and JSON values that voters store.
+
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// A value stored in the catalog as JSON. Add fields with `#[serde(default)]`.
+pub trait Record: Serialize + DeserializeOwned {
+    /// The table's name: unique to this type, and without a `/`.
+    const TABLE: &'static str;
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum CatalogError {
+    /// Nothing was changed, so trying again is safe.
+    #[error(
+        "the catalog did not answer and nothing was changed; \
+         check that most catalog nodes are running and reachable, then try again"
+    )]
+    Unavailable,
+    /// The transaction may have been applied, or may still be, but at most once.
+    #[error(
+        "the catalog stopped answering and the change may or may not have been made; \
+         check that most catalog nodes are running, then look before trying again"
+    )]
+    Unknown,
+    #[error("the change is {bytes} bytes and the catalog takes at most {bytes_max}; split it up")]
+    TooLarge { bytes: usize, bytes_max: usize },
+    #[error(
+        "catalog record {key} is not in a form that this release understands ({cause}); \
+         upgrade this node if others run a newer release"
+    )]
+    Malformed { key: String, cause: String },
+}
+
+/// Present once a catalog has been restored from a backup, under the key [`Restored::KEY`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restored {
+    /// Above every counter (fencing number, generation, version) that the lost catalog gave out.
+    pub number_floor: u64,
+}
+
+impl Restored {
+    pub const KEY: &'static str = "last";
+}
+
+impl Record for Restored {
+    const TABLE: &'static str = "restored";
+}
+
+/// All tables share one ordered key space, so a table or a prefix of it is one range.
+pub(crate) fn path<R: Record>(key: &str) -> String {
+    debug_assert!(!R::TABLE.contains('/'), "a table's name cannot hold a slash");
+    format!("{}/{key}", R::TABLE)
+}
+
+pub(crate) fn key_of<R: Record>(path: &str) -> String {
+    path[R::TABLE.len() + 1..].to_owned()
+}
+
+pub(crate) fn encode<R: Record>(path: &str, record: &R) -> Result<Bytes, CatalogError> {
+    serde_json::to_vec(record).map(Bytes::from).map_err(|error| malformed(path, error))
+}
+
+pub(crate) fn decode<R: Record>(path: &str, value: &[u8]) -> Result<R, CatalogError> {
+    serde_json::from_slice(value).map_err(|error| malformed(path, error))
+}
+
+fn malformed(path: &str, error: serde_json::Error) -> CatalogError {
+    CatalogError::Malformed { key: path.to_owned(), cause: error.to_string() }
+}
