@@ -18,6 +18,7 @@ pub use fingerprint::Fingerprint;
 pub use leaf::{Extent, Leaf};
 pub use name::{BadName, Name};
 pub use page::{Branch, Malformed, Page};
+pub use profile::Profile;
 pub use root::{PageRef, Root};
 
 /// The unit that chunks are made of, and that zeros are detected in.
