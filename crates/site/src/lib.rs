@@ -1,1 +1,41 @@
 //! Placement, replication and repair inside a site.
+//!
+//! A fingerprint falls in a [`Partition`], and the [`Layout`] gives each partition three storage
+//! nodes. A [`Site`] writes to all three, returns on two, and reads from any. Storage nodes
+//! ([`serve`]) make up missing copies among themselves. `docs/placement.md` has the reasoning.
+
+mod admin;
+mod balance;
+mod client;
+mod health;
+mod layout;
+mod metrics;
+mod plan;
+mod records;
+mod storage;
+#[cfg(feature = "testing")]
+pub mod testing;
+mod wire;
+
+pub use admin::AdminError;
+pub use client::{Site, StorageNode, Writer};
+pub use health::{Health, NodeHealth, State};
+pub use layout::{COPIES, Layout, Member, PARTITIONS, Partition};
+pub use plan::Settings;
+pub use records::{Generation, Hold, HoldError, HoldRecord, Pin};
+pub use storage::{Standing, Storage, serve, serve_with};
+
+/// Runs disk or CPU work off the async threads. It starts at once and cannot be cancelled.
+fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> impl Future<Output = T> {
+    let task = tokio::task::spawn_blocking(work);
+    async {
+        match task.await.map_err(tokio::task::JoinError::try_into_panic) {
+            Ok(value) => value,
+            Err(Ok(panic)) => std::panic::resume_unwind(panic),
+            // The runtime is shutting down, and is about to drop this task too.
+            Err(Err(_)) => std::future::pending().await,
+        }
+    }
+}

@@ -1,0 +1,128 @@
+//! What an operator does to a node.
+
+use catalog::{CatalogError, Node, NodeState, Role, Txn};
+use format::Name;
+
+use crate::Site;
+use crate::health::NodeHealth;
+use crate::layout::{COPIES, Layout};
+
+#[derive(Debug, thiserror::Error)]
+pub enum AdminError {
+    #[error("the site has no node called {0}; `status` lists them")]
+    NoSuchNode(Name),
+    /// The text gives the reason and the next step.
+    #[error("{0}")]
+    Refused(String),
+    #[error(transparent)]
+    Catalog(#[from] CatalogError),
+}
+
+impl Site {
+    /// Starts moving the node's data to the others. It is done when [`NodeHealth::partitions`] is zero.
+    pub async fn drain(&self, name: &Name) -> Result<(), AdminError> {
+        let drain = |tx: Txn| async move {
+            let nodes = tx.list::<Node>("").await?;
+            let node = record(&tx, name).await?;
+            let takes = |node: &Node| {
+                node.has(Role::Storage) && node.state != NodeState::Draining && node.weight > 0
+            };
+            let others =
+                nodes.iter().filter(|(_, other)| other.name != *name && takes(other)).count();
+            if node.has(Role::Storage) && others < COPIES {
+                return Err(AdminError::Refused(format!(
+                    "draining {name} would leave {others} storage nodes for {COPIES} copies; join another node first"
+                )));
+            }
+            tx.put(name, &Node { state: NodeState::Draining, ..node });
+            Ok(())
+        };
+        self.catalog().transact(drain).await
+    }
+
+    /// A node in maintenance keeps its data however long it is down. Turning it off also calls off a drain.
+    pub async fn set_maintenance(&self, name: &Name, on: bool) -> Result<(), AdminError> {
+        let state = if on { NodeState::Maintenance } else { NodeState::Active };
+        let set = |tx: Txn| async move {
+            tx.put(name, &Node { state, ..record(&tx, name).await? });
+            Ok(())
+        };
+        self.catalog().transact(set).await
+    }
+
+    /// Forgets a node that has been drained or replaced. With `force` it forgets one that still owns
+    /// partitions: its copies stop counting at once, and are made again from the others.
+    pub async fn remove(&self, name: &Name, force: bool) -> Result<(), AdminError> {
+        let remove = |tx: Txn| async move {
+            let (nodes, layout) =
+                futures::try_join!(tx.list::<Node>(""), tx.get::<Layout>(Layout::KEY))?;
+            let node = record(&tx, name).await?;
+            for role in [Role::Catalog, Role::Storage].into_iter().filter(|&role| node.has(role)) {
+                if !nodes.iter().any(|(_, other)| other.name != *name && other.has(role)) {
+                    let role = format!("{role:?}").to_lowercase();
+                    return Err(AdminError::Refused(format!(
+                        "{name} is the only {role} node; join another first"
+                    )));
+                }
+            }
+            if !force && layout.is_some_and(|layout| layout.position(name).is_some()) {
+                return Err(AdminError::Refused(format!(
+                    "{name} still keeps data; drain it and wait for that to finish, or use --force if it is lost for good"
+                )));
+            }
+            tx.delete::<Node>(name);
+            Ok(())
+        };
+        self.catalog().transact(remove).await
+    }
+
+    /// Succeeds if the site would go on reading and writing, with two copies of everything, were the node stopped now.
+    pub async fn ok_to_stop(&self, name: &Name) -> Result<(), AdminError> {
+        let (layout, health) = self.survey().await?;
+        let find = |name: &Name| health.nodes.iter().find(|node| node.name == *name);
+        let node = find(name).ok_or_else(|| AdminError::NoSuchNode(name.clone()))?;
+        let refuse = |reason: String| {
+            Err(AdminError::Refused(format!("it is not safe to stop {name}: {reason}")))
+        };
+
+        let voters = self.catalog().voters().borrow().clone();
+        let left = voters
+            .iter()
+            .filter(|voter| voter.name != *name && find(&voter.name).is_some_and(|node| node.up))
+            .count();
+        if voters.iter().any(|voter| voter.name == *name) && left * 2 <= voters.len() {
+            return refuse(format!(
+                "only {left} of {} catalog voters would be up; start or join others",
+                voters.len()
+            ));
+        }
+
+        let Some(layout) = layout else { return Ok(()) };
+        let is_whole = |node: &NodeHealth| {
+            node.up && !node.catching_up && node.repair_chunks + node.repair_partitions == 0
+        };
+        for partition in layout.held_by(name) {
+            if layout.owners(partition).len() < COPIES {
+                return refuse(format!(
+                    "some chunks have fewer than {COPIES} copies; join more nodes, or wait for repair"
+                ));
+            }
+            // What others owe a node that is down is no reason to keep it so.
+            let is_fit = |other: &NodeHealth| {
+                if node.up { is_whole(other) } else { other.up && !other.catching_up }
+            };
+            if let Some(other) = layout.holders(partition).find(|&other| {
+                !find(other).is_some_and(|found| other == name && !node.up || is_fit(found))
+            }) {
+                return refuse(format!(
+                    "{other}, which keeps some of the same chunks, is down or repairing; wait until `status` is healthy"
+                ));
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn record(tx: &Txn, name: &Name) -> Result<Node, AdminError> {
+    tx.get::<Node>(name).await?.ok_or_else(|| AdminError::NoSuchNode(name.clone()))
+}

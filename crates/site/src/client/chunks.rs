@@ -1,0 +1,213 @@
+//! Storing, confirming and reading chunks.
+//!
+//! Every method takes a batch of any size, in which fingerprints may repeat, and is safe to cancel.
+
+use async_trait::async_trait;
+use format::{Chunk, Fingerprint, Packed};
+use futures::{StreamExt, TryStreamExt, stream};
+use tree::{ChunkSink, ChunkSource, ReadError, WriteError};
+
+use super::Site;
+use super::ballot::{Goal, Verdict};
+use super::remote::INLINE_BYTES_MAX;
+use super::round::{Item, settle};
+use crate::records::Hold;
+use crate::wire::Question;
+
+/// A large call is worked through in windows, so that its memory and its share of the queues are bounded.
+const WINDOWS_AT_ONCE: usize = 4;
+const WINDOW_CHUNKS: usize = 256;
+const WINDOW_FINGERPRINTS: usize = 8192;
+/// Chunks that one thread compresses at a time.
+const PACK_CHUNKS: usize = 32;
+/// Each attempt to copy a chunk to more nodes can be undone only by one more failure.
+const REPAIRS_MAX: usize = 4;
+
+impl Site {
+    /// Sends the chunks to all their holders, and returns once two have synced each, stamped `floor` or later.
+    pub async fn put(&self, chunks: Vec<Chunk>, floor: u64) -> Result<(), WriteError> {
+        let windows: Vec<_> =
+            chunks.chunks(WINDOW_CHUNKS).map(|window| self.put_window(window, floor)).collect();
+        stream::iter(windows).buffer_unordered(WINDOWS_AT_ONCE).try_collect().await
+    }
+
+    /// As [`Site::put`], for chunks that the caller has verified against their fingerprints. Nodes do not.
+    pub async fn put_packed(
+        &self,
+        chunks: Vec<(Fingerprint, Packed)>,
+        floor: u64,
+    ) -> Result<(), WriteError> {
+        let mut items: Vec<Item> =
+            chunks.into_iter().map(|(id, packed)| item(id, Question::Put(floor, packed))).collect();
+        self.settle_in_windows(Goal::Store, &mut items).await
+    }
+
+    async fn put_window(&self, chunks: &[Chunk], floor: u64) -> Result<(), WriteError> {
+        let pack = move |chunks: &[Chunk]| -> Vec<Item> {
+            chunks
+                .iter()
+                .map(|chunk| item(chunk.id(), Question::Put(floor, chunk.pack())))
+                .collect()
+        };
+        let mut items =
+            if chunks.iter().map(|chunk| chunk.bytes().len()).sum::<usize>() <= INLINE_BYTES_MAX {
+                pack(chunks)
+            } else {
+                let parts = chunks
+                    .chunks(PACK_CHUNKS)
+                    .map(<[Chunk]>::to_vec)
+                    .map(|part| crate::blocking(move || pack(&part)));
+                futures::future::join_all(parts).await.into_iter().flatten().collect()
+            };
+        settle(self, Goal::Store, &mut items).await
+    }
+
+    /// True means two durable copies stamped `floor` or later, raised or copied inside the site if need be.
+    /// False means that the chunk was never confirmed, or that no good copy is left.
+    pub async fn have(&self, ids: &[Fingerprint], floor: u64) -> Result<Vec<bool>, WriteError> {
+        self.confirm(ids, Question::Have(floor), floor).await
+    }
+
+    /// Records on two copies that everything below these stored pages is stamped `floor` or later.
+    pub async fn seal(&self, pages: &[Fingerprint], floor: u64) -> Result<(), WriteError> {
+        let sealed = self.confirm(pages, Question::Seal(floor), floor).await?;
+        match sealed.iter().position(|sealed| !sealed) {
+            Some(at) => Err(WriteError::Unavailable(format!(
+                "page {} is not stored, so it cannot be sealed",
+                pages[at]
+            ))),
+            None => Ok(()),
+        }
+    }
+
+    /// True means a seal stamped `floor` or later on two copies.
+    pub async fn sealed(&self, pages: &[Fingerprint], floor: u64) -> Result<Vec<bool>, WriteError> {
+        let items = self.ask(Goal::Probe, pages, Question::Sealed(floor)).await?;
+        Ok(items.iter().map(|item| item.verdict == Some(Verdict::Yes)).collect())
+    }
+
+    /// Reads and verifies each chunk from one of its copies, trying another if that is slow or bad.
+    /// None is as certain as a false from [`Site::have`].
+    pub async fn find(&self, ids: &[Fingerprint]) -> Result<Vec<Option<Chunk>>, ReadError> {
+        let items = self.ask(Goal::Read, ids, Question::Read).await.map_err(unavailable)?;
+        Ok(items.into_iter().map(|item| Some(item.found?.0)).collect())
+    }
+
+    /// As [`Site::find`], but returns the stored form, having verified it.
+    pub async fn find_packed(&self, ids: &[Fingerprint]) -> Result<Vec<Option<Packed>>, ReadError> {
+        let items = self.ask(Goal::Read, ids, Question::Read).await.map_err(unavailable)?;
+        Ok(items.into_iter().map(|item| Some(item.found?.1)).collect())
+    }
+
+    /// Has every live holder read and hash its copy, and counts the good ones. Bad ones are then repaired.
+    pub async fn copies(&self, ids: &[Fingerprint]) -> Result<Vec<u8>, ReadError> {
+        let items = self.ask(Goal::Count, ids, Question::Check).await.map_err(unavailable)?;
+        Ok(items
+            .iter()
+            .map(|item| if let Some(Verdict::Counted(copies)) = item.verdict { copies } else { 0 })
+            .collect())
+    }
+
+    /// A sink that stores and seals at the hold's floor.
+    pub fn writer(&self, hold: &Hold) -> Writer {
+        Writer { site: self.clone(), floor: hold.floor }
+    }
+
+    async fn ask(
+        &self,
+        goal: Goal,
+        ids: &[Fingerprint],
+        question: Question,
+    ) -> Result<Vec<Item>, WriteError> {
+        let mut items: Vec<Item> = ids.iter().map(|&id| item(id, question.clone())).collect();
+        self.settle_in_windows(goal, &mut items).await?;
+        Ok(items)
+    }
+
+    async fn settle_in_windows(&self, goal: Goal, items: &mut [Item]) -> Result<(), WriteError> {
+        let window = if matches!(goal, Goal::Confirm | Goal::Probe) {
+            WINDOW_FINGERPRINTS
+        } else {
+            WINDOW_CHUNKS
+        };
+        let windows: Vec<_> =
+            items.chunks_mut(window).map(|items| settle(self, goal, items)).collect();
+        stream::iter(windows).buffer_unordered(WINDOWS_AT_ONCE).try_collect().await
+    }
+
+    /// Gets a quorum to say yes, first copying any chunk that too few of the answering holders have.
+    async fn confirm(
+        &self,
+        ids: &[Fingerprint],
+        question: Question,
+        floor: u64,
+    ) -> Result<Vec<bool>, WriteError> {
+        let mut confirmed = vec![false; ids.len()];
+        let mut open: Vec<usize> = (0..ids.len()).collect();
+        for _ in 0..REPAIRS_MAX {
+            let asked: Vec<Fingerprint> = open.iter().map(|&at| ids[at]).collect();
+            let items = self.ask(Goal::Confirm, &asked, question.clone()).await?;
+            let mut short = Vec::new();
+            for (at, item) in open.drain(..).zip(items) {
+                confirmed[at] = item.verdict == Some(Verdict::Yes);
+                short.extend((item.verdict == Some(Verdict::Short)).then_some(at));
+            }
+            for part in short.chunks(WINDOW_CHUNKS * WINDOWS_AT_ONCE) {
+                let wanted: Vec<Fingerprint> = part.iter().map(|&at| ids[at]).collect();
+                let found = self.ask(Goal::Read, &wanted, Question::Read).await?;
+                open.extend(
+                    part.iter()
+                        .zip(&found)
+                        .filter(|(_, item)| item.found.is_some())
+                        .map(|(&at, _)| at),
+                );
+                self.put_packed(
+                    found.into_iter().filter_map(|item| Some((item.id, item.found?.1))).collect(),
+                    floor,
+                )
+                .await?;
+            }
+            if open.is_empty() {
+                return Ok(confirmed);
+            }
+        }
+        Err(WriteError::Unavailable(format!(
+            "storage nodes keep losing chunk {}; look at their logs",
+            ids[open[0]]
+        )))
+    }
+}
+
+fn item(id: Fingerprint, question: Question) -> Item {
+    Item { id, question, verdict: None, found: None }
+}
+
+fn unavailable(error: WriteError) -> ReadError {
+    ReadError::Unavailable(error.to_string())
+}
+
+#[async_trait]
+impl ChunkSource for Site {
+    async fn get(&self, ids: &[Fingerprint]) -> Result<Vec<Chunk>, ReadError> {
+        let found = self.find(ids).await?;
+        ids.iter().zip(found).map(|(&id, chunk)| chunk.ok_or(ReadError::Missing(id))).collect()
+    }
+}
+
+/// Made by [`Site::writer`].
+#[derive(Clone)]
+pub struct Writer {
+    site: Site,
+    floor: u64,
+}
+
+#[async_trait]
+impl ChunkSink for Writer {
+    async fn put(&self, chunks: Vec<Chunk>) -> Result<(), WriteError> {
+        self.site.put(chunks, self.floor).await
+    }
+
+    async fn seal(&self, pages: &[Fingerprint]) -> Result<(), WriteError> {
+        self.site.seal(pages, self.floor).await
+    }
+}

@@ -1,0 +1,223 @@
+//! The handle through which any node uses its site's storage.
+
+mod ballot;
+mod chunks;
+mod remote;
+mod round;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use catalog::{Catalog, CatalogError, Members, NodeState, Role};
+use format::{Fingerprint, Name};
+use rpc::{Endpoint, Peer};
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout_at};
+use tree::ReadError;
+
+pub use self::chunks::Writer;
+use self::remote::{Dialer, Remote};
+use crate::layout::{Layout, Partition};
+use crate::records::Hold;
+use crate::wire::Version;
+
+const PATIENCE: Duration = Duration::from_secs(20);
+
+/// A client of one site. Clones share their queues, so make one for each process.
+#[derive(Clone)]
+pub struct Site {
+    shared: Arc<Shared>,
+    urgent: bool,
+    patience: Duration,
+}
+
+struct Shared {
+    catalog: Catalog,
+    dialer: Arc<Dialer>,
+    /// None until the site has a layout.
+    views: watch::Receiver<Option<Arc<View>>>,
+}
+
+/// A layout, with a way to reach each of its members.
+pub(crate) struct View {
+    pub layout: Arc<Layout>,
+    /// In the order of the layout's members.
+    pub remotes: Vec<Arc<Remote>>,
+}
+
+impl View {
+    pub fn remote(&self, name: &Name) -> Option<&Arc<Remote>> {
+        self.layout.position(name).map(|member| &self.remotes[member])
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct StorageNode {
+    pub peer: Peer,
+    /// Empty when not given.
+    pub rack: String,
+    /// A hint only.
+    pub up: bool,
+    pub state: NodeState,
+}
+
+impl Site {
+    /// Returns at once. Calls made before the layout has been read wait for it.
+    pub fn connect(catalog: Catalog, endpoint: Endpoint) -> Self {
+        let dialer = Arc::new(Dialer::new(endpoint));
+        let (publish, views) = watch::channel(None);
+        tokio::spawn(follow(catalog.clone(), Arc::clone(&dialer), publish));
+        Self {
+            shared: Arc::new(Shared { catalog, dialer, views }),
+            urgent: true,
+            patience: PATIENCE,
+        }
+    }
+
+    /// A handle for work that no guest is waiting on. It has queues and connections of its own.
+    pub fn bulk(&self) -> Self {
+        Self { urgent: false, ..self.clone() }
+    }
+
+    /// A handle whose calls fail after this long without progress, instead of 20 seconds.
+    pub fn with_patience(&self, patience: Duration) -> Self {
+        Self { patience, ..self.clone() }
+    }
+
+    pub fn catalog(&self) -> &Catalog {
+        &self.shared.catalog
+    }
+
+    pub fn endpoint(&self) -> &Endpoint {
+        &self.shared.dialer.endpoint
+    }
+
+    /// [`Hold::open`] in a transaction of its own.
+    pub async fn open_hold(&self, id: &str, purpose: &str) -> Result<Hold, CatalogError> {
+        self.catalog().transact(|tx| async move { Hold::open(&tx, id, purpose).await }).await
+    }
+
+    /// [`Hold::close`] in a transaction of its own.
+    pub async fn close_hold(&self, hold: &Hold) -> Result<(), CatalogError> {
+        let close = |tx| async move {
+            hold.close(&tx);
+            Ok(())
+        };
+        self.catalog().transact(close).await
+    }
+
+    /// The newest layout that this process has heard of.
+    pub async fn layout(&self) -> Result<Arc<Layout>, ReadError> {
+        Ok(Arc::clone(&self.any_view().await?.layout))
+    }
+
+    /// The layout as the catalog has it now. None until a storage node has started.
+    pub async fn fresh_layout(&self) -> Result<Option<Layout>, CatalogError> {
+        self.catalog().get::<Layout>(Layout::KEY).await
+    }
+
+    /// The addresses of a partition's owners and of the nodes that it is moving to, up or not.
+    pub fn holders(&self, layout: &Layout, partition: Partition) -> Vec<Peer> {
+        let members = self.members();
+        layout.holders(partition).filter_map(|name| Some(members.get(name)?.peer())).collect()
+    }
+
+    /// The chunk's first live owner, in an order that is the same for every client and spreads the load.
+    pub async fn home(&self, id: Fingerprint) -> Result<Peer, ReadError> {
+        let view = self.any_view().await?;
+        let mut owners: Vec<&Remote> = view
+            .layout
+            .owners(Partition::of(id))
+            .iter()
+            .map(|member| &*view.remotes[member])
+            .collect();
+        let first = id.prefix() as usize % owners.len().max(1);
+        owners.rotate_left(first);
+        let home = owners
+            .iter()
+            .find(|owner| owner.is_up())
+            .or(owners.first())
+            .and_then(|owner| owner.peer());
+        home.ok_or_else(|| {
+            ReadError::Unavailable(format!("the nodes that kept chunk {id} have been removed"))
+        })
+    }
+
+    /// In order of name. Empty until the catalog has answered once.
+    pub fn storage_nodes(&self) -> Vec<StorageNode> {
+        let members = self.members();
+        let describe = |node: &catalog::Node| StorageNode {
+            peer: node.peer(),
+            rack: node.rack.clone(),
+            up: members.is_up(&node.name),
+            state: node.state,
+        };
+        members.with_role(Role::Storage).map(describe).collect()
+    }
+
+    pub(crate) fn members(&self) -> Arc<Members> {
+        Arc::clone(&self.catalog().members().borrow())
+    }
+
+    /// Changes with the layout and with the members.
+    pub(crate) fn views(&self) -> watch::Receiver<Option<Arc<View>>> {
+        self.shared.views.clone()
+    }
+
+    fn version(&self) -> Version {
+        self.shared.dialer.learn(Version::default())
+    }
+
+    async fn any_view(&self) -> Result<Arc<View>, ReadError> {
+        self.view(0, Instant::now() + self.patience).await.map_err(ReadError::Unavailable)
+    }
+
+    /// Waits for a view whose layout has at least this version.
+    async fn view(&self, least: u64, deadline: Instant) -> Result<Arc<View>, String> {
+        let recent = |view: &Option<Arc<View>>| {
+            view.as_ref().is_some_and(|view| view.layout.version >= least)
+        };
+        let mut views = self.views();
+        match timeout_at(deadline, views.wait_for(recent)).await {
+            Ok(Ok(view)) => Ok(view.clone().expect("only a view is recent")),
+            _ => Err("the site's layout is not known; check that the catalog and the storage nodes are running".into()),
+        }
+    }
+}
+
+/// Publishes a view for every change of layout or members, until the last [`Site`] is dropped.
+async fn follow(catalog: Catalog, dialer: Arc<Dialer>, publish: watch::Sender<Option<Arc<View>>>) {
+    let mut membership = catalog.members();
+    let mut layouts = tokio::select! {
+        layouts = catalog.mirror::<Layout>("") => layouts,
+        () = publish.closed() => return,
+    };
+    let mut last: Option<Arc<View>> = None;
+    loop {
+        let (mirrored, members) =
+            (Arc::clone(&layouts.borrow_and_update()), Arc::clone(&membership.borrow_and_update()));
+        if let Some(layout) = mirrored.get(Layout::KEY).filter(|_| members.is_loaded()) {
+            let layout = match &last {
+                Some(last) if last.layout.version >= layout.version => Arc::clone(&last.layout),
+                _ => Arc::new(layout.clone()),
+            };
+            let remote = |name: &Name| {
+                let known = last.as_ref().and_then(|last| last.remote(name)).cloned();
+                let remote = known
+                    .unwrap_or_else(|| Arc::new(Remote::new(name.clone(), Arc::clone(&dialer))));
+                remote.update(members.get(name).map(catalog::Node::peer), members.is_up(name));
+                remote
+            };
+            let remotes = layout.members.iter().map(|member| remote(&member.name)).collect();
+            // Requests must carry the layout's version before any is sent by it.
+            dialer.learn(Version { layout: layout.version, epoch: 0 });
+            last = Some(Arc::new(View { layout, remotes }));
+            publish.send_replace(last.clone());
+        }
+        tokio::select! {
+            Ok(()) = layouts.changed() => {}
+            Ok(()) = membership.changed() => {}
+            () = publish.closed() => return,
+        }
+    }
+}

@@ -1,0 +1,330 @@
+//! One storage node as a client sees it: a queue for each kind of traffic, sent in batches.
+//!
+//! No timer is involved in batching. A queue has a few calls in flight, and whatever any caller
+//! adds meanwhile goes out together in the next.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use format::{Chunk, Fingerprint, Name, Packed};
+use parking_lot::Mutex;
+use rpc::{Endpoint, Peer};
+use tokio::sync::mpsc;
+use tokio::time::Instant;
+
+use super::ballot::Vote;
+use crate::metrics::METRICS;
+use crate::wire::{Answer, Ask, Question, Version};
+
+/// The cost (see [`cost`]) at which a batch is closed.
+pub(super) const BATCH_BYTES: usize = 2 << 20;
+/// Past this, a queue drops the third copies of writes that have returned. Repair makes them later.
+const QUEUE_BYTES_MAX: usize = 16 << 20;
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// How long a node is avoided after a failed call or a bad copy.
+const DISTRUST: Duration = Duration::from_secs(1);
+/// Below this many bytes, handing work to another thread costs more than doing it.
+pub(super) const INLINE_BYTES_MAX: usize = 128 << 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Kind {
+    Read,
+    Write,
+    Index,
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Traffic {
+    pub kind: Kind,
+    pub urgent: bool,
+}
+
+impl Traffic {
+    const COUNT: usize = 6;
+
+    fn index(self) -> usize {
+        self.kind as usize * 2 + usize::from(self.urgent)
+    }
+
+    /// Chunks going out get connections of their own, so that no question waits behind them.
+    fn lane(self) -> u8 {
+        10 + 2 * u8::from(self.kind == Kind::Write) + u8::from(self.urgent)
+    }
+
+    fn calls_max(self) -> usize {
+        match self.kind {
+            Kind::Read => 4,
+            Kind::Write => 3,
+            Kind::Index => 2,
+        }
+    }
+}
+
+/// The bytes that a question is expected to move, or its like in work.
+pub(super) fn cost(question: &Question) -> usize {
+    match question {
+        Question::Put(_, packed) => packed.bytes().len() + (1 << 10),
+        Question::Read | Question::Check => 32 << 10,
+        Question::Have(_) | Question::Seal(_) | Question::Sealed(_) => 1 << 10,
+    }
+}
+
+/// What all of a client's nodes share.
+pub(crate) struct Dialer {
+    pub endpoint: Endpoint,
+    version: Mutex<Version>,
+    latency: [Mutex<Latency>; Traffic::COUNT],
+}
+
+impl Dialer {
+    pub fn new(endpoint: Endpoint) -> Self {
+        Self { endpoint, version: Mutex::default(), latency: Default::default() }
+    }
+
+    /// Keeps the higher of the known version and this one, and returns it.
+    pub fn learn(&self, version: Version) -> Version {
+        let mut known = self.version.lock();
+        *known = known.merge(version);
+        *known
+    }
+
+    /// How long an answer may take before another node is tried.
+    pub(super) fn hedge_after(&self, traffic: Traffic) -> Duration {
+        self.latency[traffic.index()].lock().limit(traffic)
+    }
+}
+
+/// Smoothed as TCP smooths its round trips.
+#[derive(Default)]
+struct Latency {
+    mean: Duration,
+    deviation: Duration,
+}
+
+impl Latency {
+    fn limit(&self, traffic: Traffic) -> Duration {
+        let least = Duration::from_millis(if traffic.urgent { 10 } else { 50 });
+        (self.mean + 4 * self.deviation).clamp(least, Duration::from_secs(2))
+    }
+
+    fn record(&mut self, traffic: Traffic, took: Duration) {
+        // A node waking from a pause must not teach us that seconds are normal.
+        let took = took.min(2 * self.limit(traffic));
+        self.deviation = (self.deviation * 3 + self.mean.abs_diff(took)) / 4;
+        self.mean = (self.mean * 7 + took) / 8;
+    }
+}
+
+/// An answer whose bytes, if any, have passed their hash check.
+pub(super) enum Outcome {
+    Found(Chunk, Packed),
+    Voted(Vote),
+    Failed(String),
+}
+
+pub(super) type Replied = Result<(Version, Vec<Outcome>), String>;
+
+/// One caller's questions for one node. The reply is sent to `replies` with the same `ticket`.
+pub(super) struct Job {
+    pub questions: Vec<(Fingerprint, Question)>,
+    pub cost: usize,
+    pub queued: Instant,
+    pub ticket: usize,
+    pub replies: mpsc::UnboundedSender<(usize, Replied)>,
+}
+
+#[derive(Default)]
+struct Queue {
+    jobs: VecDeque<Job>,
+    cost: usize,
+    calls: usize,
+    /// When the node last replied or, if later, when it was given something to do. None while idle.
+    heard: Option<Instant>,
+}
+
+#[derive(Default)]
+struct Status {
+    /// None if the node has no record.
+    peer: Option<Peer>,
+    up: bool,
+    failed: Option<Instant>,
+}
+
+pub(crate) struct Remote {
+    pub name: Name,
+    dialer: Arc<Dialer>,
+    status: Mutex<Status>,
+    queues: [Mutex<Queue>; Traffic::COUNT],
+}
+
+impl Remote {
+    pub fn new(name: Name, dialer: Arc<Dialer>) -> Self {
+        Self { name, dialer, status: Mutex::default(), queues: Default::default() }
+    }
+
+    pub fn update(&self, peer: Option<Peer>, up: bool) {
+        let mut status = self.status.lock();
+        (status.peer, status.up) = (peer, up);
+    }
+
+    pub fn peer(&self) -> Option<Peer> {
+        self.status.lock().peer.clone()
+    }
+
+    pub fn is_up(&self) -> bool {
+        self.status.lock().up
+    }
+
+    pub(super) fn is_distrusted(&self, now: Instant) -> bool {
+        let status = self.status.lock();
+        !status.up || status.failed.is_some_and(|failed| now < failed + DISTRUST)
+    }
+
+    /// Whether it has had calls to answer for longer than `limit` and answered none.
+    pub(super) fn is_silent(&self, traffic: Traffic, now: Instant, limit: Duration) -> bool {
+        self.queues[traffic.index()].lock().heard.is_some_and(|heard| now > heard + limit)
+    }
+
+    /// The cost of the questions that are waiting for a call.
+    pub(super) fn backlog(&self, traffic: Traffic) -> usize {
+        self.queues[traffic.index()].lock().cost
+    }
+
+    pub(super) fn submit(self: &Arc<Self>, traffic: Traffic, job: Job) {
+        let mut queue = self.queues[traffic.index()].lock();
+        queue.heard.get_or_insert(job.queued);
+        queue.cost += job.cost;
+        queue.jobs.push_back(job);
+        if queue.cost > QUEUE_BYTES_MAX {
+            let before = queue.jobs.len();
+            queue.jobs.retain(|job| !job.replies.is_closed());
+            queue.cost = queue.jobs.iter().map(|job| job.cost).sum();
+            METRICS.shed.inc_by((before - queue.jobs.len()) as u64);
+        }
+        if queue.calls < traffic.calls_max() {
+            queue.calls += 1;
+            tokio::spawn(Arc::clone(self).send_all(traffic));
+        }
+    }
+
+    async fn send_all(self: Arc<Self>, traffic: Traffic) {
+        while let Some(mut jobs) = self.next_batch(traffic) {
+            let counts: Vec<usize> = jobs.iter().map(|job| job.questions.len()).collect();
+            let questions = jobs.iter_mut().flat_map(|job| job.questions.drain(..)).collect();
+            match self.call(traffic, questions).await {
+                Ok((version, outcomes)) => {
+                    self.dialer.latency[traffic.index()]
+                        .lock()
+                        .record(traffic, jobs[0].queued.elapsed());
+                    let mut outcomes = outcomes.into_iter();
+                    for (job, count) in jobs.into_iter().zip(counts) {
+                        let _ = job.replies.send((
+                            job.ticket,
+                            Ok((version, outcomes.by_ref().take(count).collect())),
+                        ));
+                    }
+                }
+                Err(cause) => {
+                    self.status.lock().failed = Some(Instant::now());
+                    // What is queued would meet the same end, one timeout after another.
+                    let mut queue = self.queues[traffic.index()].lock();
+                    queue.cost = 0;
+                    for job in jobs.into_iter().chain(queue.jobs.drain(..)) {
+                        let _ = job.replies.send((job.ticket, Err(cause.clone())));
+                    }
+                }
+            }
+        }
+    }
+
+    fn next_batch(&self, traffic: Traffic) -> Option<Vec<Job>> {
+        let mut queue = self.queues[traffic.index()].lock();
+        let (mut batch, mut cost) = (Vec::new(), 0);
+        while let Some(job) =
+            queue.jobs.pop_front_if(|job| cost == 0 || cost + job.cost <= BATCH_BYTES)
+        {
+            queue.cost -= job.cost;
+            // A write still makes a third copy after its caller has gone. A read is of no use then.
+            if traffic.kind != Kind::Read || !job.replies.is_closed() {
+                cost += job.cost;
+                batch.push(job);
+            }
+        }
+        if batch.is_empty() {
+            queue.calls -= 1;
+            if queue.calls == 0 {
+                queue.heard = None;
+            }
+        }
+        (!batch.is_empty()).then_some(batch)
+    }
+
+    async fn call(&self, traffic: Traffic, questions: Vec<(Fingerprint, Question)>) -> Replied {
+        let peer = self.peer().ok_or("it is not a member of the site")?;
+        let ask = Ask {
+            version: self.dialer.learn(Version::default()),
+            urgent: traffic.urgent,
+            questions,
+        };
+        let reply = self.dialer.endpoint.call_on(traffic.lane(), &peer, &ask, CALL_TIMEOUT).await;
+        let (version, answers) = reply.map_err(|error| error.to_string())?;
+        self.queues[traffic.index()].lock().heard = Some(Instant::now());
+        self.dialer.learn(version);
+        if answers.len() != ask.questions.len() {
+            return Err(format!(
+                "it gave {} answers to {} questions",
+                answers.len(),
+                ask.questions.len()
+            ));
+        }
+
+        let size = |answer: &Answer| {
+            if let Answer::Bytes(packed) = answer { packed.bytes().len() } else { 0 }
+        };
+        let (outcomes, bad) = if answers.iter().map(size).sum::<usize>() <= INLINE_BYTES_MAX {
+            verify(ask, answers)
+        } else {
+            crate::blocking(move || verify(ask, answers)).await
+        };
+        if !bad.is_empty() {
+            self.complain(traffic, peer, bad);
+        }
+        Ok((version, outcomes))
+    }
+
+    /// Has the node check the copies that came back wrong, so that it replaces those that are wrong on its disk.
+    fn complain(&self, traffic: Traffic, peer: Peer, bad: Vec<Fingerprint>) {
+        tracing::warn!(node = %self.name, copies = bad.len(), first = %bad[0], "a node sent bytes that fail their hash check");
+        METRICS.bad_copies.inc_by(bad.len() as u64);
+        self.status.lock().failed = Some(Instant::now());
+        let questions = bad.into_iter().map(|id| (id, Question::Check)).collect();
+        let ask = Ask { version: Version::default(), urgent: false, questions };
+        let endpoint = self.dialer.endpoint.clone();
+        tokio::spawn(
+            async move { endpoint.call_on(traffic.lane(), &peer, &ask, CALL_TIMEOUT).await },
+        );
+    }
+}
+
+/// Returns an outcome for each answer, and the fingerprints whose bytes were wrong.
+fn verify(ask: Ask, answers: Vec<Answer>) -> (Vec<Outcome>, Vec<Fingerprint>) {
+    let mut bad = Vec::new();
+    let outcome = |((id, question), answer)| match (question, answer) {
+        (Question::Read, Answer::Bytes(packed)) => {
+            packed.open(id).map(|chunk| Outcome::Found(chunk, packed)).unwrap_or_else(|_| {
+                bad.push(id);
+                Outcome::Voted(Vote::Unsure)
+            })
+        }
+        (Question::Read, Answer::Yes) | (_, Answer::Bytes(_)) => {
+            Outcome::Failed("it answered another question".into())
+        }
+        (_, Answer::Yes) => Outcome::Voted(Vote::Yes),
+        (_, Answer::No) => Outcome::Voted(Vote::No),
+        (_, Answer::Unsure) => Outcome::Voted(Vote::Unsure),
+        (_, Answer::Full) => Outcome::Voted(Vote::Full),
+        (_, Answer::Failed(cause)) => Outcome::Failed(cause),
+    };
+    (ask.questions.into_iter().zip(answers).map(outcome).collect(), bad)
+}

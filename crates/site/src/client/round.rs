@@ -1,0 +1,354 @@
+//! Puts a batch of questions to their holders and gathers a verdict on each.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use format::{Chunk, Fingerprint, Packed};
+use tokio::sync::mpsc;
+use tokio::time::{Instant, sleep_until};
+use tree::WriteError;
+
+use super::ballot::{Ballot, Goal, Step, Verdict, Vote};
+use super::remote::{BATCH_BYTES, Job, Kind, Outcome, Replied, Traffic, cost};
+use super::{Site, View};
+use crate::layout::Partition;
+use crate::metrics::METRICS;
+use crate::wire::{Question, Version};
+
+const RETRY_AFTER: Duration = Duration::from_millis(150);
+
+/// A question and, once it is settled, what came of it.
+pub(super) struct Item {
+    pub id: Fingerprint,
+    pub question: Question,
+    pub verdict: Option<Verdict>,
+    pub found: Option<(Chunk, Packed)>,
+}
+
+/// Settles every item, or fails once nothing has been settled for the site's patience.
+/// Dropping the future is safe; writes that were queued may still happen.
+pub(super) async fn settle(site: &Site, goal: Goal, items: &mut [Item]) -> Result<(), WriteError> {
+    let kind = match goal {
+        Goal::Read | Goal::Count => Kind::Read,
+        Goal::Store => Kind::Write,
+        Goal::Confirm | Goal::Probe => Kind::Index,
+    };
+    let traffic = Traffic { kind, urgent: site.urgent };
+    let mut deadline = Instant::now() + site.patience;
+    // Bytes are right under any layout, so a read tries the one at hand first.
+    let mut least_layout = if goal == Goal::Read { 0 } else { site.version().layout };
+    loop {
+        let view = site.view(least_layout, deadline).await.map_err(WriteError::Unavailable)?;
+        let version = Version { layout: view.layout.version, ..site.version() };
+        if Round::new(site, &view, version, goal, traffic, items, &mut deadline).run().await?
+            == End::Settled
+        {
+            return Ok(());
+        }
+        if Instant::now() > deadline {
+            return Err(WriteError::Unavailable(
+                "storage nodes keep restarting; look at their logs".into(),
+            ));
+        }
+        METRICS.rounds_repeated.inc();
+        least_layout = site.version().layout;
+    }
+}
+
+#[derive(PartialEq)]
+enum End {
+    Settled,
+    /// The version rose, so the votes on the items that are still open are void.
+    Outdated,
+}
+
+/// The items that one job asked about.
+struct Ticket {
+    member: usize,
+    items: Vec<usize>,
+    /// When the votes on them change by themselves: from `Waiting` to `Late`, or from `Failed` to `Unasked`.
+    alarm: Option<Instant>,
+}
+
+/// One attempt, at one version.
+struct Round<'a> {
+    site: &'a Site,
+    view: &'a View,
+    version: Version,
+    goal: Goal,
+    traffic: Traffic,
+    items: &'a mut [Item],
+    deadline: &'a mut Instant,
+    hedge_after: Duration,
+    ballots: Vec<Ballot>,
+    open: usize,
+    /// Items whose ballots have changed.
+    changed: Vec<usize>,
+    tickets: Vec<Ticket>,
+    next_alarm: Instant,
+    /// The last failure of each member.
+    causes: BTreeMap<usize, String>,
+}
+
+impl<'a> Round<'a> {
+    fn new(
+        site: &'a Site,
+        view: &'a View,
+        version: Version,
+        goal: Goal,
+        traffic: Traffic,
+        items: &'a mut [Item],
+        deadline: &'a mut Instant,
+    ) -> Self {
+        let (now, hedge_after) = (Instant::now(), site.shared.dialer.hedge_after(traffic));
+        let mut avoided = vec![None; view.remotes.len()];
+        let mut avoid = |member: usize| {
+            let remote = &view.remotes[member];
+            *avoided[member].get_or_insert_with(|| {
+                remote.is_distrusted(now)
+                    || (goal == Goal::Read && remote.is_silent(traffic, now, hedge_after))
+            })
+        };
+        let ballots = items
+            .iter()
+            .map(|item| Ballot::new(goal, &view.layout, Partition::of(item.id), &mut avoid));
+        let changed: Vec<usize> =
+            (0..items.len()).filter(|&item| items[item].verdict.is_none()).collect();
+        Self {
+            ballots: ballots.collect(),
+            open: changed.len(),
+            changed,
+            next_alarm: now + hedge_after,
+            tickets: Vec::new(),
+            causes: BTreeMap::new(),
+            site,
+            view,
+            version,
+            goal,
+            traffic,
+            items,
+            deadline,
+            hedge_after,
+        }
+    }
+
+    async fn run(mut self) -> Result<End, WriteError> {
+        // Holds at most one reply for each ticket.
+        let (sender, mut replies) = mpsc::unbounded_channel();
+        loop {
+            for (member, items) in self.decide()? {
+                self.send(member, items, &sender);
+            }
+            if self.open == 0 {
+                return Ok(End::Settled);
+            }
+            if !self.changed.is_empty() {
+                continue;
+            }
+            tokio::select! {
+                biased;
+                Some((ticket, replied)) = replies.recv() => {
+                    if !self.record(ticket, replied) {
+                        return Ok(End::Outdated);
+                    }
+                }
+                () = sleep_until(self.next_alarm) => {
+                    if self.site.shared.views.borrow().as_ref().is_some_and(|view| view.layout.version > self.version.layout) {
+                        return Ok(End::Outdated);
+                    }
+                    if Instant::now() > *self.deadline {
+                        return self.give_up();
+                    }
+                    self.ring_alarms();
+                }
+            }
+        }
+    }
+
+    /// Takes the next step on every changed ballot. Returns the items to ask each member about.
+    fn decide(&mut self) -> Result<BTreeMap<usize, Vec<usize>>, WriteError> {
+        let mut asks = BTreeMap::<usize, Vec<usize>>::new();
+        let open_before = self.open;
+        for item in std::mem::take(&mut self.changed) {
+            if self.items[item].verdict.is_some() {
+                continue;
+            }
+            let before = self.ballots[item].clone();
+            let mut ask = |member| {
+                self.ballots[item].set(member, Vote::Waiting);
+                asks.entry(member).or_default().push(item);
+            };
+            match before.step(self.goal) {
+                Step::Done(Verdict::Full) => return Err(self.full(&before)),
+                Step::Done(verdict) => {
+                    self.items[item].verdict = Some(verdict);
+                    self.open -= 1;
+                }
+                Step::AskAll(vote) => before.voters(vote).for_each(ask),
+                Step::AskOne(vote) => {
+                    let load = |&member: &usize| {
+                        (
+                            self.view.remotes[member].backlog(self.traffic) / BATCH_BYTES,
+                            rand::random::<u32>(),
+                        )
+                    };
+                    ask(before
+                        .voters(vote)
+                        .min_by_key(load)
+                        .expect("the step names a vote that is on the ballot"));
+                }
+                Step::Wait => {}
+            }
+        }
+        if self.open < open_before {
+            *self.deadline = Instant::now() + self.site.patience;
+        }
+        Ok(asks)
+    }
+
+    fn send(
+        &mut self,
+        member: usize,
+        items: Vec<usize>,
+        replies: &mpsc::UnboundedSender<(usize, Replied)>,
+    ) {
+        let (now, remote) = (Instant::now(), &self.view.remotes[member]);
+        let silent = remote.is_silent(self.traffic, now, self.hedge_after);
+        if silent {
+            self.vote(member, &items, Vote::Late);
+        }
+        let mut items = items.into_iter().peekable();
+        while items.peek().is_some() {
+            let mut ticket = Ticket {
+                member,
+                items: Vec::new(),
+                alarm: (!silent).then_some(now + self.hedge_after),
+            };
+            let mut job = Job {
+                questions: Vec::new(),
+                cost: 0,
+                queued: now,
+                ticket: self.tickets.len(),
+                replies: replies.clone(),
+            };
+            while let Some(item) = items.next_if(|_| job.cost < BATCH_BYTES) {
+                let Item { id, question, .. } = &self.items[item];
+                job.cost += cost(question);
+                job.questions.push((*id, question.clone()));
+                ticket.items.push(item);
+            }
+            self.tickets.push(ticket);
+            remote.submit(self.traffic, job);
+        }
+        self.next_alarm = self.next_alarm.min(now + self.hedge_after);
+    }
+
+    fn vote(&mut self, member: usize, items: &[usize], vote: Vote) {
+        items.iter().for_each(|&item| self.ballots[item].set(member, vote));
+        self.changed.extend(items);
+    }
+
+    /// Returns false if the reply shows that the round is out of date.
+    fn record(&mut self, ticket: usize, replied: Replied) -> bool {
+        let (member, items) =
+            (self.tickets[ticket].member, std::mem::take(&mut self.tickets[ticket].items));
+        self.tickets[ticket].alarm = None;
+        let (version, outcomes) = match replied {
+            Ok(reply) => reply,
+            Err(cause) => {
+                self.fail(member, items, cause);
+                return true;
+            }
+        };
+        let current = match self.goal {
+            Goal::Read | Goal::Count => version.layout == self.version.layout,
+            Goal::Store | Goal::Confirm | Goal::Probe => version == self.version,
+        };
+        let (mut failed, mut cause) = (Vec::new(), String::new());
+        for (item, outcome) in items.into_iter().zip(outcomes) {
+            match outcome {
+                Outcome::Found(chunk, packed) => {
+                    self.items[item].found = Some((chunk, packed));
+                    self.vote(member, &[item], Vote::Yes);
+                }
+                _ if !current => return false,
+                Outcome::Voted(vote) => self.vote(member, &[item], vote),
+                Outcome::Failed(why) => {
+                    failed.push(item);
+                    cause = why;
+                }
+            }
+        }
+        if !failed.is_empty() {
+            self.fail(member, failed, cause);
+        }
+        true
+    }
+
+    fn fail(&mut self, member: usize, items: Vec<usize>, cause: String) {
+        let retry = Instant::now() + RETRY_AFTER;
+        self.vote(member, &items, Vote::Failed);
+        self.causes.insert(member, cause);
+        self.tickets.push(Ticket { member, items, alarm: Some(retry) });
+        self.next_alarm = self.next_alarm.min(retry);
+    }
+
+    fn ring_alarms(&mut self) {
+        let now = Instant::now();
+        self.next_alarm = now + RETRY_AFTER;
+        for ticket in &mut self.tickets {
+            if ticket.alarm.take_if(|alarm| *alarm <= now).is_none() {
+                self.next_alarm = self.next_alarm.min(ticket.alarm.unwrap_or(self.next_alarm));
+                continue;
+            }
+            for &item in ticket.items.iter().filter(|&&item| self.items[item].verdict.is_none()) {
+                let ballot = &mut self.ballots[item];
+                let failed = ballot.voters(Vote::Failed).any(|member| member == ticket.member);
+                ballot.set(ticket.member, if failed { Vote::Unasked } else { Vote::Late });
+                METRICS.hedged.inc_by(u64::from(!failed && self.goal == Goal::Read));
+                self.changed.push(item);
+            }
+        }
+    }
+
+    fn full(&self, ballot: &Ballot) -> WriteError {
+        let names: Vec<&str> = ballot
+            .voters(Vote::Full)
+            .map(|member| self.view.remotes[member].name.as_str())
+            .collect();
+        WriteError::Full(names.join(" and "))
+    }
+
+    /// Names the holders of the first open item that did not answer.
+    fn give_up(self) -> Result<End, WriteError> {
+        if self.goal == Goal::Count {
+            for (item, ballot) in self.items.iter_mut().zip(&self.ballots) {
+                item.verdict
+                    .get_or_insert(Verdict::Counted(ballot.voters(Vote::Yes).count() as u8));
+            }
+            return Ok(End::Settled);
+        }
+        let stuck = self
+            .items
+            .iter()
+            .position(|item| item.verdict.is_none())
+            .expect("the round is still open");
+        let ballot = &self.ballots[stuck];
+        if ballot.voters(Vote::Full).next().is_some() {
+            return Err(self.full(ballot));
+        }
+        let problem = |(member, vote): (usize, Vote)| {
+            let cause = match vote {
+                Vote::Yes | Vote::No => return None,
+                Vote::Unsure => "it is catching up",
+                _ => self.causes.get(&member).map_or("it does not answer", String::as_str),
+            };
+            Some(format!("{}: {cause}", self.view.remotes[member].name))
+        };
+        Err(WriteError::Unavailable(format!(
+            "too few of the storage nodes that keep chunk {} can answer ({}); start them, or remove them if they are lost",
+            self.items[stuck].id,
+            ballot.votes().filter_map(problem).collect::<Vec<_>>().join("; "),
+        )))
+    }
+}

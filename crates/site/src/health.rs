@@ -1,0 +1,236 @@
+//! How a site is doing, from counts that every storage node keeps in memory.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use catalog::{CatalogError, Node, NodeState, Role};
+use format::Name;
+use serde::{Deserialize, Serialize};
+
+use crate::Site;
+use crate::layout::{COPIES, Layout, Partition, QUORUM};
+use crate::wire::{Inspect, Report};
+
+/// Longer than a node waits for its peers before it reports.
+const INSPECT_TIMEOUT: Duration = Duration::from_secs(4);
+const INSPECT_LANE: u8 = 10;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum State {
+    Ok,
+    /// A node is down or full, or some copies are missing. Everything can be read and written.
+    Degraded,
+    /// Some chunks may have one reachable copy or none.
+    AtRisk,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct Health {
+    /// Every node is up, and every chunk stored before the question has its full count of copies.
+    pub healthy: bool,
+    pub state: State,
+    /// What is wrong, and what to do about it.
+    pub problems: Vec<String>,
+    /// The full count: three, or the number of storage nodes if that is less.
+    pub copies: usize,
+    /// Compressed bytes of all copies on the nodes that answered.
+    pub stored_bytes: u64,
+    pub capacity_bytes: u64,
+    pub free_bytes: u64,
+    /// Copies that are damaged, or that a node has yet to acknowledge.
+    pub repair_chunks: u64,
+    /// Comparisons of one partition between two nodes that are due.
+    pub repair_partitions: u64,
+    /// Whether data is moving, or is about to, because nodes have joined or are leaving.
+    pub rebalancing: bool,
+    pub layout_version: u64,
+    pub nodes: Vec<NodeHealth>,
+}
+
+/// The counts are zero for a node that is down or does not store chunks.
+#[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
+pub struct NodeHealth {
+    #[schema(value_type = String)]
+    pub name: Name,
+    #[schema(value_type = Vec<String>)]
+    pub roles: Vec<Role>,
+    pub rack: String,
+    #[schema(value_type = String)]
+    pub state: NodeState,
+    pub up: bool,
+    /// The partitions that it owns. A draining node can be removed when this is zero.
+    pub partitions: u64,
+    pub catching_up: bool,
+    pub chunks: u64,
+    pub stored_bytes: u64,
+    /// What its files occupy, with the index and with deleted chunks that are not yet compacted away.
+    pub disk_bytes: u64,
+    pub capacity_bytes: u64,
+    pub free_bytes: u64,
+    pub full: bool,
+    pub repair_chunks: u64,
+    pub repair_partitions: u64,
+    /// Damaged here, and no other node has them.
+    pub lost_chunks: u64,
+    /// Partitions that it is receiving, or has yet to delete.
+    pub moving_partitions: u64,
+    /// Why its repair work last failed, if it still has some.
+    pub last_error: Option<String>,
+}
+
+impl Site {
+    /// Asks every storage node, at a cost that does not depend on how much is stored.
+    pub async fn health(&self) -> Result<Health, CatalogError> {
+        let first = self.survey().await?.1;
+        // A chore can move to a node that has answered from one that has not. It moves only once.
+        if first.healthy { Ok(self.survey().await?.1) } else { Ok(first) }
+    }
+
+    /// Returns once the site is healthy and no data is moving. The caller supplies the deadline.
+    pub async fn settled(&self) -> Health {
+        loop {
+            match self.health().await {
+                Ok(health) if health.healthy && !health.rebalancing => return health,
+                _ => tokio::time::sleep(Duration::from_millis(50)).await,
+            }
+        }
+    }
+
+    pub(crate) async fn survey(&self) -> Result<(Option<Layout>, Health), CatalogError> {
+        let (layout, nodes) = self.catalog().snapshot2::<Layout, Node>().await?;
+        let layout = layout.into_iter().next().map(|(_, layout)| layout);
+        let nodes: Vec<Node> = nodes.into_iter().map(|(_, node)| node).collect();
+        let members = Arc::clone(&self.catalog().members_loaded().await.borrow());
+        let storage = nodes.iter().filter(|node| node.has(Role::Storage));
+        let reports = self.inspect(storage.map(|node| &node.name), true).await;
+        let health = assess(layout.as_ref(), &nodes, |name| members.is_up(name), &reports);
+        Ok((layout, health))
+    }
+
+    /// The reports of those of the nodes that are up and answer.
+    pub(crate) async fn inspect<'a>(
+        &self,
+        nodes: impl Iterator<Item = &'a Name>,
+        flush: bool,
+    ) -> BTreeMap<Name, Report> {
+        let members = self.members();
+        let peers = nodes
+            .filter(|name| members.is_up(name))
+            .filter_map(|name| Some(members.get(name)?.peer()));
+        let ask = |peer: rpc::Peer| async move {
+            let report = self
+                .endpoint()
+                .call_on(INSPECT_LANE, &peer, &Inspect { flush }, INSPECT_TIMEOUT)
+                .await;
+            Some((peer.name, report.ok()?))
+        };
+        let asks: Vec<_> = peers.map(ask).collect();
+        futures::future::join_all(asks).await.into_iter().flatten().collect()
+    }
+}
+
+fn assess(
+    layout: Option<&Layout>,
+    nodes: &[Node],
+    is_up: impl Fn(&Name) -> bool,
+    reports: &BTreeMap<Name, Report>,
+) -> Health {
+    let layout_version = layout.map_or(0, Layout::version);
+    let mut owned = BTreeMap::<&Name, u64>::new();
+    if let Some(layout) = layout {
+        let owners = layout.owners.0.iter().flat_map(|row| row.iter());
+        owners.for_each(|owner| *owned.entry(&layout.members[owner].name).or_default() += 1);
+    }
+    let describe = |node: &Node| {
+        let report = reports.get(&node.name);
+        let up = if node.has(Role::Storage) { report.is_some() } else { is_up(&node.name) };
+        let catching_up = report.is_some_and(|report| {
+            report.layout != layout_version || report.work.unsure_partitions > 0
+        });
+        let report = report.cloned().unwrap_or_default();
+        NodeHealth {
+            name: node.name.clone(),
+            roles: node.roles.iter().copied().collect(),
+            rack: node.rack.clone(),
+            state: node.state,
+            up,
+            partitions: owned.get(&node.name).copied().unwrap_or(0),
+            catching_up,
+            chunks: report.chunks,
+            stored_bytes: report.live_bytes,
+            disk_bytes: report.disk_bytes,
+            capacity_bytes: report.capacity_bytes,
+            free_bytes: report.free_bytes,
+            full: report.full,
+            repair_chunks: report.work.repair_chunks,
+            repair_partitions: report.work.repair_partitions,
+            lost_chunks: report.work.lost_chunks,
+            moving_partitions: report.work.incoming_partitions + report.work.outgoing_partitions,
+            last_error: report.last_error,
+        }
+    };
+    let described: Vec<NodeHealth> = nodes.iter().map(describe).collect();
+    let sum = |field: fn(&NodeHealth) -> u64| described.iter().map(field).sum::<u64>();
+
+    let wanted = crate::plan::wanted_members(layout, nodes.iter(), &is_up, &[]);
+    let copies = wanted.iter().filter(|member| member.weight > 0).count().min(COPIES);
+    // A node that is only late to hear of a layout has lost nothing.
+    let is_good =
+        |name: &Name| reports.get(name).is_some_and(|report| report.work.unsure_partitions == 0);
+    let fewest = layout.map_or(0, |layout| {
+        let good: Vec<bool> = layout.members.iter().map(|member| is_good(&member.name)).collect();
+        let count =
+            |partition| layout.owners(partition).iter().filter(|&owner| good[owner]).count();
+        Partition::all().map(count).min().unwrap_or(0)
+    });
+
+    let mut problems = Vec::new();
+    let mut name_nodes = |has: fn(&NodeHealth) -> bool, problem: &str| {
+        let names: Vec<&str> =
+            described.iter().filter(|node| has(node)).map(|node| node.name.as_str()).collect();
+        problems.extend((!names.is_empty()).then(|| format!("{}: {problem}", names.join(", "))));
+    };
+    name_nodes(|node| !node.up, "down; start the node, or remove it if it is lost");
+    name_nodes(|node| node.catching_up, "catching up; wait");
+    name_nodes(
+        |node| node.lost_chunks > 0,
+        "no good copy of some chunks is left; run `verify` on the snapshots",
+    );
+    let (repair_chunks, repair_partitions) =
+        (sum(|node| node.repair_chunks), sum(|node| node.repair_partitions));
+    if layout.is_none() {
+        problems.push("no storage node has started yet".into());
+    } else if fewest < copies || repair_chunks + repair_partitions > 0 {
+        problems.push(format!(
+            "some chunks may have fewer than {copies} copies; repair runs by itself"
+        ));
+    }
+    let healthy = problems.is_empty();
+    let full: Vec<&str> =
+        described.iter().filter(|node| node.full).map(|node| node.name.as_str()).collect();
+    problems
+        .extend((!full.is_empty()).then(|| tree::WriteError::Full(full.join(", ")).to_string()));
+
+    let state = match () {
+        () if fewest < copies.clamp(1, QUORUM) || sum(|node| node.lost_chunks) > 0 => State::AtRisk,
+        () if !problems.is_empty() => State::Degraded,
+        () => State::Ok,
+    };
+    Health {
+        healthy,
+        state,
+        problems,
+        copies,
+        stored_bytes: sum(|node| node.stored_bytes),
+        capacity_bytes: sum(|node| node.capacity_bytes),
+        free_bytes: sum(|node| node.free_bytes),
+        repair_chunks,
+        repair_partitions,
+        rebalancing: layout.is_some_and(|layout| layout.is_moving() || layout.members != wanted)
+            || sum(|node| node.moving_partitions) > 0,
+        layout_version,
+        nodes: described,
+    }
+}

@@ -1,0 +1,227 @@
+//! Answers clients.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use format::{Fingerprint, Packed};
+use rpc::Call;
+use store::Entry;
+
+use super::Service;
+use crate::layout::Partition;
+use crate::metrics::METRICS;
+use crate::wire::{Answer, Ask, ENTRIES_MAX, Inspect, Question, READS_MAX, Report, Version};
+
+/// Reads that one thread does in turn. A batch is split up so that a cold disk gets several at once.
+const READS_PER_THREAD: usize = 16;
+/// How long a report waits for live peers to acknowledge recent writes.
+const FLUSH_WAIT: Duration = Duration::from_secs(2);
+
+impl Service {
+    pub(super) async fn answer(self: Arc<Self>, _: Call, ask: Ask) -> (Version, Vec<Answer>) {
+        self.raise(ask.version);
+        let (count, is_read) = (ask.questions.len(), |question: &Question| {
+            matches!(question, Question::Read | Question::Check)
+        });
+        let reads = ask.questions.iter().filter(|(_, question)| is_read(question)).count();
+        // Whether "no" counts is judged before the look-up too, or a catch-up could finish in between.
+        let sure_before = self.sure_of(ask.questions.iter().map(|(id, _)| *id));
+        let ids: Vec<Fingerprint> = ask.questions.iter().map(|(id, _)| *id).collect();
+
+        let mut answers =
+            if reads > READS_MAX || count > ENTRIES_MAX || (reads != 0 && reads != count) {
+                return (self.version(), Vec::new());
+            } else if reads == 0 {
+                self.on_disk(move |service| service.change(&ask.questions)).await
+            } else {
+                if ask.urgent {
+                    self.copier.note_guest();
+                }
+                let parts = ask.questions.chunks(READS_PER_THREAD).map(<[_]>::to_vec);
+                let parts = parts.map(|part| self.on_disk(move |service| service.read(&part)));
+                futures::future::join_all(parts).await.into_iter().flatten().collect()
+            };
+
+        if answers.iter().any(|answer| matches!(answer, Answer::No)) {
+            self.collect_damage();
+            let sure = sure_before.into_iter().zip(self.sure_of(ids.into_iter()));
+            for (answer, (before, after)) in answers.iter_mut().zip(sure) {
+                if matches!(answer, Answer::No) && !(before && after) {
+                    *answer = Answer::Unsure;
+                }
+            }
+        }
+        // Read last: see `Version`.
+        (self.version(), answers)
+    }
+
+    fn sure_of(&self, ids: impl Iterator<Item = Fingerprint>) -> Vec<bool> {
+        let (members, version, chores) = (self.site.members(), self.version(), self.chores.lock());
+        let current = chores.layout().is_some_and(|layout| layout.version == version.layout);
+        ids.map(|id| {
+            current
+                && !chores.is_missing(id)
+                && chores.is_sure(Partition::of(id), |name| members.is_up(name))
+        })
+        .collect()
+    }
+
+    /// Takes the store's list of damaged copies, for repair.
+    pub(super) fn collect_damage(&self) {
+        let mut chores = self.chores.lock();
+        let damage = self.store.take_lost();
+        if damage.overflowed || !damage.ids.is_empty() {
+            chores.note_damage(damage.ids, damage.overflowed);
+            self.chores_added.notify_one();
+        }
+    }
+
+    fn read(&self, questions: &[(Fingerprint, Question)]) -> Vec<Answer> {
+        let one = |(id, question): &(Fingerprint, Question)| match (
+            self.store.get(&[*id])?.pop().flatten(),
+            question,
+        ) {
+            (None, _) => Ok(Answer::No),
+            (Some(packed), Question::Read) => {
+                METRICS.served_chunks.inc();
+                METRICS.served_bytes.inc_by(packed.bytes().len() as u64);
+                Ok(Answer::Bytes(packed))
+            }
+            (Some(packed), _) if packed.open(*id).is_ok() => Ok(Answer::Yes),
+            (Some(_), _) => self.store.discard(&[*id]).map(|()| Answer::No),
+        };
+        questions
+            .iter()
+            .map(|question| one(question).unwrap_or_else(|error| refusal(&error)))
+            .collect()
+    }
+
+    /// Applies a batch with one sync for each kind of question in it, however many callers and floors it came from.
+    fn change(&self, questions: &[(Fingerprint, Question)]) -> Vec<Answer> {
+        let (mut puts, mut raises, mut probes) =
+            (Group::<(Entry, Packed)>::new(), Group::new(), Group::new());
+        for (at, &(id, ref question)) in questions.iter().enumerate() {
+            match *question {
+                Question::Put(stamp, ref packed) => {
+                    puts.push(at, (Entry { id, stamp, seal: None }, packed.clone()))
+                }
+                Question::Have(stamp) => raises.push(at, Entry { id, stamp, seal: None }),
+                Question::Seal(stamp) => raises.push(at, Entry { id, stamp, seal: Some(stamp) }),
+                Question::Sealed(floor) => probes.push(at, (id, floor)),
+                Question::Read | Question::Check => {
+                    unreachable!("reads come in batches of their own")
+                }
+            }
+        }
+        METRICS
+            .written_bytes
+            .inc_by(puts.items.iter().map(|(_, packed)| packed.bytes().len() as u64).sum());
+
+        let mut answers: Vec<Answer> = questions.iter().map(|_| Answer::No).collect();
+        let shared = self.deleting.read();
+        let stored = puts.apply(&mut answers, |chunks| {
+            self.store.adopt(chunks).map(|()| vec![true; chunks.len()])
+        });
+        let raised = raises.apply(&mut answers, |entries| self.store.merge(entries));
+        probes.apply(&mut answers, |probes| {
+            let entries =
+                self.store.entries(&probes.iter().map(|&(id, _)| id).collect::<Vec<_>>())?;
+            Ok(entries
+                .iter()
+                .zip(probes)
+                .map(|(entry, &(_, floor))| entry.and_then(|e| e.seal) >= Some(floor))
+                .collect())
+        });
+        drop(shared);
+
+        if !stored.is_empty() || !raised.is_empty() {
+            let mut chores = self.chores.lock();
+            if !chores.has_unlisted_writes() {
+                self.chores_added.notify_one();
+            }
+            chores.wrote(stored.into_iter().map(|(entry, _)| entry).chain(raised));
+        }
+        answers
+    }
+
+    pub(super) async fn inspect(self: Arc<Self>, _: Call, request: Inspect) -> Report {
+        self.collect_damage();
+        let members = self.site.members();
+        let is_up = |name: &format::Name| members.is_up(name);
+        let mut up_to = u64::MAX;
+        if request.flush {
+            self.list_writes();
+            up_to = self.list_writes();
+            self.chores_added.notify_one();
+            let mut done = self.chores_done.subscribe();
+            let flushed = done.wait_for(|()| !self.chores.lock().awaits_live_peer(up_to, is_up));
+            let _ = tokio::time::timeout(FLUSH_WAIT, flushed).await;
+        }
+        let (usage, version, chores) = (self.store.usage(), self.version(), self.chores.lock());
+        Report {
+            layout: chores
+                .layout()
+                .map(|layout| layout.version)
+                .filter(|&at| at == version.layout)
+                .unwrap_or(0),
+            work: chores.work(up_to, is_up),
+            chunks: usage.chunks,
+            live_bytes: usage.live_bytes,
+            disk_bytes: usage.disk_bytes,
+            capacity_bytes: usage.capacity_bytes,
+            free_bytes: usage.free_bytes,
+            full: usage.full,
+            last_error: self.last_error.lock().clone(),
+        }
+    }
+}
+
+/// The questions of one kind in a batch, and where each stood in it.
+struct Group<T> {
+    places: Vec<usize>,
+    items: Vec<T>,
+}
+
+impl<T> Group<T> {
+    fn new() -> Self {
+        Self { places: Vec::new(), items: Vec::new() }
+    }
+
+    fn push(&mut self, place: usize, item: T) {
+        self.places.push(place);
+        self.items.push(item);
+    }
+
+    /// Fills in the answers, and returns the items whose answer is yes.
+    fn apply(
+        self,
+        answers: &mut [Answer],
+        work: impl FnOnce(&[T]) -> store::Result<Vec<bool>>,
+    ) -> Vec<T> {
+        if self.items.is_empty() {
+            return Vec::new();
+        }
+        match work(&self.items) {
+            Ok(results) => {
+                let granted =
+                    self.places.into_iter().zip(self.items).zip(results).filter(|&(_, yes)| yes);
+                let mark = |((place, item), _)| {
+                    answers[place] = Answer::Yes;
+                    item
+                };
+                granted.map(mark).collect()
+            }
+            Err(error) => {
+                self.places.into_iter().for_each(|place| answers[place] = refusal(&error));
+                Vec::new()
+            }
+        }
+    }
+}
+
+fn refusal(error: &store::Error) -> Answer {
+    match error {
+        store::Error::Full => Answer::Full,
+        other => Answer::Failed(other.to_string()),
+    }
+}

@@ -1,0 +1,403 @@
+//! What one storage node still has to do before its partitions have all their copies.
+//!
+//! A missing copy is always on some node's list. A node lists what it writes until each other
+//! holder acknowledges it. When it cannot (it restarted, or the list grew too long) it invites that
+//! holder to compare whole partitions, and the chore moves to that holder's list.
+
+use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
+use std::sync::Arc;
+
+use format::{Fingerprint, Name};
+use store::Entry;
+
+use crate::layout::{Layout, Partition};
+use crate::wire::{ENTRIES_MAX, Work};
+
+/// Entries listed for all peers together, about 15 MiB. Past it the longest list becomes an invitation.
+const OWED_MAX: usize = 1 << 18;
+/// Lost copies that are tracked one by one. Past it the node compares everything.
+const LOST_MAX: usize = 1 << 16;
+/// Partitions that are compared with a peer as one task.
+const PULL_PARTITIONS_MAX: usize = 512;
+
+#[derive(Debug, PartialEq)]
+pub(super) enum Task {
+    /// Copy what the peer has in these partitions and this node lacks.
+    Pull(Vec<Partition>),
+    Offer(Vec<Entry>),
+    Invite(Vec<Partition>),
+}
+
+/// Chores carry the serial number at which they were noted, so that finishing a task cannot
+/// strike out a chore that was noted again while it ran.
+type Serial = u64;
+
+#[derive(Default)]
+struct PeerChores {
+    /// True for a pull that must be done before this node's "no" counts.
+    pulls: BTreeMap<Partition, (Serial, bool)>,
+    invites: BTreeMap<Partition, Serial>,
+    owed: VecDeque<(Serial, Entry)>,
+}
+
+pub(super) struct Chores {
+    me: Name,
+    /// None until the node has raised its version.
+    layout: Option<Arc<Layout>>,
+    position: Option<usize>,
+    /// The node has never caught up on this disk, so it may be a wiped one.
+    pub blank: bool,
+    serial: Serial,
+    peers: BTreeMap<Name, PeerChores>,
+    /// Written since the last tick, and during the tick before. The wait lets the writer's own third copy land.
+    young: Vec<Entry>,
+    ripe: Vec<Entry>,
+    /// Damaged here, and not yet asked for.
+    pub damaged: HashSet<Fingerprint>,
+    /// Damaged here, and every other holder lacks them too.
+    pub lost: HashSet<Fingerprint>,
+    /// Partitions that are not held, and that may have chunks here.
+    pub strays: BTreeSet<Partition>,
+}
+
+impl Chores {
+    pub fn new(me: Name, blank: bool) -> Self {
+        Self {
+            me,
+            layout: None,
+            position: None,
+            blank,
+            serial: 0,
+            peers: BTreeMap::new(),
+            young: Vec::new(),
+            ripe: Vec::new(),
+            damaged: HashSet::new(),
+            lost: HashSet::new(),
+            strays: BTreeSet::new(),
+        }
+    }
+
+    pub fn layout(&self) -> Option<&Arc<Layout>> {
+        self.layout.as_ref()
+    }
+
+    pub fn holds(&self, partition: Partition) -> bool {
+        self.layout
+            .as_ref()
+            .zip(self.position)
+            .is_some_and(|(layout, me)| layout.holds(me, partition))
+    }
+
+    fn owns(&self, partition: Partition) -> bool {
+        self.layout
+            .as_ref()
+            .zip(self.position)
+            .is_some_and(|(layout, me)| layout.owners(partition).contains(me))
+    }
+
+    /// Takes up a layout. The first call, or a jump over versions, starts a catch-up on everything.
+    pub fn adopt(&mut self, layout: Arc<Layout>) {
+        let continuous = self.layout.as_ref().is_some_and(|old| old.version + 1 == layout.version);
+        let held_before: Vec<bool> =
+            Partition::all().map(|partition| continuous && self.holds(partition)).collect();
+        (self.position, self.layout) = (layout.position(&self.me), Some(Arc::clone(&layout)));
+        self.serial += 1;
+
+        for (name, chores) in &mut self.peers {
+            let pair = self.position.zip(layout.position(name));
+            let shared = |partition| {
+                pair.is_some_and(|(me, peer)| {
+                    layout.holds(me, partition) && layout.holds(peer, partition)
+                })
+            };
+            chores.pulls.retain(|&partition, _| shared(partition));
+            chores.invites.retain(|&partition, _| shared(partition));
+            chores.owed.retain(|(_, entry)| shared(Partition::of(entry.id)));
+        }
+        self.peers.retain(|_, chores| !chores.is_empty());
+        self.strays = Partition::all().filter(|&partition| !self.holds(partition)).collect();
+        let strays = &self.strays;
+        self.damaged.retain(|&id| !strays.contains(&Partition::of(id)));
+        self.lost.retain(|&id| !strays.contains(&Partition::of(id)));
+
+        for partition in layout.held_by(&self.me) {
+            // A receiver starts again at each version: only then has it fenced writers who knew other receivers.
+            if !held_before[partition.index()] || !self.owns(partition) {
+                self.catch_up(partition);
+            }
+            if !held_before[partition.index()] {
+                self.invite_all(partition);
+            }
+        }
+    }
+
+    fn catch_up(&mut self, partition: Partition) {
+        let Some(layout) = &self.layout else { return };
+        for owner in layout.owners(partition).iter().filter(|&owner| Some(owner) != self.position) {
+            let chores = self.peers.entry(layout.members[owner].name.clone()).or_default();
+            chores.pulls.insert(partition, (self.serial, true));
+        }
+    }
+
+    fn invite_all(&mut self, partition: Partition) {
+        let Some(layout) = &self.layout else { return };
+        for holder in layout.holders(partition).filter(|&holder| *holder != self.me) {
+            self.peers.entry(holder.clone()).or_default().invites.insert(partition, self.serial);
+        }
+    }
+
+    /// Returns false if the node is not ready to promise that it will pull.
+    pub fn invited(&mut self, peer: &Name, layout_version: u64, partitions: &[Partition]) -> bool {
+        if self.layout.as_ref().is_none_or(|layout| layout.version < layout_version) {
+            return false;
+        }
+        self.serial += 1;
+        let Some(position) = self.layout.as_ref().and_then(|layout| layout.position(peer)) else {
+            return true;
+        };
+        for &partition in partitions {
+            if self.holds(partition)
+                && self.layout.as_ref().is_some_and(|layout| layout.holds(position, partition))
+            {
+                self.peers.entry(peer.clone()).or_default().pulls.entry(partition).or_default().0 =
+                    self.serial;
+            }
+        }
+        true
+    }
+
+    pub fn wrote(&mut self, entries: impl Iterator<Item = Entry>) {
+        for entry in entries {
+            if !(self.damaged.is_empty() && self.lost.is_empty()) {
+                self.found(entry.id);
+            }
+            self.young.push(entry);
+        }
+        // Only a node that cannot learn the layout gets here. It starts afresh once it has.
+        if self.young.len() > OWED_MAX {
+            self.young = Vec::new();
+            self.start_over();
+        }
+    }
+
+    pub fn copied(&mut self, ids: &[Fingerprint]) {
+        for &id in ids {
+            self.found(id);
+            if !self.holds(Partition::of(id)) {
+                self.strays.insert(Partition::of(id));
+            }
+        }
+    }
+
+    fn found(&mut self, id: Fingerprint) {
+        self.damaged.remove(&id);
+        self.lost.remove(&id);
+    }
+
+    /// `overflowed` means that there were more than `ids`.
+    pub fn note_damage(&mut self, ids: Vec<Fingerprint>, overflowed: bool) {
+        if overflowed || self.damaged.len() + self.lost.len() + ids.len() > LOST_MAX {
+            self.start_over();
+        } else {
+            self.damaged.extend(ids);
+        }
+    }
+
+    /// Ends a search for damaged copies. Returns those that are still missing though every holder answered.
+    pub fn give_up(
+        &mut self,
+        sought: &[Fingerprint],
+        unanswered: &[Fingerprint],
+    ) -> Vec<Fingerprint> {
+        let unanswered: HashSet<_> = unanswered.iter().collect();
+        let mut lost: Vec<Fingerprint> =
+            sought.iter().copied().filter(|id| !unanswered.contains(id)).collect();
+        lost.retain(|id| self.damaged.remove(id));
+        self.lost.extend(&lost);
+        lost
+    }
+
+    /// Makes the next [`Chores::adopt`] compare everything, as after a restart.
+    fn start_over(&mut self) {
+        self.layout = None;
+    }
+
+    /// Lists the ripe writes for the other holders. Returns a serial that covers all that are listed.
+    pub fn tick(&mut self) -> Serial {
+        let Some(layout) = self.layout.clone() else { return self.serial };
+        self.serial += 1;
+        let mut lists = vec![Vec::new(); layout.members.len()];
+        for entry in std::mem::replace(&mut self.ripe, std::mem::take(&mut self.young)) {
+            let partition = Partition::of(entry.id);
+            if self.holds(partition) {
+                let others = layout
+                    .holder_positions(partition)
+                    .filter(|&holder| Some(holder) != self.position);
+                others.for_each(|holder| lists[holder].push((self.serial, entry)));
+            } else {
+                self.strays.insert(partition);
+            }
+        }
+        for (member, list) in layout.members.iter().zip(lists).filter(|(_, list)| !list.is_empty())
+        {
+            self.peers.entry(member.name.clone()).or_default().owed.extend(list);
+        }
+        while self.peers.values().map(|chores| chores.owed.len()).sum::<usize>() > OWED_MAX {
+            let longest = self
+                .peers
+                .values_mut()
+                .max_by_key(|chores| chores.owed.len())
+                .expect("something is owed");
+            let forgotten = std::mem::take(&mut longest.owed).into_iter();
+            longest
+                .invites
+                .extend(forgotten.map(|(_, entry)| (Partition::of(entry.id), self.serial)));
+        }
+        self.serial
+    }
+
+    pub fn has_unlisted_writes(&self) -> bool {
+        !self.young.is_empty() || !self.ripe.is_empty()
+    }
+
+    pub fn busy_peers(&self) -> impl Iterator<Item = &Name> {
+        self.peers.keys()
+    }
+
+    /// Whether there is something to pull from this peer, and something to tell it.
+    pub fn pending(&self, peer: &Name) -> (bool, bool) {
+        let of = |chores: &PeerChores| {
+            (!chores.pulls.is_empty(), !chores.invites.is_empty() || !chores.owed.is_empty())
+        };
+        self.peers.get(peer).map(of).unwrap_or_default()
+    }
+
+    /// The oldest chore of one kind for this peer. Pass it to [`Chores::finish`] with the serial.
+    pub fn next(&self, peer: &Name, pulling: bool) -> Option<(Task, Serial)> {
+        let chores = self.peers.get(peer)?;
+        let task = if pulling {
+            let first = chores.pulls.iter().filter(|(_, pull)| pull.1);
+            let pulls = first.chain(chores.pulls.iter().filter(|(_, pull)| !pull.1));
+            let partitions: Vec<Partition> =
+                pulls.map(|(&partition, _)| partition).take(PULL_PARTITIONS_MAX).collect();
+            (!partitions.is_empty()).then_some(Task::Pull(partitions))?
+        } else if !chores.invites.is_empty() {
+            Task::Invite(chores.invites.keys().copied().collect())
+        } else {
+            let entries: Vec<Entry> =
+                chores.owed.iter().map(|&(_, entry)| entry).take(ENTRIES_MAX).collect();
+            (!entries.is_empty()).then_some(Task::Offer(entries))?
+        };
+        Some((task, self.serial))
+    }
+
+    pub fn finish(&mut self, peer: &Name, task: &Task, begun: Serial) {
+        let Some(chores) = self.peers.get_mut(peer) else { return };
+        match task {
+            Task::Pull(partitions) => {
+                for partition in partitions {
+                    if chores.pulls.get(partition).is_some_and(|&(noted, _)| noted <= begun) {
+                        chores.pulls.remove(partition);
+                    }
+                }
+            }
+            Task::Invite(_) => chores.invites.retain(|_, &mut noted| noted > begun),
+            // A change of layout may have taken some out of the list, but never reorders it.
+            Task::Offer(entries) => {
+                for offered in entries {
+                    chores.owed.pop_front_if(|(_, entry)| entry == offered);
+                }
+            }
+        }
+        if chores.is_empty() {
+            self.peers.remove(peer);
+        }
+    }
+
+    /// Whether this node has every chunk of the partition that it ever acknowledged.
+    ///
+    /// That is certain once it has caught up from every other owner. So that a site can restart with
+    /// a node missing, a disk that is not blank may leave out one owner that is down. Were that wrong
+    /// (a rollback *and* a dead peer), the cost would be a chunk sent twice: nothing is deleted on a "no".
+    pub fn is_sure(&self, partition: Partition, is_up: impl Fn(&Name) -> bool) -> bool {
+        let Some(layout) = self.layout.as_ref().filter(|_| self.owns(partition)) else {
+            return false;
+        };
+        let owners = layout.owners(partition).iter().map(|owner| &layout.members[owner].name);
+        let mut behind = owners.filter(|&owner| {
+            self.peers.get(owner).is_some_and(|chores| chores.is_behind(partition))
+        });
+        match (behind.next(), behind.next()) {
+            (None, _) => true,
+            (Some(only), None) => !self.blank && !is_up(only),
+            _ => false,
+        }
+    }
+
+    pub fn is_missing(&self, id: Fingerprint) -> bool {
+        self.damaged.contains(&id) || self.lost.contains(&id)
+    }
+
+    /// Whether every catch-up is done, with no owner left out.
+    pub fn is_caught_up(&self) -> bool {
+        self.layout.is_some()
+            && !self.peers.values().any(|chores| chores.pulls.values().any(|pull| pull.1))
+    }
+
+    /// Counts the chores, leaving out writes that were listed after `up_to`.
+    pub fn work(&self, up_to: Serial, is_up: impl Fn(&Name) -> bool) -> Work {
+        let mut work = Work {
+            repair_chunks: self.damaged.len() as u64,
+            lost_chunks: self.lost.len() as u64,
+            outgoing_partitions: self.strays.len() as u64,
+            ..Work::default()
+        };
+        let Some(layout) = &self.layout else { return work };
+        let (mut incoming, mut unsure) = (BTreeSet::new(), BTreeSet::new());
+        for (name, chores) in &self.peers {
+            // What a receiver lacks is part of the move, and not a missing copy.
+            let position = layout.position(name);
+            let is_owner =
+                |partition| position.is_some_and(|peer| layout.owners(partition).contains(peer));
+            for (&partition, &(_, behind)) in &chores.pulls {
+                work.repair_partitions += u64::from(self.owns(partition) && is_owner(partition));
+                if behind && !self.owns(partition) {
+                    incoming.insert(partition);
+                } else if behind && !self.is_sure(partition, &is_up) {
+                    unsure.insert(partition);
+                }
+            }
+            work.repair_partitions +=
+                chores.invites.keys().filter(|&&p| self.owns(p) && is_owner(p)).count() as u64;
+            let owed = chores.owed.iter().take_while(|&&(listed, _)| listed <= up_to);
+            work.repair_chunks +=
+                owed.filter(|(_, entry)| is_owner(Partition::of(entry.id))).count() as u64;
+        }
+        Work {
+            incoming_partitions: incoming.len() as u64,
+            unsure_partitions: unsure.len() as u64,
+            ..work
+        }
+    }
+
+    /// Whether a peer that is up has yet to acknowledge a write listed at or before `up_to`.
+    pub fn awaits_live_peer(&self, up_to: Serial, is_up: impl Fn(&Name) -> bool) -> bool {
+        self.peers.iter().any(|(name, chores)| {
+            chores.owed.front().is_some_and(|owed| owed.0 <= up_to) && is_up(name)
+        })
+    }
+}
+
+impl PeerChores {
+    fn is_empty(&self) -> bool {
+        self.pulls.is_empty() && self.invites.is_empty() && self.owed.is_empty()
+    }
+
+    fn is_behind(&self, partition: Partition) -> bool {
+        self.pulls.get(&partition).is_some_and(|pull| pull.1)
+    }
+}
+
+#[cfg(test)]
+#[path = "chores_tests.rs"]
+mod tests;

@@ -1,0 +1,191 @@
+//! The storage role: answers clients from one node's store, and keeps that store in step with its peers'.
+
+mod answer;
+mod chores;
+mod copy;
+mod hand_over;
+mod planner;
+mod upkeep;
+
+use std::io;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use format::Name;
+use parking_lot::{Mutex, RwLock};
+use rpc::{Call, Method, Router};
+use store::Store;
+use tokio::sync::{Notify, watch};
+use tokio_util::sync::CancellationToken;
+
+use self::chores::Chores;
+use self::copy::Copier;
+use crate::Site;
+use crate::layout::Partition;
+use crate::plan::Settings;
+use crate::wire::Version;
+
+/// An empty file, made when a node first catches up. Without it the disk may be a wiped one.
+const CAUGHT_UP_FILE: &str = "caught-up";
+/// Repair keeps off the clients' connections.
+const REPAIR_LANE: u8 = 14;
+const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// A running storage node.
+#[derive(Clone)]
+pub struct Storage(Arc<Service>);
+
+/// Equal at two times only if the node has not restarted and the layout has not changed in between.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Standing {
+    epoch: u64,
+    layout: u64,
+}
+
+struct Service {
+    me: Name,
+    site: Site,
+    store: Store,
+    caught_up_file: PathBuf,
+    stop: CancellationToken,
+    /// The highest version that any request has carried. It needs no file: a restart raises it anyway.
+    version: Mutex<Version>,
+    /// The tick that this run of the node took.
+    epoch: std::sync::OnceLock<u64>,
+    /// Writers share it, and deleting a partition takes it alone.
+    deleting: RwLock<()>,
+    chores: Mutex<Chores>,
+    chores_added: Notify,
+    chores_done: watch::Sender<()>,
+    copier: Copier,
+    last_error: Mutex<Option<String>>,
+}
+
+/// Runs the storage role with the default [`Settings`] until `stop` is cancelled.
+///
+/// The node serves what it has at once, even with the catalog down. `data_dir` is a folder that is
+/// lost whenever the store is; one small file is kept there.
+pub fn serve(
+    site: &Site,
+    me: Name,
+    store: Store,
+    data_dir: &Path,
+    router: &Router,
+    stop: CancellationToken,
+) -> io::Result<Storage> {
+    serve_with(Settings::default(), site, me, store, data_dir, router, stop)
+}
+
+pub fn serve_with(
+    settings: Settings,
+    site: &Site,
+    me: Name,
+    store: Store,
+    data_dir: &Path,
+    router: &Router,
+    stop: CancellationToken,
+) -> io::Result<Storage> {
+    std::fs::create_dir_all(data_dir)?;
+    let caught_up_file = data_dir.join(CAUGHT_UP_FILE);
+    let service = Arc::new(Service {
+        chores: Mutex::new(Chores::new(me.clone(), !caught_up_file.try_exists()?)),
+        me: me.clone(),
+        site: site.clone(),
+        store,
+        caught_up_file,
+        stop,
+        version: Mutex::default(),
+        epoch: std::sync::OnceLock::new(),
+        deleting: RwLock::new(()),
+        chores_added: Notify::new(),
+        chores_done: watch::Sender::new(()),
+        copier: Copier::default(),
+        last_error: Mutex::new(None),
+    });
+    service.route(router, Service::answer);
+    service.route(router, Service::inspect);
+    service.route(router, Service::compare);
+    service.route(router, Service::list);
+    service.route(router, Service::lend);
+    service.route(router, Service::take_offer);
+    service.route(router, Service::take_invitation);
+    service.spawn(upkeep::run(Arc::clone(&service)));
+    service.spawn(planner::run(site.clone(), me, settings));
+    Ok(Storage(service))
+}
+
+impl Storage {
+    pub fn store(&self) -> &Store {
+        &self.0.store
+    }
+
+    /// Whether the node has copied everything that its peers had when it started or gained a partition.
+    pub fn caught_up(&self) -> bool {
+        self.standing().is_some()
+    }
+
+    /// None until the node has caught up.
+    pub fn standing(&self) -> Option<Standing> {
+        let chores = self.0.chores.lock();
+        let layout = chores.layout().filter(|_| chores.is_caught_up())?.version;
+        Some(Standing { epoch: *self.0.epoch.get()?, layout })
+    }
+
+    /// The prefixes that the node owns or is receiving, by the last layout that it took up.
+    pub fn owned(&self) -> Vec<RangeInclusive<u64>> {
+        let layout = self.0.chores.lock().layout().cloned();
+        layout.iter().flat_map(|layout| layout.held_by(&self.0.me)).map(Partition::range).collect()
+    }
+}
+
+impl Service {
+    fn route<M: Method, F>(self: &Arc<Self>, router: &Router, handler: fn(Arc<Self>, Call, M) -> F)
+    where
+        F: Future<Output = M::Reply> + Send + 'static,
+    {
+        let service = Arc::clone(self);
+        router.handle(move |call, request| handler(Arc::clone(&service), call, request));
+    }
+
+    fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.stop.clone().run_until_cancelled_owned(task));
+    }
+
+    /// Keeps the higher of this node's version and `version`, and returns it.
+    fn raise(&self, version: Version) -> Version {
+        let mut current = self.version.lock();
+        *current = current.merge(version);
+        *current
+    }
+
+    fn version(&self) -> Version {
+        *self.version.lock()
+    }
+
+    /// Runs `work` on a blocking thread. It starts at once.
+    fn on_disk<T, W>(self: &Arc<Self>, work: W) -> impl Future<Output = T> + use<T, W>
+    where
+        T: Send + 'static,
+        W: FnOnce(&Self) -> T + Send + 'static,
+    {
+        let service = Arc::clone(self);
+        crate::blocking(move || work(&service))
+    }
+
+    async fn call<M: Method>(&self, peer: &Name, request: &M) -> Result<M::Reply, String> {
+        let address = self.site.members().get(peer).map(catalog::Node::peer);
+        let address = address.ok_or_else(|| format!("{peer} is not a member of the site"))?;
+        let call = self.site.endpoint().call_on(REPAIR_LANE, &address, request, REPAIR_TIMEOUT);
+        // A call to a node that has stopped answering must not tie up repair from the others.
+        let mut members = self.site.catalog().members();
+        let was_up = members.borrow().is_up(peer);
+        let fell = async { members.wait_for(|members| !members.is_up(peer)).await.is_ok() };
+        tokio::select! {
+            reply = call => reply.map_err(|error| error.to_string()),
+            true = fell, if was_up => Err(format!("{peer} went down")),
+            () = self.stop.cancelled() => Err(format!("{} is stopping", self.me)),
+        }
+    }
+}

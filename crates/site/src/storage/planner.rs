@@ -1,0 +1,154 @@
+//! Keeps the layout in step with the site's nodes.
+//!
+//! The first live storage node does this. If two think that they are first, the catalog accepts
+//! only one successor to each version.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use catalog::{CatalogError, Members, Node, NodeState, Role};
+use format::Name;
+use tokio::time::{Instant, sleep_until};
+
+use crate::Site;
+use crate::layout::{Layout, Member};
+use crate::plan::{Outages, Settings, is_pressing, replan, wanted_members};
+
+const POLL_MIN: Duration = Duration::from_millis(50);
+const POLL_MAX: Duration = Duration::from_secs(5);
+
+pub(super) async fn run(site: Site, me: Name, settings: Settings) {
+    let (mut views, mut membership) = (site.views(), site.catalog().members());
+    let mut planner =
+        Planner { site, settings, outages: Outages::default(), wanted: None, moving: None };
+    loop {
+        let members = Arc::clone(&membership.borrow_and_update());
+        let layout = views.borrow_and_update().as_ref().map(|view| Arc::clone(&view.layout));
+        let mut wake = None;
+        if members.up_with_role(Role::Storage).next().is_some_and(|first| first.name == me) {
+            wake = planner.step(&members, layout).await.unwrap_or_else(|error| {
+                tracing::warn!(%error, "cannot change the layout; trying again");
+                Some(Instant::now() + Duration::from_secs(1))
+            });
+        } else {
+            planner.outages = Outages::default();
+        }
+        tokio::select! {
+            Ok(()) = views.changed() => {}
+            Ok(()) = membership.changed() => {}
+            () = sleep_until(wake.unwrap_or_else(Instant::now)), if wake.is_some() => {}
+            else => return,
+        }
+    }
+}
+
+struct Planner {
+    site: Site,
+    settings: Settings,
+    outages: Outages,
+    /// The members that the layout should have, and since when.
+    wanted: Option<(Vec<Member>, Instant)>,
+    /// The version of the move being watched, and since when.
+    moving: Option<(u64, Instant)>,
+}
+
+impl Planner {
+    /// Returns when to look again if nothing changes.
+    async fn step(
+        &mut self,
+        members: &Arc<Members>,
+        layout: Option<Arc<Layout>>,
+    ) -> Result<Option<Instant>, CatalogError> {
+        let (now, grace) = (Instant::now(), self.settings.replace_after);
+        let down = members
+            .nodes()
+            .filter(|node| !members.is_up(&node.name) && node.state != NodeState::Maintenance);
+        self.outages.observe(now, down.map(|node| &node.name));
+        let overdue = self.outages.overdue(now, grace);
+        let wanted = wanted_members(
+            layout.as_deref(),
+            members.nodes(),
+            |name| members.is_up(name),
+            &overdue,
+        );
+        let mut wake = vec![self.outages.next_due(now, grace)];
+
+        if layout.as_ref().is_none_or(|layout| layout.members != wanted) {
+            let pressing = is_pressing(layout.as_deref(), &wanted);
+            self.wanted.take_if(|(earlier, _)| *earlier != wanted);
+            let due = self.wanted.get_or_insert((wanted, now)).1 + self.settings.join_quiet;
+            if pressing || due <= now {
+                self.replan(members, overdue).await?;
+                return Ok(Some(now + POLL_MAX));
+            }
+            wake.push(Some(due));
+        } else {
+            self.wanted = None;
+        }
+
+        if let Some(layout) = layout.filter(|layout| layout.is_moving()) {
+            self.moving.take_if(|(version, _)| *version != layout.version);
+            let since = self.moving.get_or_insert((layout.version, now)).1;
+            self.finish_if_copied(&layout).await?;
+            wake.push(Some(Instant::now() + (since.elapsed() / 4).clamp(POLL_MIN, POLL_MAX)));
+        }
+        Ok(wake.into_iter().flatten().min())
+    }
+
+    /// Plans from the catalog's own records: a node missing from a stale mirror must not be taken for lost.
+    async fn replan(&self, members: &Arc<Members>, overdue: Vec<Name>) -> Result<(), CatalogError> {
+        let (catalog, members) = (self.site.catalog(), Arc::clone(members));
+        let (layout, nodes) = catalog.snapshot2::<Layout, Node>().await?;
+        let layout = layout.into_iter().next().map(|(_, layout)| layout);
+        let version = layout.as_ref().map(Layout::version);
+        let planned = crate::blocking(move || {
+            let nodes = nodes.iter().map(|(_, node)| node);
+            let wanted =
+                wanted_members(layout.as_ref(), nodes, |name| members.is_up(name), &overdue);
+            replan(layout.as_ref(), wanted, version.unwrap_or(0) + 1)
+        });
+        match planned.await {
+            Some(planned) => self.publish(version, &planned).await,
+            None => Ok(()),
+        }
+    }
+
+    async fn finish_if_copied(&self, layout: &Layout) -> Result<(), CatalogError> {
+        let next = layout.next.iter().flat_map(|next| next.0.iter().zip(&layout.owners.0));
+        let mut receivers: Vec<usize> =
+            next.flat_map(|(next, owners)| next.iter().filter(|&m| !owners.contains(m))).collect();
+        receivers.sort_unstable();
+        receivers.dedup();
+        let reports = self
+            .site
+            .inspect(receivers.iter().map(|&member| &layout.members[member].name), false)
+            .await;
+        let copied = reports.values().filter(|report| {
+            report.layout == layout.version && report.work.incoming_partitions == 0
+        });
+        if copied.count() == receivers.len() {
+            self.publish(Some(layout.version), &layout.finish_move()).await?;
+        }
+        Ok(())
+    }
+
+    async fn publish(&self, replaces: Option<u64>, layout: &Layout) -> Result<(), CatalogError> {
+        let swap = |tx: catalog::Txn| async move {
+            if tx.get::<Layout>(Layout::KEY).await?.map(|current| current.version) != replaces {
+                return Ok::<_, CatalogError>(None);
+            }
+            let version = tx.next_number(replaces.unwrap_or(0)).await?;
+            tx.put(Layout::KEY, &Layout { version, ..layout.clone() });
+            Ok(Some(version))
+        };
+        if let Some(version) = self.site.catalog().transact(swap).await? {
+            tracing::info!(
+                version,
+                nodes = layout.members.len(),
+                moving = layout.is_moving(),
+                "changed the layout"
+            );
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,212 @@
+//! Works through a node's chores. With none to do, it sets no timer and sends nothing.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use catalog::Members;
+use format::{Fingerprint, Name};
+use tokio::task::JoinSet;
+use tokio::time::{Instant, sleep, sleep_until};
+
+use super::Service;
+use super::chores::Task;
+use crate::layout::{Layout, Partition};
+use crate::metrics::METRICS;
+use crate::wire::{READS_MAX, Version, Work};
+
+/// A write is offered to the other holders one to two ticks after it is made.
+const TICK: Duration = Duration::from_millis(250);
+const RETRY_MIN: Duration = Duration::from_millis(50);
+const RETRY_MAX: Duration = Duration::from_secs(2);
+
+/// At most one worker runs for each.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+enum Line {
+    Pull(Name),
+    Push(Name),
+    Damage,
+    Strays,
+}
+
+#[derive(Default)]
+struct Attempts {
+    running: bool,
+    not_before: Option<Instant>,
+    pause: Duration,
+}
+
+pub(super) async fn run(service: Arc<Service>) {
+    let epoch = loop {
+        match service.site.catalog().tick().await {
+            Ok(epoch) => break epoch,
+            Err(error) => {
+                tracing::warn!(%error, "serving what is here, and waiting for the catalog to catch up on the rest")
+            }
+        }
+        sleep(TICK).await;
+    };
+    service.raise(Version { layout: 0, epoch });
+    service.epoch.get_or_init(|| epoch);
+
+    let (mut views, mut losses) = (service.site.views(), service.store.losses());
+    let mut lines = HashMap::<Line, Attempts>::new();
+    let mut workers = JoinSet::new();
+    let mut next_tick = Instant::now();
+    loop {
+        let now = Instant::now();
+        if let Some(view) = views.borrow_and_update().clone() {
+            service.take_up(&view.layout);
+        }
+        service.collect_damage();
+        if next_tick <= now {
+            service.list_writes();
+            service.publish_progress();
+            next_tick = now + TICK;
+        }
+
+        let due = service.due(&service.site.members());
+        lines.retain(|line, attempts| attempts.running || due.contains(line));
+        if lines.is_empty() {
+            service.publish_progress();
+            *service.last_error.lock() = None;
+        }
+        let mut wake = (!workers.is_empty() || service.chores.lock().has_unlisted_writes())
+            .then_some(next_tick);
+        for line in due {
+            let attempts = lines.entry(line.clone()).or_default();
+            if let Some(later) = attempts.not_before.filter(|&later| later > now) {
+                wake = Some(wake.map_or(later, |wake| wake.min(later)));
+            } else if !std::mem::replace(&mut attempts.running, true) {
+                let service = Arc::clone(&service);
+                workers.spawn(async move { (service.work(&line).await, line) });
+            }
+        }
+
+        tokio::select! {
+            Some(ended) = workers.join_next() => {
+                let Ok((result, line)) = ended else { panic!("a repair worker failed: {ended:?}") };
+                let attempts = lines.entry(line.clone()).or_default();
+                attempts.running = false;
+                // Strays that are still listed after a pass are waiting for something, so they pause too.
+                if result.is_err() || line == Line::Strays {
+                    attempts.pause = (attempts.pause * 2).clamp(RETRY_MIN, RETRY_MAX);
+                    attempts.not_before = Some(Instant::now() + attempts.pause);
+                }
+                if let Err(error) = result {
+                    tracing::debug!(?line, %error, "repair will try again");
+                    *service.last_error.lock() = Some(error);
+                }
+            }
+            // A peer that has come back, or a new layout, is worth trying at once.
+            Ok(()) = views.changed() => lines.values_mut().for_each(|attempts| attempts.not_before = None),
+            Ok(()) = losses.changed() => {}
+            () = service.chores_added.notified() => {}
+            () = sleep_until(wake.unwrap_or(now)), if wake.is_some() => {}
+        }
+    }
+}
+
+impl Service {
+    fn take_up(&self, layout: &Arc<Layout>) {
+        // Raised first: every catch-up that the layout starts must carry its version.
+        self.raise(Version { layout: layout.version, epoch: 0 });
+        let mut chores = self.chores.lock();
+        if chores.layout().is_none_or(|taken| taken.version < layout.version) {
+            chores.adopt(Arc::clone(layout));
+        }
+    }
+
+    /// Ticks, unless a writer has shown that there is a newer layout and so maybe other holders.
+    pub(super) fn list_writes(&self) -> u64 {
+        let (version, mut chores) = (self.version(), self.chores.lock());
+        if chores.layout().is_some_and(|layout| layout.version == version.layout) {
+            chores.tick()
+        } else {
+            u64::MAX
+        }
+    }
+
+    /// The lines that have chores and may get somewhere.
+    fn due(&self, members: &Members) -> Vec<Line> {
+        let mut chores = self.chores.lock();
+        if chores.layout().is_none() {
+            return Vec::new();
+        }
+        if chores.blank && chores.is_caught_up() {
+            // Not synced: losing the file only makes the next start more careful.
+            chores.blank = false;
+            if let Err(error) = std::fs::File::create(&self.caught_up_file) {
+                tracing::warn!(%error, path = %self.caught_up_file.display(), "cannot note that the node has caught up");
+            }
+        }
+        let mut due = Vec::new();
+        for peer in chores.busy_peers().filter(|peer| members.is_up(peer)) {
+            let (pulls, pushes) = chores.pending(peer);
+            due.extend(pulls.then(|| Line::Pull(peer.clone())));
+            due.extend(pushes.then(|| Line::Push(peer.clone())));
+        }
+        due.extend((!chores.damaged.is_empty()).then_some(Line::Damage));
+        due.extend((!chores.strays.is_empty()).then_some(Line::Strays));
+        due
+    }
+
+    fn publish_progress(&self) {
+        let members = self.site.members();
+        let work: Work = self.chores.lock().work(u64::MAX, |name| members.is_up(name));
+        METRICS.repair_partitions.set(work.repair_partitions as i64);
+        METRICS.repair_chunks.set(work.repair_chunks as i64);
+        METRICS.lost_chunks.set(work.lost_chunks as i64);
+        METRICS.moving_partitions.set((work.incoming_partitions + work.outgoing_partitions) as i64);
+    }
+
+    async fn work(self: &Arc<Self>, line: &Line) -> Result<(), String> {
+        let Some(layout) = self.chores.lock().layout().cloned() else { return Ok(()) };
+        let (peer, pulling) = match line {
+            Line::Damage => return self.replace_damaged(&layout).await,
+            Line::Strays => return self.hand_over_strays(&layout).await,
+            Line::Pull(peer) => (peer, true),
+            Line::Push(peer) => (peer, false),
+        };
+        let Some((task, begun)) = self.chores.lock().next(peer, pulling) else { return Ok(()) };
+        match &task {
+            Task::Pull(partitions) => self.pull(peer, partitions).await?,
+            Task::Offer(entries) => self.offer(peer, entries.clone()).await?,
+            Task::Invite(partitions) => self.invite(peer, partitions.clone()).await?,
+        }
+        self.chores.lock().finish(peer, &task, begun);
+        self.chores_done.send_replace(());
+        Ok(())
+    }
+
+    /// Asks every other holder, since any one of them may lack the stamp that this node's copy had.
+    async fn replace_damaged(self: &Arc<Self>, layout: &Layout) -> Result<(), String> {
+        let (members, damaged) =
+            (self.site.members(), Vec::from_iter(self.chores.lock().damaged.iter().copied()));
+        let mut asks = vec![Vec::new(); layout.members.len()];
+        for &id in &damaged {
+            layout.holder_positions(Partition::of(id)).for_each(|holder| asks[holder].push(id));
+        }
+        let (mut unanswered, mut last_error) = (Vec::<Fingerprint>::new(), Ok(()));
+        for (holder, ids) in
+            layout.members.iter().zip(asks).filter(|(holder, _)| holder.name != self.me)
+        {
+            for ids in ids.chunks(READS_MAX) {
+                let fetched = if members.is_up(&holder.name) {
+                    self.fetch(&holder.name, ids).await
+                } else {
+                    Err(format!("{} is down", holder.name))
+                };
+                if let Err(error) = fetched {
+                    unanswered.extend(ids);
+                    last_error = Err(error);
+                }
+            }
+        }
+        let lost = self.chores.lock().give_up(&damaged, &unanswered);
+        if let Some(first) = lost.first() {
+            tracing::error!(chunks = lost.len(), %first, "no node has a good copy; run `verify` to see which snapshots need them");
+        }
+        last_error
+    }
+}

@@ -1,0 +1,187 @@
+//! What clients and storage nodes say to each other.
+
+use format::{Fingerprint, Packed};
+use rpc::Method;
+use serde::{Deserialize, Serialize};
+use store::{Digest, Entry};
+
+use crate::layout::Partition;
+
+/// The version that every partition is at. Acknowledgements add up only if their versions are equal.
+///
+/// Every request and reply carries the sender's version and the receiver keeps the higher, so
+/// versions spread with the traffic. A node reads its version *after* making a write durable. A node
+/// that catches up from it raises that version first, so either it sees the write, or the write's
+/// acknowledgement does not add up with any that was given before.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Version {
+    pub layout: u64,
+    /// The catalog's tick at the latest start of a storage node.
+    pub epoch: u64,
+}
+
+impl Version {
+    pub fn merge(self, other: Self) -> Self {
+        Self { layout: self.layout.max(other.layout), epoch: self.epoch.max(other.epoch) }
+    }
+}
+
+/// The most chunks that one request may ask to have sent back: 16 MiB if all are of the largest size.
+pub(crate) const READS_MAX: usize = 128;
+/// The most index entries in one request or reply.
+pub(crate) const ENTRIES_MAX: usize = 4096;
+
+/// A question about one fingerprint. The numbers are floors.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) enum Question {
+    Read,
+    /// Read and hash the copy, and discard it if it is bad.
+    Check,
+    Put(u64, Packed),
+    Have(u64),
+    Seal(u64),
+    Sealed(u64),
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) enum Answer {
+    Bytes(Packed),
+    Yes,
+    /// The node has caught up on this partition, and lacks it.
+    No,
+    /// The node lacks it, but may have lost it.
+    Unsure,
+    Full,
+    Failed(String),
+}
+
+/// The whole data path: a batch of questions from any number of callers.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ask {
+    pub version: Version,
+    /// Someone is waiting on it, so repair should make way.
+    pub urgent: bool,
+    pub questions: Vec<(Fingerprint, Question)>,
+}
+
+impl Method for Ask {
+    const NAME: &str = "site.ask.v1";
+    type Reply = (Version, Vec<Answer>);
+}
+
+/// Starts catching up: raises the peer's version, and asks which partitions differ from the caller's.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Compare {
+    pub version: Version,
+    pub digests: Vec<(Partition, Digest)>,
+}
+
+impl Method for Compare {
+    const NAME: &str = "site.compare.v1";
+    type Reply = (Version, Vec<Partition>);
+}
+
+/// Asks for up to [`ENTRIES_MAX`] entries of these partitions, in order. `after` applies to the first.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct List {
+    pub partitions: Vec<Partition>,
+    pub after: Option<Fingerprint>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Listing {
+    pub entries: Vec<Entry>,
+    /// How many of the partitions have been listed to their end.
+    pub finished: usize,
+}
+
+impl List {
+    /// Turns this into the request for what follows `listing`.
+    pub fn advance(&mut self, listing: &Listing) {
+        self.partitions.drain(..listing.finished.min(self.partitions.len()));
+        let last = listing.entries.last().map(|entry| entry.id);
+        self.after = last.filter(|&id| self.partitions.first() == Some(&Partition::of(id)));
+    }
+}
+
+impl Method for List {
+    const NAME: &str = "site.list.v1";
+    type Reply = Result<Listing, String>;
+}
+
+/// Asks for copies with their stamps and seals, at the pace of repair. Those that the peer lacks are left out.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Fetch(pub Vec<Fingerprint>);
+
+impl Method for Fetch {
+    const NAME: &str = "site.fetch.v1";
+    type Reply = Result<Vec<(Entry, Packed)>, String>;
+}
+
+/// Tells a peer what the caller has. Succeeds once the peer has all of it durably too.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Offer {
+    pub version: Version,
+    pub entries: Vec<Entry>,
+}
+
+impl Method for Offer {
+    const NAME: &str = "site.offer.v1";
+    type Reply = Result<Version, String>;
+}
+
+/// Tells a peer that the caller has lost track of what to offer, so the peer must compare these partitions.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Invite {
+    pub layout: u64,
+    pub partitions: Vec<Partition>,
+}
+
+impl Method for Invite {
+    const NAME: &str = "site.invite.v1";
+    /// False if the peer has yet to learn that layout.
+    type Reply = bool;
+}
+
+/// Asks how a node is doing.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Inspect {
+    /// First offer everything written so far to the other owners, waiting a short while for them.
+    pub flush: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub(crate) struct Report {
+    /// The layout that the counts below are for. Zero until the node has started to catch up.
+    pub layout: u64,
+    pub work: Work,
+    pub chunks: u64,
+    pub live_bytes: u64,
+    pub disk_bytes: u64,
+    pub capacity_bytes: u64,
+    pub free_bytes: u64,
+    pub full: bool,
+    pub last_error: Option<String>,
+}
+
+/// What a node has left to do.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct Work {
+    /// Partitions that it owns in which its "no" does not count yet.
+    pub unsure_partitions: u64,
+    /// Comparisons with a peer that are due for partitions that it owns, in either direction.
+    pub repair_partitions: u64,
+    /// Copies that it lost, or that another owner has not acknowledged.
+    pub repair_chunks: u64,
+    /// Copies that it lost and that no other node could supply.
+    pub lost_chunks: u64,
+    /// Partitions that are moving to it.
+    pub incoming_partitions: u64,
+    /// Partitions that it no longer holds and has not yet deleted.
+    pub outgoing_partitions: u64,
+}
+
+impl Method for Inspect {
+    const NAME: &str = "site.inspect.v1";
+    type Reply = Report;
+}
