@@ -1,1 +1,67 @@
 //! Transfers between sites.
+//!
+//! The destination drives everything. Whoever runs a job walks its maps (`walk`) and hands the parts
+//! that no seal covers to the site's link nodes (`node`). Those take credit (`pace`), claim the
+//! chunks (`claims`) and ask the other site's link nodes (`source`), which code them (`code`).
+//!
+//! - Every chunk is checked against its fingerprint before anyone sees it.
+//! - A chunk that the destination has confirmed is never asked for again.
+//! - Seals are the only record of progress, so any node may die at any point.
+
+mod calls;
+mod claims;
+mod client;
+mod code;
+mod crew;
+mod maps;
+mod metrics;
+mod node;
+mod pace;
+mod remote;
+mod source;
+mod survey;
+#[cfg(feature = "testing")]
+pub mod testing;
+mod types;
+mod walk;
+mod wire;
+
+use std::sync::Arc;
+
+pub use claims::serve_claims;
+pub use client::{Link, LinkSource};
+pub use node::start;
+use rpc::{Call, Method, Router};
+use site::Site;
+pub use types::*;
+
+/// Which of an endpoint's pooled connections this crate's calls share.
+const LANE: u8 = 20;
+
+/// Registers a handler that is given its own handle on `state`.
+fn handle<S, M, F>(
+    router: &Router,
+    state: &Arc<S>,
+    handler: impl Fn(Arc<S>, Call, M) -> F + Send + Sync + 'static,
+) where
+    S: Send + Sync + 'static,
+    M: Method,
+    F: Future<Output = M::Reply> + Send + 'static,
+{
+    let state = state.clone();
+    router.handle(move |call, request| handler(state.clone(), call, request));
+}
+
+/// Bulk keeps to its own queues inside the site too.
+fn site_for(site: &Site, class: Class) -> Site {
+    if class == Class::Bulk { site.bulk() } else { site.clone() }
+}
+
+async fn unsealed(
+    site: &Site,
+    pages: Vec<maps::Placed>,
+    floor: u64,
+) -> Result<Vec<maps::Placed>, LinkError> {
+    let sealed = site.sealed(&maps::ids(&pages), floor).await?;
+    Ok(pages.into_iter().zip(sealed).filter(|(_, sealed)| !sealed).map(|(page, _)| page).collect())
+}

@@ -1,0 +1,134 @@
+//! What a site's own nodes ask of its link nodes.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use format::{Fingerprint, Name, Packed, Root};
+use rpc::{Method, RpcError};
+use serde::{Deserialize, Serialize};
+
+use crate::maps::Placed;
+use crate::wire::Disk;
+use crate::{Class, LinkError, Stats, Transfer, Usage};
+
+/// On whose behalf, and how urgently.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Order {
+    pub transfer: Transfer,
+    pub class: Class,
+}
+
+/// Fetches chunks that a guest waits for. The reply does not wait until they are durable.
+#[derive(Serialize, Deserialize)]
+pub struct Demand {
+    pub transfer: Transfer,
+    pub ids: Vec<Fingerprint>,
+}
+
+impl Method for Demand {
+    const NAME: &str = "link.demand.v1";
+    type Reply = Result<Vec<Packed>, LinkError>;
+}
+
+/// Says where a guest has just missed, so that the data around it comes next.
+#[derive(Serialize, Deserialize)]
+pub struct Fault {
+    pub transfer: Transfer,
+    pub root: Root,
+    pub offset: u64,
+}
+
+impl Method for Fault {
+    const NAME: &str = "link.fault.v1";
+    type Reply = ();
+}
+
+/// Makes part of a disk durable at this site. Closing the connection ends it.
+#[derive(Serialize, Deserialize)]
+pub struct Task {
+    pub order: Order,
+    pub part: Part,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Part {
+    Chunks(Vec<Fingerprint>),
+    /// Pages of one level, and nothing below them.
+    Pages(Disk, u8, Vec<Placed>),
+    /// These bytes, in this order, and the pages that lead to them.
+    Ranges(Disk, Vec<Range<u64>>),
+    /// These leaves and all their chunks. The leaves are then sealed.
+    Leaves(Disk, Vec<Placed>),
+}
+
+impl Method for Task {
+    const NAME: &str = "link.task.v1";
+    /// How many bytes of data the site lacked.
+    type Reply = Result<u64, LinkError>;
+}
+
+/// Asks how a transfer stands at one link node.
+#[derive(Serialize, Deserialize)]
+pub struct Poll {
+    pub transfer: String,
+    /// From whoever walks it: about how much is still to cross, which orders it among the others.
+    pub remaining_bytes: Option<u64>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Standing {
+    /// Names this count. A node that restarts begins another.
+    pub count: u64,
+    pub stats: Stats,
+    /// The part of its unfinished [`Part::Leaves`] tasks that is durable already.
+    pub ahead_bytes: u64,
+}
+
+impl Method for Poll {
+    const NAME: &str = "link.poll.v1";
+    type Reply = Standing;
+}
+
+/// Waits on another fetch's claims.
+#[derive(Serialize, Deserialize)]
+pub struct Join {
+    pub flight: u64,
+    /// Chunks that a guest waits for: these are handed over as soon as they arrive. With none, the
+    /// reply comes when the fetch has ended.
+    pub urgent: Vec<Fingerprint>,
+}
+
+impl Method for Join {
+    const NAME: &str = "link.join.v1";
+    type Reply = Vec<(Fingerprint, Packed)>;
+}
+
+/// Passes a call on to a link node of another site.
+#[derive(Serialize, Deserialize)]
+pub struct Relay {
+    pub site: Name,
+    pub method: String,
+    pub request: Bytes,
+}
+
+impl Method for Relay {
+    const NAME: &str = "link.relay.v1";
+    type Reply = Result<Bytes, RpcError>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct GetUsage;
+
+impl Method for GetUsage {
+    const NAME: &str = "link.usage.v1";
+    type Reply = Usage;
+}
+
+/// Asks the node that paces for the bytes a second that bulk from a site can expect.
+#[derive(Serialize, Deserialize)]
+pub struct GetRate(pub Name);
+
+impl Method for GetRate {
+    const NAME: &str = "link.rate.v1";
+    type Reply = Option<f64>;
+}

@@ -1,0 +1,219 @@
+//! Any node's way to the link.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use catalog::CatalogError;
+use format::{Chunk, Fingerprint, Name, Root, SPAN_BYTES};
+use futures::future::try_join_all;
+use rpc::{Method, RpcError};
+use site::Site;
+use tokio::sync::watch;
+use tree::{ChunkSource, ReadError};
+
+use crate::calls::{Demand, Fault, GetUsage, Order, Part, Poll, Relay, Task};
+use crate::crew::Crew;
+use crate::node::StatsRecord;
+use crate::{Class, Estimate, LinkError, Progress, Stats, Transfer, Usage, Wanted, maps, walk};
+
+/// So that a reply fits a frame even if every chunk is of the largest size.
+const DEMAND_CHUNKS_MAX: usize = 128;
+
+#[derive(Clone)]
+pub struct Link {
+    crew: Crew,
+}
+
+impl Link {
+    pub fn connect(site: Site) -> Link {
+        Link { crew: Crew::new(site) }
+    }
+
+    /// Reads fail with [`ReadError::Unavailable`] within seconds while the link is cut.
+    pub fn source(&self, transfer: &Transfer, class: Class) -> LinkSource {
+        LinkSource::new(self.crew.clone(), transfer.clone(), class)
+    }
+
+    /// Returns when the boot sets are in this site: each profile, and the pages and chunks that it
+    /// names. Of a root with no profile it brings the top page. Fails if the link stays cut.
+    pub async fn stage(&self, transfer: &Transfer, wanted: &[Wanted]) -> Result<(), LinkError> {
+        walk::stage(&self.crew, transfer, wanted).await
+    }
+
+    /// Returns when every root and profile is sealed at the transfer's floor. Drop it to stop, and
+    /// call it again, on any node, to resume. It waits out whatever may pass, and says why in
+    /// `progress`, so it never fails with [`LinkError::Unavailable`].
+    pub async fn pull(
+        &self,
+        transfer: &Transfer,
+        wanted: &[Wanted],
+        progress: watch::Sender<Progress>,
+    ) -> Result<(), LinkError> {
+        walk::pull(&self.crew, transfer, wanted, progress).await
+    }
+
+    /// What pulling `wanted` from the site `from` would cost. Stores nothing.
+    pub async fn estimate(&self, from: &Name, wanted: &[Wanted]) -> Result<Estimate, LinkError> {
+        crate::survey::estimate(&self.crew, from, wanted).await
+    }
+
+    /// A link node that dies takes up to two seconds of its counts with it.
+    pub async fn stats(&self, transfer_id: &str) -> Stats {
+        let (poll, prefix) = (
+            Poll { transfer: transfer_id.into(), remaining_bytes: None },
+            format!("{transfer_id}/"),
+        );
+        let (recorded, live) = tokio::join!(
+            self.crew.site.catalog().list::<StatsRecord>(&prefix),
+            self.crew.call_all(&poll)
+        );
+        let recorded = recorded
+            .unwrap_or_default()
+            .into_iter()
+            .map(|(_, record)| (record.count, record.stats));
+        let counts: HashMap<_, _> = recorded
+            .chain(live.into_iter().map(|standing| (standing.count, standing.stats)))
+            .collect();
+        counts.values().fold(Stats::default(), |sum, count| Stats {
+            link_bytes: sum.link_bytes + count.link_bytes,
+            chunks_sent: sum.chunks_sent + count.chunks_sent,
+            chunks_sent_again: sum.chunks_sent_again + count.chunks_sent_again,
+        })
+    }
+
+    /// Drops what the catalog keeps for [`Link::stats`]. Call it after the transfer's hold has ended.
+    pub async fn forget(&self, transfer_id: &str) {
+        let prefix = &format!("{transfer_id}/");
+        let forgotten = self.crew.site.catalog().transact(|tx| async move {
+            tx.list::<StatsRecord>(prefix)
+                .await?
+                .iter()
+                .for_each(|(key, _)| tx.delete::<StatsRecord>(key));
+            Ok::<(), CatalogError>(())
+        });
+        if let Err(error) = forgotten.await {
+            tracing::warn!(%error, transfer_id, "a finished transfer's counts stay in the catalog");
+        }
+    }
+
+    pub async fn usage(&self) -> Usage {
+        let mut sum = Usage::default();
+        for usage in self.crew.call_all(&GetUsage).await {
+            for class in 0..Class::ALL.len() {
+                sum.received_bytes[class] += usage.received_bytes[class];
+                sum.sent_bytes[class] += usage.sent_bytes[class];
+            }
+            sum.round_trip_ms = sum.round_trip_ms.or(usage.round_trip_ms);
+        }
+        sum
+    }
+
+    /// Calls a handler on the `wan` router of one of `site`'s link nodes, at most once.
+    pub async fn call<M: Method>(
+        &self,
+        site: &Name,
+        request: &M,
+        timeout: Duration,
+    ) -> Result<M::Reply, RpcError> {
+        let relayed = tokio::time::timeout(timeout, self.crew.relay(site, request)).await;
+        relayed.unwrap_or_else(|_| Err(RpcError::TimedOut(site.clone())))
+    }
+}
+
+impl Crew {
+    pub(crate) async fn relay<M: Method>(
+        &self,
+        site: &Name,
+        request: &M,
+    ) -> Result<M::Reply, RpcError> {
+        let garbled = |error: postcard::Error| {
+            RpcError::Refused(format!("{} to site {site} failed: {error}", M::NAME))
+        };
+        let request = postcard::to_stdvec(request).map_err(garbled)?.into();
+        let relay = Relay { site: site.clone(), method: M::NAME.into(), request };
+        let mut tries = 0;
+        loop {
+            let nodes =
+                self.nodes().await.map_err(|error| RpcError::Unreachable(error.to_string()))?;
+            let me = nodes.iter().find(|node| node.name == *self.site.endpoint().name());
+            match self.call(me.unwrap_or(&nodes[rand::random_range(0..nodes.len())]), &relay).await
+            {
+                Err(RpcError::Unreachable(_)) if tries < 2 => tries += 1,
+                reply => return postcard::from_bytes(&reply??).map_err(garbled),
+            }
+        }
+    }
+}
+
+/// Reads from this site, and then from the transfer's source.
+#[derive(Clone)]
+pub struct LinkSource {
+    crew: Crew,
+    order: Order,
+    near: Option<(Root, u64)>,
+}
+
+impl LinkSource {
+    pub(crate) fn new(crew: Crew, transfer: Transfer, class: Class) -> LinkSource {
+        LinkSource { crew, order: Order { transfer, class }, near: None }
+    }
+
+    /// Says where the guest is reading, so that a miss also brings the data around it.
+    /// `root` is the disk's root as it arrived.
+    pub fn near(&self, root: Root, offset: u64) -> LinkSource {
+        LinkSource { near: Some((root, offset)), ..self.clone() }
+    }
+
+    /// A site that cannot answer is no reason not to ask the source.
+    async fn find(&self, ids: &[Fingerprint]) -> Vec<Option<Chunk>> {
+        self.crew.site.find(ids).await.unwrap_or_else(|_| vec![None; ids.len()])
+    }
+
+    async fn demand(&self, ids: &[Fingerprint]) -> Result<Vec<Chunk>, LinkError> {
+        let demand = Demand { transfer: self.order.transfer.clone(), ids: ids.to_vec() };
+        let packed = self.crew.call_any(ids[0].prefix(), &demand).await??;
+        let chunks: Vec<_> =
+            ids.iter().zip(packed).filter_map(|(id, packed)| packed.open(*id).ok()).collect();
+        if chunks.len() != ids.len() {
+            return Err(LinkError::Unavailable(
+                "a link node of this site sent bytes that fail verification".into(),
+            ));
+        }
+        Ok(chunks)
+    }
+
+    /// Faults in one span go to one link node, which acts on the first.
+    fn report_fault(&self) {
+        if let Some((root, offset)) = self.near {
+            let key = root.top.map_or(0, |top| top.page.prefix()).wrapping_add(offset / SPAN_BYTES);
+            let (crew, fault) =
+                (self.crew.clone(), Fault { transfer: self.order.transfer.clone(), root, offset });
+            tokio::spawn(async move { crew.call_any(key, &fault).await });
+        }
+    }
+}
+
+#[async_trait::async_trait]
+impl ChunkSource for LinkSource {
+    async fn get(&self, ids: &[Fingerprint]) -> Result<Vec<Chunk>, ReadError> {
+        let unavailable = |error: LinkError| ReadError::Unavailable(error.to_string());
+        let mut found = self.find(ids).await;
+        let mut absent = maps::absent(ids, &found);
+        if self.order.class != Class::Demand && !absent.is_empty() {
+            let task = Task { order: self.order.clone(), part: Part::Chunks(absent.clone()) };
+            self.crew.call_any(absent[0].prefix(), &task).await.flatten().map_err(unavailable)?;
+            let mut brought = self.find(&absent).await.into_iter();
+            found
+                .iter_mut()
+                .filter(|slot| slot.is_none())
+                .for_each(|slot| *slot = brought.next().flatten());
+            absent = maps::absent(ids, &found);
+        }
+        if absent.is_empty() {
+            return Ok(maps::fill(found, Vec::new()));
+        }
+        self.report_fault();
+        let demands = Vec::from_iter(absent.chunks(DEMAND_CHUNKS_MAX).map(|ids| self.demand(ids)));
+        Ok(maps::fill(found, try_join_all(demands).await.map_err(unavailable)?.concat()))
+    }
+}

@@ -1,0 +1,151 @@
+//! Turns chunks into the bytes that cross the link, and back.
+//!
+//! A connection carries one long zstd frame, flushed after each piece. A piece can therefore be a
+//! few kilobytes, which keeps queues and claims short on a slow link, and still be coded against
+//! the megabytes that went before it.
+//!
+//! ```text
+//! piece = zstd(entry+)
+//! entry = (length * 2 + is_delta):varint body      a body is a chunk, or a delta against its basis
+//! ```
+
+mod delta;
+pub mod effort;
+
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use format::{CHUNK_BYTES_MAX, Chunk, Fingerprint};
+use zstd::stream::raw::{self, CParameter, DParameter, InBuffer, Operation, OutBuffer};
+
+use self::effort::Step;
+use crate::wire::{PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX};
+
+/// Both ends keep this much of each stream, as a power of two.
+const WINDOW_LOG: u32 = 23;
+/// The most that a piece can unpack to. A peer that sends more is refused.
+const PLAIN_BYTES_MAX: usize = PIECE_RAW_BYTES_MAX + CHUNK_BYTES_MAX + 4 * PIECE_CHUNKS_MAX;
+/// A piece ends early when the CPU is slower than its level assumed.
+const CODING_TIME_MAX: Duration = Duration::from_millis(100);
+
+/// A chunk, and the bytes that both sites can code it against.
+pub type Input = (Chunk, Option<Bytes>);
+
+pub struct Encoder {
+    zstd: raw::Encoder<'static>,
+    pub step: Step,
+    /// How much has gone into this frame, and would be lost by starting another.
+    pub history_bytes: usize,
+}
+
+impl Encoder {
+    /// `total_bytes` is about how much the frame will hold, if it ends with its first piece.
+    pub fn new(step: Step, total_bytes: Option<usize>) -> Encoder {
+        let window_log = total_bytes
+            .map_or(WINDOW_LOG, |bytes| bytes.next_power_of_two().ilog2().clamp(12, WINDOW_LOG));
+        let mut parameters = vec![CParameter::WindowLog(window_log)];
+        if total_bytes.is_some() {
+            parameters.extend([
+                CParameter::HashLog(window_log.min(17)),
+                CParameter::ChainLog(window_log.min(16)),
+            ]);
+        } else if step.level() > 9 {
+            // Left alone, these levels take up to 80 MiB of tables for each of dozens of streams.
+            parameters.extend([CParameter::HashLog(21), CParameter::ChainLog(22)]);
+        }
+        let mut zstd = raw::Encoder::new(step.level()).expect("the level exists");
+        for parameter in parameters {
+            zstd.set_parameter(parameter).expect("the parameter is in range");
+        }
+        Encoder { zstd, step, history_bytes: 0 }
+    }
+
+    /// Codes inputs until about `budget_bytes` have come out. Returns how many it took.
+    pub fn piece(&mut self, inputs: &[Input], budget_bytes: usize) -> (usize, Bytes) {
+        let began = Instant::now();
+        let (mut out, mut count, mut raw_bytes) = (Vec::new(), 0, 0);
+        for (chunk, basis) in inputs {
+            let delta = basis.as_ref().and_then(|basis| delta::encode(chunk.bytes(), basis));
+            let body = delta.as_deref().unwrap_or(chunk.bytes());
+            let mut header = Vec::new();
+            delta::put_varint(&mut header, body.len() * 2 + usize::from(delta.is_some()));
+            self.feed(&header, &mut out);
+            self.feed(body, &mut out);
+            count += 1;
+            raw_bytes += chunk.bytes().len();
+            if out.len() >= budget_bytes
+                || raw_bytes >= PIECE_RAW_BYTES_MAX
+                || began.elapsed() > CODING_TIME_MAX
+            {
+                break;
+            }
+        }
+        while self.zstd.flush(&mut room(&mut out)).expect("zstd takes any bytes") > 0 {}
+        self.history_bytes += raw_bytes;
+        (count, out.into())
+    }
+
+    fn feed(&mut self, bytes: &[u8], out: &mut Vec<u8>) {
+        let mut input = InBuffer::around(bytes);
+        while input.pos() < bytes.len() {
+            self.zstd.run(&mut input, &mut room(out)).expect("zstd takes any bytes");
+        }
+    }
+}
+
+/// Space at the end of `out` for a zstd block at least.
+fn room(out: &mut Vec<u8>) -> OutBuffer<'_, Vec<u8>> {
+    out.reserve(CHUNK_BYTES_MAX + 1024);
+    let used = out.len();
+    OutBuffer::around_pos(out, used)
+}
+
+/// One chunk's part of a piece, not yet checked.
+pub struct Entry {
+    body: Bytes,
+    pub is_delta: bool,
+}
+
+impl Entry {
+    /// `None` unless the entry gives exactly the chunk that was asked for.
+    pub fn open(self, want: Fingerprint, basis: Option<&[u8]>) -> Option<Chunk> {
+        let bytes =
+            if self.is_delta { delta::decode(&self.body, basis?)?.into() } else { self.body };
+        Chunk::verify(want, bytes).ok()
+    }
+}
+
+pub struct Decoder(raw::Decoder<'static>);
+
+impl Default for Decoder {
+    fn default() -> Decoder {
+        let mut zstd = raw::Decoder::new().expect("no dictionary to load");
+        zstd.set_parameter(DParameter::WindowLogMax(WINDOW_LOG))
+            .expect("the parameter is in range");
+        Decoder(zstd)
+    }
+}
+
+impl Decoder {
+    /// Splits a piece into `count` entries, in bounded memory whatever the bytes are. After `None`
+    /// the decoder is of no further use.
+    pub fn piece(&mut self, bytes: &[u8], count: usize) -> Option<Vec<Entry>> {
+        let (mut input, mut plain) = (InBuffer::around(bytes), Vec::new());
+        while input.pos() < bytes.len() || plain.len() == plain.capacity() {
+            self.0.run(&mut input, &mut room(&mut plain)).ok()?;
+            if plain.len() > PLAIN_BYTES_MAX {
+                return None;
+            }
+        }
+        let plain = Bytes::from(plain);
+        let mut rest = &plain[..];
+        let entries = (0..count).map(|_| {
+            let header = delta::take_varint(&mut rest)?;
+            Some(Entry {
+                body: plain.slice_ref(rest.split_off(..header / 2)?),
+                is_delta: header % 2 == 1,
+            })
+        });
+        entries.collect::<Option<Vec<_>>>().filter(|_| rest.is_empty())
+    }
+}

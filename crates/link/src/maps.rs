@@ -1,0 +1,198 @@
+//! Finds things by their place in a map. Both ends of the link use this, so that they agree on
+//! what a place names and on the bytes that it is coded against.
+
+use std::collections::{BTreeSet, HashMap};
+use std::ops::Range;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use format::{BLOCK_BYTES, Chunk, Extent, FANOUT, Fingerprint, Page, PageRef, Root, SPAN_BYTES};
+use quick_cache::{Weighter, sync::Cache};
+use site::Site;
+use tree::{ChunkSource, ReadError};
+
+const CACHE_BYTES: u64 = 16 << 20;
+
+#[derive(Clone)]
+struct ByLength;
+
+impl Weighter<Fingerprint, Chunk> for ByLength {
+    fn weight(&self, _: &Fingerprint, page: &Chunk) -> u64 {
+        page.bytes().len() as u64 + 128
+    }
+}
+
+/// This site's pages, behind a small cache.
+#[derive(Clone)]
+pub struct Pages {
+    site: Site,
+    cache: Arc<Cache<Fingerprint, Chunk, ByLength>>,
+}
+
+impl Pages {
+    pub fn new(site: Site) -> Pages {
+        Pages { site, cache: Arc::new(Cache::with_weighter(4096, CACHE_BYTES, ByLength)) }
+    }
+
+    /// Copies the page, so that the cache does not keep alive the piece that it is a slice of.
+    pub fn remember(&self, page: &Chunk) {
+        if let Ok(copy) = Chunk::verify(page.id(), Bytes::copy_from_slice(page.bytes())) {
+            self.cache.insert(page.id(), copy);
+        }
+    }
+}
+
+#[async_trait::async_trait]
+impl ChunkSource for Pages {
+    async fn get(&self, ids: &[Fingerprint]) -> Result<Vec<Chunk>, ReadError> {
+        let cached: Vec<_> = ids.iter().map(|id| self.cache.get(id)).collect();
+        let absent = absent(ids, &cached);
+        let read = if absent.is_empty() { Vec::new() } else { self.site.get(&absent).await? };
+        read.iter().for_each(|page| self.remember(page));
+        Ok(fill(cached, read))
+    }
+}
+
+/// The ids whose slots are empty.
+pub fn absent(ids: &[Fingerprint], slots: &[Option<Chunk>]) -> Vec<Fingerprint> {
+    ids.iter().zip(slots).filter(|(_, slot)| slot.is_none()).map(|(id, _)| *id).collect()
+}
+
+/// Fills the empty slots in order.
+pub fn fill(slots: Vec<Option<Chunk>>, rest: Vec<Chunk>) -> Vec<Chunk> {
+    let mut rest = rest.into_iter();
+    slots.into_iter().map(|slot| slot.or_else(|| rest.next()).expect("one for each gap")).collect()
+}
+
+/// A page, and its position among the pages of its level.
+pub type Placed = (u64, PageRef);
+
+/// The children of the branch at `position` on `level`.
+pub fn children(page: &Chunk, level: u8, position: u64) -> Result<Vec<Placed>, ReadError> {
+    match Page::decode(page)? {
+        Page::Branch(branch) if branch.level == level => Ok(branch
+            .children
+            .into_iter()
+            .map(|(slot, child)| (position * FANOUT + u64::from(slot), child))
+            .collect()),
+        _ => Err(ReadError::Malformed(page.id())),
+    }
+}
+
+pub fn extents(page: &Chunk) -> Result<Vec<Extent>, ReadError> {
+    match Page::decode(page)? {
+        Page::Leaf(leaf) => Ok(leaf.extents),
+        Page::Branch(_) => Err(ReadError::Malformed(page.id())),
+    }
+}
+
+pub fn ids(pages: &[Placed]) -> Vec<Fingerprint> {
+    pages.iter().map(|(_, page)| page.page).collect()
+}
+
+/// The pages that `root` has at some `positions` of one level, in order of position.
+pub async fn pages_at(
+    source: &dyn ChunkSource,
+    root: Root,
+    level: u8,
+    positions: &BTreeSet<u64>,
+) -> Result<Vec<Placed>, ReadError> {
+    let leads_to_one = |position: u64, at: u8| {
+        let width = FANOUT.pow(u32::from(at - level));
+        positions.range(position * width..(position + 1) * width).next().is_some()
+    };
+    let top = root.top.filter(|_| root.level() >= level && leads_to_one(0, root.level()));
+    let mut frontier: Vec<Placed> = top.map(|top| (0, top)).into_iter().collect();
+    for above in (level + 1..=root.level()).rev() {
+        let pages = source.get(&ids(&frontier)).await?;
+        for ((position, _), page) in std::mem::take(&mut frontier).into_iter().zip(pages) {
+            let below = children(&page, above, position)?;
+            frontier.extend(
+                below.into_iter().filter(|(position, _)| leads_to_one(*position, above - 1)),
+            );
+        }
+    }
+    Ok(frontier)
+}
+
+pub fn span_range(span: u64) -> Range<u64> {
+    span.saturating_mul(SPAN_BYTES)..span.saturating_add(1).saturating_mul(SPAN_BYTES)
+}
+
+/// The part of a disk that an extent's chunk is coded against: where the whole chunk once lay.
+pub fn basis_range(span: u64, extent: &Extent) -> Range<u64> {
+    let first = u64::from(extent.block.saturating_sub(extent.chunk_block.into()));
+    let Range { start, end } = span_range(span);
+    let at = |block: u64| (start + block * BLOCK_BYTES as u64).min(end);
+    at(first)..at(first + u64::from(extent.chunk_blocks))
+}
+
+/// The bytes of `basis` in each range, none of which crosses a span. `None` where it has no data,
+/// or where this site cannot find it.
+pub async fn read_basis(
+    site: &Site,
+    pages: &Pages,
+    basis: Root,
+    ranges: &[Range<u64>],
+) -> Result<Vec<Option<Bytes>>, ReadError> {
+    let leaves: HashMap<_, _> = tree::leaves(pages, basis, ranges).await?.into_iter().collect();
+    let mapped = |range: &Range<u64>| {
+        let span = range.start / SPAN_BYTES;
+        leaves
+            .get(&span)
+            .map_or(Vec::new(), |leaf| tree::map_leaf(span, leaf, range.clone()).collect())
+    };
+    let parts: Vec<_> = ranges.iter().map(mapped).collect();
+    let ids: BTreeSet<_> = parts.iter().flatten().map(|part| part.chunk).collect();
+    let found = site.find(&Vec::from_iter(ids)).await?;
+    let chunks: HashMap<_, _> =
+        found.into_iter().flatten().map(|chunk| (chunk.id(), chunk)).collect();
+    let assemble = |(range, parts): (&Range<u64>, &Vec<tree::Mapped>)| {
+        parts.first()?;
+        let mut bytes = vec![0; (range.end - range.start) as usize];
+        for part in parts {
+            let slice =
+                chunks.get(&part.chunk)?.bytes().get(part.chunk_offset..)?.get(..part.length)?;
+            bytes[(part.offset - range.start) as usize..][..part.length].copy_from_slice(slice);
+        }
+        Some(bytes.into())
+    };
+    Ok(ranges.iter().zip(&parts).map(assemble).collect())
+}
+
+/// What a chunk can be coded against.
+#[derive(Clone, Debug)]
+pub enum Against {
+    Nothing,
+    Page(Fingerprint),
+    Range(Range<u64>),
+}
+
+/// The bytes for each, or `None`. A basis only saves bytes, so no failure here is an error.
+pub async fn bases(
+    site: &Site,
+    pages: &Pages,
+    basis: Option<Root>,
+    wanted: &[Against],
+) -> Vec<Option<Bytes>> {
+    let (mut like, mut ranges) = (Vec::new(), Vec::new());
+    for against in wanted {
+        match against {
+            Against::Page(id) => like.push(*id),
+            Against::Range(range) => ranges.push(range.clone()),
+            Against::Nothing => {}
+        }
+    }
+    let mut like = pages.get(&like).await.unwrap_or_default().into_iter();
+    let data = match basis.filter(|_| !ranges.is_empty()) {
+        Some(basis) => read_basis(site, pages, basis, &ranges).await.unwrap_or_default(),
+        None => Vec::new(),
+    };
+    let mut data = data.into_iter();
+    let next = |against: &Against| match against {
+        Against::Page(_) => like.next().map(|page| page.bytes().clone()),
+        Against::Range(_) => data.next().flatten(),
+        Against::Nothing => None,
+    };
+    wanted.iter().map(next).collect()
+}

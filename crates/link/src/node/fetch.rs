@@ -1,0 +1,197 @@
+//! Gets a set of chunks here, however many trips and other people's claims that takes.
+
+use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Instant;
+
+use format::{Chunk, Fingerprint};
+use futures::future::join_all;
+
+use super::flight::{Flight, Want};
+use super::queue::Tier;
+use super::{Job, LinkNode};
+use crate::calls::Join;
+use crate::claims::Holder;
+use crate::metrics::{CALL_OVERHEAD_BYTES, METRICS};
+use crate::wire::{Ask, Disk, Stream};
+use crate::{Class, LinkError, site_for};
+
+/// A round ends in nothing when a claim's holder fails, or another fetch takes the claim first.
+const FRUITLESS_ROUNDS_MAX: u32 = 8;
+/// A demand moves on to another of the source's link nodes this often before it fails.
+const DEMAND_FAILURES_MAX: u32 = 1;
+
+/// What a set of chunks is for.
+#[derive(Clone)]
+pub struct Errand {
+    pub job: Arc<Job>,
+    pub class: Class,
+    pub tier: Tier,
+    pub disk: Option<Disk>,
+}
+
+/// Counts the rounds since the set of chunks last shrank.
+#[derive(Default)]
+struct Rounds {
+    left: usize,
+    fruitless: u32,
+}
+
+impl Rounds {
+    fn go_on(&mut self, wants: &[Want]) -> Result<bool, LinkError> {
+        self.fruitless = if std::mem::replace(&mut self.left, wants.len()) == wants.len() {
+            self.fruitless + 1
+        } else {
+            0
+        };
+        if self.fruitless > FRUITLESS_ROUNDS_MAX {
+            return Err(LinkError::Unavailable(format!(
+                "every fetch of chunk {} has failed; check the link",
+                wants[0].id
+            )));
+        }
+        Ok(!wants.is_empty())
+    }
+}
+
+impl LinkNode {
+    /// The chunks, as soon as they are verified. They are stored in the background.
+    pub(super) async fn demand(
+        self: &Arc<Self>,
+        job: &Arc<Job>,
+        ids: &[Fingerprint],
+    ) -> Result<Vec<Chunk>, LinkError> {
+        let began = Instant::now();
+        let mut wants = distinct(ids.iter().copied().map(Want::by_id));
+        let (mut got, mut rounds, mut failures) = (HashMap::new(), Rounds::default(), 0);
+        while rounds.go_on(&wants)? {
+            let mut flight = match self.fly_alone(job, Class::Demand, wants.clone()).await {
+                Ok(flight) => flight,
+                Err(error) if failures == DEMAND_FAILURES_MAX => return Err(error),
+                Err(_) => {
+                    failures += 1;
+                    continue;
+                }
+            };
+            let own = flight.found.iter().chain(flight.arrived.iter());
+            got.extend(own.map(|chunk| (chunk.id(), chunk.clone())));
+            wants = std::mem::take(&mut flight.later);
+            wants.append(&mut flight.wants);
+            let room = flight.room().await;
+            self.spawn(async move {
+                if let Err(error) = flight.land().await {
+                    tracing::warn!(%error, "a guest was given chunks that could not be stored");
+                }
+                drop(room);
+            });
+            got.extend(
+                self.wait_on_holders(&wants, true)
+                    .await
+                    .into_iter()
+                    .map(|chunk| (chunk.id(), chunk)),
+            );
+            wants.retain(|want| !got.contains_key(&want.id));
+        }
+        METRICS.demand_seconds.observe(began.elapsed().as_secs_f64());
+        Ok(ids.iter().map(|id| got[id].clone()).collect())
+    }
+
+    /// Those of `wants` that are not durable here, once each.
+    pub(super) async fn lacking(
+        &self,
+        errand: &Errand,
+        wants: Vec<Want>,
+    ) -> Result<Vec<Want>, LinkError> {
+        let wants = distinct(wants);
+        let ids: Vec<_> = wants.iter().map(|want| want.id).collect();
+        let held = site_for(&self.site, errand.class).have(&ids, errand.job.floor()).await?;
+        Ok(wants.into_iter().zip(held).filter(|(_, held)| !held).map(|(want, _)| want).collect())
+    }
+
+    /// Returns once the chunks, which are distinct, are durable. `landed` hears of bytes as they
+    /// become so. Dropping the future stops whatever has not yet been asked for.
+    pub(super) async fn fetch(
+        self: &Arc<Self>,
+        errand: &Errand,
+        mut wants: Vec<Want>,
+        mut landed: impl FnMut(u64),
+    ) -> Result<(), LinkError> {
+        let mut rounds = Rounds::default();
+        while rounds.go_on(&wants)? {
+            let later = if errand.tier == Tier::Express {
+                let mut flight = self.fly_alone(&errand.job, errand.class, wants).await?;
+                let left_off = std::mem::take(&mut flight.wants);
+                [flight.land().await?, left_off].concat()
+            } else {
+                let mut reports =
+                    errand.job.pairing.lanes(errand.class).submit(errand.clone(), wants);
+                let mut later = Vec::new();
+                while let Some(report) = reports.next().await {
+                    let report = report?;
+                    landed(report.landed_bytes);
+                    later.extend(report.later);
+                }
+                later
+            };
+            self.wait_on_holders(&later, false).await;
+            wants = self.lacking(errand, later).await?;
+        }
+        Ok(())
+    }
+
+    /// A trip on the shared connection, which waits for no credit.
+    async fn fly_alone(
+        self: &Arc<Self>,
+        job: &Arc<Job>,
+        class: Class,
+        wants: Vec<Want>,
+    ) -> Result<Flight, LinkError> {
+        let remote = job.pairing.remote(0)?;
+        let connection = remote.shared().await.map_err(|error| job.pairing.unreachable(error))?;
+        let mut flight = Flight::board(self, job, class, wants).await?;
+        if !flight.wants.is_empty() {
+            let ask = Ask {
+                class,
+                stream: Stream::None,
+                budget_bytes: u32::MAX,
+                disk: None,
+                items: flight.depart(),
+            };
+            let reply = remote.watch(Some(&connection), connection.call(&ask)).await;
+            let piece = reply
+                .map_err(|error| job.pairing.unreachable(error))?
+                .map_err(LinkError::Unavailable)?;
+            let asked = postcard::to_stdvec(&ask).map_or(0, |bytes| bytes.len());
+            flight.count_bytes(
+                piece.bytes.len() as u64 + CALL_OVERHEAD_BYTES,
+                asked as u64 + CALL_OVERHEAD_BYTES,
+            );
+            flight.arrive(&remote, None, None, piece).await?;
+        }
+        Ok(flight)
+    }
+
+    /// Waits until the fetches that hold these chunks' claims end, or if `urgent`, until they have
+    /// the bytes. A holder that is dead or silent ends the wait too, and is passed over next time.
+    async fn wait_on_holders(&self, wants: &[Want], urgent: bool) -> Vec<Chunk> {
+        let mut held: BTreeMap<&Holder, Vec<Fingerprint>> = BTreeMap::new();
+        for want in wants {
+            if let Some(holder) = &want.holder {
+                held.entry(holder).or_default().extend(urgent.then_some(want.id));
+            }
+        }
+        let mut joins = Vec::new();
+        for (holder, urgent) in held {
+            let (peer, join) =
+                (self.crew.peer(&holder.node), Join { flight: holder.flight, urgent });
+            joins.push(async move { self.crew.call(&peer?, &join).await.ok() });
+        }
+        let chunks = join_all(joins).await.into_iter().flatten().flatten();
+        chunks.filter_map(|(id, packed)| packed.open(id).ok()).collect()
+    }
+}
+
+fn distinct(wants: impl IntoIterator<Item = Want>) -> Vec<Want> {
+    let mut seen = HashSet::new();
+    wants.into_iter().filter(|want| seen.insert(want.id)).collect()
+}

@@ -1,0 +1,267 @@
+//! One trip over the link: claim, look again, ask, verify, store, release.
+//!
+//! A claim is released only once its chunk is durable or the trip has failed, and whoever takes it
+//! next looks in the site before asking. So a confirmed chunk is never asked for again. A flight
+//! never waits on another's claim, so no two can wait on each other.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use format::{Chunk, Fingerprint};
+use parking_lot::Mutex;
+use tokio::sync::{OwnedSemaphorePermit, watch};
+
+use super::{Job, LinkNode};
+use crate::calls::Join;
+use crate::claims::{Claims, Holder, Verdict};
+use crate::code::Decoder;
+use crate::maps::{self, Against};
+use crate::metrics::METRICS;
+use crate::remote::Remote;
+use crate::wire::{Disk, Item, Piece};
+use crate::{Class, LinkError, site_for};
+
+/// A guest waits this long for a slower class to bring a chunk, and then has it sent again.
+const PROMOTED_WAIT_MAX: Duration = Duration::from_secs(1);
+/// How long a storage node gets to answer a claim, for a guest and for anyone else.
+const DEMAND_CLAIM_WAIT_MAX: Duration = Duration::from_millis(500);
+const CLAIM_WAIT_MAX: Duration = Duration::from_secs(2);
+
+/// A chunk that this site lacks.
+#[derive(Clone, Debug)]
+pub struct Want {
+    pub id: Fingerprint,
+    pub item: Item,
+    pub against: Against,
+    /// Its length, or a guess at it.
+    pub bytes: usize,
+    /// Who held its claim at the last try.
+    pub holder: Option<Holder>,
+}
+
+impl Want {
+    pub fn by_id(id: Fingerprint) -> Want {
+        let bytes = if id.is_page() { 8 << 10 } else { 32 << 10 };
+        Want { id, item: Item::Id(id), against: Against::Nothing, bytes, holder: None }
+    }
+}
+
+type Arrived = Option<Arc<Vec<Chunk>>>;
+
+/// This node's trips, for those who wait on their claims.
+#[derive(Clone, Default)]
+pub struct Flights(Arc<Mutex<HashMap<u64, (Class, watch::Receiver<Arrived>)>>>);
+
+impl Flights {
+    pub async fn join(&self, join: Join) -> Vec<(Fingerprint, format::Packed)> {
+        let Some((class, mut arrived)) = self.0.lock().get(&join.flight).cloned() else {
+            return Vec::new();
+        };
+        if join.urgent.is_empty() {
+            while arrived.changed().await.is_ok() {}
+            return Vec::new();
+        }
+        let patience = if class == Class::Demand { Duration::MAX } else { PROMOTED_WAIT_MAX };
+        _ = tokio::time::timeout(patience, arrived.wait_for(Option::is_some)).await;
+        let chunks = arrived.borrow().clone().unwrap_or_default();
+        chunks
+            .iter()
+            .filter(|chunk| join.urgent.contains(&chunk.id()))
+            .map(|chunk| (chunk.id(), chunk.pack()))
+            .collect()
+    }
+}
+
+/// Lists a trip in [`Flights`] until it is dropped.
+struct Listing {
+    flights: Flights,
+    number: u64,
+    arrived: watch::Sender<Arrived>,
+}
+
+impl Drop for Listing {
+    fn drop(&mut self) {
+        self.flights.0.lock().remove(&self.number);
+    }
+}
+
+pub struct Flight {
+    node: Arc<LinkNode>,
+    job: Arc<Job>,
+    class: Class,
+    claims: Claims,
+    listing: Listing,
+    again: HashSet<Fingerprint>,
+    /// What to ask for.
+    pub wants: Vec<Want>,
+    /// What must be tried again: chunks that others have claimed, or that came in an unusable form.
+    pub later: Vec<Want>,
+    /// For a demand, the chunks that turned out to be in the site.
+    pub found: Vec<Chunk>,
+    pub arrived: Arc<Vec<Chunk>>,
+}
+
+impl Flight {
+    /// Claims the chunks, which are distinct, and keeps those that the site still lacks.
+    pub async fn board(
+        node: &Arc<LinkNode>,
+        job: &Arc<Job>,
+        class: Class,
+        wants: Vec<Want>,
+    ) -> Result<Flight, LinkError> {
+        let (arrived, receiver) = watch::channel(None);
+        let listing = Listing { flights: node.flights.clone(), number: rand::random(), arrived };
+        node.flights.0.lock().insert(listing.number, (class, receiver));
+
+        let bids = wants.iter().map(|want| (want.id, want.holder.clone())).collect();
+        let patience = if class == Class::Demand { DEMAND_CLAIM_WAIT_MAX } else { CLAIM_WAIT_MAX };
+        let (claims, verdicts) = Claims::take(&node.site, listing.number, bids, patience).await;
+        let (mut granted, mut later, mut again) = (Vec::new(), Vec::new(), HashSet::new());
+        for (want, verdict) in wants.into_iter().zip(verdicts) {
+            match verdict {
+                Verdict::Held(holder) => later.push(Want { holder: Some(holder), ..want }),
+                Verdict::Granted { again: repeat } => {
+                    again.extend(repeat.then_some(want.id));
+                    granted.push(want);
+                }
+            }
+        }
+
+        let ids: Vec<_> = granted.iter().map(|want| want.id).collect();
+        let (held, found) = if class == Class::Demand {
+            // A guest needs readable bytes, not an index entry: this is how a lost chunk returns.
+            let found = node.site.find(&ids).await.unwrap_or_else(|_| vec![None; ids.len()]);
+            (found.iter().map(Option::is_some).collect(), found.into_iter().flatten().collect())
+        } else {
+            (node.site.have(&ids, job.floor()).await?, Vec::new())
+        };
+        let wants =
+            granted.into_iter().zip(held).filter(|(_, held)| !held).map(|(want, _)| want).collect();
+        Ok(Flight {
+            node: node.clone(),
+            job: job.clone(),
+            class,
+            claims,
+            listing,
+            again,
+            wants,
+            later,
+            found,
+            arrived: Arc::default(),
+        })
+    }
+
+    /// The request's items. From here on the chunks count as asked for.
+    pub fn depart(&mut self) -> Vec<Item> {
+        self.claims.unconfirmed = self.wants.iter().map(|want| want.id).collect();
+        self.wants.iter().map(|want| want.item).collect()
+    }
+
+    pub fn count_bytes(&self, received: u64, sent: u64) {
+        self.node.traffic.count(self.class, received, sent);
+        self.job.stats.lock().link_bytes += received + sent;
+    }
+
+    /// Verifies the reply and shows its chunks to whoever waits. What the source left off stays
+    /// in `wants`, unclaimed. Gives back the decoder for the stream's next piece.
+    pub async fn arrive(
+        &mut self,
+        remote: &Remote,
+        disk: Option<Disk>,
+        decoder: Option<Decoder>,
+        piece: Piece,
+    ) -> Result<Decoder, LinkError> {
+        let bad = || {
+            METRICS.bad_pieces.inc();
+            let why = format!(
+                "link node {} of the source sent bytes that fail verification; check that node",
+                remote.peer.name
+            );
+            remote.mark_down(&why);
+            LinkError::Unavailable(why)
+        };
+        let count = piece.count as usize;
+        let decoder = if piece.starts_frame { Some(Decoder::default()) } else { decoder };
+        let mut decoder =
+            decoder.filter(|_| (1..=self.wants.len()).contains(&count)).ok_or_else(bad)?;
+        let (entries, decoder) =
+            blocking(move || (decoder.piece(&piece.bytes, count), decoder)).await;
+        let entries = entries.ok_or_else(bad)?;
+
+        let sent: Vec<_> = self.wants.drain(..count).collect();
+        let needed = |(want, entry): (&Want, &crate::code::Entry)| {
+            if entry.is_delta { want.against.clone() } else { Against::Nothing }
+        };
+        let against: Vec<_> = sent.iter().zip(&entries).map(needed).collect();
+        let basis = disk.and_then(|disk| disk.basis);
+        let bases =
+            maps::bases(&site_for(&self.node.site, self.class), &self.node.pages, basis, &against)
+                .await;
+        let opened = blocking(move || {
+            let each = sent.into_iter().zip(entries).zip(bases);
+            Vec::from_iter(
+                each.map(|((want, entry), basis)| (entry.open(want.id, basis.as_deref()), want)),
+            )
+        });
+        let mut chunks = Vec::new();
+        for (chunk, want) in opened.await {
+            match (chunk, &want.against) {
+                (Some(chunk), _) => chunks.push(chunk),
+                (None, Against::Nothing) => return Err(bad()),
+                // Perhaps this site has lost the basis.
+                (None, _) => self.later.push(Want { bytes: want.bytes, ..Want::by_id(want.id) }),
+            }
+        }
+
+        let again = chunks.iter().filter(|chunk| self.again.contains(&chunk.id())).count() as u64;
+        METRICS.count_chunks(self.class, chunks.len() as u64);
+        METRICS.chunks_again.inc_by(again);
+        {
+            let mut stats = self.job.stats.lock();
+            stats.chunks_sent += chunks.len() as u64;
+            stats.chunks_sent_again += again;
+        }
+        chunks
+            .iter()
+            .filter(|chunk| chunk.id().is_page())
+            .for_each(|page| self.node.pages.remember(page));
+        if !self.wants.is_empty() {
+            self.wants.iter().for_each(|want| _ = self.claims.unconfirmed.remove(&want.id));
+            self.claims.split_off_idle().release().await;
+        }
+        self.arrived = Arc::new(chunks);
+        self.listing.arrived.send_replace(Some(self.arrived.clone()));
+        Ok(decoder)
+    }
+
+    /// Waits until this node may keep what has arrived in memory while it is stored.
+    pub async fn room(&self) -> OwnedSemaphorePermit {
+        let bytes: usize = self.arrived.iter().map(|chunk| chunk.bytes().len()).sum();
+        let room = self.node.unstored[self.class as usize].clone();
+        room.acquire_many_owned(bytes.min(super::UNSTORED_BYTES_MAX) as u32)
+            .await
+            .expect("never closed")
+    }
+
+    /// Makes what arrived durable, and only then releases the claims. Returns [`Flight::later`].
+    pub async fn land(mut self) -> Result<Vec<Want>, LinkError> {
+        if !self.arrived.is_empty() {
+            site_for(&self.node.site, self.class)
+                .put(self.arrived.to_vec(), self.job.floor())
+                .await?;
+        }
+        self.arrived.iter().for_each(|chunk| _ = self.claims.unconfirmed.remove(&chunk.id()));
+        self.claims.release().await;
+        Ok(self.later)
+    }
+}
+
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and is about to drop this task.
+        Err(_) => std::future::pending().await,
+    }
+}

@@ -1,0 +1,180 @@
+//! The link role at the destination: fetches what this site's nodes ask for.
+
+mod fetch;
+mod flight;
+mod job;
+mod lanes;
+mod pairing;
+mod queue;
+mod task;
+
+use std::collections::{BTreeMap, HashMap};
+use std::sync::Arc;
+use std::time::Duration;
+
+use format::Name;
+use parking_lot::Mutex;
+use rpc::{Endpoint, Router, RpcError};
+use site::Site;
+use tokio::sync::{Semaphore, watch};
+use tokio_util::sync::CancellationToken;
+
+use self::flight::Flights;
+use self::job::Job;
+pub use self::job::StatsRecord;
+use self::pairing::Pairing;
+use crate::calls::*;
+use crate::crew::{Crew, Ping};
+use crate::maps::Pages;
+use crate::metrics::{CALL_OVERHEAD_BYTES, Traffic};
+use crate::pace::{Borrow, Settle};
+use crate::source::Source;
+use crate::{Class, LinkError, handle};
+
+/// For each class, how much may have arrived and not yet be durable. Past it, fetching waits.
+const UNSTORED_BYTES_MAX: usize = 96 << 20;
+/// A request may be quicker than this node's view of a pairing that was just recorded.
+const PAIRING_WAIT_MAX: Duration = Duration::from_secs(2);
+const UPKEEP_EVERY: Duration = Duration::from_secs(1);
+
+pub struct LinkNode {
+    me: Name,
+    site: Site,
+    crew: Crew,
+    wan: Endpoint,
+    pages: Pages,
+    traffic: Arc<Traffic>,
+    pairings: watch::Sender<BTreeMap<Name, Arc<Pairing>>>,
+    jobs: Mutex<HashMap<String, Arc<Job>>>,
+    flights: Flights,
+    unstored: [Arc<Semaphore>; 3],
+    stop: CancellationToken,
+}
+
+/// Starts the link role. `router` serves this site; `wan` and `wan_router` face the paired ones.
+pub fn start(
+    me: Name,
+    site: Site,
+    router: &Router,
+    wan: Endpoint,
+    wan_router: &Router,
+    stop: CancellationToken,
+) {
+    let (pages, traffic) = (Pages::new(site.clone()), Arc::new(Traffic::default()));
+    let source = Source::serve(site.clone(), pages.clone(), traffic.clone(), wan_router);
+    let node = Arc::new(LinkNode {
+        me,
+        crew: Crew::new(site.clone()),
+        site,
+        wan,
+        pages,
+        traffic,
+        pairings: watch::Sender::default(),
+        jobs: Mutex::default(),
+        flights: Flights::default(),
+        unstored: Class::ALL.map(|_| Arc::new(Semaphore::new(UNSTORED_BYTES_MAX))),
+        stop,
+    });
+    serve(router, &node);
+    node.spawn(node.clone().follow_pairings());
+    node.spawn(node.clone().record_stats());
+    let upkeep = node.clone();
+    node.spawn(async move {
+        loop {
+            tokio::time::sleep(UPKEEP_EVERY).await;
+            source.drop_idle_encoders();
+            upkeep.pairings.borrow().values().for_each(|pairing| pairing.upkeep());
+        }
+    });
+}
+
+fn serve(router: &Router, node: &Arc<LinkNode>) {
+    router.handle(|_, Ping| async {});
+    handle(router, node, |node, _, demand: Demand| async move {
+        let chunks = node.demand(&node.job(&demand.transfer).await?, &demand.ids).await?;
+        Ok(chunks.iter().map(format::Chunk::pack).collect())
+    });
+    handle(router, node, |node, _, fault| node.fault(fault));
+    handle(router, node, |node, call, task: Task| async move {
+        let done = call.closed.run_until_cancelled(node.run(task)).await;
+        done.unwrap_or_else(|| Err(LinkError::Unavailable("the caller has gone".into())))
+    });
+    handle(router, node, |node, _, poll: Poll| async move {
+        let job = node.jobs.lock().get(&poll.transfer).cloned();
+        job.map(|job| job.poll(poll.remaining_bytes)).unwrap_or_default()
+    });
+    handle(router, node, |node, _, join| async move { node.flights.join(join).await });
+    handle(router, node, |node, _, relay| async move { node.relay(relay).await });
+    handle(router, node, |node, call, borrow: Borrow| async move {
+        let pacer = node.pairing(&borrow.from).await?.pacer.clone();
+        Ok(call.closed.run_until_cancelled(pacer.lend(borrow)).await.unwrap_or_default())
+    });
+    handle(router, node, |node, _, settle: Settle| async move {
+        if let Ok(pairing) = node.pairing(&settle.from).await {
+            pairing.pacer.settle(settle.grant, settle.used_bytes);
+        }
+    });
+    handle(router, node, |node, _, GetRate(from)| async move {
+        node.pairing(&from).await.ok()?.pacer.rate()
+    });
+    handle(router, node, |node, _, GetUsage| async move {
+        let round_trip = node
+            .pairings
+            .borrow()
+            .values()
+            .find_map(|pairing| pairing.remotes.pick(0)?.round_trip());
+        crate::Usage {
+            round_trip_ms: round_trip.map(|time| time.as_secs_f64() * 1e3),
+            ..node.traffic.usage()
+        }
+    });
+}
+
+impl LinkNode {
+    fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
+        tokio::spawn(self.stop.clone().run_until_cancelled_owned(work));
+    }
+
+    async fn pairing(&self, site: &Name) -> Result<Arc<Pairing>, LinkError> {
+        let mut pairings = self.pairings.subscribe();
+        _ = tokio::time::timeout(PAIRING_WAIT_MAX, pairings.wait_for(|all| all.contains_key(site)))
+            .await;
+        if let Some(pairing) = pairings.borrow().get(site) {
+            return Ok(pairing.clone());
+        }
+        // Only the catalog can say that there is none: this node's view may be out of date.
+        Err(match self.site.catalog().get::<crate::PairedSite>(site).await {
+            Ok(None) => LinkError::NotPaired(site.clone()),
+            Ok(Some(_)) => {
+                LinkError::Unavailable(format!("link node {} is still starting", self.me))
+            }
+            Err(error) => LinkError::Unavailable(error.to_string()),
+        })
+    }
+
+    /// Tries another of the site's link nodes only while the request is known not to have left.
+    async fn relay(&self, relay: Relay) -> Result<bytes::Bytes, RpcError> {
+        let pairing = self.pairing(&relay.site).await.map_err(|error| match error {
+            LinkError::NotPaired(_) => RpcError::Refused(error.to_string()),
+            _ => RpcError::Unreachable(error.to_string()),
+        })?;
+        let mut tries = pairing.remotes.len().min(2);
+        let (remote, connection) = loop {
+            let remote =
+                pairing.remote(0).map_err(|error| RpcError::Unreachable(error.to_string()))?;
+            match remote.shared().await {
+                Ok(connection) => break (remote, connection),
+                Err(_) if tries > 1 => tries -= 1,
+                Err(error) => {
+                    return Err(RpcError::Unreachable(format!("site {} ({error})", relay.site)));
+                }
+            }
+        };
+        let reply = remote
+            .watch(Some(&connection), connection.call_raw(&relay.method, &relay.request))
+            .await?;
+        let size = |bytes: &[u8]| bytes.len() as u64 + CALL_OVERHEAD_BYTES;
+        self.traffic.count(Class::Demand, size(&reply), size(&relay.request));
+        Ok(reply.into())
+    }
+}

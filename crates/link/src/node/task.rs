@@ -1,0 +1,239 @@
+//! Turns a part of a disk into the chunks that this site lacks, and fetches them.
+
+use std::collections::{BTreeSet, HashMap};
+use std::ops::Range;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+
+use format::{BLOCK_BYTES, Chunk, Extent, FANOUT, SPAN_BYTES};
+use tokio_util::sync::CancellationToken;
+use tree::{ChunkSource, ReadError};
+
+use super::fetch::Errand;
+use super::flight::Want;
+use super::queue::Tier;
+use super::{Job, LinkNode};
+use crate::calls::{Fault, Part, Task};
+use crate::maps::{self, Against, Placed};
+use crate::wire::{Disk, Item};
+use crate::{Class, LinkError, site_for};
+
+const BLOCK: u64 = BLOCK_BYTES as u64;
+const EXPRESS_PAGES_MAX: usize = 4;
+/// For each job, fetching goes on around this many of the latest faults.
+const FAULTS_MAX: usize = 16;
+/// Guests read forwards more than backwards, so distance behind a fault counts this many times.
+const BEHIND_WEIGHT: u64 = 4;
+const AHEAD_BYTES: u64 = 2 * SPAN_BYTES;
+
+/// Counts towards its job's progress for as long as its task is unfinished.
+struct Ahead<'a>(&'a Job, u64);
+
+impl Ahead<'_> {
+    fn add(&mut self, bytes: u64) {
+        self.1 += bytes;
+        self.0.ahead_bytes.fetch_add(bytes, Relaxed);
+    }
+}
+
+impl Drop for Ahead<'_> {
+    fn drop(&mut self) {
+        self.0.ahead_bytes.fetch_sub(self.1, Relaxed);
+    }
+}
+
+impl LinkNode {
+    pub(super) async fn run(
+        self: &Arc<Self>,
+        Task { order, part }: Task,
+    ) -> Result<u64, LinkError> {
+        let job = self.job(&order.transfer).await?;
+        job.pairing.lanes(order.class).warm(self, &job.pairing, self.crew.nodes().await?.len());
+        let errand = |tier, disk: Option<Disk>| {
+            job.bases.lock().extend(disk.map(|disk| (disk.root, disk.basis)));
+            Errand { job: job.clone(), class: order.class, tier, disk }
+        };
+        match part {
+            Part::Chunks(ids) => {
+                self.bring(&errand(Tier::Profile, None), ids.into_iter().map(Want::by_id).collect())
+                    .await
+            }
+            Part::Pages(disk, level, pages) => {
+                self.bring_pages(&errand(Tier::Pages, Some(disk)), level, &pages).await.map(|_| 0)
+            }
+            Part::Ranges(disk, ranges) => {
+                let errand = errand(Tier::Profile, Some(disk));
+                let wants = self.wants_in(&errand, disk, &ranges).await?;
+                self.bring(&errand, wants.into_iter().map(|(_, want)| want).collect()).await
+            }
+            Part::Leaves(disk, leaves) => {
+                self.complete(&errand(Tier::Sweep, Some(disk)), leaves).await
+            }
+        }
+    }
+
+    pub(super) async fn fault(self: Arc<Self>, Fault { transfer, root, offset }: Fault) {
+        let Ok(job) = self.job(&transfer).await else { return };
+        let (span, superseded) = (offset / SPAN_BYTES, CancellationToken::new());
+        {
+            let mut faults = job.faults.lock();
+            if faults.iter().any(|fault| (fault.0, fault.1) == (root, span)) {
+                return;
+            }
+            if faults.len() == FAULTS_MAX {
+                faults.pop_front();
+            }
+            faults.push_back((root, span, superseded.clone().drop_guard()));
+        }
+        let known = job.bases.lock().get(&root).map(|basis| Disk { root, basis: *basis });
+        let errand = Errand { job, class: Class::Bulk, tier: Tier::NearFault, disk: known };
+        self.clone().spawn(async move {
+            let around = offset.saturating_sub(AHEAD_BYTES / BEHIND_WEIGHT)
+                ..offset.saturating_add(AHEAD_BYTES);
+            let fetch = async {
+                let mut wants =
+                    self.wants_in(&errand, Disk { root, basis: None }, &[around]).await?;
+                wants.sort_by_key(|(at, _)| {
+                    at.checked_sub(offset).unwrap_or_else(|| (offset - at) * BEHIND_WEIGHT)
+                });
+                self.bring(&errand, wants.into_iter().map(|(_, want)| want).collect()).await
+            };
+            // The walk will bring these chunks anyway.
+            _ = superseded.run_until_cancelled(fetch).await;
+        });
+    }
+
+    /// Returns how many bytes were lacking.
+    async fn bring(self: &Arc<Self>, errand: &Errand, wants: Vec<Want>) -> Result<u64, LinkError> {
+        let wants = self.lacking(errand, wants).await?;
+        let bytes = total_bytes(&wants);
+        self.fetch(errand, wants, |_| ()).await.map(|()| bytes)
+    }
+
+    /// Makes pages of one level durable, each coded against the basis's page at its position.
+    async fn bring_pages(
+        self: &Arc<Self>,
+        errand: &Errand,
+        level: u8,
+        pages: &[Placed],
+    ) -> Result<Vec<Chunk>, LinkError> {
+        let mut like = HashMap::new();
+        if let Some(basis) = errand.disk.and_then(|disk| disk.basis) {
+            let positions = pages.iter().map(|(position, _)| *position).collect();
+            like.extend(
+                maps::pages_at(&self.pages, basis, level, &positions).await.unwrap_or_default(),
+            );
+        }
+        let want = |&(position, page): &Placed| match like.get(&position) {
+            Some(basis) => Want {
+                item: Item::Like { id: page.page, basis: basis.page },
+                against: Against::Page(basis.page),
+                ..Want::by_id(page.page)
+            },
+            None => Want::by_id(page.page),
+        };
+        let express = errand.class == Class::Boot && level > 0 && pages.len() <= EXPRESS_PAGES_MAX;
+        let tier = if express { Tier::Express } else { Tier::Pages };
+        self.bring(
+            &Errand { tier, disk: None, ..errand.clone() },
+            pages.iter().map(want).collect(),
+        )
+        .await?;
+        let ids = maps::ids(pages);
+        match self.pages.get(&ids).await {
+            Err(ReadError::Missing(_)) => self.demand(&errand.job, &ids).await,
+            pages => Ok(pages?),
+        }
+    }
+
+    async fn unsealed(
+        &self,
+        errand: &Errand,
+        pages: Vec<Placed>,
+    ) -> Result<Vec<Placed>, LinkError> {
+        crate::unsealed(&site_for(&self.site, errand.class), pages, errand.job.floor()).await
+    }
+
+    /// The chunks in `ranges` that no seal covers, in that order and each with its offset.
+    async fn wants_in(
+        self: &Arc<Self>,
+        errand: &Errand,
+        disk: Disk,
+        ranges: &[Range<u64>],
+    ) -> Result<Vec<(u64, Want)>, LinkError> {
+        let spans_of = |range: &Range<u64>| {
+            range.start / SPAN_BYTES..range.end.min(disk.root.size).div_ceil(SPAN_BYTES)
+        };
+        let spans: BTreeSet<u64> = ranges.iter().flat_map(spans_of).collect();
+        let mut frontier =
+            self.unsealed(errand, Vec::from_iter(disk.root.top.map(|top| (0, top)))).await?;
+        for level in (1..=disk.root.level()).rev() {
+            let (width, mut below) = (FANOUT.pow(u32::from(level) - 1), Vec::new());
+            for (page, (position, _)) in
+                self.bring_pages(errand, level, &frontier).await?.iter().zip(frontier)
+            {
+                below.extend(maps::children(page, level, position)?);
+            }
+            below.retain(|(position, _)| {
+                spans.range(position * width..(position + 1) * width).next().is_some()
+            });
+            frontier = self.unsealed(errand, below).await?;
+        }
+        let mut leaves = HashMap::new();
+        for (page, (span, _)) in self.bring_pages(errand, 0, &frontier).await?.iter().zip(frontier)
+        {
+            leaves.insert(span, maps::extents(page)?);
+        }
+        let mut wants = Vec::new();
+        for (range, span) in
+            ranges.iter().flat_map(|range| spans_of(range).map(move |span| (range, span)))
+        {
+            for (index, extent) in leaves.get(&span).into_iter().flatten().enumerate() {
+                let start = span * SPAN_BYTES + u64::from(extent.block) * BLOCK;
+                if start < range.end && range.start < start + u64::from(extent.blocks) * BLOCK {
+                    wants.push((start, want(errand, span, index, extent)));
+                }
+            }
+        }
+        Ok(wants)
+    }
+
+    /// Seals the leaves, once every chunk below them is durable at the transfer's floor.
+    async fn complete(
+        self: &Arc<Self>,
+        errand: &Errand,
+        leaves: Vec<Placed>,
+    ) -> Result<u64, LinkError> {
+        let data_bytes: u64 = leaves.iter().map(|(_, leaf)| leaf.blocks * BLOCK).sum();
+        let leaves = self.unsealed(errand, leaves).await?;
+        let mut wants = Vec::new();
+        for (page, (span, _)) in self.bring_pages(errand, 0, &leaves).await?.iter().zip(&leaves) {
+            wants.extend(
+                maps::extents(page)?
+                    .iter()
+                    .enumerate()
+                    .map(|(index, extent)| want(errand, *span, index, extent)),
+            );
+        }
+        let wants = self.lacking(errand, wants).await?;
+        let (lacking_bytes, mut ahead) = (total_bytes(&wants), Ahead(&errand.job, 0));
+        ahead.add(data_bytes.saturating_sub(lacking_bytes));
+        self.fetch(errand, wants, |bytes| ahead.add(bytes.min(data_bytes - ahead.1))).await?;
+        site_for(&self.site, errand.class).seal(&maps::ids(&leaves), errand.job.floor()).await?;
+        Ok(lacking_bytes)
+    }
+}
+
+/// Names a chunk by its place, if the source is known to hold the disk.
+fn want(errand: &Errand, span: u64, index: usize, extent: &Extent) -> Want {
+    let want =
+        Want { bytes: usize::from(extent.chunk_blocks) * BLOCK_BYTES, ..Want::by_id(extent.chunk) };
+    let Some(disk) = errand.disk else { return want };
+    let against =
+        disk.basis.map_or(Against::Nothing, |_| Against::Range(maps::basis_range(span, extent)));
+    Want { item: Item::At { span, extent: index as u16 }, against, ..want }
+}
+
+fn total_bytes(wants: &[Want]) -> u64 {
+    wants.iter().map(|want| want.bytes as u64).sum()
+}

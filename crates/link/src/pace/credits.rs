@@ -1,0 +1,114 @@
+//! Decides when the next piece may be asked for. Times are seconds on any steady clock.
+
+use std::collections::BTreeMap;
+
+use serde::{Deserialize, Serialize};
+
+use super::window::Window;
+use crate::Class;
+
+/// Timers are coarse, so credit that fell due this long ago can still be had.
+const BURST_S: f64 = 0.004;
+/// Credit held this long stops counting, so that a paused link node does not shrink the window.
+const LEASE_S: f64 = 4.0;
+/// Boot sets ignore the cap, and bulk makes up for at most this much of them.
+const CAP_DEBT_S_MAX: f64 = 2.0;
+
+/// Leave to ask for one piece of about this many bytes on the link.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Grant {
+    pub id: u64,
+    pub bytes: u64,
+}
+
+struct Lent {
+    bytes: u64,
+    at: f64,
+}
+
+#[derive(Default)]
+pub struct Credits {
+    pub window: Window,
+    pub cap_bytes_per_s: Option<f64>,
+    lent: BTreeMap<u64, Lent>,
+    lent_bytes: u64,
+    next_id: u64,
+    spaced_until: f64,
+    capped_until: f64,
+    active_at: f64,
+}
+
+impl Credits {
+    /// Grant numbers start at `first_id`, so that a restarted pacer does not reuse them.
+    pub fn starting_at(first_id: u64) -> Credits {
+        Credits { next_id: first_id, ..Credits::default() }
+    }
+
+    /// Whether anything is in flight, or was a moment ago.
+    pub fn is_active(&self, now: f64) -> bool {
+        now - self.active_at < if self.lent.is_empty() { 0.25 } else { LEASE_S }
+    }
+
+    /// Lends up to `wanted_bytes`, or says when to ask again if nothing is returned sooner.
+    pub fn lend(&mut self, now: f64, class: Class, wanted_bytes: u64) -> Result<Grant, f64> {
+        while let Some(oldest) =
+            self.lent.first_entry().filter(|lent| now - lent.get().at >= LEASE_S)
+        {
+            self.lent_bytes -= oldest.remove().bytes;
+        }
+        if class == Class::Bulk && self.cap_bytes_per_s.is_some() && now < self.capped_until {
+            return Err(self.capped_until);
+        }
+        if let Some((_, oldest)) = self.lent.first_key_value()
+            && self.lent_bytes >= self.window.bytes()
+        {
+            self.window.note_limited();
+            return Err(oldest.at + LEASE_S);
+        }
+        if now < self.spaced_until {
+            self.window.note_limited();
+            return Err(self.spaced_until);
+        }
+        if self.lent.is_empty() && !self.is_active(now) {
+            self.window.resume(now);
+        }
+        let mut bytes = self.window.piece_bytes().min(wanted_bytes);
+        if let Some(cap) = self.cap_bytes_per_s {
+            if class == Class::Bulk {
+                bytes = bytes.min(((cap / 50.0) as u64).max(8 * 1024));
+            }
+            self.charge_cap(now, bytes as f64 / cap);
+        }
+        self.spaced_until =
+            self.spaced_until.max(now - BURST_S) + bytes as f64 / self.window.spacing_rate();
+        self.active_at = now;
+        self.next_id += 1;
+        self.lent.insert(self.next_id, Lent { bytes, at: now });
+        self.lent_bytes += bytes;
+        Ok(Grant { id: self.next_id, bytes })
+    }
+
+    /// Takes a grant back. `used_bytes` crossed the link under it, which may be more or less.
+    pub fn settle(&mut self, now: f64, id: u64, used_bytes: u64) {
+        let Some(lent) = self.lent.remove(&id) else { return };
+        self.lent_bytes -= lent.bytes;
+        self.active_at = now;
+        if let Some(cap) = self.cap_bytes_per_s {
+            self.charge_cap(now, (used_bytes as f64 - lent.bytes as f64) / cap);
+        }
+        if used_bytes > 0 {
+            self.window.on_delivered(now, used_bytes, now - lent.at);
+        } else {
+            self.spaced_until -= lent.bytes as f64 / self.window.spacing_rate();
+        }
+    }
+
+    fn charge_cap(&mut self, now: f64, seconds: f64) {
+        // A tenth of a second may be saved up, which lets refunds for short pieces be spent.
+        self.capped_until = (self.capped_until.max(now - 0.1) + seconds).min(now + CAP_DEBT_S_MAX);
+    }
+}
+
+#[cfg(test)]
+#[path = "credits_tests.rs"]
+mod tests;

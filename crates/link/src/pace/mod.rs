@@ -1,0 +1,162 @@
+//! Shares one window of credit among all of a site's link nodes.
+//!
+//! The first link node that is up paces for all. It handles a few hundred grants a second whatever
+//! the link's speed, and keeps nothing that its successor cannot learn again in a second.
+
+mod credits;
+mod window;
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use format::Name;
+use parking_lot::Mutex;
+use rpc::Method;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, oneshot};
+
+use self::credits::Credits;
+pub use self::credits::Grant;
+use crate::metrics::METRICS;
+use crate::remote::Remotes;
+use crate::{Class, LinkError};
+
+const PROBE_EVERY: Duration = Duration::from_millis(25);
+
+/// Waits for credit for one to `pieces` pieces.
+#[derive(Serialize, Deserialize)]
+pub struct Borrow {
+    pub from: Name,
+    pub class: Class,
+    pub pieces: u8,
+    /// No piece will be larger than this.
+    pub bytes_max: u64,
+}
+
+impl Method for Borrow {
+    const NAME: &str = "link.borrow.v1";
+    type Reply = Result<Vec<Grant>, LinkError>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Settle {
+    pub from: Name,
+    pub grant: u64,
+    pub used_bytes: u64,
+}
+
+impl Method for Settle {
+    const NAME: &str = "link.settle.v1";
+    type Reply = ();
+}
+
+type Waiter = (Borrow, oneshot::Sender<Vec<Grant>>);
+
+struct State {
+    credits: Credits,
+    /// Boot, then bulk. Each link node has at most one place in each.
+    waiting: [VecDeque<Waiter>; 2],
+    remote_clock: Option<u16>,
+}
+
+impl State {
+    /// Serves whoever can be served, and says when to look again.
+    fn serve(&mut self, now: f64) -> Option<f64> {
+        for waiting in &mut self.waiting {
+            while let Some((borrow, _)) = waiting.front() {
+                let mut grants = match self.credits.lend(now, borrow.class, borrow.bytes_max) {
+                    Ok(grant) => vec![grant],
+                    Err(at) => return Some(at),
+                };
+                let more = (1..borrow.pieces)
+                    .map_while(|_| self.credits.lend(now, borrow.class, borrow.bytes_max).ok());
+                grants.extend(more);
+                let (_, reply) = waiting.pop_front().expect("looked at above");
+                for unwanted in reply.send(grants).err().unwrap_or_default() {
+                    self.credits.settle(now, unwanted.id, 0);
+                }
+            }
+        }
+        None
+    }
+}
+
+/// Paces what arrives from one paired site.
+pub struct Pacer {
+    state: Mutex<State>,
+    changed: Notify,
+    origin: Instant,
+}
+
+impl Default for Pacer {
+    fn default() -> Pacer {
+        let credits = Credits::starting_at(rand::random::<u64>() >> 1);
+        let state = State { credits, waiting: Default::default(), remote_clock: None };
+        Pacer { state: Mutex::new(state), changed: Notify::new(), origin: Instant::now() }
+    }
+}
+
+impl Pacer {
+    fn now(&self) -> f64 {
+        self.origin.elapsed().as_secs_f64() + 100.0
+    }
+
+    pub async fn lend(&self, borrow: Borrow) -> Vec<Grant> {
+        let (reply, grants) = oneshot::channel();
+        self.state.lock().waiting[usize::from(borrow.class == Class::Bulk)]
+            .push_back((borrow, reply));
+        self.changed.notify_one();
+        grants.await.unwrap_or_default()
+    }
+
+    pub fn settle(&self, grant: u64, used_bytes: u64) {
+        self.state.lock().credits.settle(self.now(), grant, used_bytes);
+        self.changed.notify_one();
+    }
+
+    pub fn set_cap(&self, bits_per_s: Option<u64>) {
+        self.state.lock().credits.cap_bytes_per_s = bits_per_s.map(|bits| bits.max(1) as f64 / 8.0);
+        self.changed.notify_one();
+    }
+
+    /// The bytes a second that bulk can expect, if that is known.
+    pub fn rate(&self) -> Option<f64> {
+        let credits = &self.state.lock().credits;
+        let seen = Some(credits.window.peak_rate()).filter(|rate| *rate > 0.0);
+        seen.into_iter().chain(credits.cap_bytes_per_s).reduce(f64::min)
+    }
+
+    /// Grants credit, and probes the link while any is out. An idle link carries no probes.
+    pub async fn run(self: Arc<Self>, remotes: Arc<Remotes>) {
+        let mut probe_at = 0.0;
+        loop {
+            let now = self.now();
+            let (serve_at, active) = {
+                let mut state = self.state.lock();
+                (state.serve(now), state.credits.is_active(now))
+            };
+            if active && now >= probe_at {
+                probe_at = now + PROBE_EVERY.as_secs_f64();
+                tokio::spawn(self.clone().probe(remotes.clone()));
+            }
+            let wake_at = serve_at.into_iter().chain(active.then_some(probe_at)).reduce(f64::min);
+            let wait =
+                wake_at.map_or(Duration::MAX, |at| Duration::from_secs_f64((at - now).max(0.0)));
+            _ = tokio::time::timeout(wait, self.changed.notified()).await;
+        }
+    }
+
+    async fn probe(self: Arc<Self>, remotes: Arc<Remotes>) {
+        let Some(remote) = remotes.pick(0).filter(|remote| !remote.is_down()) else { return };
+        let Some((stamp, round_trip)) = remote.probe().await else { return };
+        let (now, mut state) = (self.now(), self.state.lock());
+        if state.remote_clock.replace(stamp.clock) != Some(stamp.clock) {
+            state.credits.window.forget_delays();
+        }
+        let window = &mut state.credits.window;
+        window.on_probe(now, now - stamp.micros as f64 / 1e6, round_trip.as_secs_f64());
+        METRICS.window.set(window.bytes() as i64);
+        METRICS.queue.set(window.queue_s());
+    }
+}

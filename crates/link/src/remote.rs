@@ -1,0 +1,217 @@
+//! The other site's link nodes, and which of them answer.
+//!
+//! No call over the link has a time limit of its own. It ends when its peer has been silent on
+//! every connection, probes included, which a slow link never is and a cut or a pause always is.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rpc::{Connection, Endpoint, Method, Peer, RpcError};
+use tokio_util::sync::CancellationToken;
+
+use crate::LANE;
+use crate::metrics::METRICS;
+use crate::wire::{Probe, Stamp};
+
+/// Silence is counted in ticks, so that a pause of this process is not taken for the peer's.
+const TICK: Duration = Duration::from_millis(500);
+const SILENT_TICKS_MAX: u32 = 6;
+/// One connection can die alone, as when a firewall forgets it.
+const LONE_SILENT_TICKS_MAX: u32 = 60;
+const PROBE_TIME_MAX: Duration = Duration::from_secs(3);
+
+struct Health {
+    heard: Instant,
+    round_trip: Option<Duration>,
+    down: bool,
+    /// Cancelled when the peer goes down, which retires every connection made before that.
+    era: CancellationToken,
+}
+
+pub struct Remote {
+    pub peer: Peer,
+    wan: Endpoint,
+    health: Mutex<Health>,
+    probing: AtomicBool,
+}
+
+impl Remote {
+    fn new(peer: Peer, wan: Endpoint) -> Arc<Remote> {
+        let health = Health {
+            heard: Instant::now(),
+            round_trip: None,
+            down: false,
+            era: CancellationToken::new(),
+        };
+        Arc::new(Remote { peer, wan, health: Mutex::new(health), probing: AtomicBool::new(false) })
+    }
+
+    pub fn is_down(&self) -> bool {
+        self.health.lock().down
+    }
+
+    pub fn round_trip(&self) -> Option<Duration> {
+        self.health.lock().round_trip
+    }
+
+    pub fn mark_down(&self, why: &dyn std::fmt::Display) {
+        let mut health = self.health.lock();
+        if !std::mem::replace(&mut health.down, true) {
+            tracing::warn!(peer = %self.peer.name, %why, "passing over a link node of the other site");
+            METRICS.peer_failures.inc();
+        }
+        health.round_trip = None;
+    }
+
+    /// The warm connection that demand reads, probes and control calls share.
+    pub async fn shared(self: &Arc<Self>) -> Result<Connection, RpcError> {
+        self.watch(None, self.wan.pooled(LANE, &self.peer)).await
+    }
+
+    /// A connection for one stream.
+    pub async fn open(self: &Arc<Self>) -> Result<Connection, RpcError> {
+        let era = self.health.lock().era.clone();
+        let connection = self.watch(None, self.wan.connect(&self.peer)).await?;
+        let retired = connection.clone();
+        tokio::spawn(async move {
+            if era.run_until_cancelled(retired.closed()).await.is_none() {
+                retired.close();
+            }
+        });
+        Ok(connection)
+    }
+
+    pub async fn call<M: Method>(self: &Arc<Self>, request: &M) -> Result<M::Reply, RpcError> {
+        let connection = self.shared().await?;
+        self.watch(Some(&connection), connection.call(request)).await
+    }
+
+    /// The peer's clock, and the round trip.
+    pub async fn probe(&self) -> Option<(Stamp, Duration)> {
+        let connection = tokio::time::timeout(PROBE_TIME_MAX, self.wan.pooled(LANE, &self.peer))
+            .await
+            .ok()?
+            .ok()?;
+        let sent = Instant::now();
+        let Ok(reply) = tokio::time::timeout(PROBE_TIME_MAX, connection.call(&Probe)).await else {
+            // After a cut, a new connection works sooner than TCP's back-off would.
+            if self.is_down() && connection.idle_for() >= PROBE_TIME_MAX {
+                connection.close();
+            }
+            return None;
+        };
+        let stamp = reply.ok()?;
+        let mut health = self.health.lock();
+        (health.heard, health.round_trip, health.down) =
+            (Instant::now(), Some(sent.elapsed()), false);
+        Some((stamp, sent.elapsed()))
+    }
+
+    pub fn probe_soon(self: &Arc<Self>) {
+        if !self.probing.swap(true, Relaxed) {
+            let remote = self.clone();
+            tokio::spawn(async move {
+                remote.probe().await;
+                remote.probing.store(false, Relaxed);
+            });
+        }
+    }
+
+    /// Runs `work`, which uses `connection`, for as long as the peer shows signs of life.
+    pub async fn watch<T>(
+        self: &Arc<Self>,
+        connection: Option<&Connection>,
+        work: impl Future<Output = Result<T, RpcError>>,
+    ) -> Result<T, RpcError> {
+        let falls_silent = async {
+            let (mut silent, mut lone_silent) = (0, 0);
+            while silent < SILENT_TICKS_MAX && lone_silent < LONE_SILENT_TICKS_MAX {
+                let tick = Instant::now();
+                tokio::time::sleep(TICK).await;
+                if connection.is_some_and(|connection| connection.idle_for() < TICK) {
+                    (self.health.lock().heard, silent, lone_silent) = (Instant::now(), 0, 0);
+                    continue;
+                }
+                silent = if self.health.lock().heard >= tick { 0 } else { silent + 1 };
+                lone_silent += 1;
+                self.probe_soon();
+            }
+            connection.inspect(|connection| connection.close());
+            if silent > 0 {
+                std::mem::take(&mut self.health.lock().era).cancel();
+            }
+            Err(RpcError::TimedOut(self.peer.name.clone()))
+        };
+        let outcome = tokio::select! {
+            biased;
+            outcome = work => outcome,
+            silence = falls_silent => silence,
+        };
+        match &outcome {
+            Ok(_) => self.health.lock().heard = Instant::now(),
+            Err(error) => self.mark_down(error),
+        }
+        outcome
+    }
+}
+
+/// One paired site's link nodes, as one of ours uses them.
+#[derive(Default)]
+pub struct Remotes {
+    list: Mutex<List>,
+    turn: AtomicUsize,
+}
+
+#[derive(Default)]
+struct List {
+    /// Starting from this node's own partners.
+    remotes: Vec<Arc<Remote>>,
+    partners: usize,
+}
+
+impl Remotes {
+    /// Shares `peers` out among this site's `count` link nodes, of which this is number `index`.
+    pub fn set(&self, wan: &Endpoint, peers: &[Peer], index: usize, count: usize) {
+        let mut list = self.list.lock();
+        let known = |peer: &Peer| list.remotes.iter().find(|remote| remote.peer == *peer).cloned();
+        let mut remotes: Vec<_> = peers
+            .iter()
+            .map(|peer| known(peer).unwrap_or_else(|| Remote::new(peer.clone(), wan.clone())))
+            .collect();
+        let partners = peers.len().div_ceil(count.max(1));
+        remotes.rotate_left(index * partners % peers.len().max(1));
+        *list = List { remotes, partners };
+    }
+
+    /// The partner for a lane, or the next that is up. With none up, each is tried in turn.
+    pub fn pick(&self, lane: usize) -> Option<Arc<Remote>> {
+        let list = self.list.lock();
+        let up: Vec<_> =
+            list.remotes.iter().filter(|remote| !remote.is_down()).take(list.partners).collect();
+        match up.len() {
+            0 => list
+                .remotes
+                .get(self.turn.fetch_add(1, Relaxed) % list.remotes.len().max(1))
+                .cloned(),
+            count => Some(up[lane % count].clone()),
+        }
+    }
+
+    pub fn len(&self) -> usize {
+        self.list.lock().remotes.len()
+    }
+
+    /// Probes those that are down and that this node would rather use.
+    pub fn revive(&self) {
+        let list = self.list.lock();
+        let mut up = 0;
+        for remote in &list.remotes {
+            if up == list.partners {
+                break;
+            }
+            if remote.is_down() { remote.probe_soon() } else { up += 1 }
+        }
+    }
+}

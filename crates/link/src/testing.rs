@@ -1,0 +1,1 @@
+//! Two paired sites in this process.

@@ -1,0 +1,123 @@
+//! Hands one walk's tasks to the link nodes, and tries each until it is done.
+//!
+//! A task goes to the node with the fewest, so work flows to those that finish sooner.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use format::Name;
+use parking_lot::Mutex;
+use rpc::{Connection, Peer};
+use site::Site;
+
+use crate::calls::{Order, Part, Task};
+use crate::crew::Crew;
+use crate::{Class, LinkError, Transfer, site_for};
+
+const RETRY_WAIT_MIN: Duration = Duration::from_millis(25);
+const RETRY_WAIT_MAX: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+struct Member {
+    tasks: usize,
+    /// The walk's own, so that dropping the walk ends its tasks.
+    connection: Arc<tokio::sync::Mutex<Option<Connection>>>,
+}
+
+pub struct Team {
+    pub crew: Crew,
+    pub site: Site,
+    pub order: Order,
+    /// How long one step may keep failing. `None` for ever.
+    patience: Option<Duration>,
+    members: Mutex<HashMap<Name, Member>>,
+    /// The latest failure.
+    pub trouble: Mutex<Option<String>>,
+}
+
+struct Assigned<'a>(&'a Team, Peer);
+
+impl Drop for Assigned<'_> {
+    fn drop(&mut self) {
+        self.0.members.lock().entry(self.1.name.clone()).or_default().tasks -= 1;
+    }
+}
+
+impl Team {
+    pub fn new(crew: &Crew, transfer: &Transfer, class: Class, patience: Option<Duration>) -> Team {
+        Team {
+            crew: crew.clone(),
+            site: site_for(&crew.site, class),
+            order: Order { transfer: transfer.clone(), class },
+            patience,
+            members: Mutex::default(),
+            trouble: Mutex::default(),
+        }
+    }
+
+    pub fn floor(&self) -> u64 {
+        self.order.transfer.hold.floor
+    }
+
+    pub async fn run(&self, part: Part) -> Result<u64, LinkError> {
+        let task = Task { order: self.order.clone(), part };
+        self.persist(|| self.run_once(&task)).await
+    }
+
+    /// Repeats a step while it fails in a way that may pass.
+    pub async fn persist<T, E, F>(&self, mut step: impl FnMut() -> F) -> Result<T, LinkError>
+    where
+        F: Future<Output = Result<T, E>>,
+        LinkError: From<E>,
+    {
+        let (mut wait, mut failing_since) = (RETRY_WAIT_MIN, None);
+        loop {
+            let why = match step().await.map_err(LinkError::from) {
+                Err(LinkError::Unavailable(why)) => why,
+                outcome => return outcome,
+            };
+            let since = *failing_since.get_or_insert_with(Instant::now);
+            // A step that ran for long before it failed again is given its quick retries too.
+            if wait > RETRY_WAIT_MIN * 2
+                && self.patience.is_some_and(|patience| since.elapsed() > patience)
+            {
+                return Err(LinkError::Unavailable(why));
+            }
+            tracing::debug!(transfer = self.order.transfer.id, why, "trying a step again");
+            *self.trouble.lock() = Some(why);
+            tokio::time::sleep(wait.mul_f64(rand::random_range(0.5..1.0))).await;
+            wait = (wait * 2).min(RETRY_WAIT_MAX);
+        }
+    }
+
+    async fn run_once(&self, task: &Task) -> Result<u64, LinkError> {
+        let mut nodes = self.crew.nodes().await?;
+        // Walks start from different nodes, or every small one would fall on the first.
+        let start = rand::random_range(0..nodes.len());
+        nodes.rotate_left(start);
+        let (assigned, kept) = {
+            let mut members = self.members.lock();
+            let tasks = |node: &Peer| members.get(&node.name).map_or(0, |member| member.tasks);
+            let node = nodes.into_iter().min_by_key(tasks).expect("there is a link node");
+            let member = members.entry(node.name.clone()).or_default();
+            member.tasks += 1;
+            (Assigned(self, node), member.connection.clone())
+        };
+        let connection = {
+            let mut kept = kept.lock().await;
+            // Those who queued behind a failed attempt to connect do not each repeat it.
+            if !self.crew.nodes().await?.contains(&assigned.1) {
+                return Err(LinkError::Unavailable(format!(
+                    "link node {} does not answer",
+                    assigned.1.name
+                )));
+            }
+            match kept.as_ref().filter(|connection| !connection.is_closed()) {
+                Some(connection) => connection.clone(),
+                None => kept.insert(self.crew.open(&assigned.1).await?).clone(),
+            }
+        };
+        self.crew.call_over(&assigned.1, &connection, task).await?
+    }
+}

@@ -1,0 +1,122 @@
+//! What crosses the link. The destination asks and the source answers.
+
+use bytes::Bytes;
+use format::{Fingerprint, Root};
+use rpc::{Method, Peer};
+use serde::{Deserialize, Serialize};
+
+use crate::Class;
+
+/// The most chunks in one request.
+pub const PIECE_CHUNKS_MAX: usize = 1024;
+/// The source ends a piece once its chunks add up to this much.
+pub const PIECE_RAW_BYTES_MAX: usize = 4 << 20;
+
+/// How a request names a chunk.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Item {
+    Id(Fingerprint),
+    /// A page, to be coded against one that the destination holds.
+    Like {
+        id: Fingerprint,
+        basis: Fingerprint,
+    },
+    /// The chunk of one extent of the request's disk: about 4 bytes instead of 33. It is coded
+    /// against what the disk's basis has at the same place.
+    At {
+        span: u64,
+        extent: u16,
+    },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Disk {
+    pub root: Root,
+    pub basis: Option<Root>,
+}
+
+/// Asks for the next piece of a connection's stream, or for a piece that stands alone.
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Ask {
+    pub class: Class,
+    pub stream: Stream,
+    /// The source leaves off the last items rather than send much more than this.
+    pub budget_bytes: u32,
+    /// Left out when it is the same as in the stream's last request.
+    pub disk: Option<Disk>,
+    pub items: Vec<Item>,
+}
+
+/// A connection carries at most one stream, and at most one request of it at a time.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub enum Stream {
+    None,
+    Start,
+    Continue,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct Piece {
+    /// Whether `bytes` begin a new zstd frame. The source may start one at any piece.
+    pub starts_frame: bool,
+    /// How many of the items, from the first, are here. At least one.
+    pub count: u32,
+    pub bytes: Bytes,
+}
+
+impl Method for Ask {
+    const NAME: &str = "link.wan.ask.v1";
+    type Reply = Result<Piece, String>;
+}
+
+/// Shows that the other end lives, and how long the queue towards us is.
+#[derive(Serialize, Deserialize)]
+pub struct Probe;
+
+#[derive(Serialize, Deserialize)]
+pub struct Stamp {
+    /// Changes when the clock's origin does.
+    pub clock: u16,
+    pub micros: u64,
+}
+
+impl Method for Probe {
+    const NAME: &str = "link.wan.probe.v1";
+    type Reply = Stamp;
+}
+
+/// Asks for the other site's link nodes.
+#[derive(Serialize, Deserialize)]
+pub struct Roster;
+
+impl Method for Roster {
+    const NAME: &str = "link.wan.roster.v1";
+    type Reply = Vec<Peer>;
+}
+
+/// Asks which of these pages the source has sealed, and so could code against.
+#[derive(Serialize, Deserialize)]
+pub struct Holds(pub Vec<Fingerprint>);
+
+impl Method for Holds {
+    const NAME: &str = "link.wan.holds.v1";
+    type Reply = Vec<bool>;
+}
+
+/// Asks how many bytes these chunks would take on the link, without sending them.
+#[derive(Serialize, Deserialize)]
+pub struct Weigh {
+    pub disk: Disk,
+    pub items: Vec<Item>,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Weight {
+    pub raw_bytes: u64,
+    pub coded_bytes: u64,
+}
+
+impl Method for Weigh {
+    const NAME: &str = "link.wan.weigh.v1";
+    type Reply = Result<Weight, String>;
+}
