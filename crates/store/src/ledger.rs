@@ -62,6 +62,7 @@ pub struct Ledger {
     /// Nonzero while the index is being rebuilt: the least stamp that a replayed chunk gets.
     pub rebuild_stamp: u64,
     pub highest_stamp: u64,
+    pub seals_expired_below: u64,
     pub swept_below: u64,
     pub swept_cycles: Vec<u64>,
     pub total: Digest,

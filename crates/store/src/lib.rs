@@ -121,9 +121,23 @@ impl Store {
         Ok(seals.map(|seal| seal >= Some(floor)).collect())
     }
 
+    /// Durably hides seals under `below` from [`Self::sealed`] and [`Self::entries`].
+    ///
+    /// No open hold has a floor under a sweep's bound, until a catalog backup brings one back.
+    pub fn expire_seals(&self, below: u64) -> Result<()> {
+        let mut ledger = self.node.ledger.lock();
+        ledger.seals_expired_below = ledger.seals_expired_below.max(below);
+        drop(ledger);
+        self.node.checkpoint_if(|_| true)
+    }
+
     /// Looks chunks up without raising them. What it reports is durable.
     pub fn entries(&self, ids: &[Fingerprint]) -> Result<Vec<Option<Entry>>> {
-        let entries = ids.iter().map(|&id| Ok(self.node.index.get(id)?.map(|slot| slot.entry(id))));
+        let expired_below = self.node.ledger.lock().seals_expired_below;
+        let current =
+            |entry: Entry| Entry { seal: entry.seal.filter(|&s| s >= expired_below), ..entry };
+        let entries =
+            ids.iter().map(|&id| Ok(self.node.index.get(id)?.map(|slot| current(slot.entry(id)))));
         let entries = entries.collect::<Result<_>>()?;
         self.node.log.sync()?;
         Ok(entries)

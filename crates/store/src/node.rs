@@ -4,6 +4,7 @@ use std::collections::HashMap;
 use std::fs::File;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
+use std::sync::atomic::{AtomicU32, Ordering};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -36,6 +37,34 @@ pub struct Lost {
     pub overflowed: bool,
 }
 
+/// Counts changes by the low bits of the prefix. An entry read after a count was taken is still
+/// current, under the writers' lock, if the count is the same.
+pub struct Changes(Box<[AtomicU32]>);
+
+impl Default for Changes {
+    fn default() -> Self {
+        Self((0..=u16::MAX).map(|_| AtomicU32::new(0)).collect())
+    }
+}
+
+impl Changes {
+    fn count(&self, id: Fingerprint) -> u32 {
+        self.0[usize::from(id.prefix() as u16)].load(Ordering::Acquire)
+    }
+
+    fn note(&self, id: Fingerprint) {
+        self.0[usize::from(id.prefix() as u16)].fetch_add(1, Ordering::Release);
+    }
+}
+
+/// An edit that is waiting for its turn, with the entry as it was last seen.
+struct Prepared<'a> {
+    position: usize,
+    edit: Edit<'a>,
+    old: Option<Slot>,
+    changes: u32,
+}
+
 pub struct Node {
     pub dir: PathBuf,
     pub options: Options,
@@ -45,6 +74,7 @@ pub struct Node {
     pub index: Index,
     /// Held from checking an edit's condition until the index shows its effect.
     pub writers: Mutex<()>,
+    pub changes: Changes,
     pub ledger: Mutex<Ledger>,
     pub checkpointing: Mutex<()>,
     pub compacting: Mutex<()>,
@@ -68,11 +98,11 @@ impl Node {
     pub fn write<'a>(&self, edits: impl Iterator<Item = Edit<'a>>) -> Result<Vec<bool>> {
         let (mut present, mut turn) = (Vec::new(), Vec::new());
         for edit in edits {
-            // This look, outside the lock, settles edits that change nothing, and warms the cache
-            // for the rest, so that the lock is not held across reads from the disk.
+            // Looked up outside the lock, so that it is seldom held across a read from the disk.
+            let changes = self.changes.count(edit.id());
             let old = self.index.get(edit.id())?;
             if edit.record(old).is_some() {
-                turn.push((present.len(), edit));
+                turn.push(Prepared { position: present.len(), edit, old, changes });
             }
             present.push(old.is_some());
             if turn.len() == TURN_EDITS {
@@ -85,8 +115,8 @@ impl Node {
         Ok(present)
     }
 
-    fn take_turn(&self, edits: &[(usize, Edit)], present: &mut [bool]) -> Result<()> {
-        self.admit(edits.iter().map(|(_, edit)| edit))?;
+    fn take_turn(&self, edits: &[Prepared], present: &mut [bool]) -> Result<()> {
+        self.admit(edits.iter().map(|prepared| &prepared.edit))?;
         let writers = self.writers.lock();
         if self.log.end().offset >= self.space.pack_bytes {
             self.roll()?;
@@ -94,9 +124,13 @@ impl Node {
         let mut end = self.log.end();
         let mut pending = HashMap::with_capacity(edits.len());
         let (mut records, mut changes) = (Vec::new(), Vec::new());
-        for &(position, edit) in edits {
+        for &Prepared { position, edit, old, changes: seen } in edits {
             let id = edit.id();
-            let mut slot = pending.get(&id).map_or_else(|| self.index.get(id), |&slot| Ok(slot))?;
+            let mut slot = match pending.get(&id) {
+                Some(&slot) => slot,
+                None if self.changes.count(id) == seen => old,
+                None => self.index.get(id)?,
+            };
             if let Some(record) = edit.record(slot) {
                 let place =
                     Place { pack: end.pack, offset: end.offset, bytes: record.stored_bytes() };
@@ -149,6 +183,7 @@ impl Node {
         new: Option<Slot>,
     ) {
         self.index.set(record.entry.id, new);
+        self.changes.note(record.entry.id);
         ledger.account(record.entry.id, old, new);
         ledger.unsaved.0 += 1;
         ledger.unsaved.1 += u64::from(record.stored_bytes());

@@ -37,6 +37,7 @@ fn open_once(dir: &Path, options: Options) -> Result<Node> {
         packs,
         index,
         writers: Default::default(),
+        changes: Default::default(),
         ledger: ledger.into(),
         checkpointing: Default::default(),
         compacting: Default::default(),
