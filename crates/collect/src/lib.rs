@@ -1,1 +1,75 @@
-//! Mark and sweep by generation.
+//! Distributed mark and sweep by generation, with no clock.
+//!
+//! One storage node coordinates a cycle: it raises the generation, lists the pins and the open
+//! holds, and has every storage node walk its share of the pinned maps. Marks go straight to the
+//! nodes that keep the chunks. Once all are durable the marked pages are resealed, and each node
+//! deletes what is neither marked nor stamped recently enough. [`rules`] holds the decisions.
+
+mod coordinator;
+mod cycle;
+mod plan;
+mod records;
+pub mod rules;
+mod wire;
+mod worker;
+
+use std::time::Duration;
+
+use catalog::CatalogError;
+use format::Name;
+use rpc::Router;
+use serde::{Deserialize, Serialize};
+use site::{Site, Storage};
+use tokio_util::sync::CancellationToken;
+
+pub use crate::coordinator::run_cycle;
+pub use crate::cycle::Cycle;
+pub use crate::records::{Report, Status, status};
+
+#[derive(Clone, Debug)]
+pub struct Options {
+    /// The least rest between cycles that run by themselves. It is a tenth of this once the disks
+    /// are nearly full.
+    pub rest: Duration,
+}
+
+impl Default for Options {
+    fn default() -> Self {
+        Self { rest: Duration::from_secs(15 * 60) }
+    }
+}
+
+/// A cycle that fails has deleted nothing.
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
+pub enum Error {
+    #[error(transparent)]
+    Catalog(#[from] CatalogError),
+    #[error("collection stopped because {node} failed: {cause}; run it again")]
+    Node { node: Name, cause: String },
+    #[error("collection cannot run: {0}; bring the storage nodes back and run it again")]
+    Unavailable(String),
+    #[error("a newer collection cycle took over; run it again")]
+    Superseded,
+    #[error(
+        "nothing was collected, because the map of `{pin}` is damaged: {cause}; \
+         bring back any storage node that is down, or else delete that snapshot or disk"
+    )]
+    DamagedMap { pin: String, cause: String },
+    #[error(
+        "nothing was collected, because {node} has chunks stamped {stamp} and the catalog is only \
+         at generation {generation}; restore the catalog from a backup"
+    )]
+    CatalogBehind { node: Name, stamp: u64, generation: u64 },
+}
+
+/// Has this storage node take part in cycles, and run them when it is the coordinator.
+pub fn start(
+    site: &Site,
+    storage: Storage,
+    router: &Router,
+    options: Options,
+    stop: CancellationToken,
+) {
+    worker::serve(site.bulk(), storage.clone(), router);
+    coordinator::serve(site.clone(), storage, router, options, stop);
+}

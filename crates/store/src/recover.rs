@@ -1,20 +1,24 @@
 //! Opening a store after a clean stop, a crash, a power cut or the loss of its index.
 
+use std::collections::HashMap;
 use std::fs::{self, File, TryLockError};
 use std::path::Path;
+
+use format::Fingerprint;
 
 use crate::edit::Slot;
 use crate::index::Index;
 use crate::ledger::Ledger;
 use crate::log::Log;
 use crate::node::{Node, checkpoint_is_due};
-use crate::pack::{Packs, Position};
-use crate::record::Kind;
+use crate::pack::{Packs, Place, Position};
+use crate::record::{Kind, Record};
 use crate::space::Space;
 use crate::{Error, Options, Result};
 
 /// Names the layout of the folder. A release that changes the pack format changes this too.
 const FORMAT: &str = "flockshift store 1\n";
+const LOOK_UP_THREADS_MAX: usize = 16;
 
 pub fn open(dir: &Path, options: Options) -> Result<Node> {
     match open_once(dir, options.clone()) {
@@ -82,8 +86,13 @@ fn claim(dir: &Path) -> Result<File> {
 /// Compaction discards raises once a checkpoint holds them, so a rebuilt index gives every chunk the
 /// highest stamp ever seen. That only delays collection. Seals that are lost are merely absent.
 fn ledger_for_rebuild(packs: &Packs) -> Result<Ledger> {
+    let numbers = packs.numbers();
+    if numbers.iter().copied().eq(1..=numbers.len() as u32) {
+        // The log is whole, as it is in a store that has yet to make its first checkpoint.
+        return Ok(Ledger::default());
+    }
     let (mut highest_stamp, mut covers_earlier_packs) = (0, false);
-    for pack in packs.numbers().into_iter().rev() {
+    for pack in numbers.into_iter().rev() {
         packs.scan(Position { pack, offset: 0 }, |records| {
             for (record, _) in records {
                 highest_stamp = highest_stamp.max(record.entry.stamp);
@@ -108,10 +117,12 @@ fn replay(node: &Node) -> Result<()> {
         node.packs.sync(pack)?;
         let start = Position { pack, offset: 0 }.max(from);
         node.packs.scan(start, |records| {
+            let mut slots = look_up(&node.index, records)?;
             for &(mut record, place) in records.iter().filter(|(r, _)| r.kind != Kind::Start) {
                 record.entry.stamp = record.entry.stamp.max(ledger.rebuild_stamp);
-                let old = node.index.get(record.entry.id)?;
-                node.apply(&mut ledger, &record, old, Slot::after(old, &record, place));
+                let slot = slots.entry(record.entry.id).or_default();
+                let old = std::mem::replace(slot, Slot::after(*slot, &record, place));
+                node.apply(&mut ledger, &record, old, *slot);
                 ledger.replay_from = Position { pack, offset: place.offset + place.bytes };
             }
             if checkpoint_is_due(&ledger) {
@@ -124,4 +135,20 @@ fn replay(node: &Node) -> Result<()> {
     }
     ledger.rebuild_stamp = 0;
     Ok(())
+}
+
+/// Most of a restart's time goes here, and after a power cut each look-up waits for the disk.
+fn look_up(
+    index: &Index,
+    records: &[(Record, Place)],
+) -> Result<HashMap<Fingerprint, Option<Slot>>> {
+    let shares = records.chunks(records.len().div_ceil(LOOK_UP_THREADS_MAX).max(64));
+    let find = |share: &[(Record, Place)]| -> Result<Vec<_>> {
+        share.iter().map(|(record, _)| Ok((record.entry.id, index.get(record.entry.id)?))).collect()
+    };
+    std::thread::scope(|scope| {
+        let threads: Vec<_> = shares.map(|share| scope.spawn(move || find(share))).collect();
+        let found = threads.into_iter().map(|thread| thread.join().expect("a look-up panicked"));
+        itertools::Itertools::flatten_ok(found).collect()
+    })
 }

@@ -1,0 +1,187 @@
+//! Running cycles one at a time, on request and by themselves.
+//!
+//! The coordinator is the first storage node that is up. Two nodes may both think so for a while:
+//! the later cycle then fences the earlier one off.
+
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use catalog::{CatalogError, Members, Restored, Role};
+use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::gauge::Gauge;
+use rpc::metrics::register;
+use rpc::{Peer, Router};
+use site::{Site, Storage};
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::CancellationToken;
+
+use crate::cycle::history;
+use crate::records::KEY;
+use crate::wire::{self, RunCycle};
+use crate::{Cycle, Error, Options, Report, Status};
+
+const ATTEMPTS: usize = 4;
+const RETRY_PAUSE: Duration = Duration::from_millis(250);
+/// The rest after a cycle is at least this many times its length, unless space is short.
+const REST_PER_CYCLE_TIME: u32 = 10;
+
+struct Metrics {
+    cycles: Counter,
+    failures: Counter,
+    freed: Counter,
+    blocked: Gauge,
+}
+
+static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
+    cycles: register("collect_cycles", "Collection cycles that this node ran", Counter::default()),
+    failures: register("collect_failures", "Collection cycles that failed", Counter::default()),
+    freed: register("collect_freed_bytes", "Bytes that those cycles freed", Counter::default()),
+    blocked: register("collect_blocked", "1 if a hold held back the last cycle", Gauge::default()),
+});
+
+/// The storage nodes that are up, in the order in which they coordinate.
+fn candidates(members: &Members) -> Vec<Peer> {
+    members.up_with_role(Role::Storage).take(ATTEMPTS).map(|node| node.peer()).collect()
+}
+
+/// Runs one whole cycle that starts after this call, from any node of the site.
+///
+/// What was pinned during the last cycle is freed by the second cycle from now.
+pub async fn run_cycle(site: &Site) -> Result<Report, Error> {
+    let members = site.catalog().members_loaded().await.borrow().clone();
+    let mut failure = Error::Unavailable("no storage node is up".into());
+    for peer in candidates(&members) {
+        match wire::call(site, &peer, &RunCycle).await {
+            Ok(outcome) => return outcome,
+            Err(fault) => failure = Error::Node { node: peer.name, cause: fault.to_string() },
+        }
+    }
+    Err(failure)
+}
+
+struct Coordinator {
+    site: Site,
+    /// Held during a cycle.
+    last: tokio::sync::Mutex<Option<Outcome>>,
+}
+
+struct Outcome {
+    started: Instant,
+    ended: Instant,
+    result: Result<Report, Error>,
+}
+
+pub fn serve(
+    site: Site,
+    storage: Storage,
+    router: &Router,
+    options: Options,
+    stop: CancellationToken,
+) {
+    let coordinator = Arc::new(Coordinator { site, last: None.into() });
+    let (shared, stopped) = (coordinator.clone(), stop.clone());
+    router.handle(move |_, RunCycle| {
+        let (coordinator, stop) = (shared.clone(), stopped.clone());
+        async move { stop.run_until_cancelled(coordinator.run()).await.ok_or(wire::Fault::NotInCycle) }
+    });
+    tokio::spawn(stop.run_until_cancelled_owned(async move {
+        coordinator.run_for_ever(storage, options).await
+    }));
+}
+
+impl Coordinator {
+    /// Callers that arrive during one cycle share the next.
+    async fn run(&self) -> Result<Report, Error> {
+        let asked = Instant::now();
+        let mut last = self.last.lock().await;
+        if let Some(shared) = last.as_ref().filter(|last| last.started > asked) {
+            return shared.result.clone();
+        }
+        let started = Instant::now();
+        let mut marked = Cycle::mark(&self.site).await;
+        for _ in 1..ATTEMPTS {
+            // A node that fell over during the walk takes no part in the next attempt.
+            if matches!(marked, Err(Error::Node { .. } | Error::Unavailable(_) | Error::Superseded))
+            {
+                sleep(RETRY_PAUSE).await;
+                marked = Cycle::mark(&self.site).await;
+            }
+        }
+        let result = match marked {
+            Ok(cycle) => Ok(cycle.sweep().await),
+            Err(error) => Err(error),
+        };
+        self.publish(&result).await;
+        last.insert(Outcome { started, ended: Instant::now(), result }).result.clone()
+    }
+
+    async fn publish(&self, result: &Result<Report, Error>) {
+        match result {
+            Ok(report) => {
+                tracing::info!(?report, "collected");
+                METRICS.cycles.inc();
+                METRICS.freed.inc_by(report.bytes_freed);
+                METRICS.blocked.set(report.blocked_by.is_some().into());
+            }
+            Err(error) => {
+                tracing::warn!(%error, "collection failed");
+                METRICS.failures.inc();
+            }
+        }
+        let saved = self.site.catalog().transact(|tx| async move {
+            let status = match result {
+                Ok(report) => Status {
+                    last: Some(report.clone()),
+                    last_at: Some(jiff::Timestamp::now()),
+                    error: None,
+                },
+                Err(error) => Status {
+                    error: Some(error.to_string()),
+                    ..tx.get(KEY).await?.unwrap_or_default()
+                },
+            };
+            tx.put(KEY, &status);
+            Ok::<_, CatalogError>(())
+        });
+        if let Err(error) = saved.await {
+            tracing::warn!(%error, "could not record how collection went");
+        }
+    }
+
+    async fn run_for_ever(&self, storage: Storage, options: Options) {
+        let mut appointed = Instant::now();
+        loop {
+            sleep(options.rest / 10).await;
+            let first = candidates(&self.site.catalog().members().borrow()).into_iter().next();
+            if first.is_none_or(|first| first.name != *self.site.endpoint().name()) {
+                METRICS.blocked.set(0);
+                appointed = Instant::now();
+                continue;
+            }
+            let (since, took) = match &*self.last.lock().await {
+                Some(last) => (last.ended.max(appointed), last.ended - last.started),
+                None => (appointed, Duration::ZERO),
+            };
+            // Placement fills all nodes alike, so this one speaks for the site.
+            let usage = storage.store().usage();
+            let rest = match usage.free_bytes < usage.disk_bytes / 8 {
+                true => took.max(options.rest / 10),
+                false => (took * REST_PER_CYCLE_TIME).max(options.rest),
+            };
+            if since.elapsed() >= rest && self.awaits_operator().await == Ok(false) {
+                // `publish` has reported any failure.
+                let _ = self.run().await;
+            }
+        }
+    }
+
+    /// After a restore, the first cycle is left to the operator. It deletes whatever was stored after
+    /// the backup, and with it the chance to restore a newer one.
+    async fn awaits_operator(&self) -> Result<bool, CatalogError> {
+        let read = self.site.catalog().transact(|tx| async move {
+            futures::try_join!(history(&tx), tx.get::<Restored>(Restored::KEY))
+        });
+        let (history, restored) = read.await?;
+        Ok(restored.is_some_and(|restored| history.cycle < restored.number_floor))
+    }
+}

@@ -1,0 +1,252 @@
+//! One cycle, from the coordinator's side. Its own work grows with the pins and the nodes only.
+
+use std::collections::HashMap;
+
+use catalog::{CatalogError, Restored, Txn};
+use futures::future::join_all;
+use jiff::{SignedDuration, Timestamp};
+use rpc::{Method, Peer};
+use site::{Generation, HoldRecord, Pin, Site};
+
+use crate::plan::Plan;
+use crate::records::KEY;
+use crate::rules::{self, Finished, History, Sweep};
+use crate::wire::{self, Begin, End, Fault, Reseal, Save, Visit, Walk};
+use crate::{Error, Report};
+
+const IMPORT_HOLD_AGE_MAX: SignedDuration = SignedDuration::from_hours(24);
+const OTHER_HOLD_AGE_MAX: SignedDuration = SignedDuration::from_hours(1);
+const ROOTS_PER_DELIVERY: usize = 65_536;
+
+/// A cycle that has marked and resealed. It is safe to sweep it at any later time, or never.
+pub struct Cycle {
+    site: Site,
+    number: u64,
+    nodes: Vec<Peer>,
+    sweep: Option<Sweep>,
+    report: Report,
+}
+
+/// The pins and holds at one instant.
+struct Listing {
+    /// Each pin's key with its top pages, leaving out pins that an open hold covers.
+    pins: Vec<(String, Vec<format::Fingerprint>)>,
+    /// The id and floor of the hold with the lowest floor.
+    oldest_hold: Option<(String, u64)>,
+}
+
+impl Cycle {
+    /// Runs a cycle up to its sweep, taking over from any other. Most callers want
+    /// [`crate::run_cycle`], which takes turns instead.
+    pub async fn mark(site: &Site) -> Result<Self, Error> {
+        let mut cycle = Self {
+            site: site.clone(),
+            number: 0,
+            nodes: Vec::new(),
+            sweep: None,
+            report: Report::default(),
+        };
+        let marked = cycle.run().await;
+        if marked.is_err() {
+            // Frees the nodes' memory and temporary files.
+            cycle.ask_all(&End { cycle: cycle.number, sweep: None }).await;
+        }
+        marked.map(|()| cycle)
+    }
+
+    /// Has every node that is able to delete its garbage.
+    pub async fn sweep(mut self) -> Report {
+        let request = End { cycle: self.number, sweep: self.sweep.take() };
+        let answers = self.ask_all(&request).await;
+        for freed in self.warn_of_faults(answers, "did not sweep").into_iter().flatten() {
+            self.report.bytes_freed += freed.bytes;
+            self.report.chunks_freed += freed.chunks;
+        }
+        self.report
+    }
+
+    async fn run(&mut self) -> Result<(), Error> {
+        let site = self.site.clone();
+        let catalog = site.catalog();
+        let survey = catalog.transact(|tx| async move {
+            futures::try_join!(history(&tx), Generation::read(&tx), tx.list::<HoldRecord>(""))
+        });
+        let (past, Generation { g }, holds) = survey.await?;
+        if let Some((id, floor)) = oldest(&close_abandoned(&site, holds, g).await?)
+            && past.is_blocked_by(floor)
+        {
+            (self.report.generation, self.report.blocked_by) = (g, Some(id));
+            return Ok(());
+        }
+
+        let (past, generation) = catalog.transact(claim).await?;
+        (self.number, self.report.generation) = (past.cycle, generation);
+        let plan = self.begin(past.cycles()).await?;
+        // After the claim, so a hold that this misses has either pinned its roots or got a new floor.
+        let Listing { pins, oldest_hold } = list(&site).await?;
+        let below = rules::sweep_bound(generation, oldest_hold.iter().map(|(_, floor)| *floor));
+        self.report.blocked_by = oldest_hold.filter(|_| below + 2 < generation).map(|(id, _)| id);
+        self.walk(&plan, &pins).await?;
+        let saved = self.ask_all(&Save { cycle: self.number, plan: plan.clone() }).await;
+        let confirmed = plan.confirms(&self.warn_of_faults(saved, "could not keep its marks"));
+
+        let finished = Finished { cycle: self.number, generation };
+        self.sweep = catalog.transact(|tx| finish(tx, finished, below)).await?;
+        if !confirmed {
+            let warning = "some pinned chunks were found on no node, so no map was resealed; \
+                           run `flockshift verify` on each snapshot";
+            self.report.warnings.push(warning.into());
+        }
+        let reseal = Reseal { cycle: self.number, stamp: confirmed.then_some(generation), below };
+        let resealed = self.ask_all(&reseal).await;
+        self.warn_of_faults(resealed, "did not reseal");
+        Ok(())
+    }
+
+    /// Enlists the storage nodes that answer.
+    async fn begin(&mut self, keep: Vec<u64>) -> Result<Plan, Error> {
+        let layout = self.site.fresh_layout().await?;
+        let layout = layout.ok_or(Error::Unavailable("the site has no storage yet".into()))?;
+        let members = self.site.catalog().members_loaded().await.borrow().clone();
+        self.nodes =
+            layout.members().iter().filter_map(|m| Some(members.get(&m.name)?.peer())).collect();
+        let answers = self.ask_all(&Begin { cycle: self.number, keep }).await;
+        let stamps = self.warn_of_faults(answers, "took no part");
+        let mut joined = Vec::new();
+        for (peer, stamp) in self.nodes.iter().zip(stamps) {
+            let (Some(stamp), generation) = (stamp, self.report.generation) else { continue };
+            if stamp > generation {
+                return Err(Error::CatalogBehind { node: peer.name.clone(), stamp, generation });
+            }
+            joined.push(peer.clone());
+        }
+        self.nodes = joined;
+        let plan = Plan::new(&layout, self.nodes.clone());
+        let plan = plan.ok_or_else(|| Error::Unavailable(self.report.warnings.join("; ")))?;
+        self.nodes = plan.nodes.clone();
+        Ok(plan)
+    }
+
+    /// Marks everything below the pins, in rounds. Any failure here ends the cycle.
+    async fn walk(
+        &mut self,
+        plan: &Plan,
+        pins: &[(String, Vec<format::Fingerprint>)],
+    ) -> Result<(), Error> {
+        let tops = (0..)
+            .zip(pins)
+            .flat_map(|(pin, (_, tops))| tops.iter().map(move |&page| Visit { page, pin }));
+        let tops: Vec<_> = tops.collect();
+        for visits in tops.chunks(ROOTS_PER_DELIVERY) {
+            let mut parcels = wire::empty_parcels(self.number, plan);
+            visits.iter().for_each(|&visit| parcels[plan.walker(visit.page)].visits.push(visit));
+            let delivered = wire::deliver(&self.site, plan, &parcels).await;
+            delivered.map_err(|fault| Error::Unavailable(fault.to_string()))?;
+        }
+        let request = Walk { cycle: self.number, plan: plan.clone() };
+        // In a round where nobody walks, nobody delivers either, so nothing is left waiting.
+        loop {
+            let before = self.report.pages_marked;
+            for (answer, peer) in self.ask_all(&request).await.into_iter().zip(&self.nodes) {
+                self.report.pages_marked += answer.map_err(|fault| match fault {
+                    Fault::DamagedMap { pin, cause } => {
+                        let pin = pins.get(pin as usize).map(|(key, _)| key.clone());
+                        Error::DamagedMap { pin: pin.unwrap_or_default(), cause }
+                    }
+                    fault => Error::Node { node: peer.name.clone(), cause: fault.to_string() },
+                })?;
+            }
+            if self.report.pages_marked == before {
+                return Ok(());
+            }
+        }
+    }
+
+    async fn ask_all<T, M>(&self, request: &M) -> Vec<Result<T, Fault>>
+    where
+        M: Method<Reply = Result<T, Fault>>,
+    {
+        let calls: Vec<_> =
+            self.nodes.iter().map(|peer| wire::call(&self.site, peer, request)).collect();
+        join_all(calls).await
+    }
+
+    /// For steps that a node may fail without harm to the rest.
+    fn warn_of_faults<T>(&mut self, answers: Vec<Result<T, Fault>>, what: &str) -> Vec<Option<T>> {
+        let warnings = &mut self.report.warnings;
+        let answers = self.nodes.iter().zip(answers).map(|(peer, answer)| {
+            answer.inspect_err(|fault| warnings.push(format!("{} {what}: {fault}", peer.name))).ok()
+        });
+        answers.collect()
+    }
+}
+
+pub(crate) async fn history(tx: &Txn) -> Result<History, CatalogError> {
+    Ok(tx.get(KEY).await?.unwrap_or_default())
+}
+
+/// Fences off earlier cycles, and settles this one's generation.
+async fn claim(tx: Txn) -> Result<(History, u64), CatalogError> {
+    let (mut history, mut generation) = futures::try_join!(history(&tx), Generation::read(&tx))?;
+    if history.needs_new_generation(generation.g) {
+        generation = Generation::raise(&tx).await?;
+    }
+    history.cycle = tx.next_number(history.cycle).await?;
+    tx.put(KEY, &history);
+    Ok((history, generation.g))
+}
+
+async fn finish(tx: Txn, finished: Finished, below: u64) -> Result<Option<Sweep>, Error> {
+    let (mut history, restored) =
+        futures::try_join!(history(&tx), tx.get::<Restored>(Restored::KEY))?;
+    let sweep = history.finish(finished, below).ok_or(Error::Superseded)?;
+    tx.put(KEY, &history);
+    // A hold from before a restore may trust the seals of cycles that the backup never heard of.
+    Ok(restored.is_none_or(|restored| below + 1 >= restored.number_floor).then_some(sweep))
+}
+
+async fn list(site: &Site) -> Result<Listing, CatalogError> {
+    let (pins, holds) = site.catalog().snapshot2::<Pin, HoldRecord>().await?;
+    let oldest_hold = oldest(&holds);
+    let holds: HashMap<_, _> = holds.into_iter().collect();
+    let pins = pins
+        .into_iter()
+        .filter(|(_, pin)| pin.covered_by.as_ref().is_none_or(|id| !holds.contains_key(id)));
+    let tops = |pin: Pin| pin.roots.iter().filter_map(|root| Some(root.top?.page)).collect();
+    Ok(Listing { pins: pins.map(|(key, pin)| (key, tops(pin))).collect(), oldest_hold })
+}
+
+fn oldest(holds: &[(String, HoldRecord)]) -> Option<(String, u64)> {
+    holds.iter().min_by_key(|(_, hold)| hold.floor).map(|(id, hold)| (id.clone(), hold.floor))
+}
+
+/// Closes the holds whose owners seem gone, and returns the rest. A wrong guess, as after a jump of
+/// the clock, only makes that owner's commit fail.
+async fn close_abandoned(
+    site: &Site,
+    holds: Vec<(String, HoldRecord)>,
+    generation: u64,
+) -> Result<Vec<(String, HoldRecord)>, CatalogError> {
+    let (abandoned, open): (Vec<_>, Vec<_>) = holds.into_iter().partition(|(_, hold)| {
+        let age_max = if hold.purpose.starts_with("import") {
+            IMPORT_HOLD_AGE_MAX
+        } else {
+            OTHER_HOLD_AGE_MAX
+        };
+        let outlived_a_cycle = hold.floor + 1 < generation;
+        hold.expires()
+            && outlived_a_cycle
+            && Timestamp::now().duration_since(hold.opened_at) > age_max
+    });
+    for (id, hold) in &abandoned {
+        tracing::warn!(id, purpose = hold.purpose, "closing a hold that seems abandoned");
+        let close = site.catalog().transact(|tx| async move {
+            if tx.get::<HoldRecord>(id).await?.as_ref() == Some(hold) {
+                tx.delete::<HoldRecord>(id);
+            }
+            Ok::<_, CatalogError>(())
+        });
+        close.await?;
+    }
+    Ok(open)
+}

@@ -1,0 +1,158 @@
+//! The messages of a cycle, and how to wait for one that may take hours.
+
+use std::time::Duration;
+
+use format::Fingerprint;
+use rpc::{Method, Peer};
+use serde::{Deserialize, Serialize};
+use site::Site;
+use store::{Freed, Missing};
+
+use crate::plan::Plan;
+use crate::rules::Sweep;
+use crate::{Error, Report};
+
+const LANE: u8 = 40;
+const PING_EVERY: Duration = Duration::from_secs(2);
+const PING_LIMIT: Duration = Duration::from_secs(20);
+/// Only a backstop: a node that stops answering is noticed by its pings.
+const STEP_LIMIT: Duration = Duration::from_secs(7 * 24 * 3600);
+
+/// Why a node could not do its part.
+#[derive(Clone, Debug, thiserror::Error, Serialize, Deserialize)]
+pub enum Fault {
+    #[error("it restarted, or has moved on to another cycle")]
+    NotInCycle,
+    #[error("it restarted or is catching up")]
+    CatchingUp,
+    #[error(transparent)]
+    Store(#[from] store::Error),
+    /// `pin` is a position in the coordinator's list.
+    #[error("{cause}")]
+    DamagedMap { pin: u32, cause: String },
+    #[error("{0}")]
+    Unreachable(String),
+}
+
+/// A page to walk, and one of the pins that lead to it.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Visit {
+    pub page: Fingerprint,
+    pub pin: u32,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct RunCycle;
+
+#[derive(Serialize, Deserialize)]
+pub struct Ping;
+
+/// Joins a cycle, leaving any older one. Answered with the highest stamp that the node has seen.
+#[derive(Serialize, Deserialize)]
+pub struct Begin {
+    pub cycle: u64,
+    /// Earlier cycles whose marks are still needed.
+    pub keep: Vec<u64>,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct Deliver {
+    pub cycle: u64,
+    /// The prefixes of data chunks to mark.
+    pub data: Vec<u64>,
+    pub pages: Vec<Fingerprint>,
+    pub visits: Vec<Visit>,
+}
+
+/// Walks the pages that are waiting. Answered with their number, once everything that they lead to
+/// has been delivered.
+#[derive(Serialize, Deserialize)]
+pub struct Walk {
+    pub cycle: u64,
+    pub plan: Plan,
+}
+
+/// Makes the marks durable.
+#[derive(Serialize, Deserialize)]
+pub struct Save {
+    pub cycle: u64,
+    pub plan: Plan,
+}
+
+/// Reseals the marked pages, unless `stamp` is `None`, and stops trusting seals under `below`.
+#[derive(Serialize, Deserialize)]
+pub struct Reseal {
+    pub cycle: u64,
+    pub stamp: Option<u64>,
+    pub below: u64,
+}
+
+/// Sweeps if told to, and leaves the cycle.
+#[derive(Serialize, Deserialize)]
+pub struct End {
+    pub cycle: u64,
+    pub sweep: Option<Sweep>,
+}
+
+macro_rules! methods {
+    ($($request:ty, $name:literal -> $reply:ty;)*) => {$(
+        impl Method for $request {
+            const NAME: &'static str = $name;
+            type Reply = $reply;
+        }
+    )*};
+}
+
+methods! {
+    RunCycle, "collect.run.v1" -> Result<Result<Report, Error>, Fault>;
+    Ping, "collect.ping.v1" -> ();
+    Begin, "collect.begin.v1" -> Result<u64, Fault>;
+    Deliver, "collect.deliver.v1" -> Result<(), Fault>;
+    Walk, "collect.walk.v1" -> Result<u64, Fault>;
+    Save, "collect.save.v1" -> Result<Missing, Fault>;
+    Reseal, "collect.reseal.v1" -> Result<(), Fault>;
+    End, "collect.end.v1" -> Result<Freed, Fault>;
+}
+
+/// Waits for the answer for as long as the node is up and answers pings.
+pub async fn call<T, M>(site: &Site, peer: &Peer, request: &M) -> Result<T, Fault>
+where
+    M: Method<Reply = Result<T, Fault>>,
+{
+    let endpoint = site.endpoint();
+    let silent = async {
+        loop {
+            tokio::time::sleep(PING_EVERY).await;
+            if let Err(error) = endpoint.call_on(LANE, peer, &Ping, PING_LIMIT).await {
+                return error.to_string();
+            }
+        }
+    };
+    let down = async {
+        // The hint may lag behind a node that has just come back.
+        tokio::time::sleep(PING_EVERY).await;
+        let mut members = site.catalog().members();
+        let _ = members.wait_for(|members| members.is_loaded() && !members.is_up(&peer.name)).await;
+        format!("{} is down", peer.name)
+    };
+    tokio::select! {
+        reply = endpoint.call_on(LANE, peer, request, STEP_LIMIT) => {
+            reply.map_err(|error| Fault::Unreachable(error.to_string()))?
+        }
+        cause = silent => Err(Fault::Unreachable(cause)),
+        cause = down => Err(Fault::Unreachable(cause)),
+    }
+}
+
+/// Sends each node of the plan its parcel, unless that is empty.
+pub async fn deliver(site: &Site, plan: &Plan, parcels: &[Deliver]) -> Result<(), Fault> {
+    let full = plan.nodes.iter().zip(parcels).filter(|(_, parcel)| {
+        !(parcel.data.is_empty() && parcel.pages.is_empty() && parcel.visits.is_empty())
+    });
+    let calls: Vec<_> = full.map(|(peer, parcel)| call(site, peer, parcel)).collect();
+    futures::future::try_join_all(calls).await.map(drop)
+}
+
+pub fn empty_parcels(cycle: u64, plan: &Plan) -> Vec<Deliver> {
+    plan.nodes.iter().map(|_| Deliver { cycle, ..Deliver::default() }).collect()
+}

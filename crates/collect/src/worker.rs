@@ -1,0 +1,197 @@
+//! A storage node's part in a cycle. It lives in memory, so a restart takes the node out of the cycle.
+
+use std::collections::HashSet;
+use std::sync::Arc;
+
+use format::{Chunk, Fingerprint, Page};
+use parking_lot::Mutex;
+use rpc::{Method, Router};
+use site::{Site, Standing, Storage};
+use store::{Freed, Marked, Marking, Missing};
+
+use crate::plan::Plan;
+use crate::wire::{self, Begin, Deliver, End, Fault, Ping, Reseal, Save, Visit, Walk};
+
+/// Pages read before their marks are sent. At 1,024 chunks a page, a parcel stays under 12 MiB.
+const BATCH_PAGES: usize = 1024;
+
+struct Worker {
+    site: Site,
+    storage: Storage,
+    /// The newest cycle heard of, and this node's part in it until it ends.
+    current: Mutex<(u64, Option<Arc<Part>>)>,
+}
+
+struct Part {
+    /// A node sweeps only if it was caught up at the start and nothing has changed since.
+    standing: Option<Standing>,
+    frontier: Mutex<Frontier>,
+    marking: Mutex<Option<Marking>>,
+    marked: Mutex<Option<Marked>>,
+}
+
+/// Holds only the pages that this node walks, never a data chunk.
+#[derive(Default)]
+struct Frontier {
+    seen: HashSet<Fingerprint>,
+    waiting: Vec<Visit>,
+}
+
+pub fn serve(site: Site, storage: Storage, router: &Router) {
+    fn on<M: Method, F>(router: &Router, worker: &Arc<Worker>, handler: fn(Arc<Worker>, M) -> F)
+    where
+        F: Future<Output = M::Reply> + Send + 'static,
+    {
+        let worker = worker.clone();
+        router.handle(move |_, request| handler(worker.clone(), request));
+    }
+    let worker = &Arc::new(Worker { site, storage, current: Mutex::default() });
+    router.handle(|_, Ping| async {});
+    on(router, worker, |worker, request| blocking(move || worker.begin(request)));
+    on(router, worker, |worker, request| blocking(move || worker.accept(request)));
+    on(router, worker, |worker, request| async move { worker.walk(request).await });
+    on(router, worker, |worker, request| blocking(move || worker.save(request)));
+    on(router, worker, |worker, request| blocking(move || worker.reseal(request)));
+    on(router, worker, |worker, request| blocking(move || worker.end(request)));
+}
+
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Fault> + Send + 'static,
+) -> Result<T, Fault> {
+    tokio::task::spawn_blocking(work)
+        .await
+        .map_err(|error| Fault::Unreachable(error.to_string()))?
+}
+
+impl Worker {
+    fn part(&self, cycle: u64) -> Result<Arc<Part>, Fault> {
+        let current = self.current.lock();
+        current.1.clone().filter(|_| current.0 == cycle).ok_or(Fault::NotInCycle)
+    }
+
+    fn begin(&self, Begin { cycle, keep }: Begin) -> Result<u64, Fault> {
+        let mut current = self.current.lock();
+        if cycle <= current.0 {
+            return Err(Fault::NotInCycle);
+        }
+        *current = (cycle, None);
+        current.1 = Some(Arc::new(Part {
+            standing: self.storage.standing(),
+            frontier: Mutex::default(),
+            marking: Some(self.storage.store().marking(cycle, &keep)?).into(),
+            marked: None.into(),
+        }));
+        Ok(self.storage.store().highest_stamp())
+    }
+
+    fn accept(&self, Deliver { cycle, data, pages, visits }: Deliver) -> Result<(), Fault> {
+        let part = self.part(cycle)?;
+        {
+            let Frontier { seen, waiting } = &mut *part.frontier.lock();
+            waiting.extend(visits.into_iter().filter(|visit| seen.insert(visit.page)));
+        }
+        // A mark that cannot be kept makes `save` fail, so this node will not sweep. The others can.
+        let _ = part.marking.lock().as_mut().ok_or(Fault::NotInCycle)?.add(&data, &pages);
+        Ok(())
+    }
+
+    async fn walk(&self, Walk { cycle, plan }: Walk) -> Result<u64, Fault> {
+        let plan = Arc::new(plan.is_well_formed().then_some(plan).ok_or(Fault::NotInCycle)?);
+        let mut walked = 0;
+        loop {
+            let batch = {
+                let part = self.part(cycle)?;
+                let waiting = &mut part.frontier.lock().waiting;
+                waiting.split_off(waiting.len().saturating_sub(BATCH_PAGES))
+            };
+            if batch.is_empty() {
+                return Ok(walked);
+            }
+            walked += batch.len() as u64;
+            let pages = self.read(&batch).await?;
+            let routes = plan.clone();
+            let parcels = blocking(move || route(cycle, &routes, &batch, &pages)).await?;
+            wire::deliver(&self.site, &plan, &parcels).await?;
+        }
+    }
+
+    /// Reads pages from this node's store, or from another copy where that fails.
+    async fn read(&self, visits: &[Visit]) -> Result<Vec<Option<Chunk>>, Fault> {
+        let (store, ids) = (self.storage.store().clone(), visits.iter().map(|visit| visit.page));
+        let wanted: Vec<_> = ids.clone().collect();
+        let mut pages: Vec<_> = blocking(move || {
+            let copies = store.get(&wanted).unwrap_or_else(|_| vec![None; wanted.len()]);
+            Ok(copies.into_iter().zip(wanted).map(|(copy, id)| copy?.open(id).ok()).collect())
+        })
+        .await?;
+        let absent: Vec<_> =
+            ids.zip(&pages).filter(|(_, page)| page.is_none()).map(|(id, _)| id).collect();
+        let found = self.site.find(&absent).await.map_err(|e| Fault::Unreachable(e.to_string()))?;
+        pages
+            .iter_mut()
+            .filter(|page| page.is_none())
+            .zip(found)
+            .for_each(|(page, found)| *page = found);
+        Ok(pages)
+    }
+
+    fn save(&self, Save { cycle, plan }: Save) -> Result<Missing, Fault> {
+        let part = self.part(cycle)?;
+        let marking = part.marking.lock().take().filter(|_| plan.is_well_formed());
+        *part.frontier.lock() = Frontier::default();
+        let ranges = || plan.ranges(self.site.endpoint().name());
+        let marked = marking.ok_or(Fault::NotInCycle)?.finish(&ranges())?;
+        Ok(part.marked.lock().insert(marked).missing.clone())
+    }
+
+    fn reseal(&self, Reseal { cycle, stamp, below }: Reseal) -> Result<(), Fault> {
+        let marked = self.part(cycle)?.marked.lock().take();
+        if let Some((marked, stamp)) = marked.zip(stamp) {
+            marked.reseal(stamp)?;
+        }
+        Ok(self.storage.store().expire_seals(below)?)
+    }
+
+    fn end(&self, End { cycle, sweep }: End) -> Result<Freed, Fault> {
+        let part = self.part(cycle)?;
+        let mut current = self.current.lock();
+        if current.0 == cycle {
+            current.1 = None;
+        }
+        drop(current);
+        let Some(sweep) = sweep else { return Ok(Freed::default()) };
+        if part.standing.is_none() || part.standing != self.storage.standing() {
+            return Err(Fault::CatchingUp);
+        }
+        Ok(self.storage.store().sweep(sweep.below, &sweep.cycles)?)
+    }
+}
+
+/// Sorts what these pages lead to by the node that must hear of it. Seals are not consulted: a fold
+/// leaves its pages unsealed, and a writer's seal says nothing about this cycle's marks.
+fn route(
+    cycle: u64,
+    plan: &Plan,
+    visits: &[Visit],
+    pages: &[Option<Chunk>],
+) -> Result<Vec<Deliver>, Fault> {
+    let mut parcels = wire::empty_parcels(cycle, plan);
+    for (&Visit { page, pin }, chunk) in visits.iter().zip(pages) {
+        let damaged = |cause| Fault::DamagedMap { pin, cause };
+        let chunk =
+            chunk.as_ref().ok_or_else(|| damaged(format!("no live node has page {page}")))?;
+        let mut children =
+            Page::decode(chunk).map_err(|error| damaged(error.to_string()))?.children();
+        children.dedup();
+        plan.keepers(page.prefix()).iter().for_each(|&node| parcels[node].pages.push(page));
+        for child in children {
+            if child.is_page() {
+                parcels[plan.walker(child)].visits.push(Visit { page: child, pin });
+            } else {
+                let prefix = child.prefix();
+                plan.keepers(prefix).iter().for_each(|&node| parcels[node].data.push(prefix));
+            }
+        }
+    }
+    Ok(parcels)
+}
