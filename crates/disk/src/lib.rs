@@ -1,1 +1,39 @@
-//! Live disks: journals, folds, caches and boot profiles.
+//! Live disks: a root, plus a journal of the writes made since.
+//!
+//! A host [attaches](Disks::attach) a disk, which fences its last writer. A write is acknowledged
+//! once every node of the journal's current segment has received it, and a flush once they have
+//! all synced, so a host keeps nothing that its loss would take with it. In the background the
+//! journal is folded into a new root.
+//!
+//! A read goes to the disk's unfolded writes, the host's cache, the site and then the link. It
+//! returns verified bytes or it waits.
+
+mod boot;
+mod borrow;
+mod cache;
+mod cut;
+mod disks;
+mod entry;
+mod error;
+mod fence;
+mod fold;
+pub mod journal;
+mod live;
+mod overlay;
+mod read;
+mod record;
+#[cfg(feature = "testing")]
+pub mod testing;
+mod upkeep;
+
+pub use borrow::borrow_profiles;
+pub use cut::{Cut, CutRoot, Held};
+pub use disks::Disks;
+pub use error::DiskError;
+pub use fence::fence;
+pub use live::LiveDisk;
+pub use read::Run;
+pub use record::{DiskState, create, feed, remove, state};
+
+/// Names a disk within a site.
+pub type DiskId = String;

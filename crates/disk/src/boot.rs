@@ -1,0 +1,269 @@
+//! Fetching ahead of a guest: along its boot profile and around its faults. And recording its boot.
+//!
+//! All of it is optional. A failure here costs time and nothing else.
+
+use std::collections::HashSet;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use format::profile::{Profile, Recorder};
+use format::{BLOCK_BYTES, Fingerprint, Root};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+use tokio_util::sync::DropGuard;
+use tree::{ChunkSource, ReadError};
+
+use crate::cache::Reader;
+use crate::disks::{Need, Shared};
+use crate::error::Backoff;
+use crate::live::Attached;
+use crate::record::{Arriving, DiskRecord};
+use crate::upkeep::Goal;
+use crate::{DiskError, borrow};
+
+const BATCH_CHUNKS: usize = 32;
+const BATCHES_IN_FLIGHT: usize = 12;
+/// What a fault that crosses the link brings with it.
+const AROUND_BEFORE_BYTES: u64 = 64 << 10;
+const AROUND_AFTER_BYTES: u64 = 512 << 10;
+/// How often a recording is looked at, to see whether it is worth storing.
+const REVIEW: Duration = Duration::from_secs(2);
+
+/// The boot that is being recorded.
+pub(crate) struct Boot {
+    began: Instant,
+    recorder: Recorder,
+    /// The profile before this boot. Nothing is stored until it has been read.
+    earlier: Option<Profile>,
+    sample: Vec<u64>,
+    /// The distinct bytes that the guest has read.
+    progress: watch::Sender<u64>,
+    _tasks: DropGuard,
+}
+
+pub(crate) fn start(disk: &Arc<Attached>) {
+    let (tasks, progress) = (disk.ended.child_token(), watch::Sender::new(0));
+    let boot = Boot {
+        began: Instant::now(),
+        recorder: Recorder::default(),
+        earlier: None,
+        sample: Vec::new(),
+        progress: progress.clone(),
+        _tasks: tasks.clone().drop_guard(),
+    };
+    let mut current = disk.boot.lock();
+    // A guest that boots again builds on its last boot, whether or not that was stored.
+    let earlier = current.as_ref().and_then(Boot::merged);
+    *current = Some(boot);
+    let disk = disk.clone();
+    tokio::spawn(tasks.run_until_cancelled_owned(async move {
+        let earlier = match earlier {
+            Some(earlier) => earlier,
+            None => disk.stored_profile().await,
+        };
+        if let Some(boot) = &mut *disk.boot.lock() {
+            boot.earlier = Some(earlier.clone());
+        }
+        tokio::select! {
+            () = disk.keep_ahead(&earlier, progress.subscribe()) => {}
+            () = disk.keep_storing(progress.subscribe()) => {}
+        }
+    }));
+}
+
+impl Boot {
+    fn merged(&self) -> Option<Profile> {
+        Some(self.earlier.as_ref()?.merge(self.recorder.profile()))
+    }
+}
+
+impl Attached {
+    pub fn record_touch(&self, range: Range<u64>) {
+        let Some(boot) = &mut *self.boot.lock() else { return };
+        boot.recorder.touch(boot.began.elapsed(), range);
+        let read = boot.recorder.blocks() * BLOCK_BYTES as u64;
+        boot.progress.send_if_modified(|known| std::mem::replace(known, read) != read);
+    }
+
+    /// The profile with this boot merged in and its sample, unless the catalog has it already.
+    pub fn unsaved_profile(&self) -> Option<(Profile, Vec<u64>)> {
+        let (profile, sample) = {
+            let boot = self.boot.lock();
+            let boot = boot.as_ref().filter(|boot| boot.recorder.blocks() > 0)?;
+            (boot.merged()?, boot.sample.clone())
+        };
+        let (leaf, _) = format::Leaf::cut(profile.encode().into());
+        let stored = self.state.lock().profile.and_then(|root| root.top);
+        (leaf.encode().map(|(page, _)| page) != stored).then_some((profile, sample))
+    }
+
+    fn ahead(&self) -> (Reader, Root) {
+        let state = self.state.lock();
+        (self.shared.reader(state.arriving.as_deref(), Need::Ahead), state.root)
+    }
+
+    async fn stored_profile(&self) -> Profile {
+        let mut backoff = Backoff::default();
+        loop {
+            let Some(profile) = self.state.lock().profile else { return Profile::default() };
+            match load(&self.ahead().0, profile).await {
+                Ok(profile) => return profile,
+                Err(error) => backoff.after(&self.lease.disk, "reading a profile", &error).await,
+            }
+        }
+    }
+
+    /// Follows the profile a bounded way ahead of the guest, so that many disks booting at once
+    /// do not push each other's chunks out of the cache before they are read. Never returns.
+    async fn keep_ahead(&self, profile: &Profile, progress: watch::Receiver<u64>) {
+        let ranges: Vec<_> = profile.ranges().collect();
+        let mut backoff = Backoff::default();
+        loop {
+            let (reader, root) = self.ahead();
+            match prefetch(&self.shared, &reader, root, &ranges, progress.clone()).await {
+                Ok(()) => return std::future::pending().await,
+                Err(error) => backoff.after(&self.lease.disk, "prefetching", &error.into()).await,
+            }
+        }
+    }
+
+    /// Stores the recording when the guest pauses, at growing intervals, until it is finished.
+    async fn keep_storing(&self, mut progress: watch::Receiver<u64>) {
+        _ = progress.wait_for(|read| *read > 0).await;
+        let (mut stored, mut taught) = (0, false);
+        let (mut gap, mut not_before) = (REVIEW, Instant::now());
+        loop {
+            let before = *progress.borrow();
+            sleep(REVIEW).await;
+            let read = *progress.borrow();
+            let Some((booted, finished)) = self.boot.lock().as_ref().map(|boot| {
+                let now = boot.began.elapsed();
+                (boot.recorder.has_booted(now), boot.recorder.is_finished(now))
+            }) else {
+                return;
+            };
+            if read != stored && (finished || read == before && Instant::now() >= not_before) {
+                gap *= 2;
+                not_before = Instant::now() + gap;
+                self.take_sample().await;
+                if self.fold(Goal::Checkpoint).await.is_ok() {
+                    stored = read;
+                }
+            }
+            if booted && read == stored && !std::mem::replace(&mut taught, true) {
+                teach_parent(self).await;
+            }
+            if finished {
+                return;
+            }
+        }
+    }
+
+    /// The pages that this needs were read for the guest a moment ago.
+    pub async fn take_sample(&self) {
+        let recorded = self.boot.lock().as_ref().map(|boot| boot.recorder.profile().clone());
+        let ranges: Vec<_> = recorded.iter().flat_map(Profile::boot_ranges).collect();
+        let (reader, root) = self.ahead();
+        let extents = tokio::time::timeout(REVIEW / 8, tree::extents(&reader, root, &ranges)).await;
+        if let (Ok(Ok(extents)), Some(boot)) = (extents, &mut *self.boot.lock()) {
+            boot.sample = borrow::sample(&extents);
+        }
+    }
+}
+
+/// A profile that cannot be understood is as good as none.
+pub(crate) async fn load(source: &dyn ChunkSource, blob: Root) -> Result<Profile, DiskError> {
+    if blob.size > Profile::ENCODED_BYTES_MAX {
+        return Ok(Profile::default());
+    }
+    match tree::read_blob(source, blob).await {
+        Ok(bytes) => Ok(Profile::decode(&bytes).unwrap_or_default()),
+        Err(ReadError::Malformed(_)) => Ok(Profile::default()),
+        Err(error) => Err(error.into()),
+    }
+}
+
+/// How far a prefetch may run ahead of its guest.
+fn lead_bytes(shared: &Shared) -> u64 {
+    shared.cache.capacity_bytes() / 8
+}
+
+pub(crate) async fn prewarm(
+    shared: &Shared,
+    reader: &Reader,
+    root: Root,
+    profile: Root,
+) -> Result<(), DiskError> {
+    let ranges: Vec<_> = load(reader, profile).await?.boot_ranges().collect();
+    // With no guest to follow, it ends at the lead.
+    let (_, progress) = watch::channel(0);
+    Ok(prefetch(shared, reader, root, &ranges, progress).await?)
+}
+
+async fn prefetch(
+    shared: &Shared,
+    reader: &Reader,
+    root: Root,
+    ranges: &[Range<u64>],
+    mut progress: watch::Receiver<u64>,
+) -> Result<(), ReadError> {
+    let (mut seen, mut bytes) = (HashSet::new(), 0);
+    let mut batches: Vec<(u64, Vec<Fingerprint>)> = Vec::new();
+    for extent in tree::extents(reader, root, ranges).await? {
+        if seen.insert(extent.chunk) {
+            match batches.last_mut() {
+                Some((_, batch)) if batch.len() < BATCH_CHUNKS => batch.push(extent.chunk),
+                _ => batches.push((bytes, vec![extent.chunk])),
+            }
+        }
+        bytes += extent.length as u64;
+    }
+    drop(seen);
+    let lead = lead_bytes(shared);
+    let due = stream::unfold((batches.into_iter(), &mut progress), |(mut rest, progress)| async {
+        let (preceded_by, batch) = rest.next()?;
+        progress.wait_for(|read| preceded_by <= read + lead).await.ok()?;
+        Some((Ok(batch), (rest, progress)))
+    });
+    let fetch = |batch: Vec<Fingerprint>| async move {
+        let _slot = shared.prefetches.acquire().await;
+        reader.warm(&batch).await
+    };
+    due.boxed().try_for_each_concurrent(BATCHES_IN_FLIGHT, fetch).await
+}
+
+/// Asks for the neighbours of a read that is crossing the link, unless the host is busy already.
+pub(crate) fn read_around(disk: &Arc<Attached>, arriving: &Arriving, root: Root, at: &Range<u64>) {
+    let before = at.start.saturating_sub(AROUND_BEFORE_BYTES)..at.start;
+    let after = at.end..root.size.min(at.end.saturating_add(AROUND_AFTER_BYTES));
+    let reader = disk.shared.reader(Some(arriving), Need::Ahead);
+    disk.spawn(|disk| async move {
+        let Ok(_slot) = disk.shared.prefetches.try_acquire() else { return };
+        let Ok(extents) = tree::extents(&reader, root, &[after, before]).await else { return };
+        _ = reader.warm(&extents.iter().map(|extent| extent.chunk).collect::<Vec<_>>()).await;
+    });
+}
+
+/// Gives a clone's profile to the stopped disk that it came from. Of many clones the first wins,
+/// and the rest write nothing.
+pub(crate) async fn teach_parent(disk: &Attached) {
+    if disk.boot.lock().as_ref().is_none_or(|boot| boot.recorder.blocks() == 0) || !disk.is_clone {
+        return;
+    }
+    let teach = |tx| async move {
+        let clone = DiskRecord::require(&tx, &disk.lease.disk).await?;
+        // A sample shows that the profile was stored here, and is not one still arriving.
+        let Some(feeds) = clone.feeds.filter(|_| !clone.boot_sample.is_empty()) else {
+            return Ok(());
+        };
+        let mut parent = DiskRecord::require(&tx, &feeds.parent).await?;
+        if parent.holder.is_none() && parent.profile == feeds.parent_profile {
+            (parent.profile, parent.boot_sample) = (clone.profile, clone.boot_sample);
+            parent.save(&tx, &feeds.parent);
+        }
+        Ok::<_, DiskError>(())
+    };
+    _ = disk.shared.site.catalog().transact(teach).await;
+}

@@ -1,0 +1,141 @@
+//! What all of a host's disks share.
+
+use std::sync::Arc;
+
+use catalog::{CatalogError, Txn};
+use format::{Name, Root};
+use link::{Class, Link, Transfer};
+use site::{Hold, Site};
+use tokio::sync::Semaphore;
+
+use crate::cache::{Cache, Reader, Route};
+use crate::fold::Batches;
+use crate::journal::{Nodes, recover};
+use crate::record::{Arriving, DiskRecord, close_fold_hold};
+use crate::{DiskError, LiveDisk, boot};
+
+/// Prefetch requests that a host keeps in flight, about a megabyte each.
+const PREFETCHES_MAX: usize = 48;
+
+/// One per host.
+#[derive(Clone)]
+pub struct Disks {
+    me: Name,
+    shared: Arc<Shared>,
+}
+
+pub(crate) struct Shared {
+    pub site: Site,
+    pub link: Link,
+    pub nodes: Arc<Nodes>,
+    pub cache: Arc<Cache>,
+    pub prefetches: Semaphore,
+    from_site: Reader,
+}
+
+/// Who is waiting for a read.
+#[derive(Clone, Copy)]
+pub(crate) enum Need {
+    /// A guest, at this offset.
+    Fault(u64),
+    Ahead,
+}
+
+impl Shared {
+    pub fn new(site: Site, link: Link, cache_bytes: u64) -> Arc<Self> {
+        let cache = Cache::new(cache_bytes);
+        let origin = Arc::new(site.clone());
+        let from_site = Reader { cache: cache.clone(), route: Route::Site, origin };
+        let (nodes, prefetches) = (Nodes::new(site.clone()), Semaphore::new(PREFETCHES_MAX));
+        Arc::new(Self { site, link, nodes, cache, prefetches, from_site })
+    }
+
+    pub fn reader(&self, arriving: Option<&Arriving>, need: Need) -> Reader {
+        let Some(Arriving { transfer, root }) = arriving else { return self.from_site.clone() };
+        let source = match need {
+            Need::Fault(offset) => self.link.source(transfer, Class::Demand).near(*root, offset),
+            Need::Ahead => self.link.source(transfer, Class::Boot),
+        };
+        let urgent = matches!(need, Need::Fault(_));
+        let route = Route::Link { transfer: transfer.id.as_str().into(), urgent };
+        Reader { cache: self.cache.clone(), route, origin: Arc::new(source) }
+    }
+
+    /// A fold that someone is waiting for does not queue behind the site's bulk traffic.
+    pub fn sink(&self, hold: &Hold, awaited: bool) -> Arc<Batches> {
+        let site = if awaited { self.site.clone() } else { self.site.bulk() };
+        Batches::new(site.writer(hold), self.cache.clone())
+    }
+}
+
+impl Disks {
+    /// `cache_bytes` bounds the one cache that this host's disks share.
+    pub fn new(site: Site, link: Link, me: Name, cache_bytes: u64) -> Self {
+        Self { me, shared: Shared::new(site, link, cache_bytes) }
+    }
+
+    /// Becomes the disk's one writer, with every write that the last one acknowledged.
+    ///
+    /// It takes one catalog write, and reads the journal only if the last writer left one.
+    pub async fn attach(&self, id: &str) -> Result<Arc<LiveDisk>, DiskError> {
+        self.attach_if(id, |_| std::future::ready(Ok(true))).await
+    }
+
+    /// As [`Self::attach`], if `guard` says yes within the transaction that takes the attachment.
+    pub async fn attach_if<G, F>(&self, id: &str, guard: G) -> Result<Arc<LiveDisk>, DiskError>
+    where
+        G: Fn(Txn) -> F + Sync,
+        F: Future<Output = Result<bool, CatalogError>> + Send,
+    {
+        let guard = &guard;
+        let take = |tx: Txn| async move {
+            let (allowed, record) = futures::join!(guard(tx.clone()), DiskRecord::require(&tx, id));
+            if !allowed? {
+                return Err(DiskError::Refused(id.to_owned()));
+            }
+            let mut record = record?;
+            record.attachment = tx.next_number(record.attachment).await?;
+            record.holder = Some(self.me.clone());
+            record.journal.ticket = rand::random();
+            record.save(&tx, id);
+            close_fold_hold(&tx, id);
+            Ok(record)
+        };
+        let record = self.shared.site.catalog().transact(take).await?;
+        let recovered = self.shared.recover(id, &record).await?;
+        Ok(LiveDisk::start(self.shared.clone(), id, record, recovered))
+    }
+
+    /// Fills the cache with what a boot of `root` reads first. The disk need not exist here yet.
+    pub async fn prewarm(
+        &self,
+        root: Root,
+        profile: Root,
+        arriving: Option<&Transfer>,
+    ) -> Result<(), DiskError> {
+        let arriving = arriving.map(|transfer| Arriving { transfer: transfer.clone(), root });
+        let reader = self.shared.reader(arriving.as_ref(), Need::Ahead);
+        boot::prewarm(&self.shared, &reader, root, profile).await
+    }
+}
+
+impl Shared {
+    /// The journal of a disk whose writer can no longer change `record`.
+    pub async fn recover(
+        &self,
+        id: &str,
+        record: &DiskRecord,
+    ) -> Result<Vec<Arc<crate::entry::Entry>>, DiskError> {
+        if record.journal.segments.is_empty() {
+            return Ok(Vec::new());
+        }
+        let recovered = recover(&self.nodes, id, &record.journal).await;
+        // A segment that someone has replaced meanwhile is being deleted, and the last copy left
+        // might be a short one on an old disk.
+        let now = self.site.catalog().get::<DiskRecord>(id).await?;
+        if now.is_none_or(|now| now.journal != record.journal) {
+            return Err(DiskError::Unavailable(format!("disk {id} changed meanwhile; try again")));
+        }
+        recovered
+    }
+}

@@ -1,0 +1,130 @@
+//! One change to a disk, and its form in a journal.
+//!
+//! A journal is one stream of bytes for the life of a disk, and a *position* is an offset in it.
+//! Each entry is a header followed by its data, if any. Integers are little-endian.
+//!
+//! | bytes | field |
+//! |---|---|
+//! | 8 | XXH3 of the rest of the entry, seeded with the entry's position |
+//! | 1 | 1 for data, 2 for zeroes |
+//! | 8 | offset on the disk |
+//! | 8 | length on the disk |
+
+use std::ops::Range;
+
+use bytes::{Buf, BufMut, Bytes};
+use tokio::sync::OwnedSemaphorePermit;
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+const SUM_BYTES: usize = 8;
+const HEADER_BYTES: usize = SUM_BYTES + 17;
+const DATA: u8 = 1;
+const ZEROES: u8 = 2;
+
+#[derive(Debug)]
+pub(crate) struct Entry {
+    pub position: u64,
+    /// The bytes of the disk that it changes. Never empty.
+    pub range: Range<u64>,
+    /// `None` stands for zeroes.
+    pub data: Option<Bytes>,
+    /// The entry's share of its disk's memory, returned once it is both journalled and folded.
+    pub _budget: Option<OwnedSemaphorePermit>,
+}
+
+/// Within one journal a position names one entry.
+impl PartialEq for Entry {
+    fn eq(&self, other: &Self) -> bool {
+        self.position == other.position
+    }
+}
+
+impl Eq for Entry {}
+
+impl Entry {
+    /// The position of the next entry.
+    pub fn end(&self) -> u64 {
+        self.position + (HEADER_BYTES + self.data.as_ref().map_or(0, Bytes::len)) as u64
+    }
+
+    /// What it puts in `part` of its range.
+    pub fn slice(&self, part: &Range<u64>) -> Option<Bytes> {
+        let within = |offset| (offset - self.range.start) as usize;
+        self.data.as_ref().map(|data| data.slice(within(part.start)..within(part.end)))
+    }
+
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let start = out.len();
+        out.put_u64_le(0);
+        out.put_u8(if self.data.is_some() { DATA } else { ZEROES });
+        out.put_u64_le(self.range.start);
+        out.put_u64_le(self.range.end - self.range.start);
+        out.put_slice(self.data.as_deref().unwrap_or_default());
+        let sum = xxh3_64_with_seed(&out[start + SUM_BYTES..], self.position);
+        out[start..start + SUM_BYTES].copy_from_slice(&sum.to_le_bytes());
+    }
+
+    /// The entries of `stream`, which begins at `position`, up to the first torn or damaged one.
+    pub fn decode_all(mut position: u64, mut stream: Bytes) -> Vec<Entry> {
+        let mut entries = Vec::new();
+        while let Some(entry) = Self::decode(position, &stream) {
+            stream.advance((entry.end() - position) as usize);
+            position = entry.end();
+            entries.push(entry);
+        }
+        entries
+    }
+
+    fn decode(position: u64, stream: &Bytes) -> Option<Entry> {
+        let mut header = stream.get(..HEADER_BYTES)?;
+        let (sum, kind) = (header.get_u64_le(), header.get_u8());
+        let (offset, length) = (header.get_u64_le(), header.get_u64_le());
+        let end = match kind {
+            DATA => usize::try_from(length).ok()?.checked_add(HEADER_BYTES)?,
+            ZEROES => HEADER_BYTES,
+            _ => return None,
+        };
+        let range = offset..offset.checked_add(length)?;
+        let sound = sum == xxh3_64_with_seed(stream.get(SUM_BYTES..end)?, position);
+        (sound && !range.is_empty()).then(|| Entry {
+            position,
+            range,
+            data: (kind == DATA).then(|| stream.slice(HEADER_BYTES..end)),
+            _budget: None,
+        })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use proptest::prelude::*;
+
+    use super::*;
+
+    fn two_entries() -> Vec<u8> {
+        let data = Some(Bytes::from_static(b"abc"));
+        let write = Entry { position: 7, range: 513..516, data, _budget: None };
+        let zero = Entry { position: write.end(), range: 0..1 << 40, data: None, _budget: None };
+        let mut stream = Vec::new();
+        write.encode(&mut stream);
+        zero.encode(&mut stream);
+        stream
+    }
+
+    #[test]
+    fn an_entry_is_valid_only_at_its_own_position() {
+        assert_eq!(Entry::decode_all(7, two_entries().into()).len(), 2);
+        assert!(Entry::decode_all(8, two_entries().into()).is_empty());
+    }
+
+    proptest! {
+        #[test]
+        fn damage_ends_the_stream_at_the_entry_before(at in 0..53usize, flip in 1..=255u8) {
+            let mut stream = two_entries();
+            let whole = usize::from(at >= HEADER_BYTES + 3);
+            prop_assert_eq!(Entry::decode_all(7, stream[..at].to_vec().into()).len(), whole);
+            stream[at] ^= flip;
+            prop_assert_eq!(Entry::decode_all(7, stream.into()).len(), whole);
+        }
+    }
+}

@@ -1,0 +1,107 @@
+//! Taking a disk away from its writer, alive or dead, and settling its journal into its root.
+
+use link::Link;
+use site::{Hold, Site};
+
+use crate::disks::{Need, Shared};
+use crate::error::Backoff;
+use crate::fold::fold;
+use crate::record::{DiskRecord, Lease, close_fold_hold, open_fold_hold};
+use crate::{DiskError, DiskState};
+
+/// Enough for the pages of one fold.
+const CACHE_BYTES: u64 = 4 << 20;
+const ATTEMPTS_MAX: u32 = 4;
+
+/// Stops the disk's writer, and returns a root with every write that it acknowledged.
+///
+/// Any node may call it, any number of times. With `up_to`, a disk whose attachment number has
+/// passed that is left alone. A disk that was detached costs one read.
+pub async fn fence(
+    site: &Site,
+    link: &Link,
+    id: &str,
+    mut up_to: Option<u64>,
+) -> Result<DiskState, DiskError> {
+    let (mut backoff, mut attempts) = (Backoff::default(), 0);
+    loop {
+        attempts += 1;
+        let settled = match revoke(site, id, up_to).await {
+            Ok((record, None)) => Ok(record.state()),
+            Ok((record, Some(hold))) => {
+                up_to = Some(record.attachment);
+                let shared = Shared::new(site.clone(), link.clone(), CACHE_BYTES);
+                settle(&shared, record.lease(id), record, hold).await
+            }
+            Err(error) => Err(error),
+        };
+        match settled {
+            Err(error @ DiskError::Unavailable(_)) if attempts < ATTEMPTS_MAX => {
+                backoff.after(id, "fencing", &error).await;
+            }
+            settled => return settled,
+        }
+    }
+}
+
+/// Stops the writer from changing the record. Returns a hold if it left a journal.
+async fn revoke(
+    site: &Site,
+    id: &str,
+    up_to: Option<u64>,
+) -> Result<(DiskRecord, Option<Hold>), DiskError> {
+    let revoke = |tx| async move {
+        let mut record = DiskRecord::require(&tx, id).await?;
+        if up_to.is_some_and(|up_to| record.attachment > up_to) {
+            return Err(DiskError::Superseded(id.to_owned()));
+        }
+        let has_journal = !record.journal.segments.is_empty();
+        if record.holder.take().is_some() {
+            record.journal.ticket = rand::random();
+            record.save(&tx, id);
+            if !has_journal {
+                close_fold_hold(&tx, id);
+            }
+        }
+        let hold = if has_journal { Some(open_fold_hold(&tx, id).await?) } else { None };
+        Ok((record, hold))
+    };
+    site.catalog().transact(revoke).await
+}
+
+async fn settle(
+    shared: &Shared,
+    lease: Lease,
+    parent: DiskRecord,
+    hold: Hold,
+) -> Result<DiskState, DiskError> {
+    let id = lease.disk.as_str();
+    let entries = shared.recover(id, &parent).await?;
+    let reader = shared.reader(parent.arriving.as_ref(), Need::Ahead);
+    let sink = shared.sink(&hold, true);
+    let root = fold(&reader, &sink, parent.root, &entries, 0).await?;
+    sink.finish().await?;
+
+    let end = entries.last().map_or(parent.journal.folded, |entry| entry.end());
+    let (lease, hold) = (&lease, &hold);
+    let commit = |tx| async move {
+        let mut record = DiskRecord::require(&tx, id).await?;
+        if record.lease(id) != *lease {
+            return Err(DiskError::Superseded(id.to_owned()));
+        }
+        let spent = record.journal.segments.clone();
+        // With none left, another caller has settled it first.
+        if !spent.is_empty() {
+            hold.require(&tx).await?;
+            hold.close(&tx);
+            record.root = root;
+            record.journal.fold_to(end);
+            record.journal.close(rand::random());
+            record.save(&tx, id);
+        }
+        Ok((record.state(), spent))
+    };
+    let (state, spent) = shared.site.catalog().transact(commit).await?;
+    shared.nodes.discard(spent);
+    Ok(state)
+}

@@ -1,0 +1,174 @@
+//! One segment on one node's disk.
+//!
+//! The file is `FSJ1`, the label's length (4 bytes), the label (postcard), an XXH3 of the label
+//! (8 bytes), and then the journal's bytes from the label's start onward.
+//!
+//! Only the process that made a file appends to it. One that finds a file cannot tell whether its
+//! disk was rolled back, so it serves the bytes and does not vouch for their length. That is also
+//! why a fence needs no record on disk. Every method blocks.
+
+use std::fs::{self, File};
+use std::io::{self, Read, Write};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64;
+
+use super::wire::{BATCH_BYTES, Refusal, Slice};
+use crate::DiskId;
+
+const MAGIC: &[u8; 4] = b"FSJ1";
+const LABEL_BYTES_MAX: usize = 64 << 10;
+
+/// Whose a segment is.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(super) struct Label {
+    pub disk: DiskId,
+    pub ticket: u64,
+    pub start: u64,
+}
+
+pub(super) struct SegmentFile {
+    pub label: Label,
+    path: PathBuf,
+    file: File,
+    header_bytes: u64,
+    tail: Mutex<Tail>,
+    /// How far the file is durable, or `None` if not even its name is. Held across an fsync, so
+    /// that the callers who queue behind it share the next one.
+    synced: Mutex<Option<u64>>,
+}
+
+struct Tail {
+    end: u64,
+    open: bool,
+    vouched: bool,
+    appended_at: Instant,
+}
+
+impl SegmentFile {
+    pub fn create(path: PathBuf, label: Label) -> io::Result<Self> {
+        let encoded = postcard::to_stdvec(&label).map_err(io::Error::other)?;
+        let length = (encoded.len() as u32).to_le_bytes();
+        let header = [MAGIC, &length, &encoded[..], &xxh3_64(&encoded).to_le_bytes()].concat();
+        let mut file = File::create_new(&path)?;
+        if let Err(error) = file.write_all(&header) {
+            fs::remove_file(&path)?;
+            return Err(error);
+        }
+        Ok(Self::new(path, file, label, header.len() as u64, None))
+    }
+
+    /// Opens a file that an earlier process made. Returns `None` if its header is torn or damaged.
+    pub fn open(path: PathBuf) -> io::Result<Option<Self>> {
+        let file = File::open(&path)?;
+        let mut head = Vec::new();
+        (&file).take(LABEL_BYTES_MAX as u64).read_to_end(&mut head)?;
+        if head.starts_with(&MAGIC[..3]) && head.get(3).is_some_and(|v| (b'2'..=b'9').contains(v)) {
+            let message = format!("{} is from a later release; run that release", path.display());
+            return Err(io::Error::new(io::ErrorKind::Unsupported, message));
+        }
+        let Some((label, header_bytes)) = parse_header(&head) else { return Ok(None) };
+        let found = file.metadata()?.len() - header_bytes;
+        Ok(Some(Self::new(path, file, label, header_bytes, Some(found))))
+    }
+
+    fn new(path: PathBuf, file: File, label: Label, header_bytes: u64, found: Option<u64>) -> Self {
+        let tail = Tail {
+            end: label.start + found.unwrap_or(0),
+            open: found.is_none(),
+            vouched: found.is_none(),
+            appended_at: Instant::now(),
+        };
+        Self { label, path, file, header_bytes, tail: Mutex::new(tail), synced: Mutex::new(None) }
+    }
+
+    pub fn append(&self, position: u64, bytes: &[u8]) -> Result<(), Refusal> {
+        let mut tail = self.tail.lock();
+        if !tail.open || position != tail.end {
+            return Err(Refusal::Closed);
+        }
+        let written = self.file.write_all_at(bytes, self.offset_of(position));
+        written.inspect_err(|_| tail.open = false)?;
+        tail.end += bytes.len() as u64;
+        tail.appended_at = Instant::now();
+        Ok(())
+    }
+
+    /// A power cut before this returns leaves any prefix of the unsynced bytes, perhaps torn,
+    /// and before the first sync perhaps no file. Nothing that FLUSH confirmed is among them.
+    pub fn sync(&self) -> Result<(), Refusal> {
+        let wanted = self.tail.lock().end;
+        let mut synced = self.synced.lock();
+        let end = match &*self.tail.lock() {
+            Tail { open: true, end, .. } => *end,
+            _ => return Err(Refusal::Closed),
+        };
+        let outcome = match *synced {
+            Some(synced) if synced >= wanted => return Ok(()),
+            Some(_) => self.file.sync_data(),
+            None => self.file.sync_all().and_then(|()| sync_parent(&self.path)),
+        };
+        if outcome.is_err() {
+            // The kernel may have dropped the pages, and a second fsync would not say so.
+            let mut tail = self.tail.lock();
+            (tail.open, tail.vouched) = (false, false);
+        }
+        outcome?;
+        *synced = Some(end);
+        Ok(())
+    }
+
+    pub fn fence_and_read(&self, position: u64) -> Result<Slice, Refusal> {
+        let (end, vouched) = {
+            let mut tail = self.tail.lock();
+            tail.open = false;
+            (tail.end, tail.vouched)
+        };
+        if position < self.label.start {
+            return Err(Refusal::Unknown);
+        }
+        let mut bytes = vec![0; end.saturating_sub(position).min(BATCH_BYTES as u64) as usize];
+        match self.file.read_exact_at(&mut bytes, self.offset_of(position.min(end))) {
+            Ok(()) => Ok(Slice { bytes: bytes.into(), end, vouched }),
+            // Cut short behind our back: a damaged copy is one that ends early.
+            Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
+                Ok(Slice { bytes: Vec::new().into(), end: position, vouched: false })
+            }
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    /// The check of the name notices a data folder that was emptied under a running node.
+    pub fn is_vouched(&self) -> bool {
+        self.tail.lock().vouched && self.path.exists()
+    }
+
+    pub fn idle_for(&self) -> Duration {
+        self.tail.lock().appended_at.elapsed()
+    }
+
+    pub fn delete(&self) -> io::Result<()> {
+        self.tail.lock().open = false;
+        fs::remove_file(&self.path)
+    }
+
+    fn offset_of(&self, position: u64) -> u64 {
+        self.header_bytes + (position - self.label.start)
+    }
+}
+
+fn parse_header(head: &[u8]) -> Option<(Label, u64)> {
+    let (length, rest) = head.strip_prefix(MAGIC)?.split_first_chunk()?;
+    let (label, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
+    let (sum, rest) = rest.split_first_chunk()?;
+    (u64::from_le_bytes(*sum) == xxh3_64(label)).then_some(())?;
+    Some((postcard::from_bytes(label).ok()?, (head.len() - rest.len()) as u64))
+}
+
+pub(super) fn sync_parent(path: &Path) -> io::Result<()> {
+    path.parent().map_or(Ok(()), |parent| File::open(parent)?.sync_all())
+}

@@ -1,0 +1,22 @@
+//! A disk's writes, replicated on storage nodes until they are folded into its root.
+//!
+//! The journal is a chain of segments, listed in the disk's record. Each lives on up to three
+//! nodes, and an entry is acknowledged only once all of them have it. When one fails or lags, the
+//! writer does not wait for it: it continues in a new segment on other nodes.
+
+mod chain;
+mod file;
+mod janitor;
+#[cfg(test)]
+mod model;
+mod nodes;
+mod recover;
+mod service;
+mod wire;
+mod writer;
+
+pub(crate) use chain::Chain;
+pub(crate) use nodes::Nodes;
+pub(crate) use recover::recover;
+pub use service::serve;
+pub(crate) use writer::{Durability, Writer};

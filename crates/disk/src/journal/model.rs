@@ -1,0 +1,354 @@
+//! An exhaustive search of the journal's rules: a writer, a janitor and a new host, over three
+//! nodes that restart at will, one disk that comes back old or empty, and a power cut.
+//!
+//! [`Chain`] and [`choose`] are the code that ships. Every entry is one position long, and since
+//! there is one writer, a copy is described by where it ends.
+
+use format::Name;
+use stateright::{Checker, Model, Property};
+
+use super::chain::{Chain, Found, Segment, Verdict, choose};
+
+const NODES: usize = 3;
+const ENTRIES_MAX: u64 = 2;
+const SEGMENTS_MAX: usize = 2;
+
+/// A rule left out, to show that the search notices.
+#[derive(Clone, Copy, PartialEq)]
+enum Broken {
+    Nothing,
+    AcknowledgesWithoutOneNode,
+    BelievesRestartedNodes,
+    IgnoresTickets,
+    SkipsTheSecondLook,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Copy {
+    end: u64,
+    synced: u64,
+    open: bool,
+    vouched: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Made {
+    segment: Segment,
+    ticket: u64,
+    copies: [Option<Copy>; NODES],
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+enum Writer {
+    #[default]
+    Between,
+    Unlisted(usize),
+    /// With the nodes that have confirmed the append in flight.
+    Writing(usize, [bool; NODES]),
+    Dead,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Recovery {
+    by_janitor: bool,
+    chain: Chain,
+    found: Vec<Vec<Option<Found>>>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct World {
+    chain: Chain,
+    revoked: bool,
+    made: Vec<Made>,
+    writer: Writer,
+    written: u64,
+    acknowledged: u64,
+    flushed: u64,
+    recovery: Option<Recovery>,
+    recovered: Option<u64>,
+    lost: bool,
+    disk_failed: bool,
+}
+
+fn name(node: usize) -> Name {
+    Name::new(node.to_string()).unwrap()
+}
+
+fn index(name: &Name) -> usize {
+    name.parse().unwrap()
+}
+
+impl World {
+    fn make(&mut self, nodes: &[usize], start: u64, end: u64, ticket: u64) -> usize {
+        let mut copies = [None; NODES];
+        let copy = Copy { end, synced: end, open: true, vouched: true };
+        nodes.iter().for_each(|node| copies[*node] = Some(copy));
+        let (id, nodes) = (self.made.len() as u64 + 1, nodes.iter().copied().map(name).collect());
+        self.made.push(Made { segment: Segment { id, start, nodes }, ticket, copies });
+        self.made.len() - 1
+    }
+
+    fn copies_on(&mut self, node: usize) -> impl Iterator<Item = (u64, &mut Option<Copy>)> {
+        self.made.iter_mut().map(move |made| (made.segment.start, &mut made.copies[node]))
+    }
+
+    fn restart(&mut self, node: usize) {
+        for copy in self.copies_on(node).filter_map(|(_, copy)| copy.as_mut()) {
+            (copy.open, copy.vouched) = (false, false);
+        }
+    }
+
+    fn fence(&mut self, id: u64, node: usize, from: u64, broken: Broken) -> Found {
+        let Some(copy) = &mut self.made[id as usize - 1].copies[node] else {
+            return Found::Nothing;
+        };
+        copy.open = false;
+        let end = copy.end.max(from);
+        let whole = copy.vouched || broken == Broken::BelievesRestartedNodes;
+        if whole { Found::Whole { end } } else { Found::Part { end } }
+    }
+
+    fn begin_recovery(&self, by_janitor: bool) -> Recovery {
+        let found = self.chain.segments.iter().map(|s| vec![None; s.nodes.len()]).collect();
+        Recovery { by_janitor, chain: self.chain.clone(), found }
+    }
+
+    fn rewrite(&mut self, read: &Chain, end: u64, broken: Broken) {
+        let made = self.make(&[0, 1, 2], read.folded, end, read.ticket);
+        let ticket = if broken == Broken::IgnoresTickets { self.chain.ticket } else { read.ticket };
+        self.chain.extend(self.made[made].segment.clone(), ticket);
+    }
+}
+
+impl Recovery {
+    /// `None` while it must wait, and `Some(None)` if the journal is lost.
+    fn end(&self) -> Option<Option<u64>> {
+        let mut reached = self.chain.folded;
+        for ((_, from, end), found) in self.chain.unfolded().zip(&self.found) {
+            assert_eq!(from, reached, "the chain has a gap");
+            reached = match choose(found, end) {
+                Verdict::Take(index) => match found[index] {
+                    Some(Found::Whole { end: has } | Found::Part { end: has }) => {
+                        end.unwrap_or(has)
+                    }
+                    _ => unreachable!("a copy was chosen"),
+                },
+                Verdict::Wait => return None,
+                Verdict::Lost => return Some(None),
+            };
+        }
+        Some(Some(reached))
+    }
+}
+
+struct Journal(Broken);
+
+/// Collects the successors of one world.
+struct Steps<'a> {
+    from: &'a World,
+    to: Vec<World>,
+}
+
+impl Steps<'_> {
+    fn when(&mut self, enabled: bool, step: impl FnOnce(&mut World)) {
+        if enabled {
+            let mut world = self.from.clone();
+            step(&mut world);
+            self.to.push(world);
+        }
+    }
+}
+
+impl Journal {
+    fn writer_steps(&self, steps: &mut Steps) {
+        let now = steps.from;
+        if now.writer == Writer::Dead {
+            return;
+        }
+        steps.when(now.written < ENTRIES_MAX, |w| w.written += 1);
+        steps.when(!now.revoked, |w| w.chain.fold_to(w.written));
+        steps.when(true, |w| w.writer = Writer::Between);
+        match now.writer {
+            Writer::Between => {
+                for nodes in [&[0, 1, 2][..], &[0, 1]] {
+                    steps.when(now.made.len() < SEGMENTS_MAX && !now.revoked, |w| {
+                        let start = w.flushed.max(w.chain.folded);
+                        w.writer =
+                            Writer::Unlisted(w.make(nodes, start, w.written, w.chain.ticket));
+                    });
+                }
+                let idle = !now.revoked && now.chain.folded == now.written;
+                steps.when(idle && !now.chain.segments.is_empty(), |w| {
+                    w.chain.close(100 + w.made.len() as u64);
+                });
+            }
+            Writer::Unlisted(made) => steps.when(!now.revoked, |w| {
+                let Made { segment, ticket, copies } = w.made[made].clone();
+                let filled = copies.iter().flatten().map(|copy| copy.end).max();
+                w.writer = Writer::Between;
+                if w.chain.extend(segment, ticket) {
+                    w.writer = Writer::Writing(made, [false; NODES]);
+                    w.acknowledged = filled.expect("only one disk fails");
+                    w.flushed = w.acknowledged;
+                }
+            }),
+            Writer::Writing(made, confirmed) => self.append_steps(steps, made, confirmed),
+            Writer::Dead => {}
+        }
+    }
+
+    fn append_steps(&self, steps: &mut Steps, made: usize, confirmed: [bool; NODES]) {
+        let now = steps.from;
+        let nodes: Vec<usize> = now.made[made].segment.nodes.iter().map(index).collect();
+        let open = |node: usize| now.made[made].copies[node].filter(|copy| copy.open);
+        for &node in &nodes {
+            let fits = open(node).is_some_and(|copy| copy.end == now.acknowledged);
+            steps.when(fits && now.written > now.acknowledged, |w| {
+                w.made[made].copies[node].as_mut().unwrap().end += 1;
+                let mut confirmed = confirmed;
+                confirmed[node] = true;
+                w.writer = Writer::Writing(made, confirmed);
+            });
+        }
+        let spared = usize::from(self.0 == Broken::AcknowledgesWithoutOneNode);
+        steps.when(confirmed.iter().filter(|yes| **yes).count() + spared >= nodes.len(), |w| {
+            w.acknowledged += 1;
+            w.writer = Writer::Writing(made, [false; NODES]);
+        });
+        steps.when(nodes.iter().all(|node| open(*node).is_some()), |w| {
+            w.made[made].copies.iter_mut().flatten().for_each(|copy| copy.synced = copy.end);
+            w.flushed = w.acknowledged;
+        });
+    }
+
+    fn recovery_steps(&self, steps: &mut Steps) {
+        let now = steps.from;
+        let can_rewrite = now.made.len() < SEGMENTS_MAX + 1 && !now.chain.segments.is_empty();
+        let Some(recovery) = &now.recovery else {
+            steps.when(can_rewrite && !now.revoked, |w| w.recovery = Some(w.begin_recovery(true)));
+            return steps.when(now.recovered.is_none(), |w| {
+                (w.revoked, w.chain.ticket) = (true, 200 + w.made.len() as u64);
+                w.recovery = Some(w.begin_recovery(false));
+            });
+        };
+        for (at, (segment, from, _)) in recovery.chain.unfolded().enumerate() {
+            for (place, node) in segment.nodes.iter().enumerate() {
+                steps.when(recovery.end().is_none() && recovery.found[at][place].is_none(), |w| {
+                    let found = w.fence(segment.id, index(node), from, self.0);
+                    w.recovery.as_mut().unwrap().found[at][place] = Some(found);
+                });
+            }
+        }
+        // A janitor that works while the new host recovers takes all its steps at once.
+        steps.when(can_rewrite && !recovery.by_janitor && recovery.chain == now.chain, |w| {
+            let mut quick = w.begin_recovery(true);
+            for (at, (segment, from, _)) in recovery.chain.unfolded().enumerate() {
+                let fence = |node| Some(w.fence(segment.id, index(node), from, self.0));
+                quick.found[at] = segment.nodes.iter().map(fence).collect();
+            }
+            match quick.end().expect("all have answered") {
+                Some(end) => w.rewrite(&quick.chain, end, self.0),
+                None => w.lost = true,
+            }
+        });
+        let Some(end) = recovery.end() else { return };
+        let current = recovery.chain == now.chain;
+        steps.when(true, |w| {
+            w.recovery = None;
+            match end {
+                None => w.lost |= current,
+                Some(end) if recovery.by_janitor => w.rewrite(&recovery.chain, end, self.0),
+                Some(end) if current || self.0 == Broken::SkipsTheSecondLook => {
+                    w.recovered = Some(end);
+                }
+                Some(_) => {}
+            }
+        });
+    }
+
+    fn node_steps(&self, steps: &mut Steps) {
+        let now = steps.from;
+        for node in 0..NODES {
+            steps.when(true, |w| w.restart(node));
+            for emptied in [false, true] {
+                steps.when(!now.disk_failed, |w| {
+                    w.disk_failed = true;
+                    for (start, copy) in w.copies_on(node) {
+                        let old = Copy { end: start, synced: start, open: false, vouched: false };
+                        *copy = copy.filter(|_| !emptied).map(|_| old);
+                    }
+                });
+            }
+            steps.when(true, |w| {
+                for made in &mut w.made {
+                    if w.chain.disowns(made.segment.id, made.ticket)
+                        && !matches!(w.writer, Writer::Unlisted(_))
+                    {
+                        made.copies[node] = None;
+                    }
+                }
+            });
+        }
+        steps.when(now.writer != Writer::Dead, |w| {
+            (w.writer, w.acknowledged, w.written, w.recovery) = (Writer::Dead, w.flushed, 0, None);
+            (0..NODES).for_each(|node| w.restart(node));
+            let copies = w.made.iter_mut().flat_map(|made| made.copies.iter_mut().flatten());
+            copies.for_each(|copy| copy.end = copy.synced);
+        });
+    }
+}
+
+impl Model for Journal {
+    type State = World;
+    type Action = World;
+
+    fn init_states(&self) -> Vec<World> {
+        vec![World::default()]
+    }
+
+    fn actions(&self, from: &World, successors: &mut Vec<World>) {
+        let mut steps = Steps { from, to: Vec::new() };
+        self.writer_steps(&mut steps);
+        self.recovery_steps(&mut steps);
+        self.node_steps(&mut steps);
+        successors.extend(steps.to.into_iter().filter(|world| world != from));
+    }
+
+    fn next_state(&self, _: &World, successor: World) -> Option<World> {
+        Some(successor)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        let kept = |_: &Self, world: &World| {
+            !world.lost && world.recovered.is_none_or(|end| end >= world.acknowledged)
+        };
+        let mut properties = vec![Property::always("nothing acknowledged is lost", kept)];
+        if self.0 == Broken::Nothing {
+            properties.push(Property::sometimes(
+                "recovers two segments past a bad disk",
+                |_, w: &World| {
+                    w.disk_failed && w.chain.segments.len() == 2 && w.recovered == Some(ENTRIES_MAX)
+                },
+            ));
+        }
+        properties
+    }
+}
+
+#[test]
+fn no_acknowledged_entry_is_lost() {
+    let checker = Journal(Broken::Nothing).checker().threads(2).spawn_dfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[test]
+fn each_rule_is_needed() {
+    use Broken::*;
+    let all =
+        [AcknowledgesWithoutOneNode, BelievesRestartedNodes, IgnoresTickets, SkipsTheSecondLook];
+    for (index, broken) in all.into_iter().enumerate() {
+        let checker = Journal(broken).checker().spawn_bfs().join();
+        assert!(checker.discovery("nothing acknowledged is lost").is_some(), "rule {index}");
+    }
+}

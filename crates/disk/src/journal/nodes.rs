@@ -1,0 +1,238 @@
+//! The journal's nodes as a client sees them: choosing some, and not waiting for a laggard.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use catalog::{Catalog, Members, Node, NodeState, Role};
+use format::Name;
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use parking_lot::Mutex;
+use rand::seq::SliceRandom;
+use rpc::{Method, Peer};
+use site::Site;
+use tokio::time::{Instant, timeout_at};
+
+use super::chain::Segment;
+use super::file::Label;
+use super::wire::{Append, BATCH_BYTES, Create, Delete, Refusal, Sync};
+use crate::DiskError;
+use crate::entry::Entry;
+
+const COPIES: usize = 3;
+/// Any one node may be lost, so a segment never starts on fewer, unless the site has only one.
+const COPIES_MIN: usize = 2;
+const LANE: u8 = 40;
+const CALL_TIMEOUT: Duration = Duration::from_secs(15);
+/// Once enough nodes have answered, the rest get this long, or twice what those took if longer.
+const LAG_MIN: Duration = Duration::from_secs(1);
+/// A node that failed is chosen only as a last resort for this long.
+const SUSPICION: Duration = Duration::from_secs(20);
+const PLACEMENT_ROUNDS_MAX: usize = 4;
+
+#[derive(Clone, Debug, thiserror::Error)]
+pub(super) enum Fault {
+    #[error(transparent)]
+    Refused(#[from] Refusal),
+    #[error("{0}")]
+    Silent(String),
+}
+
+/// Shared by all of a host's disks, so that one disk's discovery spares the others.
+pub(crate) struct Nodes {
+    site: Site,
+    suspects: Mutex<HashMap<Name, Instant>>,
+}
+
+impl Nodes {
+    pub fn new(site: Site) -> Arc<Self> {
+        Arc::new(Self { site, suspects: Mutex::default() })
+    }
+
+    pub(super) fn catalog(&self) -> &Catalog {
+        self.site.catalog()
+    }
+
+    pub(super) async fn members(&self) -> Arc<Members> {
+        self.catalog().members_loaded().await.borrow().clone()
+    }
+
+    pub(super) async fn call<M, T>(&self, node: &Peer, request: &M) -> Result<T, Fault>
+    where
+        M: Method<Reply = Result<T, Refusal>>,
+    {
+        let reply = self.site.endpoint().call_on(LANE, node, request, CALL_TIMEOUT).await;
+        Ok(reply.map_err(|error| Fault::Silent(error.to_string()))??)
+    }
+
+    /// Succeeds only if every node does, in good time.
+    pub(super) async fn call_all<M>(&self, nodes: &[Peer], request: &M) -> Result<(), String>
+    where
+        M: Method<Reply = Result<(), Refusal>>,
+    {
+        let calls = |node| self.call(node, request);
+        let (_, faults) = self.gather(nodes, calls, COPIES_MIN, Instant::now()).await;
+        if faults.is_empty() { Ok(()) } else { Err(describe(&faults)) }
+    }
+
+    /// Returns the nodes that succeeded, and why the others did not.
+    async fn gather<'a, F: Future<Output = Result<(), Fault>>>(
+        &self,
+        nodes: &'a [Peer],
+        call: impl Fn(&'a Peer) -> F,
+        enough: usize,
+        began: Instant,
+    ) -> (Vec<&'a Peer>, Vec<(Name, Fault)>) {
+        let mut calls = FuturesUnordered::new();
+        for (index, node) in nodes.iter().enumerate() {
+            let call = call(node);
+            calls.push(async move { (index, call.await) });
+        }
+        let mut outcomes: Vec<Option<Result<(), Fault>>> = vec![None; nodes.len()];
+        while !calls.is_empty() {
+            let next = if outcomes.iter().flatten().flatten().count() < enough {
+                calls.next().await
+            } else {
+                let deadline = Instant::now() + LAG_MIN.max(2 * began.elapsed());
+                timeout_at(deadline, calls.next()).await.ok().flatten()
+            };
+            let Some((index, outcome)) = next else { break };
+            outcomes[index] = Some(outcome);
+        }
+        let (mut done, mut faults) = (Vec::new(), Vec::new());
+        for (node, outcome) in nodes.iter().zip(outcomes) {
+            match outcome.unwrap_or_else(|| Err(Fault::Silent("it lags the others".into()))) {
+                Ok(()) => done.push(node),
+                Err(fault) => {
+                    // A node that merely restarted, or fenced the segment, is fit for a new one.
+                    if !matches!(fault, Fault::Refused(Refusal::Unknown | Refusal::Closed)) {
+                        self.suspects.lock().insert(node.name.clone(), Instant::now());
+                    }
+                    faults.push((node.name.clone(), fault));
+                }
+            }
+        }
+        (done, faults)
+    }
+
+    /// Storage nodes in order of preference, and how many of the first are believed fit.
+    fn candidates(&self, members: &Members) -> (Vec<Peer>, usize) {
+        let mut suspects = self.suspects.lock();
+        suspects.retain(|_, since| since.elapsed() < SUSPICION);
+        let doubts = |node: &Node| {
+            2 * u8::from(!members.is_up(&node.name))
+                + u8::from(node.state != NodeState::Active || suspects.contains_key(&node.name))
+        };
+        let mut nodes: Vec<&Node> = members.with_role(Role::Storage).collect();
+        nodes.shuffle(&mut rand::rng());
+        let mut seen_in_rack = HashMap::new();
+        let mut ranked = Vec::new();
+        for node in nodes {
+            let place_in_rack = seen_in_rack.entry((doubts(node), &node.rack)).or_insert(0);
+            *place_in_rack += 1;
+            ranked.push(((doubts(node), *place_in_rack), node));
+        }
+        ranked.sort_by_key(|(rank, _)| *rank);
+        let fit = ranked.iter().take_while(|((doubts, _), _)| *doubts == 0).count();
+        (ranked.into_iter().map(|(_, node)| node.peer()).collect(), fit)
+    }
+
+    /// How many copies a segment made now would be likely to get.
+    pub(super) async fn strength(&self) -> usize {
+        self.candidates(&*self.members().await).1.min(COPIES)
+    }
+
+    /// Makes a segment that holds `backlog`, synced. It counts only once the catalog lists it.
+    pub(super) async fn make(
+        &self,
+        label: Label,
+        backlog: &[Arc<Entry>],
+    ) -> Result<(Segment, Vec<Peer>), DiskError> {
+        let (candidates, fit) = self.candidates(&*self.members().await);
+        let needed = COPIES_MIN.min(candidates.len()).max(1);
+        let (id, start, began) = (rand::random(), label.start, Instant::now());
+        let create = Create { segment: id, label };
+        let (mut chosen, mut faults, mut tried) = (Vec::new(), Vec::new(), 0);
+        for _ in 0..PLACEMENT_ROUNDS_MAX {
+            let lacking = needed.saturating_sub(chosen.len());
+            let fit_left = fit.saturating_sub(tried);
+            let last_resorts = if tried == 0 { lacking } else { lacking * COPIES };
+            let count = (COPIES - chosen.len()).min(fit_left.max(last_resorts));
+            let round = &candidates[tried..(tried + count).min(candidates.len())];
+            tried += round.len();
+            let fill = |node| self.fill(node, &create, backlog);
+            let (done, failed) = self.gather(round, fill, lacking, began).await;
+            chosen.extend(done.into_iter().cloned());
+            faults.extend(failed);
+        }
+        let nodes = chosen.iter().map(|node| node.name.clone()).collect();
+        let segment = Segment { id, start, nodes };
+        if chosen.len() >= needed {
+            return Ok((segment, chosen));
+        }
+        self.discard([segment]);
+        let full = faults.iter().filter(|(_, why)| matches!(why, Fault::Refused(Refusal::Full)));
+        let full: Vec<&str> = full.map(|(node, _)| node.as_str()).collect();
+        Err(if !full.is_empty() && chosen.len() + full.len() >= needed {
+            DiskError::Full(full.join(", "))
+        } else {
+            DiskError::Unavailable(format!(
+                "fewer than {needed} storage nodes can take a journal ({}); bring them back",
+                describe(&faults)
+            ))
+        })
+    }
+
+    async fn fill(
+        &self,
+        node: &Peer,
+        create: &Create,
+        backlog: &[Arc<Entry>],
+    ) -> Result<(), Fault> {
+        self.call(node, create).await?;
+        let mut rest = backlog;
+        while let Some(first) = rest.first() {
+            let (batch, later) = rest.split_at(batch_length(rest));
+            let (segment, position) = (create.segment, first.position);
+            self.call(node, &Append { segment, position, bytes: encode(batch) }).await?;
+            rest = later;
+        }
+        self.call(node, &Sync { segment: create.segment }).await
+    }
+
+    /// Frees segments that the catalog does not and will not list. Janitors catch what this misses.
+    pub fn discard(&self, segments: impl IntoIterator<Item = Segment>) {
+        let members = self.catalog().members().borrow().clone();
+        for Segment { id, nodes, .. } in segments {
+            for node in nodes.iter().filter_map(|name| members.get(name)).map(Node::peer) {
+                let (endpoint, delete) = (self.site.endpoint().clone(), Delete { segment: id });
+                tokio::spawn(async move {
+                    _ = endpoint.call_on(LANE, &node, &delete, CALL_TIMEOUT).await;
+                });
+            }
+        }
+    }
+}
+
+/// How many of these entries one append carries.
+pub(super) fn batch_length<'a>(entries: impl IntoIterator<Item = &'a Arc<Entry>>) -> usize {
+    let mut start = None;
+    let fits = |entry: &&Arc<Entry>| {
+        entry.position - *start.get_or_insert(entry.position) < BATCH_BYTES as u64
+    };
+    entries.into_iter().take_while(fits).count()
+}
+
+pub(super) fn encode(batch: &[Arc<Entry>]) -> Bytes {
+    let length: u64 = batch.iter().map(|entry| entry.end() - entry.position).sum();
+    let mut bytes = Vec::with_capacity(length as usize);
+    batch.iter().for_each(|entry| entry.encode(&mut bytes));
+    bytes.into()
+}
+
+pub(super) fn describe(faults: &[(Name, Fault)]) -> String {
+    let each: Vec<_> = faults.iter().map(|(node, fault)| format!("{node}: {fault}")).collect();
+    each.join("; ")
+}

@@ -1,0 +1,109 @@
+//! The journal service of a storage node: its segment files, and the requests that reach them.
+
+use std::collections::HashMap;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::{fs, io};
+
+use format::Name;
+use parking_lot::Mutex;
+use rpc::{Call, Method, Router};
+use site::Site;
+use tokio_util::sync::CancellationToken;
+
+use super::file::{SegmentFile, sync_parent};
+use super::janitor;
+use super::wire::{Append, Create, Delete, Fence, Probe, Refusal, Sync};
+
+/// New segments are refused below this much free space, which is left for folds and collection.
+const FREE_BYTES_MIN: u64 = 64 << 20;
+
+pub(super) struct Shelf {
+    dir: PathBuf,
+    segments: Mutex<HashMap<u64, Arc<SegmentFile>>>,
+}
+
+/// Starts the journal service of the storage node `me`. It owns the folder `dir`.
+pub fn serve(
+    dir: &Path,
+    me: Name,
+    site: Site,
+    router: &Router,
+    stop: CancellationToken,
+) -> io::Result<()> {
+    let shelf = Arc::new(Shelf::open(dir)?);
+    route(router, &shelf, |shelf, request: Create| shelf.create(request));
+    route(router, &shelf, |shelf, Append { segment, position, bytes }| {
+        shelf.get(segment)?.append(position, &bytes)
+    });
+    route(router, &shelf, |shelf, Sync { segment }| shelf.get(segment)?.sync());
+    route(router, &shelf, |shelf, Fence { segment, position }| {
+        shelf.get(segment)?.fence_and_read(position)
+    });
+    route(router, &shelf, |shelf, Probe { segment }| Ok(shelf.get(segment)?.is_vouched()));
+    route(router, &shelf, |shelf, Delete { segment }| Ok(shelf.delete(segment)?));
+    tokio::spawn(stop.run_until_cancelled_owned(janitor::run(shelf, me, site)));
+    Ok(())
+}
+
+/// Every request touches a file, so each runs on a thread that may block.
+fn route<M, T>(router: &Router, shelf: &Arc<Shelf>, work: fn(&Shelf, M) -> Result<T, Refusal>)
+where
+    M: Method<Reply = Result<T, Refusal>> + Send + 'static,
+    T: Send + 'static,
+{
+    let shelf = shelf.clone();
+    router.handle(move |_: Call, request: M| {
+        let shelf = shelf.clone();
+        async move {
+            let done = tokio::task::spawn_blocking(move || work(&shelf, request)).await;
+            done.unwrap_or_else(|error| Err(Refusal::Failed(error.to_string())))
+        }
+    });
+}
+
+impl Shelf {
+    fn open(dir: &Path) -> io::Result<Self> {
+        fs::create_dir_all(dir)?;
+        sync_parent(&std::path::absolute(dir)?)?;
+        let mut segments = HashMap::new();
+        for found in fs::read_dir(dir)? {
+            let path = found?.path();
+            let name = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".segment"));
+            let Some(id) = name.and_then(|name| u64::from_str_radix(name, 16).ok()) else {
+                continue;
+            };
+            match SegmentFile::open(path.clone())? {
+                Some(file) => _ = segments.insert(id, Arc::new(file)),
+                None => {
+                    tracing::warn!(?path, "deleting a journal segment with a torn header");
+                    fs::remove_file(path)?;
+                }
+            }
+        }
+        Ok(Self { dir: dir.to_owned(), segments: Mutex::new(segments) })
+    }
+
+    fn create(&self, Create { segment, label }: Create) -> Result<(), Refusal> {
+        let space = rustix::fs::statvfs(&self.dir).map_err(io::Error::from)?;
+        if space.f_bavail.saturating_mul(space.f_frsize) < FREE_BYTES_MIN {
+            return Err(Refusal::Full);
+        }
+        let file = SegmentFile::create(self.dir.join(format!("{segment:016x}.segment")), label)?;
+        self.segments.lock().insert(segment, Arc::new(file));
+        Ok(())
+    }
+
+    fn get(&self, id: u64) -> Result<Arc<SegmentFile>, Refusal> {
+        self.segments.lock().get(&id).cloned().ok_or(Refusal::Unknown)
+    }
+
+    pub fn list(&self) -> Vec<(u64, Arc<SegmentFile>)> {
+        self.segments.lock().iter().map(|(id, file)| (*id, file.clone())).collect()
+    }
+
+    pub fn delete(&self, id: u64) -> io::Result<()> {
+        let removed = self.segments.lock().remove(&id);
+        removed.map_or(Ok(()), |file| file.delete())
+    }
+}

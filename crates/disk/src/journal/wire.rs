@@ -1,0 +1,85 @@
+//! Requests to the journal service. A node sees a segment as plain bytes at positions.
+
+use bytes::Bytes;
+use rpc::Method;
+use serde::{Deserialize, Serialize};
+
+use super::file::Label;
+
+/// The most bytes that one read returns, and about the most that one append carries.
+pub(super) const BATCH_BYTES: usize = 4 << 20;
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub(super) enum Refusal {
+    #[error("it has no such segment")]
+    Unknown,
+    #[error("the segment takes no more entries")]
+    Closed,
+    #[error("its disk is full")]
+    Full,
+    #[error("its disk failed: {0}")]
+    Failed(String),
+}
+
+impl From<std::io::Error> for Refusal {
+    fn from(error: std::io::Error) -> Self {
+        use std::io::ErrorKind;
+        match error.kind() {
+            ErrorKind::NotFound => Self::Unknown,
+            ErrorKind::StorageFull | ErrorKind::QuotaExceeded => Self::Full,
+            _ => Self::Failed(error.to_string()),
+        }
+    }
+}
+
+macro_rules! method {
+    ($(#[$doc:meta])* $name:ident $wire:literal { $($field:ident: $type:ty),* } -> $reply:ty) => {
+        $(#[$doc])*
+        #[derive(Serialize, Deserialize)]
+        pub(super) struct $name { $(pub $field: $type),* }
+
+        impl Method for $name {
+            const NAME: &str = $wire;
+            type Reply = Result<$reply, Refusal>;
+        }
+    };
+}
+
+method! {
+    /// Makes an empty segment, which is durable after its first [`Sync`].
+    Create "journal.create.v1" { segment: u64, label: Label } -> ()
+}
+
+method! {
+    /// Adds bytes at the segment's end. They then outlive the node's process, but not its power.
+    Append "journal.append.v1" { segment: u64, position: u64, bytes: Bytes } -> ()
+}
+
+method! {
+    /// Makes everything appended so far durable.
+    Sync "journal.sync.v1" { segment: u64 } -> ()
+}
+
+method! {
+    /// Closes the segment for good, then reads from `position`.
+    Fence "journal.fence.v1" { segment: u64, position: u64 } -> Slice
+}
+
+method! {
+    /// Asks whether the node can still vouch for the segment alone.
+    Probe "journal.probe.v1" { segment: u64 } -> bool
+}
+
+method! {
+    /// Deletes a segment that the catalog has stopped listing.
+    Delete "journal.delete.v1" { segment: u64 } -> ()
+}
+
+#[derive(Serialize, Deserialize)]
+pub(super) struct Slice {
+    pub bytes: Bytes,
+    /// The position at which the node's copy ends.
+    pub end: u64,
+    /// Whether the node has held the segment since it was made, without a restart or a disk error.
+    pub vouched: bool,
+}

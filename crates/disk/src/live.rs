@@ -1,0 +1,353 @@
+//! An attached disk: the guest's reads and writes.
+
+use std::collections::VecDeque;
+use std::ops::Range;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use format::Root;
+use parking_lot::Mutex;
+use tokio::sync::{Notify, Semaphore, watch};
+use tokio::time::Instant;
+use tokio_util::sync::{CancellationToken, DropGuard};
+use tree::ReadError;
+
+use crate::boot::{self, Boot};
+use crate::cache::Reader;
+use crate::disks::{Need, Shared};
+use crate::entry::Entry;
+use crate::error::Backoff;
+use crate::journal::{Durability, Writer};
+use crate::overlay::{Overlay, Part};
+use crate::record::{Arriving, DiskRecord, Lease};
+use crate::upkeep::{FOLD_BYTES, Goal};
+use crate::{DiskError, DiskState, Held, Run, read};
+
+/// Writers wait when this much is unfolded, which bounds the host's memory and the journal.
+const UNFOLDED_BYTES_MAX: usize = 64 << 20;
+/// Longer writes are split, so that no one entry can exceed the budget or a frame.
+const ENTRY_BYTES_MAX: usize = 4 << 20;
+/// What an entry costs in memory beyond its data.
+const ENTRY_OVERHEAD_BYTES: usize = 256;
+/// A read of an arriving disk that takes this long is taken to be crossing the link.
+const LINK_FAULT: Duration = Duration::from_millis(10);
+
+/// A disk that this host is the one writer of.
+///
+/// Every method is safe to cancel; a cancelled write may or may not take effect. Dropping the
+/// disk without [`Self::detach`] is like a crash, and loses nothing that was acknowledged.
+pub struct LiveDisk {
+    pub(crate) disk: Arc<Attached>,
+    _stop: DropGuard,
+}
+
+pub(crate) struct Attached {
+    pub shared: Arc<Shared>,
+    pub lease: Lease,
+    pub size: u64,
+    pub is_clone: bool,
+    pub state: Mutex<State>,
+    pub journal: Writer,
+    pub boot: Mutex<Option<Boot>>,
+    /// Cancelled once the disk is fenced, detached or dropped.
+    pub ended: CancellationToken,
+    pub writes_released: Notify,
+    pub fold_due: Notify,
+    /// Folds take turns.
+    pub folding: tokio::sync::Mutex<()>,
+    /// Set while folds fail for lack of space.
+    pub site_full: watch::Sender<Option<DiskError>>,
+    budget: Arc<Semaphore>,
+}
+
+pub(crate) struct State {
+    /// As the catalog has them.
+    pub root: Root,
+    pub profile: Option<Root>,
+    pub arriving: Option<Arc<Arriving>>,
+    pub folded: u64,
+    /// Every entry from `folded` to `end`, in order and again by offset.
+    pub entries: VecDeque<Arc<Entry>>,
+    pub overlay: Overlay,
+    pub end: u64,
+    /// No later than when the oldest of `entries` was written.
+    pub dirty_since: Instant,
+    /// The number of [`Held`]s. New writes wait while there is one.
+    pub holds: usize,
+    /// The positions that cuts still need. The root must not pass any of them.
+    pub cuts: Vec<u64>,
+    pub detaching: bool,
+}
+
+impl State {
+    pub fn unfolded_bytes(&self) -> u64 {
+        self.end - self.folded + (self.entries.len() * ENTRY_OVERHEAD_BYTES) as u64
+    }
+}
+
+/// A range of the disk at one moment.
+struct View {
+    root: Root,
+    arriving: Option<Arc<Arriving>>,
+    parts: Vec<(Range<u64>, Part)>,
+}
+
+impl LiveDisk {
+    pub(crate) fn start(
+        shared: Arc<Shared>,
+        id: &str,
+        record: DiskRecord,
+        recovered: Vec<Arc<Entry>>,
+    ) -> Arc<Self> {
+        let (lease, folded) = (record.lease(id), record.journal.folded);
+        let journal = Writer::new(shared.nodes.clone(), lease.clone(), folded, &recovered);
+        let state = State {
+            root: record.root,
+            profile: record.profile,
+            arriving: record.arriving.map(Arc::new),
+            folded,
+            end: recovered.last().map_or(folded, |entry| entry.end()),
+            overlay: recovered.iter().cloned().collect(),
+            entries: recovered.into(),
+            dirty_since: Instant::now(),
+            holds: 0,
+            cuts: Vec::new(),
+            detaching: false,
+        };
+        let disk = Arc::new(Attached {
+            shared,
+            lease,
+            size: record.root.size,
+            is_clone: record.feeds.is_some(),
+            state: Mutex::new(state),
+            journal,
+            boot: Mutex::new(None),
+            ended: CancellationToken::new(),
+            writes_released: Notify::new(),
+            fold_due: Notify::new(),
+            folding: tokio::sync::Mutex::new(()),
+            site_full: watch::Sender::new(None),
+            budget: Arc::new(Semaphore::new(UNFOLDED_BYTES_MAX)),
+        });
+        disk.spawn(|disk| async move {
+            disk.journal.run(record.journal).await;
+            disk.ended.cancel();
+        });
+        disk.spawn(|disk| async move { disk.keep_folding().await });
+        disk.spawn(|disk| async move { disk.await_arrival().await });
+        Arc::new(Self { _stop: disk.ended.clone().drop_guard(), disk })
+    }
+
+    pub fn size(&self) -> u64 {
+        self.disk.size
+    }
+
+    pub fn attachment(&self) -> u64 {
+        self.disk.lease.attachment
+    }
+
+    /// Waits until the disk is detached, fenced or attached elsewhere.
+    pub async fn fenced(&self) {
+        let Attached { shared, lease, ended, .. } = &*self.disk;
+        let lost = |record: Option<&DiskRecord>| !record.is_some_and(|r| lease.is_held_in(r));
+        tokio::select! {
+            () = ended.cancelled() => {}
+            Ok(_) = shared.site.catalog().wait(&lease.disk, lost) => ended.cancel(),
+        }
+    }
+
+    /// Exactly `len` bytes, in pieces. Waits for as long as any of them cannot be had.
+    pub async fn read(&self, offset: u64, len: u64) -> Result<Vec<Bytes>, DiskError> {
+        let (disk, range) = (&self.disk, self.range(offset, len)?);
+        let range = &range;
+        disk.persist(range, |reader, View { root, arriving, parts }| async move {
+            if parts.iter().any(|(_, part)| matches!(part, Part::Inherited)) {
+                disk.record_touch(range.clone());
+            }
+            let mut read = std::pin::pin!(read::read(&reader, root, parts));
+            if let Some(arriving) = arriving {
+                match tokio::time::timeout(LINK_FAULT, &mut read).await {
+                    Ok(done) => return done,
+                    Err(_) => boot::read_around(disk, &arriving, root, range),
+                }
+            }
+            read.await
+        })
+        .await
+    }
+
+    /// Which of these bytes are zero. The runs may cover only a leading part, never an empty one.
+    pub async fn block_status(&self, offset: u64, len: u64) -> Result<Vec<Run>, DiskError> {
+        let status =
+            |reader, view: View| async move { read::status(&reader, view.root, view.parts).await };
+        self.disk.persist(&self.range(offset, len)?, status).await
+    }
+
+    /// Returns once the write would survive the loss of this host and of any one storage node.
+    /// With `fua`, returns once it would survive a power cut of the whole site too.
+    pub async fn write(&self, offset: u64, mut data: Bytes, fua: bool) -> Result<(), DiskError> {
+        let Range { start: mut offset, .. } = self.range(offset, data.len() as u64)?;
+        let write = async {
+            let mut end = 0;
+            while !data.is_empty() {
+                let part = data.split_to(data.len().min(ENTRY_BYTES_MAX));
+                let range = offset..offset + part.len() as u64;
+                offset = range.end;
+                end = self.disk.apply(range, Some(part)).await?;
+            }
+            self.disk.journal.reach(end, durability(fua)).await
+        };
+        self.disk.unless_ended(write).await
+    }
+
+    /// Makes a range read as zeros and frees what it held. Serves for trim too.
+    pub async fn zero(&self, offset: u64, len: u64, fua: bool) -> Result<(), DiskError> {
+        let range = self.range(offset, len)?;
+        let zero = async {
+            let end = if range.is_empty() { 0 } else { self.disk.apply(range, None).await? };
+            self.disk.journal.reach(end, durability(fua)).await
+        };
+        self.disk.unless_ended(zero).await
+    }
+
+    /// Returns once every acknowledged write would survive a power cut of the whole site.
+    pub async fn flush(&self) -> Result<(), DiskError> {
+        let end = self.disk.state.lock().end;
+        self.disk.unless_ended(self.disk.journal.reach(end, Durability::Synced)).await
+    }
+
+    /// Says that a guest is about to boot: prefetches the profile, and records this boot.
+    pub fn start_boot(&self) {
+        boot::start(&self.disk);
+    }
+
+    /// Makes new writes wait, at once. Writes already applied are before the cut.
+    pub fn hold_writes(&self) -> Held {
+        Held::new(self.disk.clone())
+    }
+
+    /// Folds the writes so far and stores the boot profile so far, while the guest runs on.
+    pub async fn checkpoint(&self) -> Result<DiskState, DiskError> {
+        Ok(self.disk.fold(Goal::Checkpoint).await?.record.state())
+    }
+
+    /// Refuses further writes, folds the journal, stores the boot profile and gives the disk up.
+    /// After an error it may be called again.
+    pub async fn detach(&self) -> Result<DiskState, DiskError> {
+        let Attached { shared, lease, state, ended, .. } = &*self.disk;
+        state.lock().detaching = true;
+        self.disk.take_sample().await;
+        let state = match self.disk.fold(Goal::Detach).await {
+            Ok(folded) => folded.record.state(),
+            Err(DiskError::Fenced(id)) => {
+                crate::fence(&shared.site, &shared.link, &id, Some(lease.attachment)).await?
+            }
+            Err(error) => return Err(error),
+        };
+        ended.cancel();
+        boot::teach_parent(&self.disk).await;
+        Ok(state)
+    }
+
+    fn range(&self, offset: u64, len: u64) -> Result<Range<u64>, DiskError> {
+        let end = offset.checked_add(len).filter(|end| *end <= self.disk.size);
+        Ok(offset..end.ok_or(DiskError::OutOfRange)?)
+    }
+}
+
+fn durability(fua: bool) -> Durability {
+    if fua { Durability::Synced } else { Durability::Received }
+}
+
+impl Attached {
+    /// Runs a task for as long as the disk is attached.
+    pub fn spawn<F>(self: &Arc<Self>, task: impl FnOnce(Arc<Self>) -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        tokio::spawn(self.ended.clone().run_until_cancelled_owned(task(self.clone())));
+    }
+
+    pub async fn unless_ended<T>(
+        &self,
+        work: impl Future<Output = Result<T, DiskError>>,
+    ) -> Result<T, DiskError> {
+        self.ended.run_until_cancelled(work).await.unwrap_or_else(|| Err(self.lease.fenced()))
+    }
+
+    /// Retries a read until it succeeds. Each attempt takes a new view, because a root that a
+    /// fold has replaced may be collected.
+    async fn persist<T, F>(
+        &self,
+        range: &Range<u64>,
+        attempt: impl Fn(Reader, View) -> F,
+    ) -> Result<T, DiskError>
+    where
+        F: Future<Output = Result<T, ReadError>>,
+    {
+        self.unless_ended(async {
+            let mut backoff = Backoff::default();
+            loop {
+                let view = {
+                    let state = self.state.lock();
+                    let parts = state.overlay.parts(range.clone());
+                    View { root: state.root, arriving: state.arriving.clone(), parts }
+                };
+                let reader = self.shared.reader(view.arriving.as_deref(), Need::Fault(range.start));
+                match attempt(reader, view).await.map_err(DiskError::from) {
+                    Err(error @ DiskError::Unavailable(_)) => {
+                        backoff.after(&self.lease.disk, "a read", &error).await;
+                    }
+                    done => return done,
+                }
+            }
+        })
+        .await
+    }
+
+    /// Makes a change visible and hands it to the journal. Returns the position after it.
+    async fn apply(&self, range: Range<u64>, data: Option<Bytes>) -> Result<u64, DiskError> {
+        if let Some(error) = self.journal.full() {
+            return Err(error);
+        }
+        let cost = ENTRY_OVERHEAD_BYTES + data.as_ref().map_or(0, Bytes::len);
+        let mut site_full = self.site_full.subscribe();
+        let budget = tokio::select! {
+            biased;
+            budget = self.budget.clone().acquire_many_owned(cost as u32) => budget.ok(),
+            Ok(full) = site_full.wait_for(Option::is_some) => {
+                return Err(full.clone().expect("it was waited for"));
+            }
+        };
+        loop {
+            let released = self.writes_released.notified();
+            {
+                let mut state = self.state.lock();
+                if state.detaching {
+                    return Err(self.lease.fenced());
+                }
+                if state.holds == 0 {
+                    let entry = Entry { position: state.end, range, data, _budget: budget };
+                    return Ok(self.append(&mut state, Arc::new(entry)));
+                }
+            }
+            released.await;
+        }
+    }
+
+    fn append(&self, state: &mut State, entry: Arc<Entry>) -> u64 {
+        let was_clean = state.entries.is_empty();
+        if was_clean {
+            state.dirty_since = Instant::now();
+        }
+        state.end = entry.end();
+        state.overlay.apply(entry.clone());
+        state.entries.push_back(entry.clone());
+        self.journal.push(entry);
+        if was_clean || state.unfolded_bytes() >= FOLD_BYTES {
+            self.fold_due.notify_one();
+        }
+        state.end
+    }
+}

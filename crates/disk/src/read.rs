@@ -1,0 +1,126 @@
+//! The bytes of a root with an overlay on top. A range is zero only if a page or a write says so.
+
+use std::ops::Range;
+
+use bytes::Bytes;
+use format::{Root, SPAN_BYTES};
+use tree::{Mapped, ReadError};
+
+use crate::cache::Reader;
+use crate::overlay::Part;
+
+static ZEROS: [u8; 128 << 10] = [0; 128 << 10];
+/// One answer about block status covers no more spans of data than this.
+const STATUS_SPANS_MAX: usize = 64;
+
+/// Consecutive bytes that are all known to be zero, or else may hold data.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Run {
+    pub len: u64,
+    pub zero: bool,
+}
+
+enum Piece {
+    Written(Bytes),
+    Zeros(u64),
+    Stored(Mapped),
+}
+
+/// The bytes of `parts`, as slices of the writes and chunks that hold them.
+pub(crate) async fn read(
+    reader: &Reader,
+    root: Root,
+    parts: Vec<(Range<u64>, Part)>,
+) -> Result<Vec<Bytes>, ReadError> {
+    let mut pieces = Vec::with_capacity(parts.len());
+    for (range, part) in parts {
+        match part {
+            Part::Written(bytes) => pieces.push(Piece::Written(bytes)),
+            Part::Zeroed => pieces.push(Piece::Zeros(range.end - range.start)),
+            Part::Inherited => locate(reader, root, range, &mut pieces).await?,
+        }
+    }
+    let stored = pieces.iter().filter_map(|piece| match piece {
+        Piece::Stored(extent) => Some(extent.chunk),
+        _ => None,
+    });
+    let mut chunks = reader.chunks(&stored.collect::<Vec<_>>()).await?.into_iter();
+    let mut slices = Vec::with_capacity(pieces.len());
+    for piece in pieces {
+        match piece {
+            Piece::Written(bytes) => slices.push(bytes),
+            Piece::Zeros(mut left) => {
+                while left > 0 {
+                    let length = left.min(ZEROS.len() as u64);
+                    slices.push(Bytes::from_static(&ZEROS[..length as usize]));
+                    left -= length;
+                }
+            }
+            Piece::Stored(Mapped { chunk, chunk_offset, length, .. }) => {
+                let within = chunk_offset..chunk_offset + length;
+                let bytes = chunks.next().filter(|bytes| bytes.len() >= within.end);
+                slices.push(bytes.ok_or(ReadError::Malformed(chunk))?.slice(within));
+            }
+        }
+    }
+    Ok(slices)
+}
+
+async fn locate(
+    reader: &Reader,
+    root: Root,
+    range: Range<u64>,
+    pieces: &mut Vec<Piece>,
+) -> Result<(), ReadError> {
+    let mut at = range.start;
+    for span in spans(&range) {
+        let leaf = reader.leaf(root, span).await?;
+        for extent in tree::map_leaf(span, &leaf, range.clone()) {
+            pieces.extend((extent.offset > at).then(|| Piece::Zeros(extent.offset - at)));
+            at = extent.offset + extent.length as u64;
+            pieces.push(Piece::Stored(extent));
+        }
+    }
+    pieces.extend((range.end > at).then(|| Piece::Zeros(range.end - at)));
+    Ok(())
+}
+
+pub(crate) fn spans(bytes: &Range<u64>) -> Range<u64> {
+    bytes.start / SPAN_BYTES..bytes.end.div_ceil(SPAN_BYTES)
+}
+
+/// Which bytes are zero, for all of `parts` or for a leading portion. It needs pages but no data.
+pub(crate) async fn status(
+    reader: &Reader,
+    root: Root,
+    parts: Vec<(Range<u64>, Part)>,
+) -> Result<Vec<Run>, ReadError> {
+    let (Some((first, _)), Some((last, _))) = (parts.first(), parts.last()) else {
+        return Ok(Vec::new());
+    };
+    let mut whole = first.start..last.end;
+    let leaves = tree::leaf_refs(reader, root, std::slice::from_ref(&whole)).await?;
+    if let Some((span, _)) = leaves.get(STATUS_SPANS_MAX) {
+        whole.end = span * SPAN_BYTES;
+    }
+    let mut data = rangemap::RangeSet::new();
+    for extent in tree::extents(reader, root, std::slice::from_ref(&whole)).await? {
+        data.insert(extent.offset..extent.offset + extent.length as u64);
+    }
+    for (range, part) in parts {
+        match part {
+            Part::Written(_) => data.insert(range),
+            Part::Zeroed => data.remove(range),
+            Part::Inherited => {}
+        }
+    }
+    let (mut runs, mut at) = (Vec::new(), whole.start);
+    for hole in data.gaps(&whole) {
+        runs.push(Run { len: hole.start - at, zero: false });
+        runs.push(Run { len: hole.end - hole.start, zero: true });
+        at = hole.end;
+    }
+    runs.push(Run { len: whole.end - at, zero: false });
+    runs.retain(|run| run.len > 0);
+    Ok(runs)
+}

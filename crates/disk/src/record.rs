@@ -1,0 +1,218 @@
+//! A disk's record in the catalog, and the pin that always changes with it.
+
+use catalog::{CatalogError, Record, Txn};
+use format::{Name, Root};
+use link::Transfer;
+use serde::{Deserialize, Serialize};
+use site::{Hold, HoldRecord, Pin};
+
+use crate::journal::Chain;
+use crate::{DiskError, DiskId};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct DiskRecord {
+    /// Tells this disk from an earlier one of the same id.
+    pub incarnation: u64,
+    pub attachment: u64,
+    /// The one host that may write. `None` once it has detached or been fenced.
+    pub holder: Option<Name>,
+    pub root: Root,
+    pub journal: Chain,
+    pub profile: Option<Root>,
+    /// A few chunks of the boot set, by which other disks find a profile to borrow.
+    #[serde(default)]
+    pub boot_sample: Vec<u64>,
+    #[serde(default)]
+    pub arriving: Option<Arriving>,
+    #[serde(default)]
+    pub feeds: Option<Feeds>,
+    #[serde(default)]
+    pub cuts: Vec<Kept>,
+}
+
+impl Record for DiskRecord {
+    const TABLE: &str = "disk";
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Arriving {
+    pub transfer: Transfer,
+    /// The root as it was sent, before any fold.
+    pub root: Root,
+}
+
+/// The disk that a clone's first boot teaches, unless it has learnt from another boot by then.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Feeds {
+    pub parent: DiskId,
+    pub parent_profile: Option<Root>,
+}
+
+/// The roots of a cut whose snapshot may not be committed yet.
+///
+/// The cut's hold covers only the chunks written under it. Those it inherits would lose their pin
+/// to the next fold, so they stay pinned here for as long as that hold is open.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Kept {
+    pub hold: String,
+    pub roots: Vec<Root>,
+}
+
+/// What others may know of a disk.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DiskState {
+    /// The disk's whole content, unless `journal_open`.
+    pub root: Root,
+    pub profile: Option<Root>,
+    /// Goes up each time a host attaches the disk.
+    pub attachment: u64,
+    pub holder: Option<Name>,
+    /// Whether there are, or may come, writes that `root` lacks. [`crate::fence`] settles them.
+    pub journal_open: bool,
+    /// The transfer that is still bringing the disk's data.
+    pub arriving: Option<Transfer>,
+}
+
+impl DiskRecord {
+    /// Also forgets a transfer or a cut whose hold has closed.
+    pub async fn load(tx: &Txn, id: &str) -> Result<Option<Self>, CatalogError> {
+        let Some(mut record) = tx.get::<Self>(id).await? else { return Ok(None) };
+        if let Some(arriving) = &record.arriving
+            && !is_open(tx, &arriving.transfer.hold.id).await?
+        {
+            record.arriving = None;
+        }
+        for cut in std::mem::take(&mut record.cuts) {
+            if is_open(tx, &cut.hold).await? {
+                record.cuts.push(cut);
+            }
+        }
+        Ok(Some(record))
+    }
+
+    pub async fn require(tx: &Txn, id: &str) -> Result<Self, DiskError> {
+        Self::load(tx, id).await?.ok_or_else(|| DiskError::NotFound(id.to_owned()))
+    }
+
+    pub fn save(&self, tx: &Txn, id: &str) {
+        let kept = self.cuts.iter().flat_map(|cut| cut.roots.iter().copied());
+        let mut roots: Vec<Root> = kept.chain([self.root]).chain(self.profile).collect();
+        roots.sort_unstable();
+        roots.dedup();
+        let covered_by = self.arriving.as_ref().map(|arriving| arriving.transfer.hold.id.clone());
+        tx.put(id, self);
+        tx.put(&pin_key(id), &Pin { roots, covered_by });
+    }
+
+    pub fn state(&self) -> DiskState {
+        DiskState {
+            root: self.root,
+            profile: self.profile,
+            attachment: self.attachment,
+            holder: self.holder.clone(),
+            journal_open: self.holder.is_some() || !self.journal.segments.is_empty(),
+            arriving: self.arriving.as_ref().map(|arriving| arriving.transfer.clone()),
+        }
+    }
+
+    pub fn lease(&self, id: &str) -> Lease {
+        Lease { disk: id.to_owned(), incarnation: self.incarnation, attachment: self.attachment }
+    }
+}
+
+async fn is_open(tx: &Txn, hold: &str) -> Result<bool, CatalogError> {
+    Ok(tx.get::<HoldRecord>(hold).await?.is_some())
+}
+
+fn pin_key(id: &str) -> String {
+    format!("disk/{id}")
+}
+
+/// A disk has one hold for its folds, so a writer that dies leaves at most one behind.
+fn fold_hold_id(id: &str) -> String {
+    format!("fold/{id}")
+}
+
+pub(crate) async fn open_fold_hold(tx: &Txn, id: &str) -> Result<Hold, CatalogError> {
+    Hold::open(tx, &fold_hold_id(id), "fold").await
+}
+
+pub(crate) fn close_fold_hold(tx: &Txn, id: &str) {
+    tx.delete::<HoldRecord>(&fold_hold_id(id));
+}
+
+/// One attachment of one disk.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Lease {
+    pub disk: DiskId,
+    pub incarnation: u64,
+    pub attachment: u64,
+}
+
+impl Lease {
+    pub fn is_held_in(&self, record: &DiskRecord) -> bool {
+        record.holder.is_some() && record.lease(&self.disk) == *self
+    }
+
+    /// The disk's record, if this attachment may still change it.
+    pub async fn load(&self, tx: &Txn) -> Result<DiskRecord, DiskError> {
+        let record = DiskRecord::load(tx, &self.disk).await?;
+        record.filter(|record| self.is_held_in(record)).ok_or_else(|| self.fenced())
+    }
+
+    pub fn fenced(&self) -> DiskError {
+        DiskError::Fenced(self.disk.clone())
+    }
+}
+
+/// Makes a disk with these contents, replacing any of the same id.
+///
+/// The roots must be pinned, or under a hold that the transaction requires, or brought by
+/// `arriving`. Fence a disk before replacing it, or its writer will notice only later.
+pub async fn create(
+    tx: &Txn,
+    id: &str,
+    root: Root,
+    profile: Option<Root>,
+    arriving: Option<Transfer>,
+) -> Result<(), CatalogError> {
+    let replaced = tx.get::<DiskRecord>(id).await?;
+    let record = DiskRecord {
+        incarnation: rand::random(),
+        attachment: replaced.map_or(0, |replaced| replaced.attachment + 1),
+        holder: None,
+        root,
+        journal: Chain { ticket: rand::random(), ..Chain::default() },
+        profile,
+        boot_sample: Vec::new(),
+        arriving: arriving.map(|transfer| Arriving { transfer, root }),
+        feeds: None,
+        cuts: Vec::new(),
+    };
+    record.save(tx, id);
+    close_fold_hold(tx, id);
+    Ok(())
+}
+
+/// Deletes a disk, if it exists. Its journal's nodes notice by themselves.
+pub async fn remove(tx: &Txn, id: &str) -> Result<(), CatalogError> {
+    tx.delete::<DiskRecord>(id);
+    tx.delete::<Pin>(&pin_key(id));
+    close_fold_hold(tx, id);
+    Ok(())
+}
+
+pub async fn state(tx: &Txn, id: &str) -> Result<Option<DiskState>, CatalogError> {
+    Ok(DiskRecord::load(tx, id).await?.map(|record| record.state()))
+}
+
+/// Lets the first boot of `clone`, which was made from a snapshot of `parent`, update the parent's
+/// profile. Call it after [`create`].
+pub async fn feed(tx: &Txn, clone: &str, parent: &str) -> Result<(), CatalogError> {
+    let records = futures::try_join!(tx.get::<DiskRecord>(clone), tx.get::<DiskRecord>(parent))?;
+    if let (Some(mut record), Some(taught)) = records {
+        record.feeds = Some(Feeds { parent: parent.to_owned(), parent_profile: taught.profile });
+        record.save(tx, clone);
+    }
+    Ok(())
+}

@@ -1,0 +1,126 @@
+//! Cuts and folds: what they hold, what they pin and what they cost.
+
+use std::time::Duration;
+
+use disk::{DiskError, testing};
+use format::Root;
+use rand::seq::SliceRandom;
+use site::{HoldRecord, Pin, Site};
+
+use crate::{MIB, assert_same, eventually, holders, noise, read_all, seeded};
+
+async fn pinned(site: &Site, root: Root) -> bool {
+    let pins = site.catalog().list::<Pin>("").await.unwrap();
+    pins.iter().any(|(_, pin)| pin.roots.contains(&root))
+}
+
+async fn extents(site: &Site, root: Root) -> Vec<tree::Mapped> {
+    tree::extents(site, root, std::slice::from_ref(&(0..root.size))).await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cut_holds_writes_and_stays_pinned_until_its_hold_closes() {
+    let cluster = testing::cluster(3).await;
+    let site = cluster.site();
+    testing::create(&site, "d", vec![0; 8]).await;
+    let disk = testing::host(&cluster, "host").attach("d").await.unwrap();
+    let hold = site.open_hold("snapshot", "snapshot").await.unwrap();
+    disk.write(0, "before".into(), false).await.unwrap();
+
+    let held = disk.hold_writes();
+    let mut write = Box::pin(disk.write(0, "after!".into(), false));
+    assert!(tokio::time::timeout(Duration::from_millis(200), &mut write).await.is_err());
+    assert_eq!(read_all(&disk).await, b"before\0\0");
+    let cut = held.release();
+    write.await.unwrap();
+    disk.checkpoint().await.unwrap();
+    let cut = cut.root(&hold).await.unwrap();
+    assert_eq!(cut.attachment, disk.attachment());
+    assert_eq!(tree::read_blob(&site, cut.root).await.unwrap(), &b"before\0\0"[..]);
+
+    assert_ne!(disk.checkpoint().await.unwrap().root, cut.root);
+    assert!(pinned(&site, cut.root).await);
+    site.close_hold(&hold).await.unwrap();
+    disk.checkpoint().await.unwrap();
+    assert!(!pinned(&site, cut.root).await);
+
+    let failed = disk.hold_writes().release().root(&hold).await;
+    assert!(matches!(failed, Err(DiskError::Unavailable(_))));
+    drop(disk.hold_writes());
+    disk.write(6, "ok".into(), true).await.unwrap();
+    assert_eq!(testing::settled_bytes(&site, "d").await, "after!ok");
+    assert!(site.catalog().list::<HoldRecord>("").await.unwrap().is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cut_of_a_disk_that_was_taken_away_fails() {
+    let cluster = testing::cluster(3).await;
+    testing::create(&cluster.site(), "d", vec![0; 8]).await;
+    let host = testing::host(&cluster, "host");
+    let (old, _new) = (host.attach("d").await.unwrap(), host.attach("d").await.unwrap());
+    let hold = cluster.site().open_hold("snapshot", "snapshot").await.unwrap();
+    assert_eq!(old.hold_writes().release().root(&hold).await, Err(DiskError::Fenced("d".into())));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_guest_that_never_pauses_is_folded_or_made_to_wait() {
+    let cluster = testing::cluster(3).await;
+    let site = cluster.site();
+    let blank = testing::create(&site, "d", vec![0; 4 * MIB]).await;
+    let disk = testing::host(&cluster, "host").attach("d").await.unwrap();
+
+    // An unfinished cut stops folds, so the limit on unfolded writes is all that is left.
+    let (cut, data) = (disk.hold_writes().release(), noise(1, 4 * MIB));
+    for _ in 0..15 {
+        disk.write(0, data.clone(), false).await.unwrap();
+    }
+    let mut excess = Box::pin(disk.write(0, data.clone(), false));
+    assert!(tokio::time::timeout(Duration::from_millis(500), &mut excess).await.is_err());
+    assert_eq!(testing::state(&site, "d").await.root, blank);
+    drop(cut);
+    excess.await.unwrap();
+    assert_ne!(testing::state(&site, "d").await.root, blank);
+
+    let first = crate::segments(&cluster, 0).pop().unwrap();
+    for _ in 0..64 {
+        disk.write(0, data.clone(), false).await.unwrap();
+    }
+    eventually("a folded segment is deleted", async || !first.exists()).await;
+    let root = disk.detach().await.unwrap().root;
+    assert_same(&tree::read_blob(&site, root).await.unwrap(), &data, "the disk");
+    eventually("no segments", async || holders(&cluster).is_empty()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_small_write_stores_one_block_and_a_riddled_span_is_cut_afresh() {
+    let cluster = testing::cluster(3).await;
+    let (site, mut model) = (cluster.site(), noise(1, 8 * MIB).to_vec());
+    let parent = testing::create(&site, "d", model.clone()).await;
+    let disk = testing::host(&cluster, "host").attach("d").await.unwrap();
+    let mut write = async |offset: usize, length| {
+        let data = noise(offset as u64, length);
+        model[offset..offset + length].copy_from_slice(&data);
+        disk.write(offset as u64, data, false).await.unwrap();
+    };
+
+    write(MIB + 100, 512).await;
+    let old = extents(&site, parent).await;
+    let mut new = extents(&site, disk.checkpoint().await.unwrap().root).await;
+    new.retain(|extent| !old.iter().any(|old| old.chunk == extent.chunk));
+    assert_eq!(
+        new.iter().map(|new| (new.offset, new.length)).collect::<Vec<_>>(),
+        [(1 << 20, 4096)]
+    );
+
+    let mut blocks: Vec<usize> = (0..1024).step_by(2).collect();
+    blocks.shuffle(&mut seeded(2));
+    for block in blocks {
+        write(block * 4096, 4096).await;
+    }
+    // Enough to start a fold in the background, the only kind that tidies.
+    for _ in 0..4 {
+        write(4 * MIB, 4 * MIB).await;
+    }
+    let afresh = tree::write_blob(&tree::Memory::default(), model.into()).await.unwrap();
+    eventually("a tidy map", async || testing::state(&site, "d").await.root == afresh).await;
+}
