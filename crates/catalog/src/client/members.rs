@@ -9,7 +9,7 @@ use tokio::time::{sleep, timeout};
 use super::mirror;
 use super::route::{PATIENCE, Route};
 use crate::protocol::{HEARTBEAT_PERIOD, Heartbeat, Leader, Presence, PresenceDelta};
-use crate::{Members, Node};
+use crate::{Members, Node, Role};
 
 pub fn follow(route: Arc<Route>) -> watch::Receiver<Arc<Members>> {
     let (sender, receiver) = watch::channel(Arc::default());
@@ -28,6 +28,8 @@ async fn keep_fresh(route: &Arc<Route>, members: &watch::Sender<Arc<Members>>) {
     let records = async {
         loop {
             let nodes_now = nodes.borrow_and_update().clone();
+            let candidates = nodes_now.values().filter(|node| node.has(Role::Catalog));
+            *route.candidates.lock() = candidates.map(Node::peer).collect();
             members.send_modify(|members| Arc::make_mut(members).nodes = nodes_now);
             if nodes.changed().await.is_err() {
                 return;

@@ -134,7 +134,12 @@ impl Catalog {
 
     /// Spawns a task that keeps `name` up until `stop`, when it goes down at once.
     pub fn heartbeat(&self, name: Name, stop: CancellationToken) {
-        tokio::spawn(stop.run_until_cancelled_owned(members::beat(self.route.clone(), name)));
+        // Following the members keeps the list of catalog nodes fresh between beats.
+        let (route, members) = (self.route.clone(), self.members());
+        tokio::spawn(stop.run_until_cancelled_owned(async move {
+            let _following = members;
+            members::beat(route, name).await;
+        }));
     }
 
     /// The current voters (at first, the seeds), kept fresh while this client sends heartbeats.

@@ -19,6 +19,8 @@ pub const DEADLINE: Duration = Duration::from_secs(20);
 /// A leader that takes longer may be paused or cut off, so the other voters are asked who leads.
 pub const PATIENCE: Duration = Duration::from_millis(400);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(25);
+/// Keeps a search small in a site that gives every node the catalog role.
+const CANDIDATES_MAX: usize = 8;
 const FIND_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Route {
@@ -29,6 +31,8 @@ pub struct Route {
     /// The voters as a leader last gave them. Only these are fit to save: a rolled-back node's
     /// would undo the seeds' record of what it has forgotten.
     pub voter_peers: watch::Sender<Vec<Peer>>,
+    /// Every node with the catalog role. This is news sooner than `voters`, and includes spares.
+    pub candidates: parking_lot::Mutex<Vec<Peer>>,
     searching: Mutex<()>,
     /// The highest revision that this client has heard of.
     revision: AtomicU64,
@@ -44,6 +48,7 @@ impl Route {
             seeds,
             leader: watch::Sender::new(None),
             voters: watch::Sender::new(Voters::default()),
+            candidates: parking_lot::Mutex::default(),
             searching: Mutex::new(()),
             revision: AtomicU64::new(0),
             rng: parking_lot::Mutex::new(rand::make_rng()),
@@ -168,7 +173,9 @@ impl Route {
         };
         let started = Instant::now();
         let mut peers = self.voters.borrow().peers.clone();
-        for peer in self.seeds.iter().chain(known.map(|leader| &leader.peer)) {
+        let candidates =
+            self.candidates.lock().iter().take(CANDIDATES_MAX).cloned().collect::<Vec<_>>();
+        for peer in self.seeds.iter().chain(&candidates).chain(known.map(|leader| &leader.peer)) {
             if !peers.contains(peer) {
                 peers.push(peer.clone());
             }

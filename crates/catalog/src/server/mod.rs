@@ -1,46 +1,112 @@
 //! A node with the catalog role.
-#![allow(unused, clippy::todo)]
 
-use std::path::{Path, PathBuf};
+mod disk;
+mod file;
+mod folder;
+mod gated;
+mod lead;
+mod log;
+mod machine;
+mod metrics;
+mod peers;
+mod presence;
+mod records;
+mod recovery;
+mod roster;
+mod service;
+mod types;
+mod upkeep;
 
-use rpc::{Endpoint, Peer, Router};
+use std::collections::BTreeMap;
+use std::io;
+use std::ops::Range;
+use std::path::Path;
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::SnapshotPolicy;
+use openraft::async_runtime::watch::WatchReceiver;
+use parking_lot::Mutex;
+use rpc::{Call, Endpoint, Method, Peer, Router};
+use tokio::sync::{Semaphore, watch};
+use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
 
-use crate::Dump;
+use self::disk::{Contents, Disk};
+use self::file::Reserve;
+use self::folder::storage_error;
+pub use self::folder::{StartError, bootstrap, restore};
+use self::log::Log;
+use self::machine::Machine;
+use self::peers::Network;
+use self::presence::Attendance;
+use self::recovery::Gate;
+use self::types::{Id, Raft, id_of};
+use crate::protocol::{Leader, Presence};
 
-#[derive(Debug, thiserror::Error)]
-pub enum StartError {
-    #[error("{0} already holds a catalog; move it away first if you mean to replace it")]
-    Exists(PathBuf),
+const HEARTBEAT_MS: u64 = 100;
+/// Further transactions wait their turn.
+const COMMITS_IN_FLIGHT_MAX: usize = 2048;
+
+/// What tests vary.
+#[derive(Clone)]
+pub struct Options {
+    pub reserve_bytes: u64,
+    /// How long a voter may be silent before it counts as dead.
+    pub replace_after: Duration,
+    /// A follower campaigns after silence for the end of this range plus a draw from it.
+    pub election_ms: Range<u64>,
+    pub checkpoint_entries: u64,
+    /// See [`disk::Writer::run`].
+    pub inline_disk: bool,
 }
 
-/// A running catalog node. Dropping this does not stop it.
-pub struct Server;
-
-impl Server {
-    /// Returns once the node has stopped and closed its files.
-    pub async fn stopped(self) -> std::io::Result<()> {
-        Ok(())
+impl Default for Options {
+    fn default() -> Self {
+        Self {
+            reserve_bytes: 64 << 20,
+            replace_after: Duration::from_secs(60),
+            election_ms: 500..800,
+            checkpoint_entries: 2000,
+            inline_disk: false,
+        }
     }
 }
 
-/// Creates a new site's catalog in `data_dir`, with `first` as its only voter.
-pub fn bootstrap(data_dir: &Path, first: Peer, records: Dump) -> Result<(), StartError> {
-    todo!()
+impl Options {
+    fn raft(&self) -> openraft::Config {
+        openraft::Config {
+            heartbeat_interval: HEARTBEAT_MS,
+            election_timeout_min: self.election_ms.start,
+            election_timeout_max: self.election_ms.end,
+            enable_pre_vote: Some(true),
+            // A restarted node campaigns only once it has recovered.
+            enable_elect: false,
+            enable_leader_restore: Some(false),
+            allow_log_reversion: Some(true),
+            snapshot_policy: SnapshotPolicy::LogsSinceLast(self.checkpoint_entries),
+            max_in_snapshot_log_to_keep: self.checkpoint_entries / 2,
+            backoff: Some("20ms 40ms ...200ms".into()),
+            ..openraft::Config::default()
+        }
+    }
 }
 
-/// Creates a catalog in `data_dir` from a backup, with `first` as its only voter. `adjust` gets
-/// the records and a number above every counter that the lost catalog gave out.
-pub fn restore(
-    data_dir: &Path,
-    first: Peer,
-    backup: Dump,
-    adjust: impl FnOnce(&mut Dump, u64) -> Result<(), crate::CatalogError>,
-) -> Result<(), StartError> {
-    todo!()
+/// A running catalog node. Dropping this does not stop it.
+pub struct Server(JoinHandle<io::Result<()>>);
+
+impl Server {
+    /// Returns once the node has stopped and closed its files. It stops by itself, with an error,
+    /// if its disk fails; the process should then exit.
+    pub async fn stopped(self) -> io::Result<()> {
+        self.0.await?
+    }
 }
 
 /// Runs the catalog role on whatever `data_dir` holds, even nothing. Never creates a catalog.
+///
+/// `seeds` must be the last [`crate::Catalog::voters`] that this node saved, outside `data_dir`.
+/// A site's first node starts with only itself.
 pub async fn start(
     data_dir: &Path,
     me: Peer,
@@ -49,14 +115,9 @@ pub async fn start(
     router: &Router,
     stop: CancellationToken,
 ) -> Result<Server, StartError> {
-    todo!()
+    start_with(Options::default(), data_dir, me, seeds, endpoint, router, stop).await
 }
-#[derive(Default)]
-pub struct Options {
-    pub reserve_bytes: u64,
-    pub replace_after: std::time::Duration,
-    pub other: u8,
-}
+
 pub async fn start_with(
     options: Options,
     data_dir: &Path,
@@ -66,5 +127,117 @@ pub async fn start_with(
     router: &Router,
     stop: CancellationToken,
 ) -> Result<Server, StartError> {
-    todo!()
+    let (dir, reserve_bytes, stopping) = (data_dir.to_owned(), options.reserve_bytes, stop.clone());
+    let opening = tokio::task::spawn_blocking(move || folder::open(&dir, reserve_bytes, stopping));
+    let (database, contents, reserve) =
+        opening.await.map_err(|error| storage_error(data_dir, error))??;
+    let storage = Storage { database, contents, reserve: Some(reserve) };
+    run(options, storage, me, seeds, endpoint, router, stop)
+        .await
+        .map_err(|error| storage_error(data_dir, error))
+}
+
+struct Storage {
+    database: redb::Database,
+    contents: Contents,
+    reserve: Option<Arc<Reserve>>,
+}
+
+/// A catalog node's shared state, whether it votes, learns or waits as a spare.
+struct Voter {
+    id: Id,
+    me: Peer,
+    options: Options,
+    endpoint: Endpoint,
+    raft: Raft,
+    log: Log,
+    machine: Machine,
+    reserve: Option<Arc<Reserve>>,
+    leader: watch::Sender<Option<Leader>>,
+    commit_slots: Semaphore,
+    attendance: Mutex<Attendance>,
+    presence: watch::Sender<Presence>,
+    gate: Arc<Mutex<Gate>>,
+    seeds: Vec<Peer>,
+    /// Other catalog nodes heard of during recovery.
+    known: Mutex<BTreeMap<Id, Peer>>,
+    /// A snapshot's checksum, and as much of it as has arrived.
+    incoming: Mutex<(u64, Vec<u8>)>,
+}
+
+async fn run(
+    options: Options,
+    Storage { database, contents, reserve }: Storage,
+    me: Peer,
+    seeds: Vec<Peer>,
+    endpoint: Endpoint,
+    router: &Router,
+    stop: CancellationToken,
+) -> io::Result<Server> {
+    let (disk, writer) = Disk::new(database);
+    let close_disk = CancellationToken::new();
+    let mut writing = tokio::spawn(writer.run(options.inline_disk, close_disk.clone()));
+    let log = Log::new(disk.clone(), contents.vote, contents.purged, contents.log);
+    let machine = Machine::new(disk, contents.image);
+    let (id, gate) = (id_of(&me.name), Arc::new(Mutex::new(Gate::default())));
+    let network = Network { me: me.clone(), endpoint: endpoint.clone(), gate: gate.clone() };
+    let raft = Raft::new(id, Arc::new(options.raft()), network, log.clone(), machine.clone());
+    let voter = Arc::new(Voter {
+        raft: raft.await.map_err(io::Error::other)?,
+        id,
+        me,
+        options,
+        endpoint,
+        log,
+        machine,
+        reserve,
+        leader: watch::Sender::new(None),
+        commit_slots: Semaphore::new(COMMITS_IN_FLIGHT_MAX),
+        attendance: Mutex::default(),
+        presence: watch::Sender::default(),
+        gate,
+        seeds,
+        known: Mutex::default(),
+        incoming: Mutex::default(),
+    });
+    gated::serve(&voter, router);
+    service::serve(&voter, router);
+    Ok(Server(tokio::spawn(async move {
+        let work = async {
+            tokio::join!(biased; voter.rejoin(), voter.poll_while_stranded(), voter.watch_leader(), voter.lead(), voter.tidy())
+        };
+        let mut written = None;
+        tokio::select! {
+            biased;
+            () = stop.cancelled() => {}
+            result = &mut writing => written = Some(result),
+            () = voter.track_leader() => {}
+            _ = work => {}
+        }
+        voter.leader.send_replace(None);
+        let fatal = voter.raft.metrics().borrow_watched().running_state.clone().err();
+        let _ = voter.raft.shutdown().await;
+        close_disk.cancel();
+        let written = match written {
+            Some(result) => result,
+            None => writing.await,
+        };
+        let result = written?.and(match fatal {
+            None if stop.is_cancelled() => Ok(()),
+            fatal => Err(io::Error::other(format!("Raft failed: {fatal:?}"))),
+        });
+        result.inspect_err(|error| tracing::error!(%error, "this catalog node has stopped"))
+    })))
+}
+
+fn handle<M, F>(
+    voter: &Arc<Voter>,
+    router: &Router,
+    handler: impl Fn(Arc<Voter>, Call, M) -> F + Send + Sync + 'static,
+) where
+    M: Method,
+    F: Future<Output = M::Reply> + Send + 'static,
+{
+    let voter = voter.clone();
+    router.handle(move |call, request| handler(voter.clone(), call, request));
 }

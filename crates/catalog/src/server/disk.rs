@@ -1,0 +1,285 @@
+//! What a voter keeps on disk: its vote, its log and a checkpoint of the records, in one redb file.
+//!
+//! Updates are written in the order they were queued, and all that queue up during one fsync
+//! share the next. A crash therefore leaves some prefix of them, with every confirmed one in it.
+//! The file is read only at start.
+
+use std::io;
+
+use redb::{
+    Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition, WriteTransaction,
+};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+use tokio::sync::{mpsc, oneshot};
+use tokio_util::sync::CancellationToken;
+
+use super::metrics::METRICS;
+use super::records::{Fates, Key};
+use super::types::{Entry, LogId, Membership, Vote};
+use crate::protocol::Row;
+
+const FORMAT: u32 = 1;
+const META: TableDefinition<&str, &[u8]> = TableDefinition::new("meta");
+const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
+const ROWS: TableDefinition<&str, &[u8]> = TableDefinition::new("rows");
+
+const CACHE_BYTES: usize = 4 << 20;
+/// Raft waits when this many updates are queued.
+const QUEUED_MAX: usize = 4096;
+
+/// The part of a checkpoint that is not rows.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Head {
+    pub applied: Option<LogId>,
+    pub membership: Membership,
+    pub fates: Fates,
+}
+
+/// The whole replicated state at one revision.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Image {
+    pub head: Head,
+    pub rows: Vec<(Key, Row)>,
+}
+
+#[derive(Default)]
+pub struct Contents {
+    pub vote: Option<Vote>,
+    pub purged: Option<LogId>,
+    pub log: Vec<Entry>,
+    pub image: Image,
+}
+
+pub enum Update {
+    Vote(Vote),
+    Append(Vec<Entry>),
+    TruncateFrom(u64),
+    Purge(LogId),
+    /// Brings the last checkpoint forward by the rows that changed.
+    Checkpoint(Head, Vec<(Key, Option<Row>)>),
+    Replace(Image),
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum DiskError {
+    #[error(transparent)]
+    Database(redb::Error),
+    #[error("a stored value cannot be decoded: {0}")]
+    Encoding(#[from] postcard::Error),
+    #[error(
+        "it is in format {0} and this release reads format {FORMAT}; run the release that wrote it"
+    )]
+    Format(u32),
+}
+
+impl DiskError {
+    /// Whether the bytes are bad, rather than out of reach or from another release.
+    pub fn is_damage(&self) -> bool {
+        match self {
+            Self::Database(redb::Error::Io(error)) => {
+                matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
+            }
+            Self::Database(error) => matches!(error, redb::Error::Corrupted(_)),
+            Self::Encoding(_) | Self::Format(_) => false,
+        }
+    }
+}
+
+fn failed(error: impl Into<redb::Error>) -> DiskError {
+    DiskError::Database(error.into())
+}
+
+/// Checks every page, and reads everything.
+pub fn open(backend: impl StorageBackend) -> Result<(Database, Contents), DiskError> {
+    let mut builder = Database::builder();
+    builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
+    let database = builder.create_with_backend(backend).map_err(failed)?;
+    let contents = read(&database)?;
+    Ok((database, contents))
+}
+
+fn read(database: &Database) -> Result<Contents, DiskError> {
+    let tx = database.begin_read().map_err(failed)?;
+    let meta = match tx.open_table(META) {
+        Err(redb::TableError::TableDoesNotExist(_)) => return Ok(Contents::default()),
+        table => table.map_err(failed)?,
+    };
+    match meta_value(&meta, "format")?.unwrap_or(0) {
+        FORMAT => {}
+        other => return Err(DiskError::Format(other)),
+    }
+    let mut contents = Contents {
+        vote: meta_value(&meta, "vote")?,
+        purged: meta_value(&meta, "purged")?,
+        log: Vec::new(),
+        image: Image { head: meta_value(&meta, "head")?.unwrap_or_default(), rows: Vec::new() },
+    };
+    for item in tx.open_table(LOG).map_err(failed)?.iter().map_err(failed)? {
+        contents.log.push(postcard::from_bytes(item.map_err(failed)?.1.value())?);
+    }
+    for item in tx.open_table(ROWS).map_err(failed)?.iter().map_err(failed)? {
+        let (key, row) = item.map_err(failed)?;
+        contents.image.rows.push((key.value().into(), postcard::from_bytes(row.value())?));
+    }
+    Ok(contents)
+}
+
+fn meta_value<T: DeserializeOwned>(
+    meta: &impl ReadableTable<&'static str, &'static [u8]>,
+    name: &str,
+) -> Result<Option<T>, DiskError> {
+    Ok(meta
+        .get(name)
+        .map_err(failed)?
+        .map(|value| postcard::from_bytes(value.value()))
+        .transpose()?)
+}
+
+/// Makes all of the updates durable, or none.
+pub fn write(database: &Database, updates: Vec<Update>) -> Result<(), DiskError> {
+    let tx = database.begin_write().map_err(failed)?;
+    if put_meta_if_new(&tx)? {
+        tx.open_table(LOG).map_err(failed)?;
+        tx.open_table(ROWS).map_err(failed)?;
+    }
+    for update in updates {
+        stage(&tx, update)?;
+    }
+    tx.commit().map_err(failed)
+}
+
+fn put_meta_if_new(tx: &WriteTransaction) -> Result<bool, DiskError> {
+    let new = meta_value::<u32>(&tx.open_table(META).map_err(failed)?, "format")?.is_none();
+    if new {
+        put_meta(tx, "format", &FORMAT)?;
+    }
+    Ok(new)
+}
+
+fn put_meta(tx: &WriteTransaction, name: &str, value: &impl Serialize) -> Result<(), DiskError> {
+    tx.open_table(META)
+        .map_err(failed)?
+        .insert(name, &*postcard::to_stdvec(value)?)
+        .map_err(failed)?;
+    Ok(())
+}
+
+fn stage(tx: &WriteTransaction, update: Update) -> Result<(), DiskError> {
+    let log = || tx.open_table(LOG).map_err(failed);
+    match update {
+        Update::Vote(vote) => put_meta(tx, "vote", &vote),
+        Update::Append(entries) => {
+            let mut log = log()?;
+            for entry in entries {
+                log.insert(entry.log_id.index, &*postcard::to_stdvec(&entry)?).map_err(failed)?;
+            }
+            Ok(())
+        }
+        Update::TruncateFrom(index) => log()?.retain_in(index.., |_, _| false).map_err(failed),
+        Update::Purge(log_id) => {
+            log()?.retain_in(..=log_id.index, |_, _| false).map_err(failed)?;
+            put_meta(tx, "purged", &log_id)
+        }
+        Update::Checkpoint(head, changes) => {
+            let mut rows = tx.open_table(ROWS).map_err(failed)?;
+            for (key, row) in changes {
+                match row {
+                    Some(row) => {
+                        rows.insert(&*key, &*postcard::to_stdvec(&row)?).map_err(failed)?
+                    }
+                    None => rows.remove(&*key).map_err(failed)?,
+                };
+            }
+            put_meta(tx, "head", &head)
+        }
+        Update::Replace(Image { head, rows }) => {
+            tx.delete_table(ROWS).map_err(failed)?;
+            stage(
+                tx,
+                Update::Checkpoint(
+                    head,
+                    rows.into_iter().map(|(key, row)| (key, Some(row))).collect(),
+                ),
+            )
+        }
+    }
+}
+
+type Done = Box<dyn FnOnce(io::Result<()>) + Send>;
+
+/// The queue of updates.
+#[derive(Clone)]
+pub struct Disk(mpsc::Sender<(Update, Done)>);
+
+pub struct Writer {
+    database: Database,
+    queue: mpsc::Receiver<(Update, Done)>,
+}
+
+fn stopped() -> io::Error {
+    io::Error::other("the catalog's disk writer has stopped")
+}
+
+impl Disk {
+    pub fn new(database: Database) -> (Self, Writer) {
+        let (sender, queue) = mpsc::channel(QUEUED_MAX);
+        (Self(sender), Writer { database, queue })
+    }
+
+    /// Returns once queued, and calls `done` once durable.
+    pub async fn queue(
+        &self,
+        update: Update,
+        done: impl FnOnce(io::Result<()>) + Send + 'static,
+    ) -> io::Result<()> {
+        self.0.send((update, Box::new(done))).await.map_err(|_| stopped())
+    }
+
+    /// Returns once queued, with a future that is ready once durable.
+    pub async fn begin(
+        &self,
+        update: Update,
+    ) -> io::Result<impl Future<Output = io::Result<()>> + use<>> {
+        let (sender, receiver) = oneshot::channel();
+        self.queue(update, |result| drop(sender.send(result))).await?;
+        Ok(async { receiver.await.map_err(|_| stopped())? })
+    }
+
+    pub async fn write(&self, update: Update) -> io::Result<()> {
+        self.begin(update).await?.await
+    }
+}
+
+impl Writer {
+    /// Writes until `stop` or the first failure, then closes the file. A simulation has no other
+    /// threads to block, so it asks for `inline`.
+    pub async fn run(self, inline: bool, stop: CancellationToken) -> io::Result<()> {
+        let Self { mut database, mut queue } = self;
+        let mut batch = Vec::new();
+        while let Some(1..) =
+            stop.run_until_cancelled(queue.recv_many(&mut batch, QUEUED_MAX)).await
+        {
+            let (updates, waiting): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
+            let result;
+            (result, database) = blocking(inline, move || {
+                let started = std::time::Instant::now();
+                let result = write(&database, updates);
+                METRICS.sync_seconds.observe(started.elapsed().as_secs_f64());
+                (result, database)
+            })
+            .await?;
+            // On failure the callbacks are dropped, so nothing is confirmed.
+            result.map_err(io::Error::other)?;
+            waiting.into_iter().for_each(|done| done(Ok(())));
+        }
+        blocking(inline, move || drop(database)).await
+    }
+}
+
+async fn blocking<T: Send + 'static>(
+    inline: bool,
+    work: impl FnOnce() -> T + Send + 'static,
+) -> io::Result<T> {
+    if inline { Ok(work()) } else { Ok(tokio::task::spawn_blocking(work).await?) }
+}

@@ -1,0 +1,120 @@
+//! The database's file, with a reserve beside it for the day that the disk fills.
+//!
+//! Deleting data takes catalog writes, so a catalog that stopped on a full disk could never be
+//! helped. The reserve is given up a little at a time, and only when a write needs it, so that
+//! other writers on the disk cannot take it all. With the reserve spent, writes wait: to Raft the
+//! node is slow, not broken, and it carries on when space appears.
+
+use std::fs::{File, OpenOptions};
+use std::io;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::time::Duration;
+
+use redb::{BackendError, StorageBackend};
+use rustix::fs::{FallocateFlags, fallocate};
+use tokio_util::sync::CancellationToken;
+
+const RELEASE_BYTES: u64 = 256 << 10;
+const FULL_PAUSE: Duration = Duration::from_millis(200);
+
+#[derive(Debug)]
+pub struct Reserve {
+    file: File,
+    bytes_wanted: u64,
+    exhausted: AtomicBool,
+    stop: CancellationToken,
+}
+
+impl Reserve {
+    pub fn open(path: &Path, bytes_wanted: u64, stop: CancellationToken) -> io::Result<Self> {
+        let reserve =
+            Self { file: open(path)?, bytes_wanted, exhausted: AtomicBool::new(false), stop };
+        reserve.refill();
+        Ok(reserve)
+    }
+
+    /// Takes back what the disk can spare, and returns the reserve's size.
+    pub fn refill(&self) -> u64 {
+        let bytes = || self.file.metadata().map_or(0, |metadata| metadata.len());
+        if bytes() < self.bytes_wanted {
+            // Failing leaves it short, which the caller reports.
+            let _ = fallocate(&self.file, FallocateFlags::empty(), 0, self.bytes_wanted);
+        }
+        bytes()
+    }
+
+    /// Whether a write is waiting for space.
+    pub fn is_exhausted(&self) -> bool {
+        self.exhausted.load(Ordering::Relaxed)
+    }
+
+    fn spend_on(&self, mut write: impl FnMut() -> io::Result<()>) -> io::Result<()> {
+        loop {
+            match write() {
+                Err(error) if is_full(&error) && !self.stop.is_cancelled() => self.release()?,
+                result => {
+                    self.exhausted.store(false, Ordering::Relaxed);
+                    return result;
+                }
+            }
+        }
+    }
+
+    fn release(&self) -> io::Result<()> {
+        let bytes = self.file.metadata()?.len();
+        if bytes > 0 {
+            tracing::warn!(
+                bytes,
+                "the catalog's disk is full and it is living on its reserve; free some space"
+            );
+            return self.file.set_len(bytes.saturating_sub(RELEASE_BYTES));
+        }
+        if !self.exhausted.swap(true, Ordering::Relaxed) {
+            tracing::error!(
+                "the catalog's disk is full and its reserve is spent; this node waits for space"
+            );
+        }
+        std::thread::sleep(FULL_PAUSE);
+        Ok(())
+    }
+}
+
+fn is_full(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::StorageFull | io::ErrorKind::QuotaExceeded)
+}
+
+pub fn open(path: &Path) -> io::Result<File> {
+    OpenOptions::new().read(true).write(true).create(true).truncate(false).open(path)
+}
+
+#[derive(Debug)]
+pub struct DatabaseFile {
+    pub file: File,
+    pub reserve: Arc<Reserve>,
+}
+
+impl StorageBackend for DatabaseFile {
+    fn len(&self) -> Result<u64, BackendError> {
+        Ok(self.file.metadata()?.len())
+    }
+
+    fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+        Ok(self.file.read_exact_at(out, offset)?)
+    }
+
+    fn set_len(&self, len: u64) -> Result<(), BackendError> {
+        Ok(self.reserve.spend_on(|| self.file.set_len(len))?)
+    }
+
+    /// Never retried: after a failed sync the kernel may have dropped the writes.
+    fn sync_data(&self) -> Result<(), BackendError> {
+        Ok(self.file.sync_data()?)
+    }
+
+    fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+        Ok(self.reserve.spend_on(|| self.file.write_all_at(data, offset))?)
+    }
+}

@@ -1,0 +1,143 @@
+//! A catalog node's folder: creating a catalog in it, restoring one, and opening it.
+
+use std::fs::{self, File, TryLockError};
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, Instant, SystemTime};
+
+use redb::Database;
+use rpc::Peer;
+use tokio_util::sync::CancellationToken;
+
+use super::disk::{self, Contents, DiskError, Head, Image, Update};
+use super::file::{self, DatabaseFile, Reserve};
+use super::records::Fates;
+use super::types::{LogId, Membership, Vote, id_of};
+use crate::protocol::Row;
+use crate::{CatalogError, Dump, Restored};
+
+const DATABASE: &str = "catalog.redb";
+/// How long to wait for a process that is still exiting.
+const LOCK_WAIT: Duration = Duration::from_secs(10);
+
+#[derive(Debug, thiserror::Error)]
+pub enum StartError {
+    #[error("{0} already holds a catalog; move it away first if you mean to replace it")]
+    Exists(PathBuf),
+    #[error("another process is using the catalog in {0}; stop it first")]
+    InUse(PathBuf),
+    #[error("cannot use the catalog in {dir}: {cause}")]
+    Storage { dir: PathBuf, cause: String },
+    #[error(
+        "this machine's clock is behind the backup's last restore; set the clock and try again"
+    )]
+    ClockBehind,
+    #[error(transparent)]
+    Backup(#[from] CatalogError),
+}
+
+pub fn storage_error(dir: &Path, cause: impl ToString) -> StartError {
+    StartError::Storage { dir: dir.to_owned(), cause: cause.to_string() }
+}
+
+/// Creates a new site's catalog in `data_dir`, with `first` as its only voter.
+pub fn bootstrap(data_dir: &Path, first: Peer, records: Dump) -> Result<(), StartError> {
+    create(data_dir, first_updates(first, &records, 1, Fates::default()))
+}
+
+/// Creates a catalog in `data_dir` from a backup, with `first` as its only voter. Start it with
+/// only itself as a seed; the other catalog nodes then rejoin, whatever their folders hold.
+///
+/// `adjust` gets the records and a number above every counter that the lost catalog gave out.
+///
+/// That number is the time in microseconds, which no counter outruns. The new catalog's term and
+/// revision start from it too, so it overrules whatever is left of the old one, and transactions
+/// and mirrors that began there start again.
+pub fn restore(
+    data_dir: &Path,
+    first: Peer,
+    mut backup: Dump,
+    adjust: impl FnOnce(&mut Dump, u64) -> Result<(), CatalogError>,
+) -> Result<(), StartError> {
+    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
+    if now <= backup.revision() {
+        return Err(StartError::ClockBehind);
+    }
+    backup.put(Restored::KEY, &Restored { number_floor: now });
+    adjust(&mut backup, now)?;
+    create(data_dir, first_updates(first, &backup, now, Fates::forgotten_before(now)))
+}
+
+/// A checkpoint at term and revision `start`, as if all that came before had been purged.
+pub fn first_updates(first: Peer, records: &Dump, start: u64, fates: Fates) -> Vec<Update> {
+    let id = id_of(&first.name);
+    let vote = Vote::new(start, id);
+    let log_id = LogId::new(vote.leader_id, start);
+    let voters = openraft::Membership::new(
+        vec![[id].into()],
+        std::collections::BTreeMap::from([(id, first)]),
+    );
+    let membership = Membership::new(Some(log_id), voters.expect("the voter is among the nodes"));
+    let rows =
+        records.rows().map(|(key, value)| (key.into(), Row { version: start, value })).collect();
+    let image = Image { head: Head { applied: Some(log_id), membership, fates }, rows };
+    vec![Update::Vote(vote), Update::Replace(image), Update::Purge(log_id)]
+}
+
+/// One transaction, so a crash leaves either the whole catalog or none.
+fn create(dir: &Path, updates: Vec<Update>) -> Result<(), StartError> {
+    // Already stopped, so that a full disk is an error instead of a wait.
+    let stop = CancellationToken::new();
+    stop.cancel();
+    let (database, contents, _) = open(dir, 0, stop)?;
+    if contents.image.head.applied.is_some() || !contents.log.is_empty() {
+        return Err(StartError::Exists(dir.to_owned()));
+    }
+    disk::write(&database, updates).map_err(|error| storage_error(dir, error))
+}
+
+/// A damaged file is set aside and the node starts empty, which the recovery rule makes safe.
+pub fn open(
+    dir: &Path,
+    reserve_bytes: u64,
+    stop: CancellationToken,
+) -> Result<(Database, Contents, Arc<Reserve>), StartError> {
+    let io = |error: io::Error| storage_error(dir, error);
+    fs::create_dir_all(dir).map_err(io)?;
+    let reserve = Arc::new(Reserve::open(&dir.join("reserve"), reserve_bytes, stop).map_err(io)?);
+    let path = dir.join(DATABASE);
+    let attempt = || -> Result<Result<_, DiskError>, StartError> {
+        let file = file::open(&path).map_err(io)?;
+        lock(dir, &file)?;
+        for folder in dir.canonicalize().map_err(io)?.ancestors().take(2) {
+            File::open(folder).and_then(|folder| folder.sync_all()).map_err(io)?;
+        }
+        Ok(disk::open(DatabaseFile { file, reserve: reserve.clone() }))
+    };
+    let opened = match attempt()? {
+        Err(error) if error.is_damage() => {
+            let aside = path.with_extension("damaged");
+            tracing::error!(%error, ?aside, "the catalog's file is damaged; setting it aside to copy from the others");
+            fs::rename(&path, aside).map_err(io)?;
+            attempt()?
+        }
+        opened => opened,
+    };
+    let (database, contents) = opened.map_err(|error| storage_error(dir, error))?;
+    Ok((database, contents, reserve))
+}
+
+fn lock(dir: &Path, file: &File) -> Result<(), StartError> {
+    let deadline = Instant::now() + LOCK_WAIT;
+    loop {
+        match file.try_lock() {
+            Ok(()) => return Ok(()),
+            Err(TryLockError::Error(error)) => return Err(storage_error(dir, error)),
+            Err(TryLockError::WouldBlock) if Instant::now() > deadline => {
+                return Err(StartError::InUse(dir.to_owned()));
+            }
+            Err(TryLockError::WouldBlock) => std::thread::sleep(LOCK_WAIT / 500),
+        }
+    }
+}

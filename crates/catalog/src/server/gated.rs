@@ -1,0 +1,196 @@
+//! The receiving side of Raft's messages, and the poll that opens the gate.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rpc::{Method, Peer, Router};
+use serde::{Deserialize, Serialize};
+use tokio::time::{Instant, sleep};
+
+use super::machine::snapshot_of;
+use super::peers::{Append, CONTROL_LANE, Canvass, HandOver, Piece};
+use super::recovery::{Gate, Refusal, Report, Standing, Verdict};
+use super::types::{Id, Vote, ballot_of, id_of, position_of};
+use super::{Voter, handle};
+
+const POLL_TIMEOUT: Duration = Duration::from_secs(1);
+const POLL_PAUSE: Duration = Duration::from_millis(50);
+const POLL_PAUSE_MAX: Duration = Duration::from_millis(400);
+/// Naming a live leader as absent costs an election, so the first polls wait for everyone.
+const NAME_ABSENT_AFTER: Duration = Duration::from_millis(250);
+const WARN_PERIOD: Duration = Duration::from_secs(10);
+
+#[derive(Serialize, Deserialize)]
+struct Poll {
+    absent: BTreeSet<Id>,
+}
+
+impl Method for Poll {
+    const NAME: &'static str = "catalog.poll.v1";
+    /// With the addresses of the nodes that the report's log names. `None` while stopping.
+    type Reply = Option<(Report, Vec<Peer>)>;
+}
+
+pub fn serve(voter: &Arc<Voter>, router: &Router) {
+    handle(voter, router, |voter, _, Poll { absent }| async move {
+        voter.gate.lock().doubt(voter.id, &absent);
+        let (standing, peers) = voter.standing().await?;
+        Some((voter.gate.lock().report(standing), peers))
+    });
+    handle(voter, router, |voter, _, Append { from, request }| async move {
+        let ballot = ballot_of(&request.vote);
+        voter
+            .gated(&from, |gate| gate.admit_leader(ballot), voter.raft.append_entries(request))
+            .await
+            .map(Into::into)
+    });
+    handle(voter, router, |voter, _, Canvass { from, trial, request }| async move {
+        let (ballot, log) = (ballot_of(&request.vote), position_of(request.last_log_id.as_ref()));
+        let answer = async {
+            if trial { voter.raft.pre_vote(request).await } else { voter.raft.vote(request).await }
+        };
+        voter.gated(&from, |gate| gate.admit_candidate(ballot, log), answer).await
+    });
+    handle(voter, router, |voter, _, piece: Piece| async move {
+        let (from, ballot) = (piece.from.clone(), ballot_of(&piece.vote));
+        voter.gated(&from, |gate| gate.admit_leader(ballot), voter.receive(piece)).await
+    });
+    handle(voter, router, |voter, _, HandOver(request)| async move {
+        voter.gate.lock().admit_leader(ballot_of(request.from_leader()))?;
+        voter.raft.handle_transfer_leader(request).await.map_err(|_| Refusal::Abstaining)
+    });
+}
+
+impl Voter {
+    /// Lets Raft handle a message if the gate admits it, and answers if it still does afterwards.
+    async fn gated<T, E>(
+        &self,
+        from: &Peer,
+        admit: impl Fn(&Gate) -> Result<(), Refusal>,
+        handling: impl Future<Output = Result<T, E>>,
+    ) -> Result<T, Refusal> {
+        let admit = || admit(&self.gate.lock());
+        match admit() {
+            Err(Refusal::Doubted(ticket)) => {
+                if let Some((report, _)) = self.ask(from, BTreeSet::new()).await {
+                    self.gate.lock().resolve(id_of(&from.name), ticket, report.standing.vote);
+                }
+            }
+            // This node's seeds may all be gone, so the sender is someone to poll.
+            Err(Refusal::Abstaining) => {
+                drop(self.known.lock().insert(id_of(&from.name), from.clone()))
+            }
+            _ => {}
+        }
+        admit()?;
+        let reply = handling.await.map_err(|_| Refusal::Abstaining)?;
+        admit().map(|()| reply)
+    }
+
+    /// Fails on a piece out of turn, and the leader then starts again.
+    async fn receive(&self, piece: Piece) -> Result<Option<Vote>, ()> {
+        let whole = {
+            let (checksum, bytes) = &mut *self.incoming.lock();
+            if piece.offset == 0 {
+                (*checksum, *bytes) = (piece.checksum, Vec::new());
+            }
+            if (*checksum, bytes.len() as u64) != (piece.checksum, piece.offset) {
+                return Err(());
+            }
+            bytes.extend_from_slice(&piece.bytes);
+            if !piece.last {
+                return Ok(None);
+            }
+            std::mem::take(bytes)
+        };
+        if xxhash_rust::xxh3::xxh3_64(&whole) != piece.checksum {
+            return Err(());
+        }
+        let snapshot = snapshot_of(postcard::from_bytes(&whole).map_err(drop)?);
+        Ok(Some(self.raft.install_full_snapshot(piece.vote, snapshot).await.map_err(drop)?.vote))
+    }
+
+    pub(super) async fn standing(&self) -> Option<(Standing, Vec<Peer>)> {
+        let read = self.raft.with_raft_state(|state| {
+            let membership = state.membership_state.effective().membership();
+            let standing = Standing {
+                vote: ballot_of(state.vote_ref()),
+                log: position_of(state.log_ids.last()),
+                voters: membership
+                    .get_joint_config()
+                    .iter()
+                    .filter(|set| !set.is_empty())
+                    .cloned()
+                    .collect(),
+            };
+            (standing, membership.nodes().map(|(_, peer)| peer.clone()).collect())
+        });
+        read.await.ok()
+    }
+
+    async fn ask(&self, peer: &Peer, absent: BTreeSet<Id>) -> Option<(Report, Vec<Peer>)> {
+        self.endpoint.call_on(CONTROL_LANE, peer, &Poll { absent }, POLL_TIMEOUT).await.ok()?
+    }
+
+    /// Polls until the gate opens.
+    pub(super) async fn recover(&self) {
+        let started = Instant::now();
+        let (mut pause, mut warn_at) = (POLL_PAUSE, started + WARN_PERIOD);
+        loop {
+            match self.poll(BTreeSet::new()).await {
+                Verdict::Open => return,
+                Verdict::Name(absent) if started.elapsed() >= NAME_ABSENT_AFTER => {
+                    if self.poll(absent).await == Verdict::Open {
+                        return;
+                    }
+                }
+                Verdict::Name(_) | Verdict::Wait => {}
+            }
+            if Instant::now() > warn_at {
+                warn_at += WARN_PERIOD;
+                let asked: Vec<Peer> = self.known.lock().values().cloned().collect();
+                tracing::warn!(
+                    ?asked,
+                    "this catalog node abstains until enough other voters answer; \
+                     start them, or restore the catalog from a backup if they are lost"
+                );
+            }
+            sleep(pause).await;
+            pause = (pause + POLL_PAUSE).min(POLL_PAUSE_MAX);
+        }
+    }
+
+    /// Asks every node known, and every node that they name, until the gate opens or all have
+    /// answered or timed out.
+    async fn poll(&self, absent: BTreeSet<Id>) -> Verdict {
+        let Some((own, mut heard_of)) = self.standing().await else { return Verdict::Wait };
+        heard_of.extend(self.seeds.iter().chain(self.known.lock().values()).cloned());
+        let seeds = self.seeds.iter().map(|peer| id_of(&peer.name)).collect();
+        let (mut asked, mut reports) = (BTreeSet::new(), BTreeMap::new());
+        let mut replies = FuturesUnordered::new();
+        loop {
+            let verdict = self.gate.lock().judge(self.id, &own, &seeds, &absent, &reports);
+            if verdict == Verdict::Open {
+                return verdict;
+            }
+            for peer in heard_of.drain(..) {
+                let (id, absent) = (id_of(&peer.name), absent.clone());
+                if id != self.id && !absent.contains(&id) && asked.insert(peer.clone()) {
+                    self.known.lock().entry(id).or_insert_with(|| peer.clone());
+                    replies.push(async move { (id, self.ask(&peer, absent).await) });
+                }
+            }
+            match replies.next().await {
+                Some((id, Some((report, peers)))) => {
+                    reports.insert(id, report);
+                    heard_of = peers;
+                }
+                Some((_, None)) => {}
+                None => return verdict,
+            }
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! The leader's background work: noticing who is down, and choosing the voters.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use format::Name;
+use openraft::async_runtime::watch::WatchReceiver;
+use openraft::{ChangeMembers, Instant as _};
+use tokio::time::{sleep, timeout};
+
+use super::Voter;
+use super::presence::TICK;
+use super::roster::{Candidate, Health, Roster, Step};
+use super::types::id_of;
+use crate::protocol::NotLeader;
+use crate::record::{decode, path};
+use crate::{Node, NodeState, Role};
+
+/// A member this close to the leader, in entries and in time, can vote without delaying commits.
+const LAG_ENTRIES_MAX: u64 = 256;
+const LAG_TIME_MAX: Duration = Duration::from_secs(1);
+const STEP_TIMEOUT: Duration = Duration::from_secs(10);
+/// How soon to look again while the voters are changing.
+const STEP_PAUSE: Duration = Duration::from_millis(20);
+
+/// The node table, decoded again only when it changes.
+#[derive(Default)]
+struct Nodes {
+    by_name: BTreeMap<Name, Node>,
+    /// False if a record could not be read, and so might be a voter's.
+    complete: bool,
+    stamp: Option<(usize, u64)>,
+}
+
+impl Nodes {
+    fn refresh(&mut self, voter: &Voter) -> bool {
+        let (prefix, state) = (path::<Node>(""), voter.machine.state.lock());
+        let rows = || state.records.under(&prefix);
+        let stamp = (rows().count(), rows().map(|(_, row)| row.version).max().unwrap_or(0));
+        let changed = self.stamp.replace(stamp) != Some(stamp);
+        if changed {
+            let nodes = rows().filter_map(|(key, row)| decode::<Node>(key, &row.value).ok());
+            self.by_name = nodes.map(|node| (node.name.clone(), node)).collect();
+            self.complete = self.by_name.len() == stamp.0;
+        }
+        changed
+    }
+}
+
+impl Voter {
+    /// Does the leader's work whenever this node leads.
+    pub(super) async fn lead(self: &Arc<Self>) {
+        let mut leader = self.leader.subscribe();
+        loop {
+            leader.mark_unchanged();
+            if let Ok(ballot) = self.leading() {
+                tracing::info!(term = ballot.term, "leading the catalog");
+                tokio::select! {
+                    biased;
+                    () = self.deposed(ballot) => {}
+                    _ = self.take_attendance() => {}
+                    _ = self.choose_voters() => {}
+                }
+            }
+            let _ = leader.changed().await;
+        }
+    }
+
+    async fn take_attendance(self: &Arc<Self>) -> Result<(), NotLeader> {
+        let mut nodes = Nodes::default();
+        loop {
+            if nodes.refresh(self) {
+                self.attend(|all| nodes.by_name.keys().for_each(|name| all.expect(name)))?;
+            }
+            for node in
+                self.attend(|all| all.tick())?.iter().filter_map(|name| nodes.by_name.get(name))
+            {
+                let (voter, peer) = (self.clone(), node.peer());
+                tokio::spawn(async move {
+                    if let Ok(Err(_)) = timeout(TICK, voter.endpoint.connect(&peer)).await {
+                        let _ = voter.attend(|all| all.lost(&peer.name, None));
+                    }
+                });
+            }
+            sleep(TICK).await;
+        }
+    }
+
+    async fn choose_voters(&self) -> Result<(), NotLeader> {
+        // The node table may be far behind the log until this leader's first entry is applied.
+        while self.raft.ensure_linearizable(openraft::ReadPolicy::ReadIndex).await.is_err() {
+            sleep(TICK).await;
+        }
+        let mut nodes = Nodes::default();
+        loop {
+            nodes.refresh(self);
+            let (roster, unfinished) = self.roster(&nodes)?;
+            let mut pause =
+                if roster.members.len() > roster.voters.len() { STEP_PAUSE } else { TICK };
+            if let Some(step) = unfinished
+                .map(Step::SetVoters)
+                .or_else(|| roster.next_step().filter(|_| nodes.complete))
+            {
+                pause = if self.take(step).await { Duration::ZERO } else { TICK };
+            } else if self.is_out_of_space()
+                && let Some(&heir) =
+                    roster.voters.intersection(&roster.caught_up).find(|&&id| id != self.id)
+            {
+                let _ = self.raft.trigger().transfer_leader(heir).await;
+            }
+            sleep(pause).await;
+        }
+    }
+
+    /// Also returns the voters that an earlier leader was changing to, if it did not finish.
+    fn roster(&self, nodes: &Nodes) -> Result<(Roster, Option<BTreeSet<u64>>), NotLeader> {
+        let eligible = nodes
+            .by_name
+            .values()
+            .filter(|node| node.has(Role::Catalog) && node.state != NodeState::Draining);
+        let candidates = self.attend(|all| {
+            let candidate = |node: &Node| {
+                let health = match node.state {
+                    NodeState::Maintenance => Health::Away,
+                    _ if node.name == self.me.name || all.is_up(&node.name) => Health::Up,
+                    _ if all.silence(&node.name) < self.options.replace_after => Health::Away,
+                    _ => Health::Dead,
+                };
+                (
+                    id_of(&node.name),
+                    Candidate { peer: node.peer(), rack: node.rack.clone(), health },
+                )
+            };
+            eligible.map(candidate).collect()
+        })?;
+        let metrics = self.raft.metrics().borrow_watched().clone();
+        let membership = metrics.membership_config.membership();
+        let caught_up = |id: &u64| {
+            let matched = metrics.replication.as_ref()?.get(id)?.as_ref()?.index;
+            let answered = metrics.heartbeat.as_ref()?.get(id)?.as_ref()?.elapsed();
+            Some(
+                matched + LAG_ENTRIES_MAX >= metrics.last_applied?.index && answered < LAG_TIME_MAX,
+            )
+        };
+        let members: BTreeMap<_, _> =
+            membership.nodes().map(|(id, peer)| (*id, peer.clone())).collect();
+        let caught_up = members
+            .keys()
+            .copied()
+            .filter(|id| *id == self.id || caught_up(id) == Some(true))
+            .collect();
+        let roster =
+            Roster { voters: membership.voter_ids().collect(), members, caught_up, candidates };
+        Ok((roster, membership.get_joint_config().get(1).cloned()))
+    }
+
+    async fn take(&self, step: Step) -> bool {
+        tracing::info!(?step, "changing the catalog's members");
+        let change = match step {
+            Step::SetNode(id, peer) => ChangeMembers::SetNodes([(id, peer)].into()),
+            Step::DropLearner(id) => ChangeMembers::RemoveNodes([id].into()),
+            Step::SetVoters(voters) => ChangeMembers::ReplaceAllVoters(voters),
+        };
+        let result = timeout(STEP_TIMEOUT, self.raft.change_membership(change, false)).await;
+        if let Ok(Err(error)) = &result {
+            tracing::info!(%error, "the catalog's members did not change; will try again");
+        }
+        matches!(result, Ok(Ok(_)))
+    }
+}

@@ -1,0 +1,210 @@
+//! Answers clients.
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use openraft::ReadPolicy;
+use openraft::async_runtime::watch::WatchReceiver;
+use rpc::{Call, Router};
+use tokio::time::{sleep, timeout};
+
+use super::metrics::METRICS;
+use super::presence::Attendance;
+use super::types::{ballot_of, voters_of};
+use super::{Voter, handle};
+use crate::protocol::{
+    Ballot, Commit, Delta, Expired, FIND_WAIT, Find, Heartbeat, LONG_POLL, NotLeader, Outcome,
+    Page, Presence, PresenceDelta, Read, Sighting, Voters, Watch,
+};
+
+/// News for more polls than this is held for [`COALESCE`], so that a burst costs each one reply.
+const CROWD: usize = 32;
+const COALESCE: Duration = Duration::from_millis(50);
+/// A leader that cannot commit for this long gives up on the answer, and frees the request's slot.
+const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
+
+pub fn serve(voter: &Arc<Voter>, router: &Router) {
+    handle(voter, router, |voter, _, request| async move { voter.find(request).await });
+    handle(voter, router, |voter, _, request| async move { voter.read(request).await });
+    handle(voter, router, |voter, _, request| async move { voter.commit(request).await });
+    handle(voter, router, |voter, call, request| async move { voter.watch(&call, request).await });
+    handle(voter, router, |voter, call, request| async move { voter.heartbeat(call, request) });
+    handle(
+        voter,
+        router,
+        |voter, call, request| async move { voter.presence(&call, request).await },
+    );
+}
+
+impl Voter {
+    /// This node's ballot, if it believes that it leads. Reads and writes check for themselves.
+    pub(super) fn leading(&self) -> Result<Ballot, NotLeader> {
+        let leader = self.leader.borrow();
+        leader
+            .as_ref()
+            .map(|leader| leader.ballot)
+            .filter(|ballot| ballot.candidate == self.id)
+            .ok_or(NotLeader)
+    }
+
+    pub(super) async fn deposed(&self, ballot: Ballot) {
+        let mut leader = self.leader.subscribe();
+        let _ = leader
+            .wait_for(|leader| leader.as_ref().is_none_or(|leader| leader.ballot != ballot))
+            .await;
+    }
+
+    /// Waits for `news`, or for as long as a poll may stay open.
+    async fn long_poll(
+        &self,
+        call: &Call,
+        ballot: Ballot,
+        news: impl Future,
+    ) -> Result<(), NotLeader> {
+        tokio::select! {
+            biased;
+            () = self.deposed(ballot) => Err(NotLeader),
+            () = call.closed.cancelled() => Err(NotLeader),
+            _ = timeout(LONG_POLL, news) => Ok(()),
+        }
+    }
+
+    async fn find(&self, Find { known }: Find) -> Sighting {
+        let mut leader = self.leader.subscribe();
+        let news = leader.wait_for(|leader| {
+            leader.as_ref().is_some_and(|leader| {
+                Some(leader.ballot) > known || leader.ballot.candidate == self.id
+            })
+        });
+        drop(timeout(FIND_WAIT, news).await);
+        let voters = voters_of(&self.raft.server_metrics().borrow_watched().membership_config);
+        Sighting { leader: leader.borrow().clone(), voters }
+    }
+
+    /// Leadership is confirmed by a round of heartbeats, never by a lease and its clock. Applied
+    /// state is committed on any node, so a read at a given revision needs no confirming.
+    async fn read(&self, Read { at, query }: Read) -> Result<Result<Page, Expired>, NotLeader> {
+        METRICS.reads.inc();
+        if at.is_none() {
+            self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(|_| NotLeader)?;
+        }
+        let records = &self.machine.state.lock().records;
+        let revision = at.unwrap_or(records.revision());
+        if revision > records.revision() {
+            Err(NotLeader)
+        } else {
+            Ok(records.read(revision, &query))
+        }
+    }
+
+    async fn commit(&self, commit: Commit) -> Result<Option<(Outcome, u64)>, NotLeader> {
+        let ballot = self.leading()?;
+        let _slot = self.commit_slots.acquire().await.map_err(|_| NotLeader)?;
+        // Without a recent quorum the entry would only wait in the log, and leave its fate unknown.
+        self.raft.ensure_linearizable(ReadPolicy::LeaseRead).await.map_err(|_| NotLeader)?;
+        let started = tokio::time::Instant::now();
+        let written = tokio::select! {
+            biased;
+            written = timeout(COMMIT_TIMEOUT, self.raft.client_write(commit)) => written,
+            () = self.deposed(ballot) => return Ok(None),
+        };
+        // Raft's errors do not say whether the entry was logged first, so none counts as a refusal.
+        let Ok(Ok(written)) = written else { return Ok(None) };
+        METRICS.commit_seconds.observe(started.elapsed().as_secs_f64());
+        if written.data != Outcome::Applied {
+            METRICS.conflicts.inc();
+        }
+        Ok(Some((written.data, written.log_id.index)))
+    }
+
+    async fn watch(
+        &self,
+        call: &Call,
+        Watch { prefix, after }: Watch,
+    ) -> Result<Result<Delta, Expired>, NotLeader> {
+        let ballot = self.leading()?;
+        let (mut changed, others, quiet_through) = {
+            let mut state = self.machine.state.lock();
+            if after > state.records.revision() {
+                return Err(NotLeader);
+            }
+            match state.records.delta(after, &prefix) {
+                Ok(delta) if delta.changes.is_empty() => {}
+                news => return Ok(news),
+            }
+            let (changed, others) = state.watchers.watch(&prefix);
+            (changed, others, state.records.revision())
+        };
+        self.long_poll(call, ballot, changed.changed()).await?;
+        if others >= CROWD {
+            sleep(COALESCE).await;
+        }
+        METRICS.poll_replies.inc();
+        let records = &self.machine.state.lock().records;
+        // A quiet prefix needs no history, however busy the rest has been.
+        let after = if changed.has_changed().is_ok() { records.revision() } else { quiet_through };
+        Ok(records.delta(after, &prefix))
+    }
+
+    /// Changes the attendance of this node's present time as leader, and wakes its polls.
+    pub(super) fn attend<T>(
+        &self,
+        change: impl FnOnce(&mut Attendance) -> T,
+    ) -> Result<T, NotLeader> {
+        let mut attendance = self.attendance.lock();
+        let ballot = self.leading()?;
+        if attendance.ballot != ballot {
+            *attendance = Attendance::new(ballot);
+        }
+        let result = change(&mut attendance);
+        self.presence
+            .send_if_modified(|cursor| std::mem::replace(cursor, attendance.cursor()) != *cursor);
+        Ok(result)
+    }
+
+    fn heartbeat(
+        self: Arc<Self>,
+        call: Call,
+        beat: Heartbeat,
+    ) -> Result<Option<Voters>, NotLeader> {
+        METRICS.heartbeats.inc();
+        let (first, ballot) =
+            self.attend(|all| (all.beat(beat.name.clone(), call.connection), all.ballot))?;
+        let voters = {
+            let metrics = self.raft.server_metrics();
+            let metrics = metrics.borrow_watched();
+            if ballot_of(&metrics.vote) != ballot {
+                return Err(NotLeader);
+            }
+            voters_of(&metrics.membership_config)
+        };
+        if first {
+            tokio::spawn(async move {
+                tokio::select! {
+                    biased;
+                    () = self.deposed(ballot) => {}
+                    () = call.closed.cancelled() => { let _ = self.attend(|all| all.lost(&beat.name, Some(call.connection))); }
+                }
+            });
+        }
+        Ok((voters.revision != beat.voters_revision).then_some(voters))
+    }
+
+    async fn presence(&self, call: &Call, cursor: Presence) -> Result<PresenceDelta, NotLeader> {
+        let ballot = self.attend(|all| all.ballot)?;
+        if ballot < cursor.ballot {
+            return Err(NotLeader);
+        }
+        let mut latest = self.presence.subscribe();
+        let crowded = self.presence.receiver_count() > CROWD;
+        self.long_poll(call, ballot, async {
+            drop(latest.wait_for(|latest| *latest != cursor).await)
+        })
+        .await?;
+        if crowded {
+            sleep(COALESCE).await;
+        }
+        METRICS.poll_replies.inc();
+        self.attend(|all| all.since(cursor))
+    }
+}

@@ -1,0 +1,159 @@
+//! Every catalog node's background work.
+
+use std::time::Duration;
+
+use openraft::async_runtime::watch::WatchReceiver;
+use openraft::raft::TransferLeaderRequest;
+use tokio::time::{sleep, timeout};
+
+use super::Voter;
+use super::metrics::METRICS;
+use super::peers::CONTROL_LANE;
+use super::types::{Vote, ballot_of, position_of};
+use crate::protocol::Leader;
+
+const PERIOD: Duration = Duration::from_secs(1);
+/// Past this the log is checkpointed and purged, however few its entries.
+const LOG_BYTES_MAX: usize = 16 << 20;
+/// A node that is behind, with no leader to catch it up, polls again this often.
+const POLL_AGAIN_AFTER: Duration = Duration::from_secs(3);
+/// A refused connection takes one round trip. Anything slower is left to the election timeout.
+const REFUSAL_TIME_MAX: Duration = Duration::from_millis(200);
+/// The gap between followers' campaigns after the leader's death, so that they do not collide.
+const STAGGER: Duration = Duration::from_millis(100);
+
+impl Voter {
+    /// Publishes who leads. Returns when Raft stops.
+    pub(super) async fn track_leader(&self) {
+        let mut metrics = self.raft.server_metrics();
+        loop {
+            let seen = {
+                let metrics = metrics.borrow_watched();
+                let peer =
+                    metrics.current_leader.and_then(|id| metrics.membership_config.get_node(&id));
+                // A leader that has voted itself out is no longer among the members.
+                let peer = peer.or(metrics.state.is_leader().then_some(&self.me));
+                let peer =
+                    peer.filter(|peer| peer.name != self.me.name || metrics.state.is_leader());
+                peer.map(|peer| Leader { ballot: ballot_of(&metrics.vote), peer: peer.clone() })
+            };
+            if *self.leader.borrow() != seen {
+                METRICS.leader_changes.inc_by(seen.is_some().into());
+                self.leader.send_replace(seen);
+            }
+            if metrics.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
+    /// Opens the gate, and lets Raft campaign once this node's log is as good as the poll's best.
+    /// The gate cannot do that alone: a log that names one voter wins without sending anything.
+    pub(super) async fn rejoin(&self) {
+        self.recover().await;
+        let mut metrics = self.raft.data_metrics();
+        while !self
+            .gate
+            .lock()
+            .is_caught_up(position_of(metrics.borrow_watched().last_log.as_ref()))
+        {
+            // A spare stays here, asleep, until a leader wants it.
+            let _ = metrics.changed().await;
+        }
+        tracing::info!("caught up with the catalog");
+        self.raft.runtime_config().elect(true);
+    }
+
+    /// Lets go of a best log that died with its node. See [`super::recovery::Gate::judge`].
+    pub(super) async fn poll_while_stranded(&self) {
+        let mut before = None;
+        loop {
+            sleep(POLL_AGAIN_AFTER).await;
+            let Some((standing, _)) = self.standing().await else { return };
+            let stuck = before.replace(standing.log) == Some(standing.log);
+            let behind = {
+                let gate = self.gate.lock();
+                gate.is_open() && !gate.is_caught_up(standing.log) && gate.is_voter()
+            };
+            if stuck && behind {
+                self.recover().await;
+                if self.gate.lock().is_caught_up(standing.log) {
+                    self.raft.runtime_config().elect(true);
+                }
+            }
+        }
+    }
+
+    /// Campaigns at once when the leader's process dies, rather than after the election timeout.
+    /// A mistake costs nothing: voters that still hear the leader refuse the pre-vote.
+    pub(super) async fn watch_leader(&self) {
+        let mut leaders = self.leader.subscribe();
+        loop {
+            let leader = leaders.borrow_and_update().clone();
+            let succeed = async {
+                let Some(leader) = leader.filter(|leader| leader.peer.name != self.me.name) else {
+                    return std::future::pending().await;
+                };
+                loop {
+                    let connect = || self.endpoint.pooled(CONTROL_LANE, &leader.peer);
+                    if let Ok(connection) = connect().await {
+                        connection.closed().await;
+                        sleep(STAGGER / 10).await;
+                        if let Ok(Err(_)) = timeout(REFUSAL_TIME_MAX, connect()).await {
+                            self.succeed(&leader).await;
+                        }
+                    }
+                    sleep(PERIOD).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                _ = leaders.changed() => {}
+                () = succeed => {}
+            }
+        }
+    }
+
+    async fn succeed(&self, dead: &Leader) {
+        // A hand-over from the leader to itself only ends its lease, on which no read relies.
+        let vote = Vote::new_committed(dead.ballot.term, dead.ballot.candidate);
+        let _ = self
+            .raft
+            .handle_transfer_leader(TransferLeaderRequest::new(vote, dead.ballot.candidate, None))
+            .await;
+        let rank =
+            self.raft.voter_ids().filter(|&id| id < self.id && id != dead.ballot.candidate).count();
+        sleep(STAGGER / 10 + STAGGER * rank as u32).await;
+        let Some((standing, _)) = self.standing().await else { return };
+        if standing.vote == dead.ballot && self.gate.lock().is_caught_up(standing.log) {
+            let _ = self.raft.trigger().elect(true).await;
+        }
+    }
+
+    pub(super) async fn tidy(&self) {
+        loop {
+            sleep(PERIOD).await;
+            let raft = self.raft.data_metrics().borrow_watched().clone();
+            if self.log.bytes() > LOG_BYTES_MAX {
+                let _ =
+                    self.raft.trigger().purge_log(position_of(raft.snapshot.as_ref()).index).await;
+                let _ = self.raft.trigger().snapshot().await;
+            }
+            if let Some(reserve) = &self.reserve {
+                METRICS.reserve_bytes.set(reserve.refill() as i64);
+            }
+            METRICS.leading.set(self.leading().is_ok().into());
+            METRICS.nodes_up.set(self.attend(|all| all.up()).unwrap_or(0) as i64);
+            METRICS.voters.set(self.raft.voter_ids().count() as i64);
+            METRICS.abstaining.set((!self.gate.lock().is_open()).into());
+            let mut state = self.machine.state.lock();
+            METRICS.polls.set((state.watchers.tidy() + self.presence.receiver_count()) as i64);
+            METRICS.records.set(state.records.rows().len() as i64);
+            METRICS.record_bytes.set(state.records.bytes() as i64);
+        }
+    }
+
+    pub(super) fn is_out_of_space(&self) -> bool {
+        self.reserve.as_ref().is_some_and(|reserve| reserve.is_exhausted())
+    }
+}

@@ -1,0 +1,46 @@
+use catalog::testing::Cluster;
+use catalog::{Catalog, CatalogError, Dump, StartError, restore};
+
+use crate::{Count, Text, soon};
+
+async fn fence(catalog: &Catalog) -> u64 {
+    let next = catalog.transact(|tx| async move {
+        let next =
+            tx.next_number(tx.get::<Count>("fence").await?.map_or(0, |count| count.0)).await?;
+        tx.put("fence", &Count(next));
+        Ok::<_, CatalogError>(next)
+    });
+    next.await.unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_overrules_old_disks_and_never_repeats_a_number() {
+    let mut cluster = Cluster::start(3).await;
+    let catalog = cluster.catalog();
+    catalog.put("kept", &Text("é\n\"".into())).await.unwrap();
+    assert_eq!(fence(&catalog).await, 1);
+    let file = serde_json::to_string(&catalog.backup().await.unwrap()).unwrap();
+    let backup = || serde_json::from_str::<Dump>(&file).unwrap();
+
+    for _ in 0..2 {
+        catalog.put("lost", &Text("after the backup".into())).await.unwrap();
+        let mut mirror = catalog.mirror::<Text>("").await;
+        let (last_fence, last_tick) = (fence(&catalog).await, catalog.tick().await.unwrap());
+        for node in 0..3 {
+            cluster.stop(node).await;
+        }
+        let refused = restore(&cluster.data_dir(1), cluster.peer(1), backup(), |_, _| Ok(()));
+        assert!(matches!(refused, Err(StartError::Exists(_))));
+
+        cluster.wipe(1).await;
+        restore(&cluster.data_dir(1), cluster.peer(1), backup(), |_, _| Ok(())).unwrap();
+        for node in [1, 0, 2] {
+            cluster.restart(node).await;
+        }
+        assert_eq!(catalog.list("").await.unwrap(), [("kept".into(), Text("é\n\"".into()))]);
+        assert!(fence(&catalog).await > last_fence);
+        assert!(catalog.tick().await.unwrap() > last_tick);
+        soon(mirror.wait_for(|copy| copy.keys().eq(["kept"]))).await.unwrap();
+        cluster.wait_for_voters(&[0, 1, 2]).await;
+    }
+}

@@ -1,0 +1,130 @@
+use std::fs;
+use std::path::Path;
+use std::time::Duration;
+
+use catalog::Node;
+use catalog::testing::Cluster;
+
+use crate::{Count, increment};
+
+fn database(cluster: &Cluster, node: usize) -> impl AsRef<Path> + use<> {
+    cluster.data_dir(node).join("catalog.redb")
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn each_leader_in_turn_is_wiped() {
+    let mut cluster = Cluster::start(3).await;
+    for round in 1..=4 {
+        assert_eq!(increment(&cluster.catalog(), "n").await, Ok(round));
+        let leader = cluster.leader().await;
+        cluster.wipe(leader).await;
+        cluster.restart(leader).await;
+    }
+    assert_eq!(cluster.catalog().get("n").await, Ok(Some(Count(4))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wiped_voter_and_a_lagging_one_do_not_forget_a_commit() {
+    let mut cluster = Cluster::start(3).await;
+    let catalog = cluster.catalog();
+    let leader = cluster.leader().await;
+    let (lagging, wiped) = ((leader + 1) % 3, (leader + 2) % 3);
+    cluster.stop(lagging).await;
+    assert_eq!(increment(&catalog, "n").await, Ok(1));
+    cluster.stop(leader).await;
+    cluster.wipe(wiped).await;
+    cluster.restart(wiped).await;
+    cluster.restart(lagging).await;
+
+    let answer = tokio::time::timeout(Duration::from_secs(4), catalog.get::<Count>("n")).await;
+    assert!(answer.is_err(), "a majority that lacks the commit answered {answer:?}");
+    cluster.restart(leader).await;
+    assert_eq!(increment(&catalog, "n").await, Ok(2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_first_node_rolled_back_to_when_it_was_alone_does_not_lead_alone() {
+    let mut cluster = Cluster::start(1).await;
+    let catalog = cluster.catalog();
+    let old = fs::read(database(&cluster, 0)).unwrap();
+    cluster.add().await;
+    cluster.add().await;
+    cluster.wait_for_voters(&[0, 1, 2]).await;
+    assert_eq!(increment(&catalog, "n").await, Ok(1));
+    for node in 0..3 {
+        cluster.stop(node).await;
+    }
+    fs::write(database(&cluster, 0), old).unwrap();
+    cluster.restart(0).await;
+
+    let fresh = catalog::Catalog::connect(cluster.endpoint("fresh"), cluster.seeds());
+    let answer = tokio::time::timeout(Duration::from_secs(3), fresh.get::<Count>("n")).await;
+    assert!(answer.is_err(), "the old disk answered {answer:?}");
+    cluster.restart(1).await;
+    cluster.restart(2).await;
+    assert_eq!(increment(&fresh, "n").await, Ok(2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_site_restarts_with_one_voter_gone_and_another_damaged() {
+    let mut cluster = Cluster::start(5).await;
+    let catalog = cluster.catalog();
+    assert_eq!(increment(&catalog, "n").await, Ok(1));
+    let leader = cluster.leader().await;
+    for node in 0..5 {
+        cluster.stop(node).await;
+    }
+    let damaged = (leader + 1) % 5;
+    let mut bytes = fs::read(database(&cluster, damaged)).unwrap();
+    bytes[4096..].fill(0x5a);
+    fs::write(database(&cluster, damaged), bytes).unwrap();
+    for node in (0..5).filter(|&node| node != leader) {
+        cluster.restart(node).await;
+    }
+    assert_eq!(increment(&catalog, "n").await, Ok(2));
+    assert!(cluster.data_dir(damaged).join("catalog.damaged").exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn records_survive_checkpoints_and_a_restart() {
+    let mut cluster = Cluster::start(1).await;
+    let catalog = &cluster.catalog();
+    for round in 0..25 {
+        let write =
+            |n: u64| async move { catalog.put(&format!("{n:03}"), &Count(round)).await.unwrap() };
+        futures::future::join_all((round..200).map(write)).await;
+        catalog.delete::<Count>(&format!("{round:03}")).await.unwrap();
+    }
+    cluster.restart(0).await;
+    let wanted = (25..200).map(|n| (format!("{n:03}"), Count(24)));
+    assert_eq!(catalog.list("").await.unwrap(), Vec::from_iter(wanted));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_spare_replaces_a_dead_voter() {
+    let mut cluster = Cluster::start(5).await;
+    cluster.add().await;
+    assert_eq!(increment(&cluster.catalog(), "n").await, Ok(1));
+    cluster.stop(0).await;
+    cluster.wait_for_voters(&[1, 2, 3, 4, 5]).await;
+    cluster.stop(1).await;
+    cluster.stop(2).await;
+    assert_eq!(increment(&cluster.catalog(), "n").await, Ok(2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_client_outlives_all_of_its_seeds() {
+    let mut cluster = Cluster::start(3).await;
+    let catalog = cluster.catalog();
+    for old in 0..3 {
+        assert_eq!(increment(&catalog, "n").await, Ok(old as u64 + 1));
+        cluster.add().await;
+        catalog.delete::<Node>(&cluster.peer(old).name).await.unwrap();
+        cluster.wait_for_voters(&[old + 1, old + 2, old + 3]).await;
+        cluster.stop(old).await;
+    }
+    cluster.stop(cluster.leader().await).await;
+    assert_eq!(increment(&catalog, "n").await, Ok(4));
+    let restarted = catalog::Catalog::connect(cluster.endpoint("again"), cluster.seeds());
+    assert_eq!(increment(&restarted, "n").await, Ok(5));
+}

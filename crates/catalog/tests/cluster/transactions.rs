@@ -1,0 +1,108 @@
+use std::sync::atomic::{AtomicU32, Ordering};
+
+use catalog::testing::Cluster;
+use catalog::{Catalog, CatalogError};
+use futures::future::join_all;
+
+use crate::{Count, Text, increment, soon};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn racing_increments_each_get_their_own_number() {
+    let cluster = Cluster::start(3).await;
+    let catalog = cluster.catalog();
+    let mut numbers: Vec<u64> =
+        join_all((0..40).map(|_| increment(&catalog, "n"))).await.into_iter().flatten().collect();
+    numbers.sort();
+    assert_eq!(numbers, Vec::from_iter(1..=40));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_new_key_under_a_listed_prefix_conflicts() {
+    let cluster = Cluster::start(1).await;
+    let catalog = &cluster.catalog();
+    let take_seat = |guest: u64| {
+        catalog.transact(move |tx| async move {
+            let free = tx.list::<Count>("seat/").await?.len() < 3;
+            if free {
+                tx.put(&format!("seat/{guest}"), &Count(guest));
+            }
+            Ok::<_, CatalogError>(free)
+        })
+    };
+    let seated = join_all((0..12).map(take_seat)).await;
+    assert_eq!(seated.iter().filter(|seated| **seated == Ok(true)).count(), 3);
+    assert_eq!(catalog.list::<Count>("seat/").await.unwrap().len(), 3);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reads_keep_to_one_revision_and_see_their_own_writes() {
+    let cluster = Cluster::start(1).await;
+    let (catalog, runs) = (&cluster.catalog(), &AtomicU32::new(0));
+    catalog.put("a", &Count(1)).await.unwrap();
+    catalog.put("b", &Count(1)).await.unwrap();
+    let read = catalog.transact(|tx| async move {
+        runs.fetch_add(1, Ordering::Relaxed);
+        tx.get::<Count>("a").await?;
+        catalog.delete::<Count>("b").await?;
+        catalog.put("c", &Count(2)).await?;
+        tx.list::<Count>("").await
+    });
+    assert_eq!(read.await.unwrap(), [("a".into(), Count(1)), ("b".into(), Count(1))]);
+    assert_eq!(runs.load(Ordering::Relaxed), 1);
+
+    let refused = catalog.transact(|tx| async move {
+        tx.delete::<Count>("a");
+        tx.put("d", &Count(3));
+        assert_eq!(tx.list("").await?, [("c".into(), Count(2)), ("d".into(), Count(3))]);
+        assert_eq!(tx.get_many(&["d", "a", "c"]).await?, [Some(Count(3)), None, Some(Count(2))]);
+        Err::<(), _>(CatalogError::Unknown)
+    });
+    assert_eq!(refused.await, Err(CatalogError::Unknown));
+    assert_eq!(catalog.list("").await.unwrap(), [("a".into(), Count(1)), ("c".into(), Count(2))]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_table_larger_than_a_frame_is_listed_and_copied_to_a_new_voter() {
+    let mut cluster = Cluster::start(1).await;
+    let catalog = cluster.catalog();
+    let text = |n: usize| Text(format!("{n:08}").repeat(1 << 17));
+    let keys: Vec<String> = (0..45).map(|n| format!("{n:02}")).collect();
+    for (n, key) in keys.iter().enumerate() {
+        catalog.put(key, &text(n)).await.unwrap();
+    }
+    let huge = catalog.put("huge", &Text("x".repeat(17 << 20))).await;
+    assert!(matches!(huge, Err(CatalogError::TooLarge { .. })));
+
+    cluster.add().await;
+    cluster.wait_for_voters(&[0, 1]).await;
+    catalog.delete::<catalog::Node>("catalog0").await.unwrap();
+    cluster.wait_for_voters(&[1]).await;
+    cluster.stop(0).await;
+    let listed = catalog.list::<Text>("").await.unwrap();
+    assert!(listed.into_iter().eq(keys.iter().cloned().zip((0..).map(text))));
+    let keys = &keys;
+    let got = catalog.transact(|tx| async move { tx.get_many::<Text>(keys).await }).await.unwrap();
+    assert!(got.into_iter().eq((0..45).map(|n| Some(text(n)))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn mirrors_and_waits_follow_changes_through_a_failover() {
+    let mut cluster = Cluster::start(3).await;
+    let catalog = cluster.catalog();
+    catalog.put("x/old", &Count(1)).await.unwrap();
+    let reader = Catalog::connect(cluster.endpoint("reader"), cluster.seeds());
+    let mut mirror = reader.mirror::<Count>("x/").await;
+    assert_eq!(mirror.borrow().get("x/old"), Some(&Count(1)));
+    let waiting =
+        tokio::spawn(async move { reader.wait::<Count>("x/new", |count| count.is_some()).await });
+
+    catalog.put("x/newer", &Count(2)).await.unwrap();
+    catalog.put("y", &Count(3)).await.unwrap();
+    cluster.stop(cluster.leader().await).await;
+    catalog.delete::<Count>("x/old").await.unwrap();
+    catalog.put("x/new", &Count(4)).await.unwrap();
+
+    assert_eq!(soon(waiting).await.unwrap(), Ok(Some(Count(4))));
+    let copy = soon(mirror.wait_for(|copy| copy.contains_key("x/new"))).await.unwrap().clone();
+    assert_eq!(*copy, [("x/new".into(), Count(4)), ("x/newer".into(), Count(2))].into());
+}
