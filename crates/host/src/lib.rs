@@ -1,1 +1,48 @@
 //! The host agent: served disks, guests and cuts.
+//!
+//! The catalog says what each host should serve ([`Assignment`]). [`Hosts`] drives the agents from
+//! any node, and [`start`] runs one.
+
+mod agent;
+mod client;
+mod config;
+mod cut;
+mod paths;
+mod placement;
+mod qemu;
+mod record;
+mod spec;
+mod status;
+#[cfg(feature = "testing")]
+pub mod testing;
+mod wire;
+
+use std::path::Path;
+use std::sync::Arc;
+
+pub use agent::{kill_guests, start};
+pub use client::{Hosts, Warm};
+pub use config::Config;
+pub use record::{Assignment, Mode, assign, assignments, unassign};
+pub use spec::{DiskSpec, Nic, VmSpec, waves};
+pub use status::{CutDisk, DiskStatus, HostError, VmState, VmStatus};
+
+/// Answers `M` with a handler that needs `state`.
+fn handle<S, M, F>(
+    router: &rpc::Router,
+    state: &Arc<S>,
+    handler: impl Fn(Arc<S>, rpc::Call, M) -> F + Send + Sync + 'static,
+) where
+    S: Send + Sync + 'static,
+    M: rpc::Method,
+    F: Future<Output = M::Reply> + Send + 'static,
+{
+    let state = state.clone();
+    router.handle(move |call, request| handler(state.clone(), call, request));
+}
+
+/// Listens at `path`, in place of whatever an earlier process left there.
+fn bind(path: &Path) -> std::io::Result<tokio::net::UnixListener> {
+    let _nothing_there = std::fs::remove_file(path);
+    tokio::net::UnixListener::bind(path)
+}

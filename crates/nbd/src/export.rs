@@ -20,6 +20,11 @@ pub trait Exports: Sync {
 pub trait Export: Send + Sync + 'static {
     fn size(&self) -> u64;
 
+    /// If so, `write` and `zero` are never called.
+    fn read_only(&self) -> bool {
+        false
+    }
+
     /// Pieces that add up to `len`.
     fn read(&self, offset: u64, len: u32)
     -> impl Future<Output = Result<Vec<Piece>, Errno>> + Send;

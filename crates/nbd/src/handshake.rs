@@ -8,8 +8,6 @@ use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use crate::wire::{self, answer, broken, can, option};
 use crate::{Export, Exports};
 
-const TRANSMISSION_FLAGS: u16 =
-    can::HAS_FLAGS | can::FLUSH | can::FUA | can::TRIM | can::WRITE_ZEROES | can::MULTI_CONN;
 const PREFERRED_BLOCK_BYTES: u32 = 4096;
 
 /// What the two sides settled on.
@@ -120,7 +118,7 @@ impl<X: Exports> Talk<'_, X> {
     fn export_name(&mut self, name: &[u8]) -> Next<X::Export> {
         let Ok(export) = self.open(name) else { return Next::Close };
         self.out.put_u64(export.size());
-        self.out.put_u16(TRANSMISSION_FLAGS);
+        self.out.put_u16(transmission_flags(&export));
         if self.padded {
             self.out.put_bytes(0, 124);
         }
@@ -142,7 +140,7 @@ impl<X: Exports> Talk<'_, X> {
         let mut info = Vec::new();
         info.put_u16(wire::INFO_EXPORT);
         info.put_u64(export.size());
-        info.put_u16(TRANSMISSION_FLAGS);
+        info.put_u16(transmission_flags(&export));
         self.answer(answer::INFO, &info);
         info.clear();
         info.put_u16(wire::INFO_BLOCK_SIZE);
@@ -199,4 +197,10 @@ impl<X: Exports> Talk<'_, X> {
 fn take_string<'a>(data: &mut &'a [u8]) -> Option<&'a [u8]> {
     let len = data.try_get_u32().ok()?;
     data.split_off(..len as usize)
+}
+
+fn transmission_flags(export: &impl Export) -> u16 {
+    let changes =
+        if export.read_only() { can::ONLY_READ } else { can::FUA | can::TRIM | can::WRITE_ZEROES };
+    can::HAS_FLAGS | can::FLUSH | can::MULTI_CONN | changes
 }

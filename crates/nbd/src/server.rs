@@ -171,7 +171,7 @@ impl<E: Export> Connection<E> {
     }
 
     fn begin(&mut self, request: Request, data: Bytes) {
-        if let Err(errno) = check(&request, self.export.size(), self.block_status) {
+        if let Err(errno) = check(&request, &*self.export, self.block_status) {
             return self.reply(request, Err(errno));
         }
         let export = self.export.clone();
@@ -261,8 +261,11 @@ fn payload_bytes(request: &Request) -> usize {
     }
 }
 
-fn check(request: &Request, size: u64, block_status: bool) -> Result<(), Errno> {
+fn check(request: &Request, export: &impl Export, block_status: bool) -> Result<(), Errno> {
     let (own_flags, past_end) = match request.command {
+        command::WRITE | command::WRITE_ZEROES | command::TRIM if export.read_only() => {
+            return Err(Errno::PERMISSION);
+        }
         command::READ | command::TRIM | command::FLUSH => (0, Errno::INVALID),
         command::WRITE => (0, Errno::NO_SPACE),
         command::WRITE_ZEROES => (command::FLAG_NO_HOLE, Errno::NO_SPACE),
@@ -277,7 +280,7 @@ fn check(request: &Request, size: u64, block_status: bool) -> Result<(), Errno> 
         Err(Errno::OVERFLOW)
     } else if request.len == 0 {
         Err(Errno::INVALID)
-    } else if request.offset.checked_add(request.len.into()).is_none_or(|end| end > size) {
+    } else if request.offset.checked_add(request.len.into()).is_none_or(|end| end > export.size()) {
         Err(past_end)
     } else {
         Ok(())

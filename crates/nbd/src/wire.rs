@@ -54,6 +54,7 @@ pub mod answer {
 /// An export's transmission flags.
 pub mod can {
     pub const HAS_FLAGS: u16 = 1;
+    pub const ONLY_READ: u16 = 1 << 1;
     pub const FLUSH: u16 = 1 << 2;
     pub const FUA: u16 = 1 << 3;
     pub const TRIM: u16 = 1 << 5;

@@ -1,0 +1,50 @@
+//! Kernels and initrds as local files, fetched once however many VMs boot from them.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use format::Root;
+use quick_cache::sync::Cache;
+use tempfile::TempPath;
+use tree::ChunkSource;
+
+use crate::HostError;
+
+const FILES_MAX: usize = 64;
+
+pub struct BootFiles {
+    dir: PathBuf,
+    files: Cache<Root, Arc<TempPath>>,
+}
+
+impl BootFiles {
+    /// Starts empty, since a file left by a crash may be torn.
+    pub fn new(dir: PathBuf) -> io::Result<Self> {
+        if dir.exists() {
+            std::fs::remove_dir_all(&dir)?;
+        }
+        crate::paths::create_private(&dir)?;
+        Ok(Self { dir, files: Cache::new(FILES_MAX) })
+    }
+
+    /// The file lasts at least as long as the handle.
+    pub async fn get(
+        &self,
+        source: &dyn ChunkSource,
+        blob: Root,
+    ) -> Result<Arc<TempPath>, HostError> {
+        let fetch = async {
+            let bytes = tree::read_blob(source, blob).await.map_err(io::Error::other)?;
+            let mut file = tempfile::NamedTempFile::new_in(&self.dir)?;
+            tokio::task::spawn_blocking(move || {
+                file.write_all(&bytes).map(|()| file.into_temp_path().into())
+            })
+            .await?
+        };
+        let explain = |error: io::Error| {
+            HostError::Unavailable(format!("cannot load a kernel or initrd: {error}"))
+        };
+        self.files.get_or_insert_async(&blob, fetch).await.map_err(explain)
+    }
+}

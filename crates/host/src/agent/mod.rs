@@ -1,0 +1,268 @@
+//! The agent: keeps this host's launches in step with the catalog, and answers [`crate::Hosts`].
+
+mod boot_files;
+mod export;
+mod hook;
+mod requests;
+mod vm;
+
+use std::collections::BTreeMap;
+use std::io;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::Duration;
+
+use catalog::{CatalogError, Mirror, Txn};
+use disk::Disks;
+use format::{Name, Root};
+use futures::future::join_all;
+use link::{Class, Link, Transfer};
+use parking_lot::Mutex;
+use rpc::Router;
+use site::Site;
+use tempfile::TempPath;
+use tokio::sync::{SetOnce, watch};
+use tokio_util::sync::CancellationToken;
+
+use self::boot_files::BootFiles;
+use self::vm::Vm;
+use crate::paths::{self, RunDir};
+use crate::record::{HostFacts, Load, VmId};
+use crate::{Assignment, Config, HostError, qemu};
+
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+/// Runs the agent of host `me` until `stop`. Guests outlive it, and the next agent adopts them.
+pub async fn start(
+    config: Config,
+    data_dir: &Path,
+    me: Name,
+    site: Site,
+    link: Link,
+    router: &Router,
+    stop: CancellationToken,
+) -> io::Result<()> {
+    let data_dir = std::path::absolute(data_dir)?;
+    let consoles = data_dir.join("consoles");
+    paths::create_private(&consoles)?;
+    let (probe, kvm) = watch::channel(config.kvm);
+    if config.kvm.is_none() {
+        let program = config.qemu.clone();
+        tokio::spawn(async move {
+            let works = qemu::kvm_works(&program).await.unwrap_or(false);
+            tracing::info!(kvm = works, "chose how to run guests");
+            probe.send_replace(Some(works));
+        });
+    }
+    let host = Host {
+        disks: Disks::new(site.clone(), link.clone(), me.clone(), config.cache_bytes),
+        run_dir: RunDir::create(&config, &data_dir)?,
+        boot_files: BootFiles::new(data_dir.join("boot"))?,
+        consoles,
+        kvm,
+        config,
+        me,
+        site,
+        link,
+        stop: stop.clone(),
+    };
+    let agent =
+        Arc::new(Agent { host: Arc::new(host), vms: Mutex::default(), loads: SetOnce::new() });
+    requests::register(router, &agent);
+    tokio::spawn(stop.run_until_cancelled_owned(async move {
+        while let Err(error) = agent.recover().await {
+            tracing::warn!(%error, "cannot learn what this host should serve");
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }));
+    Ok(())
+}
+
+/// Pulls the plug on every guest of a host whose agent has stopped, and removes its sockets.
+/// The next agent boots them again if they are still assigned.
+pub async fn kill_guests(config: &Config, data_dir: &Path) -> io::Result<()> {
+    let run_dir = RunDir::create(config, data_dir)?;
+    join_all(run_dir.launches()?.iter().map(qemu::kill)).await;
+    run_dir.remove()
+}
+
+/// What all of a host's VMs share.
+struct Host {
+    config: Config,
+    me: Name,
+    site: Site,
+    link: Link,
+    disks: Disks,
+    run_dir: RunDir,
+    consoles: PathBuf,
+    boot_files: BootFiles,
+    /// `None` while the probe runs.
+    kvm: watch::Receiver<Option<bool>>,
+    stop: CancellationToken,
+}
+
+impl Host {
+    async fn boot_file(
+        &self,
+        blob: Root,
+        arriving: Option<&Transfer>,
+    ) -> Result<Arc<TempPath>, HostError> {
+        match arriving {
+            Some(transfer) => {
+                self.boot_files.get(&self.link.source(transfer, Class::Boot), blob).await
+            }
+            None => self.boot_files.get(&self.site, blob).await,
+        }
+    }
+
+    fn stopping(&self) -> HostError {
+        HostError::Unreachable { host: self.me.clone(), cause: "its agent is stopping".into() }
+    }
+}
+
+struct Agent {
+    host: Arc<Host>,
+    vms: Mutex<BTreeMap<VmId, Arc<Vm>>>,
+    /// This host's assignments. Set once `vms` holds all that an earlier agent left.
+    loads: SetOnce<Mirror<Load>>,
+}
+
+impl Agent {
+    async fn recover(self: &Arc<Self>) -> Result<(), HostError> {
+        let host = &self.host;
+        let catalog = host.site.catalog();
+        let memory = rustix::system::sysinfo();
+        let memory_bytes = memory.totalram * u64::from(memory.mem_unit);
+        catalog.put(&host.me, &HostFacts { memory_bytes, run_dir: host.run_dir.clone() }).await?;
+        let loads = catalog.mirror::<Load>(&format!("{}/", host.me)).await;
+        let ids: Vec<_> = loads.borrow().values().map(|load| load.id.clone()).collect();
+        let assigned: Vec<_> = self.read(&ids).await?.into_iter().flatten().collect();
+
+        let kept: Vec<_> = assigned.iter().map(|vm| host.run_dir.launch(&vm.id())).collect();
+        let found =
+            host.run_dir.launches().map_err(|error| HostError::Unavailable(error.to_string()))?;
+        for dir in found.iter().filter(|dir| !kept.contains(dir)) {
+            qemu::kill(dir).await;
+            let _swept_next_time = std::fs::remove_dir_all(&dir.0);
+        }
+        let mut flocks = BTreeMap::<_, Vec<_>>::new();
+        for assignment in assigned {
+            self.admit(assignment.clone(), &loads).adopt().await;
+            flocks.entry(assignment.flock.clone()).or_default().push(assignment);
+        }
+        let _set_only_here = self.loads.set(loads);
+        join_all(flocks.values().map(|flock| self.resume(flock))).await;
+        Ok(())
+    }
+
+    /// Serves every disk at once, since guests are waiting on them, and then boots the guests that
+    /// died with the host. `after` is kept among this host's VMs only.
+    async fn resume(&self, flock: &[Assignment]) {
+        let find = |vm: &Assignment| self.find(&vm.id());
+        let serving =
+            flock.iter().filter_map(find).map(|vm| async move { persist(|| vm.serve()).await });
+        join_all(serving.collect::<Vec<_>>()).await;
+        if flock.iter().any(|vm| vm.mode != crate::Mode::DisksOnly) {
+            drop(self.host.kvm.clone().wait_for(Option::is_some).await);
+        }
+        for wave in crate::client::start_order(flock) {
+            let resuming = wave
+                .into_iter()
+                .filter_map(find)
+                .map(|vm| async move { persist(|| vm.resume()).await });
+            join_all(resuming.collect::<Vec<_>>()).await;
+        }
+    }
+
+    /// The assignments that still stand for these launches on this host.
+    async fn read(&self, ids: &[VmId]) -> Result<Vec<Option<Assignment>>, CatalogError> {
+        let keys = &ids.iter().map(VmId::key).collect::<Vec<_>>();
+        let read = |tx: Txn| async move { tx.get_many::<Assignment>(keys).await };
+        let found = self.host.site.catalog().transact(read).await?.into_iter().zip(ids);
+        Ok(found
+            .map(|(vm, id)| vm.filter(|vm| vm.launch == id.launch && vm.host == self.host.me))
+            .collect())
+    }
+
+    async fn recovered(&self) -> Result<&Mirror<Load>, HostError> {
+        self.host
+            .stop
+            .run_until_cancelled(self.loads.wait())
+            .await
+            .ok_or_else(|| self.host.stopping())
+    }
+
+    fn find(&self, id: &VmId) -> Option<Arc<Vm>> {
+        self.vms.lock().get(id).cloned()
+    }
+
+    /// These launches, taken on from the catalog if they are new here.
+    async fn open(self: &Arc<Self>, ids: &[VmId]) -> Result<Vec<Arc<Vm>>, HostError> {
+        let loads = self.recovered().await?;
+        if let Some(known) = ids.iter().map(|id| self.find(id)).collect() {
+            return Ok(known);
+        }
+        let admit = |(vm, id): (Option<Assignment>, &VmId)| {
+            Ok(self.admit(vm.ok_or_else(|| HostError::NotAssigned { vm: id.vm.clone() })?, loads))
+        };
+        self.read(ids).await?.into_iter().zip(ids).map(admit).collect()
+    }
+
+    fn admit(self: &Arc<Self>, assignment: Assignment, loads: &Mirror<Load>) -> Arc<Vm> {
+        let id = assignment.id();
+        let mut vms = self.vms.lock();
+        if let Some(vm) = vms.get(&id) {
+            return vm.clone();
+        }
+        // Whichever of two launches is stale ends by itself, so a late request evicts nobody.
+        let others = vms.iter().filter(|(other, _)| other.flock == id.flock && other.vm == id.vm);
+        let earlier = others.map(|(_, vm)| vm.done.subscribe()).collect();
+        let vm = Arc::new(Vm::new(self.host.clone(), assignment, earlier));
+        vms.insert(id, vm.clone());
+        let supervise = self.clone().supervise(vm.clone(), loads.clone());
+        tokio::spawn(self.host.stop.clone().run_until_cancelled_owned(supervise));
+        vm
+    }
+
+    async fn supervise(self: Arc<Self>, vm: Arc<Vm>, loads: Mirror<Load>) {
+        tokio::select! {
+            () = vm.ended.cancelled() => {}
+            () = vm.fenced() => tracing::warn!(vm = %vm.name(), "a disk was fenced, so its guest is ended"),
+            () = self.withdrawn(&vm.assignment, loads) => {}
+        }
+        // A stopping agent drops its disks too, and that is no reason to kill a guest.
+        if !self.host.stop.is_cancelled() {
+            let detached = vm.end().await;
+            self.vms.lock().remove(&vm.assignment.id());
+            vm.done.send_replace(Some(detached));
+        }
+    }
+
+    /// Returns once the catalog has confirmed that the assignment is gone. The mirror alone could
+    /// be too old to have seen it made.
+    async fn withdrawn(&self, vm: &Assignment, mut loads: Mirror<Load>) {
+        let (key, id) = (vm.load_key(), [vm.id()]);
+        loop {
+            if loads
+                .wait_for(|loads| loads.get(&key).is_none_or(|load| load.id != id[0]))
+                .await
+                .is_ok()
+                && self.read(&id).await.is_ok_and(|found| found[0].is_none())
+            {
+                return;
+            }
+            tokio::time::sleep(RETRY_PAUSE).await;
+        }
+    }
+}
+
+/// Repeats `attempt` until it succeeds or fails for good.
+async fn persist<F: Future<Output = Result<(), HostError>>>(attempt: impl Fn() -> F) {
+    while let Err(error) = attempt().await {
+        tracing::warn!(%error, "cannot resume a VM");
+        if !error.is_transient() {
+            return;
+        }
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+}

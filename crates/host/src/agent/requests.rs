@@ -1,0 +1,121 @@
+//! The agent's answers. Each works on all of a request's VMs at once.
+
+use std::sync::Arc;
+
+use disk::{DiskId, Held};
+use format::Name;
+use futures::future::join_all;
+use rpc::Router;
+use site::Hold;
+
+use super::Agent;
+use super::vm::Vm;
+use crate::cut::{self, Writers};
+use crate::record::VmId;
+use crate::wire::{self, Report};
+use crate::{CutDisk, HostError, VmState, handle};
+
+pub fn register(router: &Router, agent: &Arc<Agent>) {
+    router.handle(|_, wire::Ping| async {});
+    handle(router, agent, |agent, _, wire::Start(vms)| async move {
+        let (ids, run): (Vec<_>, Vec<_>) = vms.into_iter().unzip();
+        let vms = agent.open(&ids).await?.into_iter().zip(run);
+        all(vms.map(|(vm, run)| async move { vm.start(run).await.map(|()| vm.report()) })).await
+    });
+    handle(router, agent, |agent, _, wire::CheckShutDown(ids)| async move {
+        let vms = agent.open(&ids).await?.into_iter();
+        all(vms.map(|vm| async move { vm.check_shut_down().await.map(|()| vm.report()) })).await
+    });
+    handle(router, agent, |agent, _, wire::ShutDown { vms, timeout }| async move {
+        let vms = agent.open(&vms).await?.into_iter();
+        all(vms.map(|vm| async move { vm.shut_down(timeout).await })).await
+    });
+    handle(router, agent, |agent, _, wire::End(ids)| async move {
+        let ending = async {
+            agent.loads.wait().await;
+            join_all(ids.iter().map(|id| end(agent.find(id))).collect::<Vec<_>>()).await
+        };
+        agent.host.stop.run_until_cancelled(ending).await.unwrap_or_default()
+    });
+    handle(router, agent, |agent, _, wire::Status(ids)| async move {
+        let absent = Report { state: VmState::Starting, console: None, error: None };
+        Ok(ids.iter().map(|id| agent.find(id).map_or(absent.clone(), |vm| vm.report())).collect())
+    });
+    handle(router, agent, |agent, call, wire::Prewarm { vms, arriving }| async move {
+        let (host, arriving) = (&agent.host, arriving.as_ref());
+        let (mut files, mut disks) = (Vec::new(), Vec::new());
+        for vm in &vms {
+            files.extend(vm.blobs.iter().map(|blob| host.boot_file(*blob, arriving)));
+            disks.extend(
+                vm.disks.iter().filter_map(|&(root, profile)| {
+                    Some(host.disks.prewarm(root, profile?, arriving))
+                }),
+            );
+        }
+        call.closed
+            .run_until_cancelled(futures::future::join(join_all(files), join_all(disks)))
+            .await;
+    });
+    cut::participate(router, Arc::new(Cutting(agent.clone())), rand::random());
+}
+
+/// Each VM gets a task, and all run to their end even if one fails.
+async fn all<T, F>(work: impl Iterator<Item = F>) -> Result<Vec<T>, HostError>
+where
+    T: Send + 'static,
+    F: Future<Output = Result<T, HostError>> + Send + 'static,
+{
+    let ended = join_all(work.map(tokio::spawn)).await.into_iter();
+    ended.map(|result| result.map_err(|error| HostError::Unavailable(error.to_string()))?).collect()
+}
+
+async fn end(vm: Option<Arc<Vm>>) -> bool {
+    let Some(vm) = vm else { return false };
+    vm.ended.cancel();
+    vm.done.subscribe().wait_for(Option::is_some).await.is_ok_and(|done| *done == Some(true))
+}
+
+struct Cutting(Arc<Agent>);
+
+impl Writers for Cutting {
+    type Held = Vec<(Name, DiskId, Held)>;
+
+    async fn ready(&self, vms: &[VmId]) -> Result<(), HostError> {
+        let waiting = self.0.open(vms).await?.into_iter().filter(|vm| vm.disks().is_none());
+        all(waiting.collect::<Vec<_>>().into_iter().map(|vm| async move { vm.serve().await }))
+            .await
+            .map(drop)
+    }
+
+    fn hold(&self, vms: &[VmId]) -> Result<Self::Held, HostError> {
+        let mut held = Vec::new();
+        for id in vms {
+            let vm = self.0.find(id).filter(|vm| !vm.ended.is_cancelled());
+            let served = vm.and_then(|vm| Some((vm.disks()?, vm)));
+            let (disks, vm) = served.ok_or_else(|| HostError::NotAssigned { vm: id.vm.clone() })?;
+            for (disk_id, (_, disk)) in vm.assignment.disks.iter().zip(disks.iter()) {
+                held.push((id.vm.clone(), disk_id.clone(), disk.hold_writes()));
+            }
+        }
+        Ok(held)
+    }
+
+    async fn finish(
+        &self,
+        held: Self::Held,
+        hold: &Hold,
+    ) -> Result<Vec<(DiskId, CutDisk)>, HostError> {
+        let mut roots = Vec::new();
+        for (vm, id, held) in held {
+            let (cut, hold) = (held.release(), hold.clone());
+            roots.push(async move {
+                let cut = cut.root(&hold).await.map_err(|error| HostError::of_disk(&vm, &error))?;
+                Ok((
+                    id,
+                    CutDisk { root: cut.root, profile: cut.profile, attachment: cut.attachment },
+                ))
+            });
+        }
+        all(roots.into_iter()).await
+    }
+}

@@ -1,0 +1,427 @@
+//! One launch of one VM on this host, from attaching its disks to letting them go.
+
+use std::path::PathBuf;
+use std::sync::{Arc, OnceLock};
+use std::time::Duration;
+
+use catalog::{CatalogError, Txn};
+use disk::LiveDisk;
+use format::{Name, Root};
+use futures::future::{OptionFuture, join_all, select_all};
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio::time::{Instant, timeout};
+use tokio_util::sync::CancellationToken;
+
+use super::export::{Access, Door, Gate};
+use super::{Host, hook};
+use crate::paths::{self, LaunchDir, Mark};
+use crate::qemu::{self, Guest, Machine, Phase, Wish};
+use crate::wire::Report;
+use crate::{Assignment, HostError, Mode, VmState};
+
+/// Lets a client that has just hung up be seen to have gone.
+const HANG_UP_GRACE: Duration = Duration::from_secs(2);
+/// A little over the longest that QEMU waits between attempts to reconnect.
+const RECONNECT_GRACE: Duration = Duration::from_secs(18);
+/// After a shut-down that timed out, a guest that powers off within this time is taken to be
+/// obeying it late, and is booted again.
+const LATE_POWER_OFF: Duration = Duration::from_secs(600);
+const START_HOOK_TIME_MAX: Duration = Duration::from_secs(120);
+
+pub type Disks = Arc<[(Name, Arc<LiveDisk>)]>;
+
+pub struct Vm {
+    pub assignment: Assignment,
+    host: Arc<Host>,
+    dir: LaunchDir,
+    gate: Arc<Gate>,
+    /// Set when the disks are attached and the sockets are listening.
+    disks: watch::Sender<Option<Disks>>,
+    guest: Mutex<Option<Arc<Guest>>>,
+    error: Mutex<Option<String>>,
+    /// Orders starting, shutting down and ending.
+    busy: tokio::sync::Mutex<()>,
+    /// An earlier launch of this VM that must let go of the socket first.
+    earlier: Vec<watch::Receiver<Option<bool>>>,
+    /// Until when a client of the previous agent may still be on its way back.
+    expected_back: OnceLock<Instant>,
+    pub ended: CancellationToken,
+    /// Set once everything is let go, to whether the disks were detached cleanly.
+    pub done: watch::Sender<Option<bool>>,
+}
+
+impl Vm {
+    pub fn new(
+        host: Arc<Host>,
+        assignment: Assignment,
+        earlier: Vec<watch::Receiver<Option<bool>>>,
+    ) -> Self {
+        let dir = host.run_dir.launch(&assignment.id());
+        Self {
+            assignment,
+            gate: Arc::new(Gate::new(dir.clone())),
+            dir,
+            disks: watch::Sender::new(None),
+            guest: Mutex::default(),
+            error: Mutex::default(),
+            busy: tokio::sync::Mutex::default(),
+            earlier,
+            expected_back: OnceLock::new(),
+            ended: host.stop.child_token(),
+            done: watch::Sender::new(None),
+            host,
+        }
+    }
+
+    pub fn name(&self) -> Name {
+        self.assignment.spec.name.clone()
+    }
+
+    pub fn disks(&self) -> Option<Disks> {
+        self.disks.borrow().clone()
+    }
+
+    pub async fn adopt(&self) {
+        *self.guest.lock() = Guest::adopt(&self.dir).await.map(Arc::new);
+    }
+
+    /// Attaches the disks and opens the sockets, unless that is done.
+    pub async fn serve(&self) -> Result<(), HostError> {
+        self.exclusively(self.attach()).await
+    }
+
+    /// Serves the disks and readies the guest. With `run`, the guest also begins.
+    pub async fn start(self: &Arc<Self>, run: bool) -> Result<(), HostError> {
+        self.exclusively(self.start_now(run)).await
+    }
+
+    /// Brings back what an earlier agent left, but for a guest that was meant to stay off.
+    pub async fn resume(self: &Arc<Self>) -> Result<(), HostError> {
+        let resume = async {
+            let guest = self.guest();
+            OptionFuture::from(guest.as_ref().map(|_| self.attach())).await.transpose()?;
+            // An adopted guest may have powered off while no agent was there.
+            OptionFuture::from(guest.as_ref().map(|g| g.reach(|phase| *phase != Phase::Loading)))
+                .await;
+            if self.dir.has(Mark::Off) { self.attach().await } else { self.start_now(true).await }
+        };
+        self.exclusively(resume).await
+    }
+
+    async fn exclusively(
+        &self,
+        work: impl Future<Output = Result<(), HostError>>,
+    ) -> Result<(), HostError> {
+        let work = async {
+            let _turn = self.busy.lock().await;
+            work.await
+        };
+        tokio::select! {
+            biased;
+            () = self.ended.cancelled() => Err(self.gone()),
+            result = work => result,
+        }
+    }
+
+    pub fn gone(&self) -> HostError {
+        match self.host.stop.is_cancelled() {
+            true => self.host.stopping(),
+            false => HostError::NotAssigned { vm: self.name() },
+        }
+    }
+
+    async fn attach(&self) -> Result<(), HostError> {
+        if self.disks().is_some() {
+            return Ok(());
+        }
+        for mut earlier in self.earlier.clone() {
+            let _or_dropped = earlier.wait_for(Option::is_some).await;
+        }
+        let id = &self.assignment.id();
+        let assigned = |tx: Txn| async move {
+            let standing = tx.get::<Assignment>(&id.key()).await?;
+            Ok::<_, CatalogError>(standing.is_some_and(|vm| vm.launch == id.launch))
+        };
+        let attaching: Vec<_> = self
+            .assignment
+            .disks
+            .iter()
+            .map(|disk| self.host.disks.attach_if(disk, assigned))
+            .collect();
+        let mut disks = Vec::new();
+        for (spec, disk) in self.assignment.spec.disks.iter().zip(join_all(attaching).await) {
+            disks.push((
+                spec.name.clone(),
+                disk.map_err(|error| HostError::of_disk(&id.vm, &error))?,
+            ));
+        }
+        let disks = Disks::from(disks);
+        self.listen(&disks).map_err(|error| self.did_not_start(error))?;
+        if self.dir.has(Mark::Connected) {
+            self.expected_back.get_or_init(|| Instant::now() + RECONNECT_GRACE);
+        }
+        self.disks.send_replace(Some(disks));
+        Ok(())
+    }
+
+    fn listen(&self, disks: &Disks) -> std::io::Result<()> {
+        paths::create_private(&self.dir.0)?;
+        let public = crate::bind(&self.host.run_dir.socket(&self.assignment.id()))?;
+        let doors = match self.assignment.mode {
+            Mode::DisksOnly => vec![(public, Access::Through(self.gate.clone()))],
+            Mode::Qemu { .. } => {
+                vec![
+                    (public, Access::ReadOnly),
+                    (crate::bind(&self.dir.disk_socket())?, Access::Guest),
+                ]
+            }
+        };
+        for (listener, access) in doors {
+            let (ended, stop) = (self.ended.clone(), self.host.stop.clone());
+            tokio::spawn(Door { disks: disks.clone(), access, ended, stop }.serve(listener));
+        }
+        Ok(())
+    }
+
+    async fn start_now(self: &Arc<Self>, run: bool) -> Result<(), HostError> {
+        let started = match self.assignment.mode {
+            Mode::Qemu { network } => self.start_qemu(network, run).await,
+            Mode::DisksOnly => self.start_foreign(run).await,
+        };
+        *self.error.lock() = started.as_ref().err().map(ToString::to_string);
+        started
+    }
+
+    async fn start_foreign(&self, run: bool) -> Result<(), HostError> {
+        self.attach().await?;
+        self.dir.set(Mark::Off, false);
+        self.gate.open();
+        if run && !self.dir.has(Mark::Started) {
+            self.begin_boot();
+            if let Some(program) = &self.host.config.start_hook {
+                let ran = timeout(
+                    START_HOOK_TIME_MAX,
+                    hook::run(program, &self.assignment, &self.host.run_dir),
+                )
+                .await;
+                let ran = ran
+                    .unwrap_or_else(|_| Err(format!("{} is taking too long", program.display())));
+                ran.map_err(|cause| self.did_not_start(cause))?;
+            }
+            self.dir.set(Mark::Started, true);
+        }
+        Ok(())
+    }
+
+    async fn start_qemu(self: &Arc<Self>, network: bool, run: bool) -> Result<(), HostError> {
+        let spec = &self.assignment.spec;
+        let running = self.guest();
+        let boot_file = |blob: Option<Root>| {
+            let blob = blob.filter(|_| running.is_none());
+            OptionFuture::from(
+                blob.map(|blob| self.host.boot_file(blob, self.assignment.arriving.as_ref())),
+            )
+        };
+        let (attached, kernel, initrd) =
+            tokio::join!(self.attach(), boot_file(spec.kernel), boot_file(spec.initrd));
+        attached?;
+        let (kernel, initrd) = (kernel.transpose()?, initrd.transpose()?);
+        let guest = match running {
+            Some(guest) => guest,
+            None => {
+                self.dir.set(Mark::Off, false);
+                self.begin_boot();
+                let machine = Machine {
+                    spec,
+                    network,
+                    kvm: self.host.kvm.borrow().unwrap_or(false),
+                    kernel: kernel.as_ref().map(|file| file.to_path_buf()),
+                    initrd: initrd.as_ref().map(|file| file.to_path_buf()),
+                    firmware: &self.host.config.firmware,
+                    console: &self.console(),
+                    dir: &self.dir,
+                };
+                let _first_boot_here =
+                    std::fs::rename(machine.console, machine.console.with_extension("old"));
+                let spawned = Guest::spawn(&self.host.config.qemu, &machine).await;
+                let guest = Arc::new(spawned.map_err(|error| self.did_not_start(error))?);
+                self.guest.lock().insert(guest).clone()
+            }
+        };
+        if run && guest.wish.send_replace(Wish::Run) == Wish::PowerOff {
+            self.revive_if_late(guest.clone());
+        }
+        match guest
+            .reach(|phase| *phase != Phase::Loading && !(run && *phase == Phase::Waiting))
+            .await
+        {
+            Phase::Gone(Some(cause)) => Err(self.did_not_start(cause)),
+            _ => Ok(()),
+        }
+    }
+
+    fn revive_if_late(self: &Arc<Self>, guest: Arc<Guest>) {
+        let vm = self.clone();
+        tokio::spawn(self.ended.clone().run_until_cancelled_owned(async move {
+            if timeout(LATE_POWER_OFF, guest.reach(|_| false)).await != Ok(Phase::Gone(None)) {
+                return Ok(());
+            }
+            // A later shut-down may have asked for this after all.
+            let revive = async {
+                if *guest.wish.borrow() == Wish::Run { vm.start_now(true).await } else { Ok(()) }
+            };
+            vm.exclusively(revive).await
+        }));
+    }
+
+    fn begin_boot(&self) {
+        self.disks().iter().flat_map(|disks| disks.iter()).for_each(|(_, disk)| disk.start_boot());
+    }
+
+    /// The guest, unless it has gone.
+    fn guest(&self) -> Option<Arc<Guest>> {
+        self.guest.lock().clone().filter(|guest| !matches!(*guest.phase.borrow(), Phase::Gone(_)))
+    }
+
+    fn console(&self) -> PathBuf {
+        self.host
+            .consoles
+            .join(format!("{}.log", paths::hash(self.assignment.id().key().as_bytes())))
+    }
+
+    fn did_not_start(&self, cause: impl ToString) -> HostError {
+        HostError::DidNotStart {
+            vm: self.name(),
+            host: self.host.me.clone(),
+            cause: cause.to_string(),
+        }
+    }
+
+    /// Fails while a hypervisor is connected that the agent has no means to stop.
+    pub async fn check_shut_down(&self) -> Result<(), HostError> {
+        if self.assignment.mode != Mode::DisksOnly || self.host.config.stop_hook.is_some() {
+            return Ok(());
+        }
+        self.await_returning_client().await?;
+        timeout(HANG_UP_GRACE, self.gate.vacant()).await.map_err(|_| self.in_use())
+    }
+
+    async fn await_returning_client(&self) -> Result<(), HostError> {
+        if self.dir.has(Mark::Connected) {
+            self.serve().await?;
+        }
+        while self.expected_back.get().is_some_and(|until| Instant::now() < *until)
+            && self.dir.has(Mark::Connected)
+            && futures::FutureExt::now_or_never(self.gate.vacant()).is_some()
+        {
+            tokio::time::sleep(Duration::from_millis(50)).await;
+        }
+        Ok(())
+    }
+
+    fn in_use(&self) -> HostError {
+        HostError::InUse { vm: self.name(), host: self.host.me.clone() }
+    }
+
+    pub async fn shut_down(self: &Arc<Self>, limit: Duration) -> Result<(), HostError> {
+        let shut_down = async {
+            match self.assignment.mode {
+                Mode::Qemu { .. } => self.shut_down_qemu(limit).await?,
+                Mode::DisksOnly => self.shut_down_foreign(limit).await?,
+            }
+            self.dir.set(Mark::Off, true);
+            Ok(())
+        };
+        self.exclusively(shut_down).await
+    }
+
+    async fn shut_down_qemu(self: &Arc<Self>, limit: Duration) -> Result<(), HostError> {
+        let Some(guest) = self.guest.lock().clone() else { return Ok(()) };
+        guest.wish.send_replace(Wish::PowerOff);
+        if timeout(limit, guest.reach(|_| false)).await.is_ok() {
+            return Ok(());
+        }
+        guest.wish.send_replace(Wish::Run);
+        self.revive_if_late(guest);
+        Err(HostError::StillRunning { vm: self.name(), timeout: limit })
+    }
+
+    async fn shut_down_foreign(&self, limit: Duration) -> Result<(), HostError> {
+        let Some(program) = &self.host.config.stop_hook else {
+            return timeout(HANG_UP_GRACE, self.gate.shut_when_vacant())
+                .await
+                .map_err(|_| self.in_use());
+        };
+        let stop = async {
+            if self.dir.has(Mark::Started) || self.dir.has(Mark::Connected) {
+                let failed = |cause| HostError::HookFailed {
+                    vm: self.name(),
+                    host: self.host.me.clone(),
+                    cause,
+                };
+                hook::run(program, &self.assignment, &self.host.run_dir).await.map_err(failed)?;
+            }
+            self.gate.shut_when_vacant().await;
+            self.dir.set(Mark::Started, false);
+            Ok(())
+        };
+        timeout(limit, stop)
+            .await
+            .unwrap_or(Err(HostError::StillRunning { vm: self.name(), timeout: limit }))
+    }
+
+    /// Returns when another writer or an operator has taken one of the disks.
+    pub async fn fenced(&self) {
+        let disks = self
+            .disks
+            .subscribe()
+            .wait_for(Option::is_some)
+            .await
+            .ok()
+            .and_then(|disks| disks.clone());
+        match disks.filter(|disks| !disks.is_empty()) {
+            Some(disks) => drop(
+                select_all(
+                    disks.iter().map(|(_, disk)| Box::pin(disk.fenced())).collect::<Vec<_>>(),
+                )
+                .await,
+            ),
+            None => std::future::pending().await,
+        }
+    }
+
+    /// Kills the guest and detaches the disks. Returns whether every disk was detached cleanly.
+    pub async fn end(&self) -> bool {
+        self.ended.cancel();
+        let _turn = self.busy.lock().await;
+        self.guest.lock().take();
+        qemu::kill(&self.dir).await;
+        let _never_made = std::fs::remove_dir_all(&self.dir.0);
+        let Some(disks) = self.disks() else { return false };
+        let _never_made = std::fs::remove_file(self.host.run_dir.socket(&self.assignment.id()));
+        let detaching: Vec<_> = disks.iter().map(|(_, disk)| disk.detach()).collect();
+        join_all(detaching).await.iter().all(Result::is_ok)
+    }
+
+    pub fn report(&self) -> Report {
+        let phase = self.guest.lock().as_ref().map(|guest| guest.phase.borrow().clone());
+        let mut error = self.error.lock().clone();
+        let state = match phase {
+            Some(Phase::Gone(fault)) => {
+                error = error.or(fault);
+                VmState::Off
+            }
+            Some(Phase::Running) if self.disks().is_some() => VmState::Running,
+            Some(Phase::Running | Phase::Stalled) => VmState::Stalled,
+            None if self.dir.has(Mark::Off) => VmState::Off,
+            None if self.assignment.mode == Mode::DisksOnly && self.disks().is_some() => {
+                VmState::Serving
+            }
+            None | Some(Phase::Loading | Phase::Waiting) => VmState::Starting,
+        };
+        let console = (self.assignment.mode != Mode::DisksOnly)
+            .then(|| self.console().to_string_lossy().into());
+        Report { state, console, error }
+    }
+}

@@ -1,0 +1,336 @@
+//! Driving hosts from any node. Each step makes one call per host, all at once, and every method
+//! is safe to repeat.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use catalog::{Mirror, NodeState, Role, Txn};
+use disk::{DiskError, DiskId};
+use format::{Name, Root};
+use futures::future::{join_all, try_join_all};
+use link::{Link, Transfer};
+use rand::seq::SliceRandom;
+use rpc::{Method, Peer};
+use serde::{Deserialize, Serialize};
+use site::{Hold, Site};
+use tokio::sync::OnceCell;
+use tokio::time::Instant;
+
+use crate::placement::{Candidate, place};
+use crate::record::{HostFacts, Load, VmId};
+use crate::wire::{self, PATIENCE, Report};
+use crate::{
+    Assignment, CutDisk, DiskStatus, HostError, VmSpec, VmState, VmStatus, unassign, waves,
+};
+
+/// For calls that have a safe way to go on without the host.
+const SHORT_PATIENCE: Duration = Duration::from_millis(1500);
+
+/// What a host should load ahead of one VM's launch.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Warm {
+    pub host: Name,
+    /// The kernel and initrd, if the agent will run the guest.
+    pub blobs: Vec<Root>,
+    /// Each disk's root and boot profile.
+    pub disks: Vec<(Root, Option<Root>)>,
+}
+
+/// A site's hosts.
+#[derive(Clone)]
+pub struct Hosts {
+    site: Site,
+    link: Link,
+    /// Followed from first use, so that placing a flock does not list every VM of the site.
+    loads: Arc<OnceCell<Mirror<Load>>>,
+}
+
+impl Hosts {
+    pub fn new(site: Site, link: Link) -> Self {
+        Self { site, link, loads: Arc::default() }
+    }
+
+    /// Picks a host for each VM, by name. A VM stays on the host given in `earlier` if that one is
+    /// up and active, which keeps its URIs and its warm cache. The rest go to the least loaded.
+    pub async fn choose(
+        &self,
+        vms: &[VmSpec],
+        earlier: &BTreeMap<Name, Name>,
+    ) -> Result<BTreeMap<Name, Name>, HostError> {
+        let catalog = self.site.catalog();
+        let facts: BTreeMap<_, _> = catalog.list::<HostFacts>("").await?.into_iter().collect();
+        let loads = self.loads.get_or_init(|| catalog.mirror("")).await.borrow().clone();
+        let members = catalog.members_loaded().await.borrow().clone();
+        let mut promised = BTreeMap::<&Name, u64>::new();
+        for load in loads.values() {
+            let sum = promised.entry(&load.host).or_default();
+            *sum = sum.saturating_add(load.memory_bytes);
+        }
+        let active =
+            members.up_with_role(Role::Host).filter(|node| node.state == NodeState::Active);
+        let mut hosts: Vec<_> = active
+            .filter_map(|node| {
+                Some(Candidate {
+                    name: node.name.clone(),
+                    memory_bytes: facts.get(node.name.as_str())?.memory_bytes,
+                    promised_bytes: promised.get(&node.name).copied().unwrap_or(0),
+                })
+            })
+            .collect();
+        // Flocks placed at the same moment see the same loads, and should not pick the same hosts.
+        hosts.shuffle(&mut rand::rng());
+        place(vms, earlier, hosts).ok_or(HostError::NoHosts)
+    }
+
+    /// Fills hosts' caches ahead of a launch. Failures only cost time, so none is reported.
+    pub async fn prewarm(&self, vms: Vec<Warm>, arriving: Option<&Transfer>) {
+        let calls = by_host(vms, |vm| vm.host.clone()).into_iter().map(|(host, vms)| async move {
+            let request = wire::Prewarm { vms, arriving: arriving.cloned() };
+            self.call(&host, &request, SHORT_PATIENCE).await
+        });
+        join_all(calls).await;
+    }
+
+    /// Serves the disks of VMs recorded with [`assign`](crate::assign), and starts their guests in
+    /// `after` order. Also undoes [`shut_down`](Self::shut_down). The reply is in the order given.
+    ///
+    /// The first round attaches every disk and readies every QEMU, so each later step of the order
+    /// costs only a round trip.
+    pub async fn start(&self, vms: &[Assignment]) -> Result<Vec<VmStatus>, HostError> {
+        let order = start_order(vms);
+        let all: Vec<_> = vms.iter().collect();
+        let first: BTreeSet<_> = order.iter().take(1).flatten().map(|vm| vm.id()).collect();
+        let ready = |ids: Vec<VmId>| {
+            wire::Start(ids.into_iter().map(|id| (id.clone(), first.contains(&id))).collect())
+        };
+        let (reports, facts) = tokio::join!(self.ask(&all, ready), self.facts(vms));
+        let mut reports = reports?;
+        for wave in order.iter().skip(1) {
+            let run = |ids: Vec<VmId>| wire::Start(ids.into_iter().map(|id| (id, true)).collect());
+            reports.extend(self.ask(wave, run).await?);
+        }
+        let facts = facts?;
+        Ok(vms.iter().map(|vm| describe(vm, reports[&vm.id()].clone(), &facts)).collect())
+    }
+
+    /// Fails if [`shut_down`](Self::shut_down) would be refused at once. Changes nothing.
+    pub async fn check_shut_down(&self, vms: &[Assignment]) -> Result<(), HostError> {
+        self.ask(&vms.iter().collect::<Vec<_>>(), wire::CheckShutDown).await.map(drop)
+    }
+
+    /// Shuts the guests down in reverse `after` order, within one `timeout` for all. On success
+    /// nothing is writing, and the disks stay attached but take no new connections. On failure the
+    /// guests that had already gone are started again.
+    pub async fn shut_down(&self, vms: &[Assignment], timeout: Duration) -> Result<(), HostError> {
+        let before = self.ask(&vms.iter().collect::<Vec<_>>(), wire::CheckShutDown).await?;
+        let began = Instant::now();
+        for wave in start_order(vms).iter().rev() {
+            let left = timeout.saturating_sub(began.elapsed());
+            let Err(error) = self.ask(wave, |vms| wire::ShutDown { vms, timeout: left }).await
+            else {
+                continue;
+            };
+            let was_on = vms.iter().filter(|vm| before[&vm.id()].state != VmState::Off);
+            self.restart(&was_on.cloned().collect::<Vec<_>>()).await;
+            return Err(match error {
+                HostError::StillRunning { vm, .. } => HostError::StillRunning { vm, timeout },
+                other => other,
+            });
+        }
+        Ok(())
+    }
+
+    /// As `start`, but one host's failure holds up no other VM.
+    async fn restart(&self, vms: &[Assignment]) {
+        for wave in start_order(vms) {
+            let run = |ids: Vec<VmId>| wire::Start(ids.into_iter().map(|id| (id, true)).collect());
+            if let Err(error) = self.ask(&wave, run).await {
+                tracing::warn!(%error, "cannot restart a VM after a failed shut-down");
+            }
+        }
+    }
+
+    /// Withdraws the assignments if they still stand, kills any guest still running, and leaves
+    /// every disk fenced, with all acknowledged writes folded into the root that `disk::state`
+    /// reports. Works with hosts dead. With no `shut_down` before it, this is `--force`.
+    pub async fn release(&self, vms: &[Assignment]) -> Result<(), HostError> {
+        let attachments = self.site.catalog().transact(|tx| withdraw(tx, vms)).await?;
+        let attachments = &attachments;
+        let hosts = by_host(vms, |vm| vm.host.clone()).into_iter().map(|(host, vms)| async move {
+            let end = wire::End(vms.iter().map(|vm| vm.id()).collect());
+            let detached = self.call(&host, &end, SHORT_PATIENCE).await.unwrap_or_default();
+            let left = vms.iter().enumerate().filter(|(i, _)| detached.get(*i) != Some(&true));
+            let fences = left.flat_map(|(_, vm)| vm.disks.iter().map(move |id| (vm, id)));
+            let fences: Vec<_> =
+                fences.map(|(vm, id)| self.fence(vm, id, attachments[id])).collect();
+            try_join_all(fences).await
+        });
+        try_join_all(hosts).await.map(drop)
+    }
+
+    async fn fence(&self, vm: &Assignment, id: &str, up_to: Option<u64>) -> Result<(), HostError> {
+        let Some(up_to) = up_to else { return Ok(()) };
+        match disk::fence(&self.site, &self.link, id, Some(up_to)).await {
+            Ok(_) => Ok(()),
+            Err(error) => Err(HostError::of_disk(&vm.spec.name, &error)),
+        }
+    }
+
+    /// In the order given. A host that does not answer shows its VMs as `Unknown`.
+    pub async fn status(&self, vms: &[Assignment]) -> Vec<VmStatus> {
+        let all: Vec<_> = vms.iter().collect();
+        let (reports, facts) =
+            tokio::join!(self.each(&all, wire::Status, SHORT_PATIENCE), self.facts(vms));
+        let facts = facts.unwrap_or_default();
+        let unknown = |error: HostError| Report {
+            state: VmState::Unknown,
+            console: None,
+            error: Some(error.to_string()),
+        };
+        vms.iter()
+            .map(|vm| describe(vm, reports[&vm.id()].clone().unwrap_or_else(unknown), &facts))
+            .collect()
+    }
+
+    /// Cuts all the VMs' disks at one instant. The roots are durable under `hold`.
+    pub async fn cut(
+        &self,
+        vms: &[Assignment],
+        hold: &Hold,
+    ) -> Result<BTreeMap<DiskId, CutDisk>, HostError> {
+        let mut shares = Vec::new();
+        for (host, vms) in by_host(vms, |vm| vm.host.clone()) {
+            shares.push((self.peer(&host).await?, vms.iter().map(|vm| vm.id()).collect()));
+        }
+        crate::cut::coordinate(self.site.endpoint(), shares, hold).await
+    }
+
+    /// Waits for every host before it reports a failure, so that nothing is still under way when
+    /// the caller starts to undo.
+    async fn ask<M, T>(
+        &self,
+        vms: &[&Assignment],
+        request: impl Fn(Vec<VmId>) -> M,
+    ) -> Result<BTreeMap<VmId, T>, HostError>
+    where
+        M: Method<Reply = Result<Vec<T>, HostError>>,
+    {
+        let answers = self.each(vms, request, PATIENCE).await;
+        answers.into_iter().map(|(id, answer)| Ok((id, answer?))).collect()
+    }
+
+    /// Has an entry for every VM.
+    async fn each<M, T>(
+        &self,
+        vms: &[&Assignment],
+        request: impl Fn(Vec<VmId>) -> M,
+        patience: Duration,
+    ) -> BTreeMap<VmId, Result<T, HostError>>
+    where
+        M: Method<Reply = Result<Vec<T>, HostError>>,
+    {
+        let mut calls = Vec::new();
+        for (host, vms) in by_host(vms, |vm| vm.host.clone()) {
+            let ids: Vec<_> = vms.iter().map(|vm| vm.id()).collect();
+            let request = request(ids.clone());
+            calls.push(async move {
+                let short =
+                    HostError::Unreachable { host: host.clone(), cause: "a short reply".into() };
+                let (mut answers, error) =
+                    match self.call(&host, &request, patience).await.flatten() {
+                        Ok(answers) => (answers.into_iter(), short),
+                        Err(error) => (Vec::new().into_iter(), error),
+                    };
+                let pair = |id| (id, answers.next().ok_or_else(|| error.clone()));
+                ids.into_iter().map(pair).collect::<Vec<_>>()
+            });
+        }
+        join_all(calls).await.into_iter().flatten().collect()
+    }
+
+    async fn call<M: Method>(
+        &self,
+        host: &Name,
+        request: &M,
+        patience: Duration,
+    ) -> Result<M::Reply, HostError> {
+        wire::call(self.site.endpoint(), &self.peer(host).await?, request, patience).await
+    }
+
+    async fn peer(&self, host: &Name) -> Result<Peer, HostError> {
+        let members = self.site.catalog().members_loaded().await;
+        let peer = members.borrow().get(host).map(|node| node.peer());
+        peer.ok_or_else(|| HostError::Unreachable {
+            host: host.clone(),
+            cause: "it is no longer in the site".into(),
+        })
+    }
+
+    async fn facts(&self, vms: &[Assignment]) -> Result<BTreeMap<Name, HostFacts>, HostError> {
+        let hosts: Vec<_> = by_host(vms, |vm| vm.host.clone()).into_keys().collect();
+        let keys: &Vec<_> = &hosts.iter().map(Name::to_string).collect();
+        let read = |tx: Txn| async move { tx.get_many::<HostFacts>(keys).await };
+        let facts = self.site.catalog().transact(read).await?;
+        Ok(hosts.into_iter().zip(facts).filter_map(|(host, facts)| Some((host, facts?))).collect())
+    }
+}
+
+/// Removes the assignments, and notes each disk's last attachment at that same instant. Any later
+/// attachment belongs to a later launch, which a slow caller must not fence.
+async fn withdraw(tx: Txn, vms: &[Assignment]) -> Result<BTreeMap<DiskId, Option<u64>>, HostError> {
+    let keys: Vec<_> = vms.iter().map(|vm| vm.id().key()).collect();
+    let disks: Vec<_> = vms.iter().flat_map(|vm| vm.disks.iter().cloned()).collect();
+    let states: Vec<_> = disks.iter().map(|id| disk::state(&tx, id)).collect();
+    let (standing, states) =
+        tokio::try_join!(tx.get_many::<Assignment>(&keys), try_join_all(states))?;
+    for (vm, standing) in vms.iter().zip(standing) {
+        match standing {
+            Some(standing) if standing.launch == vm.launch => unassign(&tx, &standing),
+            Some(_) => return Err(HostError::NotAssigned { vm: vm.spec.name.clone() }),
+            None => {}
+        }
+    }
+    Ok(disks.into_iter().zip(states.into_iter().map(|state| Some(state?.attachment))).collect())
+}
+
+impl HostError {
+    pub(crate) fn of_disk(vm: &Name, error: &DiskError) -> Self {
+        match error {
+            DiskError::Refused { .. } | DiskError::Superseded { .. } => {
+                Self::NotAssigned { vm: vm.clone() }
+            }
+            DiskError::Unavailable { .. } => Self::Unavailable(format!("VM {vm}: {error}")),
+            _ => Self::Disk { vm: vm.clone(), cause: error.to_string() },
+        }
+    }
+}
+
+fn by_host<T>(
+    items: impl IntoIterator<Item = T>,
+    host: impl Fn(&T) -> Name,
+) -> BTreeMap<Name, Vec<T>> {
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    items.into_iter().for_each(|item| groups.entry(host(&item)).or_default().push(item));
+    groups
+}
+
+/// The VMs of one flock, grouped into steps that may each start at once.
+pub(crate) fn start_order(vms: &[Assignment]) -> Vec<Vec<&Assignment>> {
+    let mut order = BTreeMap::<_, Vec<_>>::new();
+    for (vm, wave) in vms.iter().zip(waves(&vms.iter().map(|vm| &vm.spec).collect::<Vec<_>>())) {
+        order.entry(wave).or_default().push(vm);
+    }
+    order.into_values().collect()
+}
+
+fn describe(vm: &Assignment, report: Report, facts: &BTreeMap<Name, HostFacts>) -> VmStatus {
+    let disks = vm.spec.disks.iter().map(|disk| DiskStatus {
+        name: disk.name.clone(),
+        size: disk.size,
+        nbd_uri: facts.get(&vm.host).map(|facts| facts.run_dir.uri(&vm.id(), &disk.name)),
+    });
+    let Report { state, console, error } = report;
+    let (name, host) = (vm.spec.name.clone(), vm.host.clone());
+    VmStatus { name, host, state, disks: disks.collect(), console, error }
+}

@@ -1,0 +1,38 @@
+//! The settings of a host's operator. No API caller can change them.
+
+use std::path::PathBuf;
+
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(default, deny_unknown_fields)]
+pub struct Config {
+    /// The one chunk cache that all the host's disks share.
+    pub cache_bytes: u64,
+    /// Where sockets live. The default is a short private folder under `/tmp`, named after the
+    /// data folder, because a socket's path may not exceed 107 bytes.
+    pub run_dir: Option<PathBuf>,
+    pub qemu: PathBuf,
+    /// Whether guests use KVM. The default is to find out by booting a tiny one.
+    pub kvm: Option<bool>,
+    /// The UEFI code for VMs that carry firmware variables.
+    pub firmware: PathBuf,
+    /// Run once a `--disks-only` VM's disks are served.
+    pub start_hook: Option<PathBuf>,
+    /// Run to shut a `--disks-only` VM down.
+    pub stop_hook: Option<PathBuf>,
+}
+
+impl Default for Config {
+    fn default() -> Self {
+        Self {
+            cache_bytes: 1 << 30,
+            run_dir: None,
+            qemu: "qemu-system-x86_64".into(),
+            kvm: None,
+            firmware: "/usr/share/OVMF/OVMF_CODE_4M.fd".into(),
+            start_hook: None,
+            stop_hook: None,
+        }
+    }
+}

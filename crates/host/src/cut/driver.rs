@@ -1,0 +1,226 @@
+//! The cut's messages and timers.
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, LazyLock};
+use std::time::Duration;
+
+use disk::DiskId;
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use rpc::{Call, Endpoint, Method, Peer, Router};
+use serde::{Deserialize, Serialize};
+use site::Hold;
+use tokio::sync::{mpsc, oneshot};
+use tokio::time::Instant;
+
+use super::machine::{Action, Coordinator, Event, Participant, Ticket};
+use crate::record::VmId;
+use crate::wire::{self, LANE, PATIENCE};
+use crate::{CutDisk, HostError};
+
+/// The longest that a cut can keep a guest's writes waiting.
+pub const HOLD_TIME_MAX: Duration = Duration::from_secs(2);
+
+static PAUSE_SECONDS: LazyLock<Histogram> = LazyLock::new(|| {
+    let histogram = Histogram::new(exponential_buckets(0.001, 2.0, 12));
+    rpc::metrics::register(
+        "cut_pause_seconds",
+        "How long cuts held this host's writes",
+        histogram.clone(),
+    );
+    histogram
+});
+
+pub type Share = Vec<(DiskId, CutDisk)>;
+
+/// A host's disks, as a cut sees them.
+pub trait Writers: Send + Sync + 'static {
+    /// Holds writes until it is dropped.
+    type Held: Send + 'static;
+
+    /// Returns once `hold` is likely to succeed.
+    fn ready(&self, vms: &[VmId]) -> impl Future<Output = Result<(), HostError>> + Send;
+
+    fn hold(&self, vms: &[VmId]) -> Result<Self::Held, HostError>;
+
+    /// Lets writes go on before it first waits, then makes the noted positions durable.
+    fn finish(
+        &self,
+        held: Self::Held,
+        hold: &Hold,
+    ) -> impl Future<Output = Result<Share, HostError>> + Send;
+}
+
+/// Pauses nobody. It finds a dead host, and opens the connections, before any write is held.
+#[derive(Serialize, Deserialize)]
+struct Ready(Vec<VmId>);
+
+impl Method for Ready {
+    const NAME: &'static str = "host.cut.ready.v1";
+    type Reply = Result<(), HostError>;
+}
+
+#[derive(Serialize, Deserialize)]
+struct HoldWrites(Vec<VmId>);
+
+impl Method for HoldWrites {
+    const NAME: &'static str = "host.cut.hold.v1";
+    type Reply = Result<Ticket, HostError>;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Release(Ticket, Hold);
+
+impl Method for Release {
+    const NAME: &'static str = "host.cut.release.v1";
+    /// `None` if the hold was broken.
+    type Reply = Option<Result<Share, HostError>>;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Abandon(Ticket);
+
+impl Method for Abandon {
+    const NAME: &'static str = "host.cut.abandon.v1";
+    type Reply = ();
+}
+
+/// Times one hold, and ends its watchdog by being dropped.
+struct Pause {
+    began: Instant,
+    _watchdog: oneshot::Sender<()>,
+}
+
+impl Drop for Pause {
+    fn drop(&mut self) {
+        PAUSE_SECONDS.observe(self.began.elapsed().as_secs_f64());
+    }
+}
+
+/// Answers coordinators on `router`. `first_ticket` should be random.
+pub fn participate<W: Writers>(router: &Router, writers: Arc<W>, first_ticket: Ticket) {
+    let side = Arc::new((writers, Mutex::new(Participant::<(W::Held, Pause)>::new(first_ticket))));
+    crate::handle(router, &side, |side, _, Ready(vms)| async move { side.0.ready(&vms).await });
+    crate::handle(router, &side, |side, call: Call, HoldWrites(vms)| async move {
+        let (watchdog, ended) = oneshot::channel();
+        let held = (side.0.hold(&vms)?, Pause { began: Instant::now(), _watchdog: watchdog });
+        let ticket = side.1.lock().hold(held);
+        tokio::spawn(async move {
+            let waiting = call.closed.run_until_cancelled(ended);
+            let _whichever_came_first = tokio::time::timeout(HOLD_TIME_MAX, waiting).await;
+            side.1.lock().release(ticket);
+        });
+        Ok(ticket)
+    });
+    crate::handle(router, &side, |side, _, Release(ticket, hold)| async move {
+        let (held, pause) = side.1.lock().release(ticket)?;
+        drop(pause);
+        Some(side.0.finish(held, &hold).await)
+    });
+    crate::handle(router, &side, |side, _, Abandon(ticket)| async move {
+        side.1.lock().release(ticket);
+    });
+}
+
+/// Runs one cut. Once writes may be held it carries on even if this future is dropped, so that
+/// hosts are released promptly.
+pub async fn coordinate(
+    endpoint: &Endpoint,
+    hosts: Vec<(Peer, Vec<VmId>)>,
+    hold: &Hold,
+) -> Result<BTreeMap<DiskId, CutDisk>, HostError> {
+    let checks: Vec<_> = hosts.iter().map(|(peer, vms)| ready(endpoint, peer, vms)).collect();
+    try_join_all(checks).await?;
+    let (outcomes, mut outcome) = mpsc::unbounded_channel();
+    tokio::spawn(
+        Arc::new(Cut { endpoint: endpoint.clone(), hosts, hold: hold.clone() }).run(outcomes),
+    );
+    outcome
+        .recv()
+        .await
+        .unwrap_or_else(|| Err(HostError::Unavailable("this node is stopping".into())))
+}
+
+async fn ready(endpoint: &Endpoint, peer: &Peer, vms: &[VmId]) -> Result<(), HostError> {
+    wire::call(endpoint, peer, &Ready(vms.to_vec()), PATIENCE).await?
+}
+
+struct Cut {
+    endpoint: Endpoint,
+    hosts: Vec<(Peer, Vec<VmId>)>,
+    hold: Hold,
+}
+
+impl Cut {
+    /// Sends one outcome, and stays to release any host that answers after it.
+    async fn run(
+        self: Arc<Self>,
+        outcome: mpsc::UnboundedSender<Result<BTreeMap<DiskId, CutDisk>, HostError>>,
+    ) {
+        let (mut machine, mut actions) = Coordinator::<Share>::begin(self.hosts.len());
+        let mut calls = futures::stream::FuturesUnordered::new();
+        loop {
+            for action in actions {
+                let _caller_left = match action {
+                    Action::Commit(shares) => {
+                        outcome.send(Ok(shares.into_iter().flatten().collect()))
+                    }
+                    Action::Void(host, cause) => outcome.send(Err(HostError::CutVoided {
+                        host: self.hosts[host].0.name.clone(),
+                        cause,
+                    })),
+                    message => {
+                        calls.push(self.send(message));
+                        continue;
+                    }
+                };
+            }
+            actions = match futures::StreamExt::next(&mut calls).await {
+                Some(Some((host, event))) => machine.apply(host, event),
+                Some(None) => Vec::new(),
+                None => return,
+            };
+        }
+    }
+
+    async fn send(&self, message: Action<Share>) -> Option<(usize, Event<Share>)> {
+        let failed = |error: &dyn std::error::Error| Event::Failed(error.to_string());
+        match message {
+            Action::Hold(host) => {
+                let (peer, vms) = &self.hosts[host];
+                let request = HoldWrites(vms.clone());
+                Some((
+                    host,
+                    match self.endpoint.call_on(LANE, peer, &request, HOLD_TIME_MAX).await {
+                        Ok(Ok(ticket)) => Event::Held(ticket),
+                        Ok(Err(error)) => failed(&error),
+                        Err(error) => failed(&error),
+                    },
+                ))
+            }
+            Action::Release(host, ticket) => {
+                let request = Release(ticket, self.hold.clone());
+                Some((
+                    host,
+                    match wire::call(&self.endpoint, &self.hosts[host].0, &request, PATIENCE).await
+                    {
+                        Ok(Some(Ok(share))) => Event::Cut(share),
+                        Ok(None) => Event::Failed("it gave up waiting and let writes go on".into()),
+                        Ok(Some(Err(error))) | Err(error) => failed(&error),
+                    },
+                ))
+            }
+            Action::Abandon(host, ticket) => {
+                let peer = &self.hosts[host].0;
+                // If this is lost, the host's own timer frees it.
+                self.endpoint
+                    .call_on(LANE, peer, &Abandon(ticket), HOLD_TIME_MAX)
+                    .await
+                    .ok()
+                    .and(None)
+            }
+            Action::Commit(_) | Action::Void(..) => unreachable!("outcomes are not messages"),
+        }
+    }
+}

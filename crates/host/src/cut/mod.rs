@@ -1,0 +1,18 @@
+//! One cut across many hosts.
+//!
+//! Every host first holds back new writes and notes where its disks stand. Only when all have done
+//! so is any released, so there is an instant at which every disk stood still: a write that began
+//! after another had finished cannot be in the cut without it. A host that waits too long releases
+//! by itself, and that voids the cut. So timeouts decide how long guests may pause, and never
+//! whether a cut is right.
+//!
+//! `machine` makes the decisions, and `driver` carries them over the network.
+
+mod driver;
+mod machine;
+#[cfg(test)]
+mod model;
+#[cfg(test)]
+mod simulation;
+
+pub use driver::{Writers, coordinate, participate};

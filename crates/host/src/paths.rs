@@ -1,0 +1,154 @@
+//! Where a host keeps its sockets and the marks that outlive an agent.
+//!
+//! Every name here is a hash, so paths have one length whatever users call things, and are the
+//! same after a restart. The folder is apart from the data folder: an agent that comes back with
+//! an empty disk must still find its guests, or it would start each of them a second time.
+
+use std::fs::DirBuilder;
+use std::io;
+use std::os::unix::fs::{DirBuilderExt, MetadataExt};
+use std::path::{Path, PathBuf};
+
+use format::Name;
+use serde::{Deserialize, Serialize};
+
+use crate::Config;
+use crate::record::VmId;
+
+const SOCKET_PATH_BYTES_MAX: usize = 107;
+const HASH_DIGITS: usize = 20;
+
+/// A host's run folder. Only its owner can enter it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RunDir(PathBuf);
+
+/// The files of one launch of one VM.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct LaunchDir(pub PathBuf);
+
+impl RunDir {
+    pub fn create(config: &Config, data_dir: &Path) -> io::Result<Self> {
+        let dir = match &config.run_dir {
+            Some(dir) => std::path::absolute(dir)?,
+            None => user_dir()?
+                .join(hash(std::path::absolute(data_dir)?.as_os_str().as_encoded_bytes())),
+        };
+        let longest = LaunchDir(dir.join("launches").join(hash(b""))).disk_socket();
+        let excess = longest.as_os_str().len().saturating_sub(SOCKET_PATH_BYTES_MAX);
+        if excess > 0 {
+            return Err(io::Error::other(format!(
+                "run_dir {} is {excess} bytes too long to hold sockets; choose a shorter one",
+                dir.display()
+            )));
+        }
+        create_private(&dir)?;
+        create_private(&dir.join("launches"))?;
+        Ok(Self(dir))
+    }
+
+    /// The same for every launch of the VM.
+    pub fn socket(&self, id: &VmId) -> PathBuf {
+        self.0.join(format!("{}.sock", hash(id.key().as_bytes())))
+    }
+
+    pub fn uri(&self, id: &VmId, disk: &Name) -> String {
+        nbd::Uri { address: nbd::Address::Unix(self.socket(id)), export: disk.to_string() }
+            .to_string()
+    }
+
+    pub fn launch(&self, id: &VmId) -> LaunchDir {
+        let name = hash(format!("{}\n{}", id.key(), id.launch).as_bytes());
+        LaunchDir(self.0.join("launches").join(name))
+    }
+
+    pub fn launches(&self) -> io::Result<Vec<LaunchDir>> {
+        self.0.join("launches").read_dir()?.map(|entry| Ok(LaunchDir(entry?.path()))).collect()
+    }
+
+    pub fn remove(self) -> io::Result<()> {
+        std::fs::remove_dir_all(self.0)
+    }
+}
+
+impl LaunchDir {
+    /// QEMU's own way to the disks. A leftover guest can never reach a later launch through it.
+    pub fn disk_socket(&self) -> PathBuf {
+        self.0.join("disk.sock")
+    }
+
+    pub fn qmp_socket(&self) -> PathBuf {
+        self.0.join("qmp.sock")
+    }
+
+    /// QEMU holds a lock on it for as long as it lives.
+    pub fn pid_file(&self) -> PathBuf {
+        self.0.join("qemu.pid")
+    }
+
+    pub fn qemu_log(&self) -> PathBuf {
+        self.0.join("qemu.log")
+    }
+
+    pub fn has(&self, mark: Mark) -> bool {
+        self.0.join(mark.file_name()).exists()
+    }
+
+    pub fn set(&self, mark: Mark, present: bool) {
+        let path = self.0.join(mark.file_name());
+        let result = if present { std::fs::write(&path, "") } else { std::fs::remove_file(&path) };
+        if let Err(error) = result
+            && error.kind() != io::ErrorKind::NotFound
+        {
+            tracing::warn!(path = %path.display(), %error, "cannot change a mark");
+        }
+    }
+}
+
+/// What the next agent must know about a launch. Marks are not synced: they describe processes,
+/// which a power cut ends too.
+#[derive(Clone, Copy)]
+pub enum Mark {
+    /// The guest was shut down or powered itself off, so leave it off.
+    Off,
+    /// Someone else's hypervisor has been told to start the guest.
+    Started,
+    /// Someone else's hypervisor is connected, and will come back after a restart.
+    Connected,
+}
+
+impl Mark {
+    fn file_name(self) -> &'static str {
+        match self {
+            Self::Off => "off",
+            Self::Started => "started",
+            Self::Connected => "connected",
+        }
+    }
+}
+
+/// Shared by all of this user's agents on this machine. Not under `TMPDIR`, which may be long and
+/// may differ between one start and the next.
+pub fn user_dir() -> io::Result<PathBuf> {
+    let dir = PathBuf::from(format!("/tmp/flockshift-{}", rustix::process::geteuid().as_raw()));
+    create_private(&dir).map(|()| dir)
+}
+
+pub fn hash(bytes: &[u8]) -> String {
+    blake3::hash(bytes).to_hex()[..HASH_DIGITS].to_owned()
+}
+
+pub fn create_private(dir: &Path) -> io::Result<()> {
+    let explain = |error| io::Error::other(format!("cannot create {}: {error}", dir.display()));
+    DirBuilder::new().recursive(true).mode(0o700).create(dir).map_err(explain)?;
+    let found = dir.symlink_metadata()?;
+    if !found.is_dir()
+        || found.uid() != rustix::process::geteuid().as_raw()
+        || found.mode() & 0o007 != 0
+    {
+        return Err(io::Error::other(format!(
+            "{} is open to other users or belongs to one; remove it, or make it private with chmod 700",
+            dir.display()
+        )));
+    }
+    Ok(())
+}

@@ -1,0 +1,140 @@
+//! QEMU's command line. Users' text goes into JSON, or is escaped where QEMU takes no JSON.
+
+use std::path::{Path, PathBuf};
+
+use serde_json::{Value, json};
+
+use crate::VmSpec;
+use crate::paths::LaunchDir;
+
+/// How long a guest's requests wait for a restarting agent. After it, `stop` on error takes over.
+const RECONNECT_DELAY_SECONDS: u32 = 24 * 60 * 60;
+
+/// Shared with the KVM probe, so that it tries the machine that guests get.
+pub const BARE: [&str; 8] = [
+    "-machine",
+    "q35,sata=off",
+    "-nodefaults",
+    "-no-user-config",
+    "-display",
+    "none",
+    "-sandbox",
+    "on,obsolete=deny,resourcecontrol=deny",
+];
+pub const KVM: [&str; 4] = ["-accel", "kvm", "-cpu", "host"];
+/// The oldest model that today's distributions all accept. Newer ones are slower to emulate.
+const EMULATED: [&str; 4] = ["-accel", "tcg", "-cpu", "Westmere"];
+
+/// A VM as one host will run it.
+pub struct Machine<'a> {
+    pub spec: &'a VmSpec,
+    pub network: bool,
+    pub kvm: bool,
+    pub kernel: Option<PathBuf>,
+    pub initrd: Option<PathBuf>,
+    pub firmware: &'a Path,
+    pub console: &'a Path,
+    pub dir: &'a LaunchDir,
+}
+
+impl Machine<'_> {
+    /// QEMU starts paused, expects QMP's listening socket as its standard input, and stays when the
+    /// guest powers off, so that an agent that was away can tell that from a crash.
+    pub fn arguments(&self) -> Vec<String> {
+        let spec = self.spec;
+        let fixed = BARE.into_iter().chain(if self.kvm { KVM } else { EMULATED });
+        let mut all: Vec<_> = fixed.chain(["-S", "-no-shutdown"]).map(String::from).collect();
+        let mut add = |flag: &str, value: String| all.extend([flag.to_owned(), value]);
+        add("-name", format!("guest={}", escape(&spec.name)));
+        add("-smp", spec.cpus.to_string());
+        add("-m", format!("{}M", spec.memory_bytes.div_ceil(1 << 20)));
+        add("-pidfile", text(&self.dir.pid_file()));
+        add("-chardev", "socket,id=qmp,fd=0,server=on,wait=off".into());
+        add("-mon", "chardev=qmp,mode=control".into());
+        add("-chardev", format!("file,id=console,append=on,path={}", escape(&text(self.console))));
+        add("-serial", "chardev:console".into());
+
+        if let Some(kernel) = &self.kernel {
+            add("-kernel", text(kernel));
+            self.initrd.iter().for_each(|initrd| add("-initrd", text(initrd)));
+            spec.cmdline.iter().for_each(|cmdline| add("-append", cmdline.clone()));
+        } else {
+            // Some boot loaders reset the machine if they find no screen.
+            add("-device", "VGA".into());
+        }
+        for (i, disk) in spec.disks.iter().enumerate() {
+            let node = format!("disk{i}");
+            add("-blockdev", self.nbd_node(&node, &disk.name).to_string());
+            if spec.firmware_vars.as_ref() == Some(&disk.name) {
+                let code = json!({
+                    "driver": "file", "node-name": "code", "filename": text(self.firmware), "read-only": true,
+                });
+                add("-blockdev", code.to_string());
+                add("-machine", format!("pflash0=code,pflash1={node}"));
+            } else {
+                let mut device = json!({
+                    "driver": "virtio-blk-pci", "drive": node, "serial": disk.name,
+                    "rerror": "stop", "werror": "stop",
+                });
+                if self.kernel.is_none() {
+                    device["bootindex"] = i.into();
+                }
+                add("-device", device.to_string());
+            }
+        }
+        for (i, nic) in spec.nics.iter().enumerate().filter(|_| self.network) {
+            add("-netdev", format!("bridge,id=net{i},br={}", escape(&nic.bridge)));
+            let netdev = format!("net{i}");
+            let device = json!({"driver": "virtio-net-pci", "netdev": netdev, "mac": nic.mac, "romfile": ""});
+            add("-device", device.to_string());
+        }
+        all
+    }
+
+    fn nbd_node(&self, node: &str, export: &str) -> Value {
+        json!({
+            "driver": "nbd",
+            "node-name": node,
+            "server": {"type": "unix", "path": text(&self.dir.disk_socket())},
+            "export": export,
+            "reconnect-delay": RECONNECT_DELAY_SECONDS,
+            "discard": "unmap",
+        })
+    }
+}
+
+fn text(path: &Path) -> String {
+    path.to_string_lossy().into_owned()
+}
+
+fn escape(value: &str) -> String {
+    value.replace(',', ",,")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::Nic;
+
+    #[test]
+    fn a_bridge_name_stays_one_value_and_a_clone_has_no_network() {
+        let mut spec = VmSpec::new("vm".parse().unwrap(), vec![]);
+        spec.nics
+            .push(Nic { mac: "52:54:00:00:00:01".into(), bridge: "br0,helper=/bin/sh".into() });
+        let (path, dir) = (Path::new("/x"), LaunchDir("/run".into()));
+        let (kernel, initrd) = (None, None);
+        let mut machine = Machine {
+            spec: &spec,
+            network: true,
+            kvm: false,
+            kernel,
+            initrd,
+            firmware: path,
+            console: path,
+            dir: &dir,
+        };
+        assert!(machine.arguments().contains(&"bridge,id=net0,br=br0,,helper=/bin/sh".to_owned()));
+        machine.network = false;
+        assert!(!machine.arguments().iter().any(|argument| argument.contains("net0")));
+    }
+}

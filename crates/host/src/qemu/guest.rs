@@ -1,0 +1,163 @@
+//! One QEMU process, steered towards what the agent wishes for it.
+//!
+//! Only QEMU holds the listening end of its monitor socket, so it is alive exactly when that socket
+//! accepts connections. That is how a new agent finds it, with no process number to go stale.
+
+use std::fs::File;
+use std::io;
+use std::os::fd::OwnedFd;
+use std::path::Path;
+use std::time::Duration;
+
+use rustix::process::{Flock, FlockType, Signal, fcntl_getlk, kill_process};
+use tokio::net::UnixStream;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::Machine;
+use super::qmp::Qmp;
+use crate::paths::{LaunchDir, Mark};
+
+/// A guest that is still booting misses the power button, and a disk error may last.
+const REPEAT_EVERY: Duration = Duration::from_secs(1);
+const KILL_POLL: Duration = Duration::from_millis(2);
+const KILL_TIME_MAX: Duration = Duration::from_secs(30);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Wish {
+    /// Do not begin to run. A guest that has begun goes on.
+    Wait,
+    Run,
+    PowerOff,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Phase {
+    /// QEMU has not answered yet.
+    Loading,
+    Waiting,
+    Running,
+    Stalled,
+    /// QEMU is gone, with the reason unless the guest powered off.
+    Gone(Option<String>),
+}
+
+/// Dropping it leaves QEMU running.
+pub struct Guest {
+    pub wish: watch::Sender<Wish>,
+    pub phase: watch::Receiver<Phase>,
+    _monitor: AbortOnDropHandle<()>,
+}
+
+impl Guest {
+    pub async fn spawn(qemu: &Path, machine: &Machine<'_>) -> io::Result<Self> {
+        let dir = machine.dir;
+        let listener = crate::bind(&dir.qmp_socket())?.into_std()?;
+        let stream = UnixStream::connect(dir.qmp_socket()).await?;
+        let log = File::create(dir.qemu_log())?;
+        let mut command = tokio::process::Command::new(qemu);
+        command.args(machine.arguments()).stdin(OwnedFd::from(listener));
+        // A group of its own keeps signals meant for the agent away from it.
+        command.stdout(log.try_clone()?).stderr(log).process_group(0);
+        let mut child =
+            tokio::task::spawn_blocking(move || command.spawn()).await?.map_err(|error| {
+                io::Error::other(format!(
+                    "cannot run {}: {error}; install QEMU on the host",
+                    qemu.display()
+                ))
+            })?;
+        tokio::spawn(async move { child.wait().await });
+        Ok(Self::watch(stream, dir))
+    }
+
+    /// The guest that an earlier agent started, if it is still there.
+    pub async fn adopt(dir: &LaunchDir) -> Option<Self> {
+        Some(Self::watch(UnixStream::connect(dir.qmp_socket()).await.ok()?, dir))
+    }
+
+    fn watch(stream: UnixStream, dir: &LaunchDir) -> Self {
+        let (wish, wishes) = watch::channel(Wish::Wait);
+        let (phases, phase) = watch::channel(Phase::Loading);
+        let dir = dir.clone();
+        let monitor = tokio::spawn(async move {
+            let fault =
+                steer(stream, wishes, &phases).await.unwrap_or_else(|_| Some(last_words(&dir)));
+            // Marked before the kill, or an agent that died in between would boot it again.
+            dir.set(Mark::Off, true);
+            kill(&dir).await;
+            phases.send_replace(Phase::Gone(fault));
+        });
+        Self { wish, phase, _monitor: AbortOnDropHandle::new(monitor) }
+    }
+
+    /// Waits for a phase that satisfies `done`, or for the guest to go.
+    pub async fn reach(&self, done: impl Fn(&Phase) -> bool) -> Phase {
+        let mut phase = self.phase.clone();
+        let reached = phase.wait_for(|phase| matches!(phase, Phase::Gone(_)) || done(phase)).await;
+        reached.map_or(Phase::Gone(Some("the agent is stopping".into())), |phase| phase.clone())
+    }
+}
+
+/// Returns when the guest has stopped for good, with the fault if there was one.
+async fn steer(
+    stream: UnixStream,
+    mut wishes: watch::Receiver<Wish>,
+    phases: &watch::Sender<Phase>,
+) -> io::Result<Option<String>> {
+    let mut qmp = Qmp::greet(stream).await?;
+    let mut not_before = Instant::now();
+    loop {
+        let status = qmp.execute("query-status").await?;
+        let status = status["status"].as_str().unwrap_or_default();
+        let (phase, nudge) = match (status, *wishes.borrow_and_update()) {
+            ("shutdown", _) | ("prelaunch", Wish::PowerOff) => return Ok(None),
+            ("internal-error" | "guest-panicked", _) => {
+                return Ok(Some(format!("QEMU stopped it: {status}")));
+            }
+            ("prelaunch", Wish::Wait) => (Phase::Waiting, None),
+            ("prelaunch", Wish::Run) => (Phase::Waiting, Some("cont")),
+            // QEMU tries the failed request again, and stops again if it still fails.
+            ("io-error", _) => (Phase::Stalled, Some("cont")),
+            ("suspended", Wish::PowerOff) => (Phase::Running, Some("system_wakeup")),
+            (_, Wish::PowerOff) => (Phase::Running, Some("system_powerdown")),
+            _ => (Phase::Running, None),
+        };
+        phases.send_replace(phase);
+        match nudge {
+            Some(command) if Instant::now() >= not_before => {
+                qmp.execute(command).await?;
+                not_before = Instant::now() + REPEAT_EVERY;
+            }
+            _ => tokio::select! {
+                event = qmp.event() => event?,
+                Ok(()) = wishes.changed() => not_before = Instant::now(),
+                () = tokio::time::sleep_until(not_before), if nudge.is_some() => {}
+            },
+        }
+    }
+}
+
+fn last_words(dir: &LaunchDir) -> String {
+    let log = std::fs::read_to_string(dir.qemu_log()).unwrap_or_default();
+    let mut errors = log.lines().filter(|line| !line.contains("warning:"));
+    errors.next_back().unwrap_or("QEMU died").to_owned()
+}
+
+/// Pulls the plug on the launch's QEMU, if there is one, and waits until it is gone.
+pub async fn kill(dir: &LaunchDir) {
+    let holder = || {
+        fcntl_getlk(File::open(dir.pid_file()).ok()?, &Flock::from(FlockType::WriteLock)).ok()??.pid
+    };
+    let deadline = Instant::now() + KILL_TIME_MAX;
+    while Instant::now() < deadline {
+        if let Some(pid) = holder() {
+            let _already_gone = kill_process(pid, Signal::KILL);
+        } else if UnixStream::connect(dir.qmp_socket()).await.is_err() {
+            // A QEMU that has only just started holds the socket but not yet the lock.
+            return;
+        }
+        sleep(KILL_POLL).await;
+    }
+    tracing::error!(dir = %dir.0.display(), "QEMU will not die");
+}

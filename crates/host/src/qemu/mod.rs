@@ -1,0 +1,10 @@
+//! Guests that run under QEMU and outlive the agent.
+
+mod command;
+mod guest;
+mod kvm;
+mod qmp;
+
+pub use command::Machine;
+pub use guest::{Guest, Phase, Wish, kill};
+pub use kvm::kvm_works;

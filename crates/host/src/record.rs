@@ -1,0 +1,114 @@
+//! The catalog's account of which host serves which VM.
+//!
+//! A host may attach a disk only in a transaction that finds the VM's [`Assignment`]. Once the
+//! assignment is gone and the disks are fenced, no agent can write again, however late it wakes.
+
+use catalog::{CatalogError, Record, Txn};
+use disk::DiskId;
+use format::Name;
+use link::Transfer;
+use serde::{Deserialize, Serialize};
+
+use crate::VmSpec;
+use crate::paths::RunDir;
+
+/// One VM that a host should be serving.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Assignment {
+    /// Names the flock within the site, such as `project/name`. Socket paths derive from it.
+    pub flock: String,
+    /// Differs from one launch to the next, so that a late request cannot touch a later launch.
+    pub launch: String,
+    pub host: Name,
+    pub spec: VmSpec,
+    /// One for each of `spec.disks`.
+    pub disks: Vec<DiskId>,
+    pub mode: Mode,
+    /// Where to fetch the kernel and initrd from, if the site may not hold them yet.
+    #[serde(default)]
+    pub arriving: Option<Transfer>,
+}
+
+/// Who runs the guest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Mode {
+    /// The agent does. Without `network` the VM's network cards are left out, as for a clone.
+    Qemu { network: bool },
+    /// Someone else's hypervisor does, and the agent only serves the disks.
+    DisksOnly,
+}
+
+impl Record for Assignment {
+    const TABLE: &str = "assignment";
+}
+
+/// Names one launch of one VM.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub(crate) struct VmId {
+    pub flock: String,
+    pub vm: Name,
+    pub launch: String,
+}
+
+impl VmId {
+    /// The key of its [`Assignment`]. No name holds a newline, so one flock's prefix never
+    /// matches another's keys.
+    pub fn key(&self) -> String {
+        format!("{}\n{}", self.flock, self.vm)
+    }
+}
+
+/// An assignment in brief, keyed by host: what an agent watches and what placement adds up.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Load {
+    pub host: Name,
+    pub id: VmId,
+    pub memory_bytes: u64,
+}
+
+impl Record for Load {
+    const TABLE: &str = "host_load";
+}
+
+/// What others need to know of a host, written by its agent and keyed by its name.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) struct HostFacts {
+    pub memory_bytes: u64,
+    /// Lets a VM's URIs be given while the host is away.
+    pub run_dir: RunDir,
+}
+
+impl Record for HostFacts {
+    const TABLE: &str = "host";
+}
+
+impl Assignment {
+    pub(crate) fn id(&self) -> VmId {
+        VmId { flock: self.flock.clone(), vm: self.spec.name.clone(), launch: self.launch.clone() }
+    }
+
+    pub(crate) fn load_key(&self) -> String {
+        format!("{}/{}", self.host, self.id().key())
+    }
+}
+
+/// Records that a host should serve this VM, which must have no assignment yet.
+/// Nothing runs until [`Hosts::start`](crate::Hosts::start).
+pub fn assign(tx: &Txn, vm: &Assignment) {
+    let load = Load { host: vm.host.clone(), id: vm.id(), memory_bytes: vm.spec.memory_bytes };
+    tx.put(&vm.load_key(), &load);
+    tx.put(&vm.id().key(), vm);
+}
+
+/// Withdraws an assignment that was read in this transaction. Its host kills the guest and lets
+/// go of the disks when it notices; [`Hosts::release`](crate::Hosts::release) waits for that.
+pub fn unassign(tx: &Txn, vm: &Assignment) {
+    tx.delete::<Load>(&vm.load_key());
+    tx.delete::<Assignment>(&vm.id().key());
+}
+
+/// The flock's assignments, by VM name. Empty for a stopped flock.
+pub async fn assignments(tx: &Txn, flock: &str) -> Result<Vec<Assignment>, CatalogError> {
+    let found = tx.list::<Assignment>(&format!("{flock}\n")).await?;
+    Ok(found.into_iter().map(|(_, vm)| vm).collect())
+}

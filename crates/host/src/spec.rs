@@ -1,0 +1,99 @@
+//! What a VM is, apart from the bytes on its disks. Stored with each snapshot.
+
+use std::collections::BTreeMap;
+
+use format::{Name, Root};
+use serde::{Deserialize, Serialize};
+
+/// One VM's description.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VmSpec {
+    pub name: Name,
+    pub cpus: u32,
+    pub memory_bytes: u64,
+    /// VMs that start before this one, and shut down after it.
+    #[serde(default)]
+    pub after: Vec<Name>,
+    /// In the order in which the guest sees them.
+    pub disks: Vec<DiskSpec>,
+    #[serde(default)]
+    pub kernel: Option<Root>,
+    #[serde(default)]
+    pub initrd: Option<Root>,
+    #[serde(default)]
+    pub cmdline: Option<String>,
+    /// The entry of `disks` that holds UEFI variables. The guest writes to them, so they are a
+    /// disk like any other and fall in the same cut, but QEMU presents them as flash.
+    #[serde(default)]
+    pub firmware_vars: Option<Name>,
+    #[serde(default)]
+    pub nics: Vec<Nic>,
+    /// Small files that travel with the VM and are never interpreted, by file name.
+    #[serde(default)]
+    pub files: BTreeMap<String, Root>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskSpec {
+    pub name: Name,
+    pub size: u64,
+}
+
+/// A network card, plugged into a bridge on the host.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Nic {
+    pub mac: String,
+    pub bridge: String,
+}
+
+impl VmSpec {
+    pub const DEFAULT_CPUS: u32 = 1;
+    pub const DEFAULT_MEMORY_BYTES: u64 = 1 << 30;
+
+    /// A VM of the default size with nothing but disks.
+    pub fn new(name: Name, disks: Vec<DiskSpec>) -> Self {
+        Self {
+            name,
+            cpus: Self::DEFAULT_CPUS,
+            memory_bytes: Self::DEFAULT_MEMORY_BYTES,
+            after: Vec::new(),
+            disks,
+            kernel: None,
+            initrd: None,
+            cmdline: None,
+            firmware_vars: None,
+            nics: Vec::new(),
+            files: BTreeMap::new(),
+        }
+    }
+
+    /// The blobs that QEMU needs whole before it can start.
+    pub fn boot_blobs(&self) -> impl Iterator<Item = Root> {
+        self.kernel.into_iter().chain(self.initrd)
+    }
+
+    /// Every blob that must be pinned and sent with this VM.
+    pub fn blobs(&self) -> impl Iterator<Item = Root> {
+        self.boot_blobs().chain(self.files.values().copied())
+    }
+}
+
+/// Each VM's place in the start order: 0 for a VM that waits for none, otherwise one more than
+/// the last VM it waits for. Names outside `vms` are ignored, and a cycle is cut somewhere.
+pub fn waves(vms: &[&VmSpec]) -> Vec<usize> {
+    let index: BTreeMap<&Name, usize> =
+        vms.iter().enumerate().map(|(i, vm)| (&vm.name, i)).collect();
+    let mut waves = vec![0; vms.len()];
+    for _ in 0..vms.len() {
+        let mut changed = false;
+        for (i, vm) in vms.iter().enumerate() {
+            let earlier = vm.after.iter().filter_map(|name| index.get(name));
+            let wave = earlier.map(|&j| waves[j] + 1).max().unwrap_or(0).min(vms.len());
+            changed |= std::mem::replace(&mut waves[i], wave) != wave;
+        }
+        if !changed {
+            break;
+        }
+    }
+    waves
+}

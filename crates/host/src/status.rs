@@ -1,0 +1,110 @@
+//! What hosts report, and how their work fails.
+
+use std::time::Duration;
+
+use format::{Name, Root};
+use serde::{Deserialize, Serialize};
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct VmStatus {
+    pub name: Name,
+    pub host: Name,
+    pub state: VmState,
+    pub disks: Vec<DiskStatus>,
+    /// The file on `host` that receives the guest's serial console.
+    pub console: Option<String>,
+    /// Why the VM is not running, if something went wrong.
+    pub error: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum VmState {
+    /// Assigned, but the disks are not served yet or the guest has not been started.
+    Starting,
+    Running,
+    /// Paused on a disk error. It resumes by itself once the disk answers.
+    Stalled,
+    /// The guest has powered off or QEMU has died. The disks are still attached.
+    Off,
+    /// The disks are served for someone else's hypervisor.
+    Serving,
+    /// The host did not answer.
+    Unknown,
+}
+
+impl VmState {
+    pub fn as_str(self) -> &'static str {
+        match self {
+            Self::Starting => "starting",
+            Self::Running => "running",
+            Self::Stalled => "stalled",
+            Self::Off => "off",
+            Self::Serving => "serving",
+            Self::Unknown => "unknown",
+        }
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct DiskStatus {
+    pub name: Name,
+    pub size: u64,
+    /// Valid on the VM's host. `None` only for a host whose agent has never run.
+    pub nbd_uri: Option<String>,
+}
+
+/// One disk's share of a cut.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CutDisk {
+    pub root: Root,
+    pub profile: Option<Root>,
+    /// The attachment under which it was cut.
+    pub attachment: u64,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum HostError {
+    #[error("this site has no host that is up and active; start a node with the host role")]
+    NoHosts,
+    /// Worth trying again.
+    #[error("host {host} did not answer ({cause}); try again, or use --force to go on without it")]
+    Unreachable { host: Name, cause: String },
+    /// The catalog, storage or the link failed for now. Worth trying again.
+    #[error("{0}")]
+    Unavailable(String),
+    #[error("VM {vm} was stopped or launched again meanwhile; check the flock with `show`")]
+    NotAssigned { vm: Name },
+    #[error("a disk of VM {vm} failed: {cause}")]
+    Disk { vm: Name, cause: String },
+    #[error("VM {vm} did not start on host {host}: {cause}")]
+    DidNotStart { vm: Name, host: Name, cause: String },
+    #[error(
+        "VM {vm} did not shut down within {timeout:?} and is still running; \
+         give it a longer --timeout, or use --force"
+    )]
+    StillRunning { vm: Name, timeout: Duration },
+    #[error(
+        "another hypervisor or NBD client is still connected to VM {vm} on host {host}; \
+         shut it down first, or use --force"
+    )]
+    InUse { vm: Name, host: Name },
+    #[error("the stop hook of host {host} failed for VM {vm}: {cause}; fix it, or use --force")]
+    HookFailed { vm: Name, host: Name, cause: String },
+    /// No VM is left paused. Worth trying again.
+    #[error("the cut failed at host {host} ({cause}), so nothing was saved; try again")]
+    CutVoided { host: Name, cause: String },
+}
+
+impl HostError {
+    /// Whether the same call may well succeed later with nothing changed by the user.
+    pub fn is_transient(&self) -> bool {
+        matches!(self, Self::Unreachable { .. } | Self::Unavailable(_) | Self::CutVoided { .. })
+    }
+}
+
+impl From<catalog::CatalogError> for HostError {
+    fn from(error: catalog::CatalogError) -> Self {
+        Self::Unavailable(error.to_string())
+    }
+}

@@ -1,0 +1,114 @@
+//! What an agent answers, apart from cuts. Every request names launches, never just VMs.
+
+use std::time::Duration;
+
+use link::Transfer;
+use rpc::{Endpoint, Method, Peer};
+use serde::{Deserialize, Serialize};
+
+use crate::record::VmId;
+use crate::{HostError, VmState, Warm};
+
+/// Nothing large travels to a host, so one lane serves all calls without delaying a cut.
+pub const LANE: u8 = 40;
+const PING_EVERY: Duration = Duration::from_millis(500);
+/// The silence after which a host counts as away.
+pub const PATIENCE: Duration = Duration::from_secs(10);
+
+/// Waits for as long as the work takes, provided that the host goes on answering pings.
+pub async fn call<M: Method>(
+    endpoint: &Endpoint,
+    host: &Peer,
+    request: &M,
+    patience: Duration,
+) -> Result<M::Reply, HostError> {
+    let silence = async {
+        loop {
+            tokio::time::sleep(PING_EVERY).await;
+            if let Err(error) = endpoint.call_on(LANE, host, &Ping, patience).await {
+                break error;
+            }
+        }
+    };
+    let answer = tokio::select! {
+        biased;
+        answer = async { endpoint.pooled(LANE, host).await?.call(request).await } => answer,
+        error = silence => Err(error),
+    };
+    answer.map_err(|error| HostError::Unreachable {
+        host: host.name.clone(),
+        cause: error.to_string(),
+    })
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Ping;
+
+impl Method for Ping {
+    const NAME: &'static str = "host.ping.v1";
+    type Reply = ();
+}
+
+/// Serves every VM's disks and makes its QEMU ready. Guests flagged `true` also begin to run.
+#[derive(Serialize, Deserialize)]
+pub struct Start(pub Vec<(VmId, bool)>);
+
+impl Method for Start {
+    const NAME: &'static str = "host.start.v1";
+    type Reply = Result<Vec<Report>, HostError>;
+}
+
+/// Fails if a shut-down is bound to be refused. Changes nothing.
+#[derive(Serialize, Deserialize)]
+pub struct CheckShutDown(pub Vec<VmId>);
+
+impl Method for CheckShutDown {
+    const NAME: &'static str = "host.check_shut_down.v1";
+    type Reply = Result<Vec<Report>, HostError>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct ShutDown {
+    pub vms: Vec<VmId>,
+    pub timeout: Duration,
+}
+
+impl Method for ShutDown {
+    const NAME: &'static str = "host.shut_down.v1";
+    type Reply = Result<Vec<()>, HostError>;
+}
+
+/// Ends launches whose assignments are gone. Answers, for each, whether its disks were detached.
+#[derive(Serialize, Deserialize)]
+pub struct End(pub Vec<VmId>);
+
+impl Method for End {
+    const NAME: &'static str = "host.end.v1";
+    type Reply = Vec<bool>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Status(pub Vec<VmId>);
+
+impl Method for Status {
+    const NAME: &'static str = "host.status.v1";
+    type Reply = Result<Vec<Report>, HostError>;
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Prewarm {
+    pub vms: Vec<Warm>,
+    pub arriving: Option<Transfer>,
+}
+
+impl Method for Prewarm {
+    const NAME: &'static str = "host.prewarm.v1";
+    type Reply = ();
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Report {
+    pub state: VmState,
+    pub console: Option<String>,
+    pub error: Option<String>,
+}
