@@ -15,6 +15,8 @@ mod records;
 mod storage;
 #[cfg(feature = "testing")]
 pub mod testing;
+#[cfg(test)]
+mod tests;
 mod wire;
 
 pub use admin::AdminError;

@@ -61,7 +61,9 @@ pub(crate) fn wanted_members<'a>(
         .filter_map(|node| {
             let taking = node.has(Role::Storage) && node.state != NodeState::Draining;
             let weight = if taking { node.weight.into() } else { 0 };
-            let belongs = position(&node.name).is_some() || (weight > 0 && is_up(&node.name));
+            // The first layout takes nodes that have yet to start, so that early writes do not settle for one copy.
+            let belongs = position(&node.name).is_some()
+                || (weight > 0 && (layout.is_none() || is_up(&node.name)));
             belongs.then(|| Member { name: node.name.clone(), rack: node.rack.clone(), weight })
         })
         .collect();

@@ -161,6 +161,10 @@ impl Cluster {
         self.nodes[index].peer.name.clone()
     }
 
+    pub fn peer(&self, index: usize) -> Peer {
+        self.nodes[index].peer.clone()
+    }
+
     pub fn dir(&self, index: usize) -> PathBuf {
         self.root.path().join(index.to_string())
     }

@@ -1,1 +1,93 @@
+use super::*;
+use crate::layout::{Member, PARTITIONS};
+use crate::plan::replan;
 
+fn name(index: usize) -> Name {
+    Name::new(format!("n{index}")).unwrap()
+}
+
+fn members(count: usize) -> Vec<Member> {
+    (0..count).map(|index| Member { name: name(index), rack: String::new(), weight: 1 }).collect()
+}
+
+fn started(me: usize, blank: bool) -> Chores {
+    let mut chores = Chores::new(name(me), blank);
+    chores.adopt(Arc::new(replan(None, members(3), 1).unwrap()));
+    chores
+}
+
+fn do_all(chores: &mut Chores, peer: usize) {
+    for pulling in [true, false] {
+        while let Some((task, begun)) = chores.next(&name(peer), pulling) {
+            chores.finish(&name(peer), &task, begun);
+        }
+    }
+}
+
+fn entries(count: usize) -> impl Iterator<Item = Entry> {
+    (0..count).map(|index| Entry {
+        id: Fingerprint::of_data(&index.to_le_bytes()),
+        stamp: 1,
+        seal: None,
+    })
+}
+
+#[test]
+fn no_counts_only_after_catching_up_and_a_blank_disk_may_leave_nobody_out() {
+    let partition = Partition::of_prefix(0);
+    for blank in [true, false] {
+        let mut chores = started(0, blank);
+        assert!(!chores.is_sure(partition, |_| false));
+        do_all(&mut chores, 1);
+        assert!(!chores.is_sure(partition, |_| true));
+        assert_eq!(chores.is_sure(partition, |peer| *peer != name(2)), !blank);
+        assert!(!chores.is_caught_up());
+        do_all(&mut chores, 2);
+        assert!(chores.is_sure(partition, |_| true) && chores.is_caught_up());
+    }
+}
+
+#[test]
+fn a_pull_that_began_before_a_new_layout_does_not_count_for_it() {
+    let old = replan(None, members(3), 1).unwrap();
+    let moving = replan(Some(&old), members(4), 2).unwrap();
+    let replanned = Arc::new(replan(Some(&moving), members(5), 3).unwrap());
+    let mut chores = Chores::new(name(3), true);
+    chores.adopt(Arc::new(moving));
+    let (task, begun) = chores.next(&name(0), true).unwrap();
+    chores.adopt(replanned);
+    let before = chores.peers[&name(0)].pulls.len();
+    chores.finish(&name(0), &task, begun);
+    assert_eq!(chores.peers[&name(0)].pulls.len(), before);
+}
+
+#[test]
+fn a_write_stays_listed_until_each_peer_has_it() {
+    let mut chores = started(0, false);
+    (1..3).for_each(|peer| do_all(&mut chores, peer));
+    chores.wrote(entries(10));
+    chores.tick();
+    let listed = chores.tick();
+    assert_eq!(chores.work(listed, |_| true).repair_chunks, 20);
+    do_all(&mut chores, 1);
+    assert_eq!(chores.work(listed, |_| true).repair_chunks, 10);
+    do_all(&mut chores, 2);
+    assert_eq!(chores.busy_peers().count(), 0);
+}
+
+#[test]
+fn a_list_that_grows_too_long_becomes_an_invitation() {
+    let mut chores = started(0, false);
+    (1..3).for_each(|peer| do_all(&mut chores, peer));
+    for _ in 0..4 {
+        chores.wrote(entries(OWED_MAX / 3));
+        chores.tick();
+        chores.tick();
+        do_all(&mut chores, 1);
+        assert!(chores.peers[&name(2)].owed.len() <= OWED_MAX);
+    }
+    let Some((Task::Invite(partitions), _)) = chores.next(&name(2), false) else {
+        panic!("no invitation")
+    };
+    assert_eq!(partitions.len(), PARTITIONS);
+}

@@ -140,6 +140,18 @@ impl Storage {
     }
 }
 
+#[cfg(test)]
+impl Storage {
+    /// Lets a test put its own handler in front of the real one.
+    pub(crate) async fn answer(
+        self,
+        call: Call,
+        ask: crate::wire::Ask,
+    ) -> (Version, Vec<crate::wire::Answer>) {
+        self.0.answer(call, ask).await
+    }
+}
+
 impl Service {
     fn route<M: Method, F>(self: &Arc<Self>, router: &Router, handler: fn(Arc<Self>, Call, M) -> F)
     where

@@ -1,0 +1,118 @@
+use tree::ChunkSource;
+
+use super::load::Load;
+use super::*;
+use crate::testing::Options;
+use crate::{AdminError, Settings};
+
+async fn is_member(cluster: &Cluster, node: usize) -> bool {
+    cluster.site().fresh_layout().await.unwrap().unwrap().position(&cluster.name(node)).is_some()
+}
+
+async fn impatient_cluster(nodes: usize) -> Cluster {
+    let settings =
+        Settings { replace_after: Duration::from_millis(500), ..Options::default().settings };
+    Cluster::with_options(nodes, Options { settings, ..Options::default() }).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_site_grows_from_one_node_and_replaces_all_of_them_under_load() {
+    let mut cluster = Cluster::start(1).await;
+    let (site, mut load) = (cluster.site(), Load::start(&cluster));
+    for _ in 1..7 {
+        load.run_on().await;
+        cluster.add().await;
+    }
+    cluster.settled().await;
+
+    assert!(matches!(site.remove(&cluster.name(0), false).await, Err(AdminError::Refused(_))));
+    for node in 0..4 {
+        site.drain(&cluster.name(node)).await.unwrap();
+    }
+    assert!(matches!(site.drain(&cluster.name(4)).await, Err(AdminError::Refused(_))));
+    cluster.settled().await;
+    for node in 0..4 {
+        site.remove(&cluster.name(node), false).await.unwrap();
+        cluster.wipe(node).await;
+    }
+    load.run_on().await;
+    load.finish(&cluster).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_move_waits_for_a_receiver_that_is_wiped_half_way() {
+    let mut cluster = Cluster::start(3).await;
+    let (site, stored) = (cluster.site(), chunks(u64::MAX, 3000));
+    site.put(stored.clone(), 2).await.unwrap();
+    let mut load = Load::start(&cluster);
+    // A move cannot finish while an owner is away.
+    cluster.pause(2).await;
+    let joined = cluster.add().await;
+    eventually("the new node has copies", async || {
+        cluster.node(joined).storage.store().usage().chunks > 500
+    })
+    .await;
+    cluster.wipe(joined).await;
+    assert!(site.fresh_layout().await.unwrap().unwrap().is_moving());
+    cluster.resume(2);
+    cluster.restart(joined).await;
+    load.run_on().await;
+    load.finish(&cluster).await;
+    assert_fully_stored(&cluster, &ids(&stored), 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_dead_node_is_replaced_and_let_back_in() {
+    let mut cluster = impatient_cluster(5).await;
+    let (site, mut load) = (cluster.site(), Load::start(&cluster));
+    let stored = chunks(u64::MAX, 1000);
+    site.put(stored.clone(), 2).await.unwrap();
+    // Node 0 is also the one that plans.
+    cluster.stop(0).await;
+    eventually("the node is out", async || !is_member(&cluster, 0).await).await;
+    eventually("its copies are made again", async || {
+        site.copies(&ids(&stored)).await.unwrap() == [3; 1000]
+    })
+    .await;
+    assert!(!site.health().await.unwrap().healthy);
+
+    cluster.restart(0).await;
+    eventually("the node is back", async || is_member(&cluster, 0).await).await;
+    load.run_on().await;
+    load.finish(&cluster).await;
+    assert_fully_stored(&cluster, &ids(&stored), 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_in_maintenance_is_not_replaced() {
+    let mut cluster = impatient_cluster(6).await;
+    let site = cluster.site();
+    site.ok_to_stop(&cluster.name(1)).await.unwrap();
+    site.set_maintenance(&cluster.name(1), true).await.unwrap();
+    cluster.stop(1).await;
+    let refusal = site.ok_to_stop(&cluster.name(2)).await.unwrap_err().to_string();
+    assert!(refusal.contains("node1"), "{refusal}");
+    assert!(site.ok_to_stop(&format::Name::new("catalog0").unwrap()).await.is_err());
+
+    cluster.stop(2).await;
+    eventually("the node that stopped later is out", async || !is_member(&cluster, 2).await).await;
+    assert!(is_member(&cluster, 1).await);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_was_given_up_for_lost_hands_over_the_last_copies() {
+    let mut cluster = Cluster::start(5).await;
+    let (site, stored) = (cluster.site(), chunks(1, 300));
+    let packed: Vec<_> = stored.iter().map(|chunk| (chunk.id(), chunk.pack())).collect();
+    cluster.node(4).storage.store().put(&packed, 2).unwrap();
+    cluster.stop(4).await;
+    site.remove(&cluster.name(4), true).await.unwrap();
+    cluster.settled().await;
+    assert_eq!(site.find(&ids(&stored)).await.unwrap(), vec![None; 300]);
+
+    let record = catalog::Node::new(cluster.peer(4), [catalog::Role::Storage]);
+    site.catalog().put(&record.name, &record).await.unwrap();
+    cluster.restart(4).await;
+    assert_fully_stored(&cluster, &ids(&stored), 2).await;
+    assert_eq!(site.get(&ids(&stored)).await.unwrap(), stored);
+}
