@@ -164,7 +164,7 @@ impl Reader {
             return Ok(leaf);
         }
         let first_byte = span * format::SPAN_BYTES..span * format::SPAN_BYTES + 1;
-        let found = tree::leaves(self, root, &[first_byte]).await?.pop();
+        let found = tree::leaves(self, root, &[first_byte]).boxed().await?.pop();
         let leaf = Arc::new(found.map(|(_, leaf)| leaf).unwrap_or_default());
         self.cache.items.insert(Key::Leaf(root, span), Item::Leaf(leaf.clone()));
         Ok(leaf)

@@ -4,6 +4,7 @@ use std::sync::Arc;
 
 use catalog::{CatalogError, Txn};
 use format::{Name, Root};
+use futures::FutureExt;
 use link::{Class, Link, Transfer};
 use site::{Hold, Site};
 use tokio::sync::Semaphore;
@@ -115,7 +116,7 @@ impl Disks {
     ) -> Result<(), DiskError> {
         let arriving = arriving.map(|transfer| Arriving { transfer: transfer.clone(), root });
         let reader = self.shared.reader(arriving.as_ref(), Need::Ahead);
-        boot::prewarm(&self.shared, &reader, root, profile).await
+        boot::prewarm(&self.shared, &reader, root, profile).boxed().await
     }
 }
 
@@ -129,7 +130,7 @@ impl Shared {
         if record.journal.segments.is_empty() {
             return Ok(Vec::new());
         }
-        let recovered = recover(&self.nodes, id, &record.journal).await;
+        let recovered = recover(&self.nodes, id, &record.journal).boxed().await;
         // A segment that someone has replaced meanwhile is being deleted, and the last copy left
         // might be a short one on an old disk.
         let now = self.site.catalog().get::<DiskRecord>(id).await?;

@@ -1,5 +1,6 @@
 //! Taking a disk away from its writer, alive or dead, and settling its journal into its root.
 
+use futures::FutureExt;
 use link::Link;
 use site::{Hold, Site};
 
@@ -26,12 +27,12 @@ pub async fn fence(
     let (mut backoff, mut attempts) = (Backoff::default(), 0);
     loop {
         attempts += 1;
-        let settled = match revoke(site, id, up_to).await {
+        let settled = match revoke(site, id, up_to).boxed().await {
             Ok((record, None)) => Ok(record.state()),
             Ok((record, Some(hold))) => {
                 up_to = Some(record.attachment);
                 let shared = Shared::new(site.clone(), link.clone(), CACHE_BYTES);
-                settle(&shared, record.lease(id), record, hold).await
+                settle(&shared, record.lease(id), record, hold).boxed().await
             }
             Err(error) => Err(error),
         };

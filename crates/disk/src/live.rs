@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use format::Root;
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, watch};
 use tokio::time::Instant;
@@ -246,7 +247,7 @@ impl LiveDisk {
             Err(error) => return Err(error),
         };
         ended.cancel();
-        boot::teach_parent(&self.disk).await;
+        boot::teach_parent(&self.disk).boxed().await;
         Ok(state)
     }
 

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use catalog::Txn;
 use format::{Root, SPAN_BYTES};
+use futures::FutureExt;
 use site::{Hold, HoldRecord};
 use tokio::time::{Instant, sleep_until};
 
@@ -90,14 +91,14 @@ impl Attached {
     pub async fn fold(&self, goal: Goal<'_>) -> Result<Folded, DiskError> {
         let turn = async {
             let _turn = self.folding.lock().await;
-            let outcome = self.store(goal).await?;
+            let outcome = self.store(goal).boxed().await?;
             let commit = |tx| self.commit(tx, goal, &outcome);
             let (record, before) = self.shared.site.catalog().transact(commit).await?;
             self.shared.nodes.discard(before.dropped_from(&record.journal));
             self.adopt(&record);
             Ok(Folded { root: outcome.root, record })
         };
-        let folded = self.unless_ended(turn).await;
+        let folded = self.unless_ended(turn.boxed()).await;
         if let Err(DiskError::Fenced(_)) = folded {
             self.ended.cancel();
         }
