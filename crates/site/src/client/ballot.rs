@@ -31,6 +31,7 @@ pub(super) enum Vote {
     Failed,
     Yes,
     No,
+    /// Becomes `Unasked` after a pause too.
     Unsure,
     Full,
 }

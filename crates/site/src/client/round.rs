@@ -66,7 +66,7 @@ enum End {
 struct Ticket {
     member: usize,
     items: Vec<usize>,
-    /// When the votes on them change by themselves: from `Waiting` to `Late`, or from `Failed` to `Unasked`.
+    /// When the votes on them change by themselves: from `Waiting` to `Late`, and any other to `Unasked`.
     alarm: Option<Instant>,
 }
 
@@ -256,7 +256,7 @@ impl<'a> Round<'a> {
         let (version, outcomes) = match replied {
             Ok(reply) => reply,
             Err(cause) => {
-                self.fail(member, items, cause);
+                self.ask_again_later(member, items, Vote::Failed, cause);
                 return true;
             }
         };
@@ -264,7 +264,7 @@ impl<'a> Round<'a> {
             Goal::Read | Goal::Count => version.layout == self.version.layout,
             Goal::Store | Goal::Confirm | Goal::Probe => version == self.version,
         };
-        let (mut failed, mut cause) = (Vec::new(), String::new());
+        let (mut failed, mut unsure, mut cause) = (Vec::new(), Vec::new(), String::new());
         for (item, outcome) in items.into_iter().zip(outcomes) {
             match outcome {
                 Outcome::Found(chunk, packed) => {
@@ -272,6 +272,7 @@ impl<'a> Round<'a> {
                     self.vote(member, &[item], Vote::Yes);
                 }
                 _ if !current => return false,
+                Outcome::Voted(Vote::Unsure) => unsure.push(item),
                 Outcome::Voted(vote) => self.vote(member, &[item], vote),
                 Outcome::Failed(why) => {
                     failed.push(item);
@@ -279,16 +280,24 @@ impl<'a> Round<'a> {
                 }
             }
         }
-        if !failed.is_empty() {
-            self.fail(member, failed, cause);
-        }
+        self.ask_again_later(member, failed, Vote::Failed, cause);
+        self.ask_again_later(member, unsure, Vote::Unsure, "it is catching up, or its copy is bad");
         true
     }
 
-    fn fail(&mut self, member: usize, items: Vec<usize>, cause: String) {
+    fn ask_again_later(
+        &mut self,
+        member: usize,
+        items: Vec<usize>,
+        vote: Vote,
+        cause: impl Into<String>,
+    ) {
+        if items.is_empty() {
+            return;
+        }
         let retry = Instant::now() + RETRY_AFTER;
-        self.vote(member, &items, Vote::Failed);
-        self.causes.insert(member, cause);
+        self.vote(member, &items, vote);
+        self.causes.insert(member, cause.into());
         self.tickets.push(Ticket { member, items, alarm: Some(retry) });
         self.next_alarm = self.next_alarm.min(retry);
     }
@@ -303,9 +312,9 @@ impl<'a> Round<'a> {
             }
             for &item in ticket.items.iter().filter(|&&item| self.items[item].verdict.is_none()) {
                 let ballot = &mut self.ballots[item];
-                let failed = ballot.voters(Vote::Failed).any(|member| member == ticket.member);
-                ballot.set(ticket.member, if failed { Vote::Unasked } else { Vote::Late });
-                METRICS.hedged.inc_by(u64::from(!failed && self.goal == Goal::Read));
+                let late = ballot.voters(Vote::Waiting).any(|member| member == ticket.member);
+                ballot.set(ticket.member, if late { Vote::Late } else { Vote::Unasked });
+                METRICS.hedged.inc_by(u64::from(late && self.goal == Goal::Read));
                 self.changed.push(item);
             }
         }
@@ -340,7 +349,6 @@ impl<'a> Round<'a> {
         let problem = |(member, vote): (usize, Vote)| {
             let cause = match vote {
                 Vote::Yes | Vote::No => return None,
-                Vote::Unsure => "it is catching up",
                 _ => self.causes.get(&member).map_or("it does not answer", String::as_str),
             };
             Some(format!("{}: {cause}", self.view.remotes[member].name))
