@@ -1,7 +1,6 @@
 //! The state that handles and the upkeep thread share, and the one path by which it changes.
 
 use std::collections::HashMap;
-use std::fs::File;
 use std::ops::RangeInclusive;
 use std::path::PathBuf;
 use std::sync::atomic::{AtomicU32, Ordering};
@@ -17,6 +16,7 @@ use crate::ledger::{Digest, Ledger};
 use crate::log::Log;
 use crate::pack::{Packs, Place};
 use crate::record::{BODY_BYTES_MAX, Record};
+use crate::recover::FolderLock;
 use crate::space::Space;
 use crate::upkeep::Wake;
 use crate::{Error, Options, Result};
@@ -82,7 +82,7 @@ pub struct Node {
     pub losses: tokio::sync::watch::Sender<u64>,
     pub wake: Wake,
     /// Last, so that the lock outlives everything that touches the folder.
-    pub _folder_lock: File,
+    pub _folder_lock: FolderLock,
 }
 
 impl Node {

@@ -20,6 +20,15 @@ use crate::{Error, Options, Result};
 const FORMAT: &str = "flockshift store 1\n";
 const LOOK_UP_THREADS_MAX: usize = 16;
 
+/// Unlocks explicitly: a child that is being spawned shares the descriptor until it execs.
+pub struct FolderLock(File);
+
+impl Drop for FolderLock {
+    fn drop(&mut self) {
+        let _ = self.0.unlock();
+    }
+}
+
 pub fn open(dir: &Path, options: Options) -> Result<Node> {
     match open_once(dir, options.clone()) {
         Err(_) if Index::is_damaged(&dir.join("index")) => open_once(dir, options),
@@ -32,7 +41,7 @@ fn open_once(dir: &Path, options: Options) -> Result<Node> {
     let packs = Packs::open(&dir.join("packs"))?;
     let (index, ledger) = Index::open(&dir.join("index"))?;
     let ledger = ledger.map_or_else(|| ledger_for_rebuild(&packs), Ok)?;
-    folder_lock.sync_all()?;
+    folder_lock.0.sync_all()?;
     let node = Node {
         dir: dir.into(),
         space: Space::new(dir, options.capacity_bytes)?,
@@ -59,7 +68,7 @@ fn open_once(dir: &Path, options: Options) -> Result<Node> {
 }
 
 /// Locks the folder, and checks that it is in this release's format.
-fn claim(dir: &Path) -> Result<File> {
+fn claim(dir: &Path) -> Result<FolderLock> {
     let shown = dir.display();
     fs::create_dir_all(dir).map_err(|e| Error::Failed(format!("creating {shown}: {e}")))?;
     let folder = File::open(dir)?;
@@ -67,6 +76,7 @@ fn claim(dir: &Path) -> Result<File> {
         TryLockError::WouldBlock => Error::Refused(format!("{shown} is in use by another node")),
         TryLockError::Error(error) => error.into(),
     })?;
+    let folder = FolderLock(folder);
     let path = dir.join("format");
     match fs::read_to_string(&path).unwrap_or_default() {
         found if found == FORMAT => {}

@@ -1,0 +1,155 @@
+//! Whatever happens to a pack, the store gives the right bytes or none.
+
+use proptest::prelude::*;
+use proptest::sample::Index;
+
+use super::*;
+
+const HEADER_BYTES: usize = 72;
+
+#[derive(Clone, Debug)]
+enum Harm {
+    Overwrite(Index, Vec<u8>),
+    /// Another stretch of the same pack, so whole records turn up in the wrong place.
+    Misdirect {
+        from: Index,
+        to: Index,
+        bytes: usize,
+    },
+    Zero(Index, usize),
+    Truncate(Index),
+    Append(Vec<u8>),
+}
+
+fn harm() -> impl Strategy<Value = Harm> {
+    let junk = || {
+        let piece = prop_oneof![any::<Vec<u8>>(), Just(b"FSP1\xff\xff\xff\x01".to_vec())];
+        prop::collection::vec(piece, 1..4).prop_map(|pieces| pieces.concat())
+    };
+    prop_oneof![
+        (any::<Index>(), junk()).prop_map(|(at, junk)| Harm::Overwrite(at, junk)),
+        (any::<(Index, Index)>(), 1..20_000usize).prop_map(|((from, to), bytes)| Harm::Misdirect {
+            from,
+            to,
+            bytes
+        }),
+        (any::<Index>(), 1..9000usize).prop_map(|(at, bytes)| Harm::Zero(at, bytes)),
+        any::<Index>().prop_map(Harm::Truncate),
+        junk().prop_map(Harm::Append),
+    ]
+}
+
+fn inflict(pack: &mut Vec<u8>, harm: Harm) {
+    let length = pack.len() + 1;
+    let (at, bytes) = match harm {
+        Harm::Overwrite(at, junk) => (at, junk),
+        Harm::Misdirect { from, to, bytes } => {
+            (to, pack[from.index(length)..].iter().copied().take(bytes).collect())
+        }
+        Harm::Zero(at, bytes) => (at, vec![0; bytes]),
+        Harm::Truncate(at) => return pack.truncate(at.index(length)),
+        Harm::Append(junk) => return pack.extend(junk),
+    };
+    pack[at.index(length)..].iter_mut().zip(bytes).for_each(|(old, new)| *old = new);
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(64))]
+
+    #[test]
+    fn exactly_the_damaged_chunks_are_lost(harms in prop::collection::vec(harm(), 1..5), indexed: bool) {
+        let dir = tempfile::tempdir().unwrap();
+        let (store, all) = (open(&dir), chunks(0..40));
+        store.put(&all, 3).unwrap();
+        if indexed {
+            store.expire_seals(0).unwrap();
+        }
+        drop(store);
+        let [path] = &files(dir.path().join("packs"))[..] else { panic!("one pack was expected") };
+        let before = fs::read(path).unwrap();
+        let mut after = before.clone();
+        harms.into_iter().for_each(|harm| inflict(&mut after, harm));
+        fs::write(path, &after).unwrap();
+
+        let store = open(&dir);
+        store.scrub().unwrap();
+        let (lost, mut end) = (store.take_lost().ids, HEADER_BYTES);
+        for (id, packed) in all.clone() {
+            let record = end..end + HEADER_BYTES + packed.bytes().len();
+            end = record.end;
+            let intact = after.get(record.clone()) == Some(&before[record]);
+            prop_assert_eq!(store.have(&[id], 3).unwrap(), [intact]);
+            prop_assert_eq!(store.get(&[id]).unwrap(), [intact.then_some(packed)]);
+            prop_assert_eq!(lost.contains(&id), indexed && !intact);
+        }
+        store.put(&all, 3).unwrap();
+        assert_holds(&store, 0..40);
+    }
+}
+
+#[test]
+fn a_read_drops_and_reports_a_corrupt_copy() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(&dir);
+    store.put(&chunks(0..3), 1).unwrap();
+    flip(&files(dir.path().join("packs"))[0], 2 * HEADER_BYTES);
+    assert_eq!(store.get(&ids(0..1)).unwrap(), [None]);
+    assert_eq!(store.have(&ids(0..3), 1).unwrap(), [false, true, true]);
+    assert_eq!((store.take_lost().ids, *store.losses().borrow()), (ids(0..1), 1));
+}
+
+#[test]
+fn scrubbing_runs_by_itself_and_notices_a_deleted_pack() {
+    let dir = tempfile::tempdir().unwrap();
+    let options =
+        Options { scrub_delay: std::time::Duration::from_millis(2), ..Options::default() };
+    let store = Store::open(&dir, options).unwrap();
+    store.put(&chunks(0..20), 1).unwrap();
+    fs::remove_file(&files(dir.path().join("packs"))[0]).unwrap();
+    let deadline = std::time::Instant::now() + std::time::Duration::from_secs(60);
+    while *store.losses().borrow() < 20 {
+        assert!(std::time::Instant::now() < deadline, "the loss went unnoticed");
+        std::thread::sleep(std::time::Duration::from_millis(10));
+    }
+    assert_eq!(store.usage().chunks, 0);
+}
+
+#[test]
+fn a_pack_stored_inside_a_chunk_is_never_taken_for_records() {
+    let (guest_dir, dir) = (tempfile::tempdir().unwrap(), tempfile::tempdir().unwrap());
+    open(&guest_dir).put(&chunks(0..5), 1).unwrap();
+    // The inner records even land at the offsets that they were written for.
+    let inner =
+        fs::read(&files(guest_dir.path().join("packs"))[0]).unwrap().split_off(2 * HEADER_BYTES);
+    open(&dir).put(&[(Fingerprint::of_data(&inner), Packed::from_bytes(inner.into()))], 1).unwrap();
+    flip(&files(dir.path().join("packs"))[0], HEADER_BYTES + 10);
+    assert_eq!(open(&dir).usage().chunks, 0);
+}
+
+#[test]
+fn damage_across_a_scan_window_costs_only_its_own_chunks() {
+    let dir = tempfile::tempdir().unwrap();
+    open(&dir).put(&chunks(0..1500), 1).unwrap();
+    let path = &files(dir.path().join("packs"))[0];
+    let mut pack = fs::read(path).unwrap();
+    let hole = 1_500_000..4_500_000;
+    pack[hole.clone()].fill(b'F');
+    fs::write(path, pack).unwrap();
+    let (store, mut end) = (open(&dir), HEADER_BYTES);
+    for (id, packed) in chunks(0..1500) {
+        let start = end;
+        end += HEADER_BYTES + packed.bytes().len();
+        assert_eq!(
+            store.get(&[id]).unwrap(),
+            [(end <= hole.start || start >= hole.end).then_some(packed)]
+        );
+    }
+    assert!(end > hole.end);
+}
+
+#[test]
+fn an_oversized_chunk_is_refused() {
+    let dir = tempfile::tempdir().unwrap();
+    let huge = (chunk(0).0, Packed::from_bytes(vec![1; 1 << 20].into()));
+    assert!(matches!(open(&dir).put(&[huge], 1), Err(store::Error::Refused(_))));
+}
