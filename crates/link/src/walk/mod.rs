@@ -14,7 +14,9 @@ use tokio::sync::watch;
 use self::sweep::Sweep;
 use self::team::Team;
 use crate::calls::Poll;
+use crate::client::LinkSource;
 use crate::crew::Crew;
+use crate::survey::basis;
 use crate::wire::Disk;
 use crate::{Class, LinkError, Progress, Transfer, Wanted};
 
@@ -52,10 +54,12 @@ pub async fn pull(
     let sweep = Sweep::new(&team, logical_bytes);
     let work = async {
         let entries = unsealed(&team, all).await?;
-        let disks: Vec<_> = entries.iter().map(|(disk, _)| *disk).collect();
-        if !disks.is_empty() {
-            tokio::try_join!(profile::bring(&team, &entries), sweep.run(&disks))?;
-        }
+        let mut disks: Vec<_> = entries.iter().map(|(disk, _)| *disk).collect();
+        let pages = LinkSource::new(crew.clone(), transfer.clone(), Class::Bulk);
+        basis::infer(crew, &transfer.from, &pages, &mut disks).await;
+        let entries: Vec<_> =
+            disks.iter().zip(entries).map(|(disk, entry)| (*disk, entry.1)).collect();
+        tokio::try_join!(profile::bring(&team, &entries), sweep.run(&disks))?;
         Ok::<(), LinkError>(())
     };
     tokio::select! {

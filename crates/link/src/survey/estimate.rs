@@ -1,0 +1,144 @@
+//! A dry run. It follows a sample of each level down, so it costs little for a flock of any size.
+
+use std::collections::{HashMap, HashSet};
+
+use format::{BLOCK_BYTES, Chunk, Fingerprint, Name};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
+use tree::{ChunkSource, ReadError};
+
+use super::{basis, spread};
+use crate::calls::GetRate;
+use crate::code::Decoder;
+use crate::crew::Crew;
+use crate::maps::{self, Placed};
+use crate::wire::{Ask, Disk, Item, Stream, Weigh};
+use crate::{Class, Estimate, LinkError, Wanted};
+
+/// How many pages of one level are read, over all disks. Leaves are about 5 KiB each.
+const PAGES_PER_LEVEL: usize = 512;
+const PAGES_PER_DISK_MIN: usize = 8;
+/// The source codes this many runs of this many chunks, to see how small they get.
+const WEIGHED_RUNS: usize = 64;
+const WEIGHED_RUN_CHUNKS: usize = 32;
+/// Nothing is stored or kept, so any stamp will do.
+const FLOOR: u64 = 0;
+
+/// Reads pages from either site, and stores none.
+pub struct Peek<'a> {
+    pub crew: &'a Crew,
+    pub from: &'a Name,
+}
+
+impl Peek<'_> {
+    async fn pages(&self, ids: &[Fingerprint]) -> Result<Vec<Chunk>, LinkError> {
+        let found = self.crew.site.find(ids).await?;
+        let (absent, mut sent) = (maps::absent(ids, &found), Vec::new());
+        while sent.len() < absent.len() {
+            let rest = &absent[sent.len()..];
+            let items = rest.iter().copied().map(Item::Id).collect();
+            let ask = Ask {
+                class: Class::Bulk,
+                stream: Stream::None,
+                budget_bytes: u32::MAX,
+                disk: None,
+                items,
+            };
+            let piece = self.crew.relay(self.from, &ask).await?.map_err(LinkError::Unavailable)?;
+            let entries =
+                Decoder::default().piece(&piece.bytes, (piece.count as usize).clamp(1, rest.len()));
+            let pages = entries.and_then(|entries| {
+                entries.into_iter().zip(rest).map(|(entry, id)| entry.open(*id, None)).collect()
+            });
+            let bad = || {
+                LinkError::Unavailable(format!(
+                    "site {} sent pages that fail verification",
+                    self.from
+                ))
+            };
+            sent.append(&mut pages.ok_or_else(bad)?);
+        }
+        Ok(maps::fill(found, sent))
+    }
+}
+
+#[async_trait::async_trait]
+impl ChunkSource for Peek<'_> {
+    async fn get(&self, ids: &[Fingerprint]) -> Result<Vec<Chunk>, ReadError> {
+        self.pages(ids).await.map_err(|error| ReadError::Unavailable(error.to_string()))
+    }
+}
+
+pub async fn estimate(crew: &Crew, from: &Name, wanted: &[Wanted]) -> Result<Estimate, LinkError> {
+    let (peek, seen) = (Peek { crew, from }, Mutex::default());
+    let mut disks: Vec<_> =
+        wanted.iter().map(|wanted| Disk { root: wanted.root, basis: wanted.basis }).collect();
+    basis::infer(crew, from, &peek, &mut disks).await;
+    let large = disks.iter().filter(|disk| disk.root.level() > 0).count().max(1);
+    let each = Vec::from_iter(disks.iter().map(|disk| survey(&peek, *disk, large, &seen)));
+    let (missing, coded) = try_join_all(each)
+        .await?
+        .iter()
+        .fold((0.0, 0.0), |sum, disk| (sum.0 + disk.0, sum.1 + disk.1));
+    let rate = crew.call_any(0, &GetRate(from.clone())).await?;
+    Ok(Estimate {
+        logical_bytes: wanted.iter().map(|wanted| wanted.root.data_bytes()).sum(),
+        missing_bytes: missing as u64,
+        link_bytes: coded as u64,
+        seconds: rate.map(|rate| coded / rate).or((coded == 0.0).then_some(0.0)),
+    })
+}
+
+/// One disk's missing bytes and link bytes. `seen` has what other disks have counted.
+async fn survey(
+    peek: &Peek<'_>,
+    disk: Disk,
+    disks: usize,
+    seen: &Mutex<HashSet<Fingerprint>>,
+) -> Result<(f64, f64), LinkError> {
+    let site = peek.crew.site.bulk();
+    let (mut frontier, mut scale) = (Vec::from_iter(disk.root.top.map(|top| (0, top))), 1.0);
+    let (mut chunks, mut page_bytes) = (Vec::new(), 0.0);
+    for level in (0..=disk.root.level()).rev() {
+        let mut unsealed = crate::unsealed(&site, std::mem::take(&mut frontier), FLOOR).await?;
+        unsealed.retain(|(_, page)| seen.lock().insert(page.page));
+        let sample = spread(&unsealed, (PAGES_PER_LEVEL / disks).max(PAGES_PER_DISK_MIN));
+        let blocks = |pages: &[Placed]| {
+            pages.iter().map(|(_, page)| page.blocks as f64).sum::<f64>().max(1.0)
+        };
+        scale *= blocks(&unsealed) / blocks(&sample);
+        for (page, (position, _)) in peek.pages(&maps::ids(&sample)).await?.iter().zip(sample) {
+            page_bytes += scale * page.bytes().len() as f64;
+            if level > 0 {
+                frontier.extend(maps::children(page, level, position)?);
+            } else {
+                let extents = maps::extents(page)?.into_iter().enumerate();
+                chunks.extend(extents.map(|(index, extent)| {
+                    (Item::At { span: position, extent: index as u16 }, extent)
+                }));
+            }
+        }
+    }
+    let ids: Vec<_> = chunks.iter().map(|(_, extent)| extent.chunk).collect();
+    let held: HashMap<_, _> = ids.iter().zip(site.have(&ids, FLOOR).await?).collect();
+    chunks.retain(|(_, extent)| !held[&extent.chunk] && seen.lock().insert(extent.chunk));
+    let missing: usize =
+        chunks.iter().map(|(_, extent)| usize::from(extent.chunk_blocks) * BLOCK_BYTES).sum();
+    if disk.basis.is_some() {
+        // Against a basis, a page costs about what its new entries do.
+        page_bytes *= chunks.len() as f64 / ids.len().max(1) as f64;
+    }
+
+    let runs =
+        spread(&Vec::from_iter(chunks.chunks(WEIGHED_RUN_CHUNKS)), WEIGHED_RUNS.div_ceil(disks));
+    let weigh = |run: &[(Item, format::Extent)]| {
+        let weigh = Weigh { disk, items: run.iter().map(|(item, _)| *item).collect() };
+        async move { peek.crew.relay(peek.from, &weigh).await?.map_err(LinkError::Unavailable) }
+    };
+    let weights = try_join_all(Vec::from_iter(runs.into_iter().map(weigh))).await?;
+    let (raw, coded) = weights
+        .iter()
+        .fold((1, 0), |sum, weight| (sum.0 + weight.raw_bytes, sum.1 + weight.coded_bytes));
+    let missing = scale * missing as f64;
+    Ok((missing, missing * coded as f64 / raw as f64 + page_bytes))
+}

@@ -1,1 +1,0 @@
-//! Two paired sites in this process.

@@ -1,0 +1,197 @@
+//! What a transfer brings, and what it costs by the wire's own count.
+
+mod common;
+
+use std::time::Duration;
+
+use common::*;
+use format::profile::Profile;
+use format::{Root, SPAN_BYTES};
+use link::testing::Pair;
+use link::{Class, LinkError, Wanted};
+use serde::{Deserialize, Serialize};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn disks_of_every_shape_arrive_whole_and_then_cost_nothing() {
+    let Pair { east, west, wire } = Pair::start().await;
+    let twice = noise(1, 4 * MIB).repeat(2);
+    let disks = [
+        vec![],
+        vec![0; MIB],
+        noise(2, 1),
+        noise(3, 513),
+        noise(4, 4 * MIB),
+        noise(5, 9 * MIB + 7),
+        twice,
+    ];
+    let mut all = Vec::new();
+    for bytes in &disks {
+        all.push(wanted(store(&east, bytes).await));
+    }
+    // A sparse disk of 4 TiB has three levels of branches.
+    let (site, far) = (east.site(), noise(6, MIB));
+    let writer = site.writer(&site.open_hold("sparse", "import").await.unwrap());
+    let leaf = tree::write_span(&writer, far.clone().into()).await.unwrap().unwrap();
+    let sparse = tree::build(&writer, 4 << 40, [(3, leaf), (70_000, leaf), (1_000_000, leaf)])
+        .await
+        .unwrap();
+    all.push(wanted(sparse));
+
+    let (transfer, before) = (west.transfer_from(&east, "first").await, wire.bytes());
+    let (done, progress) = start_pull(&west, &transfer, &all);
+    done.await;
+    assert_eq!(progress.borrow().bytes_remaining, 0);
+    for (wanted, bytes) in all.iter().zip(&disks) {
+        assert_holds(&west, wanted.root, bytes).await;
+    }
+    let at = 1_000_000 * SPAN_BYTES;
+    assert!(tree::read(&west.site(), sparse, at..at + MIB as u64).await.unwrap() == far);
+    let (stats, carried) = (west.link().stats("first").await, wire.bytes() - before);
+    assert!((18 * MIB..19 * MIB).contains(&(carried as usize)), "{carried}");
+    assert!(stats.link_bytes.abs_diff(carried) < carried / 50, "{stats:?} against {carried}");
+    assert_eq!(stats.chunks_sent_again, 0);
+
+    wire.cut();
+    let again = west.transfer_from(&east, "second").await;
+    west.link().stage(&again, &all).await.unwrap();
+    pull(&west, &again, &all).await;
+    assert_eq!(west.link().stats("second").await, Default::default());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_transfers_and_a_reader_that_share_a_base_send_it_once() {
+    let Pair { east, west, wire } = Pair::start().await;
+    let base = noise(1, 24 * MIB);
+    let disks = [[&noise(2, MIB)[..], &base].concat(), [&base[..], &noise(3, MIB)].concat()];
+    let roots = [store(&east, &disks[0]).await, store(&east, &disks[1]).await];
+    let transfers = [west.transfer_from(&east, "a").await, west.transfer_from(&east, "b").await];
+    let before = wire.bytes();
+    let pulls = [0, 1].map(|i| start_pull(&west, &transfers[i], &[wanted(roots[i])]).0);
+    let reader = west.link().source(&transfers[0], Class::Demand);
+    for offset in (0..24 * MIB).step_by(MIB) {
+        let range = offset as u64..offset as u64 + 70_000;
+        let read = tree::read(&reader.near(roots[0], range.start), roots[0], range).await.unwrap();
+        assert!(read == disks[0][offset..][..70_000]);
+    }
+    futures::future::join_all(pulls).await;
+    assert_holds(&west, roots[0], &disks[0]).await;
+    assert_holds(&west, roots[1], &disks[1]).await;
+    // Chunks are cut at each span's edge, so a few differ between the two offsets.
+    assert!(wire.bytes() - before < 28 * MIB as u64, "{}", wire.bytes() - before);
+}
+
+/// Changes 100 bytes in every 64 KiB, and so most chunks.
+fn scribble(bytes: &[u8]) -> Vec<u8> {
+    let mut changed = bytes.to_vec();
+    for (i, part) in changed.chunks_exact_mut(64 << 10).enumerate() {
+        part[5000..5100].copy_from_slice(&noise(i as u64 + 100, 100));
+    }
+    changed
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_clone_is_coded_against_its_base_without_being_told() {
+    let Pair { east, west, wire } = Pair::start().await;
+    let (base, decoy) = (noise(1, 16 * MIB), noise(2, 16 * MIB));
+    for side in [&east, &west] {
+        store(side, &base).await;
+        store(side, &decoy).await;
+    }
+    let clone = scribble(&base);
+    let root = store(&east, &clone).await;
+    let estimate = west.link().estimate(&east.name, &[wanted(root)]).await.unwrap();
+    assert!(
+        estimate.missing_bytes > 8 * MIB as u64 && estimate.link_bytes < 200_000,
+        "{estimate:?}"
+    );
+
+    let (transfer, before) = (west.transfer_from(&east, "job").await, wire.bytes());
+    pull(&west, &transfer, &[wanted(root)]).await;
+    assert_holds(&west, root, &clone).await;
+    assert!(wire.bytes() - before < 400_000, "{}", wire.bytes() - before);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_basis_that_either_site_lacks_costs_only_bytes() {
+    let Pair { east, west, .. } = Pair::start().await;
+    let transfer = west.transfer_from(&east, "job").await;
+    for (seed, holder) in [(1, &east), (2, &west)] {
+        let base = noise(seed, 6 * MIB);
+        let (basis, clone) = (Some(store(holder, &base).await), scribble(&base));
+        let root = store(&east, &clone).await;
+        pull(&west, &transfer, &[Wanted { root, basis, profile: None }]).await;
+        assert_holds(&west, root, &clone).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn staging_brings_the_boot_set_and_no_more() {
+    let Pair { east, west, wire } = Pair::start().await;
+    let disk = noise(1, 32 * MIB);
+    let ranges = [20 * MIB..21 * MIB, 4 * MIB - 8192..4 * MIB + 8192, 0..4096];
+    let profile =
+        Profile::from_ranges(ranges.iter().map(|range| range.start as u64..range.end as u64));
+    let (root, profile) = (store(&east, &disk).await, store(&east, &profile.encode()).await);
+    let (transfer, before) = (west.transfer_from(&east, "job").await, wire.bytes());
+    let all = [Wanted { root, basis: None, profile: Some(profile) }];
+    west.link().stage(&transfer, &all).await.unwrap();
+    assert!(wire.bytes() - before < 2 * MIB as u64);
+    for range in ranges {
+        let read = tree::read(&west.site(), root, range.start as u64..range.end as u64).await;
+        assert!(read.unwrap() == disk[range]);
+    }
+    let prefetch = west.link().source(&transfer, Class::Boot);
+    assert!(
+        tree::read(&prefetch, root, 9 << 20..10 << 20).await.unwrap() == disk[9 << 20..10 << 20]
+    );
+    pull(&west, &transfer, &all).await;
+    assert_holds(&west, root, &disk).await;
+    assert!(west.site().sealed(&[profile.top.unwrap().page], 1).await.unwrap()[0]);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_fault_brings_the_data_after_it() {
+    let Pair { east, west, .. } = Pair::start().await;
+    let root = store(&east, &noise(1, 40 * MIB)).await;
+    let transfer = west.transfer_from(&east, "job").await;
+    let source = west.link().source(&transfer, Class::Demand).near(root, 16 << 20);
+    tree::read(&source, root, 16 << 20..(16 << 20) + 4096).await.unwrap();
+    until(async || tree::read(&west.site(), root, 15 << 20..22 << 20).await.is_ok()).await;
+    assert!(tree::read(&west.site(), root, 32 << 20..33 << 20).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_estimate_stores_nothing_and_is_close() {
+    let Pair { east, west, .. } = Pair::start().await;
+    let half: Vec<u8> = noise(1, 24 * MIB).iter().map(|byte| byte & 0x0f).collect();
+    let root = store(&east, &half).await;
+    let estimate = west.link().estimate(&east.name, &[wanted(root), wanted(root)]).await.unwrap();
+    assert_eq!((estimate.logical_bytes, estimate.missing_bytes), (48 << 20, 24 << 20));
+    assert!((12 << 20..14 << 20).contains(&estimate.link_bytes), "{estimate:?}");
+    assert!(west.site().find(&[root.top.unwrap().page]).await.unwrap()[0].is_none());
+}
+
+#[derive(Serialize, Deserialize)]
+struct Double(u32);
+
+impl rpc::Method for Double {
+    const NAME: &str = "test.double.v1";
+    type Reply = u32;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn calls_reach_the_paired_site_only() {
+    let Pair { mut east, west, .. } = Pair::start().await;
+    east.link_node(1).wan_router.handle(|_, Double(value)| async move { value * 2 });
+    east.stop_link_node(0);
+    until(async || {
+        west.link().call(&east.name, &Double(21), Duration::from_secs(10)).await == Ok(42)
+    })
+    .await;
+
+    let mut transfer = west.transfer_from(&east, "job").await;
+    transfer.from = "north".parse().unwrap();
+    let root: Root = store(&east, &noise(1, 4096)).await;
+    let refused = west.link().stage(&transfer, &[wanted(root)]).await;
+    assert_eq!(refused, Err(LinkError::NotPaired(transfer.from)));
+}
