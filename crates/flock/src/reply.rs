@@ -1,0 +1,232 @@
+//! What commands answer. Each type's JSON is what the command line prints with `--json`.
+
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// A snapshot that has been committed.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Committed {
+    pub flock: String,
+    pub snapshot: String,
+}
+
+/// A flock whose disks are served and whose VMs have started.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Launched {
+    pub flock: String,
+    pub vms: Vec<VmView>,
+    /// Some of its data is still only at another site.
+    pub depends_on_source: bool,
+}
+
+/// A flock that has stopped.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Stopped {
+    pub flock: String,
+}
+
+/// A flock that has been set to a snapshot, by `restore` or `promote`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Restored {
+    pub flock: String,
+    pub snapshot: String,
+    /// The snapshot that holds the state that was replaced.
+    pub saved_as: Option<String>,
+}
+
+/// The snapshots that `rm` or `prune` deleted and those it left.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Removed {
+    pub flock: String,
+    pub removed: Vec<String>,
+    pub kept: Vec<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct VmView {
+    pub name: String,
+    /// The host that serves the VM, while it is launched.
+    pub host: Option<String>,
+    /// While it is launched: `starting`, `running`, `stalled`, `off`, `serving` or `unknown`.
+    pub state: Option<String>,
+    /// The file on its host that receives the guest's serial console.
+    pub console: Option<String>,
+    /// Why it is not running, if something went wrong.
+    pub error: Option<String>,
+    pub disks: Vec<DiskView>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct DiskView {
+    pub name: String,
+    /// In bytes.
+    pub size: u64,
+    /// Where the disk is served, while the VM is launched.
+    pub nbd_uri: Option<String>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct SnapshotView {
+    pub name: String,
+    #[schema(value_type = String, format = DateTime)]
+    pub created: Timestamp,
+    /// The non-zero bytes of its disks.
+    pub logical_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum FlockState {
+    Running,
+    Stopped,
+    /// The flock lives at another site, and this one holds only snapshots.
+    Copy,
+}
+
+/// One line of `ls SITE`.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FlockSummary {
+    pub name: String,
+    pub state: FlockState,
+    /// The site where it lives, as far as this one knows.
+    pub home: String,
+    pub vm_count: usize,
+    pub snapshot_count: usize,
+    /// Some of its data is still only at another site.
+    pub depends_on_source: bool,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FlockList {
+    pub flocks: Vec<FlockSummary>,
+}
+
+/// A flock, or one of its snapshots.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct FlockView {
+    pub name: String,
+    /// The snapshot that `vms` describes, if it is not the present state.
+    pub snapshot: Option<String>,
+    pub state: FlockState,
+    /// The site where it lives, as far as this one knows.
+    pub home: String,
+    /// Some of its data is still only at another site.
+    pub depends_on_source: bool,
+    /// The move that is taking it away or bringing it here.
+    pub job: Option<String>,
+    pub vms: Vec<VmView>,
+    /// Committed snapshots, oldest first.
+    pub snapshots: Vec<SnapshotView>,
+    /// Snapshots that are still arriving. They can be launched.
+    pub arriving: Vec<SnapshotView>,
+}
+
+/// The outcome of reading every chunk of a snapshot.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Verified {
+    pub flock: String,
+    pub snapshot: String,
+    /// Every chunk was read and matched its hash.
+    pub ok: bool,
+    /// Chunks and pages read. One that several disks share may count more than once.
+    pub chunks: u64,
+    pub bytes: u64,
+    /// Chunks and pages with no good copy on a node that is up.
+    pub missing: u64,
+    /// `copies[n]` is how many chunks have `n` copies.
+    pub copies: Vec<u64>,
+    pub copies_min: u8,
+    /// The disks and files with missing chunks, as `VM/NAME`.
+    pub damaged: Vec<String>,
+}
+
+/// What a copy or a move would cost.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Estimated {
+    pub flock: String,
+    pub logical_bytes: u64,
+    pub link_bytes: u64,
+    pub seconds: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum JobState {
+    Queued,
+    Running,
+    /// Waiting for the link or a node. It goes on by itself.
+    Stalled,
+    Done,
+    Failed,
+    Cancelled,
+}
+
+impl JobState {
+    pub fn has_ended(self) -> bool {
+        matches!(self, Self::Done | Self::Failed | Self::Cancelled)
+    }
+}
+
+/// A job as one site sees it. Both sites know a copy or a move by the same id.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct JobView {
+    /// The job's id.
+    pub job: String,
+    /// `copy`, `move`, `promote`, `snapshot`, `launch`, `stop` or `restore`.
+    pub kind: String,
+    pub project: String,
+    pub flock: String,
+    /// The snapshot that it sends or made, once there is one.
+    pub snapshot: Option<String>,
+    pub from: String,
+    pub to: Option<String>,
+    pub state: JobState,
+    /// What it is doing now, in words.
+    pub step: String,
+    /// Why it failed or is stalled.
+    pub error: Option<String>,
+    /// The destination has recorded the job.
+    pub offered: bool,
+    /// A moved flock has been launched at the destination.
+    pub launched: bool,
+    /// The moved flock's VMs at the destination, once launched.
+    pub vms: Vec<VmView>,
+    /// The moved flock still reads some of its data from the source.
+    pub depends_on_source: bool,
+    /// The non-zero bytes of the snapshot's disks.
+    pub logical_bytes: u64,
+    pub link_bytes: u64,
+    /// Logical bytes not yet known to be at the destination.
+    pub bytes_remaining: u64,
+    pub chunks_sent: u64,
+    pub chunks_sent_again: u64,
+    /// From asking the guests to stop until the destination reported them launched.
+    pub downtime_s: Option<f64>,
+    #[schema(value_type = String, format = DateTime)]
+    pub created: Timestamp,
+    #[schema(value_type = Option<String>, format = DateTime)]
+    pub ended: Option<Timestamp>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct JobList {
+    /// Oldest first.
+    pub jobs: Vec<JobView>,
+}
+
+/// How many jobs a site runs at once. The rest are queued, and their guests keep running.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct Limits {
+    /// Moves between leaving the queue and launching at their destination.
+    pub moves: u32,
+    /// Incoming copies that no VM depends on.
+    pub copies: u32,
+}
+
+impl Default for Limits {
+    fn default() -> Self {
+        Self { moves: 32, copies: 32 }
+    }
+}

@@ -1,0 +1,166 @@
+//! What a client may ask for. Each type is the JSON body of one command.
+//!
+//! A request that acts carries an optional `request_id`. Repeating it returns the first
+//! attempt's outcome and does not act again.
+
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+/// Starts an import.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ImportRequest {
+    /// The new snapshot's name. By default it is made from the time.
+    pub snapshot: Option<String>,
+    /// Adds a snapshot to an existing, stopped flock.
+    pub update: bool,
+    pub request_id: Option<String>,
+}
+
+/// Cuts all of a flock's disks at one instant.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct SnapshotRequest {
+    /// The new snapshot's name. By default it is made from the time.
+    pub snapshot: Option<String>,
+    pub request_id: Option<String>,
+}
+
+/// Starts a flock's VMs, or those of a clone.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct LaunchRequest {
+    /// By default, the flock's present state.
+    pub snapshot: Option<String>,
+    /// Makes a new flock of this name and starts that.
+    #[serde(rename = "as")]
+    pub clone_as: Option<String>,
+    /// Serves the disks and starts no hypervisor.
+    pub disks_only: bool,
+    /// Connects a clone's network cards, which have the original's addresses.
+    pub network: bool,
+    pub request_id: Option<String>,
+}
+
+/// Shuts a flock's VMs down and keeps their writes.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct StopRequest {
+    /// Fences the disks without asking the guests.
+    pub force: bool,
+    /// How long the guests have to shut down. By default 120 seconds.
+    pub timeout_s: Option<f64>,
+    pub request_id: Option<String>,
+}
+
+/// Sets a stopped flock back to a snapshot.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct RestoreRequest {
+    pub snapshot: String,
+    #[serde(default)]
+    pub request_id: Option<String>,
+}
+
+/// Sends a snapshot to another site.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CopyRequest {
+    /// The destination site.
+    pub to: String,
+    /// By default, a snapshot of the flock's present state.
+    #[serde(default)]
+    pub snapshot: Option<String>,
+    #[serde(default)]
+    pub request_id: Option<String>,
+}
+
+/// When a moved flock starts at its destination.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum When {
+    /// As soon as it can boot. The rest streams in behind.
+    #[default]
+    Ready,
+    /// Once all of it has arrived.
+    Complete,
+}
+
+/// Stops a flock here and starts it at another site.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct MoveRequest {
+    /// The destination site.
+    pub to: String,
+    #[serde(default)]
+    pub when: When,
+    /// Serves the disks at the destination and starts no hypervisor there.
+    #[serde(default)]
+    pub disks_only: bool,
+    /// Fences the disks without asking the guests.
+    #[serde(default)]
+    pub force: bool,
+    /// How long the guests have to shut down. By default 120 seconds.
+    #[serde(default)]
+    pub timeout_s: Option<f64>,
+    #[serde(default)]
+    pub request_id: Option<String>,
+}
+
+/// Asks what a copy or a move would send. Changes nothing.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct EstimateRequest {
+    /// The destination site.
+    pub to: String,
+    /// By default, the flock's present state.
+    #[serde(default)]
+    pub snapshot: Option<String>,
+}
+
+/// Makes a complete copy the live flock, when its home site is lost.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PromoteRequest {
+    pub snapshot: String,
+    /// Must be set: the home site may still be writing.
+    #[serde(default)]
+    pub force: bool,
+    #[serde(default)]
+    pub request_id: Option<String>,
+}
+
+/// Deletes a snapshot, or a stopped flock with all its snapshots.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct RemoveRequest {
+    /// By default, the whole flock.
+    pub snapshot: Option<String>,
+    pub request_id: Option<String>,
+}
+
+/// Deletes the snapshots that no rule keeps.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct PruneRequest {
+    /// Keeps this many of the newest.
+    pub keep_last: u32,
+    /// Keeps the newest of each of this many latest days (UTC) that have one.
+    pub keep_daily: u32,
+    /// Only says what would go.
+    pub dry_run: bool,
+    pub request_id: Option<String>,
+}
+
+/// What [`crate::Flocks::job_wait`] waits for. A job that has ended has reached all of them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum Until {
+    /// The destination has recorded the job, so an arriving snapshot can be launched there.
+    Offered,
+    /// A moved flock has been launched at the destination.
+    Launched,
+    /// The job has ended.
+    #[default]
+    Ended,
+}
