@@ -1,9 +1,9 @@
 //! What a snapshot holds: each VM's description, and a root and boot profile for each disk.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use format::{BLOCK_BYTES, Name, Root};
-use host::VmSpec;
+use host::{Nic, VmSpec};
 use serde::{Deserialize, Serialize};
 
 use crate::{DiskView, Error, Result, VmView};
@@ -71,36 +71,91 @@ impl Description {
         self.vms.iter().map(|vm| &vm.spec)
     }
 
-    pub(crate) fn check(&self) -> Result<()> {
-        let invalid = |text: String| Err(Error::Invalid(text));
-        if self.vms.is_empty() || self.vms.len() > VMS_MAX {
-            return invalid(format!("a flock has 1 to {VMS_MAX} VMs, not {}", self.vms.len()));
+    /// Gives each disk that has no boot profile that of the same disk in `parent`.
+    pub(crate) fn inherit_profiles(&mut self, parent: &Self) {
+        for vm in &mut self.vms {
+            for (disk, image) in vm.spec.disks.iter().zip(&mut vm.disks) {
+                image.profile = image.profile.or_else(|| parent.image(&vm.spec.name, &disk.name)?.profile);
+            }
         }
-        let mut names = BTreeSet::new();
-        for Vm { spec, disks } in &self.vms {
-            let vm = &spec.name;
-            if !names.insert(vm) {
-                return invalid(format!("two VMs are named {vm}; rename one"));
+    }
+
+    /// Refuses a flock that could not be stored or launched.
+    pub fn check(&self) -> Result<()> {
+        if self.vms.is_empty() || self.vms.len() > VMS_MAX {
+            return Err(Error::Invalid(format!("a flock has 1 to {VMS_MAX} VMs, not {}", self.vms.len())));
+        }
+        if let Some(name) = repeated(self.specs().map(|spec| &spec.name)) {
+            return Err(Error::Invalid(format!("two VMs are named {name}; rename one")));
+        }
+        for vm in &self.vms {
+            vm.check().map_err(|fault| Error::Invalid(format!("VM {}: {fault}", vm.spec.name)))?;
+        }
+        self.check_order().map_err(Error::Invalid)
+    }
+
+    fn check_order(&self) -> Result<(), String> {
+        let mut waiting: BTreeMap<_, _> = self.specs().map(|spec| (&spec.name, &spec.after)).collect();
+        for (vm, after) in &waiting {
+            if let Some(unknown) = after.iter().find(|name| !waiting.contains_key(name)) {
+                return Err(format!("VM {vm} starts after {unknown}, which is not in the flock"));
             }
-            if spec.disks.len() > DISKS_PER_VM_MAX {
-                return invalid(format!("VM {vm} has more than {DISKS_PER_VM_MAX} disks"));
-            }
-            if spec.disks.iter().map(|disk| &disk.name).collect::<BTreeSet<_>>().len()
-                != spec.disks.len()
-            {
-                return invalid(format!("two disks of VM {vm} have the same name; rename one"));
-            }
-            if !spec
-                .disks
-                .iter()
-                .map(|disk| disk.size)
-                .eq(disks.iter().map(|image| image.root.size))
-            {
-                return invalid(format!("the images of VM {vm} do not match its disks' sizes"));
+        }
+        while !waiting.is_empty() {
+            let before = waiting.clone();
+            waiting.retain(|_, after| after.iter().any(|name| before.contains_key(name)));
+            if waiting.len() == before.len() {
+                let names: Vec<_> = waiting.keys().map(|name| name.as_str()).collect();
+                return Err(format!("`after` has a cycle, so these VMs could never start: {}", names.join(", ")));
             }
         }
         Ok(())
     }
+}
+
+impl Vm {
+    fn check(&self) -> Result<(), String> {
+        let spec = &self.spec;
+        let require = |holds: bool, fault: &str| if holds { Ok(()) } else { Err(fault.to_owned()) };
+        require((1..=1024).contains(&spec.cpus), "`cpus` must be from 1 to 1024")?;
+        require((16 << 20..=16 << 40).contains(&spec.memory_bytes), "`memory` must be from 16 MiB to 16 TiB")?;
+        require(spec.disks.len() <= DISKS_PER_VM_MAX, &format!("it has more than {DISKS_PER_VM_MAX} disks"))?;
+        if let Some(name) = repeated(spec.disks.iter().map(|disk| &disk.name)) {
+            return Err(format!("two disks are named {name}; rename one"));
+        }
+        let sizes = self.disks.iter().map(|image| image.root.size);
+        require(spec.disks.iter().map(|disk| disk.size).eq(sizes), "its images do not match its disks' sizes")?;
+        let is_disk = |name: &Name| spec.disks.iter().any(|disk| disk.name == *name);
+        require(spec.firmware_vars.iter().all(is_disk), "its firmware variables are not among its disks")?;
+        require(
+            spec.kernel.is_some() || (spec.initrd.is_none() && spec.cmdline.is_none()),
+            "`initrd` and `cmdline` need a `kernel`",
+        )?;
+        require(
+            spec.cmdline.iter().all(|cmdline| cmdline.len() <= 4096 && !cmdline.contains('\0')),
+            "`cmdline` must be at most 4096 bytes, with no NUL",
+        )?;
+        require(spec.nics.len() <= 16, "it has more than 16 network cards")?;
+        for Nic { mac, bridge } in &spec.nics {
+            let is_octet = |octet: &str| octet.len() == 2 && octet.bytes().all(|byte| byte.is_ascii_hexdigit());
+            let is_mac = mac.len() == 17 && mac.split(':').all(is_octet);
+            require(is_mac, &format!("{mac:?} is not a MAC address such as 52:54:00:12:34:56"))?;
+            let is_plain = bridge.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
+            let fault = format!("{bridge:?} is not a bridge's name; use 1 to 15 letters, digits, '.', '_' or '-'");
+            require(is_plain && (1..=15).contains(&bridge.len()), &fault)?;
+        }
+        require(spec.files.len() <= 16, "it has more than 16 files")?;
+        for name in spec.files.keys() {
+            let is_plain = name.len() <= 255 && !name.contains(['/', '\0']) && !matches!(&**name, "" | "." | "..");
+            require(is_plain, &format!("{name:?} is not a plain file name"))?;
+        }
+        Ok(())
+    }
+}
+
+fn repeated<'a>(mut names: impl Iterator<Item = &'a Name>) -> Option<&'a Name> {
+    let mut seen = BTreeSet::new();
+    names.find(|name| !seen.insert(*name))
 }
 
 pub(crate) fn logical_bytes(root: &Root) -> u64 {

@@ -146,8 +146,10 @@ pub struct Verified {
 pub struct Estimated {
     pub flock: String,
     pub logical_bytes: u64,
-    pub link_bytes: u64,
-    pub seconds: f64,
+    /// This and `seconds` are hidden from a credential that is limited to a project.
+    pub link_bytes: Option<u64>,
+    /// Also absent until a transfer has shown how fast the link is.
+    pub seconds: Option<f64>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -173,7 +175,7 @@ impl JobState {
 pub struct JobView {
     /// The job's id.
     pub job: String,
-    /// `copy`, `move`, `promote`, `snapshot`, `launch`, `stop` or `restore`.
+    /// `copy`, `move`, `promote`, `fence`, `snapshot`, `launch` or `stop`.
     pub kind: String,
     pub project: String,
     pub flock: String,
@@ -196,11 +198,12 @@ pub struct JobView {
     pub depends_on_source: bool,
     /// The non-zero bytes of the snapshot's disks.
     pub logical_bytes: u64,
-    pub link_bytes: u64,
+    /// This and the next three are hidden from a credential that is limited to a project.
+    pub link_bytes: Option<u64>,
     /// Logical bytes not yet known to be at the destination.
-    pub bytes_remaining: u64,
-    pub chunks_sent: u64,
-    pub chunks_sent_again: u64,
+    pub bytes_remaining: Option<u64>,
+    pub chunks_sent: Option<u64>,
+    pub chunks_sent_again: Option<u64>,
     /// From asking the guests to stop until the destination reported them launched.
     pub downtime_s: Option<f64>,
     #[schema(value_type = String, format = DateTime)]
