@@ -1,6 +1,12 @@
 //! Errors, sorted by what the caller can do next. Each text names its cause and the next step.
 
+use catalog::CatalogError;
+use disk::DiskError;
+use host::HostError;
+use link::LinkError;
 use serde::{Deserialize, Serialize};
+use site::HoldError;
+use tree::ReadError;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
@@ -38,3 +44,85 @@ impl Error {
 }
 
 pub type Result<T, E = Error> = std::result::Result<T, E>;
+
+impl Error {
+    /// Whether the same step may well work later with nothing changed by the user.
+    pub(crate) fn is_transient(&self) -> bool {
+        matches!(self, Self::Unavailable(_))
+    }
+
+    /// The same error, for a step that will not be tried again.
+    pub(crate) fn given_up(self) -> Self {
+        if let Self::Unavailable(text) = self { Self::Failed(text) } else { self }
+    }
+}
+
+impl From<format::BadName> for Error {
+    fn from(error: format::BadName) -> Self {
+        Self::Invalid(error.to_string())
+    }
+}
+
+impl From<CatalogError> for Error {
+    fn from(error: CatalogError) -> Self {
+        match error {
+            CatalogError::Unavailable | CatalogError::Unknown => Self::Unavailable(error.to_string()),
+            CatalogError::TooLarge { .. } => Self::Invalid(error.to_string()),
+            // Another node, or this one after an upgrade, can read it.
+            CatalogError::Malformed { .. } => Self::Unavailable(error.to_string()),
+        }
+    }
+}
+
+impl From<HoldError> for Error {
+    fn from(error: HoldError) -> Self {
+        match error {
+            HoldError::Catalog(error) => error.into(),
+            HoldError::Gone(_) => Self::Failed(error.to_string()),
+        }
+    }
+}
+
+impl From<HostError> for Error {
+    fn from(error: HostError) -> Self {
+        let text = error.to_string();
+        match error {
+            HostError::NoHosts => Self::Unavailable(text),
+            HostError::InUse { .. } | HostError::NotAssigned { .. } => Self::Conflict(text),
+            _ if error.is_transient() => Self::Unavailable(text),
+            _ => Self::Failed(text),
+        }
+    }
+}
+
+impl From<DiskError> for Error {
+    fn from(error: DiskError) -> Self {
+        let text = error.to_string();
+        match error {
+            DiskError::Full { .. } => Self::Full(text),
+            DiskError::Unavailable { .. } | DiskError::Superseded { .. } => Self::Unavailable(text),
+            _ => Self::Failed(text),
+        }
+    }
+}
+
+impl From<LinkError> for Error {
+    fn from(error: LinkError) -> Self {
+        let text = error.to_string();
+        match error {
+            LinkError::NotPaired(_) => Self::NotFound(text),
+            LinkError::Unavailable(_) => Self::Unavailable(text),
+            LinkError::Full => Self::Full(text),
+            LinkError::Malformed(_) => Self::Failed(text),
+        }
+    }
+}
+
+impl From<ReadError> for Error {
+    fn from(error: ReadError) -> Self {
+        match error {
+            ReadError::Malformed(_) => Self::Failed(error.to_string()),
+            ReadError::Missing(_) | ReadError::Unavailable(_) => Self::Unavailable(error.to_string()),
+        }
+    }
+}

@@ -71,6 +71,9 @@ pub struct CopyRequest {
     /// By default, a snapshot of the flock's present state.
     #[serde(default)]
     pub snapshot: Option<String>,
+    /// Nobody will wait for the job, so it does not fail if the destination cannot be reached at first.
+    #[serde(default)]
+    pub detach: bool,
     #[serde(default)]
     pub request_id: Option<String>,
 }
@@ -103,6 +106,9 @@ pub struct MoveRequest {
     /// How long the guests have to shut down. By default 120 seconds.
     #[serde(default)]
     pub timeout_s: Option<f64>,
+    /// Nobody will wait for the job, so it does not fail if the destination cannot be reached at first.
+    #[serde(default)]
+    pub detach: bool,
     #[serde(default)]
     pub request_id: Option<String>,
 }

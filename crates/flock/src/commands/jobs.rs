@@ -1,0 +1,209 @@
+//! `job ls`, `job show`, `job wait` and `job cancel`, and the queue's limits.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use catalog::Txn;
+use format::Name;
+use site::Hold;
+
+use crate::handover::{Arrival, Departure};
+use crate::records::{Incoming, Job, LIMITS_KEY, Outcome, Outgoing, Placed, Progress, Reached, Step, Task, no_such_job};
+use crate::transfer::{self, incoming};
+use crate::{Description, Error, Flocks, JobList, JobState, JobView, Limits, Result, Until, When};
+
+/// How long `job cancel` waits for guests that it has to start again.
+const CANCEL_WAIT: Duration = Duration::from_secs(180);
+
+impl Flocks {
+    /// Transfers, promotions, and any other job that has not ended. With no `project`, everyone's.
+    pub async fn jobs(&self, project: Option<&Name>) -> Result<JobList> {
+        let (jobs, progress) = self.catalog().snapshot2::<Job, Progress>().await?;
+        let mut progress: HashMap<_, _> = progress.into_iter().collect();
+        let is_routine = |job: &Job| matches!(job.task, Task::Snapshot { .. } | Task::Launch { .. } | Task::Stop(_));
+        let is_listed = |job: &Job| belongs(job, project) && (job.outcome.is_none() || !is_routine(job));
+        let listed = jobs.into_iter().filter(|(_, job)| is_listed(job));
+        let mut jobs: Vec<_> = listed.map(|(id, job)| self.view(&job, progress.remove(&id).unwrap_or_default())).collect();
+        jobs.sort_by_key(|job| job.created);
+        Ok(JobList { jobs })
+    }
+
+    pub async fn job(&self, project: Option<&Name>, id: &str) -> Result<JobView> {
+        self.transact(|tx| async move {
+            let (job, progress, placed) = tokio::join!(load(&tx, project, id), tx.get(id), tx.get::<Placed>(id));
+            let view = self.view(&job?, progress?.unwrap_or_default());
+            Ok(JobView { vms: placed?.map(|placed| placed.0).unwrap_or_default(), ..view })
+        })
+        .await
+    }
+
+    /// Returns the job as soon as it reaches `until`, or as it is after `timeout`.
+    pub async fn job_wait(&self, project: Option<&Name>, id: &str, until: Until, timeout: Duration) -> Result<JobView> {
+        let has_reached = |job: &Job| match until {
+            Until::Offered => summarise(&job.task).offered,
+            Until::Launched => summarise(&job.task).launched,
+            Until::Ended => false,
+        };
+        let is_over =
+            |job: Option<&Job>| job.is_none_or(|job| !belongs(job, project) || job.outcome.is_some() || has_reached(job));
+        if let Ok(waited) = tokio::time::timeout(timeout, self.catalog().wait::<Job>(id, is_over)).await {
+            waited?;
+        }
+        self.job(project, id).await
+    }
+
+    /// Ends a job early. A move that has not handed the flock over leaves it running at its source.
+    pub async fn job_cancel(&self, project: Option<&Name>, id: &str) -> Result<JobView> {
+        let cancel = |tx: Txn| async move {
+            let mut job = load(&tx, project, id).await?;
+            let refusal = match (&job.outcome, &job.task) {
+                (Some(Outcome::Cancelled), _) => return Ok(None),
+                (Some(_), _) => "it has already ended",
+                (None, Task::Send(_)) => return Ok(job.narrow::<Outgoing>()),
+                (None, Task::Receive(_)) if incoming::abandon(&tx, id, Outcome::Cancelled).await? => return Ok(None),
+                (None, Task::Receive(_)) => incoming::IN_USE,
+                (None, Task::Fence | Task::Announce(_)) => "it keeps the flock from having two writers",
+                (None, _) if job.locked => "it is under way; wait for it, or use `stop --force`",
+                (None, _) => {
+                    job.finish(&tx, None, Outcome::Cancelled);
+                    return Ok(None);
+                }
+            };
+            Err(cannot_cancel(id, refusal))
+        };
+        if let Some(job) = self.transact(cancel).await? {
+            transfer::cancel(self, &job).await?;
+        }
+        let view = self.job_wait(project, id, Until::Ended, CANCEL_WAIT).await?;
+        match view.state {
+            JobState::Done => Err(cannot_cancel(id, "it has already ended")),
+            _ => Ok(view),
+        }
+    }
+
+    /// What an incoming job is bringing and the hold that it arrives under.
+    pub async fn job_images(&self, project: Option<&Name>, id: &str) -> Result<(Description, Hold)> {
+        self.transact(|tx| async move {
+            let job = load(&tx, project, id).await?;
+            let transfer = job.narrow::<Incoming>().and_then(|job| job.task.transfer);
+            let transfer = transfer.ok_or_else(|| Error::Conflict(format!("job {id} is bringing nothing here")))?;
+            Ok((job.cargo(&tx).await?.description, transfer.hold))
+        })
+        .await
+    }
+
+    pub async fn limits(&self) -> Result<Limits> {
+        Ok(self.catalog().get(LIMITS_KEY).await?.unwrap_or_default())
+    }
+
+    /// Takes effect on queued jobs at once. A limit of zero holds its queue.
+    pub async fn set_limits(&self, limits: Limits) -> Result<Limits> {
+        self.catalog().put(LIMITS_KEY, &limits).await?;
+        Ok(limits)
+    }
+
+    fn view(&self, job: &Job, progress: Progress) -> JobView {
+        let Summary { kind, step, offered, launched, whole } = summarise(&job.task);
+        let has_begun = !matches!(&job.task, Task::Send(outgoing) if outgoing.round == 0);
+        let (state, step, error) = match (&job.outcome, progress.stalled, progress.waiting) {
+            (Some(Outcome::Done), ..) => (JobState::Done, "done".into(), None),
+            (Some(Outcome::Cancelled), ..) => (JobState::Cancelled, "cancelled".into(), None),
+            (Some(Outcome::Failed(error)), ..) => (JobState::Failed, "failed".into(), Some(error.to_string())),
+            (None, Some(cause), _) => (JobState::Stalled, step.into(), Some(cause)),
+            (None, None, Some(obstacle)) => (JobState::Queued, format!("waiting for {obstacle}"), None),
+            (None, None, None) => (if has_begun { JobState::Running } else { JobState::Queued }, step.into(), None),
+        };
+        let (from, to) = match &job.task {
+            Task::Send(outgoing) => (&self.name, Some(&outgoing.to)),
+            Task::Receive(incoming) => (&incoming.from, Some(&self.name)),
+            _ => (&self.name, None),
+        };
+        let whole = whole || state == JobState::Done;
+        JobView {
+            job: job.id.clone(),
+            kind: kind.into(),
+            project: job.flock.project.to_string(),
+            flock: job.flock.to_string(),
+            snapshot: job.snapshot.as_ref().map(Name::to_string),
+            from: from.to_string(),
+            to: to.map(Name::to_string),
+            state,
+            step,
+            error,
+            offered,
+            launched,
+            vms: Vec::new(),
+            depends_on_source: launched && !whole && state != JobState::Cancelled,
+            logical_bytes: job.logical_bytes,
+            link_bytes: Some(progress.stats.link_bytes),
+            bytes_remaining: Some(if whole { 0 } else { progress.bytes_remaining.unwrap_or(job.logical_bytes) }),
+            chunks_sent: Some(progress.stats.chunks_sent),
+            chunks_sent_again: Some(progress.stats.chunks_sent_again),
+            downtime_s: job.downtime_s,
+            created: job.created,
+            ended: job.ended,
+        }
+    }
+}
+
+struct Summary {
+    kind: &'static str,
+    step: &'static str,
+    offered: bool,
+    launched: bool,
+    /// The destination has all of a flock that it has taken.
+    whole: bool,
+}
+
+fn summarise(task: &Task) -> Summary {
+    let local = |kind, step| Summary { kind, step, offered: false, launched: false, whole: false };
+    match task {
+        Task::Snapshot { .. } => local("snapshot", "cutting the disks"),
+        Task::Launch { .. } => local("launch", "starting the VMs"),
+        Task::Stop(_) => local("stop", "stopping the VMs"),
+        Task::Fence => local("fence", "saving the writes made since the flock was promoted elsewhere"),
+        Task::Announce(_) => local("promote", "fencing the flock's earlier home"),
+        Task::Send(outgoing) => {
+            let moving = outgoing.moving.as_ref();
+            let launched = moving.is_some_and(|moving| moving.launched);
+            let step = match (outgoing.step, moving.map(|moving| (&moving.departure, moving.when))) {
+                (Step::Begin, _) => "preparing",
+                (Step::Sending, Some((_, When::Ready))) => "sending the boot set",
+                (Step::Stopping, _) => "stopping the VMs",
+                (Step::Finishing, _) => "sending the last changes",
+                (Step::Restarting, _) => "starting the VMs again at the source",
+                _ if launched => "running at the destination while the rest streams in",
+                (_, Some((Departure::Given(_), _))) => "handing over",
+                (_, Some((Departure::Taken, _))) => "starting the VMs at the destination",
+                _ => "copying",
+            };
+            let whole = launched && moving.is_some_and(|moving| moving.when == When::Complete);
+            let kind = if moving.is_some() { "move" } else { "copy" };
+            Summary { kind, step, offered: outgoing.round_heard > 0, launched, whole }
+        }
+        Task::Receive(incoming) => {
+            let launched = incoming.launched == Some(Ok(()));
+            let taken = incoming.arrival == Some(Arrival::Taken);
+            let step = match (taken, &incoming.target) {
+                _ if launched => "running here while the rest streams in",
+                (true, _) => "starting the VMs",
+                (false, None) => "receiving the boot set",
+                (false, Some(_)) => "copying",
+            };
+            let kind = if incoming.arrival.is_some() { "move" } else { "copy" };
+            Summary { kind, step, offered: true, launched, whole: taken && incoming.reached == Reached::Committed }
+        }
+    }
+}
+
+pub fn cannot_cancel(id: &str, reason: &str) -> Error {
+    Error::Conflict(format!("job {id} cannot be cancelled: {reason}"))
+}
+
+fn belongs(job: &Job, project: Option<&Name>) -> bool {
+    project.is_none_or(|project| job.flock.project == *project)
+}
+
+async fn load(tx: &Txn, project: Option<&Name>, id: &str) -> Result<Job> {
+    Job::find(tx, id).await?.filter(|job| belongs(job, project)).ok_or_else(|| no_such_job(id))
+}

@@ -1,0 +1,129 @@
+//! `launch`, of a flock or of a new clone.
+
+use catalog::Txn;
+use format::Name;
+use futures::future::try_join_all;
+use host::Mode;
+
+use crate::flocks::{Once, optional_name};
+use crate::handover::Standing;
+use crate::records::{Flock, Job, Key, Outcome, Placed, SnapshotRef, Task, random_id};
+use crate::runner::Runner;
+use crate::transfer::incoming;
+use crate::{Error, Flocks, LaunchRequest, Launched, Result, vms};
+
+impl Flocks {
+    /// Serves the flock's disks and starts its VMs, whether or not all its data has arrived.
+    ///
+    /// On a flock that is launched already, it starts the VMs that are off or whose host is down.
+    pub async fn launch(&self, project: &Name, flock: &Name, request: LaunchRequest) -> Result<Launched> {
+        let key = &Key::new(project, flock);
+        let once = &Once::new("launch", key, &request, request.request_id.as_ref())?;
+        let clone = &optional_name(request.clone_as.as_ref())?.map(|name| key.sibling(&name));
+        let mut snapshot = optional_name(request.snapshot.as_ref())?;
+        if let (None, Some(clone)) = (&snapshot, clone) {
+            // A name in use is either refused below or this request's own earlier work.
+            if self.catalog().get::<Flock>(&clone.path()).await?.is_none() {
+                snapshot = self.snapshot_if_running(key).await?;
+            }
+        }
+        let (snapshot, LaunchRequest { disks_only, network, .. }) = (snapshot.as_ref(), request);
+        let begin = |tx: Txn| async move {
+            let original = Flock::load(&tx, key).await?;
+            let mut flock = match clone {
+                Some(clone) => make_clone(&tx, &self.name, &original, snapshot, clone).await?,
+                None => require_present(&tx, original, snapshot).await?,
+            };
+            if self.hostless.lock().is_some() {
+                return Err(host::HostError::NoHosts.into());
+            }
+            let mut job = Job::new(&self.name, &flock, Task::Launch { disks_only, network });
+            if job.try_lock(&mut flock) {
+                choose_mode(&mut flock, disks_only, network)?;
+                flock.save(&tx);
+            }
+            Ok(self.enqueue(&tx, &job, None))
+        };
+        let job = &self.completed(&self.once(once, begin).await?).await?;
+        self.transact(|tx| async move {
+            let (placed, flock) = tokio::join!(tx.get::<Placed>(&job.id), job.find_flock(&tx));
+            let vms = placed?.map(|placed| placed.0).unwrap_or_default();
+            let depends_on_source = flock?.is_some_and(|flock| flock.arriving().is_some());
+            Ok(Launched { flock: job.flock.to_string(), vms, depends_on_source })
+        })
+        .await
+    }
+}
+
+/// Refuses to launch a flock in place from anything but its present state.
+async fn require_present(tx: &Txn, flock: Flock, snapshot: Option<&Name>) -> Result<Flock> {
+    let disks = flock.live()?;
+    if let Some(name) = snapshot
+        && !flock.contents(tx, flock.entry(name)?).await?.same_content(&disks.describe(tx).await?)
+    {
+        return Err(Error::Conflict(format!(
+            "{} has changed since snapshot {name}; start a clone of it with --as, or `restore` it first",
+            flock.key
+        )));
+    }
+    Ok(flock)
+}
+
+async fn make_clone(tx: &Txn, site: &Name, original: &Flock, snapshot: Option<&Name>, key: &Key) -> Result<Flock> {
+    if Flock::find(tx, key).await?.is_some() {
+        return Err(Error::Conflict(format!("this site already has a flock named {key}; choose another name")));
+    }
+    let (description, entry) = original.state(tx, snapshot).await?;
+    if entry.is_none() && original.mode().is_some() {
+        return Err(Error::Unavailable(format!("{} was launched just now; try again", original.key)));
+    }
+    let arriving = entry.as_ref().map_or(original.arriving(), |entry| entry.arriving.as_ref()).cloned();
+    incoming::depend(tx, arriving.as_ref(), key).await?;
+
+    let mut clone = Flock::new(key.clone(), random_id(), Standing::founded(site));
+    clone.isolated = true;
+    let origin = entry.as_ref().or(original.snapshots.last());
+    clone.origin = origin.map(|entry| SnapshotRef { flock: original.key.name.clone(), id: entry.label.id.clone() });
+    clone.set_disks(tx, &description, arriving).await?;
+    if let (Some(own), Some(parents)) = (&clone.disks, &original.disks) {
+        let feeds = description.images().map(|(vm, disk, _)| {
+            let (own, parent) = (own.id_of(vm, disk), parents.id_of(vm, disk));
+            async move { disk::feed(tx, &own, &parent).await }
+        });
+        try_join_all(feeds.collect::<Vec<_>>()).await?;
+    }
+    Ok(clone)
+}
+
+/// Sets how the flock's VMs are launched, unless they already are in another way.
+pub fn choose_mode(flock: &mut Flock, disks_only: bool, network: bool) -> Result<()> {
+    flock.isolated &= !network;
+    let mode = if disks_only { Mode::DisksOnly } else { Mode::Qemu { network: !flock.isolated } };
+    if flock.mode().is_some_and(|now| now != mode) {
+        return Err(Error::Conflict(format!("{} is already launched with other options; `stop` it first", flock.key)));
+    }
+    flock.set_mode(Some(mode));
+    Ok(())
+}
+
+pub async fn run(runner: &Runner, disks_only: bool, network: bool) -> Result<()> {
+    runner.lock().await?;
+    let choose = |tx: Txn, job: Job| async move {
+        let before = job.locked_flock(&tx).await?;
+        let mut flock = before.clone();
+        choose_mode(&mut flock, disks_only, network)?;
+        if flock != before {
+            flock.save(&tx);
+        }
+        Ok(())
+    };
+    runner.update(choose).await?;
+    let placed = &Placed(vms::launch(runner).await??);
+    let finish = |tx: Txn, mut job: Job| async move {
+        tx.put(&job.id, placed);
+        let flock = job.locked_flock(&tx).await?;
+        job.finish(&tx, Some(flock), Outcome::Done);
+        Ok(())
+    };
+    runner.update(finish).await
+}

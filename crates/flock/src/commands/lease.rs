@@ -1,0 +1,294 @@
+//! Imports and exports. A client drives each, so the catalog keeps a lease that outlives it.
+//!
+//! An idle lease is ended to free its space. That can only make the client's next call fail.
+
+use catalog::{Record, Txn};
+use format::Name;
+use jiff::{SignedDuration, Timestamp};
+use serde::{Deserialize, Serialize};
+use site::{Hold, Pin};
+
+use crate::flocks::{Once, optional_name};
+use crate::handover::Standing;
+use crate::records::{Flock, Key, Receipt, random_id};
+use crate::{Committed, Description, Error, Flocks, ImportRequest, Result};
+
+pub const IDLE_MAX: SignedDuration = SignedDuration::from_hours(1);
+const TOUCH_PERIOD: SignedDuration = SignedDuration::from_mins(5);
+
+/// An import that has begun.
+#[derive(Clone, Debug)]
+pub struct Import {
+    pub id: String,
+    /// Store the chunks with `site.writer(&hold)`.
+    pub hold: Hold,
+    /// With `update`, the flock's present state, kept until the import ends.
+    pub parent: Option<Description>,
+}
+
+#[derive(Clone, Debug)]
+pub enum Begun {
+    /// A new import, or an unfinished one with the same request id.
+    Open(Import),
+    /// An import with the same request id has already been committed.
+    Done(Committed),
+}
+
+/// A snapshot that stays readable, even if it is deleted, until the export ends.
+#[derive(Clone, Debug)]
+pub struct Export {
+    pub id: String,
+    /// Empty for the present state of a stopped flock.
+    pub snapshot: String,
+    pub description: Description,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Lease {
+    pub id: String,
+    pub flock: Key,
+    pub touched: Timestamp,
+    pub purpose: Purpose,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Purpose {
+    Import {
+        hold: Hold,
+        snapshot: Option<Name>,
+        /// The lineage and present state of the flock that is being updated.
+        parent: Option<(String, Description)>,
+        receipt: Option<String>,
+    },
+    /// Kept so that a repeated commit gets the same answer.
+    Imported(Committed),
+    Export {
+        snapshot: Option<Name>,
+        description: Description,
+    },
+}
+
+impl Record for Lease {
+    const TABLE: &str = "lease";
+}
+
+impl Lease {
+    async fn find(tx: &Txn, project: &Name, id: &str) -> Result<Option<Self>> {
+        Ok(tx.get::<Self>(id).await?.filter(|lease| lease.flock.project == *project))
+    }
+
+    fn pin_key(&self) -> String {
+        format!("lease/{}", self.id)
+    }
+
+    fn open(tx: &Txn, id: String, flock: &Key, purpose: Purpose, pinned: Option<&Description>) -> Self {
+        let lease = Self { id, flock: flock.clone(), touched: Timestamp::now(), purpose };
+        tx.put(&lease.id, &lease);
+        if let Some(description) = pinned {
+            tx.put(&lease.pin_key(), &Pin { roots: description.roots(), covered_by: None });
+        }
+        lease
+    }
+
+    pub fn end(&self, tx: &Txn) {
+        tx.delete::<Self>(&self.id);
+        tx.delete::<Pin>(&self.pin_key());
+        if let Purpose::Import { hold, receipt, .. } = &self.purpose {
+            hold.close(tx);
+            // It did not act, so its request id may be used again.
+            receipt.iter().for_each(|key| tx.delete::<Receipt>(key));
+        }
+    }
+}
+
+fn ended(id: &str) -> Error {
+    Error::NotFound(format!("import or export {id:?} has ended or was idle for an hour; start it again"))
+}
+
+impl Flocks {
+    /// Opens a hold for an import's chunks. Nothing shows in the flock until the commit.
+    pub async fn import_begin(&self, project: &Name, flock: &Name, request: ImportRequest) -> Result<Begun> {
+        let (key, snapshot) = (&Key::new(project, flock), &optional_name(request.snapshot.as_ref())?);
+        let once = &Once::new("import", key, &request, request.request_id.as_ref())?;
+        let update = request.update;
+        let begin = |tx: Txn| async move {
+            let flock = self.import_target(&tx, key, update, snapshot.as_ref()).await?;
+            let parent = match &flock.disks {
+                Some(disks) => Some((flock.lineage.clone(), disks.describe(&tx).await?)),
+                None => None,
+            };
+            let id = random_id();
+            let hold = Hold::open(&tx, &format!("import/{id}"), "import").await?;
+            let pinned = parent.as_ref().map(|(_, description)| description.clone());
+            let purpose = Purpose::Import { hold, snapshot: snapshot.clone(), parent, receipt: once.key.clone() };
+            Ok(Lease::open(&tx, id, key, purpose, pinned.as_ref()).id)
+        };
+        let id = self.once(once, begin).await?;
+        self.begun(project, &id).await
+    }
+
+    /// An open import. One that nobody asks for in an hour is aborted.
+    pub async fn import(&self, project: &Name, id: &str) -> Result<Import> {
+        match self.begun(project, id).await? {
+            Begun::Open(import) => Ok(import),
+            Begun::Done(_) => Err(ended(id)),
+        }
+    }
+
+    /// Commits the images as a snapshot, which becomes the flock's present state.
+    ///
+    /// Every root must be durable under the import's hold, or come from its parent. A disk with no
+    /// boot profile inherits its parent's, or else borrows from disks with the same content.
+    pub async fn import_commit(&self, project: &Name, id: &str, mut description: Description) -> Result<Committed> {
+        description.check()?;
+        let import = match self.begun(project, id).await? {
+            Begun::Open(import) => import,
+            Begun::Done(committed) => return Ok(committed),
+        };
+        import.parent.iter().for_each(|parent| description.inherit_profiles(parent));
+        self.borrow_profiles(&import.hold, &mut description).await;
+        let description = &description;
+        self.transact(|tx| async move {
+            let lease = Lease::find(&tx, project, id).await?.ok_or_else(|| ended(id))?;
+            let (hold, snapshot, parent) = match &lease.purpose {
+                Purpose::Import { hold, snapshot, parent, .. } => (hold, snapshot.as_ref(), parent),
+                Purpose::Imported(committed) => return Ok(committed.clone()),
+                Purpose::Export { .. } => return Err(ended(id)),
+            };
+            hold.require(&tx).await?;
+            let mut flock = self.import_target(&tx, &lease.flock, parent.is_some(), snapshot).await?;
+            if parent.as_ref().is_some_and(|(lineage, _)| *lineage != flock.lineage) {
+                return Err(Error::Conflict(format!("{} was replaced during the import; import again", lease.flock)));
+            }
+            flock.save_later_writes(&tx, "before-import").await?;
+            let label = flock.label(snapshot, "import");
+            flock.require_free(&label.name)?;
+            flock.put_snapshot(&tx, &label, description, None);
+            flock.set_disks(&tx, description, None).await?;
+            flock.save(&tx);
+            hold.close(&tx);
+            tx.delete::<Pin>(&lease.pin_key());
+            let committed = Committed { flock: lease.flock.to_string(), snapshot: label.name.to_string() };
+            Lease::open(&tx, lease.id.clone(), &lease.flock, Purpose::Imported(committed.clone()), None);
+            Ok(committed)
+        })
+        .await
+    }
+
+    /// Ends an import that has not been committed. Its chunks are collected later.
+    pub async fn import_abort(&self, project: &Name, id: &str) -> Result<()> {
+        self.end_lease(project, id, |purpose| matches!(purpose, Purpose::Import { .. })).await
+    }
+
+    /// With no `snapshot`, the flock's present state. That of a running flock is snapshotted first.
+    pub async fn export_begin(&self, project: &Name, flock: &Name, snapshot: Option<&Name>) -> Result<Export> {
+        let key = &Key::new(project, flock);
+        let snapshot = match snapshot {
+            Some(name) => Some(name.clone()),
+            None => self.snapshot_if_running(key).await?,
+        };
+        self.pin_state(key, snapshot.as_ref(), true).await
+    }
+
+    /// An open export. One that nobody asks for in an hour is ended.
+    pub async fn export(&self, project: &Name, id: &str) -> Result<Export> {
+        self.touch(project, id).await.and_then(as_export)
+    }
+
+    pub async fn export_end(&self, project: &Name, id: &str) -> Result<()> {
+        self.end_lease(project, id, |purpose| matches!(purpose, Purpose::Export { .. })).await
+    }
+
+    /// Keeps a snapshot or the present state readable, under an export's lease. Without `one_cut`,
+    /// a running flock's disks are taken as last folded.
+    pub(crate) async fn pin_state(&self, key: &Key, snapshot: Option<&Name>, one_cut: bool) -> Result<Export> {
+        self.transact(|tx| async move {
+            let flock = Flock::load(&tx, key).await?;
+            let (description, entry) = flock.state(&tx, snapshot).await?;
+            let snapshot = entry.map(|entry| entry.label.name);
+            match &snapshot {
+                Some(name) => drop(flock.whole(Some(name))?),
+                None if one_cut && flock.mode().is_some() => {
+                    return Err(Error::Unavailable(format!("{key} was launched just now; try again")));
+                }
+                None => flock.require_whole()?,
+            }
+            let purpose = Purpose::Export { snapshot, description: description.clone() };
+            as_export(Lease::open(&tx, random_id(), key, purpose, Some(&description)))
+        })
+        .await
+    }
+
+    /// The flock that an import may add its snapshot to, which is new unless it is an update.
+    async fn import_target(&self, tx: &Txn, key: &Key, update: bool, snapshot: Option<&Name>) -> Result<Flock> {
+        match (Flock::find(tx, key).await?, update) {
+            (None, false) => Ok(Flock::new(key.clone(), random_id(), Standing::founded(&self.name))),
+            (None, true) => {
+                Err(Error::NotFound(format!("this site has no flock named {key} to update; import without --update")))
+            }
+            (Some(_), false) => Err(Error::Conflict(format!(
+                "this site already has a flock named {key}; add a snapshot to it with --update, or use another name"
+            ))),
+            (Some(flock), true) => {
+                flock.live()?;
+                flock.require_idle()?;
+                flock.require_whole()?;
+                snapshot.into_iter().try_for_each(|name| flock.require_free(name))?;
+                Ok(flock)
+            }
+        }
+    }
+
+    /// Profiles only speed boots up, so the import goes on without them.
+    async fn borrow_profiles(&self, hold: &Hold, description: &mut Description) {
+        let images = description.vms.iter_mut().flat_map(|vm| &mut vm.disks);
+        let lacking: Vec<_> = images.filter(|image| image.profile.is_none()).collect();
+        let roots: Vec<_> = lacking.iter().map(|image| image.root).collect();
+        match disk::borrow_profiles(&self.site, hold, &roots).await {
+            Ok(profiles) => lacking.into_iter().zip(profiles).for_each(|(image, profile)| image.profile = profile),
+            Err(error) => tracing::warn!(%error, "could not borrow boot profiles for an import"),
+        }
+    }
+
+    async fn begun(&self, project: &Name, id: &str) -> Result<Begun> {
+        let Lease { id, purpose, .. } = self.touch(project, id).await?;
+        match purpose {
+            Purpose::Import { hold, parent, .. } => {
+                Ok(Begun::Open(Import { id, hold, parent: parent.map(|(_, description)| description) }))
+            }
+            Purpose::Imported(committed) => Ok(Begun::Done(committed)),
+            Purpose::Export { .. } => Err(ended(&id)),
+        }
+    }
+
+    async fn touch(&self, project: &Name, id: &str) -> Result<Lease> {
+        self.transact(|tx| async move {
+            let mut lease = Lease::find(&tx, project, id).await?.ok_or_else(|| ended(id))?;
+            if Timestamp::now().duration_since(lease.touched) > TOUCH_PERIOD {
+                lease.touched = Timestamp::now();
+                tx.put(id, &lease);
+            }
+            Ok(lease)
+        })
+        .await
+    }
+
+    async fn end_lease(&self, project: &Name, id: &str, is_meant: fn(&Purpose) -> bool) -> Result<()> {
+        self.transact(|tx| async move {
+            let lease = Lease::find(&tx, project, id).await?;
+            lease.iter().filter(|lease| is_meant(&lease.purpose)).for_each(|lease| lease.end(&tx));
+            Ok(())
+        })
+        .await
+    }
+}
+
+fn as_export(lease: Lease) -> Result<Export> {
+    match lease.purpose {
+        Purpose::Export { snapshot, description } => {
+            Ok(Export { id: lease.id, snapshot: snapshot.as_deref().unwrap_or_default().into(), description })
+        }
+        _ => Err(ended(&lease.id)),
+    }
+}

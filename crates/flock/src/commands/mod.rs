@@ -1,0 +1,11 @@
+//! The commands that stay within one site.
+
+pub mod jobs;
+pub mod launch;
+pub mod lease;
+pub mod promote;
+mod remove;
+mod show;
+pub mod snapshot;
+pub mod stop;
+pub mod verify;

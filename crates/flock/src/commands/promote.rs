@@ -1,0 +1,102 @@
+//! `promote`, and the fencing of the site that was home before.
+
+use catalog::Txn;
+use format::Name;
+use futures::future::join_all;
+use link::PairedSite;
+
+use crate::flocks::Once;
+use crate::handover::Term;
+use crate::records::{Flock, Halt, Job, Key, Outcome, Task};
+use crate::runner::Runner;
+use crate::transfer::incoming;
+use crate::transfer::wire::{Body, Letter};
+use crate::{Error, Flocks, PromoteRequest, Restored, Result, vms};
+
+impl Flocks {
+    /// Makes a committed snapshot the live flock, stopped. A job tells the other sites when it can.
+    pub async fn promote(&self, project: &Name, flock: &Name, request: PromoteRequest) -> Result<Restored> {
+        if !request.force {
+            return Err(Error::Invalid(
+                "the flock's home site may still be running it; make sure that site is lost, then add --force".into(),
+            ));
+        }
+        let (key, name) = (&Key::new(project, flock), &Name::new(&request.snapshot)?);
+        let once = Once::new("promote", key, &request, request.request_id.as_ref())?;
+        self.once(&once, |tx| async move {
+            let flock = Flock::load(&tx, key).await?;
+            if flock.standing.live {
+                return Err(Error::Conflict(format!("{key} already lives at this site; `restore` it instead")));
+            }
+            let description = flock.contents(&tx, flock.whole(Some(name))?).await?;
+            if let Some(id) = &flock.moving {
+                let text = format!("{key} was promoted at site {} before the move was through", self.name);
+                incoming::abandon(&tx, id, Outcome::Failed(Error::Conflict(text))).await?;
+            }
+            let mut flock = Flock::load(&tx, key).await?;
+            // A move from here that has had no answer is overruled by the new term.
+            flock.moving = None;
+            flock.require_idle()?;
+            flock.standing.promote(&self.name);
+            flock.set_disks(&tx, &description, None).await?;
+            flock.save(&tx);
+            let mut job = Job::new(&self.name, &flock, Task::Announce(flock.standing.term.clone()));
+            job.snapshot = Some(name.clone());
+            self.enqueue(&tx, &job, None);
+            Ok(Restored { flock: key.to_string(), snapshot: name.to_string(), saved_as: None })
+        })
+        .await
+    }
+
+    /// Takes in a term from another site, and returns the flock if this site has it. If the term
+    /// ends this site's tenure, the same transaction starts a job that fences the disks.
+    pub(crate) async fn learn(&self, key: &Key, lineage: &str, term: &Term) -> Result<Option<Flock>> {
+        self.transact(|tx| async move {
+            let mut flock = Flock::find_of(&tx, key, lineage).await?;
+            if let Some(flock) = flock.as_mut().filter(|flock| flock.standing.term < *term) {
+                if flock.standing.learn(term) {
+                    let mut job = Job::new(&self.name, flock, Task::Fence);
+                    job.seize(flock);
+                    self.enqueue(&tx, &job, None);
+                }
+                flock.save(&tx);
+            }
+            Ok(flock)
+        })
+        .await
+    }
+}
+
+/// Tells every paired site of the promotion, and waits until none is still writing.
+pub async fn announce(runner: &Runner, job: &Job, term: &Term) -> Result<()> {
+    let flocks = &runner.flocks;
+    let letter = &Letter::new(flocks, &job.flock, &job.lineage, term, Body::Notice);
+    let tell = |site: Name| async move {
+        let answer = letter.send(flocks, &site).await?;
+        match answer.fencing {
+            true => Err(Error::Unavailable(format!("site {site} is still saving its later writes"))),
+            false => Ok(()),
+        }
+    };
+    let sites = flocks.catalog().list::<PairedSite>("").await?;
+    let told = join_all(sites.into_iter().map(|(_, site)| tell(site.name)).collect::<Vec<_>>()).await;
+    told.into_iter().collect::<Result<()>>()?;
+    let finish = |tx: Txn, mut job: Job| async move {
+        job.finish(&tx, None, Outcome::Done);
+        Ok(())
+    };
+    runner.update(finish).await
+}
+
+/// Stops a flock that now lives elsewhere, and keeps what it wrote since its last snapshot.
+pub async fn fence(runner: &Runner) -> Result<()> {
+    vms::halt(runner, Halt::Force).await?;
+    let finish = |tx: Txn, mut job: Job| async move {
+        let mut flock = job.locked_flock(&tx).await?;
+        job.snapshot = flock.save_later_writes(&tx, "fenced").await?;
+        flock.remove_disks(&tx).await?;
+        job.finish(&tx, Some(flock), Outcome::Done);
+        Ok(())
+    };
+    runner.update(finish).await
+}

@@ -1,0 +1,97 @@
+//! `rm` and `prune`. Each is one transaction, and collection frees the space later.
+
+use std::collections::BTreeSet;
+
+use catalog::Txn;
+use format::Name;
+use jiff::Timestamp;
+use jiff::tz::TimeZone;
+
+use crate::flocks::{Once, optional_name};
+use crate::records::{Entry, Flock, Key};
+use crate::transfer::incoming;
+use crate::{Error, Flocks, PruneRequest, RemoveRequest, Removed, Result};
+
+impl Flocks {
+    /// Deletes a snapshot or a stopped flock. Jobs, clones and exports keep what they still need.
+    pub async fn remove(&self, project: &Name, flock: &Name, request: RemoveRequest) -> Result<Removed> {
+        let (key, name) = (&Key::new(project, flock), &optional_name(request.snapshot.as_ref())?);
+        let once = Once::new("rm", key, &request, request.request_id.as_ref())?;
+        self.once(&once, |tx| async move {
+            let mut flock = Flock::load(&tx, key).await?;
+            let mut transfers = BTreeSet::new();
+            if let Some(name) = name {
+                flock.entry(name)?;
+            } else {
+                flock.require_idle()?;
+                transfers.extend(flock.arriving().map(|transfer| transfer.id.clone()));
+                flock.remove_disks(&tx).await?;
+            }
+            let removed = flock.remove_snapshots(&tx, |entry| name.as_ref().is_none_or(|name| entry.label.name == *name));
+            flock.save(&tx);
+            transfers.extend(removed.iter().filter_map(|entry| Some(entry.arriving.as_ref()?.id.clone())));
+            for id in transfers {
+                incoming::end_if_unwanted(&tx, &id, &removed).await?;
+            }
+            Ok(report(&flock, &removed))
+        })
+        .await
+    }
+
+    /// Deletes the committed snapshots that no rule keeps.
+    pub async fn prune(&self, project: &Name, flock: &Name, request: PruneRequest) -> Result<Removed> {
+        let PruneRequest { keep_last, keep_daily, dry_run, .. } = request;
+        if keep_last == 0 && keep_daily == 0 {
+            return Err(Error::Invalid("that would keep no snapshot; give --keep-last or --keep-daily".into()));
+        }
+        let key = &Key::new(project, flock);
+        let once = Once::new("prune", key, &request, request.request_id.as_ref().filter(|_| !dry_run))?;
+        let body = |tx: Txn| async move {
+            let mut flock = Flock::load(&tx, key).await?;
+            let times: Vec<_> = flock.committed().map(|entry| entry.label.created).collect();
+            let verdicts = flock.committed().zip(kept(&times, keep_last, keep_daily));
+            let doomed: BTreeSet<_> = verdicts.filter(|(_, kept)| !kept).map(|(entry, _)| entry.label.id.clone()).collect();
+            let is_doomed = |entry: &Entry| doomed.contains(&entry.label.id);
+            if dry_run {
+                let removed: Vec<_> = flock.snapshots.extract_if(.., |entry| is_doomed(entry)).collect();
+                return Ok(report(&flock, &removed));
+            }
+            let removed = flock.remove_snapshots(&tx, is_doomed);
+            flock.save(&tx);
+            Ok(report(&flock, &removed))
+        };
+        self.once(&once, body).await
+    }
+}
+
+fn report(flock: &Flock, removed: &[Entry]) -> Removed {
+    let names = |entries: &[Entry]| entries.iter().map(|entry| entry.label.name.to_string()).collect();
+    Removed { flock: flock.key.to_string(), removed: names(removed), kept: names(&flock.snapshots) }
+}
+
+/// Which of the snapshots made at `times`, oldest first, at least one rule keeps.
+fn kept(times: &[Timestamp], keep_last: u32, keep_daily: u32) -> Vec<bool> {
+    let mut days = BTreeSet::new();
+    let keeps = |(age, time): (usize, &Timestamp)| {
+        let daily = days.len() < keep_daily as usize && days.insert(time.to_zoned(TimeZone::UTC).date());
+        daily || age < keep_last as usize
+    };
+    let mut kept: Vec<_> = times.iter().rev().enumerate().map(keeps).collect();
+    kept.reverse();
+    kept
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn rules_add_up_and_count_only_days_that_have_a_snapshot() {
+        let times = ["01T09", "01T23", "05T00", "05T12", "09T01", "09T02", "09T03"]
+            .map(|time| format!("2027-01-{time}:00:00Z").parse().unwrap());
+        assert_eq!(kept(&times, 2, 0), [false, false, false, false, false, true, true]);
+        assert_eq!(kept(&times, 0, 2), [false, false, false, true, false, false, true]);
+        assert_eq!(kept(&times, 2, 3), [false, true, false, true, false, true, true]);
+        assert_eq!(kept(&times, 99, 0), [true; 7]);
+    }
+}

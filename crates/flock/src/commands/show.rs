@@ -1,0 +1,74 @@
+//! `ls` and `show`.
+
+use format::Name;
+
+use crate::description::idle_view;
+use crate::records::{Entry, Flock, Key};
+use crate::{FlockList, FlockState, FlockSummary, FlockView, Flocks, Result, SnapshotView, vms};
+
+impl Flocks {
+    pub async fn list(&self, project: &Name) -> Result<FlockList> {
+        let summarise = |(_, flock): (String, Flock)| FlockSummary {
+            name: flock.key.to_string(),
+            state: state(&flock),
+            home: flock.standing.term.home.to_string(),
+            vm_count: match &flock.disks {
+                Some(disks) => disks.vms.len(),
+                None => flock.snapshots.last().map_or(0, |entry| entry.vm_count),
+            },
+            snapshot_count: flock.committed().count(),
+            depends_on_source: flock.arriving().is_some(),
+        };
+        let flocks = self.catalog().list::<Flock>(&format!("{project}/")).await?;
+        Ok(FlockList { flocks: flocks.into_iter().map(summarise).collect() })
+    }
+
+    /// Describes a snapshot or else the present state, which for a copy is its newest snapshot.
+    pub async fn show(&self, project: &Name, flock: &Name, snapshot: Option<&Name>) -> Result<FlockView> {
+        let key = &Key::new(project, flock);
+        let read = |tx| async move {
+            let flock = Flock::load(&tx, key).await?;
+            let entry = match (snapshot, &flock.disks) {
+                (Some(name), _) => Some(flock.entry(name)?.clone()),
+                (None, Some(_)) => None,
+                (None, None) => flock.snapshots.last().cloned(),
+            };
+            let (specs, assigned) = match (&entry, &flock.disks) {
+                (Some(entry), _) => (flock.contents(&tx, entry).await?.specs().cloned().collect(), Vec::new()),
+                (None, Some(disks)) => (disks.vms.clone(), host::assignments(&tx, &key.path()).await?),
+                (None, None) => (Vec::new(), Vec::new()),
+            };
+            Ok((entry, flock, specs, assigned))
+        };
+        let (entry, flock, specs, assigned) = self.transact(read).await?;
+        let statuses = self.hosts.status(&assigned).await;
+        let vm = |spec: &host::VmSpec| match statuses.iter().find(|status| status.name == spec.name) {
+            Some(status) => vms::view(status.clone()),
+            None => idle_view(spec),
+        };
+        Ok(FlockView {
+            name: key.to_string(),
+            snapshot: entry.as_ref().map(|entry| entry.label.name.to_string()),
+            state: state(&flock),
+            home: flock.standing.term.home.to_string(),
+            depends_on_source: entry.map_or(flock.arriving().is_some(), |entry| entry.arriving.is_some()),
+            job: flock.moving.clone().or(flock.arriving().map(|transfer| transfer.id.clone())),
+            vms: specs.iter().map(vm).collect(),
+            snapshots: flock.committed().map(snapshot_view).collect(),
+            arriving: flock.snapshots.iter().filter(|entry| entry.arriving.is_some()).map(snapshot_view).collect(),
+        })
+    }
+}
+
+/// A flock that is being fenced counts as running until its disks are.
+fn state(flock: &Flock) -> FlockState {
+    match (&flock.disks, flock.mode()) {
+        (None, _) => FlockState::Copy,
+        (Some(_), None) => FlockState::Stopped,
+        (Some(_), Some(_)) => FlockState::Running,
+    }
+}
+
+fn snapshot_view(entry: &Entry) -> SnapshotView {
+    SnapshotView { name: entry.label.name.to_string(), created: entry.label.created, logical_bytes: entry.logical_bytes }
+}

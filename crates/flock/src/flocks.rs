@@ -1,0 +1,179 @@
+//! The handle that commands hang from, and what they all share.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use catalog::{Catalog, Members, Node, Role, Txn};
+use format::Name;
+use host::Hosts;
+use jiff::Timestamp;
+use link::Link;
+use parking_lot::Mutex;
+use rpc::Router;
+use serde::Serialize;
+use serde::de::DeserializeOwned;
+use site::Site;
+use tokio_util::sync::CancellationToken;
+
+use crate::records::{Flock, Job, Key, Kind, Lane, Outcome, Progress, Receipt, Run, no_such_job};
+use crate::{Error, Result, commands, runner, tidy, transfer};
+
+const REQUEST_ID_BYTES_MAX: usize = 256;
+
+/// How long a command waits on a stalled job before it says why. The job goes on.
+const STALL_PATIENCE: Duration = Duration::from_secs(30);
+
+/// One site's flocks and jobs. Dropping a method's future never leaves a flock half changed.
+#[derive(Clone)]
+pub struct Flocks {
+    /// The site's name.
+    pub(crate) name: Name,
+    /// This node's.
+    pub(crate) me: Name,
+    pub(crate) site: Site,
+    pub(crate) link: Link,
+    pub(crate) hosts: Hosts,
+    /// Since when no host has been up, while that is so.
+    pub(crate) hostless: Arc<Mutex<Option<Instant>>>,
+}
+
+/// Runs jobs and answers other sites until `stop`, on link node `me` of the site `site_name`.
+pub fn start(
+    site_name: Name,
+    me: Name,
+    site: Site,
+    link: Link,
+    router: &Router,
+    wan: &Router,
+    stop: CancellationToken,
+) -> Flocks {
+    let hosts = Hosts::new(site.clone(), link.clone());
+    let flocks = Flocks { name: site_name, me, site, link, hosts, hostless: Arc::default() };
+    commands::verify::serve(&flocks, router);
+    transfer::wire::serve(&flocks, wan);
+    tokio::spawn(stop.clone().run_until_cancelled_owned(runner::supervise(flocks.clone())));
+    tokio::spawn(stop.run_until_cancelled_owned(tidy::run(flocks.clone())));
+    flocks
+}
+
+/// What makes a request the same one as before.
+pub(crate) struct Once {
+    /// The key of its [`Receipt`], if the client gave a request id.
+    pub key: Option<String>,
+    request: serde_json::Value,
+}
+
+impl Once {
+    pub fn new(command: &str, flock: &Key, request: &impl Serialize, id: Option<&String>) -> Result<Self> {
+        if id.is_some_and(|id| id.is_empty() || id.len() > REQUEST_ID_BYTES_MAX) {
+            return Err(Error::Invalid(format!("a request id has 1 to {REQUEST_ID_BYTES_MAX} bytes")));
+        }
+        let request = serde_json::json!([command, flock.name, request]);
+        Ok(Self { key: id.map(|id| format!("{}/{id}", flock.project)), request })
+    }
+
+    /// The answer that the request got before.
+    pub async fn earlier<T: DeserializeOwned>(&self, tx: &Txn) -> Result<Option<T>> {
+        let Some(key) = &self.key else { return Ok(None) };
+        let Some(receipt) = tx.get::<Receipt>(key).await? else { return Ok(None) };
+        let reused = || Error::Invalid("this request id was used for a different request; choose a new one".into());
+        let reply = (receipt.request == self.request).then_some(receipt.reply).ok_or_else(reused)?;
+        serde_json::from_value(reply).map(Some).map_err(|_| reused())
+    }
+}
+
+impl Flocks {
+    pub fn site_name(&self) -> &Name {
+        &self.name
+    }
+
+    pub(crate) fn catalog(&self) -> &Catalog {
+        self.site.catalog()
+    }
+
+    pub(crate) fn members(&self) -> Arc<Members> {
+        self.catalog().members().borrow().clone()
+    }
+
+    pub(crate) async fn transact<T, F>(&self, body: impl FnMut(Txn) -> F) -> Result<T>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        self.catalog().transact(body).await
+    }
+
+    pub(crate) async fn flock(&self, key: &Key) -> Result<Flock> {
+        self.transact(|tx| async move { Flock::load(&tx, key).await }).await
+    }
+
+    /// A transaction that stores its answer with its writes, so that a repeat only reads it back.
+    pub(crate) async fn once<T, F>(&self, once: &Once, body: impl Fn(Txn) -> F) -> Result<T>
+    where
+        T: Serialize + DeserializeOwned,
+        F: Future<Output = Result<T>>,
+    {
+        let body = &body;
+        self.transact(|tx| async move {
+            if let Some(reply) = once.earlier(&tx).await? {
+                return Ok(reply);
+            }
+            let reply = body(tx.clone()).await?;
+            if let Some(key) = &once.key {
+                let receipt =
+                    Receipt { request: once.request.clone(), reply: serde_json::json!(reply), at: Timestamp::now() };
+                tx.put(key, &receipt);
+            }
+            Ok(reply)
+        })
+        .await
+    }
+
+    /// Records a new job and names its first runner. Returns its id.
+    pub(crate) fn enqueue<T: Kind>(&self, tx: &Txn, job: &Job<T>, lane: Option<Lane>) -> String {
+        let runner = heir(&self.members(), &job.id).map_or(&self.me, |node| &node.name).clone();
+        job.save(tx);
+        tx.put(&job.id, &Run { runner, fence: 0, queue: lane.map(|lane| (lane, Timestamp::now())) });
+        job.id.clone()
+    }
+
+    /// Waits for a job to end well.
+    pub(crate) async fn completed(&self, id: &str) -> Result<Job> {
+        let ended = self.catalog().wait::<Job>(id, |job| job.is_none_or(|job| job.outcome.is_some()));
+        let job = tokio::select! {
+            job = ended => job?.ok_or_else(|| no_such_job(id))?,
+            error = self.stuck(id) => return Err(error),
+        };
+        match &job.outcome {
+            Some(Outcome::Failed(error)) => Err(error.clone()),
+            Some(Outcome::Cancelled) => Err(Error::Conflict(format!("job {id} was cancelled"))),
+            _ => Ok(job),
+        }
+    }
+
+    async fn stuck(&self, id: &str) -> Error {
+        let mut moving = Instant::now();
+        loop {
+            tokio::time::sleep(STALL_PATIENCE / 6).await;
+            match self.catalog().get::<Progress>(id).await.map(|progress| progress?.stalled) {
+                Ok(None) => moving = Instant::now(),
+                Ok(Some(_)) if moving.elapsed() <= STALL_PATIENCE => {}
+                Ok(Some(cause)) => {
+                    return Error::Unavailable(format!(
+                        "job {id} is stalled, and goes on by itself when it can: {cause}"
+                    ));
+                }
+                Err(error) => return error.into(),
+            }
+        }
+    }
+}
+
+/// The link node that should do the work named `id`. Nodes that see the same members agree on it.
+pub(crate) fn heir<'a>(members: &'a Members, id: &str) -> Option<&'a Node> {
+    let score = |node: &&Node| xxhash_rust::xxh3::xxh3_64(format!("{}/{id}", node.name).as_bytes());
+    members.up_with_role(Role::Link).max_by_key(score)
+}
+
+pub(crate) fn optional_name(text: Option<&String>) -> Result<Option<Name>> {
+    Ok(text.map(Name::new).transpose()?)
+}

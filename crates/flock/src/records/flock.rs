@@ -1,0 +1,433 @@
+//! A flock at one site: its list of snapshots and, where it lives, its writable disks.
+//!
+//! Every change to a flock rewrites its one record, so changes to one flock never interleave.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
+
+use catalog::{Record, Txn};
+use disk::{DiskId, DiskState};
+use format::Name;
+use futures::future::try_join_all;
+use host::{Mode, VmSpec};
+use jiff::Timestamp;
+use link::Transfer;
+use serde::{Deserialize, Serialize};
+use site::Pin;
+
+use super::random_id;
+use crate::handover::Standing;
+use crate::{Description, Error, Image, Result, Vm};
+
+/// Keeps the flock's record small enough to rewrite at every snapshot.
+const SNAPSHOTS_MAX: usize = 4096;
+
+/// Names a flock within a site.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Key {
+    pub project: Name,
+    pub name: Name,
+}
+
+impl Key {
+    pub fn new(project: &Name, name: &Name) -> Self {
+        Self { project: project.clone(), name: name.clone() }
+    }
+
+    pub fn sibling(&self, name: &Name) -> Self {
+        Self::new(&self.project, name)
+    }
+
+    pub fn path(&self) -> String {
+        format!("{}/{}", self.project, self.name)
+    }
+}
+
+impl fmt::Display for Key {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.name.fmt(f)
+    }
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Flock {
+    pub key: Key,
+    /// Shared by a flock and its copies, and by no other flock of the same name.
+    pub lineage: String,
+    pub standing: Standing,
+    /// Present while the standing is live, and afterwards until the last writes are saved.
+    pub disks: Option<Disks>,
+    /// Oldest first.
+    pub snapshots: Vec<Entry>,
+    /// The snapshot that a clone was made from.
+    pub origin: Option<SnapshotRef>,
+    /// A clone that nobody has asked to connect to the network.
+    pub isolated: bool,
+    /// Where each VM last ran at this site, or is about to.
+    pub hosts: BTreeMap<Name, Name>,
+    /// The job that is starting, cutting or stopping the VMs. It checks this in every transaction.
+    pub busy: Option<String>,
+    /// The move, from or to this site, whose hand-over is not settled.
+    pub moving: Option<String>,
+}
+
+impl Record for Flock {
+    const TABLE: &str = "flock";
+}
+
+/// A flock's present state.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Disks {
+    /// Starts each disk's id. It is never reused, so a late fence cannot reach newer disks.
+    pub id: String,
+    pub vms: Vec<VmSpec>,
+    /// How the VMs were launched. `None` only while every disk is fenced and folded.
+    pub mode: Option<Mode>,
+    pub arriving: Option<Transfer>,
+}
+
+/// What names a snapshot at every site that holds it.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    pub name: Name,
+    pub id: String,
+    pub created: Timestamp,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SnapshotRef {
+    pub flock: Name,
+    pub id: String,
+}
+
+/// A snapshot in its flock's list.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Entry {
+    pub label: Label,
+    pub vm_count: usize,
+    pub logical_bytes: u64,
+    /// The transfer that it waits for. `None` once it is committed.
+    pub arriving: Option<Transfer>,
+    /// Other sites that held it when last heard from.
+    pub shared: BTreeSet<Name>,
+    /// The move that made it on its way, and deletes it once a later one has arrived.
+    pub interim_of: Option<String>,
+}
+
+/// A snapshot's description, keyed by the flock and the snapshot's id.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Contents(pub Description);
+
+impl Record for Contents {
+    const TABLE: &str = "snapshot";
+}
+
+impl Disks {
+    pub fn ids(&self, vm: &VmSpec) -> Vec<DiskId> {
+        vm.disks.iter().map(|disk| self.id_of(&vm.name, &disk.name)).collect()
+    }
+
+    pub fn id_of(&self, vm: &Name, disk: &Name) -> DiskId {
+        format!("{}/{vm}/{disk}", self.id)
+    }
+
+    pub async fn states(&self, tx: &Txn) -> Result<BTreeMap<DiskId, DiskState>> {
+        let reads = self.vms.iter().flat_map(|vm| self.ids(vm)).map(|id| async move {
+            let state = disk::state(tx, &id).await?;
+            let missing = || Error::Failed(format!("the catalog has lost disk {id}; restore the flock to a snapshot"));
+            let state = state.ok_or_else(missing)?;
+            Ok::<_, Error>((id, state))
+        });
+        Ok(try_join_all(reads).await?.into_iter().collect())
+    }
+
+    /// The disks as last folded. That is one cut only while no VM is launched.
+    pub async fn describe(&self, tx: &Txn) -> Result<Description> {
+        let states = self.states(tx).await?;
+        Ok(self.describe_with(|id| Image { root: states[id].root, profile: states[id].profile }))
+    }
+
+    pub fn describe_with(&self, image: impl Fn(&DiskId) -> Image) -> Description {
+        let vm = |spec: &VmSpec| Vm { spec: spec.clone(), disks: self.ids(spec).iter().map(&image).collect() };
+        Description { vms: self.vms.iter().map(vm).collect() }
+    }
+
+    /// The pin for kernels and other files. Each disk has a pin of its own.
+    fn pin_key(&self) -> String {
+        format!("files/{}", self.id)
+    }
+}
+
+impl Flock {
+    pub fn new(key: Key, lineage: String, standing: Standing) -> Self {
+        Self {
+            key,
+            lineage,
+            standing,
+            disks: None,
+            snapshots: Vec::new(),
+            origin: None,
+            isolated: false,
+            hosts: BTreeMap::new(),
+            busy: None,
+            moving: None,
+        }
+    }
+
+    pub async fn find(tx: &Txn, key: &Key) -> Result<Option<Self>> {
+        Ok(tx.get(&key.path()).await?)
+    }
+
+    /// As [`Self::find`], but not a later flock that took the same name.
+    pub async fn find_of(tx: &Txn, key: &Key, lineage: &str) -> Result<Option<Self>> {
+        Ok(Self::find(tx, key).await?.filter(|flock| flock.lineage == lineage))
+    }
+
+    pub async fn load(tx: &Txn, key: &Key) -> Result<Self> {
+        let missing = || Error::NotFound(format!("this site has no flock named {key}; `ls` lists the ones it has"));
+        Self::find(tx, key).await?.ok_or_else(missing)
+    }
+
+    /// Writes the record, or frees the name if nothing is left of the flock here.
+    pub fn save(&self, tx: &Txn) {
+        if self.disks.is_none() && self.snapshots.is_empty() && self.moving.is_none() {
+            tx.delete::<Self>(&self.key.path());
+        } else {
+            tx.put(&self.key.path(), self);
+        }
+    }
+
+    /// The writable disks, if the flock lives at this site.
+    pub fn live(&self) -> Result<&Disks> {
+        self.disks.as_ref().filter(|_| self.standing.live).ok_or_else(|| {
+            Error::Conflict(match &self.moving {
+                Some(job) => format!("{} is being handed over between sites; wait for job {job}", self.key),
+                None => format!(
+                    "{} lives at site {}, and this site holds only its snapshots; \
+                     use it there, start a clone with `launch --as`, or `promote` it if that site is lost",
+                    self.key, self.standing.term.home
+                ),
+            })
+        })
+    }
+
+    pub fn mode(&self) -> Option<Mode> {
+        self.disks.as_ref()?.mode
+    }
+
+    pub fn set_mode(&mut self, mode: Option<Mode>) {
+        if let Some(disks) = &mut self.disks {
+            disks.mode = mode;
+        }
+    }
+
+    pub fn arriving(&self) -> Option<&Transfer> {
+        self.disks.as_ref()?.arriving.as_ref()
+    }
+
+    /// Refuses while the present state is still arriving.
+    pub fn require_whole(&self) -> Result<()> {
+        self.arriving().map_or(Ok(()), |transfer| Err(still_arriving(&self.key.name, transfer)))
+    }
+
+    /// Refuses unless no VM is launched and no job is about to change that.
+    pub fn require_idle(&self) -> Result<()> {
+        let key = &self.key;
+        if let Some(job) = self.moving.as_ref().or(self.busy.as_ref()) {
+            return Err(Error::Conflict(format!("job {job} is working on {key}; wait for it, or cancel it")));
+        }
+        match self.mode() {
+            Some(_) => Err(Error::Conflict(format!("{key} is running; `stop` it first"))),
+            None => Ok(()),
+        }
+    }
+
+    /// Replaces the present state. Whatever it held must have been saved or be unwanted.
+    pub async fn set_disks(&mut self, tx: &Txn, description: &Description, arriving: Option<Transfer>) -> Result<()> {
+        self.remove_disks(tx).await?;
+        let disks = Disks { id: random_id(), vms: description.specs().cloned().collect(), mode: None, arriving };
+        let creates = description.images().map(|(vm, disk, image)| {
+            let (id, arriving) = (disks.id_of(vm, disk), disks.arriving.clone());
+            async move { disk::create(tx, &id, image.root, image.profile, arriving).await }
+        });
+        try_join_all(creates.collect::<Vec<_>>()).await?;
+        let roots = disks.vms.iter().flat_map(VmSpec::blobs).collect();
+        tx.put(&disks.pin_key(), &Pin { roots, covered_by: covered_by(disks.arriving.as_ref()) });
+        self.disks = Some(disks);
+        Ok(())
+    }
+
+    pub async fn remove_disks(&mut self, tx: &Txn) -> Result<()> {
+        if let Some(disks) = self.disks.take() {
+            let ids: Vec<_> = disks.vms.iter().flat_map(|vm| disks.ids(vm)).collect();
+            try_join_all(ids.iter().map(|id| disk::remove(tx, id))).await?;
+            tx.delete::<Pin>(&disks.pin_key());
+        }
+        Ok(())
+    }
+
+    pub fn entry(&self, name: &Name) -> Result<&Entry> {
+        self.snapshots.iter().find(|entry| entry.label.name == *name).ok_or_else(|| {
+            Error::NotFound(format!("{} has no snapshot named {name} at this site; `show` lists them", self.key))
+        })
+    }
+
+    pub fn entry_by_id(&self, id: &str) -> Option<&Entry> {
+        self.snapshots.iter().find(|entry| entry.label.id == id)
+    }
+
+    pub fn committed(&self) -> impl DoubleEndedIterator<Item = &Entry> {
+        self.snapshots.iter().filter(|entry| entry.arriving.is_none())
+    }
+
+    /// The snapshot of this name or else the newest, which must have arrived whole.
+    pub fn whole(&self, name: Option<&Name>) -> Result<&Entry> {
+        let entry = match name {
+            Some(name) => self.entry(name)?,
+            None => self.committed().next_back().map_or_else(|| self.newest(), Ok)?,
+        };
+        match &entry.arriving {
+            Some(transfer) => Err(still_arriving(&format!("{}@{}", self.key, entry.label.name), transfer)),
+            None => Ok(entry),
+        }
+    }
+
+    pub fn newest(&self) -> Result<&Entry> {
+        let none = || Error::NotFound(format!("no snapshot of {} has reached this site yet; see `job ls`", self.key));
+        self.snapshots.last().ok_or_else(none)
+    }
+
+    pub async fn contents(&self, tx: &Txn, entry: &Entry) -> Result<Description> {
+        let lost = || Error::Failed(format!("the catalog has lost snapshot {}; `rm` it", entry.label.name));
+        Ok(tx.get::<Contents>(&self.contents_key(&entry.label.id)).await?.ok_or_else(lost)?.0)
+    }
+
+    /// As [`Self::contents`], with the present disks' boot profiles where the snapshot has none.
+    pub async fn contents_to_boot(&self, tx: &Txn, entry: &Entry) -> Result<Description> {
+        let mut description = self.contents(tx, entry).await?;
+        // A hold covers only what its transfer brings, so whole and arriving roots cannot share a pin.
+        let may_borrow = entry.arriving.is_none() && description.images().any(|(_, _, image)| image.profile.is_none());
+        if let Some(disks) = self.disks.as_ref().filter(|disks| may_borrow && disks.arriving.is_none()) {
+            description.inherit_profiles(&disks.describe(tx).await?);
+        }
+        Ok(description)
+    }
+
+    /// Whether the newest snapshot already holds these bytes.
+    pub async fn newest_holds(&self, tx: &Txn, description: &Description) -> Result<bool> {
+        match self.snapshots.last() {
+            Some(entry) => Ok(self.contents(tx, entry).await?.same_content(description)),
+            None => Ok(false),
+        }
+    }
+
+    /// The named snapshot. With no name, the disks as last folded, or a copy's newest snapshot.
+    pub async fn state(&self, tx: &Txn, name: Option<&Name>) -> Result<(Description, Option<Entry>)> {
+        match (name, self.live()) {
+            (None, Ok(disks)) => Ok((disks.describe(tx).await?, None)),
+            _ => {
+                let entry = name.map_or_else(|| self.newest(), |name| self.entry(name))?;
+                Ok((self.contents_to_boot(tx, entry).await?, Some(entry.clone())))
+            }
+        }
+    }
+
+    pub fn require_free(&self, name: &Name) -> Result<()> {
+        if self.entry(name).is_ok() {
+            return Err(Error::Conflict(format!(
+                "{} already has a snapshot named {name}; choose another name, or `rm` that one",
+                self.key
+            )));
+        }
+        if self.snapshots.len() >= SNAPSHOTS_MAX {
+            return Err(Error::Conflict(format!("{} has {SNAPSHOTS_MAX} snapshots; `prune` some", self.key)));
+        }
+        Ok(())
+    }
+
+    /// A label for a new snapshot. With no `name`, one is made from `purpose` and the time.
+    pub fn label(&self, name: Option<&Name>, purpose: &str) -> Label {
+        // A clock that steps back must not reorder the list.
+        let after_last = self.snapshots.last().map(|last| last.label.created + jiff::SignedDuration::from_micros(1));
+        let created = after_last.into_iter().fold(Timestamp::now(), Timestamp::max);
+        let id = random_id();
+        let made = || Name::new(format!("{purpose}-{}-{}", created.strftime("%Y%m%d-%H%M%S"), &id[..6]));
+        let name = name.cloned().unwrap_or_else(|| made().expect("a purpose, digits and dashes make a name"));
+        Label { name, id, created }
+    }
+
+    /// Records a snapshot with its pin, replacing an earlier record of the same snapshot.
+    pub fn put_snapshot(
+        &mut self,
+        tx: &Txn,
+        label: &Label,
+        description: &Description,
+        arriving: Option<Transfer>,
+    ) -> &mut Entry {
+        let key = self.contents_key(&label.id);
+        tx.put(&key, &Contents(description.clone()));
+        tx.put(&pin_key(&key), &Pin { roots: description.roots(), covered_by: covered_by(arriving.as_ref()) });
+        let index = self.snapshots.iter().position(|entry| entry.label.id == label.id).unwrap_or_else(|| {
+            let index = self.snapshots.partition_point(|entry| entry.label.created <= label.created);
+            let entry = Entry {
+                label: label.clone(),
+                vm_count: description.vms.len(),
+                logical_bytes: description.logical_bytes(),
+                arriving: None,
+                shared: BTreeSet::new(),
+                interim_of: None,
+            };
+            self.snapshots.insert(index, entry);
+            index
+        });
+        self.snapshots[index].arriving = arriving;
+        &mut self.snapshots[index]
+    }
+
+    /// Saves the present state of a stopped flock as a snapshot, and returns its name.
+    pub async fn save_disks(&mut self, tx: &Txn, purpose: &str) -> Result<Option<Name>> {
+        let Some(disks) = self.disks.clone() else { return Ok(None) };
+        let label = self.label(None, purpose);
+        self.put_snapshot(tx, &label, &disks.describe(tx).await?, disks.arriving);
+        Ok(Some(label.name))
+    }
+
+    /// As [`Self::save_disks`], unless the newest snapshot holds that state already.
+    pub async fn save_later_writes(&mut self, tx: &Txn, purpose: &str) -> Result<Option<Name>> {
+        match &self.disks {
+            Some(disks) if !self.newest_holds(tx, &disks.describe(tx).await?).await? => {
+                self.save_disks(tx, purpose).await
+            }
+            _ => Ok(None),
+        }
+    }
+
+    /// Deletes the snapshots that `doomed` picks, with their pins, and returns them.
+    pub fn remove_snapshots(&mut self, tx: &Txn, mut doomed: impl FnMut(&Entry) -> bool) -> Vec<Entry> {
+        let removed: Vec<_> = self.snapshots.extract_if(.., |entry| doomed(entry)).collect();
+        for entry in &removed {
+            let key = self.contents_key(&entry.label.id);
+            tx.delete::<Contents>(&key);
+            tx.delete::<Pin>(&pin_key(&key));
+        }
+        removed
+    }
+
+    fn contents_key(&self, id: &str) -> String {
+        format!("{}/{id}", self.key.path())
+    }
+}
+
+fn still_arriving(what: &str, transfer: &Transfer) -> Error {
+    let Transfer { id, from, .. } = transfer;
+    Error::Conflict(format!("{what} is still arriving from site {from}; run `job wait {id}` first"))
+}
+
+fn covered_by(arriving: Option<&Transfer>) -> Option<String> {
+    arriving.map(|transfer| transfer.hold.id.clone())
+}
+
+fn pin_key(contents_key: &str) -> String {
+    format!("snapshot/{contents_key}")
+}

@@ -1,0 +1,422 @@
+//! Jobs: everything that takes more than one transaction.
+//!
+//! A job's [outcome](Job::outcome) is what users see. Its [`Run`] may outlast that, while the job
+//! still owes the other site a message.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use catalog::{Record, Txn};
+use format::Name;
+use host::Mode;
+use jiff::Timestamp;
+use link::{Transfer, Wanted};
+use serde::{Deserialize, Serialize};
+
+use super::{Flock, Key, Label, SnapshotRef};
+use crate::handover::{Arrival, Departure, Term};
+use crate::{Description, Error, Limits, Result, VmView, When};
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Job<T = Task> {
+    pub id: String,
+    pub flock: Key,
+    pub lineage: String,
+    /// By the clock of the site where the job began.
+    pub created: Timestamp,
+    pub ended: Option<Timestamp>,
+    pub outcome: Option<Outcome>,
+    /// The job has taken [`Flock::busy`]. If the flock says otherwise, it was overridden.
+    pub locked: bool,
+    pub snapshot: Option<Name>,
+    pub logical_bytes: u64,
+    pub downtime_s: Option<f64>,
+    pub task: T,
+}
+
+impl Record for Job {
+    const TABLE: &str = "job";
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Outcome {
+    Done,
+    Cancelled,
+    Failed(Error),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Task {
+    Snapshot { name: Option<Name> },
+    Launch { disks_only: bool, network: bool },
+    Stop(Halt),
+    /// Fences the disks of a flock that was promoted elsewhere, and saves their later writes.
+    Fence,
+    /// Tells every paired site of a promotion.
+    Announce(Term),
+    Send(Outgoing),
+    Receive(Incoming),
+}
+
+/// How to stop guests.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Halt {
+    Ask(Duration),
+    Force,
+}
+
+/// A copy or a move, at its source.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Outgoing {
+    pub to: Name,
+    /// The flock's term when the job began, for use if the flock is deleted.
+    pub term: Term,
+    /// Nobody is waiting for the job, so it waits for a destination that has never answered.
+    pub detached: bool,
+    /// `None` for a copy.
+    pub moving: Option<Move>,
+    pub step: Step,
+    /// The round of the job's [`Cargo`], and the latest that the destination has recorded.
+    pub round: u32,
+    pub round_heard: u32,
+    /// How the job will end once the flock is running here again.
+    pub ending: Option<Outcome>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Move {
+    pub departure: Departure,
+    pub when: When,
+    pub halt: Halt,
+    pub disks_only: bool,
+    /// How the flock had been launched here when it was handed over.
+    pub was: Option<Mode>,
+    pub round_began: Option<Timestamp>,
+    pub stopped: Option<Timestamp>,
+    pub launched: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Step {
+    /// Waiting for a turn, then choosing what to send.
+    Begin,
+    /// The guests run while their boot set or a snapshot crosses.
+    Sending,
+    Stopping,
+    /// The guests are stopped while the last changes cross, before the hand-over.
+    Finishing,
+    /// Starting the guests here again.
+    Restarting,
+    /// Nothing is left to do here but keep the data until the destination is through.
+    Following,
+    /// Telling the destination that its record will not be asked for again.
+    Parting,
+}
+
+/// A copy or a move, at its destination.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Incoming {
+    pub from: Name,
+    /// `None` for a copy.
+    pub arrival: Option<Arrival>,
+    pub disks_only: bool,
+    /// Present while the job's hold is open.
+    pub transfer: Option<Transfer>,
+    pub round: u32,
+    pub reached: Reached,
+    /// The id of the snapshot that this round brings, unless someone has deleted it meanwhile.
+    pub target: Option<String>,
+    /// Flocks that have made disks from this round's data before it was whole.
+    pub dependents: BTreeSet<Name>,
+    pub launched: Option<Result<()>>,
+    /// The source has ended its side, so this record may be pruned.
+    pub parted: bool,
+}
+
+/// How far the destination has got with one round.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Reached {
+    Recorded,
+    /// The boot set is at the destination.
+    Staged,
+    /// Everything is.
+    Committed,
+}
+
+/// What one round of a job sends. Keyed by the job, at both sites.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Cargo {
+    pub round: u32,
+    /// `None` for a preview of a flock that is about to move, of which only the boot set is wanted.
+    pub snapshot: Option<Label>,
+    pub description: Description,
+    /// Snapshots that the source keeps for the job and the destination may hold too, best first.
+    pub bases: Vec<SnapshotRef>,
+    /// Guests are stopped until it arrives.
+    pub urgent: bool,
+    pub origin: Option<SnapshotRef>,
+    pub isolated: bool,
+    /// Filled in by the destination.
+    pub wanted: Vec<Wanted>,
+}
+
+impl Record for Cargo {
+    const TABLE: &str = "job_cargo";
+}
+
+/// A job that has work left, and the link node that does it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Run {
+    pub runner: Name,
+    /// Rises at each takeover. A runner's transactions fail once it has.
+    pub fence: u64,
+    /// The limit that the job counts against, and its place in that queue.
+    pub queue: Option<(Lane, Timestamp)>,
+}
+
+impl Record for Run {
+    const TABLE: &str = "job_run";
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Lane {
+    Moves,
+    Copies,
+}
+
+impl Record for Limits {
+    const TABLE: &str = "job_limits";
+}
+
+pub const LIMITS_KEY: &str = "site";
+
+/// The part of a job that changes twice a second, kept apart so that writing it is cheap.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Progress {
+    /// What the job is queued behind.
+    pub waiting: Option<String>,
+    pub stalled: Option<String>,
+    pub bytes_remaining: Option<u64>,
+    pub stats: link::Stats,
+}
+
+impl Record for Progress {
+    const TABLE: &str = "job_progress";
+}
+
+/// The VMs that a job launched, kept apart so that listing jobs is cheap.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Placed(pub Vec<VmView>);
+
+impl Record for Placed {
+    const TABLE: &str = "job_vms";
+}
+
+/// The latest `created` of any pruned job from the site that keys it. An offer from no later than
+/// that may be a repeat of one whose refusal has been pruned, so it is refused too.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Horizon {
+    pub created: Timestamp,
+}
+
+impl Record for Horizon {
+    const TABLE: &str = "job_horizon";
+}
+
+/// The answer to a request that named a request id, keyed by the project and that id.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Receipt {
+    pub request: serde_json::Value,
+    pub reply: serde_json::Value,
+    pub at: Timestamp,
+}
+
+impl Record for Receipt {
+    const TABLE: &str = "receipt";
+}
+
+/// One kind of [`Task`], so that code for that kind need not match on the others.
+pub trait Kind: Clone + Into<Task> {
+    fn narrow(task: Task) -> Option<Self>;
+}
+
+impl Kind for Task {
+    fn narrow(task: Task) -> Option<Self> {
+        Some(task)
+    }
+}
+
+impl Kind for Outgoing {
+    fn narrow(task: Task) -> Option<Self> {
+        if let Task::Send(outgoing) = task { Some(outgoing) } else { None }
+    }
+}
+
+impl Kind for Incoming {
+    fn narrow(task: Task) -> Option<Self> {
+        if let Task::Receive(incoming) = task { Some(incoming) } else { None }
+    }
+}
+
+impl From<Outgoing> for Task {
+    fn from(outgoing: Outgoing) -> Self {
+        Self::Send(outgoing)
+    }
+}
+
+impl From<Incoming> for Task {
+    fn from(incoming: Incoming) -> Self {
+        Self::Receive(incoming)
+    }
+}
+
+impl Job {
+    pub fn narrow<T: Kind>(&self) -> Option<Job<T>> {
+        Some(self.with_task(T::narrow(self.task.clone())?))
+    }
+}
+
+impl<T: Kind> Job<T> {
+    /// A job that begins at `site`. Its id starts with that name, so a client knows where to ask.
+    pub fn new(site: &Name, flock: &Flock, task: T) -> Self {
+        Self {
+            id: format!("{site}-{:012x}", rand::random::<u64>() >> 16),
+            flock: flock.key.clone(),
+            lineage: flock.lineage.clone(),
+            created: Timestamp::now(),
+            ended: None,
+            outcome: None,
+            locked: false,
+            snapshot: None,
+            logical_bytes: 0,
+            downtime_s: None,
+            task,
+        }
+    }
+
+    pub async fn find(tx: &Txn, id: &str) -> Result<Option<Self>> {
+        Ok(tx.get::<Job>(id).await?.and_then(|job| job.narrow()))
+    }
+
+    pub async fn load(tx: &Txn, id: &str) -> Result<Self> {
+        Self::find(tx, id).await?.ok_or_else(|| no_such_job(id))
+    }
+
+    pub fn save(&self, tx: &Txn) {
+        tx.put(&self.id, &self.with_task::<Task>(self.task.clone().into()));
+    }
+
+    /// The job's flock, unless it has been deleted.
+    pub async fn find_flock(&self, tx: &Txn) -> Result<Option<Flock>> {
+        Flock::find_of(tx, &self.flock, &self.lineage).await
+    }
+
+    pub async fn load_flock(&self, tx: &Txn) -> Result<Flock> {
+        let deleted = || Error::NotFound(format!("flock {} was deleted while job {} waited", self.flock, self.id));
+        self.find_flock(tx).await?.ok_or_else(deleted)
+    }
+
+    pub async fn cargo(&self, tx: &Txn) -> Result<Cargo> {
+        let gone = || Error::Conflict(format!("job {} has nothing on its way", self.id));
+        tx.get(&self.id).await?.ok_or_else(gone)
+    }
+
+    /// The flock, whose lock this job must still hold.
+    pub async fn locked_flock(&self, tx: &Txn) -> Result<Flock> {
+        let flock = self.load_flock(tx).await?;
+        if flock.busy.as_ref() != Some(&self.id) {
+            return Err(Error::Conflict(format!(
+                "{} was stopped by force, or promoted at another site, before job {} finished; see `show`",
+                self.flock, self.id
+            )));
+        }
+        Ok(flock)
+    }
+
+    /// Takes the flock's lock, from its holder if it has one. The caller saves both records.
+    pub fn seize(&mut self, flock: &mut Flock) {
+        flock.busy = Some(self.id.clone());
+        self.locked = true;
+    }
+
+    /// Takes the flock's lock if it is free. The caller saves both records.
+    pub fn try_lock(&mut self, flock: &mut Flock) -> bool {
+        if flock.busy.is_none() && flock.standing.live {
+            self.seize(flock);
+        }
+        self.locked
+    }
+
+    /// Gives up the flock's lock, if this job still has it, and any hold that it took for a cut.
+    /// The caller saves both records.
+    pub fn unlock(&mut self, tx: &Txn, flock: Option<&mut Flock>) {
+        if let Some(flock) = flock {
+            flock.busy.take_if(|holder| *holder == self.id);
+        }
+        tx.delete::<site::HoldRecord>(&self.cut_hold());
+        self.locked = false;
+    }
+
+    /// Says how the job ended, unless that has been said.
+    pub fn conclude(&mut self, outcome: Outcome) {
+        self.outcome.get_or_insert(outcome);
+        self.ended.get_or_insert_with(Timestamp::now);
+    }
+
+    /// Concludes a job that has no work left, and saves it and its flock.
+    pub fn finish(&mut self, tx: &Txn, mut flock: Option<Flock>, outcome: Outcome) {
+        self.unlock(tx, flock.as_mut());
+        self.conclude(outcome);
+        self.save(tx);
+        tx.delete::<Run>(&self.id);
+        if let Some(flock) = flock {
+            flock.save(tx);
+        }
+    }
+
+    /// Joins a queue at its end, or leaves the one that the job is in.
+    pub async fn set_lane(&self, tx: &Txn, lane: Option<Lane>) -> Result<()> {
+        let run = tx.get::<Run>(&self.id).await?;
+        if let Some(run) = run.filter(|run| run.queue.map(|(lane, _)| lane) != lane) {
+            tx.put(&self.id, &Run { queue: lane.map(|lane| (lane, Timestamp::now())), ..run });
+        }
+        Ok(())
+    }
+
+    pub fn cut_hold(&self) -> String {
+        format!("{}/cut", self.id)
+    }
+
+    /// Keeps what the job sends, or the earlier versions that it receives against.
+    pub fn pin_key(&self) -> String {
+        format!("job/{}", self.id)
+    }
+
+    fn with_task<U>(&self, task: U) -> Job<U> {
+        Job {
+            id: self.id.clone(),
+            flock: self.flock.clone(),
+            lineage: self.lineage.clone(),
+            created: self.created,
+            ended: self.ended,
+            outcome: self.outcome.clone(),
+            locked: self.locked,
+            snapshot: self.snapshot.clone(),
+            logical_bytes: self.logical_bytes,
+            downtime_s: self.downtime_s,
+            task,
+        }
+    }
+}
+
+pub fn no_such_job(id: &str) -> Error {
+    Error::NotFound(format!("this site has no job {id:?}; `job ls` lists the ones of the last week"))
+}

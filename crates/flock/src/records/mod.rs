@@ -1,0 +1,12 @@
+//! What the catalog stores about flocks and jobs. Records are JSON, and grow by defaulted fields.
+
+mod flock;
+mod job;
+
+pub use flock::*;
+pub use job::*;
+
+/// An id that no other site or process will draw.
+pub fn random_id() -> String {
+    format!("{:032x}", rand::random::<u128>())
+}

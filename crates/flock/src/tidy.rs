@@ -1,0 +1,71 @@
+//! Pruning what nobody will ask for again: old jobs, old request ids and idle leases.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use catalog::Txn;
+use jiff::{SignedDuration, Timestamp};
+
+use crate::commands::lease::{self, Lease, Purpose};
+use crate::flocks::heir;
+use crate::records::{Horizon, Job, Placed, Progress, Receipt, Run, Task};
+use crate::{Flocks, Result};
+
+const PERIOD: Duration = Duration::from_secs(15 * 60);
+const KEEP: SignedDuration = SignedDuration::from_hours(7 * 24);
+
+pub async fn run(flocks: Flocks) {
+    loop {
+        tokio::time::sleep(PERIOD).await;
+        if heir(&flocks.members(), "tidy").is_some_and(|node| node.name == flocks.me)
+            && let Err(error) = flocks.tidy(Timestamp::now()).await
+        {
+            tracing::warn!(%error, "could not prune old jobs; trying again later");
+        }
+    }
+}
+
+impl Flocks {
+    /// Prunes what is old as of `now`. One link node does this by itself every quarter of an hour.
+    pub async fn tidy(&self, now: Timestamp) -> Result<()> {
+        let catalog = self.catalog();
+        let is_old = |time: Timestamp| now.duration_since(time) > KEEP;
+        // Receipts go first, so that none names a job or an import that is gone.
+        for (key, _) in catalog.list::<Receipt>("").await?.iter().filter(|(_, receipt)| is_old(receipt.at)) {
+            catalog.delete::<Receipt>(key).await?;
+        }
+        let is_idle = |lease: &Lease| match lease.purpose {
+            Purpose::Imported(_) => is_old(lease.touched),
+            _ => now.duration_since(lease.touched) > lease::IDLE_MAX,
+        };
+        for (id, _) in catalog.list::<Lease>("").await?.iter().filter(|(_, lease)| is_idle(lease)) {
+            self.transact(|tx| async move {
+                tx.get::<Lease>(id).await?.filter(is_idle).iter().for_each(|lease| lease.end(&tx));
+                Ok(())
+            })
+            .await?;
+        }
+        let (jobs, runs) = catalog.snapshot2::<Job, Run>().await?;
+        let running: BTreeSet<_> = runs.into_iter().map(|(id, _)| id).collect();
+        for (id, job) in jobs.iter().filter(|(id, job)| job.ended.is_some_and(is_old) && !running.contains(id)) {
+            // Until the source has parted, it may still need to hear who has the flock.
+            if !matches!(&job.task, Task::Receive(incoming) if !incoming.parted) {
+                self.link.forget(id).await;
+                self.transact(|tx| async move { delete_job(&tx, job).await }).await?;
+            }
+        }
+        Ok(())
+    }
+}
+
+async fn delete_job(tx: &Txn, job: &Job) -> Result<()> {
+    if let Task::Receive(incoming) = &job.task
+        && tx.get::<Horizon>(&incoming.from).await?.is_none_or(|horizon| horizon.created < job.created)
+    {
+        tx.put(&incoming.from, &Horizon { created: job.created });
+    }
+    tx.delete::<Job>(&job.id);
+    tx.delete::<Progress>(&job.id);
+    tx.delete::<Placed>(&job.id);
+    Ok(())
+}

@@ -1,0 +1,257 @@
+//! The destination's answers to letters about a job. Each is recorded before it is reported.
+
+use std::time::Duration;
+
+use catalog::Txn;
+use link::Transfer;
+use site::{Hold, Pin};
+
+use super::incoming::{abandon, close, is_settled};
+use super::wire::{JobLetter, Letter, Report, Want};
+use crate::commands::launch::choose_mode;
+use crate::handover::{Arrival, Ask, Standing};
+use crate::records::{Cargo, Flock, Horizon, Incoming, Job, Key, Label, Lane, Outcome, Placed, Reached};
+use crate::runner::interrupt;
+use crate::{Error, Flocks, Result};
+
+/// How long a move waits for a site none of whose hosts is up, as after a restart.
+const HOSTLESS_PATIENCE: Duration = Duration::from_secs(15);
+
+type Received = Job<Incoming>;
+
+pub async fn job(flocks: &Flocks, letter: &Letter, asked: &JobLetter) -> Result<Report> {
+    let id = &asked.id;
+    let job = flocks.transact(|tx| async move { apply(flocks, &tx, letter, asked).await }).await?;
+    if !is_worth_reporting(&job, asked) {
+        let is_over = |job: Option<&Job>| job.and_then(Job::narrow).is_none_or(|job| is_worth_reporting(&job, asked));
+        let _ = tokio::time::timeout(asked.until.patience(), flocks.catalog().wait(id, is_over)).await;
+    }
+    flocks
+        .transact(|tx| async move {
+            let (job, progress) = tokio::join!(Received::load(&tx, id), tx.get(id));
+            let Job { task, outcome, .. } = job?;
+            let launched = match (asked.until, task.launched) {
+                (Want::Launched, Some(Ok(()))) => tx.get::<Placed>(id).await?.map(|placed| placed.0),
+                _ => None,
+            };
+            let Incoming { arrival, round, reached, transfer, .. } = task;
+            let (closed, progress) = (transfer.is_none(), progress?.unwrap_or_default());
+            Ok(Report { arrival, round, reached, launched, outcome, closed, progress })
+        })
+        .await
+}
+
+fn is_worth_reporting(job: &Received, asked: &JobLetter) -> bool {
+    let task = &job.task;
+    task.transfer.is_none()
+        || match asked.until {
+            Want::Nothing => true,
+            Want::Reached(reached) => job.outcome.is_some() || (task.round, task.reached) >= (asked.round, reached),
+            Want::Launched => task.launched.is_some(),
+            Want::Closed => false,
+        }
+}
+
+pub async fn part(flocks: &Flocks, letter: &Letter, id: &str, downtime_s: Option<f64>) -> Result<()> {
+    flocks
+        .transact(|tx| async move {
+            if let Some(mut job) = Received::find(&tx, id).await?.filter(|job| job.task.from == letter.from) {
+                (job.task.parted, job.downtime_s) = (true, downtime_s);
+                job.save(&tx);
+            }
+            Ok(())
+        })
+        .await
+}
+
+async fn apply(flocks: &Flocks, tx: &Txn, letter: &Letter, asked: &JobLetter) -> Result<Received> {
+    let id = &asked.id;
+    let (job, existing) = tokio::join!(tx.get::<Job>(id), Flock::find(tx, &letter.flock));
+    let (job, existing) = (job?, existing?);
+    let is_foreign = existing.as_ref().is_some_and(|flock| flock.lineage != letter.lineage);
+    let mut flock = existing.filter(|_| !is_foreign).unwrap_or_else(|| {
+        Flock::new(letter.flock.clone(), letter.lineage.clone(), Standing::heard_of(letter.term.clone()))
+    });
+    let Some(job) = job else { return open(flocks, tx, letter, asked, flock, is_foreign).await };
+    let taken = || Error::Conflict(format!("site {} has another job with the id {id}; start again", flocks.name));
+    let mut job = job.narrow::<Incoming>().filter(|job| job.task.from == letter.from).ok_or_else(taken)?;
+    if job.outcome.is_some() || job.task.arrival == Some(Arrival::Taken) {
+        return Ok(job);
+    }
+    // A snapshot that has begun to arrive may have been launched, so it finishes before the next.
+    let is_free = job.task.target.is_none() || job.task.reached == Reached::Committed;
+    let next = asked.cargo.as_ref().filter(|cargo| cargo.round > job.task.round && is_free);
+    match (&asked.ask, next) {
+        (Ask::Withdraw, _) => drop(abandon(tx, id, Outcome::Cancelled).await?),
+        (Ask::Offer, Some(cargo)) => {
+            let lane = unload(tx, &mut job, &mut flock, cargo).await?;
+            resume(tx, &job, &flock, lane).await?;
+        }
+        (Ask::Take(_), _) => {
+            let refusal = lack_of_hosts(flocks)?;
+            let able = refusal.is_none() && flock.disks.is_none() && !is_foreign;
+            if Arrival::answer(job.task.arrival, &asked.ask, &mut flock.standing, able) == Arrival::Taken {
+                if let Some(cargo) = next {
+                    unload(tx, &mut job, &mut flock, cargo).await?;
+                }
+                take(tx, &mut job, &mut flock, asked.round).await?;
+                resume(tx, &job, &flock, None).await?;
+            } else {
+                let promoted = format!("{} was promoted while it was being handed over", letter.flock);
+                abandon(tx, id, Outcome::Failed(refusal.unwrap_or(Error::Conflict(promoted)))).await?;
+            }
+        }
+        (Ask::Offer | Ask::Watch, _) => {}
+    }
+    Received::load(tx, id).await
+}
+
+/// Saves a job whose work has changed, and has its runner start over.
+async fn resume(tx: &Txn, job: &Received, flock: &Flock, lane: Option<Lane>) -> Result<()> {
+    job.save(tx);
+    flock.save(tx);
+    job.set_lane(tx, lane).await?;
+    interrupt(tx, &job.id).await
+}
+
+/// Records a job that this site has not heard of: as begun if it can be, and else as refused.
+async fn open(
+    flocks: &Flocks,
+    tx: &Txn,
+    letter: &Letter,
+    asked: &JobLetter,
+    mut flock: Flock,
+    is_foreign: bool,
+) -> Result<Received> {
+    let cargo = asked.cargo.as_ref().filter(|_| asked.ask == Ask::Offer);
+    let refusal = match cargo {
+        None => Some(Outcome::Cancelled),
+        Some(_) if is_foreign => Some(Outcome::Failed(other_lineage(flocks, &letter.flock))),
+        Some(cargo) => obstacle(flocks, tx, letter, asked, cargo, &flock).await?.map(Outcome::Failed),
+    };
+    let arrival = asked.is_move.then(|| Arrival::answer(None, &asked.ask, &mut flock.standing, refusal.is_none()));
+    let task = Incoming {
+        from: letter.from.clone(),
+        arrival,
+        disks_only: asked.disks_only,
+        transfer: None,
+        round: 0,
+        reached: Reached::Recorded,
+        target: None,
+        dependents: Default::default(),
+        launched: None,
+        parted: false,
+    };
+    let mut job = Job { id: asked.id.clone(), created: asked.created, ..Job::new(&flocks.name, &flock, task) };
+    let (Some(cargo), None) = (cargo, &refusal) else {
+        job.conclude(refusal.unwrap_or(Outcome::Cancelled));
+        job.save(tx);
+        return Ok(job);
+    };
+    let hold = Hold::open(tx, &job.id, Hold::TRANSFER).await?;
+    job.task.transfer = Some(Transfer { id: job.id.clone(), from: letter.from.clone(), hold });
+    if asked.is_move {
+        flock.moving = Some(job.id.clone());
+    }
+    let lane = unload(tx, &mut job, &mut flock, cargo).await?;
+    flock.save(tx);
+    flocks.enqueue(tx, &job, lane);
+    if is_settled(&job.task) {
+        close(tx, &mut job, Outcome::Done).await?;
+    }
+    Ok(job)
+}
+
+/// Why a new job must be refused. One that only has to wait is an error, and is offered again.
+async fn obstacle(
+    flocks: &Flocks,
+    tx: &Txn,
+    letter: &Letter,
+    asked: &JobLetter,
+    cargo: &Cargo,
+    flock: &Flock,
+) -> Result<Option<Error>> {
+    let (site, key) = (&flocks.name, &letter.flock);
+    if tx.get::<Horizon>(&letter.from).await?.is_some_and(|horizon| asked.created <= horizon.created) {
+        let text = format!("site {site} has pruned later jobs than this one; check the clocks, and start it again");
+        return Ok(Some(Error::Conflict(text)));
+    }
+    if let Err(error) = cargo.description.check() {
+        return Ok(Some(error));
+    }
+    let is_new = |label: &&Label| flock.entry_by_id(&label.id).is_none();
+    if let Some(Err(error)) = cargo.snapshot.as_ref().filter(is_new).map(|label| flock.require_free(&label.name)) {
+        return Ok(Some(Error::Conflict(format!("at site {site}, {error}"))));
+    }
+    if !asked.is_move {
+        return Ok(None);
+    }
+    if flock.standing.live && flock.standing.term >= letter.term {
+        return Ok(Some(Error::Conflict(format!("{key} already lives at site {site}"))));
+    }
+    if flock.disks.is_some() || flock.moving.is_some() {
+        return Err(Error::Unavailable(format!("site {site} is still ending an earlier job on {key}")));
+    }
+    lack_of_hosts(flocks)
+}
+
+fn lack_of_hosts(flocks: &Flocks) -> Result<Option<Error>> {
+    let text = || format!("site {} has no host that is up; start a node with the host role there", flocks.name);
+    match *flocks.hostless.lock() {
+        None => Ok(None),
+        Some(since) if since.elapsed() < HOSTLESS_PATIENCE => Err(Error::Unavailable(text())),
+        Some(_) => Ok(Some(Error::Conflict(text()))),
+    }
+}
+
+pub fn other_lineage(flocks: &Flocks, key: &Key) -> Error {
+    Error::Conflict(format!(
+        "site {} has a different flock that is also named {key}; `rm` it there, or send a clone with another name",
+        flocks.name
+    ))
+}
+
+/// Makes `cargo` the job's round and lists its snapshot as arriving. Returns the queue that the
+/// round waits in. The caller saves both records.
+async fn unload(tx: &Txn, job: &mut Received, flock: &mut Flock, cargo: &Cargo) -> Result<Option<Lane>> {
+    let wanted = cargo.unpack(tx, &flock.key).await?;
+    let bases = wanted.iter().filter_map(|wanted| wanted.basis).collect();
+    tx.put(&job.pin_key(), &Pin { roots: bases, covered_by: None });
+    tx.put(&job.id, &Cargo { wanted, ..cargo.clone() });
+    job.snapshot = cargo.snapshot.as_ref().map(|label| label.name.clone());
+    job.logical_bytes = cargo.description.logical_bytes();
+    let task = &mut job.task;
+    (task.round, task.reached) = (cargo.round, Reached::Recorded);
+    task.target = cargo.snapshot.as_ref().map(|label| label.id.clone());
+    if !flock.standing.live {
+        (flock.origin, flock.isolated) = (cargo.origin.clone(), cargo.isolated);
+    }
+    let Some(label) = &cargo.snapshot else { return Ok(None) };
+    match flock.entry_by_id(&label.id) {
+        // A move takes nothing on trust: only its own hold keeps the data until the hand-over.
+        Some(entry) if entry.arriving.is_none() && task.arrival.is_none() => task.reached = Reached::Committed,
+        Some(_) => {}
+        None => {
+            let entry = flock.put_snapshot(tx, label, &cargo.description, task.transfer.clone());
+            entry.shared.insert(task.from.clone());
+            entry.interim_of = task.arrival.map(|_| job.id.clone());
+        }
+    }
+    Ok((!cargo.urgent).then_some(Lane::Copies))
+}
+
+/// Gives the flock writable disks from the job's last round, and its lock to the job for the launch.
+async fn take(tx: &Txn, job: &mut Received, flock: &mut Flock, round: u32) -> Result<()> {
+    let cargo = job.cargo(tx).await?;
+    let Some(label) = cargo.snapshot.filter(|_| cargo.round == round) else {
+        return Err(Error::Unavailable("the hand-over came without the flock's last state".into()));
+    };
+    let arriving = job.task.transfer.clone().filter(|_| job.task.reached != Reached::Committed);
+    job.task.arrival = Some(Arrival::Taken);
+    job.task.dependents.extend(arriving.as_ref().map(|_| flock.key.name.clone()));
+    flock.snapshots.iter_mut().filter(|entry| entry.label.id == label.id).for_each(|entry| entry.interim_of = None);
+    flock.set_disks(tx, &cargo.description, arriving).await?;
+    flock.moving = None;
+    job.seize(flock);
+    choose_mode(flock, job.task.disks_only, false)
+}

@@ -1,0 +1,91 @@
+//! Choosing the earlier versions that a transfer is coded against.
+//!
+//! The source names a few snapshots that it thinks the destination holds, and the destination takes
+//! for each disk the first that it does hold. Both pin them until the job ends.
+
+use catalog::Txn;
+use format::{Name, Root};
+use link::Wanted;
+
+use crate::records::{Cargo, Entry, Flock, Key, Label, SnapshotRef};
+use crate::{Description, Result};
+
+const BASES_MAX: usize = 4;
+
+impl Cargo {
+    /// The cargo for site `to`, and the roots that the source must keep for it.
+    pub async fn pack(
+        tx: &Txn,
+        flock: &Flock,
+        to: &Name,
+        round: u32,
+        snapshot: Option<Label>,
+        description: Description,
+    ) -> Result<(Self, Vec<Root>)> {
+        let origin = match &flock.origin {
+            Some(origin) => Flock::find(tx, &flock.key.sibling(&origin.flock)).await?,
+            None => None,
+        };
+        let mut roots = description.roots();
+        let mut bases = Vec::new();
+        for (owner, entry) in likely_bases(flock, origin.as_ref(), to, snapshot.as_ref()) {
+            roots.extend(owner.contents(tx, entry).await?.images().map(|(_, _, image)| image.root));
+            bases.push(SnapshotRef { flock: owner.key.name.clone(), id: entry.label.id.clone() });
+        }
+        roots.sort_unstable_by_key(|root| root.top.map(|top| top.page));
+        roots.dedup();
+        let (origin, isolated) = (flock.origin.clone(), flock.isolated);
+        Ok((Self { round, snapshot, description, bases, urgent: false, origin, isolated, wanted: Vec::new() }, roots))
+    }
+
+    /// What the destination asks the link for.
+    pub async fn unpack(&self, tx: &Txn, flock: &Key) -> Result<Vec<Wanted>> {
+        let mut held = Vec::new();
+        for base in &self.bases {
+            if let Some(owner) = Flock::find(tx, &flock.sibling(&base.flock)).await?
+                && let Some(entry) = owner.committed().find(|entry| entry.label.id == base.id)
+            {
+                held.push(owner.contents(tx, entry).await?);
+            }
+        }
+        let disks = self.description.images().map(|(vm, disk, image)| Wanted {
+            root: image.root,
+            basis: held.iter().find_map(|base| Some(base.image(vm, disk)?.root)),
+            profile: image.profile,
+        });
+        let mut wanted: Vec<_> = disks.collect();
+        for root in self.description.specs().flat_map(|spec| spec.blobs()) {
+            if !wanted.iter().any(|earlier| earlier.root == root) {
+                wanted.push(Wanted { root, basis: None, profile: None });
+            }
+        }
+        Ok(wanted)
+    }
+}
+
+/// The flock's two newest snapshots that `to` has held, then the one it was cloned from, then the
+/// newest of its original's that `to` has held, then its own newest, which may be on its way.
+fn likely_bases<'a>(
+    flock: &'a Flock,
+    origin: Option<&'a Flock>,
+    to: &Name,
+    sent: Option<&Label>,
+) -> Vec<(&'a Flock, &'a Entry)> {
+    let newest_first = |owner: &'a Flock| {
+        let others = owner.committed().rev().filter(move |entry| sent.is_none_or(|sent| sent.id != entry.label.id));
+        others.map(move |entry| (owner, entry))
+    };
+    let is_shared = |(_, entry): &(&Flock, &Entry)| entry.shared.contains(to);
+    let is_origin = |(_, entry): &(&Flock, &Entry)| flock.origin.iter().any(|origin| origin.id == entry.label.id);
+    let candidates = (newest_first(flock).filter(is_shared).take(2))
+        .chain(origin.and_then(|origin| newest_first(origin).find(is_origin)))
+        .chain(origin.and_then(|origin| newest_first(origin).find(is_shared)))
+        .chain(newest_first(flock).next());
+    let mut bases: Vec<(&Flock, &Entry)> = Vec::new();
+    for candidate in candidates {
+        if bases.len() < BASES_MAX && bases.iter().all(|(_, entry)| entry.label.id != candidate.1.label.id) {
+            bases.push(candidate);
+        }
+    }
+    bases
+}

@@ -1,0 +1,213 @@
+//! The source's letters about a job, and what it makes of the reports that come back.
+
+use catalog::Txn;
+use format::Name;
+use jiff::{SignedDuration, Timestamp};
+use site::Pin;
+
+use super::outgoing::{give, want, wind_up};
+use super::wire::{self, Body, JobLetter, Letter, Report, Want};
+use crate::handover::{Arrival, Ask, Departure};
+use crate::records::{Cargo, Flock, Job, Outcome, Outgoing, Placed, Reached, Run, Step};
+use crate::runner::Runner;
+use crate::{Error, Flocks, Result, When};
+
+/// A move that copies first copies again, while its guests run, after a round that took this long.
+const ROUND_TIME_MAX: SignedDuration = SignedDuration::from_secs(20);
+const ROUNDS_MAX: u32 = 5;
+
+type Sent = Job<Outgoing>;
+
+/// With no `ask`, the one that follows from the job's record.
+pub async fn letter(flocks: &Flocks, tx: &Txn, job: &Sent, ask: Option<Ask>, until: Want) -> Result<Letter> {
+    let (flock, task) = (job.find_flock(tx).await?, &job.task);
+    let standing = flock.as_ref().map(|flock| &flock.standing);
+    let ask = ask.unwrap_or_else(|| match (&task.moving, &task.ending) {
+        (Some(moving), _) => moving.departure.ask(standing),
+        (None, Some(_)) => Ask::Withdraw,
+        (None, None) => Ask::Offer,
+    });
+    let is_news = task.round_heard < task.round && matches!(ask, Ask::Offer | Ask::Take(_));
+    let body = JobLetter {
+        id: job.id.clone(),
+        created: job.created,
+        is_move: task.moving.is_some(),
+        disks_only: task.moving.as_ref().is_some_and(|moving| moving.disks_only),
+        ask,
+        round: task.round,
+        cargo: if is_news { Some(job.cargo(tx).await?) } else { None },
+        until,
+    };
+    let term = standing.map_or(&task.term, |standing| &standing.term);
+    Ok(Letter::new(flocks, &job.flock, &job.lineage, term, Body::Job(Box::new(body))))
+}
+
+pub async fn send(flocks: &Flocks, letter: &Letter, to: &Name) -> Result<Report> {
+    let report = letter.send(flocks, to).await?.report;
+    report.ok_or_else(|| Error::Unavailable(format!("site {to} answered with no report")))
+}
+
+/// One letter and its report, with nothing recorded.
+pub async fn ask(runner: &Runner, until: Want) -> Result<Report> {
+    let write = |tx: Txn, job: Sent| async move { Ok((letter(&runner.flocks, &tx, &job, None, until).await?, job.task.to)) };
+    let (letter, to) = runner.update(write).await?;
+    send(&runner.flocks, &letter, &to).await
+}
+
+/// One letter, and whatever follows from its report.
+pub async fn talk(runner: &Runner) -> Result<()> {
+    let flocks = &runner.flocks;
+    let write = |tx: Txn, job: Sent| async move {
+        let is_running = job.find_flock(&tx).await?.is_some_and(|flock| flock.mode().is_some());
+        Ok((letter(flocks, &tx, &job, None, want(&job.task, is_running)).await?, job.task.to))
+    };
+    let (letter, to) = runner.update(write).await?;
+    let report = &match send(flocks, &letter, &to).await {
+        Err(error) if error == wire::not_paired(&to) => return unpaired(runner, error).await,
+        sent => sent?,
+    };
+    let record = |tx: Txn, before: Sent| async move {
+        let flock_before = before.find_flock(&tx).await?;
+        let (mut job, mut flock) = (before.clone(), flock_before.clone());
+        hear(&tx, &flocks.name, &mut job, &mut flock, report).await?;
+        if job != before {
+            job.save(&tx);
+            // So that whoever sees the job's new state sees the figures that go with it.
+            tx.put(&job.id, &report.progress);
+        }
+        flock.iter().filter(|_| flock != flock_before).for_each(|flock| flock.save(&tx));
+        Ok(job != before)
+    };
+    match runner.update(record).await? {
+        true => runner.noted(report.progress.clone()).await,
+        false => runner.note(|progress| *progress = report.progress.clone()).await,
+    }
+    Ok(())
+}
+
+async fn hear(tx: &Txn, me: &Name, job: &mut Sent, flock: &mut Option<Flock>, report: &Report) -> Result<()> {
+    job.task.round_heard = job.task.round_heard.max(report.round);
+    let reached = Some(report.reached).filter(|_| report.round == job.task.round);
+    if let (Some(Reached::Committed), Some(flock)) = (reached, flock.as_mut()) {
+        let sent = job.cargo(tx).await?.snapshot.map(|label| label.id);
+        let entries = flock.snapshots.iter_mut().filter(|entry| sent.as_ref() == Some(&entry.label.id));
+        entries.for_each(|entry| drop(entry.shared.insert(job.task.to.clone())));
+    }
+    if let Some(arrival) = report.arrival {
+        hear_arrival(tx, me, job, flock.as_mut(), arrival, report).await?;
+    }
+    match (job.task.step, flock.as_mut()) {
+        (Step::Sending, Some(flock)) if !flock.standing.live => drop(flock.live()?),
+        (Step::Sending, Some(flock)) => advance(job, flock, reached),
+        (Step::Finishing, Some(flock)) if reached == Some(Reached::Committed) => give(tx, job, flock).await?,
+        (Step::Following, flock) if report.closed => {
+            // A copy that was cancelled while the link was cut may have been through already.
+            if job.task.moving.is_none() && report.outcome == Some(Outcome::Done) {
+                job.outcome = None;
+            }
+            job.conclude(report.outcome.clone().unwrap_or(Outcome::Done));
+            if let (Some(Outcome::Done), Some(flock)) = (&job.outcome, flock) {
+                flock.remove_snapshots(tx, |entry| entry.interim_of.as_ref() == Some(&job.id));
+            }
+            release(tx, job).await?;
+        }
+        _ => {}
+    }
+    Ok(())
+}
+
+/// Acts on who has the flock.
+async fn hear_arrival(
+    tx: &Txn,
+    me: &Name,
+    job: &mut Sent,
+    mut flock: Option<&mut Flock>,
+    arrival: Arrival,
+    report: &Report,
+) -> Result<()> {
+    let Some(moving) = &mut job.task.moving else { return Ok(()) };
+    let is_back = moving.departure.hear(arrival, flock.as_deref_mut().map(|flock| &mut flock.standing), me);
+    let was = moving.was;
+    if moving.departure == Departure::Taken {
+        if let (Some(vms), false) = (&report.launched, moving.launched) {
+            moving.launched = true;
+            job.downtime_s = moving.stopped.map(|stopped| Timestamp::now().duration_since(stopped).as_secs_f64());
+            tx.put(&job.id, &Placed(vms.clone()));
+            job.set_lane(tx, None).await?;
+        }
+        // The VMs did not start there. The data still has to cross.
+        if let (Some(failure @ Outcome::Failed(_)), None) = (&report.outcome, &job.outcome) {
+            job.task.ending = Some(failure.clone());
+            job.conclude(failure.clone());
+            job.set_lane(tx, None).await?;
+        }
+        flock.map(|flock| flock.moving.take_if(|mover| *mover == job.id));
+    } else if arrival == Arrival::Refused && job.outcome.is_none() {
+        if let (true, Some(flock)) = (is_back, flock.as_deref_mut()) {
+            flock.set_disks(tx, &job.cargo(tx).await?.description, None).await?;
+            flock.set_mode(was);
+            job.seize(flock);
+        }
+        wind_up(tx, job, flock, report.outcome.clone().unwrap_or(Outcome::Cancelled)).await?;
+    }
+    Ok(())
+}
+
+/// Goes on from [`Step::Sending`] if enough has crossed.
+fn advance(job: &mut Sent, flock: &mut Flock, reached: Option<Reached>) {
+    let is_running = flock.mode().is_some();
+    let Want::Reached(enough) = want(&job.task, is_running) else { return };
+    let Some(moving) = job.task.moving.as_mut().filter(|_| reached >= Some(enough)) else { return };
+    let now = Timestamp::now();
+    let was_long = moving.round_began.is_some_and(|began| now.duration_since(began) > ROUND_TIME_MAX);
+    if moving.when == When::Complete && is_running && was_long && job.task.round < ROUNDS_MAX {
+        job.task.step = Step::Begin;
+    } else {
+        moving.stopped = Some(now);
+        job.task.step = Step::Stopping;
+        job.try_lock(flock);
+    }
+}
+
+/// Lets go of the job's data, which the destination no longer needs.
+async fn release(tx: &Txn, job: &mut Sent) -> Result<()> {
+    tx.delete::<Pin>(&job.pin_key());
+    tx.delete::<Cargo>(&job.id);
+    job.task.step = Step::Parting;
+    job.set_lane(tx, None).await
+}
+
+/// Ends a job whose destination has been unpaired, unless that site may have been given the flock.
+async fn unpaired(runner: &Runner, error: Error) -> Result<()> {
+    let error = &error;
+    let end = |tx: Txn, mut job: Sent| async move {
+        let flock = job.find_flock(&tx).await?;
+        if flock.is_some_and(|flock| flock.moving.as_ref() == Some(&job.id)) {
+            return Err(error.clone());
+        }
+        job.conclude(Outcome::Failed(error.clone()));
+        release(&tx, &mut job).await?;
+        job.save(&tx);
+        Ok(())
+    };
+    runner.update(end).await
+}
+
+/// Tells the destination that it may prune its record, and ends the job's run.
+pub async fn part(runner: &Runner) -> Result<()> {
+    let flocks = &runner.flocks;
+    let job: Sent = runner.update(|_, job| async { Ok(job) }).await?;
+    if job.task.round > 0 {
+        let body = Body::Part { id: job.id.clone(), downtime_s: job.downtime_s };
+        let letter = Letter::new(flocks, &job.flock, &job.lineage, &job.task.term, body);
+        match letter.send(flocks, &job.task.to).await {
+            Err(error) if error.is_transient() => return Err(error),
+            _ => {}
+        }
+    }
+    let end = |tx: Txn, job: Sent| async move {
+        tx.delete::<Run>(&job.id);
+        Ok(())
+    };
+    runner.update(end).await
+}

@@ -1,0 +1,285 @@
+//! The destination's side of a copy or a move: fetching, launching and committing.
+//!
+//! The job's hold covers everything that has arrived. It closes only in a transaction that leaves
+//! no pin on data that is not whole: after the commit, or when nothing depends on the transfer.
+
+use std::time::Duration;
+
+use catalog::Txn;
+use futures::future::try_join_all;
+use host::Warm;
+use link::{Class, Transfer};
+use site::Pin;
+use tokio::sync::watch;
+
+use crate::handover::{Arrival, Ask};
+use crate::records::{Cargo, Entry, Flock, Incoming, Job, Key, Outcome, Placed, Progress, Reached};
+use crate::runner::Runner;
+use crate::{Error, Result, vms};
+
+pub const IN_USE: &str = "VMs at the destination depend on it; wait for it, or `stop` and `rm` their flock there";
+
+const REPORT_PERIOD: Duration = Duration::from_millis(400);
+/// Figures are not worth holding a commit up for.
+const STATS_TIMEOUT: Duration = Duration::from_secs(1);
+
+type Received = Job<Incoming>;
+
+pub async fn step(runner: &Runner) -> Result<()> {
+    let (cargo, job) = &runner.update(|tx, job: Received| async move { Ok((job.cargo(&tx).await?, job)) }).await?;
+    let transfer = job.task.transfer.as_ref().expect("a job's cargo is deleted when its transfer closes");
+    let launching = async {
+        match is_launching(&job.task) {
+            true => runner.persist(|| launch(runner)).await,
+            false => Ok(()),
+        }
+    };
+    let fetching = runner.persist(|| async {
+        match (&cargo.snapshot, job.task.reached) {
+            (None, Reached::Recorded) => stage(runner, job, transfer, cargo).await,
+            (Some(_), Reached::Recorded | Reached::Staged) => pull(runner, job, transfer, cargo).await,
+            _ => Ok(()),
+        }
+    });
+    let (launched, fetched) = tokio::join!(launching, fetching);
+    launched.and(fetched)?;
+    // Whatever comes next interrupts this runner or ends its run.
+    std::future::pending().await
+}
+
+fn is_launching(task: &Incoming) -> bool {
+    task.arrival == Some(Arrival::Taken) && task.launched.is_none()
+}
+
+/// Whether the job has nothing left to do or to wait for.
+pub fn is_settled(task: &Incoming) -> bool {
+    task.reached == Reached::Committed && task.arrival != Some(Arrival::Expected) && !is_launching(task)
+}
+
+async fn launch(runner: &Runner) -> Result<()> {
+    let launched = &match vms::launch(runner).await {
+        Err(error) if error.is_transient() => return Err(error),
+        launched => launched.and_then(|started| started),
+    };
+    let record = |tx: Txn, mut job: Received| async move {
+        let mut flock = job.find_flock(&tx).await?;
+        job.unlock(&tx, flock.as_mut());
+        flock.iter().for_each(|flock| flock.save(&tx));
+        job.task.launched = Some(launched.clone().map(|vms| tx.put(&job.id, &Placed(vms))));
+        if let Err(error) = launched {
+            let (key, site) = (&job.flock, &runner.flocks.name);
+            let text = format!("{key} now lives at site {site} but did not start there; `launch` it again: {error}");
+            job.conclude(Outcome::Failed(Error::Failed(text)));
+        }
+        save_or_close(&tx, &mut job).await
+    };
+    runner.update(record).await
+}
+
+/// Brings the boot set of a flock that is still running at its source.
+async fn stage(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Cargo) -> Result<()> {
+    let link = &runner.flocks.link;
+    let mut blobs: Vec<_> = cargo.description.specs().flat_map(|spec| spec.boot_blobs()).collect();
+    blobs.retain(|_| !job.task.disks_only);
+    blobs.sort_unstable_by_key(|root| root.top.map(|top| top.page));
+    blobs.dedup();
+    let source = &link.source(transfer, Class::Boot);
+    let kernels = try_join_all(blobs.into_iter().map(|root| async move { tree::read_blob(source, root).await.map(drop) }));
+    let (staged, kernels, ()) =
+        tokio::join!(link.stage(transfer, &cargo.wanted), kernels, prewarm(runner, job, transfer, cargo));
+    staged?;
+    kernels?;
+    let record = |tx: Txn, mut job: Received| async move {
+        job.task.reached = Reached::Staged;
+        job.save(&tx);
+        Ok(())
+    };
+    runner.update(record).await
+}
+
+/// Chooses the VMs' hosts and has them start filling their caches. A failure only costs time.
+async fn prewarm(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Cargo) {
+    let specs = &cargo.description.specs().cloned().collect::<Vec<_>>();
+    let choose = |tx: Txn, job: Received| async move {
+        let mut flock = job.load_flock(&tx).await?;
+        let hosts = runner.flocks.hosts.choose(specs, &flock.hosts).await?;
+        if hosts != flock.hosts {
+            flock.hosts = hosts;
+            flock.save(&tx);
+        }
+        Ok(flock.hosts)
+    };
+    let Ok(chosen) = runner.update(choose).await else { return };
+    let warm = cargo.description.vms.iter().map(|vm| Warm {
+        host: chosen[&vm.spec.name].clone(),
+        blobs: vm.spec.boot_blobs().filter(|_| !job.task.disks_only).collect(),
+        disks: vm.disks.iter().map(|image| (image.root, image.profile)).collect(),
+    });
+    let (hosts, warm, transfer) = (runner.flocks.hosts.clone(), warm.collect(), transfer.clone());
+    tokio::spawn(async move { hosts.prewarm(warm, Some(&transfer)).await });
+}
+
+/// Brings a whole snapshot and commits it.
+async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Cargo) -> Result<()> {
+    let link = &runner.flocks.link;
+    runner.take_turn().await;
+    let (sender, progress) = watch::channel(link::Progress::default());
+    let report = || async {
+        let stats = tokio::time::timeout(STATS_TIMEOUT, link.stats(&job.id)).await.unwrap_or_default();
+        let now = progress.borrow().clone();
+        move |progress: &mut Progress| {
+            progress.stalled = now.stalled;
+            if now.logical_bytes > 0 {
+                progress.bytes_remaining = Some(now.bytes_remaining.min(job.logical_bytes));
+            }
+            // A link node that restarts forgets its last few.
+            if stats.link_bytes >= progress.stats.link_bytes {
+                progress.stats = stats;
+            }
+        }
+    };
+    let reporting = async {
+        loop {
+            tokio::time::sleep(REPORT_PERIOD).await;
+            runner.note(report().await).await;
+        }
+    };
+    let fetching = async {
+        if job.task.arrival == Some(Arrival::Taken) {
+            // The walk would only compete with the boot. If this fails, it brings the same data.
+            let _ = link.stage(transfer, &cargo.wanted).await;
+        }
+        link.pull(transfer, &cargo.wanted, sender).await
+    };
+    tokio::select! {
+        pulled = fetching => pulled?,
+        never = reporting => never,
+    }
+    if job.task.arrival == Some(Arrival::Expected) {
+        prewarm(runner, job, transfer, cargo).await;
+    }
+    let last = report().await;
+    runner
+        .note(|progress| {
+            last(progress);
+            (progress.stalled, progress.bytes_remaining) = (None, Some(0));
+        })
+        .await;
+    runner.update(|tx, job| async move { commit(&tx, job, transfer, cargo).await }).await
+}
+
+/// Records that the round's snapshot, and everything that was made from it early, is whole.
+async fn commit(tx: &Txn, mut job: Received, transfer: &Transfer, cargo: &Cargo) -> Result<()> {
+    transfer.hold.require(tx).await?;
+    let label = cargo.snapshot.as_ref().filter(|_| job.task.target.is_some());
+    if let Some(label) = label {
+        let flock = Flock::find(tx, &job.flock).await?;
+        let is_ours = |flock: &Flock| flock.lineage == job.lineage && flock.entry_by_id(&label.id).is_some();
+        match flock.filter(is_ours) {
+            Some(mut flock) => {
+                flock.put_snapshot(tx, label, &cargo.description, None);
+                flock.save(tx);
+            }
+            // It was listed under another job that brought it too, and went with that one.
+            None => job.conclude(Outcome::Failed(Error::Conflict(format!(
+                "snapshot {} was cancelled or deleted at the destination; send it again",
+                label.name
+            )))),
+        }
+    }
+    for name in std::mem::take(&mut job.task.dependents) {
+        let Some(mut flock) = Flock::find(tx, &job.flock.sibling(&name)).await? else { continue };
+        if let Some(disks) = &mut flock.disks {
+            disks.arriving.take_if(|arriving| arriving.id == job.id);
+        }
+        for entry in flock.snapshots.clone().iter().filter(|entry| waits_for(entry, &job.id)) {
+            let description = flock.contents(tx, entry).await?;
+            flock.put_snapshot(tx, &entry.label, &description, None);
+        }
+        flock.save(tx);
+    }
+    job.task.reached = Reached::Committed;
+    job.set_lane(tx, None).await?;
+    save_or_close(tx, &mut job).await
+}
+
+async fn save_or_close(tx: &Txn, job: &mut Received) -> Result<()> {
+    job.save(tx);
+    if is_settled(&job.task) { close(tx, job, Outcome::Done).await } else { Ok(()) }
+}
+
+fn waits_for(entry: &Entry, id: &str) -> bool {
+    entry.arriving.as_ref().is_some_and(|transfer| transfer.id == id)
+}
+
+/// Closes the hold, drops a snapshot that did not finish arriving, and saves the job as ended.
+pub async fn close(tx: &Txn, job: &mut Received, outcome: Outcome) -> Result<()> {
+    job.conclude(outcome.clone());
+    let mut flock = job.find_flock(tx).await?;
+    if let Some(flock) = &mut flock {
+        let is_spent = |entry: &Entry| job.outcome == Some(Outcome::Done) && entry.interim_of.as_ref() == Some(&job.id);
+        flock.remove_snapshots(tx, |entry| waits_for(entry, &job.id) || is_spent(entry));
+    }
+    if let Some(transfer) = job.task.transfer.take() {
+        transfer.hold.close(tx);
+    }
+    tx.delete::<Pin>(&job.pin_key());
+    tx.delete::<Cargo>(&job.id);
+    job.finish(tx, flock, outcome);
+    Ok(())
+}
+
+/// Refuses a move that has not been taken, and closes the transfer unless something depends on it.
+/// Returns whether the job now has an outcome of this call's making.
+pub async fn abandon(tx: &Txn, id: &str, outcome: Outcome) -> Result<bool> {
+    let Some(mut job) = Received::find(tx, id).await?.filter(|job| job.task.transfer.is_some()) else {
+        return Ok(false);
+    };
+    let is_expected = job.task.arrival == Some(Arrival::Expected);
+    if is_expected {
+        let mut flock = job.load_flock(tx).await?;
+        job.task.arrival = Some(Arrival::answer(job.task.arrival, &Ask::Withdraw, &mut flock.standing, false));
+        flock.moving.take_if(|mover| mover == id);
+        flock.save(tx);
+        job.conclude(outcome.clone());
+        job.save(tx);
+    }
+    if is_launching(&job.task) || has_dependents(tx, &job).await? {
+        return Ok(is_expected);
+    }
+    close(tx, &mut job, outcome).await?;
+    Ok(true)
+}
+
+/// Whether any disk, or any snapshot but the one that it brings, needs the rest of the job's data.
+async fn has_dependents(tx: &Txn, job: &Received) -> Result<bool> {
+    for name in &job.task.dependents {
+        let Some(flock) = Flock::find(tx, &job.flock.sibling(name)).await? else { continue };
+        let is_other = |entry: &Entry| waits_for(entry, &job.id) && job.task.target.as_ref() != Some(&entry.label.id);
+        if flock.arriving().is_some_and(|transfer| transfer.id == job.id) || flock.snapshots.iter().any(is_other) {
+            return Ok(true);
+        }
+    }
+    Ok(false)
+}
+
+/// Records that `flock` is getting disks from data that is still `arriving`. The transfer can then
+/// not be cancelled, and waits in no queue.
+pub async fn depend(tx: &Txn, arriving: Option<&Transfer>, flock: &Key) -> Result<()> {
+    let Some(transfer) = arriving else { return Ok(()) };
+    let mut job = Received::load(tx, &transfer.id).await?;
+    job.task.dependents.insert(flock.name.clone());
+    job.save(tx);
+    job.set_lane(tx, None).await
+}
+
+/// Cancels a job if, now that the snapshots `removed` are gone, nobody wants what it brings.
+pub async fn end_if_unwanted(tx: &Txn, id: &str, removed: &[Entry]) -> Result<()> {
+    let mut job = Received::load(tx, id).await?;
+    job.task.target.take_if(|target| removed.iter().any(|entry| entry.label.id == *target));
+    job.save(tx);
+    if job.task.target.is_none() {
+        abandon(tx, id, Outcome::Cancelled).await?;
+    }
+    Ok(())
+}

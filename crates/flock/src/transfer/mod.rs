@@ -1,0 +1,124 @@
+//! Copies and moves.
+//!
+//! Both sites record the job under one id. The source's runner ([`outgoing`]) leads: it writes to
+//! the destination ([`wire`]), which records what it is told ([`answer`]) and has a runner of its
+//! own fetch the data and launch the VMs ([`incoming`]).
+//!
+//! The source pins what it sends until the destination reports the job closed, and the destination
+//! has a hold open until then.
+
+mod answer;
+mod cargo;
+mod estimate;
+mod exchange;
+pub mod incoming;
+pub mod outgoing;
+pub mod wire;
+
+use catalog::Txn;
+use format::Name;
+use link::PairedSite;
+
+use self::wire::Want;
+use crate::commands::jobs::cannot_cancel;
+use crate::flocks::{Once, optional_name};
+use crate::handover::{Ask, Departure};
+use crate::records::{Flock, Halt, Job, Key, Move, Outcome, Outgoing, Step};
+use crate::runner::interrupt;
+use crate::{CopyRequest, Error, Flocks, JobView, MoveRequest, Result};
+
+impl Flocks {
+    /// Returns once the job is recorded. Follow it with [`Self::job_wait`].
+    pub async fn copy(&self, project: &Name, flock: &Name, request: CopyRequest) -> Result<JobView> {
+        let (key, to) = (&Key::new(project, flock), &Name::new(&request.to)?);
+        let (snapshot, detach) = (&optional_name(request.snapshot.as_ref())?, request.detach);
+        let once = Once::new("copy", key, &request, request.request_id.as_ref())?;
+        let begin = |tx: Txn| async move {
+            let (mut flock, ()) = tokio::try_join!(Flock::load(&tx, key), self.require_destination(&tx, to))?;
+            let mut job = self.outgoing(&flock, to, detach, None);
+            // Whatever can be pinned now is, so that deleting it next does not fail the job.
+            if snapshot.is_some() || !flock.standing.live {
+                let entry = flock.whole(snapshot.as_ref())?;
+                let description = flock.contents_to_boot(&tx, entry).await?;
+                outgoing::load(&tx, &mut job, &flock, Some(entry.label.clone()), description).await?;
+            } else if flock.require_idle().and(flock.require_whole()).is_ok() {
+                let description = flock.live()?.describe(&tx).await?;
+                outgoing::load_present(&tx, &mut job, &mut flock, description).await?;
+                flock.save(&tx);
+            }
+            Ok(self.enqueue(&tx, &job, None))
+        };
+        self.job(Some(project), &self.once(&once, begin).await?).await
+    }
+
+    /// Returns once the job is recorded. Follow it with [`Self::job_wait`].
+    pub async fn move_to(&self, project: &Name, flock: &Name, request: MoveRequest) -> Result<JobView> {
+        let (key, to, detach) = (&Key::new(project, flock), &Name::new(&request.to)?, request.detach);
+        let plan = &Move {
+            departure: Departure::Holding,
+            when: request.when,
+            halt: Halt::new(request.force, request.timeout_s)?,
+            disks_only: request.disks_only,
+            was: None,
+            round_began: None,
+            stopped: None,
+            launched: false,
+        };
+        let once = Once::new("move", key, &request, request.request_id.as_ref())?;
+        let begin = |tx: Txn| async move {
+            let (mut flock, ()) = tokio::try_join!(Flock::load(&tx, key), self.require_destination(&tx, to))?;
+            flock.live()?;
+            if let Some(other) = &flock.moving {
+                return Err(Error::Conflict(format!("job {other} is already moving {key}; wait for it, or cancel it")));
+            }
+            let job = self.outgoing(&flock, to, detach, Some(plan.clone()));
+            flock.moving = Some(job.id.clone());
+            flock.save(&tx);
+            Ok(self.enqueue(&tx, &job, outgoing::lane(plan).filter(|_| flock.arriving().is_none())))
+        };
+        self.job(Some(project), &self.once(&once, begin).await?).await
+    }
+
+    fn outgoing(&self, flock: &Flock, to: &Name, detached: bool, moving: Option<Move>) -> Job<Outgoing> {
+        let (to, term) = (to.clone(), flock.standing.term.clone());
+        let task = Outgoing { to, term, detached, moving, step: Step::Begin, round: 0, round_heard: 0, ending: None };
+        Job::new(&self.name, flock, task)
+    }
+
+    async fn require_destination(&self, tx: &Txn, to: &Name) -> Result<()> {
+        if *to == self.name {
+            return Err(Error::Invalid(format!("the flock is already at site {to}; name another site")));
+        }
+        tx.get::<PairedSite>(to).await?.map(drop).ok_or_else(|| wire::not_paired(to))
+    }
+}
+
+/// Cancels a job at its source. The destination is asked first wherever it could object.
+pub async fn cancel(flocks: &Flocks, job: &Job<Outgoing>) -> Result<()> {
+    let (id, to) = (&job.id, &job.task.to);
+    let give_up = |tx: Txn| async move {
+        let abandoned = outgoing::abandon(&tx, id, Outcome::Cancelled).await?;
+        // Guests that have been asked to shut down are left to do so, and are then started again.
+        let job = Job::<Outgoing>::load(&tx, id).await?;
+        if abandoned && !(job.locked && job.task.step == Step::Stopping) {
+            interrupt(&tx, id).await?;
+        }
+        Ok(abandoned)
+    };
+    if (job.task.moving.is_some() || job.task.round == 0) && flocks.transact(give_up).await? {
+        return Ok(());
+    }
+    let letter = flocks.transact(|tx| async move {
+        exchange::letter(flocks, &tx, &Job::load(&tx, id).await?, Some(Ask::Withdraw), Want::Nothing).await
+    });
+    match exchange::send(flocks, &letter.await?, to).await {
+        // The job's runner hears the same report next, and acts on it.
+        Ok(report) if report.outcome.is_some() => Ok(()),
+        Ok(_) => Err(cannot_cancel(id, incoming::IN_USE)),
+        // The data stays pinned until the destination is reached and says that it needs no more.
+        Err(_) if flocks.transact(give_up).await? => Ok(()),
+        Err(error) => Err(Error::Unavailable(format!(
+            "job {id} has handed the flock over, and only site {to} knows whether it has taken it: {error}"
+        ))),
+    }
+}

@@ -1,0 +1,268 @@
+//! The source's side of a copy or a move, one [`Step`] at a time.
+//!
+//! ```text
+//! copy   Begin ─────────────────────────────────────▶ Following ─▶ Parting
+//! move   Begin ─▶ Sending ─▶ Stopping ─▶ [Finishing] ─▶ Following ─▶ Parting
+//!                    ▲           │            │            │ refused
+//!                    └─────── Restarting ◀────┴────────────┘
+//! ```
+
+use std::time::{Duration, Instant};
+
+use catalog::Txn;
+use jiff::Timestamp;
+use site::Pin;
+
+use super::exchange;
+use super::wire::Want;
+use crate::handover::{Arrival, Departure};
+use crate::records::{Cargo, Flock, Job, Label, Lane, Move, Outcome, Outgoing, Reached, Step};
+use crate::runner::Runner;
+use crate::{Description, Error, Result, When, vms};
+
+/// How long a cut is tried again for a snapshot that the job cannot do without.
+const CUT_PATIENCE: Duration = Duration::from_secs(20);
+/// How long stopped guests wait for stalled last changes before they are started again.
+const FINISH_PATIENCE: Duration = Duration::from_secs(10);
+/// How long a job that someone is waiting for tries to reach its destination for the first time.
+const OFFER_PATIENCE: Duration = Duration::from_secs(25);
+/// A flock is handed over only to a destination that answered this recently.
+const HEARD_AGE_MAX: Duration = Duration::from_secs(1);
+
+type Sent = Job<Outgoing>;
+
+pub async fn step(runner: &Runner, job: &Outgoing) -> Result<()> {
+    match (job.step, &job.moving) {
+        (Step::Begin, moving) => begin(runner, moving.as_ref()).await,
+        (Step::Stopping, Some(moving)) => stop(runner, moving).await,
+        (Step::Finishing, _) if runner.stalled_for() > FINISH_PATIENCE => go_to(runner, Step::Restarting).await,
+        (Step::Restarting, _) => restart(runner).await,
+        (Step::Parting, _) => exchange::part(runner).await,
+        _ => exchange::talk(runner).await.map_err(|error| {
+            let is_awaited = !job.detached && job.round_heard == 0 && job.ending.is_none();
+            if is_awaited && runner.stalled_for() > OFFER_PATIENCE { error.given_up() } else { error }
+        }),
+    }
+}
+
+/// A move that copies first is limited at its destination, with the copies.
+pub fn lane(moving: &Move) -> Option<Lane> {
+    (moving.when == When::Ready).then_some(Lane::Moves)
+}
+
+/// Takes the present state, while the guests run, as the job's next round.
+async fn begin(runner: &Runner, moving: Option<&Move>) -> Result<()> {
+    runner.arrived().await?;
+    let lane = moving.and_then(lane);
+    let is_preview = lane.is_some();
+    if is_preview {
+        runner.update(|tx, job: Sent| async move { job.set_lane(&tx, lane).await }).await?;
+        runner.take_turn().await;
+    }
+    runner.lock().await?;
+    // A cut also gets the latest boot profiles, and folds now what would be folded in the downtime.
+    let cut = &match vms::cut(runner, if is_preview { Duration::ZERO } else { CUT_PATIENCE }).await {
+        Ok(cut) => Some(cut),
+        Err(_) if is_preview => None,
+        Err(error) => return Err(error),
+    };
+    let record = |tx: Txn, mut job: Sent| async move {
+        let mut flock = job.locked_flock(&tx).await?;
+        flock.require_whole()?;
+        let description = match cut {
+            Some((description, Some(hold))) => hold.require(&tx).await.map(|()| description.clone())?,
+            _ => flock.live()?.describe(&tx).await?,
+        };
+        match is_preview {
+            true => load(&tx, &mut job, &flock, None, description).await?,
+            false => load_present(&tx, &mut job, &mut flock, description).await?,
+        }
+        job.unlock(&tx, Some(&mut flock));
+        job.save(&tx);
+        flock.save(&tx);
+        Ok(())
+    };
+    runner.update(record).await
+}
+
+/// Makes `description` the job's next round, and pins it. The caller saves the job.
+pub async fn load(tx: &Txn, job: &mut Sent, flock: &Flock, label: Option<Label>, description: Description) -> Result<()> {
+    job.task.round += 1;
+    job.snapshot = label.as_ref().map(|label| label.name.clone());
+    job.logical_bytes = description.logical_bytes();
+    let (cargo, roots) = Cargo::pack(tx, flock, &job.task.to, job.task.round, label, description).await?;
+    tx.put(&job.id, &Cargo { urgent: job.task.step == Step::Stopping, ..cargo });
+    tx.put(&job.pin_key(), &Pin { roots, covered_by: None });
+    job.task.step = if job.task.moving.is_some() { Step::Sending } else { Step::Following };
+    job.task.moving.iter_mut().for_each(|moving| moving.round_began = Some(Timestamp::now()));
+    Ok(())
+}
+
+/// As [`load`], of a snapshot made for the purpose. The caller saves the flock too.
+pub async fn load_present(tx: &Txn, job: &mut Sent, flock: &mut Flock, description: Description) -> Result<()> {
+    let is_move = job.task.moving.is_some();
+    // A move's snapshot always has a name of its own, which the destination cannot have in use.
+    let label = if !is_move && flock.newest_holds(tx, &description).await? && flock.newest()?.arriving.is_none() {
+        flock.newest()?.label.clone()
+    } else {
+        let label = flock.label(None, if is_move { "move" } else { "copy" });
+        flock.put_snapshot(tx, &label, &description, None).interim_of = is_move.then(|| job.id.clone());
+        label
+    };
+    load(tx, job, flock, Some(label), description).await
+}
+
+/// Halts the guests and takes their last state. Unless that has yet to be copied, the same
+/// transaction hands the flock over.
+async fn stop(runner: &Runner, moving: &Move) -> Result<()> {
+    runner.lock().await?;
+    let is_expected = || async {
+        let report = exchange::ask(runner, Want::Nothing).await;
+        report.is_ok_and(|report| report.arrival == Some(Arrival::Expected))
+    };
+    // Guests may take minutes. Asking meanwhile costs no downtime, and a link that was lost
+    // meanwhile is found out while the flock can still be started here again.
+    let mut heard = Instant::now();
+    let keep_in_touch = async {
+        loop {
+            tokio::time::sleep(HEARD_AGE_MAX / 2).await;
+            if is_expected().await {
+                heard = Instant::now();
+            }
+        }
+    };
+    tokio::select! {
+        halted = vms::halt(runner, moving.halt) => halted?,
+        never = keep_in_touch => never,
+    }
+    if heard.elapsed() > HEARD_AGE_MAX && !is_expected().await {
+        return go_to(runner, Step::Restarting).await;
+    }
+    let record = |tx: Txn, mut job: Sent| async move {
+        let (mut flock, sent) = tokio::try_join!(job.locked_flock(&tx), job.cargo(&tx))?;
+        let description = flock.live()?.describe(&tx).await?;
+        let is_kept = sent.snapshot.is_some_and(|label| flock.entry_by_id(&label.id).is_some());
+        let is_sent = is_kept && sent.description.same_content(&description);
+        if job.task.ending.is_some() {
+            job.task.step = Step::Restarting;
+        } else if is_sent {
+            give(&tx, &mut job, &mut flock).await?;
+        } else {
+            load_present(&tx, &mut job, &mut flock, description).await?;
+            match moving.when {
+                When::Ready => give(&tx, &mut job, &mut flock).await?,
+                When::Complete => job.task.step = Step::Finishing,
+            }
+        }
+        job.save(&tx);
+        flock.save(&tx);
+        Ok(())
+    };
+    runner.update(record).await
+}
+
+/// The hand-over. The job holds the lock, and its cargo is the halted flock's state. The caller
+/// saves both records.
+pub async fn give(tx: &Txn, job: &mut Sent, flock: &mut Flock) -> Result<()> {
+    let sent = job.cargo(tx).await?.snapshot.map(|label| label.id);
+    let Outgoing { moving: Some(moving), to, step, .. } = &mut job.task else { return Ok(()) };
+    if flock.busy.as_ref() != Some(&job.id) || !moving.departure.give(&mut flock.standing, to) {
+        return Err(Error::Conflict(format!("{} was stopped by force or promoted during its move", flock.key)));
+    }
+    moving.was = flock.mode();
+    *step = Step::Following;
+    let last = flock.snapshots.iter_mut().filter(|entry| sent.as_ref() == Some(&entry.label.id));
+    last.for_each(|entry| entry.interim_of = None);
+    flock.remove_disks(tx).await?;
+    job.unlock(tx, Some(flock));
+    Ok(())
+}
+
+/// What the source is waiting to hear.
+pub fn want(job: &Outgoing, is_running: bool) -> Want {
+    match (job.step, &job.moving) {
+        // A stopped flock has no downtime to save, so its launch overlaps its boot set.
+        (Step::Sending, Some(Move { when: When::Ready, .. })) if !is_running => Want::Reached(Reached::Recorded),
+        (Step::Sending, Some(Move { when: When::Ready, .. })) => Want::Reached(Reached::Staged),
+        (Step::Sending | Step::Finishing, _) if job.round_heard > 0 => Want::Reached(Reached::Committed),
+        (_, Some(Move { departure: Departure::Given(_) | Departure::Taken, launched: false, .. }))
+            if job.ending.is_none() =>
+        {
+            Want::Launched
+        }
+        _ if job.round_heard == 0 => Want::Nothing,
+        _ => Want::Closed,
+    }
+}
+
+async fn go_to(runner: &Runner, step: Step) -> Result<()> {
+    let record = |tx: Txn, mut job: Sent| async move {
+        job.task.step = step;
+        job.save(&tx);
+        Ok(())
+    };
+    runner.update(record).await
+}
+
+/// Starts the guests here again. The job then ends if it was to, and otherwise tries again.
+async fn restart(runner: &Runner) -> Result<()> {
+    let failure = &match vms::resume(runner).await {
+        Err(error) if error.is_transient() => return Err(error),
+        resumed => resumed.err(),
+    };
+    let record = |tx: Txn, mut job: Sent| async move {
+        let mut flock = job.find_flock(&tx).await?;
+        job.unlock(&tx, flock.as_mut());
+        job.task.step = Step::Sending;
+        if let Some(error) = failure {
+            let text = format!("the move ended early, and the flock did not start again at its source: {error}");
+            job.task.ending = Some(Outcome::Failed(Error::Failed(text)));
+        }
+        if let Some(outcome) = job.task.ending.clone() {
+            wind_up(&tx, &mut job, flock.as_mut(), outcome).await?;
+        }
+        job.save(&tx);
+        flock.iter().for_each(|flock| flock.save(&tx));
+        Ok(())
+    };
+    runner.update(record).await
+}
+
+/// Gives the job up without asking the destination. Returns false if the flock has been handed over.
+pub async fn abandon(tx: &Txn, id: &str, outcome: Outcome) -> Result<bool> {
+    let mut job = Sent::load(tx, id).await?;
+    let mut flock = job.find_flock(tx).await?;
+    // A cancel waits for a halt that is under way. A failure has come out of one.
+    let is_halting = outcome == Outcome::Cancelled && job.locked && job.task.step == Step::Stopping;
+    if job.outcome.is_some() || !wind_up(tx, &mut job, flock.as_mut(), outcome).await? {
+        return Ok(false);
+    }
+    if is_halting && job.task.step == Step::Restarting {
+        job.task.step = Step::Stopping;
+    }
+    job.save(tx);
+    flock.iter().for_each(|flock| flock.save(tx));
+    Ok(true)
+}
+
+/// Heads the job for `outcome` with the flock kept here, by way of a restart if it was halted.
+/// Returns false, having changed nothing, if it is too late. The caller saves both records.
+pub async fn wind_up(tx: &Txn, job: &mut Sent, mut flock: Option<&mut Flock>, outcome: Outcome) -> Result<bool> {
+    if job.task.moving.as_mut().is_some_and(|moving| !moving.departure.keep()) {
+        return Ok(false);
+    }
+    let outcome = job.task.ending.get_or_insert(outcome).clone();
+    let has_lock = flock.as_ref().is_some_and(|flock| flock.busy.as_ref() == Some(&job.id));
+    if has_lock && job.task.step != Step::Begin {
+        job.task.step = Step::Restarting;
+        return Ok(true);
+    }
+    job.unlock(tx, flock.as_deref_mut());
+    if let Some(flock) = flock {
+        flock.moving.take_if(|mover| *mover == job.id);
+    }
+    job.conclude(outcome);
+    job.set_lane(tx, None).await?;
+    job.task.step = if job.task.round == 0 { Step::Parting } else { Step::Following };
+    Ok(true)
+}

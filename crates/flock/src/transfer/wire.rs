@@ -1,0 +1,190 @@
+//! What two sites say to each other about a flock.
+//!
+//! Every letter may be lost, late or repeated. Each carries the sender's term and each answer the
+//! receiver's, so any exchange fences a site whose tenure has ended.
+//!
+//! Letters travel as compressed JSON, which lets releases that differ by added fields work together.
+
+use std::time::Duration;
+
+use bytes::Bytes;
+use format::Name;
+use jiff::Timestamp;
+use link::PairedSite;
+use rpc::{Method, Router};
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::{answer, estimate};
+use crate::handover::{Arrival, Ask, Term};
+use crate::records::{Cargo, Key, Outcome, Progress, Reached};
+use crate::{Error, Estimated, Flocks, Result, VmView};
+
+const JSON_BYTES_MAX: u64 = 32 << 20;
+
+/// For the trip there and back and the destination's transaction, on top of any waiting asked for.
+const CALL_TIMEOUT: Duration = Duration::from_secs(3);
+const ESTIMATE_TIMEOUT: Duration = Duration::from_secs(120);
+/// A long letter gets the time that it would take at this rate.
+const BYTES_PER_S_MIN: f64 = 50e3;
+
+#[derive(Serialize, Deserialize)]
+struct Post(Bytes);
+
+impl Method for Post {
+    const NAME: &str = "flock.post.v1";
+    type Reply = Result<Bytes>;
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Letter {
+    pub from: Name,
+    pub flock: Key,
+    pub lineage: String,
+    pub term: Term,
+    pub body: Body,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Body {
+    /// Nothing but the term.
+    Notice,
+    Job(Box<JobLetter>),
+    /// The source has ended this job and will not ask about it again.
+    Part { id: String, downtime_s: Option<f64> },
+    Estimate(Box<Cargo>),
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct JobLetter {
+    pub id: String,
+    pub created: Timestamp,
+    pub is_move: bool,
+    pub disks_only: bool,
+    pub ask: Ask,
+    pub round: u32,
+    /// Left out once the destination has recorded this round.
+    pub cargo: Option<Cargo>,
+    pub until: Want,
+}
+
+/// What the destination waits for, briefly, before it answers. That saves a second round trip.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Want {
+    Nothing,
+    Reached(Reached),
+    Launched,
+    Closed,
+}
+
+impl Want {
+    /// For long waits this is also how often progress is reported.
+    pub fn patience(self) -> Duration {
+        Duration::from_millis(match self {
+            Self::Nothing => 0,
+            Self::Reached(Reached::Committed) | Self::Closed => 500,
+            Self::Reached(_) | Self::Launched => 1500,
+        })
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Answer {
+    /// `None` if the site does not have the flock.
+    pub term: Option<Term>,
+    /// The site is no longer home, but has not finished fencing its disks.
+    pub fencing: bool,
+    pub error: Option<Error>,
+    pub report: Option<Report>,
+    pub estimate: Option<Estimated>,
+}
+
+/// The destination's record of a job. Everything in it is durable there.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Report {
+    pub arrival: Option<Arrival>,
+    pub round: u32,
+    pub reached: Reached,
+    /// Only in answer to [`Want::Launched`].
+    pub launched: Option<Vec<VmView>>,
+    pub outcome: Option<Outcome>,
+    /// The destination will ask for no more of the job's data.
+    pub closed: bool,
+    pub progress: Progress,
+}
+
+impl Letter {
+    pub fn new(flocks: &Flocks, flock: &Key, lineage: &str, term: &Term, body: Body) -> Self {
+        Self { from: flocks.name.clone(), flock: flock.clone(), lineage: lineage.into(), term: term.clone(), body }
+    }
+
+    /// Sends the letter once, and takes in the term that its answer carries.
+    pub async fn send(&self, flocks: &Flocks, to: &Name) -> Result<Answer> {
+        let post = Post(encode(self));
+        let waiting = match &self.body {
+            Body::Job(job) => job.until.patience(),
+            Body::Estimate(_) => ESTIMATE_TIMEOUT,
+            Body::Notice | Body::Part { .. } => Duration::ZERO,
+        };
+        let timeout = CALL_TIMEOUT + waiting + Duration::from_secs_f64(post.0.len() as f64 / BYTES_PER_S_MIN);
+        let mut answer: Answer = match flocks.link.call(to, &post, timeout).await {
+            Ok(reply) => decode(&reply?)?,
+            Err(_) if flocks.catalog().get::<PairedSite>(to).await?.is_none() => return Err(not_paired(to)),
+            Err(error) => {
+                return Err(Error::Unavailable(format!(
+                    "site {to} is unreachable ({error}); check the link and that site's link nodes"
+                )));
+            }
+        };
+        if let Some(term) = answer.term.as_ref().filter(|term| **term > self.term) {
+            flocks.learn(&self.flock, &self.lineage, term).await?;
+        }
+        answer.error.take().map_or(Ok(answer), Err)
+    }
+}
+
+pub fn not_paired(site: &Name) -> Error {
+    link::LinkError::NotPaired(site.clone()).into()
+}
+
+pub fn serve(flocks: &Flocks, wan: &Router) {
+    let flocks = flocks.clone();
+    wan.handle(move |_, post: Post| {
+        let flocks = flocks.clone();
+        async move { Ok(encode(&receive(&flocks, &decode(&post.0)?).await?)) }
+    });
+}
+
+async fn receive(flocks: &Flocks, letter: &Letter) -> Result<Answer> {
+    let mut answer = Answer::default();
+    let handled = match &letter.body {
+        Body::Notice => Ok(()),
+        Body::Job(job) => answer::job(flocks, letter, job).await.map(|report| answer.report = Some(report)),
+        Body::Part { id, downtime_s } => answer::part(flocks, letter, id, *downtime_s).await,
+        Body::Estimate(cargo) => estimate::answer(flocks, letter, cargo).await.map(|cost| answer.estimate = Some(cost)),
+    };
+    answer.error = handled.err();
+    // Last, so that the term is no older than the report. A hand-over has stored its own by now.
+    if let Some(flock) = flocks.learn(&letter.flock, &letter.lineage, &letter.term).await? {
+        answer.fencing = flock.disks.is_some() && !flock.standing.live;
+        answer.term = Some(flock.standing.term);
+    }
+    Ok(answer)
+}
+
+fn encode(message: &impl Serialize) -> Bytes {
+    let json = serde_json::to_vec(message).expect("letters hold only maps with text keys");
+    zstd::bulk::compress(&json, 3).expect("compressing into memory cannot fail").into()
+}
+
+fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
+    let read = || -> std::io::Result<T> {
+        let json = std::io::Read::take(zstd::Decoder::with_buffer(bytes)?, JSON_BYTES_MAX);
+        Ok(serde_json::from_reader(std::io::BufReader::new(json))?)
+    };
+    read().map_err(|error| {
+        Error::Unavailable(format!("the sites do not understand each other ({error}); upgrade the older one"))
+    })
+}

@@ -1,0 +1,240 @@
+//! Starting, cutting and halting a flock's VMs, for a job that holds the flock's lock.
+//!
+//! Each function can be repeated from the top after a takeover. Assignments change only in the
+//! job's own fenced transactions, and calls to hosts name a launch, so a runner that wakes late
+//! cannot disturb VMs that were launched after it.
+
+use std::time::{Duration, Instant};
+
+use catalog::Txn;
+use futures::future::try_join_all;
+use host::{Assignment, HostError, VmState, VmStatus};
+use site::Hold;
+
+use crate::records::{Disks, Flock, Halt, Job, random_id};
+use crate::runner::Runner;
+use crate::{Description, DiskView, Error, Image, Result, VmView};
+
+/// How long a graceful halt waits for a host that does not answer, as during its restart.
+const HOST_PATIENCE: Duration = Duration::from_secs(20);
+const HOST_RETRY_PAUSE: Duration = Duration::from_millis(200);
+const SHUTDOWN_TIMEOUT_DEFAULT: Duration = Duration::from_secs(120);
+const SHUTDOWN_TIMEOUT_MAX: Duration = Duration::from_secs(24 * 3600);
+
+impl Halt {
+    pub fn new(force: bool, timeout_s: Option<f64>) -> Result<Self> {
+        let timeout = timeout_s.map_or(Ok(SHUTDOWN_TIMEOUT_DEFAULT), Duration::try_from_secs_f64).ok();
+        match timeout.filter(|timeout| *timeout <= SHUTDOWN_TIMEOUT_MAX) {
+            _ if force => Ok(Self::Force),
+            Some(timeout) => Ok(Self::Ask(timeout)),
+            None => Err(Error::Invalid("the timeout must be from zero to a day".into())),
+        }
+    }
+}
+
+/// The locked flock, its disks and its assignments, in the order of its VMs.
+async fn read(tx: &Txn, job: &Job) -> Result<(Flock, Disks, Vec<Assignment>)> {
+    let path = job.flock.path();
+    let (flock, assigned) = tokio::join!(job.locked_flock(tx), host::assignments(tx, &path));
+    let (flock, mut assigned) = (flock?, assigned?);
+    let disks = flock.disks.clone().ok_or_else(|| Error::Conflict(format!("{} has no disks here", flock.key)))?;
+    assigned.sort_by_cached_key(|vm| disks.vms.iter().position(|spec| spec.name == vm.spec.name));
+    Ok((flock, disks, assigned))
+}
+
+async fn current(runner: &Runner) -> Result<(Flock, Disks, Vec<Assignment>)> {
+    runner.update(|tx, job| async move { read(&tx, &job).await }).await
+}
+
+/// Launches every VM in the flock's mode, moving any whose host is down to another.
+///
+/// A VM that will not start is the inner error. The others are left running, and if there are
+/// none the flock is left stopped.
+pub async fn launch(runner: &Runner) -> Result<Result<Vec<VmView>>> {
+    let hosts = &runner.flocks.hosts;
+    loop {
+        let assigned = assign(runner).await?;
+        let (_, stranded) = by_liveness(runner, &assigned);
+        if !stranded.is_empty() {
+            // With nowhere else to go, they keep their place and wait for their host.
+            let specs: Vec<_> = stranded.iter().map(|vm| vm.spec.clone()).collect();
+            hosts.choose(&specs, &Default::default()).await?;
+            withdraw(runner, &stranded).await?;
+            continue;
+        }
+        let error = match hosts.start(&assigned).await {
+            Ok(statuses) => return Ok(Ok(statuses.into_iter().map(view).collect())),
+            Err(error @ HostError::DidNotStart { .. }) => error,
+            Err(error) => return Err(error.into()),
+        };
+        let is_idle = |vm: &VmStatus| matches!(vm.state, VmState::Starting | VmState::Off);
+        if hosts.status(&assigned).await.iter().all(is_idle) {
+            halt(runner, Halt::Force).await?;
+            let mark_stopped = |tx: Txn, job: Job| async move {
+                let mut flock = job.locked_flock(&tx).await?;
+                flock.set_mode(None);
+                flock.save(&tx);
+                Ok(())
+            };
+            runner.update(mark_stopped).await?;
+        }
+        return Ok(Err(error.into()));
+    }
+}
+
+/// Undoes a [`halt`] that got any distance. A VM that was never halted stays where it is, even if
+/// its host is down: only the host's agent may be, with the guest waiting for it.
+pub async fn resume(runner: &Runner) -> Result<()> {
+    let (_, disks, assigned) = current(runner).await?;
+    if disks.mode.is_none() {
+        return Ok(());
+    }
+    if assigned.len() < disks.vms.len() {
+        return launch(runner).await?.map(drop);
+    }
+    let (reachable, _) = by_liveness(runner, &assigned);
+    runner.flocks.hosts.start(&reachable).await?;
+    Ok(())
+}
+
+/// The VMs whose hosts are up, and the rest.
+fn by_liveness(runner: &Runner, assigned: &[Assignment]) -> (Vec<Assignment>, Vec<Assignment>) {
+    let members = runner.flocks.members();
+    assigned.iter().cloned().partition(|vm| members.is_up(&vm.host))
+}
+
+/// Gives a host to each VM that has none.
+async fn assign(runner: &Runner) -> Result<Vec<Assignment>> {
+    let body = |tx: Txn, job: Job| async move {
+        let (mut flock, disks, assigned) = read(&tx, &job).await?;
+        let mode = disks.mode.ok_or_else(|| Error::Failed(format!("no VM of {} would start", flock.key)))?;
+        let is_assigned = |name| assigned.iter().any(|vm| vm.spec.name == name);
+        let homeless: Vec<_> = disks.vms.iter().filter(|spec| !is_assigned(spec.name.clone())).cloned().collect();
+        if homeless.is_empty() {
+            return Ok(assigned);
+        }
+        flock.hosts.extend(runner.flocks.hosts.choose(&homeless, &flock.hosts).await?);
+        let launch = random_id();
+        for spec in homeless {
+            let vm = Assignment {
+                flock: flock.key.path(),
+                launch: launch.clone(),
+                host: flock.hosts[&spec.name].clone(),
+                disks: disks.ids(&spec),
+                spec,
+                mode,
+                arriving: disks.arriving.clone(),
+            };
+            host::assign(&tx, &vm);
+        }
+        flock.save(&tx);
+        Ok(read(&tx, &job).await?.2)
+    };
+    runner.update(body).await
+}
+
+/// Takes VMs from their hosts, keeping every write that was acknowledged.
+async fn withdraw(runner: &Runner, vms: &[Assignment]) -> Result<()> {
+    let unassign = |tx: Txn, job: Job| async move {
+        let (_, _, assigned) = read(&tx, &job).await?;
+        let is_meant = |now: &&Assignment| vms.iter().any(|vm| vm.spec.name == now.spec.name && vm.launch == now.launch);
+        assigned.iter().filter(is_meant).for_each(|vm| host::unassign(&tx, vm));
+        Ok(())
+    };
+    runner.update(unassign).await?;
+    Ok(runner.flocks.hosts.release(vms).await?)
+}
+
+/// Stops the VMs. On success every disk is fenced and folded, so its root holds all its writes.
+pub async fn halt(runner: &Runner, how: Halt) -> Result<()> {
+    let (_, disks, assigned) = current(runner).await?;
+    if disks.mode.is_none() {
+        return Ok(());
+    }
+    if !assigned.is_empty() {
+        if let Halt::Ask(timeout) = how {
+            shut_down(runner, &assigned, timeout).await?;
+        }
+        withdraw(runner, &assigned).await?;
+    }
+    // An earlier runner may have died between withdrawing the assignments and fencing the disks.
+    let states = runner.update(|tx, job| async move { read(&tx, &job).await?.1.states(&tx).await }).await?;
+    let (site, link) = (&runner.flocks.site, &runner.flocks.link);
+    let unsettled = states.iter().filter(|(_, state)| state.journal_open || state.holder.is_some());
+    let fences: Vec<_> = unsettled.map(|(id, state)| disk::fence(site, link, id, Some(state.attachment))).collect();
+    try_join_all(fences).await?;
+    Ok(())
+}
+
+async fn shut_down(runner: &Runner, vms: &[Assignment], timeout: Duration) -> Result<()> {
+    let hosts = &runner.flocks.hosts;
+    let mut deadline = None;
+    loop {
+        // No guest is asked to go while the host of another is known to be down.
+        let error = match by_liveness(runner, vms).1.first() {
+            Some(vm) => HostError::Unreachable { host: vm.host.clone(), cause: "it is down".into() },
+            None => match hosts.shut_down(vms, timeout).await {
+                Ok(()) => return Ok(()),
+                Err(error) => error,
+            },
+        };
+        let deadline = *deadline.get_or_insert(Instant::now() + HOST_PATIENCE.min(timeout));
+        if !error.is_transient() || Instant::now() >= deadline {
+            return Err(Error::from(error).given_up());
+        }
+        tokio::time::sleep(HOST_RETRY_PAUSE).await;
+    }
+}
+
+/// The flock's disks at one instant, whether it runs or not, and the hold that keeps them until
+/// they are pinned. A cut that a host spoils is tried again for as long as `patience`.
+pub async fn cut(runner: &Runner, patience: Duration) -> Result<(Description, Option<Hold>)> {
+    let prepare = |tx: Txn, job: Job| async move {
+        let (flock, disks, assigned) = read(&tx, &job).await?;
+        if disks.mode.is_none() {
+            return Ok(Err(disks.describe(&tx).await?));
+        }
+        if assigned.len() < disks.vms.len() {
+            let key = flock.key;
+            return Err(Error::Conflict(format!("{key} is only partly launched; `launch` or `stop` it first")));
+        }
+        Ok(Ok((disks, assigned, Hold::open(&tx, &job.cut_hold(), "snapshot").await?)))
+    };
+    let (disks, assigned, hold) = match runner.update(prepare).await? {
+        Ok(running) => running,
+        Err(stopped) => return Ok((stopped, None)),
+    };
+    let deadline = Instant::now() + patience;
+    loop {
+        match cut_once(runner, &disks, &assigned, &hold).await {
+            Ok(description) => return Ok((description, Some(hold))),
+            Err(error) if error.is_transient() && Instant::now() < deadline => {
+                tokio::time::sleep(HOST_RETRY_PAUSE).await;
+            }
+            Err(error) => return Err(error.given_up()),
+        }
+    }
+}
+
+async fn cut_once(runner: &Runner, disks: &Disks, assigned: &[Assignment], hold: &Hold) -> Result<Description> {
+    let cut = runner.flocks.hosts.cut(assigned, hold).await?;
+    // Not part of the commit, where every fold would conflict: what matters is that no disk had
+    // another writer at the instant of the cut, and attachment numbers never go back.
+    let states = runner.flocks.transact(|tx| async move { disks.states(&tx).await }).await?;
+    if !states.iter().all(|(id, state)| cut.get(id).is_some_and(|disk| disk.attachment == state.attachment)) {
+        return Err(Error::Unavailable("a host restarted during the cut, so nothing was saved; try again".into()));
+    }
+    Ok(disks.describe_with(|id| Image { root: cut[id].root, profile: cut[id].profile }))
+}
+
+pub fn view(status: VmStatus) -> VmView {
+    let disk = |disk: host::DiskStatus| DiskView { name: disk.name.to_string(), size: disk.size, nbd_uri: disk.nbd_uri };
+    VmView {
+        name: status.name.to_string(),
+        host: Some(status.host.to_string()),
+        state: Some(status.state.as_str().into()),
+        console: status.console,
+        error: status.error,
+        disks: status.disks.into_iter().map(disk).collect(),
+    }
+}
