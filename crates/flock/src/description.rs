@@ -75,7 +75,8 @@ impl Description {
     pub(crate) fn inherit_profiles(&mut self, parent: &Self) {
         for vm in &mut self.vms {
             for (disk, image) in vm.spec.disks.iter().zip(&mut vm.disks) {
-                image.profile = image.profile.or_else(|| parent.image(&vm.spec.name, &disk.name)?.profile);
+                image.profile =
+                    image.profile.or_else(|| parent.image(&vm.spec.name, &disk.name)?.profile);
             }
         }
     }
@@ -83,7 +84,10 @@ impl Description {
     /// Refuses a flock that could not be stored or launched.
     pub fn check(&self) -> Result<()> {
         if self.vms.is_empty() || self.vms.len() > VMS_MAX {
-            return Err(Error::Invalid(format!("a flock has 1 to {VMS_MAX} VMs, not {}", self.vms.len())));
+            return Err(Error::Invalid(format!(
+                "a flock has 1 to {VMS_MAX} VMs, not {}",
+                self.vms.len()
+            )));
         }
         if let Some(name) = repeated(self.specs().map(|spec| &spec.name)) {
             return Err(Error::Invalid(format!("two VMs are named {name}; rename one")));
@@ -95,7 +99,8 @@ impl Description {
     }
 
     fn check_order(&self) -> Result<(), String> {
-        let mut waiting: BTreeMap<_, _> = self.specs().map(|spec| (&spec.name, &spec.after)).collect();
+        let mut waiting: BTreeMap<_, _> =
+            self.specs().map(|spec| (&spec.name, &spec.after)).collect();
         for (vm, after) in &waiting {
             if let Some(unknown) = after.iter().find(|name| !waiting.contains_key(name)) {
                 return Err(format!("VM {vm} starts after {unknown}, which is not in the flock"));
@@ -106,7 +111,10 @@ impl Description {
             waiting.retain(|_, after| after.iter().any(|name| before.contains_key(name)));
             if waiting.len() == before.len() {
                 let names: Vec<_> = waiting.keys().map(|name| name.as_str()).collect();
-                return Err(format!("`after` has a cycle, so these VMs could never start: {}", names.join(", ")));
+                return Err(format!(
+                    "`after` has a cycle, so these VMs could never start: {}",
+                    names.join(", ")
+                ));
             }
         }
         Ok(())
@@ -118,15 +126,27 @@ impl Vm {
         let spec = &self.spec;
         let require = |holds: bool, fault: &str| if holds { Ok(()) } else { Err(fault.to_owned()) };
         require((1..=1024).contains(&spec.cpus), "`cpus` must be from 1 to 1024")?;
-        require((16 << 20..=16 << 40).contains(&spec.memory_bytes), "`memory` must be from 16 MiB to 16 TiB")?;
-        require(spec.disks.len() <= DISKS_PER_VM_MAX, &format!("it has more than {DISKS_PER_VM_MAX} disks"))?;
+        require(
+            (16 << 20..=16 << 40).contains(&spec.memory_bytes),
+            "`memory` must be from 16 MiB to 16 TiB",
+        )?;
+        require(
+            spec.disks.len() <= DISKS_PER_VM_MAX,
+            &format!("it has more than {DISKS_PER_VM_MAX} disks"),
+        )?;
         if let Some(name) = repeated(spec.disks.iter().map(|disk| &disk.name)) {
             return Err(format!("two disks are named {name}; rename one"));
         }
         let sizes = self.disks.iter().map(|image| image.root.size);
-        require(spec.disks.iter().map(|disk| disk.size).eq(sizes), "its images do not match its disks' sizes")?;
+        require(
+            spec.disks.iter().map(|disk| disk.size).eq(sizes),
+            "its images do not match its disks' sizes",
+        )?;
         let is_disk = |name: &Name| spec.disks.iter().any(|disk| disk.name == *name);
-        require(spec.firmware_vars.iter().all(is_disk), "its firmware variables are not among its disks")?;
+        require(
+            spec.firmware_vars.iter().all(is_disk),
+            "its firmware variables are not among its disks",
+        )?;
         require(
             spec.kernel.is_some() || (spec.initrd.is_none() && spec.cmdline.is_none()),
             "`initrd` and `cmdline` need a `kernel`",
@@ -137,16 +157,23 @@ impl Vm {
         )?;
         require(spec.nics.len() <= 16, "it has more than 16 network cards")?;
         for Nic { mac, bridge } in &spec.nics {
-            let is_octet = |octet: &str| octet.len() == 2 && octet.bytes().all(|byte| byte.is_ascii_hexdigit());
+            let is_octet = |octet: &str| {
+                octet.len() == 2 && octet.bytes().all(|byte| byte.is_ascii_hexdigit())
+            };
             let is_mac = mac.len() == 17 && mac.split(':').all(is_octet);
             require(is_mac, &format!("{mac:?} is not a MAC address such as 52:54:00:12:34:56"))?;
-            let is_plain = bridge.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
-            let fault = format!("{bridge:?} is not a bridge's name; use 1 to 15 letters, digits, '.', '_' or '-'");
+            let is_plain =
+                bridge.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
+            let fault = format!(
+                "{bridge:?} is not a bridge's name; use 1 to 15 letters, digits, '.', '_' or '-'"
+            );
             require(is_plain && (1..=15).contains(&bridge.len()), &fault)?;
         }
         require(spec.files.len() <= 16, "it has more than 16 files")?;
         for name in spec.files.keys() {
-            let is_plain = name.len() <= 255 && !name.contains(['/', '\0']) && !matches!(&**name, "" | "." | "..");
+            let is_plain = name.len() <= 255
+                && !name.contains(['/', '\0'])
+                && !matches!(&**name, "" | "." | "..");
             require(is_plain, &format!("{name:?} is not a plain file name"))?;
         }
         Ok(())

@@ -66,7 +66,9 @@ impl From<format::BadName> for Error {
 impl From<CatalogError> for Error {
     fn from(error: CatalogError) -> Self {
         match error {
-            CatalogError::Unavailable | CatalogError::Unknown => Self::Unavailable(error.to_string()),
+            CatalogError::Unavailable | CatalogError::Unknown => {
+                Self::Unavailable(error.to_string())
+            }
             CatalogError::TooLarge { .. } => Self::Invalid(error.to_string()),
             // Another node, or this one after an upgrade, can read it.
             CatalogError::Malformed { .. } => Self::Unavailable(error.to_string()),
@@ -112,7 +114,7 @@ impl From<LinkError> for Error {
         match error {
             LinkError::NotPaired(_) => Self::NotFound(text),
             LinkError::Unavailable(_) => Self::Unavailable(text),
-            LinkError::Full => Self::Full(text),
+            LinkError::Full(_) => Self::Full(text),
             LinkError::Malformed(_) => Self::Failed(text),
         }
     }
@@ -122,7 +124,9 @@ impl From<ReadError> for Error {
     fn from(error: ReadError) -> Self {
         match error {
             ReadError::Malformed(_) => Self::Failed(error.to_string()),
-            ReadError::Missing(_) | ReadError::Unavailable(_) => Self::Unavailable(error.to_string()),
+            ReadError::Missing(_) | ReadError::Unavailable(_) => {
+                Self::Unavailable(error.to_string())
+            }
         }
     }
 }

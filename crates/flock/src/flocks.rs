@@ -64,9 +64,16 @@ pub(crate) struct Once {
 }
 
 impl Once {
-    pub fn new(command: &str, flock: &Key, request: &impl Serialize, id: Option<&String>) -> Result<Self> {
+    pub fn new(
+        command: &str,
+        flock: &Key,
+        request: &impl Serialize,
+        id: Option<&String>,
+    ) -> Result<Self> {
         if id.is_some_and(|id| id.is_empty() || id.len() > REQUEST_ID_BYTES_MAX) {
-            return Err(Error::Invalid(format!("a request id has 1 to {REQUEST_ID_BYTES_MAX} bytes")));
+            return Err(Error::Invalid(format!(
+                "a request id has 1 to {REQUEST_ID_BYTES_MAX} bytes"
+            )));
         }
         let request = serde_json::json!([command, flock.name, request]);
         Ok(Self { key: id.map(|id| format!("{}/{id}", flock.project)), request })
@@ -76,8 +83,13 @@ impl Once {
     pub async fn earlier<T: DeserializeOwned>(&self, tx: &Txn) -> Result<Option<T>> {
         let Some(key) = &self.key else { return Ok(None) };
         let Some(receipt) = tx.get::<Receipt>(key).await? else { return Ok(None) };
-        let reused = || Error::Invalid("this request id was used for a different request; choose a new one".into());
-        let reply = (receipt.request == self.request).then_some(receipt.reply).ok_or_else(reused)?;
+        let reused = || {
+            Error::Invalid(
+                "this request id was used for a different request; choose a new one".into(),
+            )
+        };
+        let reply =
+            (receipt.request == self.request).then_some(receipt.reply).ok_or_else(reused)?;
         serde_json::from_value(reply).map(Some).map_err(|_| reused())
     }
 }
@@ -119,8 +131,11 @@ impl Flocks {
             }
             let reply = body(tx.clone()).await?;
             if let Some(key) = &once.key {
-                let receipt =
-                    Receipt { request: once.request.clone(), reply: serde_json::json!(reply), at: Timestamp::now() };
+                let receipt = Receipt {
+                    request: once.request.clone(),
+                    reply: serde_json::json!(reply),
+                    at: Timestamp::now(),
+                };
                 tx.put(key, &receipt);
             }
             Ok(reply)
@@ -132,13 +147,17 @@ impl Flocks {
     pub(crate) fn enqueue<T: Kind>(&self, tx: &Txn, job: &Job<T>, lane: Option<Lane>) -> String {
         let runner = heir(&self.members(), &job.id).map_or(&self.me, |node| &node.name).clone();
         job.save(tx);
-        tx.put(&job.id, &Run { runner, fence: 0, queue: lane.map(|lane| (lane, Timestamp::now())) });
+        tx.put(
+            &job.id,
+            &Run { runner, fence: 0, queue: lane.map(|lane| (lane, Timestamp::now())) },
+        );
         job.id.clone()
     }
 
     /// Waits for a job to end well.
     pub(crate) async fn completed(&self, id: &str) -> Result<Job> {
-        let ended = self.catalog().wait::<Job>(id, |job| job.is_none_or(|job| job.outcome.is_some()));
+        let ended =
+            self.catalog().wait::<Job>(id, |job| job.is_none_or(|job| job.outcome.is_some()));
         let job = tokio::select! {
             job = ended => job?.ok_or_else(|| no_such_job(id))?,
             error = self.stuck(id) => return Err(error),

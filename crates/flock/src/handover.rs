@@ -94,7 +94,9 @@ impl Departure {
     pub fn ask(&self, standing: Option<&Standing>) -> Ask {
         match self {
             Self::Holding => Ask::Offer,
-            Self::Given(term) if standing.is_some_and(|standing| standing.term == *term) => Ask::Take(term.clone()),
+            Self::Given(term) if standing.is_some_and(|standing| standing.term == *term) => {
+                Ask::Take(term.clone())
+            }
             Self::Given(_) | Self::Kept => Ask::Withdraw,
             Self::Taken => Ask::Watch,
         }

@@ -23,8 +23,11 @@ const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
 /// Keeps one task going for each job that is this node's, or whose runner is down and falls to it.
 pub async fn supervise(flocks: Flocks) {
     let catalog = flocks.catalog();
-    let (mut runs, limits, mut members) =
-        tokio::join!(catalog.mirror::<Run>(""), catalog.mirror::<Limits>(""), catalog.members_loaded());
+    let (mut runs, limits, mut members) = tokio::join!(
+        catalog.mirror::<Run>(""),
+        catalog.mirror::<Limits>(""),
+        catalog.members_loaded()
+    );
     let mut tasks: BTreeMap<String, (u64, AbortOnDropHandle<()>)> = BTreeMap::new();
     loop {
         let (now, up) = (runs.borrow_and_update().clone(), members.borrow_and_update().clone());
@@ -33,8 +36,12 @@ pub async fn supervise(flocks: Flocks) {
         *flocks.hostless.lock() = hostless.then(|| since.unwrap_or_else(Instant::now));
 
         let falls_to_me = |id: &str| heir(&up, id).is_some_and(|node| node.name == flocks.me);
-        let mine = |id: &str, run: &Run| run.runner == flocks.me || (!up.is_up(&run.runner) && falls_to_me(id));
-        tasks.retain(|id, (fence, _)| now.get(id).is_some_and(|run| run.fence == *fence && mine(id, run)));
+        let mine = |id: &str, run: &Run| {
+            run.runner == flocks.me || (!up.is_up(&run.runner) && falls_to_me(id))
+        };
+        tasks.retain(|id, (fence, _)| {
+            now.get(id).is_some_and(|run| run.fence == *fence && mine(id, run))
+        });
         for (id, run) in now.iter().filter(|(id, run)| mine(id, run)) {
             tasks.entry(id.clone()).or_insert_with(|| {
                 let runner = Runner {
@@ -151,7 +158,10 @@ impl Runner {
     }
 
     /// Repeats `work` until it succeeds or fails for good. Meanwhile the job shows as stalled.
-    pub async fn persist<T, F: Future<Output = Result<T>>>(&self, work: impl Fn() -> F) -> Result<T> {
+    pub async fn persist<T, F: Future<Output = Result<T>>>(
+        &self,
+        work: impl Fn() -> F,
+    ) -> Result<T> {
         let mut pause = RETRY_PAUSE_MIN;
         let mut cause = None;
         loop {
@@ -162,7 +172,10 @@ impl Runner {
                 }
                 done => {
                     if cause.is_some() {
-                        self.note(|progress| drop(progress.stalled.take_if(|now| Some(&*now) == cause.as_ref()))).await;
+                        self.note(|progress| {
+                            drop(progress.stalled.take_if(|now| Some(&*now) == cause.as_ref()))
+                        })
+                        .await;
                     }
                     return done;
                 }
@@ -190,7 +203,9 @@ impl Runner {
     async fn check_fence(&self, tx: &Txn) -> Result<()> {
         match tx.get::<Run>(&self.id).await? {
             Some(run) if run.fence == self.fence => Ok(()),
-            _ => Err(Error::Unavailable(format!("job {} has ended or has another runner", self.id))),
+            _ => {
+                Err(Error::Unavailable(format!("job {} has ended or has another runner", self.id)))
+            }
         }
     }
 
@@ -209,7 +224,8 @@ impl Runner {
         change(&mut progress);
         self.time_stall(&progress);
         let new = &progress;
-        let store = |tx: Txn| async move { self.check_fence(&tx).await.map(|()| tx.put(&self.id, new)) };
+        let store =
+            |tx: Txn| async move { self.check_fence(&tx).await.map(|()| tx.put(&self.id, new)) };
         if progress == stored || self.flocks.transact(store).await.is_ok() {
             *noted = Some(progress);
         }
@@ -277,11 +293,17 @@ impl Runner {
 
     /// Waits until all of the flock's present state is at this site.
     pub async fn arrived(&self) -> Result<Flock> {
-        self.when(|_, flock| flock.arriving().map(|transfer| format!("the rest of job {}", transfer.id))).await
+        self.when(|_, flock| {
+            flock.arriving().map(|transfer| format!("the rest of job {}", transfer.id))
+        })
+        .await
     }
 
     /// Waits until `attempt`, which may change both records, names nothing more to wait for.
-    async fn when(&self, attempt: impl Fn(&mut Job, &mut Flock) -> Option<String>) -> Result<Flock> {
+    async fn when(
+        &self,
+        attempt: impl Fn(&mut Job, &mut Flock) -> Option<String>,
+    ) -> Result<Flock> {
         let attempt = &attempt;
         let body = |tx: Txn, mut job: Job| async move {
             if job.locked {
@@ -310,7 +332,9 @@ impl Runner {
 fn is_due(runs: &BTreeMap<String, Run>, id: &str, limits: Limits) -> bool {
     let Some((lane, since)) = runs.get(id).and_then(|run| run.queue) else { return true };
     let is_ahead = |(other, run): &(&String, &Run)| {
-        run.queue.is_some_and(|(its_lane, its_since)| its_lane == lane && (its_since, other.as_str()) < (since, id))
+        run.queue.is_some_and(|(its_lane, its_since)| {
+            its_lane == lane && (its_since, other.as_str()) < (since, id)
+        })
     };
     let limit = match lane {
         Lane::Moves => limits.moves,

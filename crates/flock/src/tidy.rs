@@ -31,7 +31,9 @@ impl Flocks {
         let catalog = self.catalog();
         let is_old = |time: Timestamp| now.duration_since(time) > KEEP;
         // Receipts go first, so that none names a job or an import that is gone.
-        for (key, _) in catalog.list::<Receipt>("").await?.iter().filter(|(_, receipt)| is_old(receipt.at)) {
+        for (key, _) in
+            catalog.list::<Receipt>("").await?.iter().filter(|(_, receipt)| is_old(receipt.at))
+        {
             catalog.delete::<Receipt>(key).await?;
         }
         let is_idle = |lease: &Lease| match lease.purpose {
@@ -47,7 +49,9 @@ impl Flocks {
         }
         let (jobs, runs) = catalog.snapshot2::<Job, Run>().await?;
         let running: BTreeSet<_> = runs.into_iter().map(|(id, _)| id).collect();
-        for (id, job) in jobs.iter().filter(|(id, job)| job.ended.is_some_and(is_old) && !running.contains(id)) {
+        for (id, job) in
+            jobs.iter().filter(|(id, job)| job.ended.is_some_and(is_old) && !running.contains(id))
+        {
             // Until the source has parted, it may still need to hear who has the flock.
             if !matches!(&job.task, Task::Receive(incoming) if !incoming.parted) {
                 self.link.forget(id).await;
@@ -60,7 +64,10 @@ impl Flocks {
 
 async fn delete_job(tx: &Txn, job: &Job) -> Result<()> {
     if let Task::Receive(incoming) = &job.task
-        && tx.get::<Horizon>(&incoming.from).await?.is_none_or(|horizon| horizon.created < job.created)
+        && tx
+            .get::<Horizon>(&incoming.from)
+            .await?
+            .is_none_or(|horizon| horizon.created < job.created)
     {
         tx.put(&incoming.from, &Horizon { created: job.created });
     }

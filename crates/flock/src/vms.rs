@@ -23,7 +23,8 @@ const SHUTDOWN_TIMEOUT_MAX: Duration = Duration::from_secs(24 * 3600);
 
 impl Halt {
     pub fn new(force: bool, timeout_s: Option<f64>) -> Result<Self> {
-        let timeout = timeout_s.map_or(Ok(SHUTDOWN_TIMEOUT_DEFAULT), Duration::try_from_secs_f64).ok();
+        let timeout =
+            timeout_s.map_or(Ok(SHUTDOWN_TIMEOUT_DEFAULT), Duration::try_from_secs_f64).ok();
         match timeout.filter(|timeout| *timeout <= SHUTDOWN_TIMEOUT_MAX) {
             _ if force => Ok(Self::Force),
             Some(timeout) => Ok(Self::Ask(timeout)),
@@ -37,7 +38,10 @@ async fn read(tx: &Txn, job: &Job) -> Result<(Flock, Disks, Vec<Assignment>)> {
     let path = job.flock.path();
     let (flock, assigned) = tokio::join!(job.locked_flock(tx), host::assignments(tx, &path));
     let (flock, mut assigned) = (flock?, assigned?);
-    let disks = flock.disks.clone().ok_or_else(|| Error::Conflict(format!("{} has no disks here", flock.key)))?;
+    let disks = flock
+        .disks
+        .clone()
+        .ok_or_else(|| Error::Conflict(format!("{} has no disks here", flock.key)))?;
     assigned.sort_by_cached_key(|vm| disks.vms.iter().position(|spec| spec.name == vm.spec.name));
     Ok((flock, disks, assigned))
 }
@@ -107,9 +111,12 @@ fn by_liveness(runner: &Runner, assigned: &[Assignment]) -> (Vec<Assignment>, Ve
 async fn assign(runner: &Runner) -> Result<Vec<Assignment>> {
     let body = |tx: Txn, job: Job| async move {
         let (mut flock, disks, assigned) = read(&tx, &job).await?;
-        let mode = disks.mode.ok_or_else(|| Error::Failed(format!("no VM of {} would start", flock.key)))?;
+        let mode = disks
+            .mode
+            .ok_or_else(|| Error::Failed(format!("no VM of {} would start", flock.key)))?;
         let is_assigned = |name| assigned.iter().any(|vm| vm.spec.name == name);
-        let homeless: Vec<_> = disks.vms.iter().filter(|spec| !is_assigned(spec.name.clone())).cloned().collect();
+        let homeless: Vec<_> =
+            disks.vms.iter().filter(|spec| !is_assigned(spec.name.clone())).cloned().collect();
         if homeless.is_empty() {
             return Ok(assigned);
         }
@@ -137,7 +144,9 @@ async fn assign(runner: &Runner) -> Result<Vec<Assignment>> {
 async fn withdraw(runner: &Runner, vms: &[Assignment]) -> Result<()> {
     let unassign = |tx: Txn, job: Job| async move {
         let (_, _, assigned) = read(&tx, &job).await?;
-        let is_meant = |now: &&Assignment| vms.iter().any(|vm| vm.spec.name == now.spec.name && vm.launch == now.launch);
+        let is_meant = |now: &&Assignment| {
+            vms.iter().any(|vm| vm.spec.name == now.spec.name && vm.launch == now.launch)
+        };
         assigned.iter().filter(is_meant).for_each(|vm| host::unassign(&tx, vm));
         Ok(())
     };
@@ -158,10 +167,12 @@ pub async fn halt(runner: &Runner, how: Halt) -> Result<()> {
         withdraw(runner, &assigned).await?;
     }
     // An earlier runner may have died between withdrawing the assignments and fencing the disks.
-    let states = runner.update(|tx, job| async move { read(&tx, &job).await?.1.states(&tx).await }).await?;
+    let states =
+        runner.update(|tx, job| async move { read(&tx, &job).await?.1.states(&tx).await }).await?;
     let (site, link) = (&runner.flocks.site, &runner.flocks.link);
     let unsettled = states.iter().filter(|(_, state)| state.journal_open || state.holder.is_some());
-    let fences: Vec<_> = unsettled.map(|(id, state)| disk::fence(site, link, id, Some(state.attachment))).collect();
+    let fences: Vec<_> =
+        unsettled.map(|(id, state)| disk::fence(site, link, id, Some(state.attachment))).collect();
     try_join_all(fences).await?;
     Ok(())
 }
@@ -172,7 +183,9 @@ async fn shut_down(runner: &Runner, vms: &[Assignment], timeout: Duration) -> Re
     loop {
         // No guest is asked to go while the host of another is known to be down.
         let error = match by_liveness(runner, vms).1.first() {
-            Some(vm) => HostError::Unreachable { host: vm.host.clone(), cause: "it is down".into() },
+            Some(vm) => {
+                HostError::Unreachable { host: vm.host.clone(), cause: "it is down".into() }
+            }
             None => match hosts.shut_down(vms, timeout).await {
                 Ok(()) => return Ok(()),
                 Err(error) => error,
@@ -196,7 +209,9 @@ pub async fn cut(runner: &Runner, patience: Duration) -> Result<(Description, Op
         }
         if assigned.len() < disks.vms.len() {
             let key = flock.key;
-            return Err(Error::Conflict(format!("{key} is only partly launched; `launch` or `stop` it first")));
+            return Err(Error::Conflict(format!(
+                "{key} is only partly launched; `launch` or `stop` it first"
+            )));
         }
         Ok(Ok((disks, assigned, Hold::open(&tx, &job.cut_hold(), "snapshot").await?)))
     };
@@ -216,19 +231,33 @@ pub async fn cut(runner: &Runner, patience: Duration) -> Result<(Description, Op
     }
 }
 
-async fn cut_once(runner: &Runner, disks: &Disks, assigned: &[Assignment], hold: &Hold) -> Result<Description> {
+async fn cut_once(
+    runner: &Runner,
+    disks: &Disks,
+    assigned: &[Assignment],
+    hold: &Hold,
+) -> Result<Description> {
     let cut = runner.flocks.hosts.cut(assigned, hold).await?;
     // Not part of the commit, where every fold would conflict: what matters is that no disk had
     // another writer at the instant of the cut, and attachment numbers never go back.
     let states = runner.flocks.transact(|tx| async move { disks.states(&tx).await }).await?;
-    if !states.iter().all(|(id, state)| cut.get(id).is_some_and(|disk| disk.attachment == state.attachment)) {
-        return Err(Error::Unavailable("a host restarted during the cut, so nothing was saved; try again".into()));
+    if !states
+        .iter()
+        .all(|(id, state)| cut.get(id).is_some_and(|disk| disk.attachment == state.attachment))
+    {
+        return Err(Error::Unavailable(
+            "a host restarted during the cut, so nothing was saved; try again".into(),
+        ));
     }
     Ok(disks.describe_with(|id| Image { root: cut[id].root, profile: cut[id].profile }))
 }
 
 pub fn view(status: VmStatus) -> VmView {
-    let disk = |disk: host::DiskStatus| DiskView { name: disk.name.to_string(), size: disk.size, nbd_uri: disk.nbd_uri };
+    let disk = |disk: host::DiskStatus| DiskView {
+        name: disk.name.to_string(),
+        size: disk.size,
+        nbd_uri: disk.nbd_uri,
+    };
     VmView {
         name: status.name.to_string(),
         host: Some(status.host.to_string()),

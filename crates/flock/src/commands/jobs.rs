@@ -8,7 +8,10 @@ use format::Name;
 use site::Hold;
 
 use crate::handover::{Arrival, Departure};
-use crate::records::{Incoming, Job, LIMITS_KEY, Outcome, Outgoing, Placed, Progress, Reached, Step, Task, no_such_job};
+use crate::records::{
+    Incoming, Job, LIMITS_KEY, Outcome, Outgoing, Placed, Progress, Reached, Step, Task,
+    no_such_job,
+};
 use crate::transfer::{self, incoming};
 use crate::{Description, Error, Flocks, JobList, JobState, JobView, Limits, Result, Until, When};
 
@@ -20,17 +23,23 @@ impl Flocks {
     pub async fn jobs(&self, project: Option<&Name>) -> Result<JobList> {
         let (jobs, progress) = self.catalog().snapshot2::<Job, Progress>().await?;
         let mut progress: HashMap<_, _> = progress.into_iter().collect();
-        let is_routine = |job: &Job| matches!(job.task, Task::Snapshot { .. } | Task::Launch { .. } | Task::Stop(_));
-        let is_listed = |job: &Job| belongs(job, project) && (job.outcome.is_none() || !is_routine(job));
+        let is_routine = |job: &Job| {
+            matches!(job.task, Task::Snapshot { .. } | Task::Launch { .. } | Task::Stop(_))
+        };
+        let is_listed =
+            |job: &Job| belongs(job, project) && (job.outcome.is_none() || !is_routine(job));
         let listed = jobs.into_iter().filter(|(_, job)| is_listed(job));
-        let mut jobs: Vec<_> = listed.map(|(id, job)| self.view(&job, progress.remove(&id).unwrap_or_default())).collect();
+        let mut jobs: Vec<_> = listed
+            .map(|(id, job)| self.view(&job, progress.remove(&id).unwrap_or_default()))
+            .collect();
         jobs.sort_by_key(|job| job.created);
         Ok(JobList { jobs })
     }
 
     pub async fn job(&self, project: Option<&Name>, id: &str) -> Result<JobView> {
         self.transact(|tx| async move {
-            let (job, progress, placed) = tokio::join!(load(&tx, project, id), tx.get(id), tx.get::<Placed>(id));
+            let (job, progress, placed) =
+                tokio::join!(load(&tx, project, id), tx.get(id), tx.get::<Placed>(id));
             let view = self.view(&job?, progress?.unwrap_or_default());
             Ok(JobView { vms: placed?.map(|placed| placed.0).unwrap_or_default(), ..view })
         })
@@ -38,15 +47,26 @@ impl Flocks {
     }
 
     /// Returns the job as soon as it reaches `until`, or as it is after `timeout`.
-    pub async fn job_wait(&self, project: Option<&Name>, id: &str, until: Until, timeout: Duration) -> Result<JobView> {
+    pub async fn job_wait(
+        &self,
+        project: Option<&Name>,
+        id: &str,
+        until: Until,
+        timeout: Duration,
+    ) -> Result<JobView> {
         let has_reached = |job: &Job| match until {
             Until::Offered => summarise(&job.task).offered,
             Until::Launched => summarise(&job.task).launched,
             Until::Ended => false,
         };
-        let is_over =
-            |job: Option<&Job>| job.is_none_or(|job| !belongs(job, project) || job.outcome.is_some() || has_reached(job));
-        if let Ok(waited) = tokio::time::timeout(timeout, self.catalog().wait::<Job>(id, is_over)).await {
+        let is_over = |job: Option<&Job>| {
+            job.is_none_or(|job| {
+                !belongs(job, project) || job.outcome.is_some() || has_reached(job)
+            })
+        };
+        if let Ok(waited) =
+            tokio::time::timeout(timeout, self.catalog().wait::<Job>(id, is_over)).await
+        {
             waited?;
         }
         self.job(project, id).await
@@ -60,9 +80,15 @@ impl Flocks {
                 (Some(Outcome::Cancelled), _) => return Ok(None),
                 (Some(_), _) => "it has already ended",
                 (None, Task::Send(_)) => return Ok(job.narrow::<Outgoing>()),
-                (None, Task::Receive(_)) if incoming::abandon(&tx, id, Outcome::Cancelled).await? => return Ok(None),
+                (None, Task::Receive(_))
+                    if incoming::abandon(&tx, id, Outcome::Cancelled).await? =>
+                {
+                    return Ok(None);
+                }
                 (None, Task::Receive(_)) => incoming::IN_USE,
-                (None, Task::Fence | Task::Announce(_)) => "it keeps the flock from having two writers",
+                (None, Task::Fence | Task::Announce(_)) => {
+                    "it keeps the flock from having two writers"
+                }
                 (None, _) if job.locked => "it is under way; wait for it, or use `stop --force`",
                 (None, _) => {
                     job.finish(&tx, None, Outcome::Cancelled);
@@ -82,11 +108,16 @@ impl Flocks {
     }
 
     /// What an incoming job is bringing and the hold that it arrives under.
-    pub async fn job_images(&self, project: Option<&Name>, id: &str) -> Result<(Description, Hold)> {
+    pub async fn job_images(
+        &self,
+        project: Option<&Name>,
+        id: &str,
+    ) -> Result<(Description, Hold)> {
         self.transact(|tx| async move {
             let job = load(&tx, project, id).await?;
             let transfer = job.narrow::<Incoming>().and_then(|job| job.task.transfer);
-            let transfer = transfer.ok_or_else(|| Error::Conflict(format!("job {id} is bringing nothing here")))?;
+            let transfer = transfer
+                .ok_or_else(|| Error::Conflict(format!("job {id} is bringing nothing here")))?;
             Ok((job.cargo(&tx).await?.description, transfer.hold))
         })
         .await
@@ -108,10 +139,16 @@ impl Flocks {
         let (state, step, error) = match (&job.outcome, progress.stalled, progress.waiting) {
             (Some(Outcome::Done), ..) => (JobState::Done, "done".into(), None),
             (Some(Outcome::Cancelled), ..) => (JobState::Cancelled, "cancelled".into(), None),
-            (Some(Outcome::Failed(error)), ..) => (JobState::Failed, "failed".into(), Some(error.to_string())),
+            (Some(Outcome::Failed(error)), ..) => {
+                (JobState::Failed, "failed".into(), Some(error.to_string()))
+            }
             (None, Some(cause), _) => (JobState::Stalled, step.into(), Some(cause)),
-            (None, None, Some(obstacle)) => (JobState::Queued, format!("waiting for {obstacle}"), None),
-            (None, None, None) => (if has_begun { JobState::Running } else { JobState::Queued }, step.into(), None),
+            (None, None, Some(obstacle)) => {
+                (JobState::Queued, format!("waiting for {obstacle}"), None)
+            }
+            (None, None, None) => {
+                (if has_begun { JobState::Running } else { JobState::Queued }, step.into(), None)
+            }
         };
         let (from, to) = match &job.task {
             Task::Send(outgoing) => (&self.name, Some(&outgoing.to)),
@@ -136,7 +173,11 @@ impl Flocks {
             depends_on_source: launched && !whole && state != JobState::Cancelled,
             logical_bytes: job.logical_bytes,
             link_bytes: Some(progress.stats.link_bytes),
-            bytes_remaining: Some(if whole { 0 } else { progress.bytes_remaining.unwrap_or(job.logical_bytes) }),
+            bytes_remaining: Some(if whole {
+                0
+            } else {
+                progress.bytes_remaining.unwrap_or(job.logical_bytes)
+            }),
             chunks_sent: Some(progress.stats.chunks_sent),
             chunks_sent_again: Some(progress.stats.chunks_sent_again),
             downtime_s: job.downtime_s,
@@ -161,12 +202,15 @@ fn summarise(task: &Task) -> Summary {
         Task::Snapshot { .. } => local("snapshot", "cutting the disks"),
         Task::Launch { .. } => local("launch", "starting the VMs"),
         Task::Stop(_) => local("stop", "stopping the VMs"),
-        Task::Fence => local("fence", "saving the writes made since the flock was promoted elsewhere"),
+        Task::Fence => {
+            local("fence", "saving the writes made since the flock was promoted elsewhere")
+        }
         Task::Announce(_) => local("promote", "fencing the flock's earlier home"),
         Task::Send(outgoing) => {
             let moving = outgoing.moving.as_ref();
             let launched = moving.is_some_and(|moving| moving.launched);
-            let step = match (outgoing.step, moving.map(|moving| (&moving.departure, moving.when))) {
+            let step = match (outgoing.step, moving.map(|moving| (&moving.departure, moving.when)))
+            {
                 (Step::Begin, _) => "preparing",
                 (Step::Sending, Some((_, When::Ready))) => "sending the boot set",
                 (Step::Stopping, _) => "stopping the VMs",
@@ -191,7 +235,13 @@ fn summarise(task: &Task) -> Summary {
                 (false, Some(_)) => "copying",
             };
             let kind = if incoming.arrival.is_some() { "move" } else { "copy" };
-            Summary { kind, step, offered: true, launched, whole: taken && incoming.reached == Reached::Committed }
+            Summary {
+                kind,
+                step,
+                offered: true,
+                launched,
+                whole: taken && incoming.reached == Reached::Committed,
+            }
         }
     }
 }

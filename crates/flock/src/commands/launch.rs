@@ -16,7 +16,12 @@ impl Flocks {
     /// Serves the flock's disks and starts its VMs, whether or not all its data has arrived.
     ///
     /// On a flock that is launched already, it starts the VMs that are off or whose host is down.
-    pub async fn launch(&self, project: &Name, flock: &Name, request: LaunchRequest) -> Result<Launched> {
+    pub async fn launch(
+        &self,
+        project: &Name,
+        flock: &Name,
+        request: LaunchRequest,
+    ) -> Result<Launched> {
         let key = &Key::new(project, flock);
         let once = &Once::new("launch", key, &request, request.request_id.as_ref())?;
         let clone = &optional_name(request.clone_as.as_ref())?.map(|name| key.sibling(&name));
@@ -69,21 +74,34 @@ async fn require_present(tx: &Txn, flock: Flock, snapshot: Option<&Name>) -> Res
     Ok(flock)
 }
 
-async fn make_clone(tx: &Txn, site: &Name, original: &Flock, snapshot: Option<&Name>, key: &Key) -> Result<Flock> {
+async fn make_clone(
+    tx: &Txn,
+    site: &Name,
+    original: &Flock,
+    snapshot: Option<&Name>,
+    key: &Key,
+) -> Result<Flock> {
     if Flock::find(tx, key).await?.is_some() {
-        return Err(Error::Conflict(format!("this site already has a flock named {key}; choose another name")));
+        return Err(Error::Conflict(format!(
+            "this site already has a flock named {key}; choose another name"
+        )));
     }
     let (description, entry) = original.state(tx, snapshot).await?;
     if entry.is_none() && original.mode().is_some() {
-        return Err(Error::Unavailable(format!("{} was launched just now; try again", original.key)));
+        return Err(Error::Unavailable(format!(
+            "{} was launched just now; try again",
+            original.key
+        )));
     }
-    let arriving = entry.as_ref().map_or(original.arriving(), |entry| entry.arriving.as_ref()).cloned();
+    let arriving =
+        entry.as_ref().map_or(original.arriving(), |entry| entry.arriving.as_ref()).cloned();
     incoming::depend(tx, arriving.as_ref(), key).await?;
 
     let mut clone = Flock::new(key.clone(), random_id(), Standing::founded(site));
     clone.isolated = true;
     let origin = entry.as_ref().or(original.snapshots.last());
-    clone.origin = origin.map(|entry| SnapshotRef { flock: original.key.name.clone(), id: entry.label.id.clone() });
+    clone.origin = origin
+        .map(|entry| SnapshotRef { flock: original.key.name.clone(), id: entry.label.id.clone() });
     clone.set_disks(tx, &description, arriving).await?;
     if let (Some(own), Some(parents)) = (&clone.disks, &original.disks) {
         let feeds = description.images().map(|(vm, disk, _)| {
@@ -100,7 +118,10 @@ pub fn choose_mode(flock: &mut Flock, disks_only: bool, network: bool) -> Result
     flock.isolated &= !network;
     let mode = if disks_only { Mode::DisksOnly } else { Mode::Qemu { network: !flock.isolated } };
     if flock.mode().is_some_and(|now| now != mode) {
-        return Err(Error::Conflict(format!("{} is already launched with other options; `stop` it first", flock.key)));
+        return Err(Error::Conflict(format!(
+            "{} is already launched with other options; `stop` it first",
+            flock.key
+        )));
     }
     flock.set_mode(Some(mode));
     Ok(())

@@ -82,7 +82,13 @@ impl Lease {
         format!("lease/{}", self.id)
     }
 
-    fn open(tx: &Txn, id: String, flock: &Key, purpose: Purpose, pinned: Option<&Description>) -> Self {
+    fn open(
+        tx: &Txn,
+        id: String,
+        flock: &Key,
+        purpose: Purpose,
+        pinned: Option<&Description>,
+    ) -> Self {
         let lease = Self { id, flock: flock.clone(), touched: Timestamp::now(), purpose };
         tx.put(&lease.id, &lease);
         if let Some(description) = pinned {
@@ -103,13 +109,21 @@ impl Lease {
 }
 
 fn ended(id: &str) -> Error {
-    Error::NotFound(format!("import or export {id:?} has ended or was idle for an hour; start it again"))
+    Error::NotFound(format!(
+        "import or export {id:?} has ended or was idle for an hour; start it again"
+    ))
 }
 
 impl Flocks {
     /// Opens a hold for an import's chunks. Nothing shows in the flock until the commit.
-    pub async fn import_begin(&self, project: &Name, flock: &Name, request: ImportRequest) -> Result<Begun> {
-        let (key, snapshot) = (&Key::new(project, flock), &optional_name(request.snapshot.as_ref())?);
+    pub async fn import_begin(
+        &self,
+        project: &Name,
+        flock: &Name,
+        request: ImportRequest,
+    ) -> Result<Begun> {
+        let (key, snapshot) =
+            (&Key::new(project, flock), &optional_name(request.snapshot.as_ref())?);
         let once = &Once::new("import", key, &request, request.request_id.as_ref())?;
         let update = request.update;
         let begin = |tx: Txn| async move {
@@ -121,7 +135,12 @@ impl Flocks {
             let id = random_id();
             let hold = Hold::open(&tx, &format!("import/{id}"), "import").await?;
             let pinned = parent.as_ref().map(|(_, description)| description.clone());
-            let purpose = Purpose::Import { hold, snapshot: snapshot.clone(), parent, receipt: once.key.clone() };
+            let purpose = Purpose::Import {
+                hold,
+                snapshot: snapshot.clone(),
+                parent,
+                receipt: once.key.clone(),
+            };
             Ok(Lease::open(&tx, id, key, purpose, pinned.as_ref()).id)
         };
         let id = self.once(once, begin).await?;
@@ -140,7 +159,12 @@ impl Flocks {
     ///
     /// Every root must be durable under the import's hold, or come from its parent. A disk with no
     /// boot profile inherits its parent's, or else borrows from disks with the same content.
-    pub async fn import_commit(&self, project: &Name, id: &str, mut description: Description) -> Result<Committed> {
+    pub async fn import_commit(
+        &self,
+        project: &Name,
+        id: &str,
+        mut description: Description,
+    ) -> Result<Committed> {
         description.check()?;
         let import = match self.begun(project, id).await? {
             Begun::Open(import) => import,
@@ -157,9 +181,13 @@ impl Flocks {
                 Purpose::Export { .. } => return Err(ended(id)),
             };
             hold.require(&tx).await?;
-            let mut flock = self.import_target(&tx, &lease.flock, parent.is_some(), snapshot).await?;
+            let mut flock =
+                self.import_target(&tx, &lease.flock, parent.is_some(), snapshot).await?;
             if parent.as_ref().is_some_and(|(lineage, _)| *lineage != flock.lineage) {
-                return Err(Error::Conflict(format!("{} was replaced during the import; import again", lease.flock)));
+                return Err(Error::Conflict(format!(
+                    "{} was replaced during the import; import again",
+                    lease.flock
+                )));
             }
             flock.save_later_writes(&tx, "before-import").await?;
             let label = flock.label(snapshot, "import");
@@ -169,8 +197,15 @@ impl Flocks {
             flock.save(&tx);
             hold.close(&tx);
             tx.delete::<Pin>(&lease.pin_key());
-            let committed = Committed { flock: lease.flock.to_string(), snapshot: label.name.to_string() };
-            Lease::open(&tx, lease.id.clone(), &lease.flock, Purpose::Imported(committed.clone()), None);
+            let committed =
+                Committed { flock: lease.flock.to_string(), snapshot: label.name.to_string() };
+            Lease::open(
+                &tx,
+                lease.id.clone(),
+                &lease.flock,
+                Purpose::Imported(committed.clone()),
+                None,
+            );
             Ok(committed)
         })
         .await
@@ -182,7 +217,12 @@ impl Flocks {
     }
 
     /// With no `snapshot`, the flock's present state. That of a running flock is snapshotted first.
-    pub async fn export_begin(&self, project: &Name, flock: &Name, snapshot: Option<&Name>) -> Result<Export> {
+    pub async fn export_begin(
+        &self,
+        project: &Name,
+        flock: &Name,
+        snapshot: Option<&Name>,
+    ) -> Result<Export> {
         let key = &Key::new(project, flock);
         let snapshot = match snapshot {
             Some(name) => Some(name.clone()),
@@ -202,7 +242,12 @@ impl Flocks {
 
     /// Keeps a snapshot or the present state readable, under an export's lease. Without `one_cut`,
     /// a running flock's disks are taken as last folded.
-    pub(crate) async fn pin_state(&self, key: &Key, snapshot: Option<&Name>, one_cut: bool) -> Result<Export> {
+    pub(crate) async fn pin_state(
+        &self,
+        key: &Key,
+        snapshot: Option<&Name>,
+        one_cut: bool,
+    ) -> Result<Export> {
         self.transact(|tx| async move {
             let flock = Flock::load(&tx, key).await?;
             let (description, entry) = flock.state(&tx, snapshot).await?;
@@ -210,7 +255,9 @@ impl Flocks {
             match &snapshot {
                 Some(name) => drop(flock.whole(Some(name))?),
                 None if one_cut && flock.mode().is_some() => {
-                    return Err(Error::Unavailable(format!("{key} was launched just now; try again")));
+                    return Err(Error::Unavailable(format!(
+                        "{key} was launched just now; try again"
+                    )));
                 }
                 None => flock.require_whole()?,
             }
@@ -221,12 +268,20 @@ impl Flocks {
     }
 
     /// The flock that an import may add its snapshot to, which is new unless it is an update.
-    async fn import_target(&self, tx: &Txn, key: &Key, update: bool, snapshot: Option<&Name>) -> Result<Flock> {
+    async fn import_target(
+        &self,
+        tx: &Txn,
+        key: &Key,
+        update: bool,
+        snapshot: Option<&Name>,
+    ) -> Result<Flock> {
         match (Flock::find(tx, key).await?, update) {
-            (None, false) => Ok(Flock::new(key.clone(), random_id(), Standing::founded(&self.name))),
-            (None, true) => {
-                Err(Error::NotFound(format!("this site has no flock named {key} to update; import without --update")))
+            (None, false) => {
+                Ok(Flock::new(key.clone(), random_id(), Standing::founded(&self.name)))
             }
+            (None, true) => Err(Error::NotFound(format!(
+                "this site has no flock named {key} to update; import without --update"
+            ))),
             (Some(_), false) => Err(Error::Conflict(format!(
                 "this site already has a flock named {key}; add a snapshot to it with --update, or use another name"
             ))),
@@ -246,7 +301,10 @@ impl Flocks {
         let lacking: Vec<_> = images.filter(|image| image.profile.is_none()).collect();
         let roots: Vec<_> = lacking.iter().map(|image| image.root).collect();
         match disk::borrow_profiles(&self.site, hold, &roots).await {
-            Ok(profiles) => lacking.into_iter().zip(profiles).for_each(|(image, profile)| image.profile = profile),
+            Ok(profiles) => lacking
+                .into_iter()
+                .zip(profiles)
+                .for_each(|(image, profile)| image.profile = profile),
             Err(error) => tracing::warn!(%error, "could not borrow boot profiles for an import"),
         }
     }
@@ -254,9 +312,11 @@ impl Flocks {
     async fn begun(&self, project: &Name, id: &str) -> Result<Begun> {
         let Lease { id, purpose, .. } = self.touch(project, id).await?;
         match purpose {
-            Purpose::Import { hold, parent, .. } => {
-                Ok(Begun::Open(Import { id, hold, parent: parent.map(|(_, description)| description) }))
-            }
+            Purpose::Import { hold, parent, .. } => Ok(Begun::Open(Import {
+                id,
+                hold,
+                parent: parent.map(|(_, description)| description),
+            })),
             Purpose::Imported(committed) => Ok(Begun::Done(committed)),
             Purpose::Export { .. } => Err(ended(&id)),
         }
@@ -274,7 +334,12 @@ impl Flocks {
         .await
     }
 
-    async fn end_lease(&self, project: &Name, id: &str, is_meant: fn(&Purpose) -> bool) -> Result<()> {
+    async fn end_lease(
+        &self,
+        project: &Name,
+        id: &str,
+        is_meant: fn(&Purpose) -> bool,
+    ) -> Result<()> {
         self.transact(|tx| async move {
             let lease = Lease::find(&tx, project, id).await?;
             lease.iter().filter(|lease| is_meant(&lease.purpose)).for_each(|lease| lease.end(&tx));
@@ -286,9 +351,11 @@ impl Flocks {
 
 fn as_export(lease: Lease) -> Result<Export> {
     match lease.purpose {
-        Purpose::Export { snapshot, description } => {
-            Ok(Export { id: lease.id, snapshot: snapshot.as_deref().unwrap_or_default().into(), description })
-        }
+        Purpose::Export { snapshot, description } => Ok(Export {
+            id: lease.id,
+            snapshot: snapshot.as_deref().unwrap_or_default().into(),
+            description,
+        }),
         _ => Err(ended(&lease.id)),
     }
 }

@@ -15,7 +15,12 @@ use crate::{Error, Flocks, PromoteRequest, Restored, Result, vms};
 
 impl Flocks {
     /// Makes a committed snapshot the live flock, stopped. A job tells the other sites when it can.
-    pub async fn promote(&self, project: &Name, flock: &Name, request: PromoteRequest) -> Result<Restored> {
+    pub async fn promote(
+        &self,
+        project: &Name,
+        flock: &Name,
+        request: PromoteRequest,
+    ) -> Result<Restored> {
         if !request.force {
             return Err(Error::Invalid(
                 "the flock's home site may still be running it; make sure that site is lost, then add --force".into(),
@@ -26,11 +31,14 @@ impl Flocks {
         self.once(&once, |tx| async move {
             let flock = Flock::load(&tx, key).await?;
             if flock.standing.live {
-                return Err(Error::Conflict(format!("{key} already lives at this site; `restore` it instead")));
+                return Err(Error::Conflict(format!(
+                    "{key} already lives at this site; `restore` it instead"
+                )));
             }
             let description = flock.contents(&tx, flock.whole(Some(name))?).await?;
             if let Some(id) = &flock.moving {
-                let text = format!("{key} was promoted at site {} before the move was through", self.name);
+                let text =
+                    format!("{key} was promoted at site {} before the move was through", self.name);
                 incoming::abandon(&tx, id, Outcome::Failed(Error::Conflict(text))).await?;
             }
             let mut flock = Flock::load(&tx, key).await?;
@@ -50,7 +58,12 @@ impl Flocks {
 
     /// Takes in a term from another site, and returns the flock if this site has it. If the term
     /// ends this site's tenure, the same transaction starts a job that fences the disks.
-    pub(crate) async fn learn(&self, key: &Key, lineage: &str, term: &Term) -> Result<Option<Flock>> {
+    pub(crate) async fn learn(
+        &self,
+        key: &Key,
+        lineage: &str,
+        term: &Term,
+    ) -> Result<Option<Flock>> {
         self.transact(|tx| async move {
             let mut flock = Flock::find_of(&tx, key, lineage).await?;
             if let Some(flock) = flock.as_mut().filter(|flock| flock.standing.term < *term) {
@@ -74,12 +87,15 @@ pub async fn announce(runner: &Runner, job: &Job, term: &Term) -> Result<()> {
     let tell = |site: Name| async move {
         let answer = letter.send(flocks, &site).await?;
         match answer.fencing {
-            true => Err(Error::Unavailable(format!("site {site} is still saving its later writes"))),
+            true => {
+                Err(Error::Unavailable(format!("site {site} is still saving its later writes")))
+            }
             false => Ok(()),
         }
     };
     let sites = flocks.catalog().list::<PairedSite>("").await?;
-    let told = join_all(sites.into_iter().map(|(_, site)| tell(site.name)).collect::<Vec<_>>()).await;
+    let told =
+        join_all(sites.into_iter().map(|(_, site)| tell(site.name)).collect::<Vec<_>>()).await;
     told.into_iter().collect::<Result<()>>()?;
     let finish = |tx: Txn, mut job: Job| async move {
         job.finish(&tx, None, Outcome::Done);

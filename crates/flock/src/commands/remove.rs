@@ -5,7 +5,6 @@ use std::collections::BTreeSet;
 use catalog::Txn;
 use format::Name;
 use jiff::Timestamp;
-use jiff::tz::TimeZone;
 
 use crate::flocks::{Once, optional_name};
 use crate::records::{Entry, Flock, Key};
@@ -14,7 +13,12 @@ use crate::{Error, Flocks, PruneRequest, RemoveRequest, Removed, Result};
 
 impl Flocks {
     /// Deletes a snapshot or a stopped flock. Jobs, clones and exports keep what they still need.
-    pub async fn remove(&self, project: &Name, flock: &Name, request: RemoveRequest) -> Result<Removed> {
+    pub async fn remove(
+        &self,
+        project: &Name,
+        flock: &Name,
+        request: RemoveRequest,
+    ) -> Result<Removed> {
         let (key, name) = (&Key::new(project, flock), &optional_name(request.snapshot.as_ref())?);
         let once = Once::new("rm", key, &request, request.request_id.as_ref())?;
         self.once(&once, |tx| async move {
@@ -27,9 +31,13 @@ impl Flocks {
                 transfers.extend(flock.arriving().map(|transfer| transfer.id.clone()));
                 flock.remove_disks(&tx).await?;
             }
-            let removed = flock.remove_snapshots(&tx, |entry| name.as_ref().is_none_or(|name| entry.label.name == *name));
+            let removed = flock.remove_snapshots(&tx, |entry| {
+                name.as_ref().is_none_or(|name| entry.label.name == *name)
+            });
             flock.save(&tx);
-            transfers.extend(removed.iter().filter_map(|entry| Some(entry.arriving.as_ref()?.id.clone())));
+            transfers.extend(
+                removed.iter().filter_map(|entry| Some(entry.arriving.as_ref()?.id.clone())),
+            );
             for id in transfers {
                 incoming::end_if_unwanted(&tx, &id, &removed).await?;
             }
@@ -39,21 +47,33 @@ impl Flocks {
     }
 
     /// Deletes the committed snapshots that no rule keeps.
-    pub async fn prune(&self, project: &Name, flock: &Name, request: PruneRequest) -> Result<Removed> {
+    pub async fn prune(
+        &self,
+        project: &Name,
+        flock: &Name,
+        request: PruneRequest,
+    ) -> Result<Removed> {
         let PruneRequest { keep_last, keep_daily, dry_run, .. } = request;
         if keep_last == 0 && keep_daily == 0 {
-            return Err(Error::Invalid("that would keep no snapshot; give --keep-last or --keep-daily".into()));
+            return Err(Error::Invalid(
+                "that would keep no snapshot; give --keep-last or --keep-daily".into(),
+            ));
         }
         let key = &Key::new(project, flock);
-        let once = Once::new("prune", key, &request, request.request_id.as_ref().filter(|_| !dry_run))?;
+        let once =
+            Once::new("prune", key, &request, request.request_id.as_ref().filter(|_| !dry_run))?;
         let body = |tx: Txn| async move {
             let mut flock = Flock::load(&tx, key).await?;
             let times: Vec<_> = flock.committed().map(|entry| entry.label.created).collect();
             let verdicts = flock.committed().zip(kept(&times, keep_last, keep_daily));
-            let doomed: BTreeSet<_> = verdicts.filter(|(_, kept)| !kept).map(|(entry, _)| entry.label.id.clone()).collect();
+            let doomed: BTreeSet<_> = verdicts
+                .filter(|(_, kept)| !kept)
+                .map(|(entry, _)| entry.label.id.clone())
+                .collect();
             let is_doomed = |entry: &Entry| doomed.contains(&entry.label.id);
             if dry_run {
-                let removed: Vec<_> = flock.snapshots.extract_if(.., |entry| is_doomed(entry)).collect();
+                let removed: Vec<_> =
+                    flock.snapshots.extract_if(.., |entry| is_doomed(entry)).collect();
                 return Ok(report(&flock, &removed));
             }
             let removed = flock.remove_snapshots(&tx, is_doomed);
@@ -65,7 +85,8 @@ impl Flocks {
 }
 
 fn report(flock: &Flock, removed: &[Entry]) -> Removed {
-    let names = |entries: &[Entry]| entries.iter().map(|entry| entry.label.name.to_string()).collect();
+    let names =
+        |entries: &[Entry]| entries.iter().map(|entry| entry.label.name.to_string()).collect();
     Removed { flock: flock.key.to_string(), removed: names(removed), kept: names(&flock.snapshots) }
 }
 
@@ -73,7 +94,8 @@ fn report(flock: &Flock, removed: &[Entry]) -> Removed {
 fn kept(times: &[Timestamp], keep_last: u32, keep_daily: u32) -> Vec<bool> {
     let mut days = BTreeSet::new();
     let keeps = |(age, time): (usize, &Timestamp)| {
-        let daily = days.len() < keep_daily as usize && days.insert(time.to_zoned(TimeZone::UTC).date());
+        let daily =
+            days.len() < keep_daily as usize && days.insert(time.as_second().div_euclid(24 * 3600));
         daily || age < keep_last as usize
     };
     let mut kept: Vec<_> = times.iter().rev().enumerate().map(keeps).collect();

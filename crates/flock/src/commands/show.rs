@@ -24,7 +24,12 @@ impl Flocks {
     }
 
     /// Describes a snapshot or else the present state, which for a copy is its newest snapshot.
-    pub async fn show(&self, project: &Name, flock: &Name, snapshot: Option<&Name>) -> Result<FlockView> {
+    pub async fn show(
+        &self,
+        project: &Name,
+        flock: &Name,
+        snapshot: Option<&Name>,
+    ) -> Result<FlockView> {
         let key = &Key::new(project, flock);
         let read = |tx| async move {
             let flock = Flock::load(&tx, key).await?;
@@ -34,15 +39,20 @@ impl Flocks {
                 (None, None) => flock.snapshots.last().cloned(),
             };
             let (specs, assigned) = match (&entry, &flock.disks) {
-                (Some(entry), _) => (flock.contents(&tx, entry).await?.specs().cloned().collect(), Vec::new()),
-                (None, Some(disks)) => (disks.vms.clone(), host::assignments(&tx, &key.path()).await?),
+                (Some(entry), _) => {
+                    (flock.contents(&tx, entry).await?.specs().cloned().collect(), Vec::new())
+                }
+                (None, Some(disks)) => {
+                    (disks.vms.clone(), host::assignments(&tx, &key.path()).await?)
+                }
                 (None, None) => (Vec::new(), Vec::new()),
             };
             Ok((entry, flock, specs, assigned))
         };
         let (entry, flock, specs, assigned) = self.transact(read).await?;
         let statuses = self.hosts.status(&assigned).await;
-        let vm = |spec: &host::VmSpec| match statuses.iter().find(|status| status.name == spec.name) {
+        let vm = |spec: &host::VmSpec| match statuses.iter().find(|status| status.name == spec.name)
+        {
             Some(status) => vms::view(status.clone()),
             None => idle_view(spec),
         };
@@ -51,11 +61,17 @@ impl Flocks {
             snapshot: entry.as_ref().map(|entry| entry.label.name.to_string()),
             state: state(&flock),
             home: flock.standing.term.home.to_string(),
-            depends_on_source: entry.map_or(flock.arriving().is_some(), |entry| entry.arriving.is_some()),
+            depends_on_source: entry
+                .map_or(flock.arriving().is_some(), |entry| entry.arriving.is_some()),
             job: flock.moving.clone().or(flock.arriving().map(|transfer| transfer.id.clone())),
             vms: specs.iter().map(vm).collect(),
             snapshots: flock.committed().map(snapshot_view).collect(),
-            arriving: flock.snapshots.iter().filter(|entry| entry.arriving.is_some()).map(snapshot_view).collect(),
+            arriving: flock
+                .snapshots
+                .iter()
+                .filter(|entry| entry.arriving.is_some())
+                .map(snapshot_view)
+                .collect(),
         })
     }
 }
@@ -70,5 +86,9 @@ fn state(flock: &Flock) -> FlockState {
 }
 
 fn snapshot_view(entry: &Entry) -> SnapshotView {
-    SnapshotView { name: entry.label.name.to_string(), created: entry.label.created, logical_bytes: entry.logical_bytes }
+    SnapshotView {
+        name: entry.label.name.to_string(),
+        created: entry.label.created,
+        logical_bytes: entry.logical_bytes,
+    }
 }

@@ -13,15 +13,26 @@ use crate::{Committed, Flocks, RestoreRequest, Restored, Result, SnapshotRequest
 
 impl Flocks {
     /// Cuts all the flock's disks at one instant. A flock that is still arriving does that first.
-    pub async fn snapshot(&self, project: &Name, flock: &Name, request: SnapshotRequest) -> Result<Committed> {
+    pub async fn snapshot(
+        &self,
+        project: &Name,
+        flock: &Name,
+        request: SnapshotRequest,
+    ) -> Result<Committed> {
         let key = Key::new(project, flock);
         let once = Once::new("snapshot", &key, &request, request.request_id.as_ref())?;
-        let name = self.take_snapshot(&key, optional_name(request.snapshot.as_ref())?, &once).await?;
+        let name =
+            self.take_snapshot(&key, optional_name(request.snapshot.as_ref())?, &once).await?;
         Ok(Committed { flock: flock.to_string(), snapshot: name.to_string() })
     }
 
     /// Sets a stopped flock back to a snapshot, in the transaction that saves what it replaces.
-    pub async fn restore(&self, project: &Name, flock: &Name, request: RestoreRequest) -> Result<Restored> {
+    pub async fn restore(
+        &self,
+        project: &Name,
+        flock: &Name,
+        request: RestoreRequest,
+    ) -> Result<Restored> {
         let (key, name) = (&Key::new(project, flock), &Name::new(&request.snapshot)?);
         let once = Once::new("restore", key, &request, request.request_id.as_ref())?;
         self.once(&once, |tx| async move {

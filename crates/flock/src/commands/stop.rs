@@ -10,7 +10,12 @@ use crate::{Flocks, Result, StopRequest, Stopped, vms};
 
 impl Flocks {
     /// Stops the VMs and keeps their writes. With `force` it overrides any job that has the flock.
-    pub async fn stop(&self, project: &Name, flock: &Name, request: StopRequest) -> Result<Stopped> {
+    pub async fn stop(
+        &self,
+        project: &Name,
+        flock: &Name,
+        request: StopRequest,
+    ) -> Result<Stopped> {
         let key = &Key::new(project, flock);
         let halt = Halt::new(request.force, request.timeout_s)?;
         let once = Once::new("stop", key, &request, request.request_id.as_ref())?;

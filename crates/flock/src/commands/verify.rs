@@ -63,26 +63,39 @@ async fn check(site: &Site, ids: &[Fingerprint]) -> Result<Checked> {
     let mut sizes: BTreeMap<_, _> = ids.iter().map(|id| (*id, 0)).collect();
     for page in &pages {
         if let Some(Page::Leaf(leaf)) = page {
-            let size = |blocks| u64::from(blocks) * BLOCK_BYTES;
-            sizes.extend(leaf.extents.iter().map(|extent| (extent.chunk, size(extent.chunk_blocks))));
+            let size = |blocks| u64::from(blocks) * BLOCK_BYTES as u64;
+            sizes.extend(
+                leaf.extents.iter().map(|extent| (extent.chunk, size(extent.chunk_blocks))),
+            );
         }
     }
     let all: Vec<_> = sizes.keys().copied().collect();
-    let copies: HashMap<_, _> = site.copies(&all).await?.into_iter().zip(all).map(|(count, id)| (id, count)).collect();
+    let copies: HashMap<_, _> =
+        site.copies(&all).await?.into_iter().zip(all).map(|(count, id)| (id, count)).collect();
     let judge = |page: Option<Page>| match page {
         Some(page @ Page::Branch(_)) => Found::Branch(page.children().into_iter().collect()),
-        Some(Page::Leaf(leaf)) if leaf.extents.iter().all(|extent| copies[&extent.chunk] > 0) => Found::Whole,
+        Some(Page::Leaf(leaf)) if leaf.extents.iter().all(|extent| copies[&extent.chunk] > 0) => {
+            Found::Whole
+        }
         _ => Found::Damaged,
     };
-    let mut checked =
-        Checked { pages: pages.into_iter().map(judge).collect(), bytes: sizes.values().sum(), ..Checked::default() };
+    let mut checked = Checked {
+        pages: pages.into_iter().map(judge).collect(),
+        bytes: sizes.values().sum(),
+        ..Checked::default()
+    };
     copies.values().for_each(|count| *checked.copies.entry(*count).or_default() += 1);
     Ok(checked)
 }
 
 impl Flocks {
     /// Damage is reported in the reply (`ok` is false), not as an error.
-    pub async fn verify(&self, project: &Name, flock: &Name, snapshot: Option<&Name>) -> Result<Verified> {
+    pub async fn verify(
+        &self,
+        project: &Name,
+        flock: &Name,
+        snapshot: Option<&Name>,
+    ) -> Result<Verified> {
         let export = self.pin_state(&Key::new(project, flock), snapshot, false).await?;
         let (flocks, project, id) = (self.clone(), project.clone(), export.id.clone());
         let (walking, mut walked) = tokio::sync::oneshot::channel::<()>();
@@ -100,18 +113,26 @@ impl Flocks {
     }
 
     async fn verify_all(&self, flock: &Name, export: &Export) -> Result<Verified> {
-        let mut report = Verified { flock: flock.to_string(), snapshot: export.snapshot.clone(), ..Default::default() };
+        let mut report = Verified {
+            flock: flock.to_string(),
+            snapshot: export.snapshot.clone(),
+            ..Default::default()
+        };
         let mut leaves = HashMap::new();
         let mut roots: Vec<(String, Root)> = Vec::new();
         for (vm, disk, image) in export.description.images() {
             roots.push((format!("{vm}/{disk}"), image.root));
-            roots.extend(image.profile.map(|profile| (format!("{vm}/{disk} (boot profile)"), profile)));
+            roots.extend(
+                image.profile.map(|profile| (format!("{vm}/{disk} (boot profile)"), profile)),
+            );
         }
         for spec in export.description.specs() {
             let boot = [("kernel", spec.kernel), ("initrd", spec.initrd)];
             let files = spec.files.iter().map(|(name, root)| (name.as_str(), Some(*root)));
             let named = boot.into_iter().chain(files);
-            roots.extend(named.filter_map(|(name, root)| Some((format!("{}/{name}", spec.name), root?))));
+            roots.extend(
+                named.filter_map(|(name, root)| Some((format!("{}/{name}", spec.name), root?))),
+            );
         }
         for (name, root) in roots {
             if !self.verify_root(root, &mut leaves, &mut report).await? {
@@ -126,16 +147,23 @@ impl Flocks {
     }
 
     /// Whether the root is whole. `leaves` says that of each leaf that has been checked.
-    async fn verify_root(&self, root: Root, leaves: &mut HashMap<Fingerprint, bool>, report: &mut Verified) -> Result<bool> {
+    async fn verify_root(
+        &self,
+        root: Root,
+        leaves: &mut HashMap<Fingerprint, bool>,
+        report: &mut Verified,
+    ) -> Result<bool> {
         let mut whole = true;
         let mut level: Vec<_> = root.top.map(|top| top.page).into_iter().collect();
         while !level.is_empty() {
             level.sort_unstable();
             level.dedup();
             level.retain(|page| leaves.get(page).inspect(|good| whole &= **good).is_none());
-            let calls: Vec<_> = level.chunks(PAGES_PER_CALL).map(|pages| Check { pages: pages.to_vec() }).collect();
+            let calls: Vec<_> =
+                level.chunks(PAGES_PER_CALL).map(|pages| Check { pages: pages.to_vec() }).collect();
             let in_flight = self.members().up_with_role(Role::Link).count().max(1) * CALLS_PER_NODE;
-            let mut replies = stream::iter(calls).map(|call| self.deal(call)).buffer_unordered(in_flight);
+            let mut replies =
+                stream::iter(calls).map(|call| self.deal(call)).buffer_unordered(in_flight);
             level.clear();
             while let Some((call, checked)) = replies.next().await.transpose()? {
                 report.bytes += checked.bytes;
@@ -146,7 +174,9 @@ impl Flocks {
                 for (page, found) in call.pages.into_iter().zip(checked.pages) {
                     match found {
                         Found::Branch(children) => level.extend(children),
-                        leaf => whole &= *leaves.entry(page).or_insert(matches!(leaf, Found::Whole)),
+                        leaf => {
+                            whole &= *leaves.entry(page).or_insert(matches!(leaf, Found::Whole))
+                        }
                     }
                 }
             }

@@ -135,7 +135,11 @@ impl Disks {
     pub async fn states(&self, tx: &Txn) -> Result<BTreeMap<DiskId, DiskState>> {
         let reads = self.vms.iter().flat_map(|vm| self.ids(vm)).map(|id| async move {
             let state = disk::state(tx, &id).await?;
-            let missing = || Error::Failed(format!("the catalog has lost disk {id}; restore the flock to a snapshot"));
+            let missing = || {
+                Error::Failed(format!(
+                    "the catalog has lost disk {id}; restore the flock to a snapshot"
+                ))
+            };
             let state = state.ok_or_else(missing)?;
             Ok::<_, Error>((id, state))
         });
@@ -149,7 +153,10 @@ impl Disks {
     }
 
     pub fn describe_with(&self, image: impl Fn(&DiskId) -> Image) -> Description {
-        let vm = |spec: &VmSpec| Vm { spec: spec.clone(), disks: self.ids(spec).iter().map(&image).collect() };
+        let vm = |spec: &VmSpec| Vm {
+            spec: spec.clone(),
+            disks: self.ids(spec).iter().map(&image).collect(),
+        };
         Description { vms: self.vms.iter().map(vm).collect() }
     }
 
@@ -185,7 +192,11 @@ impl Flock {
     }
 
     pub async fn load(tx: &Txn, key: &Key) -> Result<Self> {
-        let missing = || Error::NotFound(format!("this site has no flock named {key}; `ls` lists the ones it has"));
+        let missing = || {
+            Error::NotFound(format!(
+                "this site has no flock named {key}; `ls` lists the ones it has"
+            ))
+        };
         Self::find(tx, key).await?.ok_or_else(missing)
     }
 
@@ -235,7 +246,9 @@ impl Flock {
     pub fn require_idle(&self) -> Result<()> {
         let key = &self.key;
         if let Some(job) = self.moving.as_ref().or(self.busy.as_ref()) {
-            return Err(Error::Conflict(format!("job {job} is working on {key}; wait for it, or cancel it")));
+            return Err(Error::Conflict(format!(
+                "job {job} is working on {key}; wait for it, or cancel it"
+            )));
         }
         match self.mode() {
             Some(_) => Err(Error::Conflict(format!("{key} is running; `stop` it first"))),
@@ -244,9 +257,19 @@ impl Flock {
     }
 
     /// Replaces the present state. Whatever it held must have been saved or be unwanted.
-    pub async fn set_disks(&mut self, tx: &Txn, description: &Description, arriving: Option<Transfer>) -> Result<()> {
+    pub async fn set_disks(
+        &mut self,
+        tx: &Txn,
+        description: &Description,
+        arriving: Option<Transfer>,
+    ) -> Result<()> {
         self.remove_disks(tx).await?;
-        let disks = Disks { id: random_id(), vms: description.specs().cloned().collect(), mode: None, arriving };
+        let disks = Disks {
+            id: random_id(),
+            vms: description.specs().cloned().collect(),
+            mode: None,
+            arriving,
+        };
         let creates = description.images().map(|(vm, disk, image)| {
             let (id, arriving) = (disks.id_of(vm, disk), disks.arriving.clone());
             async move { disk::create(tx, &id, image.root, image.profile, arriving).await }
@@ -269,7 +292,10 @@ impl Flock {
 
     pub fn entry(&self, name: &Name) -> Result<&Entry> {
         self.snapshots.iter().find(|entry| entry.label.name == *name).ok_or_else(|| {
-            Error::NotFound(format!("{} has no snapshot named {name} at this site; `show` lists them", self.key))
+            Error::NotFound(format!(
+                "{} has no snapshot named {name} at this site; `show` lists them",
+                self.key
+            ))
         })
     }
 
@@ -288,18 +314,27 @@ impl Flock {
             None => self.committed().next_back().map_or_else(|| self.newest(), Ok)?,
         };
         match &entry.arriving {
-            Some(transfer) => Err(still_arriving(&format!("{}@{}", self.key, entry.label.name), transfer)),
+            Some(transfer) => {
+                Err(still_arriving(&format!("{}@{}", self.key, entry.label.name), transfer))
+            }
             None => Ok(entry),
         }
     }
 
     pub fn newest(&self) -> Result<&Entry> {
-        let none = || Error::NotFound(format!("no snapshot of {} has reached this site yet; see `job ls`", self.key));
+        let none = || {
+            Error::NotFound(format!(
+                "no snapshot of {} has reached this site yet; see `job ls`",
+                self.key
+            ))
+        };
         self.snapshots.last().ok_or_else(none)
     }
 
     pub async fn contents(&self, tx: &Txn, entry: &Entry) -> Result<Description> {
-        let lost = || Error::Failed(format!("the catalog has lost snapshot {}; `rm` it", entry.label.name));
+        let lost = || {
+            Error::Failed(format!("the catalog has lost snapshot {}; `rm` it", entry.label.name))
+        };
         Ok(tx.get::<Contents>(&self.contents_key(&entry.label.id)).await?.ok_or_else(lost)?.0)
     }
 
@@ -307,8 +342,11 @@ impl Flock {
     pub async fn contents_to_boot(&self, tx: &Txn, entry: &Entry) -> Result<Description> {
         let mut description = self.contents(tx, entry).await?;
         // A hold covers only what its transfer brings, so whole and arriving roots cannot share a pin.
-        let may_borrow = entry.arriving.is_none() && description.images().any(|(_, _, image)| image.profile.is_none());
-        if let Some(disks) = self.disks.as_ref().filter(|disks| may_borrow && disks.arriving.is_none()) {
+        let may_borrow = entry.arriving.is_none()
+            && description.images().any(|(_, _, image)| image.profile.is_none());
+        if let Some(disks) =
+            self.disks.as_ref().filter(|disks| may_borrow && disks.arriving.is_none())
+        {
             description.inherit_profiles(&disks.describe(tx).await?);
         }
         Ok(description)
@@ -323,7 +361,11 @@ impl Flock {
     }
 
     /// The named snapshot. With no name, the disks as last folded, or a copy's newest snapshot.
-    pub async fn state(&self, tx: &Txn, name: Option<&Name>) -> Result<(Description, Option<Entry>)> {
+    pub async fn state(
+        &self,
+        tx: &Txn,
+        name: Option<&Name>,
+    ) -> Result<(Description, Option<Entry>)> {
         match (name, self.live()) {
             (None, Ok(disks)) => Ok((disks.describe(tx).await?, None)),
             _ => {
@@ -341,7 +383,10 @@ impl Flock {
             )));
         }
         if self.snapshots.len() >= SNAPSHOTS_MAX {
-            return Err(Error::Conflict(format!("{} has {SNAPSHOTS_MAX} snapshots; `prune` some", self.key)));
+            return Err(Error::Conflict(format!(
+                "{} has {SNAPSHOTS_MAX} snapshots; `prune` some",
+                self.key
+            )));
         }
         Ok(())
     }
@@ -349,11 +394,17 @@ impl Flock {
     /// A label for a new snapshot. With no `name`, one is made from `purpose` and the time.
     pub fn label(&self, name: Option<&Name>, purpose: &str) -> Label {
         // A clock that steps back must not reorder the list.
-        let after_last = self.snapshots.last().map(|last| last.label.created + jiff::SignedDuration::from_micros(1));
+        let after_last = self
+            .snapshots
+            .last()
+            .map(|last| last.label.created + jiff::SignedDuration::from_micros(1));
         let created = after_last.into_iter().fold(Timestamp::now(), Timestamp::max);
         let id = random_id();
-        let made = || Name::new(format!("{purpose}-{}-{}", created.strftime("%Y%m%d-%H%M%S"), &id[..6]));
-        let name = name.cloned().unwrap_or_else(|| made().expect("a purpose, digits and dashes make a name"));
+        let made =
+            || Name::new(format!("{purpose}-{}-{}", created.strftime("%Y%m%d-%H%M%S"), &id[..6]));
+        let name = name
+            .cloned()
+            .unwrap_or_else(|| made().expect("a purpose, digits and dashes make a name"));
         Label { name, id, created }
     }
 
@@ -367,20 +418,28 @@ impl Flock {
     ) -> &mut Entry {
         let key = self.contents_key(&label.id);
         tx.put(&key, &Contents(description.clone()));
-        tx.put(&pin_key(&key), &Pin { roots: description.roots(), covered_by: covered_by(arriving.as_ref()) });
-        let index = self.snapshots.iter().position(|entry| entry.label.id == label.id).unwrap_or_else(|| {
-            let index = self.snapshots.partition_point(|entry| entry.label.created <= label.created);
-            let entry = Entry {
-                label: label.clone(),
-                vm_count: description.vms.len(),
-                logical_bytes: description.logical_bytes(),
-                arriving: None,
-                shared: BTreeSet::new(),
-                interim_of: None,
-            };
-            self.snapshots.insert(index, entry);
-            index
-        });
+        tx.put(
+            &pin_key(&key),
+            &Pin { roots: description.roots(), covered_by: covered_by(arriving.as_ref()) },
+        );
+        let index = self
+            .snapshots
+            .iter()
+            .position(|entry| entry.label.id == label.id)
+            .unwrap_or_else(|| {
+                let index =
+                    self.snapshots.partition_point(|entry| entry.label.created <= label.created);
+                let entry = Entry {
+                    label: label.clone(),
+                    vm_count: description.vms.len(),
+                    logical_bytes: description.logical_bytes(),
+                    arriving: None,
+                    shared: BTreeSet::new(),
+                    interim_of: None,
+                };
+                self.snapshots.insert(index, entry);
+                index
+            });
         self.snapshots[index].arriving = arriving;
         &mut self.snapshots[index]
     }
@@ -404,7 +463,11 @@ impl Flock {
     }
 
     /// Deletes the snapshots that `doomed` picks, with their pins, and returns them.
-    pub fn remove_snapshots(&mut self, tx: &Txn, mut doomed: impl FnMut(&Entry) -> bool) -> Vec<Entry> {
+    pub fn remove_snapshots(
+        &mut self,
+        tx: &Txn,
+        mut doomed: impl FnMut(&Entry) -> bool,
+    ) -> Vec<Entry> {
         let removed: Vec<_> = self.snapshots.extract_if(.., |entry| doomed(entry)).collect();
         for entry in &removed {
             let key = self.contents_key(&entry.label.id);

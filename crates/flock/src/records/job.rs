@@ -49,8 +49,13 @@ pub enum Outcome {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Task {
-    Snapshot { name: Option<Name> },
-    Launch { disks_only: bool, network: bool },
+    Snapshot {
+        name: Option<Name>,
+    },
+    Launch {
+        disks_only: bool,
+        network: bool,
+    },
     Stop(Halt),
     /// Fences the disks of a flock that was promoted elsewhere, and saves their later writes.
     Fence,
@@ -320,7 +325,12 @@ impl<T: Kind> Job<T> {
     }
 
     pub async fn load_flock(&self, tx: &Txn) -> Result<Flock> {
-        let deleted = || Error::NotFound(format!("flock {} was deleted while job {} waited", self.flock, self.id));
+        let deleted = || {
+            Error::NotFound(format!(
+                "flock {} was deleted while job {} waited",
+                self.flock, self.id
+            ))
+        };
         self.find_flock(tx).await?.ok_or_else(deleted)
     }
 
@@ -418,5 +428,7 @@ impl<T: Kind> Job<T> {
 }
 
 pub fn no_such_job(id: &str) -> Error {
-    Error::NotFound(format!("this site has no job {id:?}; `job ls` lists the ones of the last week"))
+    Error::NotFound(format!(
+        "this site has no job {id:?}; `job ls` lists the ones of the last week"
+    ))
 }

@@ -10,7 +10,9 @@ use super::incoming::{abandon, close, is_settled};
 use super::wire::{JobLetter, Letter, Report, Want};
 use crate::commands::launch::choose_mode;
 use crate::handover::{Arrival, Ask, Standing};
-use crate::records::{Cargo, Flock, Horizon, Incoming, Job, Key, Label, Lane, Outcome, Placed, Reached};
+use crate::records::{
+    Cargo, Flock, Horizon, Incoming, Job, Key, Label, Lane, Outcome, Placed, Reached,
+};
 use crate::runner::interrupt;
 use crate::{Error, Flocks, Result};
 
@@ -23,15 +25,20 @@ pub async fn job(flocks: &Flocks, letter: &Letter, asked: &JobLetter) -> Result<
     let id = &asked.id;
     let job = flocks.transact(|tx| async move { apply(flocks, &tx, letter, asked).await }).await?;
     if !is_worth_reporting(&job, asked) {
-        let is_over = |job: Option<&Job>| job.and_then(Job::narrow).is_none_or(|job| is_worth_reporting(&job, asked));
-        let _ = tokio::time::timeout(asked.until.patience(), flocks.catalog().wait(id, is_over)).await;
+        let is_over = |job: Option<&Job>| {
+            job.and_then(Job::narrow).is_none_or(|job| is_worth_reporting(&job, asked))
+        };
+        let _ =
+            tokio::time::timeout(asked.until.patience(), flocks.catalog().wait(id, is_over)).await;
     }
     flocks
         .transact(|tx| async move {
             let (job, progress) = tokio::join!(Received::load(&tx, id), tx.get(id));
             let Job { task, outcome, .. } = job?;
             let launched = match (asked.until, task.launched) {
-                (Want::Launched, Some(Ok(()))) => tx.get::<Placed>(id).await?.map(|placed| placed.0),
+                (Want::Launched, Some(Ok(()))) => {
+                    tx.get::<Placed>(id).await?.map(|placed| placed.0)
+                }
                 _ => None,
             };
             let Incoming { arrival, round, reached, transfer, .. } = task;
@@ -46,16 +53,25 @@ fn is_worth_reporting(job: &Received, asked: &JobLetter) -> bool {
     task.transfer.is_none()
         || match asked.until {
             Want::Nothing => true,
-            Want::Reached(reached) => job.outcome.is_some() || (task.round, task.reached) >= (asked.round, reached),
+            Want::Reached(reached) => {
+                job.outcome.is_some() || (task.round, task.reached) >= (asked.round, reached)
+            }
             Want::Launched => task.launched.is_some(),
             Want::Closed => false,
         }
 }
 
-pub async fn part(flocks: &Flocks, letter: &Letter, id: &str, downtime_s: Option<f64>) -> Result<()> {
+pub async fn part(
+    flocks: &Flocks,
+    letter: &Letter,
+    id: &str,
+    downtime_s: Option<f64>,
+) -> Result<()> {
     flocks
         .transact(|tx| async move {
-            if let Some(mut job) = Received::find(&tx, id).await?.filter(|job| job.task.from == letter.from) {
+            if let Some(mut job) =
+                Received::find(&tx, id).await?.filter(|job| job.task.from == letter.from)
+            {
                 (job.task.parted, job.downtime_s) = (true, downtime_s);
                 job.save(&tx);
             }
@@ -70,11 +86,21 @@ async fn apply(flocks: &Flocks, tx: &Txn, letter: &Letter, asked: &JobLetter) ->
     let (job, existing) = (job?, existing?);
     let is_foreign = existing.as_ref().is_some_and(|flock| flock.lineage != letter.lineage);
     let mut flock = existing.filter(|_| !is_foreign).unwrap_or_else(|| {
-        Flock::new(letter.flock.clone(), letter.lineage.clone(), Standing::heard_of(letter.term.clone()))
+        Flock::new(
+            letter.flock.clone(),
+            letter.lineage.clone(),
+            Standing::heard_of(letter.term.clone()),
+        )
     });
     let Some(job) = job else { return open(flocks, tx, letter, asked, flock, is_foreign).await };
-    let taken = || Error::Conflict(format!("site {} has another job with the id {id}; start again", flocks.name));
-    let mut job = job.narrow::<Incoming>().filter(|job| job.task.from == letter.from).ok_or_else(taken)?;
+    let taken = || {
+        Error::Conflict(format!(
+            "site {} has another job with the id {id}; start again",
+            flocks.name
+        ))
+    };
+    let mut job =
+        job.narrow::<Incoming>().filter(|job| job.task.from == letter.from).ok_or_else(taken)?;
     if job.outcome.is_some() || job.task.arrival == Some(Arrival::Taken) {
         return Ok(job);
     }
@@ -90,15 +116,19 @@ async fn apply(flocks: &Flocks, tx: &Txn, letter: &Letter, asked: &JobLetter) ->
         (Ask::Take(_), _) => {
             let refusal = lack_of_hosts(flocks)?;
             let able = refusal.is_none() && flock.disks.is_none() && !is_foreign;
-            if Arrival::answer(job.task.arrival, &asked.ask, &mut flock.standing, able) == Arrival::Taken {
+            if Arrival::answer(job.task.arrival, &asked.ask, &mut flock.standing, able)
+                == Arrival::Taken
+            {
                 if let Some(cargo) = next {
                     unload(tx, &mut job, &mut flock, cargo).await?;
                 }
                 take(tx, &mut job, &mut flock, asked.round).await?;
                 resume(tx, &job, &flock, None).await?;
             } else {
-                let promoted = format!("{} was promoted while it was being handed over", letter.flock);
-                abandon(tx, id, Outcome::Failed(refusal.unwrap_or(Error::Conflict(promoted)))).await?;
+                let promoted =
+                    format!("{} was promoted while it was being handed over", letter.flock);
+                abandon(tx, id, Outcome::Failed(refusal.unwrap_or(Error::Conflict(promoted))))
+                    .await?;
             }
         }
         (Ask::Offer | Ask::Watch, _) => {}
@@ -127,9 +157,13 @@ async fn open(
     let refusal = match cargo {
         None => Some(Outcome::Cancelled),
         Some(_) if is_foreign => Some(Outcome::Failed(other_lineage(flocks, &letter.flock))),
-        Some(cargo) => obstacle(flocks, tx, letter, asked, cargo, &flock).await?.map(Outcome::Failed),
+        Some(cargo) => {
+            obstacle(flocks, tx, letter, asked, cargo, &flock).await?.map(Outcome::Failed)
+        }
     };
-    let arrival = asked.is_move.then(|| Arrival::answer(None, &asked.ask, &mut flock.standing, refusal.is_none()));
+    let arrival = asked
+        .is_move
+        .then(|| Arrival::answer(None, &asked.ask, &mut flock.standing, refusal.is_none()));
     let task = Incoming {
         from: letter.from.clone(),
         arrival,
@@ -142,7 +176,11 @@ async fn open(
         launched: None,
         parted: false,
     };
-    let mut job = Job { id: asked.id.clone(), created: asked.created, ..Job::new(&flocks.name, &flock, task) };
+    let mut job = Job {
+        id: asked.id.clone(),
+        created: asked.created,
+        ..Job::new(&flocks.name, &flock, task)
+    };
     let (Some(cargo), None) = (cargo, &refusal) else {
         job.conclude(refusal.unwrap_or(Outcome::Cancelled));
         job.save(tx);
@@ -172,15 +210,23 @@ async fn obstacle(
     flock: &Flock,
 ) -> Result<Option<Error>> {
     let (site, key) = (&flocks.name, &letter.flock);
-    if tx.get::<Horizon>(&letter.from).await?.is_some_and(|horizon| asked.created <= horizon.created) {
-        let text = format!("site {site} has pruned later jobs than this one; check the clocks, and start it again");
+    if tx
+        .get::<Horizon>(&letter.from)
+        .await?
+        .is_some_and(|horizon| asked.created <= horizon.created)
+    {
+        let text = format!(
+            "site {site} has pruned later jobs than this one; check the clocks, and start it again"
+        );
         return Ok(Some(Error::Conflict(text)));
     }
     if let Err(error) = cargo.description.check() {
         return Ok(Some(error));
     }
     let is_new = |label: &&Label| flock.entry_by_id(&label.id).is_none();
-    if let Some(Err(error)) = cargo.snapshot.as_ref().filter(is_new).map(|label| flock.require_free(&label.name)) {
+    if let Some(Err(error)) =
+        cargo.snapshot.as_ref().filter(is_new).map(|label| flock.require_free(&label.name))
+    {
         return Ok(Some(Error::Conflict(format!("at site {site}, {error}"))));
     }
     if !asked.is_move {
@@ -190,13 +236,20 @@ async fn obstacle(
         return Ok(Some(Error::Conflict(format!("{key} already lives at site {site}"))));
     }
     if flock.disks.is_some() || flock.moving.is_some() {
-        return Err(Error::Unavailable(format!("site {site} is still ending an earlier job on {key}")));
+        return Err(Error::Unavailable(format!(
+            "site {site} is still ending an earlier job on {key}"
+        )));
     }
     lack_of_hosts(flocks)
 }
 
 fn lack_of_hosts(flocks: &Flocks) -> Result<Option<Error>> {
-    let text = || format!("site {} has no host that is up; start a node with the host role there", flocks.name);
+    let text = || {
+        format!(
+            "site {} has no host that is up; start a node with the host role there",
+            flocks.name
+        )
+    };
     match *flocks.hostless.lock() {
         None => Ok(None),
         Some(since) if since.elapsed() < HOSTLESS_PATIENCE => Err(Error::Unavailable(text())),
@@ -213,7 +266,12 @@ pub fn other_lineage(flocks: &Flocks, key: &Key) -> Error {
 
 /// Makes `cargo` the job's round and lists its snapshot as arriving. Returns the queue that the
 /// round waits in. The caller saves both records.
-async fn unload(tx: &Txn, job: &mut Received, flock: &mut Flock, cargo: &Cargo) -> Result<Option<Lane>> {
+async fn unload(
+    tx: &Txn,
+    job: &mut Received,
+    flock: &mut Flock,
+    cargo: &Cargo,
+) -> Result<Option<Lane>> {
     let wanted = cargo.unpack(tx, &flock.key).await?;
     let bases = wanted.iter().filter_map(|wanted| wanted.basis).collect();
     tx.put(&job.pin_key(), &Pin { roots: bases, covered_by: None });
@@ -229,7 +287,9 @@ async fn unload(tx: &Txn, job: &mut Received, flock: &mut Flock, cargo: &Cargo) 
     let Some(label) = &cargo.snapshot else { return Ok(None) };
     match flock.entry_by_id(&label.id) {
         // A move takes nothing on trust: only its own hold keeps the data until the hand-over.
-        Some(entry) if entry.arriving.is_none() && task.arrival.is_none() => task.reached = Reached::Committed,
+        Some(entry) if entry.arriving.is_none() && task.arrival.is_none() => {
+            task.reached = Reached::Committed
+        }
         Some(_) => {}
         None => {
             let entry = flock.put_snapshot(tx, label, &cargo.description, task.transfer.clone());
@@ -249,7 +309,11 @@ async fn take(tx: &Txn, job: &mut Received, flock: &mut Flock, round: u32) -> Re
     let arriving = job.task.transfer.clone().filter(|_| job.task.reached != Reached::Committed);
     job.task.arrival = Some(Arrival::Taken);
     job.task.dependents.extend(arriving.as_ref().map(|_| flock.key.name.clone()));
-    flock.snapshots.iter_mut().filter(|entry| entry.label.id == label.id).for_each(|entry| entry.interim_of = None);
+    flock
+        .snapshots
+        .iter_mut()
+        .filter(|entry| entry.label.id == label.id)
+        .for_each(|entry| entry.interim_of = None);
     flock.set_disks(tx, &cargo.description, arriving).await?;
     flock.moving = None;
     job.seize(flock);

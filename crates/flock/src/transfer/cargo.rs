@@ -35,7 +35,19 @@ impl Cargo {
         roots.sort_unstable_by_key(|root| root.top.map(|top| top.page));
         roots.dedup();
         let (origin, isolated) = (flock.origin.clone(), flock.isolated);
-        Ok((Self { round, snapshot, description, bases, urgent: false, origin, isolated, wanted: Vec::new() }, roots))
+        Ok((
+            Self {
+                round,
+                snapshot,
+                description,
+                bases,
+                urgent: false,
+                origin,
+                isolated,
+                wanted: Vec::new(),
+            },
+            roots,
+        ))
     }
 
     /// What the destination asks the link for.
@@ -72,18 +84,25 @@ fn likely_bases<'a>(
     sent: Option<&Label>,
 ) -> Vec<(&'a Flock, &'a Entry)> {
     let newest_first = |owner: &'a Flock| {
-        let others = owner.committed().rev().filter(move |entry| sent.is_none_or(|sent| sent.id != entry.label.id));
+        let others = owner
+            .committed()
+            .rev()
+            .filter(move |entry| sent.is_none_or(|sent| sent.id != entry.label.id));
         others.map(move |entry| (owner, entry))
     };
     let is_shared = |(_, entry): &(&Flock, &Entry)| entry.shared.contains(to);
-    let is_origin = |(_, entry): &(&Flock, &Entry)| flock.origin.iter().any(|origin| origin.id == entry.label.id);
+    let is_origin = |(_, entry): &(&Flock, &Entry)| {
+        flock.origin.iter().any(|origin| origin.id == entry.label.id)
+    };
     let candidates = (newest_first(flock).filter(is_shared).take(2))
         .chain(origin.and_then(|origin| newest_first(origin).find(is_origin)))
         .chain(origin.and_then(|origin| newest_first(origin).find(is_shared)))
         .chain(newest_first(flock).next());
     let mut bases: Vec<(&Flock, &Entry)> = Vec::new();
     for candidate in candidates {
-        if bases.len() < BASES_MAX && bases.iter().all(|(_, entry)| entry.label.id != candidate.1.label.id) {
+        if bases.len() < BASES_MAX
+            && bases.iter().all(|(_, entry)| entry.label.id != candidate.1.label.id)
+        {
             bases.push(candidate);
         }
     }

@@ -10,7 +10,12 @@ use crate::{Error, EstimateRequest, Estimated, Flocks, Result};
 
 impl Flocks {
     /// What sending a snapshot would cost. A running flock's disks are taken as last folded.
-    pub async fn estimate(&self, project: &Name, flock: &Name, request: EstimateRequest) -> Result<Estimated> {
+    pub async fn estimate(
+        &self,
+        project: &Name,
+        flock: &Name,
+        request: EstimateRequest,
+    ) -> Result<Estimated> {
         let (key, to) = (&Key::new(project, flock), &Name::new(&request.to)?);
         let snapshot = &optional_name(request.snapshot.as_ref())?;
         let write = |tx| async move {
@@ -35,7 +40,9 @@ impl Flocks {
 pub async fn answer(flocks: &Flocks, letter: &Letter, cargo: &Cargo) -> Result<Estimated> {
     let unpack = |tx| async move {
         match Flock::find(&tx, &letter.flock).await? {
-            Some(flock) if flock.lineage != letter.lineage => Err(other_lineage(flocks, &letter.flock)),
+            Some(flock) if flock.lineage != letter.lineage => {
+                Err(other_lineage(flocks, &letter.flock))
+            }
             _ => cargo.unpack(&tx, &letter.flock).await,
         }
     };

@@ -19,7 +19,13 @@ const ROUNDS_MAX: u32 = 5;
 type Sent = Job<Outgoing>;
 
 /// With no `ask`, the one that follows from the job's record.
-pub async fn letter(flocks: &Flocks, tx: &Txn, job: &Sent, ask: Option<Ask>, until: Want) -> Result<Letter> {
+pub async fn letter(
+    flocks: &Flocks,
+    tx: &Txn,
+    job: &Sent,
+    ask: Option<Ask>,
+    until: Want,
+) -> Result<Letter> {
     let (flock, task) = (job.find_flock(tx).await?, &job.task);
     let standing = flock.as_ref().map(|flock| &flock.standing);
     let ask = ask.unwrap_or_else(|| match (&task.moving, &task.ending) {
@@ -49,7 +55,9 @@ pub async fn send(flocks: &Flocks, letter: &Letter, to: &Name) -> Result<Report>
 
 /// One letter and its report, with nothing recorded.
 pub async fn ask(runner: &Runner, until: Want) -> Result<Report> {
-    let write = |tx: Txn, job: Sent| async move { Ok((letter(&runner.flocks, &tx, &job, None, until).await?, job.task.to)) };
+    let write = |tx: Txn, job: Sent| async move {
+        Ok((letter(&runner.flocks, &tx, &job, None, until).await?, job.task.to))
+    };
     let (letter, to) = runner.update(write).await?;
     send(&runner.flocks, &letter, &to).await
 }
@@ -85,13 +93,20 @@ pub async fn talk(runner: &Runner) -> Result<()> {
     Ok(())
 }
 
-async fn hear(tx: &Txn, me: &Name, job: &mut Sent, flock: &mut Option<Flock>, report: &Report) -> Result<()> {
+async fn hear(
+    tx: &Txn,
+    me: &Name,
+    job: &mut Sent,
+    flock: &mut Option<Flock>,
+    report: &Report,
+) -> Result<()> {
     job.task.round_heard = job.task.round_heard.max(report.round);
     let reached = Some(report.reached).filter(|_| report.round == job.task.round);
     if let (Some(Reached::Committed), Some(flock)) = (reached, flock.as_mut()) {
         let sent = job.cargo(tx).await?.snapshot.map(|label| label.id);
-        let entries = flock.snapshots.iter_mut().filter(|entry| sent.as_ref() == Some(&entry.label.id));
-        entries.for_each(|entry| drop(entry.shared.insert(job.task.to.clone())));
+        let entries =
+            flock.snapshots.iter_mut().filter(|entry| sent.as_ref() == Some(&entry.label.id));
+        entries.for_each(|entry| entry.shared.extend([job.task.to.clone()]));
     }
     if let Some(arrival) = report.arrival {
         hear_arrival(tx, me, job, flock.as_mut(), arrival, report).await?;
@@ -99,7 +114,9 @@ async fn hear(tx: &Txn, me: &Name, job: &mut Sent, flock: &mut Option<Flock>, re
     match (job.task.step, flock.as_mut()) {
         (Step::Sending, Some(flock)) if !flock.standing.live => drop(flock.live()?),
         (Step::Sending, Some(flock)) => advance(job, flock, reached),
-        (Step::Finishing, Some(flock)) if reached == Some(Reached::Committed) => give(tx, job, flock).await?,
+        (Step::Finishing, Some(flock)) if reached == Some(Reached::Committed) => {
+            give(tx, job, flock).await?
+        }
         (Step::Following, flock) if report.closed => {
             // A copy that was cancelled while the link was cut may have been through already.
             if job.task.moving.is_none() && report.outcome == Some(Outcome::Done) {
@@ -126,12 +143,15 @@ async fn hear_arrival(
     report: &Report,
 ) -> Result<()> {
     let Some(moving) = &mut job.task.moving else { return Ok(()) };
-    let is_back = moving.departure.hear(arrival, flock.as_deref_mut().map(|flock| &mut flock.standing), me);
+    let is_back =
+        moving.departure.hear(arrival, flock.as_deref_mut().map(|flock| &mut flock.standing), me);
     let was = moving.was;
     if moving.departure == Departure::Taken {
         if let (Some(vms), false) = (&report.launched, moving.launched) {
             moving.launched = true;
-            job.downtime_s = moving.stopped.map(|stopped| Timestamp::now().duration_since(stopped).as_secs_f64());
+            job.downtime_s = moving
+                .stopped
+                .map(|stopped| Timestamp::now().duration_since(stopped).as_secs_f64());
             tx.put(&job.id, &Placed(vms.clone()));
             job.set_lane(tx, None).await?;
         }
@@ -159,7 +179,8 @@ fn advance(job: &mut Sent, flock: &mut Flock, reached: Option<Reached>) {
     let Want::Reached(enough) = want(&job.task, is_running) else { return };
     let Some(moving) = job.task.moving.as_mut().filter(|_| reached >= Some(enough)) else { return };
     let now = Timestamp::now();
-    let was_long = moving.round_began.is_some_and(|began| now.duration_since(began) > ROUND_TIME_MAX);
+    let was_long =
+        moving.round_began.is_some_and(|began| now.duration_since(began) > ROUND_TIME_MAX);
     if moving.when == When::Complete && is_running && was_long && job.task.round < ROUNDS_MAX {
         job.task.step = Step::Begin;
     } else {

@@ -17,7 +17,8 @@ use crate::records::{Cargo, Entry, Flock, Incoming, Job, Key, Outcome, Placed, P
 use crate::runner::Runner;
 use crate::{Error, Result, vms};
 
-pub const IN_USE: &str = "VMs at the destination depend on it; wait for it, or `stop` and `rm` their flock there";
+pub const IN_USE: &str =
+    "VMs at the destination depend on it; wait for it, or `stop` and `rm` their flock there";
 
 const REPORT_PERIOD: Duration = Duration::from_millis(400);
 /// Figures are not worth holding a commit up for.
@@ -26,8 +27,10 @@ const STATS_TIMEOUT: Duration = Duration::from_secs(1);
 type Received = Job<Incoming>;
 
 pub async fn step(runner: &Runner) -> Result<()> {
-    let (cargo, job) = &runner.update(|tx, job: Received| async move { Ok((job.cargo(&tx).await?, job)) }).await?;
-    let transfer = job.task.transfer.as_ref().expect("a job's cargo is deleted when its transfer closes");
+    let (cargo, job) =
+        &runner.update(|tx, job: Received| async move { Ok((job.cargo(&tx).await?, job)) }).await?;
+    let transfer =
+        job.task.transfer.as_ref().expect("a job's cargo is deleted when its transfer closes");
     let launching = async {
         match is_launching(&job.task) {
             true => runner.persist(|| launch(runner)).await,
@@ -37,7 +40,9 @@ pub async fn step(runner: &Runner) -> Result<()> {
     let fetching = runner.persist(|| async {
         match (&cargo.snapshot, job.task.reached) {
             (None, Reached::Recorded) => stage(runner, job, transfer, cargo).await,
-            (Some(_), Reached::Recorded | Reached::Staged) => pull(runner, job, transfer, cargo).await,
+            (Some(_), Reached::Recorded | Reached::Staged) => {
+                pull(runner, job, transfer, cargo).await
+            }
             _ => Ok(()),
         }
     });
@@ -53,7 +58,9 @@ fn is_launching(task: &Incoming) -> bool {
 
 /// Whether the job has nothing left to do or to wait for.
 pub fn is_settled(task: &Incoming) -> bool {
-    task.reached == Reached::Committed && task.arrival != Some(Arrival::Expected) && !is_launching(task)
+    task.reached == Reached::Committed
+        && task.arrival != Some(Arrival::Expected)
+        && !is_launching(task)
 }
 
 async fn launch(runner: &Runner) -> Result<()> {
@@ -68,7 +75,9 @@ async fn launch(runner: &Runner) -> Result<()> {
         job.task.launched = Some(launched.clone().map(|vms| tx.put(&job.id, &Placed(vms))));
         if let Err(error) = launched {
             let (key, site) = (&job.flock, &runner.flocks.name);
-            let text = format!("{key} now lives at site {site} but did not start there; `launch` it again: {error}");
+            let text = format!(
+                "{key} now lives at site {site} but did not start there; `launch` it again: {error}"
+            );
             job.conclude(Outcome::Failed(Error::Failed(text)));
         }
         save_or_close(&tx, &mut job).await
@@ -84,9 +93,14 @@ async fn stage(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Car
     blobs.sort_unstable_by_key(|root| root.top.map(|top| top.page));
     blobs.dedup();
     let source = &link.source(transfer, Class::Boot);
-    let kernels = try_join_all(blobs.into_iter().map(|root| async move { tree::read_blob(source, root).await.map(drop) }));
-    let (staged, kernels, ()) =
-        tokio::join!(link.stage(transfer, &cargo.wanted), kernels, prewarm(runner, job, transfer, cargo));
+    let kernels = try_join_all(
+        blobs.into_iter().map(|root| async move { tree::read_blob(source, root).await.map(drop) }),
+    );
+    let (staged, kernels, ()) = tokio::join!(
+        link.stage(transfer, &cargo.wanted),
+        kernels,
+        prewarm(runner, job, transfer, cargo)
+    );
     staged?;
     kernels?;
     let record = |tx: Txn, mut job: Received| async move {
@@ -125,7 +139,8 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
     runner.take_turn().await;
     let (sender, progress) = watch::channel(link::Progress::default());
     let report = || async {
-        let stats = tokio::time::timeout(STATS_TIMEOUT, link.stats(&job.id)).await.unwrap_or_default();
+        let stats =
+            tokio::time::timeout(STATS_TIMEOUT, link.stats(&job.id)).await.unwrap_or_default();
         let now = progress.borrow().clone();
         move |progress: &mut Progress| {
             progress.stalled = now.stalled;
@@ -174,7 +189,8 @@ async fn commit(tx: &Txn, mut job: Received, transfer: &Transfer, cargo: &Cargo)
     let label = cargo.snapshot.as_ref().filter(|_| job.task.target.is_some());
     if let Some(label) = label {
         let flock = Flock::find(tx, &job.flock).await?;
-        let is_ours = |flock: &Flock| flock.lineage == job.lineage && flock.entry_by_id(&label.id).is_some();
+        let is_ours =
+            |flock: &Flock| flock.lineage == job.lineage && flock.entry_by_id(&label.id).is_some();
         match flock.filter(is_ours) {
             Some(mut flock) => {
                 flock.put_snapshot(tx, label, &cargo.description, None);
@@ -217,7 +233,9 @@ pub async fn close(tx: &Txn, job: &mut Received, outcome: Outcome) -> Result<()>
     job.conclude(outcome.clone());
     let mut flock = job.find_flock(tx).await?;
     if let Some(flock) = &mut flock {
-        let is_spent = |entry: &Entry| job.outcome == Some(Outcome::Done) && entry.interim_of.as_ref() == Some(&job.id);
+        let is_spent = |entry: &Entry| {
+            job.outcome == Some(Outcome::Done) && entry.interim_of.as_ref() == Some(&job.id)
+        };
         flock.remove_snapshots(tx, |entry| waits_for(entry, &job.id) || is_spent(entry));
     }
     if let Some(transfer) = job.task.transfer.take() {
@@ -232,13 +250,15 @@ pub async fn close(tx: &Txn, job: &mut Received, outcome: Outcome) -> Result<()>
 /// Refuses a move that has not been taken, and closes the transfer unless something depends on it.
 /// Returns whether the job now has an outcome of this call's making.
 pub async fn abandon(tx: &Txn, id: &str, outcome: Outcome) -> Result<bool> {
-    let Some(mut job) = Received::find(tx, id).await?.filter(|job| job.task.transfer.is_some()) else {
+    let Some(mut job) = Received::find(tx, id).await?.filter(|job| job.task.transfer.is_some())
+    else {
         return Ok(false);
     };
     let is_expected = job.task.arrival == Some(Arrival::Expected);
     if is_expected {
         let mut flock = job.load_flock(tx).await?;
-        job.task.arrival = Some(Arrival::answer(job.task.arrival, &Ask::Withdraw, &mut flock.standing, false));
+        job.task.arrival =
+            Some(Arrival::answer(job.task.arrival, &Ask::Withdraw, &mut flock.standing, false));
         flock.moving.take_if(|mover| mover == id);
         flock.save(tx);
         job.conclude(outcome.clone());
@@ -255,8 +275,12 @@ pub async fn abandon(tx: &Txn, id: &str, outcome: Outcome) -> Result<bool> {
 async fn has_dependents(tx: &Txn, job: &Received) -> Result<bool> {
     for name in &job.task.dependents {
         let Some(flock) = Flock::find(tx, &job.flock.sibling(name)).await? else { continue };
-        let is_other = |entry: &Entry| waits_for(entry, &job.id) && job.task.target.as_ref() != Some(&entry.label.id);
-        if flock.arriving().is_some_and(|transfer| transfer.id == job.id) || flock.snapshots.iter().any(is_other) {
+        let is_other = |entry: &Entry| {
+            waits_for(entry, &job.id) && job.task.target.as_ref() != Some(&entry.label.id)
+        };
+        if flock.arriving().is_some_and(|transfer| transfer.id == job.id)
+            || flock.snapshots.iter().any(is_other)
+        {
             return Ok(true);
         }
     }

@@ -29,18 +29,25 @@ use crate::{CopyRequest, Error, Flocks, JobView, MoveRequest, Result};
 
 impl Flocks {
     /// Returns once the job is recorded. Follow it with [`Self::job_wait`].
-    pub async fn copy(&self, project: &Name, flock: &Name, request: CopyRequest) -> Result<JobView> {
+    pub async fn copy(
+        &self,
+        project: &Name,
+        flock: &Name,
+        request: CopyRequest,
+    ) -> Result<JobView> {
         let (key, to) = (&Key::new(project, flock), &Name::new(&request.to)?);
         let (snapshot, detach) = (&optional_name(request.snapshot.as_ref())?, request.detach);
         let once = Once::new("copy", key, &request, request.request_id.as_ref())?;
         let begin = |tx: Txn| async move {
-            let (mut flock, ()) = tokio::try_join!(Flock::load(&tx, key), self.require_destination(&tx, to))?;
+            let (mut flock, ()) =
+                tokio::try_join!(Flock::load(&tx, key), self.require_destination(&tx, to))?;
             let mut job = self.outgoing(&flock, to, detach, None);
             // Whatever can be pinned now is, so that deleting it next does not fail the job.
             if snapshot.is_some() || !flock.standing.live {
                 let entry = flock.whole(snapshot.as_ref())?;
                 let description = flock.contents_to_boot(&tx, entry).await?;
-                outgoing::load(&tx, &mut job, &flock, Some(entry.label.clone()), description).await?;
+                outgoing::load(&tx, &mut job, &flock, Some(entry.label.clone()), description)
+                    .await?;
             } else if flock.require_idle().and(flock.require_whole()).is_ok() {
                 let description = flock.live()?.describe(&tx).await?;
                 outgoing::load_present(&tx, &mut job, &mut flock, description).await?;
@@ -52,8 +59,14 @@ impl Flocks {
     }
 
     /// Returns once the job is recorded. Follow it with [`Self::job_wait`].
-    pub async fn move_to(&self, project: &Name, flock: &Name, request: MoveRequest) -> Result<JobView> {
-        let (key, to, detach) = (&Key::new(project, flock), &Name::new(&request.to)?, request.detach);
+    pub async fn move_to(
+        &self,
+        project: &Name,
+        flock: &Name,
+        request: MoveRequest,
+    ) -> Result<JobView> {
+        let (key, to, detach) =
+            (&Key::new(project, flock), &Name::new(&request.to)?, request.detach);
         let plan = &Move {
             departure: Departure::Holding,
             when: request.when,
@@ -66,10 +79,13 @@ impl Flocks {
         };
         let once = Once::new("move", key, &request, request.request_id.as_ref())?;
         let begin = |tx: Txn| async move {
-            let (mut flock, ()) = tokio::try_join!(Flock::load(&tx, key), self.require_destination(&tx, to))?;
+            let (mut flock, ()) =
+                tokio::try_join!(Flock::load(&tx, key), self.require_destination(&tx, to))?;
             flock.live()?;
             if let Some(other) = &flock.moving {
-                return Err(Error::Conflict(format!("job {other} is already moving {key}; wait for it, or cancel it")));
+                return Err(Error::Conflict(format!(
+                    "job {other} is already moving {key}; wait for it, or cancel it"
+                )));
             }
             let job = self.outgoing(&flock, to, detach, Some(plan.clone()));
             flock.moving = Some(job.id.clone());
@@ -79,15 +95,32 @@ impl Flocks {
         self.job(Some(project), &self.once(&once, begin).await?).await
     }
 
-    fn outgoing(&self, flock: &Flock, to: &Name, detached: bool, moving: Option<Move>) -> Job<Outgoing> {
+    fn outgoing(
+        &self,
+        flock: &Flock,
+        to: &Name,
+        detached: bool,
+        moving: Option<Move>,
+    ) -> Job<Outgoing> {
         let (to, term) = (to.clone(), flock.standing.term.clone());
-        let task = Outgoing { to, term, detached, moving, step: Step::Begin, round: 0, round_heard: 0, ending: None };
+        let task = Outgoing {
+            to,
+            term,
+            detached,
+            moving,
+            step: Step::Begin,
+            round: 0,
+            round_heard: 0,
+            ending: None,
+        };
         Job::new(&self.name, flock, task)
     }
 
     async fn require_destination(&self, tx: &Txn, to: &Name) -> Result<()> {
         if *to == self.name {
-            return Err(Error::Invalid(format!("the flock is already at site {to}; name another site")));
+            return Err(Error::Invalid(format!(
+                "the flock is already at site {to}; name another site"
+            )));
         }
         tx.get::<PairedSite>(to).await?.map(drop).ok_or_else(|| wire::not_paired(to))
     }
@@ -109,7 +142,14 @@ pub async fn cancel(flocks: &Flocks, job: &Job<Outgoing>) -> Result<()> {
         return Ok(());
     }
     let letter = flocks.transact(|tx| async move {
-        exchange::letter(flocks, &tx, &Job::load(&tx, id).await?, Some(Ask::Withdraw), Want::Nothing).await
+        exchange::letter(
+            flocks,
+            &tx,
+            &Job::load(&tx, id).await?,
+            Some(Ask::Withdraw),
+            Want::Nothing,
+        )
+        .await
     });
     match exchange::send(flocks, &letter.await?, to).await {
         // The job's runner hears the same report next, and acts on it.

@@ -35,12 +35,18 @@ pub async fn step(runner: &Runner, job: &Outgoing) -> Result<()> {
     match (job.step, &job.moving) {
         (Step::Begin, moving) => begin(runner, moving.as_ref()).await,
         (Step::Stopping, Some(moving)) => stop(runner, moving).await,
-        (Step::Finishing, _) if runner.stalled_for() > FINISH_PATIENCE => go_to(runner, Step::Restarting).await,
+        (Step::Finishing, _) if runner.stalled_for() > FINISH_PATIENCE => {
+            go_to(runner, Step::Restarting).await
+        }
         (Step::Restarting, _) => restart(runner).await,
         (Step::Parting, _) => exchange::part(runner).await,
         _ => exchange::talk(runner).await.map_err(|error| {
             let is_awaited = !job.detached && job.round_heard == 0 && job.ending.is_none();
-            if is_awaited && runner.stalled_for() > OFFER_PATIENCE { error.given_up() } else { error }
+            if is_awaited && runner.stalled_for() > OFFER_PATIENCE {
+                error.given_up()
+            } else {
+                error
+            }
         }),
     }
 }
@@ -61,7 +67,8 @@ async fn begin(runner: &Runner, moving: Option<&Move>) -> Result<()> {
     }
     runner.lock().await?;
     // A cut also gets the latest boot profiles, and folds now what would be folded in the downtime.
-    let cut = &match vms::cut(runner, if is_preview { Duration::ZERO } else { CUT_PATIENCE }).await {
+    let cut = &match vms::cut(runner, if is_preview { Duration::ZERO } else { CUT_PATIENCE }).await
+    {
         Ok(cut) => Some(cut),
         Err(_) if is_preview => None,
         Err(error) => return Err(error),
@@ -70,7 +77,9 @@ async fn begin(runner: &Runner, moving: Option<&Move>) -> Result<()> {
         let mut flock = job.locked_flock(&tx).await?;
         flock.require_whole()?;
         let description = match cut {
-            Some((description, Some(hold))) => hold.require(&tx).await.map(|()| description.clone())?,
+            Some((description, Some(hold))) => {
+                hold.require(&tx).await.map(|()| description.clone())?
+            }
             _ => flock.live()?.describe(&tx).await?,
         };
         match is_preview {
@@ -86,11 +95,18 @@ async fn begin(runner: &Runner, moving: Option<&Move>) -> Result<()> {
 }
 
 /// Makes `description` the job's next round, and pins it. The caller saves the job.
-pub async fn load(tx: &Txn, job: &mut Sent, flock: &Flock, label: Option<Label>, description: Description) -> Result<()> {
+pub async fn load(
+    tx: &Txn,
+    job: &mut Sent,
+    flock: &Flock,
+    label: Option<Label>,
+    description: Description,
+) -> Result<()> {
     job.task.round += 1;
     job.snapshot = label.as_ref().map(|label| label.name.clone());
     job.logical_bytes = description.logical_bytes();
-    let (cargo, roots) = Cargo::pack(tx, flock, &job.task.to, job.task.round, label, description).await?;
+    let (cargo, roots) =
+        Cargo::pack(tx, flock, &job.task.to, job.task.round, label, description).await?;
     tx.put(&job.id, &Cargo { urgent: job.task.step == Step::Stopping, ..cargo });
     tx.put(&job.pin_key(), &Pin { roots, covered_by: None });
     job.task.step = if job.task.moving.is_some() { Step::Sending } else { Step::Following };
@@ -99,14 +115,23 @@ pub async fn load(tx: &Txn, job: &mut Sent, flock: &Flock, label: Option<Label>,
 }
 
 /// As [`load`], of a snapshot made for the purpose. The caller saves the flock too.
-pub async fn load_present(tx: &Txn, job: &mut Sent, flock: &mut Flock, description: Description) -> Result<()> {
+pub async fn load_present(
+    tx: &Txn,
+    job: &mut Sent,
+    flock: &mut Flock,
+    description: Description,
+) -> Result<()> {
     let is_move = job.task.moving.is_some();
     // A move's snapshot always has a name of its own, which the destination cannot have in use.
-    let label = if !is_move && flock.newest_holds(tx, &description).await? && flock.newest()?.arriving.is_none() {
+    let label = if !is_move
+        && flock.newest_holds(tx, &description).await?
+        && flock.newest()?.arriving.is_none()
+    {
         flock.newest()?.label.clone()
     } else {
         let label = flock.label(None, if is_move { "move" } else { "copy" });
-        flock.put_snapshot(tx, &label, &description, None).interim_of = is_move.then(|| job.id.clone());
+        flock.put_snapshot(tx, &label, &description, None).interim_of =
+            is_move.then(|| job.id.clone());
         label
     };
     load(tx, job, flock, Some(label), description).await
@@ -167,7 +192,10 @@ pub async fn give(tx: &Txn, job: &mut Sent, flock: &mut Flock) -> Result<()> {
     let sent = job.cargo(tx).await?.snapshot.map(|label| label.id);
     let Outgoing { moving: Some(moving), to, step, .. } = &mut job.task else { return Ok(()) };
     if flock.busy.as_ref() != Some(&job.id) || !moving.departure.give(&mut flock.standing, to) {
-        return Err(Error::Conflict(format!("{} was stopped by force or promoted during its move", flock.key)));
+        return Err(Error::Conflict(format!(
+            "{} was stopped by force or promoted during its move",
+            flock.key
+        )));
     }
     moving.was = flock.mode();
     *step = Step::Following;
@@ -182,14 +210,19 @@ pub async fn give(tx: &Txn, job: &mut Sent, flock: &mut Flock) -> Result<()> {
 pub fn want(job: &Outgoing, is_running: bool) -> Want {
     match (job.step, &job.moving) {
         // A stopped flock has no downtime to save, so its launch overlaps its boot set.
-        (Step::Sending, Some(Move { when: When::Ready, .. })) if !is_running => Want::Reached(Reached::Recorded),
-        (Step::Sending, Some(Move { when: When::Ready, .. })) => Want::Reached(Reached::Staged),
-        (Step::Sending | Step::Finishing, _) if job.round_heard > 0 => Want::Reached(Reached::Committed),
-        (_, Some(Move { departure: Departure::Given(_) | Departure::Taken, launched: false, .. }))
-            if job.ending.is_none() =>
-        {
-            Want::Launched
+        (Step::Sending, Some(Move { when: When::Ready, .. })) if !is_running => {
+            Want::Reached(Reached::Recorded)
         }
+        (Step::Sending, Some(Move { when: When::Ready, .. })) => Want::Reached(Reached::Staged),
+        (Step::Sending | Step::Finishing, _) if job.round_heard > 0 => {
+            Want::Reached(Reached::Committed)
+        }
+        (
+            _,
+            Some(Move {
+                departure: Departure::Given(_) | Departure::Taken, launched: false, ..
+            }),
+        ) if job.ending.is_none() => Want::Launched,
         _ if job.round_heard == 0 => Want::Nothing,
         _ => Want::Closed,
     }
@@ -215,7 +248,9 @@ async fn restart(runner: &Runner) -> Result<()> {
         job.unlock(&tx, flock.as_mut());
         job.task.step = Step::Sending;
         if let Some(error) = failure {
-            let text = format!("the move ended early, and the flock did not start again at its source: {error}");
+            let text = format!(
+                "the move ended early, and the flock did not start again at its source: {error}"
+            );
             job.task.ending = Some(Outcome::Failed(Error::Failed(text)));
         }
         if let Some(outcome) = job.task.ending.clone() {
@@ -247,7 +282,12 @@ pub async fn abandon(tx: &Txn, id: &str, outcome: Outcome) -> Result<bool> {
 
 /// Heads the job for `outcome` with the flock kept here, by way of a restart if it was halted.
 /// Returns false, having changed nothing, if it is too late. The caller saves both records.
-pub async fn wind_up(tx: &Txn, job: &mut Sent, mut flock: Option<&mut Flock>, outcome: Outcome) -> Result<bool> {
+pub async fn wind_up(
+    tx: &Txn,
+    job: &mut Sent,
+    mut flock: Option<&mut Flock>,
+    outcome: Outcome,
+) -> Result<bool> {
     if job.task.moving.as_mut().is_some_and(|moving| !moving.departure.keep()) {
         return Ok(false);
     }

@@ -52,7 +52,10 @@ pub enum Body {
     Notice,
     Job(Box<JobLetter>),
     /// The source has ended this job and will not ask about it again.
-    Part { id: String, downtime_s: Option<f64> },
+    Part {
+        id: String,
+        downtime_s: Option<f64>,
+    },
     Estimate(Box<Cargo>),
 }
 
@@ -117,7 +120,13 @@ pub struct Report {
 
 impl Letter {
     pub fn new(flocks: &Flocks, flock: &Key, lineage: &str, term: &Term, body: Body) -> Self {
-        Self { from: flocks.name.clone(), flock: flock.clone(), lineage: lineage.into(), term: term.clone(), body }
+        Self {
+            from: flocks.name.clone(),
+            flock: flock.clone(),
+            lineage: lineage.into(),
+            term: term.clone(),
+            body,
+        }
     }
 
     /// Sends the letter once, and takes in the term that its answer carries.
@@ -128,10 +137,13 @@ impl Letter {
             Body::Estimate(_) => ESTIMATE_TIMEOUT,
             Body::Notice | Body::Part { .. } => Duration::ZERO,
         };
-        let timeout = CALL_TIMEOUT + waiting + Duration::from_secs_f64(post.0.len() as f64 / BYTES_PER_S_MIN);
+        let timeout =
+            CALL_TIMEOUT + waiting + Duration::from_secs_f64(post.0.len() as f64 / BYTES_PER_S_MIN);
         let mut answer: Answer = match flocks.link.call(to, &post, timeout).await {
             Ok(reply) => decode(&reply?)?,
-            Err(_) if flocks.catalog().get::<PairedSite>(to).await?.is_none() => return Err(not_paired(to)),
+            Err(_) if flocks.catalog().get::<PairedSite>(to).await?.is_none() => {
+                return Err(not_paired(to));
+            }
             Err(error) => {
                 return Err(Error::Unavailable(format!(
                     "site {to} is unreachable ({error}); check the link and that site's link nodes"
@@ -161,9 +173,13 @@ async fn receive(flocks: &Flocks, letter: &Letter) -> Result<Answer> {
     let mut answer = Answer::default();
     let handled = match &letter.body {
         Body::Notice => Ok(()),
-        Body::Job(job) => answer::job(flocks, letter, job).await.map(|report| answer.report = Some(report)),
+        Body::Job(job) => {
+            answer::job(flocks, letter, job).await.map(|report| answer.report = Some(report))
+        }
         Body::Part { id, downtime_s } => answer::part(flocks, letter, id, *downtime_s).await,
-        Body::Estimate(cargo) => estimate::answer(flocks, letter, cargo).await.map(|cost| answer.estimate = Some(cost)),
+        Body::Estimate(cargo) => {
+            estimate::answer(flocks, letter, cargo).await.map(|cost| answer.estimate = Some(cost))
+        }
     };
     answer.error = handled.err();
     // Last, so that the term is no older than the report. A hand-over has stored its own by now.
@@ -185,6 +201,8 @@ fn decode<T: DeserializeOwned>(bytes: &[u8]) -> Result<T> {
         Ok(serde_json::from_reader(std::io::BufReader::new(json))?)
     };
     read().map_err(|error| {
-        Error::Unavailable(format!("the sites do not understand each other ({error}); upgrade the older one"))
+        Error::Unavailable(format!(
+            "the sites do not understand each other ({error}); upgrade the older one"
+        ))
     })
 }
