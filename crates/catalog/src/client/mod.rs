@@ -39,6 +39,12 @@ impl Catalog {
         Self { route: Arc::new(Route::new(endpoint, seeds)), members: Arc::default() }
     }
 
+    #[cfg(test)]
+    pub(crate) fn seeded(self, seed: u64) -> Self {
+        *self.route.rng.lock() = rand::SeedableRng::seed_from_u64(seed);
+        self
+    }
+
     pub fn endpoint(&self) -> &Endpoint {
         &self.route.endpoint
     }

@@ -34,6 +34,7 @@ pub struct Route {
     /// Every node with the catalog role. This is news sooner than `voters`, and includes spares.
     pub candidates: parking_lot::Mutex<Vec<Peer>>,
     searching: Mutex<()>,
+    rounds: AtomicU64,
     /// The highest revision that this client has heard of.
     revision: AtomicU64,
     /// Transaction ids and retry jitter. Simulations seed it.
@@ -50,6 +51,7 @@ impl Route {
             voters: watch::Sender::new(Voters::default()),
             candidates: parking_lot::Mutex::default(),
             searching: Mutex::new(()),
+            rounds: AtomicU64::new(0),
             revision: AtomicU64::new(0),
             rng: parking_lot::Mutex::new(rand::make_rng()),
         }
@@ -165,12 +167,17 @@ impl Route {
         let _ = self.leader.subscribe().wait_for(|now| now.as_ref() != leader).await;
     }
 
-    /// Asks every known catalog node. Callers that arrive during a round share its result.
+    /// Returns after a whole round has ended. Callers that arrive during one share it.
     async fn search(&self, known: Option<&Leader>) {
-        let Ok(_round) = self.searching.try_lock() else {
-            drop(self.searching.lock().await);
-            return;
-        };
+        let rounds = self.rounds.load(Ordering::Relaxed);
+        let _turn = self.searching.lock().await;
+        if self.rounds.load(Ordering::Relaxed) == rounds {
+            self.ask_around(known).await;
+            self.rounds.fetch_add(1, Ordering::Relaxed);
+        }
+    }
+
+    async fn ask_around(&self, known: Option<&Leader>) {
         let started = Instant::now();
         let mut peers = self.voters.borrow().peers.clone();
         let candidates =

@@ -5,6 +5,7 @@
 //! The file is read only at start.
 
 use std::io;
+use std::time::Duration;
 
 use redb::{
     Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition, WriteTransaction,
@@ -253,14 +254,21 @@ impl Disk {
 
 impl Writer {
     /// Writes until `stop` or the first failure, then closes the file. A simulation has no other
-    /// threads to block, so it asks for `inline`.
-    pub async fn run(self, inline: bool, stop: CancellationToken) -> io::Result<()> {
+    /// threads to block, so it gives the time that a sync should take.
+    pub async fn run(
+        self,
+        simulated_sync: Option<Duration>,
+        stop: CancellationToken,
+    ) -> io::Result<()> {
         let Self { mut database, mut queue } = self;
-        let mut batch = Vec::new();
+        let (mut batch, inline) = (Vec::new(), simulated_sync.is_some());
         while let Some(1..) =
             stop.run_until_cancelled(queue.recv_many(&mut batch, QUEUED_MAX)).await
         {
             let (updates, waiting): (Vec<_>, Vec<_>) = batch.drain(..).unzip();
+            if let Some(time) = simulated_sync {
+                tokio::time::sleep(time).await;
+            }
             let result;
             (result, database) = blocking(inline, move || {
                 let started = std::time::Instant::now();

@@ -2,7 +2,7 @@
 //!
 //! Applying touches no disk: after a crash, the log is replayed over the last checkpoint.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 
@@ -48,7 +48,7 @@ impl State {
 /// Long polls by prefix, so that a write wakes only those that it concerns.
 #[derive(Default)]
 pub struct Watchers {
-    by_prefix_length: BTreeMap<usize, HashMap<String, watch::Sender<()>>>,
+    by_prefix_length: BTreeMap<usize, BTreeMap<String, watch::Sender<()>>>,
 }
 
 impl Watchers {
@@ -72,7 +72,7 @@ impl Watchers {
         });
         self.by_prefix_length
             .values()
-            .flat_map(HashMap::values)
+            .flat_map(BTreeMap::values)
             .map(watch::Sender::receiver_count)
             .sum()
     }

@@ -14,6 +14,8 @@ mod records;
 mod recovery;
 mod roster;
 mod service;
+#[cfg(test)]
+mod tests;
 mod types;
 mod upkeep;
 
@@ -58,7 +60,7 @@ pub struct Options {
     pub election_ms: Range<u64>,
     pub checkpoint_entries: u64,
     /// See [`disk::Writer::run`].
-    pub inline_disk: bool,
+    pub simulated_sync: Option<Duration>,
 }
 
 impl Default for Options {
@@ -68,7 +70,7 @@ impl Default for Options {
             replace_after: Duration::from_secs(60),
             election_ms: 500..800,
             checkpoint_entries: 2000,
-            inline_disk: false,
+            simulated_sync: None,
         }
     }
 }
@@ -176,7 +178,7 @@ async fn run(
 ) -> io::Result<Server> {
     let (disk, writer) = Disk::new(database);
     let close_disk = CancellationToken::new();
-    let mut writing = tokio::spawn(writer.run(options.inline_disk, close_disk.clone()));
+    let mut writing = tokio::spawn(writer.run(options.simulated_sync, close_disk.clone()));
     let log = Log::new(disk.clone(), contents.vote, contents.purged, contents.log);
     let machine = Machine::new(disk, contents.image);
     let (id, gate) = (id_of(&me.name), Arc::new(Mutex::new(Gate::default())));

@@ -10,7 +10,8 @@ async fn a_failover_takes_down_only_the_old_leader() {
     let (endpoint, _router, peer) = cluster.listen("store").await;
     let catalog = Catalog::connect(endpoint, cluster.seeds());
     catalog.put(&peer.name, &Node::new(peer.clone(), [Role::Storage])).await.unwrap();
-    let mut members = cluster.catalog().members_loaded().await;
+    let observer = Catalog::connect(cluster.endpoint("observer"), cluster.seeds());
+    let mut members = observer.members_loaded().await;
     assert!(members.borrow().get(&peer.name).is_some() && !members.borrow().is_up(&peer.name));
 
     let stop = CancellationToken::new();
