@@ -12,7 +12,7 @@ use crate::plan::Plan;
 use crate::rules::Sweep;
 use crate::{Error, Report};
 
-const LANE: u8 = 40;
+const LANE: u8 = 70;
 const PING_EVERY: Duration = Duration::from_secs(2);
 const PING_LIMIT: Duration = Duration::from_secs(20);
 /// Only a backstop: a node that stops answering is noticed by its pings.

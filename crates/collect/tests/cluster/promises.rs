@@ -1,0 +1,173 @@
+//! What must stay, and what must go.
+
+use collect::{Cycle, Error};
+use site::HoldRecord;
+
+use super::*;
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn the_space_comes_back() {
+    let cluster = cluster(5).await;
+    let site = &cluster.site();
+    let (kept, _) = (Disk::import(site, "kept", 1).await, Disk::import(site, "deleted", 2).await);
+    let aborted = site.open_hold("aborted", "import").await.unwrap();
+    Disk::write(&site.writer(&aborted), 9).await.unwrap();
+    cycles(site, 1).await;
+    site.close_hold(&aborted).await.unwrap();
+    unpin(site, "deleted").await;
+    cluster.settled().await;
+    let before = stored(&cluster, |usage| usage.live_bytes);
+
+    let report = cycles(site, 2).await;
+    assert_eq!((report.pages_marked, &report.warnings[..]), (6, &[][..]));
+    assert_eq!(copies(&cluster), 3 * kept.ids(site).await.len() as u64);
+    assert_eq!(report.bytes_freed, before - stored(&cluster, |usage| usage.live_bytes));
+    kept.assert_whole(site).await;
+
+    unpin(site, "kept").await;
+    let report = cycles(site, 2).await;
+    assert_eq!(copies(&cluster), 0);
+    assert!(stored(&cluster, |usage| usage.disk_bytes) < 100 << 10);
+    assert_eq!(collect::status(site).await.unwrap().last.unwrap().generation, report.generation);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_a_transfer_was_told_it_has_outlives_its_only_snapshot() {
+    let mut cluster = cluster(4).await;
+    let site = &cluster.site();
+    let (by_seal, by_chunk) = (Disk::import(site, "a", 1).await, Disk::import(site, "b", 5).await);
+    let garbage = Disk::import(site, "c", 9).await;
+    unpin(site, "c").await;
+    cycles(site, 1).await;
+    let only_resealed = cycles(site, 1).await.generation;
+    cycles(site, 1).await;
+    assert_eq!(site.find(&[garbage.top()]).await.unwrap(), [None]);
+
+    let hold = site.open_hold("job", Hold::TRANSFER).await.unwrap();
+    assert_eq!(hold.floor, only_resealed);
+    assert_eq!(site.sealed(&[by_seal.top()], hold.floor).await.unwrap(), [true]);
+    assert!(!site.have(&by_chunk.ids(site).await, hold.floor).await.unwrap().contains(&false));
+    unpin(site, "a").await;
+    unpin(site, "b").await;
+    cycles(site, 3).await;
+    cluster.restart(1).await;
+    cluster.settled().await;
+    assert_eq!(cycles(site, 3).await.blocked_by.as_deref(), Some("job"));
+
+    site.catalog().put("b", &Pin { roots: vec![by_chunk.root], covered_by: None }).await.unwrap();
+    commit(site, &hold, "a", by_seal.root).await.unwrap();
+    assert_eq!(cycles(site, 3).await.blocked_by, None);
+    for disk in [by_seal, by_chunk] {
+        disk.assert_whole(site).await;
+        assert!(site.copies(&disk.ids(site).await).await.unwrap().iter().all(|&count| count >= 2));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_collector_frozen_before_its_sweep_spares_what_is_reused_meanwhile() {
+    let cluster = cluster(3).await;
+    let site = &cluster.site();
+    Disk::import(site, "reused", 1).await;
+    let doomed = Disk::import(site, "doomed", 5).await;
+    cycles(site, 1).await;
+    unpin(site, "reused").await;
+    unpin(site, "doomed").await;
+    cycles(site, 1).await;
+
+    let frozen = Cycle::mark(site).await.unwrap();
+    let reused = Disk::import(site, "again", 1).await;
+    assert!(frozen.sweep().await.bytes_freed > 0);
+    assert_eq!(site.find(&[doomed.top()]).await.unwrap(), [None]);
+    reused.assert_whole(site).await;
+
+    // One that wakes after later cycles has no say at all.
+    let frozen = Cycle::mark(site).await.unwrap();
+    let later = Disk::import(site, "later", 5).await;
+    cycles(site, 3).await;
+    let report = frozen.sweep().await;
+    assert_eq!((report.bytes_freed, report.warnings.len()), (0, 3));
+    later.assert_whole(site).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn folds_are_marked_through_their_unsealed_pages() {
+    let cluster = cluster(3).await;
+    let site = &cluster.site();
+    let mut disk = Disk::import(site, "disk", 1).await;
+    let first = disk.top();
+    for seed in 0..6 {
+        disk.fold(site, "disk", seed).await;
+        assert_eq!(site.sealed(&[disk.top()], 1).await.unwrap(), [false]);
+        let generation = cycles(site, 1).await.generation;
+        assert_eq!(site.sealed(&[disk.top()], generation).await.unwrap(), [true]);
+    }
+    assert_eq!(site.find(&[first]).await.unwrap(), [None]);
+    disk.assert_whole(site).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_arriving_root_is_left_to_its_hold() {
+    let cluster = cluster(3).await;
+    let site = &cluster.site();
+    let hold = site.open_hold("job", Hold::TRANSFER).await.unwrap();
+    let disk = Disk::write(&tree::Memory::default(), 1).await.unwrap();
+    let arriving = Pin { roots: vec![disk.root], covered_by: Some("job".into()) };
+    site.catalog().put("arriving", &arriving).await.unwrap();
+    tree::write_span(&site.writer(&hold), disk.spans[&0].clone()).await.unwrap();
+    let report = cycles(site, 4).await;
+    assert_eq!((report.bytes_freed, report.pages_marked), (0, 0));
+
+    // Without the hold, the same pin is a damaged map, and nothing may be swept on its marks.
+    site.close_hold(&hold).await.unwrap();
+    cluster.settled().await;
+    let before = copies(&cluster);
+    let error = collect::run_cycle(site).await.unwrap_err();
+    assert!(matches!(&error, Error::DamagedMap { pin, .. } if pin == "arriving"), "{error}");
+    assert_eq!(collect::status(site).await.unwrap().error, Some(error.to_string()));
+    assert_eq!(copies(&cluster), before);
+    unpin(site, "arriving").await;
+    cycles(site, 1).await;
+    assert_eq!(copies(&cluster), 0);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn abandoned_holds_are_closed_but_a_transfers_never_is() {
+    let cluster = cluster(3).await;
+    let site = &cluster.site();
+    let mut holds = Vec::new();
+    for (purpose, hours) in [("import", 25), ("fold", 2), ("import", 2), (Hold::TRANSFER, 9000)] {
+        let hold = site.open_hold(&format!("{purpose}{hours}"), purpose).await.unwrap();
+        let opened_at = jiff::Timestamp::now() - jiff::SignedDuration::from_hours(hours);
+        let record = HoldRecord { floor: hold.floor, purpose: purpose.into(), opened_at };
+        site.catalog().put(&hold.id, &record).await.unwrap();
+        holds.push(hold);
+    }
+    cycles(site, 2).await;
+    let mut open = Vec::new();
+    for hold in &holds {
+        open.push(commit(site, hold, "pin", Root::zeros(1)).await.is_ok());
+    }
+    assert_eq!(open, [false, false, true, true]);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn cycles_run_by_themselves_and_pass_to_another_node() {
+    let mut cluster = Cluster::with_options(3, options(Duration::from_millis(100))).await;
+    let site = &cluster.site();
+    cluster.stop(0).await;
+    let (kept, garbage) =
+        (Disk::import(site, "kept", 1).await, Disk::import(site, "garbage", 5).await);
+    unpin(site, "garbage").await;
+    let gone = |node: &site::testing::Node| {
+        node.storage.store().entries(&[garbage.top()]).unwrap() == [None]
+    };
+    eventually("the garbage goes", async || cluster.running().all(gone)).await;
+    kept.assert_whole(site).await;
+}
+
+#[test]
+fn the_first_releases_records_still_open() {
+    let history: collect::rules::History =
+        serde_json::from_str(r#"{"cycle":9,"finished":[{"cycle":8,"generation":7}]}"#).unwrap();
+    assert_eq!((history.cycle, history.cycles(), history.finished[0].generation), (9, vec![8], 7));
+}
