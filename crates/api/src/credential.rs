@@ -1,5 +1,8 @@
 //! Who may do what. The catalog keeps only a token's hash, as the key of its record.
 
+use std::fmt;
+
+use format::Name;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -23,10 +26,18 @@ pub struct Credential {
     pub role: Role,
     /// The one project that it works in. With none it works in all, and on the site itself.
     #[serde(default)]
-    pub project: Option<String>,
+    #[schema(value_type = Option<String>)]
+    pub project: Option<Name>,
     #[serde(default)]
     #[schema(value_type = Option<String>, format = DateTime)]
     pub expires: Option<Timestamp>,
+    /// The record stays, so that a late repeat of its creation cannot bring the token back.
+    #[serde(default)]
+    pub revoked: bool,
+}
+
+impl catalog::Record for Credential {
+    const TABLE: &'static str = "credential";
 }
 
 /// A new secret, and the catalog key under which to store its [`Credential`].
@@ -40,27 +51,38 @@ impl Role {
     pub(crate) fn covers(self, needed: Self) -> bool {
         self == needed || self == Self::Admin || (self, needed) == (Self::Operator, Self::ReadOnly)
     }
+}
 
-    pub fn as_str(self) -> &'static str {
-        match self {
+impl fmt::Display for Role {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
             Self::Admin => "admin",
             Self::Operator => "operator",
             Self::ReadOnly => "read-only",
             Self::Join => "join",
-        }
+        })
     }
 }
 
 impl Credential {
     /// A site's first credential.
     pub fn first_admin() -> Self {
-        Self { name: "admin".into(), role: Role::Admin, project: None, expires: None }
+        Self { name: "admin".into(), role: Role::Admin, project: None, expires: None, revoked: false }
+    }
+
+    pub fn works_at(&self, now: Timestamp) -> bool {
+        !self.revoked && self.expires.is_none_or(|expires| now < expires)
     }
 }
 
 impl Token {
     pub fn generate() -> Self {
-        Self::from_secret(format!("fs1_{}", hex::encode(rand::random::<[u8; 24]>())))
+        Self::from_seed(&rand::random::<[u8; 32]>())
+    }
+
+    pub(crate) fn from_seed(seed: &[u8]) -> Self {
+        let secret = blake3::derive_key("flockshift 2027 new api token", seed);
+        Self::from_secret(format!("fs1_{}", hex::encode(&secret[..24])))
     }
 
     /// Secrets are random and long, so a fast hash protects them as well as a slow one would.

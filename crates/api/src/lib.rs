@@ -1,15 +1,21 @@
 //! A site's HTTPS API, and the client that the command line uses.
 
+mod bodies;
 mod client;
 mod config;
 mod credential;
 mod problem;
+mod server;
+pub mod wire;
 
+pub use bodies::*;
 pub use client::{Client, ClientError};
 pub use config::{Access, Config, ConfigError, SiteConfig};
 pub use credential::{Credential, Role, Token};
 pub use problem::{Code, Problem};
+pub use server::{Enrol, Server, openapi, serve, serve_metrics};
 
-fn random_id() -> String {
-    hex::encode(rand::random::<[u8; 12]>())
+fn to_postcard(value: &impl serde::Serialize) -> Vec<u8> {
+    let size = postcard::experimental::serialized_size(value).expect("bodies have known lengths");
+    postcard::to_extend(value, Vec::with_capacity(size)).expect("bodies have known lengths")
 }

@@ -1,15 +1,109 @@
 //! The one binary: a node, a local lab, and the client of both.
 
-use clap::Parser;
+mod args;
+mod credentials;
+mod flocks;
+mod images;
+mod jobs;
+mod libvirt;
+mod manual;
+mod operate;
+mod session;
+mod text;
+
+use std::path::PathBuf;
+use std::process::ExitCode;
+
+use clap::{Parser, Subcommand};
+use format::Name;
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+
+use crate::session::Session;
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// Snapshots, moves and launches groups of VMs between datacenters.
+/// Snapshots, moves and launches groups of VMs between datacenters
+///
+/// A thing is named SITE:FLOCK@SNAPSHOT. With no @SNAPSHOT, a command takes the flock's present
+/// state. The exit status is 0 when done, 1 on failure and 2 for wrong usage.
 #[derive(Parser)]
-#[command(version)]
-struct Cli {}
+#[command(name = "flockshift", version)]
+struct Cli {
+    #[command(subcommand)]
+    command: Command,
+    #[command(flatten)]
+    globals: Globals,
+}
 
-fn main() {
-    Cli::parse();
+#[derive(clap::Args)]
+#[command(next_help_heading = "Options of every command")]
+struct Globals {
+    /// Print one JSON document
+    #[arg(long, global = true)]
+    json: bool,
+    /// The file that lists sites and credentials [default: ~/.config/flockshift/config.toml]
+    #[arg(long, global = true, env = "FLOCKSHIFT_CONFIG", value_name = "FILE")]
+    config: Option<PathBuf>,
+    /// The project to work in [default: the credential's own, or else `default`]
+    #[arg(long, global = true, env = "FLOCKSHIFT_PROJECT")]
+    project: Option<Name>,
+    /// A command that is repeated with the same id does not act twice
+    #[arg(long, global = true, value_name = "ID")]
+    request_id: Option<String>,
+}
+
+#[derive(Subcommand)]
+enum Command {
+    Import(images::Import),
+    Export(images::Export),
+    #[command(flatten)]
+    Flock(flocks::Command),
+    Copy(jobs::Copy),
+    Move(jobs::Move),
+    Libvirt(libvirt::Libvirt),
+    /// Follow and cancel copies and moves
+    #[command(subcommand)]
+    Job(jobs::Command),
+    #[command(flatten)]
+    Operate(operate::Command),
+    /// Hand out and revoke tokens
+    #[command(subcommand)]
+    Credential(credentials::Command),
+    //LAB
+    #[command(flatten)]
+    Manual(manual::Command),
+}
+
+impl Command {
+    async fn run(self, session: &Session) -> anyhow::Result<()> {
+        match self {
+            Self::Import(command) => command.run(session).await,
+            Self::Export(command) => command.run(session).await,
+            Self::Flock(command) => command.run(session).await,
+            Self::Copy(command) => command.run(session).await,
+            Self::Move(command) => command.run(session).await,
+            Self::Libvirt(command) => command.run(session).await,
+            Self::Job(command) => command.run(session).await,
+            Self::Operate(command) => command.run(session).await,
+            Self::Credential(command) => command.run(session).await,
+            //LABRUN
+            Self::Manual(command) => command.run(session),
+        }
+    }
+}
+
+fn main() -> ExitCode {
+    let Cli { command, globals } = Cli::parse();
+    let session = Session::new(globals);
+    // A node keeps a connection to each peer, and an import or an export a file for each disk.
+    let files = getrlimit(Resource::Nofile).maximum;
+    let _ = setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files });
+
+    let outcome = tokio::runtime::Runtime::new().map_err(Into::into).and_then(|runtime| {
+        let outcome = runtime.block_on(command.run(&session));
+        runtime.shutdown_background();
+        outcome
+    });
+    outcome.map_or_else(|error| session.fail(&error), |()| ExitCode::SUCCESS)
 }

@@ -1,1 +1,63 @@
-//! Flock files and disk images on the client's side.
+//! Flock files and disk images, on the client's side of an import or an export.
+//!
+//! [`import_file`] and [`export`] are whole commands. [`Import`] offers the steps of the first, so
+//! that disks from any [`Source`] can be uploaded by many machines into one snapshot.
+
+mod error;
+mod export;
+mod flock_file;
+mod import;
+mod plan;
+mod source;
+
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+
+pub use api::wire::Uploaded;
+pub use error::Error;
+pub use export::{ExportOptions, Exported, export};
+pub use flock_file::{DiskEntry, FlockFile, Memory, NicEntry, VmEntry};
+pub use import::{Begun, Import, Upload};
+pub use plan::{FIRMWARE_VARS, import_file};
+pub use source::{Format, Source, open};
+
+/// How far an import or an export has got, in bytes.
+#[derive(Debug, Default)]
+pub struct Progress {
+    pub total: Counter,
+    pub done: Counter,
+    /// Compressed chunks that crossed the network.
+    pub transferred: Counter,
+}
+
+#[derive(Debug, Default)]
+pub struct Counter(AtomicU64);
+
+impl Counter {
+    pub fn get(&self) -> u64 {
+        self.0.load(Relaxed)
+    }
+
+    fn add(&self, bytes: u64) {
+        self.0.fetch_add(bytes, Relaxed);
+    }
+}
+
+fn cores() -> usize {
+    std::thread::available_parallelism().map_or(1, usize::from)
+}
+
+/// Runs `work` as a task that ends when the returned future is dropped.
+fn spawn<T: Send + 'static>(
+    work: impl Future<Output = T> + Send + 'static,
+) -> impl Future<Output = T> {
+    let task = tokio_util::task::AbortOnDropHandle::new(tokio::spawn(work));
+    async { task.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())) }
+}
+
+/// Starts `work` on a thread that may block.
+fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> impl Future<Output = T> {
+    let task = tokio::task::spawn_blocking(work);
+    async { task.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())) }
+}

@@ -16,7 +16,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use self::nodes::{Node, Nodes, root_cause};
-use crate::{Access, Code, Problem};
+use crate::{Access, Code, Empty, PairRequest, Problem, SiteInfo, Token};
 
 /// How long a request keeps trying after its first failure, while no node answers at all.
 const SILENCE_PATIENCE: Duration = Duration::from_secs(8);
@@ -57,6 +57,7 @@ impl ClientError {
 pub struct Client {
     site: String,
     nodes: Arc<Nodes>,
+    bearer: HeaderValue,
     project: Option<String>,
     request_id: Option<String>,
 }
@@ -93,11 +94,10 @@ impl Client {
             .https_only(true)
             .http1_only()
             .no_proxy()
-            .default_headers([(AUTHORIZATION, bearer)].into_iter().collect())
             .build()
             .map_err(|error| root_cause(&error))?;
         let nodes = Arc::new(Nodes::new(http, &access.urls)?);
-        Ok(Self { site: access.site.clone(), nodes, project: None, request_id: None })
+        Ok(Self { site: access.site.clone(), nodes, bearer, project: None, request_id: None })
     }
 
     pub fn site(&self) -> &str {
@@ -122,8 +122,41 @@ impl Client {
         self.post("/v1/enrol", request).await
     }
 
+    /// Makes this site trust `other`. Pairing takes one call in each direction.
+    pub async fn trust(&self, other: &Self, replace: bool) -> Result<(), ClientError> {
+        let site: SiteInfo = other.get("/v1/site").await?;
+        let request = PairRequest { site, replace, request_id: None };
+        self.change("/v1/pairs", &request).await.map(|Empty {}| ())
+    }
+
+    /// A secret for a new credential: the same one if the request id is repeated.
+    pub fn new_token(&self) -> Token {
+        let seed = crate::to_postcard(&(self.bearer.as_bytes(), self.request_id()));
+        Token::from_seed(&seed)
+    }
+
     pub async fn get<R: DeserializeOwned>(&self, path: &str) -> Result<R, ClientError> {
-        self.parse(&self.send(Request::new(Method::GET, path)).await?)
+        self.parse(&self.get_bytes(path).await?)
+    }
+
+    pub async fn get_bytes(&self, path: &str) -> Result<Bytes, ClientError> {
+        self.send(Request::new(Method::GET, path)).await
+    }
+
+    /// Sends chunk traffic to the least busy node, which must answer with `count` items.
+    pub async fn bulk<R: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &impl Serialize,
+        count: usize,
+    ) -> Result<Vec<R>, ClientError> {
+        let (body, content_type) = (crate::to_postcard(body).into(), "application/octet-stream");
+        let request = Request { body, content_type, spread: true, ..Request::new(Method::POST, path) };
+        match postcard::from_bytes::<Vec<R>>(&self.send(request).await?) {
+            Ok(items) if items.len() == count => Ok(items),
+            Ok(items) => Err(self.unreadable(format!("{} items, not {count}", items.len()))),
+            Err(error) => Err(self.unreadable(error)),
+        }
     }
 
     /// Sends a request that may safely arrive twice.
@@ -150,8 +183,8 @@ impl Client {
     }
 
     /// The id for the next change.
-    pub fn request_id(&self) -> String {
-        self.request_id.clone().unwrap_or_else(crate::random_id)
+    fn request_id(&self) -> String {
+        self.request_id.clone().unwrap_or_else(|| hex::encode(rand::random::<[u8; 12]>()))
     }
 
     fn parse<R: DeserializeOwned>(&self, body: &[u8]) -> Result<R, ClientError> {
@@ -210,6 +243,7 @@ impl Client {
     async fn attempt(&self, node: &Node, request: &Request<'_>) -> Result<Bytes, Failure> {
         let mut builder = node
             .request(request.method.clone(), request.path)
+            .header(AUTHORIZATION, &self.bearer)
             .header(CONTENT_TYPE, request.content_type)
             .body(request.body.clone());
         if let Some(project) = &self.project {

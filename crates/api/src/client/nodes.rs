@@ -145,10 +145,10 @@ impl Node {
         }
     }
 
-    /// Any reply will do, whatever its status.
+    /// Carries no token, so a live node refuses it at once, without asking its catalog.
     async fn ping(&self) -> Result<(), String> {
         let (sent, timeout) = (Instant::now(), self.seen.lock().ping_timeout);
-        let cause = match self.request(Method::GET, "/v1/ping").timeout(timeout).send().await {
+        let cause = match self.request(Method::GET, "/v1/whoami").timeout(timeout).send().await {
             Ok(_) => {
                 self.heard();
                 return Ok(());

@@ -1,0 +1,144 @@
+//! The JSON bodies of routes that concern the site itself.
+
+use format::Name;
+use rpc::Peer;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+
+use crate::{Credential, Role};
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Empty {}
+
+/// Picks one of a flock's snapshots.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Which {
+    /// By default, the flock's present state.
+    #[schema(value_type = Option<String>)]
+    #[param(value_type = Option<String>)]
+    pub snapshot: Option<Name>,
+}
+
+/// What other sites and new nodes need to know about a site.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct SiteInfo {
+    #[schema(value_type = String)]
+    pub name: Name,
+    pub ca_pem: String,
+    /// Each link node's `name`, and the `address` at which other sites reach it.
+    #[schema(value_type = Vec<Object>)]
+    pub link_nodes: Vec<Peer>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Status {
+    pub site: String,
+    #[serde(flatten)]
+    pub health: site::Health,
+    pub link: LinkStatus,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct LinkStatus {
+    pub paired: Vec<Pair>,
+    /// The latest round trip to a paired site, if any answers.
+    pub round_trip_ms: Option<f64>,
+    /// Counted since the link nodes started.
+    pub classes: Vec<ClassUse>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ClassUse {
+    /// `demand`, `boot` or `bulk`.
+    pub class: String,
+    pub received_bytes: u64,
+    pub sent_bytes: u64,
+}
+
+/// Another site that this one trusts.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Pair {
+    pub site: String,
+    /// The most that bulk traffic from there to here may use.
+    pub cap_bits_per_s: Option<u64>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct PairRequest {
+    /// What the other site answers to `GET /v1/site`.
+    pub site: SiteInfo,
+    /// Accepts a CA that differs from the one on record for that name.
+    #[serde(default)]
+    pub replace: bool,
+    pub request_id: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CapRequest {
+    /// With none, the cap is lifted.
+    pub bits_per_s: Option<u64>,
+    pub request_id: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct LimitsRequest {
+    pub moves: Option<u32>,
+    pub copies: Option<u32>,
+    pub request_id: Option<String>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case")]
+pub enum NodeAction {
+    /// Moves its data to other nodes.
+    Drain,
+    /// Lets it be down for a while without its data being moved.
+    Maintain,
+    /// Ends maintenance or a drain.
+    Activate,
+    /// Forgets it, once it holds no data.
+    Remove,
+    /// Forgets it even though it holds data, which is then copied from other nodes.
+    ForceRemove,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NodeRequest {
+    pub action: NodeAction,
+    pub request_id: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Collected {
+    pub bytes_freed: u64,
+}
+
+/// Creates a credential in the request's project, or with none for the whole site.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct CredentialRequest {
+    #[schema(value_type = String)]
+    pub name: Name,
+    pub role: Role,
+    /// By default it never expires.
+    pub valid_for_s: Option<u32>,
+    /// At least 32 random characters. It is the caller's choice so that a repeat is harmless.
+    pub token: String,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct CredentialList {
+    pub credentials: Vec<Credential>,
+}
+
+/// The body of a change that needs nothing but its path.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Once {
+    pub request_id: Option<String>,
+}

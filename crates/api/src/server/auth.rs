@@ -1,0 +1,117 @@
+//! Turns a bearer token into a [`Caller`], before any route sees the request.
+
+use std::time::Duration;
+
+use axum::extract::{Query, Request, State};
+use axum::http::header::AUTHORIZATION;
+use axum::middleware::Next;
+use axum::response::Response;
+use format::Name;
+use jiff::Timestamp;
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+use super::Api;
+use crate::{Code, Credential, Problem, Role, Token};
+
+/// Short, so that a client soon leaves a node that is cut off from its catalog.
+const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+pub struct Scope {
+    /// By default the credential's own project, or else `default`.
+    #[param(value_type = Option<String>)]
+    project: Option<Name>,
+}
+
+#[derive(Clone)]
+pub struct Caller {
+    pub credential: Credential,
+    asked: Option<Name>,
+}
+
+impl Caller {
+    /// The projects that the request may see: one, or with `None` all of them.
+    pub fn projects(&self, needed: Role) -> Result<Option<&Name>, Problem> {
+        let Credential { name, role, project, .. } = &self.credential;
+        if !role.covers(needed) {
+            return Err(Code::Forbidden.because(format!(
+                "credential {name} has the role {role}, and this needs {needed}; ask an admin"
+            )));
+        }
+        match (project, &self.asked) {
+            (Some(own), Some(asked)) if own != asked => Err(self.limited(own)),
+            (own, asked) => Ok(own.as_ref().or(asked.as_ref())),
+        }
+    }
+
+    /// The one project that the request works in.
+    pub fn project(&self, needed: Role) -> Result<Name, Problem> {
+        let default = || Name::new("default").expect("a valid name");
+        Ok(self.projects(needed)?.cloned().unwrap_or_else(default))
+    }
+
+    /// For what concerns the site itself, or adds up several projects' data.
+    pub fn whole_site(&self, needed: Role) -> Result<(), Problem> {
+        self.projects(needed)?;
+        self.credential.project.as_ref().map_or(Ok(()), |own| Err(self.limited(own)))
+    }
+
+    /// Whether the caller must not learn what data the site already holds.
+    pub fn is_limited(&self) -> bool {
+        self.credential.project.is_some()
+    }
+
+    fn limited(&self, project: &Name) -> Problem {
+        let name = &self.credential.name;
+        Code::Forbidden.because(format!(
+            "credential {name} works only on the flocks of project {project}; ask a site admin"
+        ))
+    }
+}
+
+/// Reads the catalog each time, so a revoked token stops working at once.
+pub async fn fresh(State(api): State<Api>, request: Request, next: Next) -> Result<Response, Problem> {
+    let key = token_key(&request)?;
+    admit(look_up(&api, &key).await?, request, next).await
+}
+
+/// For chunk traffic, which may go on for a few seconds after its token is revoked.
+pub async fn recent(State(api): State<Api>, request: Request, next: Next) -> Result<Response, Problem> {
+    let key = token_key(&request)?;
+    let credential = api.credentials.get(key.clone(), look_up(&api, &key)).await?;
+    admit(credential, request, next).await
+}
+
+fn token_key(request: &Request) -> Result<String, Problem> {
+    let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
+    match header.and_then(|value| value.split_once(' ')) {
+        Some((scheme, secret)) if scheme.eq_ignore_ascii_case("bearer") => {
+            Ok(Token::from_secret(secret.trim().into()).key)
+        }
+        _ => Err(Code::Unauthorized.because("no token was sent; add `Authorization: Bearer TOKEN`")),
+    }
+}
+
+async fn look_up(api: &Api, key: &str) -> Result<Credential, Problem> {
+    let found = tokio::time::timeout(LOOKUP_TIMEOUT, api.site.catalog().get::<Credential>(key));
+    found.await.unwrap_or(Err(catalog::CatalogError::Unavailable))?.ok_or_else(|| {
+        Code::Unauthorized.because(format!(
+            "site {} does not know this token; check `token` in the client configuration",
+            api.name
+        ))
+    })
+}
+
+async fn admit(credential: Credential, mut request: Request, next: Next) -> Result<Response, Problem> {
+    if !credential.works_at(Timestamp::now()) {
+        return Err(Code::Unauthorized.because(format!(
+            "credential {} has expired or was revoked; ask an admin for a new one",
+            credential.name
+        )));
+    }
+    let Query(scope) = Query::<Scope>::try_from_uri(request.uri())?;
+    request.extensions_mut().insert(Caller { credential, asked: scope.project });
+    Ok(next.run(request).await)
+}

@@ -1,0 +1,128 @@
+//! Routes that hand out and take back credentials.
+
+use axum::Extension;
+use axum::extract::State;
+use format::Name;
+use jiff::{SignedDuration, Timestamp};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::Api;
+use super::auth::{Caller, Scope};
+use super::extract::{Json, Path, Reply, reply};
+use super::once::once;
+use crate::{Code, Credential, CredentialList, CredentialRequest, Empty, Once, Problem, Role, Token};
+
+const TOKEN_BYTES: std::ops::RangeInclusive<usize> = 32..=256;
+const PER_PROJECT_MAX: usize = 1000;
+
+pub fn routes() -> OpenApiRouter<Api> {
+    OpenApiRouter::new()
+        .routes(routes!(whoami))
+        .routes(routes!(list_credentials, create_credential))
+        .routes(routes!(revoke_credential))
+}
+
+/// Describes the caller's own credential.
+#[utoipa::path(get, path = "/v1/whoami", tag = "credentials",
+    responses((status = OK, body = Credential)))]
+async fn whoami(Extension(caller): Extension<Caller>) -> Reply<Credential> {
+    Ok(caller.credential.into())
+}
+
+/// Lists the credentials that work.
+#[utoipa::path(get, path = "/v1/credentials", tag = "credentials", params(Scope),
+    responses((status = OK, body = CredentialList)))]
+async fn list_credentials(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+) -> Reply<CredentialList> {
+    let project = caller.projects(Role::Admin)?;
+    let all = api.site.catalog().list::<Credential>("").await?.into_iter().map(|(_, one)| one);
+    let mut credentials: Vec<_> = all
+        .filter(|one| one.works_at(Timestamp::now()))
+        .filter(|one| project.is_none() || one.project.as_ref() == project)
+        .collect();
+    credentials.sort_by(|a, b| (&a.project, &a.name).cmp(&(&b.project, &b.name)));
+    Ok(CredentialList { credentials }.into())
+}
+
+/// Creates a credential.
+#[utoipa::path(post, path = "/v1/credentials", tag = "credentials", params(Scope),
+    request_body = CredentialRequest, responses((status = OK, body = Credential)))]
+async fn create_credential(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Json(request): Json<CredentialRequest>,
+) -> Reply<Credential> {
+    let project = caller.projects(Role::Admin)?.cloned();
+    if request.role == Role::Join && project.is_some() {
+        return Err(Code::Forbidden.because("nodes belong to no project; ask a site admin"));
+    }
+    if !TOKEN_BYTES.contains(&request.token.len())
+        || !request.token.bytes().all(|byte| byte.is_ascii_graphic())
+    {
+        return Err(Code::Invalid.because("a token is 32 to 256 ASCII characters with no spaces"));
+    }
+    let now = Timestamp::now();
+    let asked = request.valid_for_s.map(|seconds| now + SignedDuration::from_secs(seconds.into()));
+    // Otherwise an admin whose credential expires could give itself one that does not.
+    let expires = asked.into_iter().chain(caller.credential.expires).min();
+    let name = request.name.to_string();
+    let new = &Credential { name, role: request.role, project, expires, revoked: false };
+    let key = &Token::from_secret(request.token).key;
+    let created = api.site.catalog().transact(|tx| async move {
+        let all = tx.list::<Credential>("").await?;
+        let conflict = |why: String| Err(Code::Conflict.because(why));
+        if let Some((_, old)) = all.iter().find(|(other, _)| other == key) {
+            if (&old.name, old.role, &old.project) == (&new.name, new.role, &new.project) {
+                return Ok(old.clone());
+            }
+            return conflict("that token or request id has been used; choose another".into());
+        }
+        let working = all.iter().filter(|(_, one)| one.project == new.project && one.works_at(now));
+        if working.clone().any(|(_, one)| one.name == new.name) {
+            return conflict(format!("a credential named {} exists; revoke it first", new.name));
+        }
+        if working.count() >= PER_PROJECT_MAX {
+            return conflict(format!("there are {PER_PROJECT_MAX} credentials; revoke some"));
+        }
+        tx.put(key, new);
+        Ok::<_, Problem>(new.clone())
+    });
+    reply(created.await)
+}
+
+/// Revokes a credential of the request's project, or with none one for the whole site.
+#[utoipa::path(post, path = "/v1/credentials/{name}/revoke", tag = "credentials",
+    params(("name" = String, Path), Scope), request_body = Once,
+    responses((status = OK, body = Empty)))]
+async fn revoke_credential(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<Name>,
+    Json(request): Json<Once>,
+) -> Reply<Empty> {
+    let (project, name) = (caller.projects(Role::Admin)?, name.as_str());
+    let revoke = api.site.catalog().transact(|tx| async move {
+        let all = tx.list::<Credential>("").await?.into_iter();
+        let (named, others): (Vec<_>, Vec<_>) =
+            all.partition(|(_, one)| one.name == name && one.project.as_ref() == project);
+        if named.is_empty() {
+            return Err(Code::NotFound.because(format!(
+                "there is no credential {name}; if it belongs to a project, add --project"
+            )));
+        }
+        let lasts = |one: &Credential| !one.revoked && one.expires.is_none();
+        if !others.iter().any(|(_, one)| one.role == Role::Admin && one.project.is_none() && lasts(one)) {
+            return Err(Code::Conflict.because(format!(
+                "{name} is the site's last admin credential that does not expire; create another"
+            )));
+        }
+        for (key, one) in named {
+            tx.put(&key, &Credential { revoked: true, ..one });
+        }
+        Ok(())
+    });
+    once(&api, request.request_id.as_deref(), ("revoke", project, name), revoke).await
+}

@@ -1,0 +1,91 @@
+//! Routes that read a snapshot out. Leave to read flows only from a page to its children.
+
+use axum::Extension;
+use axum::extract::State;
+use axum::response::Response;
+use format::{Name, Page};
+use tree::ReadError;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::Api;
+use super::auth::{Caller, Scope};
+use super::extract::{Bulk, Json, Path, Reply, at_most, postcard_reply, reply};
+use super::signer::Signer;
+use crate::wire::{self, ExportBegun, Grant, Granted};
+use crate::{Empty, Problem, Role, Which};
+
+pub fn routes() -> OpenApiRouter<Api> {
+    OpenApiRouter::new().routes(routes!(export)).routes(routes!(end_export))
+}
+
+pub fn bulk_routes() -> OpenApiRouter<Api> {
+    OpenApiRouter::new().routes(routes!(read))
+}
+
+async fn signer(api: &Api, project: &Name, id: &str) -> Result<Signer, Problem> {
+    Ok(Signer::of(api).await?.within(&("export", project, id)))
+}
+
+/// Starts an export, which keeps the snapshot readable even if it is deleted meanwhile.
+#[utoipa::path(post, path = "/v1/flocks/{flock}/export", tag = "exports",
+    params(("flock" = String, Path), Scope), request_body = Which,
+    responses((status = OK, body = ExportBegun)))]
+async fn export(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Path(flock): Path<Name>,
+    Json(which): Json<Which>,
+) -> Reply<ExportBegun> {
+    let project = caller.project(Role::Operator)?;
+    let flock::Export { id, snapshot, description } =
+        api.flocks.export_begin(&project, &flock, which.snapshot.as_ref()).await?;
+    let signer = signer(&api, &project, &id).await?;
+    let tops = wire::roots(&description).filter_map(|root| root.top);
+    let grants = tops.map(|top| signer.grant(top.page)).collect();
+    Ok(ExportBegun { id, snapshot, description, grants }.into())
+}
+
+/// Reads chunks and pages.
+#[utoipa::path(post, path = "/v1/exports/{id}/read", tag = "exports",
+    params(("id" = String, Path), Scope),
+    request_body(description = "`Grant`s, in postcard", content_type = "application/octet-stream"),
+    responses((status = OK, description = "A `Granted` for each grant, in postcard")))]
+async fn read(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<String>,
+    Bulk(grants, _turn): Bulk<Vec<Grant>>,
+) -> Result<Response, Problem> {
+    let project = caller.project(Role::Operator)?;
+    at_most(wire::GRANTS_MAX, grants.len(), "grants")?;
+    let still_open = async { Ok(api.flocks.export(&project, &id).await.map(drop)?) };
+    api.exports.get(format!("{project}/{id}"), still_open).await?;
+    let signer = signer(&api, &project, &id).await?;
+    grants.iter().try_for_each(|grant| signer.check_grant(grant))?;
+
+    let ids: Vec<_> = grants.iter().map(|grant| grant.id).collect();
+    let mut granted = Vec::with_capacity(ids.len());
+    for (id, packed) in ids.iter().zip(api.site.bulk().find_packed(&ids).await?) {
+        let packed = packed.ok_or(ReadError::Missing(*id))?;
+        let mut children = Vec::new();
+        if id.is_page() {
+            let page = packed.open(*id).map_err(|_| ReadError::Missing(*id))?;
+            let page = Page::decode(&page).map_err(ReadError::from)?;
+            children.extend(page.children().into_iter().map(|child| signer.grant(child).mac));
+        }
+        granted.push(Granted { packed, children });
+    }
+    postcard_reply(&granted)
+}
+
+/// Ends an export.
+#[utoipa::path(post, path = "/v1/exports/{id}/end", tag = "exports",
+    params(("id" = String, Path), Scope), responses((status = OK, body = Empty)))]
+async fn end_export(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<String>,
+) -> Reply<Empty> {
+    reply(api.flocks.export_end(&caller.project(Role::Operator)?, &id).await.map(|()| Empty {}))
+}

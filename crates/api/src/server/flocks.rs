@@ -1,0 +1,182 @@
+//! Routes for flocks and jobs. Each checks its caller and hands over to [`flock::Flocks`].
+
+use std::time::Duration;
+
+use axum::Extension;
+use axum::extract::State;
+use flock::{
+    Committed, CopyRequest, EstimateRequest, Estimated, FlockList, FlockView, JobList, JobView,
+    LaunchRequest, Launched, MoveRequest, PromoteRequest, PruneRequest, RemoveRequest, Removed,
+    RestoreRequest, Restored, SnapshotRequest, StopRequest, Stopped, Until, Verified,
+};
+use format::Name;
+use serde::Deserialize;
+use utoipa::IntoParams;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::Api;
+use super::auth::{Caller, Scope};
+use super::extract::{Json, Path, Query, Reply, reply};
+use crate::{Role, Which};
+
+const WAIT_MS_MAX: u64 = 60_000;
+
+pub fn routes() -> OpenApiRouter<Api> {
+    OpenApiRouter::new()
+        .routes(routes!(list))
+        .routes(routes!(show))
+        .routes(routes!(verify))
+        .routes(routes!(snapshot))
+        .routes(routes!(launch))
+        .routes(routes!(stop))
+        .routes(routes!(restore))
+        .routes(routes!(promote))
+        .routes(routes!(remove))
+        .routes(routes!(prune))
+        .routes(routes!(copy))
+        .routes(routes!(move_to))
+        .routes(routes!(estimate))
+        .routes(routes!(list_jobs))
+        .routes(routes!(show_job))
+        .routes(routes!(cancel_job))
+}
+
+/// What crossed the link shows what the destination held already, which may be another project's.
+fn job_for(caller: &Caller, mut job: JobView) -> JobView {
+    if caller.is_limited() {
+        (job.link_bytes, job.bytes_remaining) = (None, None);
+        (job.chunks_sent, job.chunks_sent_again) = (None, None);
+    }
+    job
+}
+
+fn estimate_for(caller: &Caller, mut estimated: Estimated) -> Estimated {
+    if caller.is_limited() {
+        (estimated.link_bytes, estimated.seconds) = (None, None);
+    }
+    estimated
+}
+
+/// An operator's route that calls the method of the same name.
+macro_rules! action {
+    ($(#[doc = $doc:tt] $method:ident $path:tt $request:ident -> $reply:ident $(, $filter:ident)?;)*) => {$(
+        #[doc = $doc]
+        #[utoipa::path(post, path = $path, tag = "flocks",
+            params(("flock" = String, Path), Scope), request_body = $request,
+            responses((status = OK, body = $reply)))]
+        async fn $method(
+            State(api): State<Api>,
+            Extension(caller): Extension<Caller>,
+            Path(flock): Path<Name>,
+            Json(request): Json<$request>,
+        ) -> Reply<$reply> {
+            let done = api.flocks.$method(&caller.project(Role::Operator)?, &flock, request).await;
+            reply(done$(.map(|done| $filter(&caller, done)))?)
+        }
+    )*};
+}
+
+action! {
+    /// Cuts all of a flock's disks at one instant.
+    snapshot "/v1/flocks/{flock}/snapshot" SnapshotRequest -> Committed;
+    /// Starts a flock's VMs, or those of a clone.
+    launch "/v1/flocks/{flock}/launch" LaunchRequest -> Launched;
+    /// Shuts a flock's VMs down and keeps their writes.
+    stop "/v1/flocks/{flock}/stop" StopRequest -> Stopped;
+    /// Sets a stopped flock back to a snapshot.
+    restore "/v1/flocks/{flock}/restore" RestoreRequest -> Restored;
+    /// Makes a complete copy the live flock.
+    promote "/v1/flocks/{flock}/promote" PromoteRequest -> Restored;
+    /// Deletes a snapshot, or a stopped flock.
+    remove "/v1/flocks/{flock}/remove" RemoveRequest -> Removed;
+    /// Thins out snapshots.
+    prune "/v1/flocks/{flock}/prune" PruneRequest -> Removed;
+    /// Queues a copy to another site.
+    copy "/v1/flocks/{flock}/copy" CopyRequest -> JobView, job_for;
+    /// Queues a move to another site.
+    move_to "/v1/flocks/{flock}/move" MoveRequest -> JobView, job_for;
+    /// Says what a copy or a move would send.
+    estimate "/v1/flocks/{flock}/estimate" EstimateRequest -> Estimated, estimate_for;
+}
+
+/// Lists a project's flocks.
+#[utoipa::path(get, path = "/v1/flocks", tag = "flocks", params(Scope),
+    responses((status = OK, body = FlockList)))]
+async fn list(State(api): State<Api>, Extension(caller): Extension<Caller>) -> Reply<FlockList> {
+    reply(api.flocks.list(&caller.project(Role::ReadOnly)?).await)
+}
+
+/// Describes a flock, or one of its snapshots.
+#[utoipa::path(get, path = "/v1/flocks/{flock}", tag = "flocks",
+    params(("flock" = String, Path), Which, Scope), responses((status = OK, body = FlockView)))]
+async fn show(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Path(flock): Path<Name>,
+    Query(which): Query<Which>,
+) -> Reply<FlockView> {
+    let project = caller.project(Role::ReadOnly)?;
+    reply(api.flocks.show(&project, &flock, which.snapshot.as_ref()).await)
+}
+
+/// Reads and checks every chunk of a snapshot. Damage is a reply with `ok` false.
+#[utoipa::path(post, path = "/v1/flocks/{flock}/verify", tag = "flocks",
+    params(("flock" = String, Path), Scope), request_body = Which,
+    responses((status = OK, body = Verified)))]
+async fn verify(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Path(flock): Path<Name>,
+    Json(which): Json<Which>,
+) -> Reply<Verified> {
+    let project = caller.project(Role::Operator)?;
+    reply(api.flocks.verify(&project, &flock, which.snapshot.as_ref()).await)
+}
+
+/// Lists jobs: one project's, or all that the credential may see.
+#[utoipa::path(get, path = "/v1/jobs", tag = "jobs", params(Scope),
+    responses((status = OK, body = JobList)))]
+async fn list_jobs(State(api): State<Api>, Extension(caller): Extension<Caller>) -> Reply<JobList> {
+    let JobList { jobs } = api.flocks.jobs(caller.projects(Role::ReadOnly)?).await?;
+    Ok(JobList { jobs: jobs.into_iter().map(|job| job_for(&caller, job)).collect() }.into())
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Wait {
+    /// Holds the reply for up to this long, a minute at most.
+    wait_ms: Option<u64>,
+    /// What ends the wait early.
+    #[param(inline)]
+    until: Option<Until>,
+}
+
+/// Describes a job, after waiting for it if asked to.
+#[utoipa::path(get, path = "/v1/jobs/{id}", tag = "jobs",
+    params(("id" = String, Path), Wait, Scope), responses((status = OK, body = JobView)))]
+async fn show_job(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<String>,
+    Query(Wait { wait_ms, until }): Query<Wait>,
+) -> Reply<JobView> {
+    let projects = caller.projects(Role::ReadOnly)?;
+    let job = match wait_ms.map(|ms| Duration::from_millis(ms.min(WAIT_MS_MAX))) {
+        Some(wait) => api.flocks.job_wait(projects, &id, until.unwrap_or_default(), wait).await,
+        None => api.flocks.job(projects, &id).await,
+    };
+    reply(job.map(|job| job_for(&caller, job)))
+}
+
+/// Cancels a job.
+#[utoipa::path(post, path = "/v1/jobs/{id}/cancel", tag = "jobs",
+    params(("id" = String, Path), Scope), responses((status = OK, body = JobView)))]
+async fn cancel_job(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<String>,
+) -> Reply<JobView> {
+    let job = api.flocks.job_cancel(caller.projects(Role::Operator)?, &id).await;
+    reply(job.map(|job| job_for(&caller, job)))
+}

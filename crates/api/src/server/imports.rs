@@ -1,0 +1,153 @@
+//! Routes that bring images in.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+
+use axum::Extension;
+use axum::extract::State;
+use axum::response::Response;
+use flock::{Begun, Committed, Import, ImportRequest};
+use format::{Branch, Name};
+use futures::future::try_join_all;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::Api;
+use super::auth::{Caller, Scope};
+use super::extract::{Bulk, Json, Path, Reply, at_most, postcard_reply, reply};
+use super::signer::Signer;
+use super::spans::Intake;
+use crate::wire::{self, Commit, ImportBegun, NewBranch, Spans};
+use crate::{Code, Empty, Problem, Role};
+
+/// The level of the top page of the largest disk.
+const LEVEL_MAX: u8 = 3;
+
+pub fn routes() -> OpenApiRouter<Api> {
+    OpenApiRouter::new().routes(routes!(import)).routes(routes!(commit)).routes(routes!(abort))
+}
+
+pub fn bulk_routes() -> OpenApiRouter<Api> {
+    OpenApiRouter::new().routes(routes!(spans)).routes(routes!(branches))
+}
+
+/// The open import, and the signer of its receipts.
+async fn open(api: &Api, project: &Name, id: &str) -> Result<(Arc<Import>, Signer), Problem> {
+    let load = async { Ok(Arc::new(api.flocks.import(project, id).await?)) };
+    let import = api.imports.get(format!("{project}/{id}"), load).await?;
+    let signer = signer(api, project, &import).await?;
+    Ok((import, signer))
+}
+
+/// With the floor signed too, a receipt cannot outlive the seal that it stands for.
+async fn signer(api: &Api, project: &Name, import: &Import) -> Result<Signer, Problem> {
+    Ok(Signer::of(api).await?.within(&("import", project, &import.id, import.hold.floor)))
+}
+
+/// Starts an import.
+#[utoipa::path(post, path = "/v1/flocks/{flock}/import", tag = "imports",
+    params(("flock" = String, Path), Scope), request_body = ImportRequest,
+    responses((status = OK, body = ImportBegun)))]
+async fn import(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Path(flock): Path<Name>,
+    Json(request): Json<ImportRequest>,
+) -> Reply<ImportBegun> {
+    let begun = api.flocks.import_begin(&caller.project(Role::Operator)?, &flock, request).await;
+    reply(begun.map(|begun| match begun {
+        Begun::Open(open) => ImportBegun::Open(open.id),
+        Begun::Done(committed) => ImportBegun::Done(committed),
+    }))
+}
+
+/// Offers spans of a disk, or sends the chunks that an offer was told to bring.
+#[utoipa::path(post, path = "/v1/imports/{id}/spans", tag = "imports",
+    params(("id" = String, Path), Scope),
+    request_body(description = "`Spans`, in postcard", content_type = "application/octet-stream"),
+    responses((status = OK, description = "A `SpanReply` for each span, in postcard")))]
+async fn spans(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<String>,
+    Bulk(request, _turn): Bulk<Spans>,
+) -> Result<Response, Problem> {
+    let project = caller.project(Role::Operator)?;
+    at_most(wire::SPANS_MAX, request.spans.len(), "spans")?;
+    let (open, signer) = open(&api, &project, &id).await?;
+    let parent = open.parent.as_ref().zip(request.disk);
+    let intake = Intake {
+        site: api.site.bulk(),
+        floor: open.hold.floor,
+        signer,
+        limited: caller.is_limited().then_some((Signer::of(&api).await?, project)),
+        parent: parent.and_then(|(parent, (vm, disk))| Some(parent.image(&vm, &disk)?.root)),
+    };
+    postcard_reply(&try_join_all(request.spans.into_iter().map(|span| intake.take(span))).await?)
+}
+
+/// Stores branch pages over pages that the import has receipts for.
+#[utoipa::path(post, path = "/v1/imports/{id}/branches", tag = "imports",
+    params(("id" = String, Path), Scope),
+    request_body(description = "`NewBranch`es, in postcard", content_type = "application/octet-stream"),
+    responses((status = OK, description = "A `Receipt` for each branch, in postcard")))]
+async fn branches(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<String>,
+    Bulk(request, _turn): Bulk<Vec<NewBranch>>,
+) -> Result<Response, Problem> {
+    let (open, signer) = open(&api, &caller.project(Role::Operator)?, &id).await?;
+    at_most(wire::BRANCHES_MAX, request.len(), "branches")?;
+    let (mut receipts, mut pages) = (Vec::new(), Vec::new());
+    for children in request {
+        children.iter().try_for_each(|(_, child)| signer.check_receipt(child))?;
+        let below = children.first().map_or(LEVEL_MAX, |(_, child)| child.level);
+        if below >= LEVEL_MAX || children.iter().any(|(_, child)| child.level != below) {
+            return Err(Code::Invalid.because("a branch needs children of one level, up to 2"));
+        }
+        let children = children.into_iter().map(|(slot, child)| (slot, child.page)).collect();
+        let (page, chunk) = Branch { level: below + 1, children }.encode().expect("not empty");
+        receipts.push(signer.receipt(page, below + 1));
+        pages.push(chunk);
+    }
+    let site = api.site.bulk();
+    let ids: Vec<_> = pages.iter().map(|page| page.id()).collect();
+    site.put(pages, open.hold.floor).await?;
+    site.seal(&ids, open.hold.floor).await?;
+    postcard_reply(&receipts)
+}
+
+/// Commits an import as a snapshot.
+#[utoipa::path(post, path = "/v1/imports/{id}/commit", tag = "imports",
+    params(("id" = String, Path), Scope), request_body = Commit,
+    responses((status = OK, body = Committed)))]
+async fn commit(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<String>,
+    Json(Commit { description, receipts }): Json<Commit>,
+) -> Reply<Committed> {
+    let project = caller.project(Role::Operator)?;
+    wire::check(&description)?;
+    let signer = signer(&api, &project, &api.flocks.import(&project, &id).await?).await?;
+    receipts.iter().try_for_each(|receipt| signer.check_receipt(receipt))?;
+    let levels: HashMap<_, _> = receipts.iter().map(|r| (r.page, r.level)).collect();
+    for root in wire::roots(&description) {
+        if root.top.is_some_and(|top| levels.get(&top) != Some(&root.level())) {
+            return Err(Code::Forbidden.because("a root has no receipt; upload it in this import"));
+        }
+    }
+    reply(api.flocks.import_commit(&project, &id, description).await)
+}
+
+/// Gives up an import. What it uploaded stays until collection, which lets a new one resume.
+#[utoipa::path(post, path = "/v1/imports/{id}/abort", tag = "imports",
+    params(("id" = String, Path), Scope), responses((status = OK, body = Empty)))]
+async fn abort(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Path(id): Path<String>,
+) -> Reply<Empty> {
+    reply(api.flocks.import_abort(&caller.project(Role::Operator)?, &id).await.map(|()| Empty {}))
+}

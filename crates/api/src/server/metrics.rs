@@ -1,0 +1,146 @@
+//! Prometheus metrics: the site's as a whole, and each node's own by way of an API node.
+
+use std::sync::atomic::AtomicU64;
+use std::time::Duration;
+
+use axum::Extension;
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use flock::{JobState, JobView};
+use format::Name;
+use jiff::Timestamp;
+use prometheus_client::metrics::family::Family;
+use prometheus_client::metrics::gauge::Gauge;
+use prometheus_client::registry::Registry;
+use serde::{Deserialize, Serialize};
+use site::{HoldRecord, NodeHealth};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::Api;
+use super::auth::Caller;
+use super::extract::Path;
+use crate::{Code, Problem, Role, Status};
+
+const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+const SCRAPE_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Serialize, Deserialize)]
+struct Scrape;
+
+impl rpc::Method for Scrape {
+    const NAME: &'static str = "api.metrics.v1";
+    type Reply = String;
+}
+
+/// Lets API nodes read this process's metrics. Every node calls it.
+pub fn serve_metrics(router: &rpc::Router) {
+    router.handle(|_, Scrape| async { rpc::metrics::encode() });
+}
+
+pub fn routes() -> OpenApiRouter<Api> {
+    OpenApiRouter::new().routes(routes!(site_metrics)).routes(routes!(node_metrics))
+}
+
+/// Gives the whole site's metrics, the same at any API node.
+#[utoipa::path(get, path = "/metrics", tag = "site",
+    responses((status = OK, description = "OpenMetrics text")))]
+async fn site_metrics(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+) -> Result<impl IntoResponse, Problem> {
+    caller.whole_site(Role::ReadOnly)?;
+    let holds = api.site.catalog().list::<HoldRecord>("");
+    let (status, jobs, holds) =
+        tokio::join!(super::operate::status(&api), api.flocks.jobs(None), holds);
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], encode(&status?, &jobs?.jobs, &holds?, Timestamp::now())))
+}
+
+/// Gives one node's own metrics.
+#[utoipa::path(get, path = "/v1/nodes/{node}/metrics", tag = "nodes",
+    params(("node" = String, Path)), responses((status = OK, description = "OpenMetrics text")))]
+async fn node_metrics(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<Name>,
+) -> Result<impl IntoResponse, Problem> {
+    caller.whole_site(Role::ReadOnly)?;
+    let peer = api.site.catalog().members_loaded().await.borrow().get(&name).map(|node| node.peer());
+    let peer = peer.ok_or_else(|| site::AdminError::NoSuchNode(name.clone()))?;
+    let text = api.site.endpoint().call(&peer, &Scrape, SCRAPE_TIMEOUT).await.map_err(|error| {
+        Code::Failed.because(format!("node {name} did not answer ({error}); check that it runs"))
+    })?;
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], text))
+}
+
+/// Label values are names or ids, which hold nothing that needs escaping.
+type Labels = Vec<(&'static str, String)>;
+
+struct Gauges(Registry);
+
+impl Gauges {
+    fn one(&mut self, name: &str, help: &str, value: u64) {
+        let gauge = Gauge::<u64, AtomicU64>::default();
+        gauge.set(value);
+        self.0.register(name, help, gauge);
+    }
+
+    fn each(&mut self, name: &str, help: &str, rows: impl IntoIterator<Item = (Labels, u64)>) {
+        let family = Family::<Labels, Gauge<u64, AtomicU64>>::default();
+        for (labels, value) in rows {
+            family.get_or_create(&labels).inc_by(value);
+        }
+        self.0.register(name, help, family);
+    }
+}
+
+fn encode(status: &Status, jobs: &[JobView], holds: &[(String, HoldRecord)], now: Timestamp) -> String {
+    let mut gauges = Gauges(Registry::with_prefix("flockshift_site"));
+    let health = &status.health;
+    gauges.one("healthy", "Every node is up and no copy is missing", health.healthy.into());
+    let at_risk = health.state == site::State::AtRisk;
+    gauges.one("at_risk", "Some chunks may have one copy or none", at_risk.into());
+    gauges.one("stored_bytes", "Compressed bytes of all copies", health.stored_bytes);
+    gauges.one("capacity_bytes", "The size of the storage nodes' disks", health.capacity_bytes);
+    gauges.one("free_bytes", "Free space on the storage nodes", health.free_bytes);
+    gauges.one("repair_chunks", "Copies that are damaged or missing", health.repair_chunks);
+    gauges.one("repair_partitions", "Partitions still to be compared", health.repair_partitions);
+
+    let nodes = |value: fn(&NodeHealth) -> u64| {
+        health.nodes.iter().map(move |node| (vec![("node", node.name.to_string())], value(node)))
+    };
+    gauges.each("node_up", "The node answers", nodes(|node| node.up.into()));
+    gauges.each("node_free_bytes", "Free space on the node", nodes(|node| node.free_bytes));
+    gauges.each("node_lost_chunks", "Chunks with no good copy", nodes(|node| node.lost_chunks));
+
+    let link = status.link.classes.iter().flat_map(|class| {
+        [("received", class.received_bytes), ("sent", class.sent_bytes)].map(|(way, bytes)| {
+            (vec![("class", class.class.clone()), ("direction", way.into())], bytes)
+        })
+    });
+    gauges.each("link_bytes", "Bytes on the link since the link nodes started", link);
+
+    let open = |value: fn(&JobView) -> u64| {
+        jobs.iter().filter(|job| !job.state.has_ended()).map(move |job| {
+            let labels = [("id", &job.job), ("project", &job.project), ("flock", &job.flock)];
+            (labels.map(|(label, text)| (label, text.clone())).into(), value(job))
+        })
+    };
+    gauges.each("job_queued", "The job waits its turn", open(|j| (j.state == JobState::Queued).into()));
+    gauges.each("job_stalled", "The job is stalled", open(|j| (j.state == JobState::Stalled).into()));
+    let depends = open(|job| job.depends_on_source.into());
+    gauges.each("job_depends_on_source", "The moved flock still reads from its source", depends);
+    let remaining = open(|job| job.bytes_remaining.unwrap_or(0));
+    gauges.each("job_remaining_bytes", "Logical bytes that have yet to arrive", remaining);
+    let failed = jobs.iter().filter(|job| job.state == JobState::Failed).count();
+    gauges.one("jobs_failed", "Failed jobs on record", failed as u64);
+
+    let oldest = holds.iter().map(|(_, hold)| now.duration_since(hold.opened_at).as_secs()).max();
+    let help = "The age of the oldest hold, which keeps collection from freeing newer data";
+    gauges.one("oldest_hold_seconds", help, oldest.unwrap_or(0).max(0) as u64);
+
+    let mut text = String::new();
+    prometheus_client::encoding::text::encode(&mut text, &gauges.0).expect("a string takes any text");
+    text
+}

@@ -1,0 +1,161 @@
+//! The HTTPS server. It keeps no state that matters, so any link node can answer any request.
+
+mod auth;
+mod credentials;
+mod exports;
+mod extract;
+mod flocks;
+mod imports;
+mod metrics;
+mod once;
+mod operate;
+mod rebase;
+mod recent;
+mod signer;
+mod spans;
+
+use std::io;
+use std::ops::Deref;
+use std::sync::Arc;
+
+use axum::extract::DefaultBodyLimit;
+use axum::http::{Method, Uri};
+use axum::middleware::from_fn_with_state;
+use axum_server::accept::NoDelayAcceptor;
+use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
+use format::Name;
+use futures::future::BoxFuture;
+use rustls::server::ResolvesServerCert;
+use serde_json::Value;
+use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
+use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
+use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
+use utoipa_axum::router::OpenApiRouter;
+
+pub use self::metrics::serve_metrics;
+use self::recent::Recent;
+use self::signer::Signer;
+use crate::{Code, Credential, Problem};
+
+/// Chunk requests that a node works on at once. Each takes up to about 40 MiB.
+const BULK_REQUESTS_MAX: usize = 32;
+
+/// Answers a node that asks to join. It may be called twice with the same request.
+pub type Enrol = Arc<dyn Fn(Value) -> BoxFuture<'static, Result<Value, Problem>> + Send + Sync>;
+
+pub struct Server {
+    pub listener: std::net::TcpListener,
+    /// Asked at each handshake, so a renewed certificate takes effect at once.
+    pub certificate: Arc<dyn ResolvesServerCert>,
+    /// The site's name.
+    pub name: Name,
+    pub ca_pem: String,
+    pub site: site::Site,
+    pub link: link::Link,
+    pub flocks: flock::Flocks,
+    pub enrol: Enrol,
+}
+
+#[derive(Clone)]
+struct Api(Arc<Shared>);
+
+struct Shared {
+    name: Name,
+    ca_pem: String,
+    site: site::Site,
+    link: link::Link,
+    flocks: flock::Flocks,
+    enrol: Enrol,
+    bulk_turns: Arc<Semaphore>,
+    credentials: Recent<Credential>,
+    signer: Recent<Signer>,
+    imports: Recent<Arc<flock::Import>>,
+    exports: Recent<()>,
+}
+
+impl Deref for Api {
+    type Target = Shared;
+
+    fn deref(&self) -> &Shared {
+        &self.0
+    }
+}
+
+/// Serves until `stop`, then drops its connections: clients carry on at another node.
+pub async fn serve(server: Server, stop: CancellationToken) -> io::Result<()> {
+    let Server { listener, certificate, name, ca_pem, site, link, flocks, enrol } = server;
+    let api = Api(Arc::new(Shared {
+        name,
+        ca_pem,
+        site,
+        link,
+        flocks,
+        enrol,
+        bulk_turns: Arc::new(Semaphore::new(BULK_REQUESTS_MAX)),
+        credentials: Recent::default(),
+        signer: Recent::default(),
+        imports: Recent::default(),
+        exports: Recent::default(),
+    }));
+    // Both halves are wrapped whole, so that no route can be left open by oversight.
+    let control = axum::Router::from(control_routes())
+        .fallback(unknown)
+        .method_not_allowed_fallback(unknown)
+        .layer(from_fn_with_state(api.clone(), auth::fresh));
+    let bulk = axum::Router::from(bulk_routes()).layer(from_fn_with_state(api.clone(), auth::recent));
+    let app = bulk.merge(control).layer(DefaultBodyLimit::max(extract::BODY_BYTES_MAX));
+
+    let tls = rustls::ServerConfig::builder().with_no_client_auth().with_cert_resolver(certificate);
+    let tls = RustlsAcceptor::new(RustlsConfig::from_config(Arc::new(tls))).acceptor(NoDelayAcceptor::new());
+    let handle = axum_server::Handle::new();
+    listener.set_nonblocking(true)?;
+    let server = axum_server::from_tcp(listener)?.acceptor(tls).handle(handle.clone()).http1_only();
+    let served = stop.run_until_cancelled(server.serve(app.with_state(api).into_make_service())).await;
+    handle.shutdown();
+    served.unwrap_or(Ok(()))
+}
+
+fn control_routes() -> OpenApiRouter<Api> {
+    flocks::routes()
+        .merge(imports::routes())
+        .merge(exports::routes())
+        .merge(operate::routes())
+        .merge(credentials::routes())
+        .merge(metrics::routes())
+}
+
+fn bulk_routes() -> OpenApiRouter<Api> {
+    imports::bulk_routes().merge(exports::bulk_routes())
+}
+
+async fn unknown(method: Method, uri: Uri) -> Problem {
+    let path = uri.path();
+    Code::NotFound.because(format!("this release has no route {method} {path}; see openapi.json"))
+}
+
+#[derive(utoipa::OpenApi)]
+#[openapi(
+    info(title = "Flockshift", version = "1", description = "One site's API. See api.md."),
+    security(("token" = [])),
+    components(schemas(Problem))
+)]
+struct Document;
+
+/// The description of every route.
+pub fn openapi() -> OpenApi {
+    let mut document = <Document as utoipa::OpenApi>::openapi();
+    document.merge(control_routes().merge(bulk_routes()).into_openapi());
+    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
+    document.components.get_or_insert_default().add_security_scheme("token", bearer);
+    let failure = ResponseBuilder::new()
+        .description("A failure")
+        .content("application/json", Content::new(Some(Ref::from_schema_name("Problem"))))
+        .build();
+    for path in document.paths.paths.values_mut() {
+        for operation in path.get.iter_mut().chain(&mut path.post) {
+            operation.responses.responses.insert("default".into(), failure.clone().into());
+        }
+    }
+    document
+}

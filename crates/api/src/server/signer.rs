@@ -1,0 +1,73 @@
+//! MACs under a secret that the site's API nodes share through the catalog.
+
+use catalog::{CatalogError, Record};
+use format::{BLOCK_BYTES, Chunk, Fingerprint, Name, PageRef};
+use serde::{Deserialize, Serialize};
+
+use super::Api;
+use crate::wire::{Grant, Mac, Receipt};
+use crate::{Code, Problem};
+
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Signer {
+    key: [u8; 32],
+}
+
+impl Record for Signer {
+    const TABLE: &'static str = "api_secret";
+}
+
+impl Signer {
+    /// The site's signer, made on first use.
+    pub async fn of(api: &Api) -> Result<Self, Problem> {
+        let load = api.site.catalog().transact(|tx| async move {
+            Ok::<_, CatalogError>(tx.get("mac").await?.unwrap_or_else(|| {
+                let signer = Self { key: rand::random() };
+                tx.put("mac", &signer);
+                signer
+            }))
+        });
+        api.signer.get(String::new(), async { Ok(load.await?) }).await
+    }
+
+    /// A signer whose MACs mean nothing outside `context`.
+    pub fn within(&self, context: &impl Serialize) -> Self {
+        Self { key: blake3::keyed_hash(&self.key, &crate::to_postcard(context)).into() }
+    }
+
+    fn mac(&self, message: &[u8]) -> Mac {
+        *blake3::keyed_hash(&self.key, message).as_bytes().first_chunk().expect("32 bytes")
+    }
+
+    pub fn receipt(&self, page: PageRef, level: u8) -> Receipt {
+        Receipt { page, level, mac: self.mac(&crate::to_postcard(&(page, level))) }
+    }
+
+    pub fn grant(&self, id: Fingerprint) -> Grant {
+        Grant { id, mac: self.mac(id.as_bytes()) }
+    }
+
+    pub fn check_receipt(&self, receipt: &Receipt) -> Result<(), Problem> {
+        check(self.receipt(receipt.page, receipt.level).mac, receipt.mac)
+    }
+
+    pub fn check_grant(&self, grant: &Grant) -> Result<(), Problem> {
+        check(self.grant(grant.id).mac, grant.mac)
+    }
+
+    /// A chunk that nobody else can make, stored once `project` has sent all of `leaf`'s bytes.
+    /// Nothing refers to it, so it lasts until collection finds it.
+    pub fn witness(&self, project: &Name, leaf: Fingerprint) -> Chunk {
+        let mut block = self.within(&("witness", project, leaf)).key.to_vec();
+        block.resize(BLOCK_BYTES, 0);
+        Chunk::data(block.into())
+    }
+}
+
+/// Compares whole words, so the time taken does not tell how many bytes were right.
+fn check(expected: Mac, given: Mac) -> Result<(), Problem> {
+    if u128::from_ne_bytes(expected) ^ u128::from_ne_bytes(given) == 0 {
+        return Ok(());
+    }
+    Err(Code::Forbidden.because("a reference was not issued for this import or export; start again"))
+}

@@ -1,0 +1,77 @@
+//! The spellings of things on the command line.
+
+use std::fmt;
+use std::time::Duration;
+
+use format::Name;
+
+/// `SITE:FLOCK`, with or without `@SNAPSHOT`.
+#[derive(Clone, Debug)]
+pub struct Target {
+    pub site: Name,
+    pub flock: Name,
+    pub snapshot: Option<Name>,
+}
+
+impl Target {
+    /// The route of one of the flock's actions.
+    pub fn route(&self, action: &str) -> String {
+        format!("/v1/flocks/{}/{action}", self.flock)
+    }
+
+    /// The route that describes it.
+    pub fn view_route(&self) -> String {
+        let query = self.snapshot.as_ref().map(|snapshot| format!("?snapshot={snapshot}"));
+        format!("/v1/flocks/{}{}", self.flock, query.unwrap_or_default())
+    }
+
+    pub fn snapshot(&self) -> Option<String> {
+        self.snapshot.as_ref().map(ToString::to_string)
+    }
+}
+
+impl fmt::Display for Target {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{}:{}", self.site, self.flock)?;
+        self.snapshot.iter().try_for_each(|snapshot| write!(f, "@{snapshot}"))
+    }
+}
+
+fn name(text: &str) -> Result<Name, String> {
+    Name::new(text).map_err(|error| error.to_string())
+}
+
+/// Also takes `west:`, as Incus spells a site.
+pub fn site(text: &str) -> Result<Name, String> {
+    name(text.strip_suffix(':').unwrap_or(text))
+}
+
+pub fn target(text: &str) -> Result<Target, String> {
+    let (site, rest) = text.split_once(':').ok_or("name the site too, as in east:shop")?;
+    let (flock, snapshot) = rest.split_once('@').map_or((rest, None), |(a, b)| (a, Some(b)));
+    Ok(Target { site: name(site)?, flock: name(flock)?, snapshot: snapshot.map(name).transpose()? })
+}
+
+pub fn flock(text: &str) -> Result<Target, String> {
+    let whole = Some(target(text)?).filter(|target| target.snapshot.is_none());
+    whole.ok_or("this command takes a whole flock, so leave out @SNAPSHOT".into())
+}
+
+pub fn snapshot(text: &str) -> Result<Target, String> {
+    let one = Some(target(text)?).filter(|target| target.snapshot.is_some());
+    one.ok_or("name a snapshot, as in east:shop@monday".into())
+}
+
+pub fn site_or_flock(text: &str) -> Result<(Name, Option<Target>), String> {
+    site(text).map(|site| (site, None)).or_else(|_| target(text).map(|t| (t.site.clone(), Some(t))))
+}
+
+/// Seconds, or a length with units such as `2m` or `1h 30m`.
+pub fn duration(text: &str) -> Result<Duration, String> {
+    let parsed = match text.parse() {
+        Ok(seconds) => Duration::try_from_secs_f64(seconds).ok(),
+        Err(_) => humantime::parse_duration(text).ok(),
+    };
+    let sane = parsed.filter(|duration| duration.as_secs() <= u32::MAX.into());
+    sane.ok_or("write a time as 90, 90s or 5m".into())
+}

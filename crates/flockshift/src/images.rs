@@ -1,0 +1,104 @@
+//! `import` and `export`.
+
+use std::path::PathBuf;
+use std::sync::Arc;
+use std::time::Duration;
+
+use flock::ImportRequest;
+use format::Name;
+use image::{ExportOptions, Progress};
+use serde_json::json;
+use tokio::signal::unix::{SignalKind, signal};
+
+use crate::args::{self, Target};
+use crate::session::{Session, bar};
+use crate::text::bytes;
+
+/// Create a flock from a flock file, with its images as the first snapshot
+#[derive(clap::Args)]
+pub struct Import {
+    /// The flock file
+    file: PathBuf,
+    #[arg(value_parser = args::site)]
+    site: Name,
+    /// The snapshot's name [default: made from the time]
+    #[arg(long, value_name = "NAME")]
+    snapshot: Option<Name>,
+    /// Add a snapshot to the stopped flock of that name, storing only the blocks that differ
+    #[arg(long)]
+    update: bool,
+}
+
+impl Import {
+    pub async fn run(self, session: &Session) -> anyhow::Result<()> {
+        let client = session.client(&self.site)?;
+        let snapshot = self.snapshot.map(|name| name.to_string());
+        let request = ImportRequest { snapshot, update: self.update, request_id: None };
+        let progress = Arc::<Progress>::default();
+        let import = image::import_file(&client, &self.file, &request, progress.clone(), interrupt()?);
+        let flock::Committed { flock, snapshot } = watch("importing", &progress, import).await?;
+        let sent = progress.transferred.get();
+        session.print(
+            &json!({ "flock": flock, "snapshot": snapshot, "sent_bytes": sent }),
+            format!("Imported {}:{flock}@{snapshot}, sending {}.", self.site, bytes(sent)),
+        )
+    }
+}
+
+/// Write a snapshot as sparse images DIR/VM/DISK.raw, with a flock file
+#[derive(clap::Args)]
+pub struct Export {
+    #[arg(value_name = "SITE:FLOCK[@SNAP]", value_parser = args::target)]
+    target: Target,
+    dir: PathBuf,
+    /// The images' format. A disk whose size is no multiple of 512 bytes stays raw
+    #[arg(long, default_value = "raw", value_parser = ["raw", "qcow2"])]
+    format: String,
+    /// Replace files that are in the way
+    #[arg(long)]
+    force: bool,
+}
+
+impl Export {
+    pub async fn run(self, session: &Session) -> anyhow::Result<()> {
+        let Target { site, flock, snapshot } = self.target;
+        let client = session.client(&site)?;
+        let options = ExportOptions { snapshot, qcow2: self.format == "qcow2", overwrite: self.force };
+        let progress = Arc::<Progress>::default();
+        let export = image::export(&client, &flock, &self.dir, &options, progress.clone(), interrupt()?);
+        let done = watch("exporting", &progress, export).await?;
+        let (size, file) = (bytes(done.logical_bytes), done.flock_file.display());
+        session.print(&done, format!("Exported {site}:{flock}@{} ({size}) as {file}.", done.snapshot))
+    }
+}
+
+/// Completes at the first Ctrl-C or SIGTERM, so that the command can tidy up. A second one ends it.
+fn interrupt() -> anyhow::Result<impl Future<Output = ()>> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    let (first, asked) = tokio::sync::oneshot::channel();
+    tokio::spawn(async move {
+        let mut first = Some(first);
+        loop {
+            tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
+            if first.take().is_none_or(|first| first.send(()).is_err()) {
+                std::process::exit(1);
+            }
+        }
+    });
+    Ok(async { drop(asked.await) })
+}
+
+async fn watch<T>(message: &str, progress: &Progress, work: impl Future<Output = T>) -> T {
+    let bar = bar(message);
+    let mut work = std::pin::pin!(work);
+    loop {
+        match tokio::time::timeout(Duration::from_millis(100), &mut work).await {
+            Ok(outcome) => return outcome,
+            Err(_) => bar.update(|state| {
+                state.set_len(progress.total.get());
+                state.set_pos(progress.done.get());
+            }),
+        }
+    }
+}

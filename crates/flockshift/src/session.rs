@@ -1,0 +1,100 @@
+//! What every command shares: its sites, its one document on standard output, and its progress.
+
+use std::cell::Cell;
+use std::fmt::{self, Display};
+use std::io::Write;
+use std::process::ExitCode;
+use std::time::Duration;
+
+use api::{Client, ClientError, Code, Config};
+use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
+use serde::Serialize;
+
+use crate::Globals;
+
+const TICK: Duration = Duration::from_millis(100);
+
+pub struct Session {
+    globals: Globals,
+    printed: Cell<bool>,
+}
+
+/// A mistake in the command line that its parser cannot see.
+#[derive(Debug)]
+pub struct Usage(pub String);
+
+impl Display for Usage {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(&self.0)
+    }
+}
+
+impl std::error::Error for Usage {}
+
+impl Session {
+    pub fn new(globals: Globals) -> Self {
+        Self { globals, printed: Cell::new(false) }
+    }
+
+    pub fn json(&self) -> bool {
+        self.globals.json
+    }
+
+    pub fn config(&self) -> anyhow::Result<Config> {
+        Ok(Config::load(self.globals.config.as_deref())?)
+    }
+
+    pub fn client(&self, site: &str) -> anyhow::Result<Client> {
+        let client = self.config()?.client(site)?;
+        let project = self.globals.project.as_ref().map(ToString::to_string);
+        Ok(client.in_project(project).with_request_id(self.globals.request_id.clone()))
+    }
+
+    /// Prints the command's result: `document` with `--json`, and otherwise `text`.
+    pub fn print(&self, document: &impl Serialize, text: impl Display) -> anyhow::Result<()> {
+        let text =
+            if self.json() { serde_json::to_string_pretty(document)? } else { text.to_string() };
+        self.printed.set(true);
+        match writeln!(std::io::stdout(), "{}", text.trim_end()) {
+            Err(error) if error.kind() != std::io::ErrorKind::BrokenPipe => Err(error.into()),
+            _ => Ok(()),
+        }
+    }
+
+    pub fn fail(&self, error: &anyhow::Error) -> ExitCode {
+        let message = format!("{error:#}");
+        let _ = writeln!(std::io::stderr(), "error: {message}");
+        let code = match (error.downcast_ref::<ClientError>(), error.downcast_ref()) {
+            (Some(error), _) | (_, Some(image::Error::Site(error))) => error.code(),
+            (_, Some(image::Error::Invalid(_))) => Code::Invalid,
+            _ if error.is::<Usage>() => Code::Invalid,
+            _ => Code::Failed,
+        };
+        if self.json() && !self.printed.get() {
+            let _ = self.print(&code.because(message), "");
+        }
+        ExitCode::from(if error.is::<Usage>() { 2 } else { 1 })
+    }
+}
+
+/// A bar of bytes on standard error, drawn only on a terminal and wiped when dropped.
+pub fn bar(message: impl Display) -> ProgressBar {
+    indicator(message, "{spinner} {msg} {wide_bar} {bytes}/{total_bytes} {elapsed}")
+}
+
+/// Shows that `work` is going on.
+pub async fn spin<T>(message: impl Display, work: impl Future<Output = T>) -> T {
+    let _spinner = indicator(message, "{spinner} {msg} {elapsed}");
+    work.await
+}
+
+fn indicator(message: impl Display, template: &str) -> ProgressBar {
+    let bar = ProgressBar::no_length()
+        .with_style(ProgressStyle::with_template(template).expect("a valid template"))
+        .with_message(message.to_string())
+        .with_finish(ProgressFinish::AndClear);
+    if !bar.is_hidden() {
+        bar.enable_steady_tick(TICK);
+    }
+    bar
+}

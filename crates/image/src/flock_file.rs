@@ -1,0 +1,149 @@
+//! The TOML file that describes a flock and names its images.
+
+use std::io::Read;
+use std::path::{Path, PathBuf};
+
+use format::Name;
+use serde::{Deserialize, Serialize};
+
+use crate::{Error, Format};
+
+const FILE_BYTES_MAX: u64 = 4 << 20;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct FlockFile {
+    pub name: Name,
+    #[serde(rename = "vm")]
+    pub vms: Vec<VmEntry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct VmEntry {
+    pub name: Name,
+    pub cpus: Option<u32>,
+    pub memory: Option<Memory>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub after: Vec<Name>,
+    pub kernel: Option<PathBuf>,
+    pub initrd: Option<PathBuf>,
+    pub cmdline: Option<String>,
+    /// A raw image of the UEFI variables.
+    pub firmware_vars: Option<PathBuf>,
+    /// Small files that are kept with each snapshot under their own names.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub files: Vec<PathBuf>,
+    pub disks: Vec<DiskEntry>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub nics: Vec<NicEntry>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DiskEntry {
+    pub name: Name,
+    /// A path or an NBD URI.
+    pub image: String,
+    /// By default the image's extension decides. Its content never does.
+    pub format: Option<Format>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct NicEntry {
+    pub mac: String,
+    pub bridge: String,
+}
+
+/// An amount of memory in bytes. As in QEMU, `2G`, `2GB` and `2 GiB` are all 2³¹.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(try_from = "toml::Value", into = "String")]
+pub struct Memory(pub u64);
+
+const UNITS: [&str; 5] = ["B", "KiB", "MiB", "GiB", "TiB"];
+
+impl FlockFile {
+    pub fn read(path: &Path) -> Result<Self, Error> {
+        let invalid = |cause: &dyn std::fmt::Display| {
+            Error::Invalid(format!("{} is not a valid flock file: {cause}", path.display()))
+        };
+        let mut bytes = Vec::new();
+        std::fs::File::open(path)
+            .and_then(|file| file.take(FILE_BYTES_MAX + 1).read_to_end(&mut bytes))
+            .map_err(Error::reading(path.display()))?;
+        if bytes.len() as u64 > FILE_BYTES_MAX {
+            return Err(invalid(&"it is over 4 MiB; name the TOML file, not an image"));
+        }
+        let text = std::str::from_utf8(&bytes)
+            .map_err(|_| invalid(&"it is not UTF-8 text; save it as UTF-8"))?;
+        toml::from_str(text).map_err(|error| invalid(&error))
+    }
+}
+
+impl TryFrom<toml::Value> for Memory {
+    type Error = &'static str;
+
+    fn try_from(value: toml::Value) -> Result<Self, Self::Error> {
+        const HINT: &str = r#"give memory with a unit, in quotes, such as "512MiB" or "2GiB""#;
+        let text = value.as_str().ok_or(HINT)?.trim().to_ascii_uppercase();
+        let (number, unit) = text.split_at(text.find(char::is_alphabetic).ok_or(HINT)?);
+        let power = UNITS.iter().position(|known| {
+            [&known[..1], &format!("{}B", &known[..1]), &known.to_ascii_uppercase()].contains(&unit)
+        });
+        let number: f64 = number.trim_end().parse().map_err(|_| HINT)?;
+        Ok(Self((number * 1024f64.powi(power.ok_or(HINT)? as i32)) as u64))
+    }
+}
+
+impl From<Memory> for String {
+    fn from(Memory(bytes): Memory) -> Self {
+        let power = (bytes.trailing_zeros() as usize / 10).min(UNITS.len() - 1);
+        format!("{}{}", bytes >> (10 * power), UNITS[power])
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const CLEAN: &str = "name = \"shop\"\n\n[[vm]]\nname = \"db\"\nmemory = \"2GiB\"\n\
+                         disks = [{ name = \"root\", image = \"données 1/db.raw\" }]\n";
+
+    fn read(bytes: impl AsRef<[u8]>) -> Result<FlockFile, String> {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        std::fs::write(&file, bytes).unwrap();
+        FlockFile::read(file.path()).map_err(|error| error.to_string())
+    }
+
+    #[test]
+    fn files_as_people_save_them_mean_the_same() {
+        let clean = read(CLEAN).unwrap();
+        assert_eq!(clean.vms[0].memory, Some(Memory(2 << 30)));
+        assert_eq!(clean.vms[0].disks[0].image, "données 1/db.raw");
+        let mut variants = vec![CLEAN.replace('\n', "\r\n"), format!("\u{feff}{CLEAN}")];
+        for size in ["2G", "2 GiB", "2gb", "2048M", " 2.0 G ", "2\u{a0}GB", "2147483648B"] {
+            variants.push(CLEAN.replace("2GiB", size));
+        }
+        for variant in variants {
+            assert_eq!(read(&variant).as_ref(), Ok(&clean), "{variant}");
+        }
+        assert_eq!(read(toml::to_string(&clean).unwrap()), Ok(clean));
+    }
+
+    #[test]
+    fn mistakes_are_reported_with_their_line() {
+        for (from, to, line, word) in [
+            ("memory", "memroy", "line 5", "memroy"),
+            ("image", "file", "line 6", "file"),
+            ("\"2GiB\"", "2048", "line 5", "unit"),
+            ("2GiB", "2 gallons", "line 5", "unit"),
+            ("\"db\"", "\"../db\"", "line 4", "name"),
+        ] {
+            let error = read(CLEAN.replace(from, to)).unwrap_err();
+            assert!(error.contains(line) && error.contains(word), "{error}");
+        }
+        assert!(read(b"\xff\xfen\0a\0").unwrap_err().contains("save it as UTF-8"));
+        assert!(read(vec![b'#'; 5 << 20]).unwrap_err().contains("over 4 MiB"));
+    }
+}

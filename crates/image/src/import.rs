@@ -1,0 +1,260 @@
+//! Uploading disks: spans are cut and hashed here, and only chunks that the site asks for are sent.
+//!
+//! Nothing is kept on this side between runs. An import resumes because the site still has the
+//! spans of the last attempt, and says so.
+
+use std::sync::Arc;
+
+use api::wire::{self, Commit, ImportBegun, NewBranch, Receipt, SpanReply, Spans, Uploaded};
+use api::{Client, ClientError, Code, Empty};
+use flock::{Committed, Description, ImportRequest};
+use format::{Chunk, FANOUT, Leaf, Name, Root, SPAN_BYTES};
+use futures::future::{join_all, try_join_all};
+use futures::{StreamExt, TryStreamExt, stream};
+use tokio::sync::{Semaphore, mpsc};
+
+use crate::{Error, Progress, Source, blocking, cores, spawn};
+
+/// Batches of spans in memory at once, beyond one for each core: they cover the site's latency.
+const BATCHES_SPARE: usize = 6;
+const BATCHES_MAX: usize = 24;
+/// How far batches may finish ahead of a slow one.
+const BATCHES_AHEAD_MAX: usize = 1024;
+/// Receipts that gather before they are traded for their branches', which bounds their memory.
+const LEAVES_PENDING_MAX: usize = 2048;
+const REQUESTS_IN_FLIGHT: usize = 16;
+/// An offer, the chunks, and once more for each thing that can change at the site in between.
+const ROUNDS_MAX: usize = 6;
+
+pub enum Begun {
+    Open(Import),
+    /// An import with the same request id has already been committed.
+    Done(Committed),
+}
+
+/// An import that takes data. Nothing of it shows at the site until [`Import::commit`].
+#[derive(Clone)]
+pub struct Import {
+    client: Client,
+    id: String,
+    progress: Arc<Progress>,
+}
+
+/// A disk or a file to upload.
+#[derive(Clone)]
+pub struct Upload {
+    pub source: Arc<dyn Source>,
+    /// The VM and the disk. In an update, blocks that equal that disk's are not stored again.
+    pub disk: Option<(Name, Name)>,
+}
+
+/// Pages of one level, by their position in it, ascending.
+type Level = Vec<(u64, Receipt)>;
+
+struct Batch {
+    index: usize,
+    upload: Upload,
+    spans: Vec<u64>,
+}
+
+/// A span that the site does not have a receipt for yet.
+struct Cut {
+    span: wire::Span,
+    /// One for each extent.
+    chunks: Vec<Chunk>,
+}
+
+impl Import {
+    pub async fn begin(client: &Client, flock: &Name, request: &ImportRequest) -> Result<Begun, Error> {
+        Ok(match client.change(&format!("/v1/flocks/{flock}/import"), request).await? {
+            ImportBegun::Open(id) => Begun::Open(Self::join(client, id)),
+            ImportBegun::Done(committed) => Begun::Done(committed),
+        })
+    }
+
+    /// Takes part in an import that was begun elsewhere.
+    pub fn join(client: &Client, id: String) -> Self {
+        Self { client: client.clone(), id, progress: Arc::default() }
+    }
+
+    pub fn with_progress(self, progress: Arc<Progress>) -> Self {
+        Self { progress, ..self }
+    }
+
+    pub fn id(&self) -> &str {
+        &self.id
+    }
+
+    pub async fn upload(&self, upload: Upload) -> Result<Uploaded, Error> {
+        Ok(self.upload_all(vec![upload]).await?[0])
+    }
+
+    /// Takes the disks one after another with no pause between them, so that what a disk shares
+    /// with an earlier one is already at the site when it is offered.
+    pub async fn upload_all(&self, uploads: Vec<Upload>) -> Result<Vec<Uploaded>, Error> {
+        let sizes: Vec<_> = uploads.iter().map(|upload| upload.source.size()).collect();
+        self.progress.total.add(sizes.iter().sum());
+        let (batches, mut found) = mpsc::channel(1);
+        let progress = self.progress.clone();
+        let scan = blocking(move || scan(uploads, &batches, &progress));
+
+        let turns = Arc::new(Semaphore::new(BATCHES_MAX.min(cores() + BATCHES_SPARE)));
+        let store = async {
+            let sent = stream::poll_fn(move |context| found.poll_recv(context))
+                .then(|batch| {
+                    let (import, turn) = (self.clone(), turns.clone().acquire_owned());
+                    async move {
+                        let turn = turn.await;
+                        spawn(async move {
+                            let _turn = turn;
+                            Ok::<_, Error>((batch.index, import.send(batch).await?))
+                        })
+                    }
+                })
+                .buffered(BATCHES_AHEAD_MAX);
+            let mut sent = std::pin::pin!(sent);
+            let mut disks = vec![(Level::new(), Level::new()); sizes.len()];
+            while let Some((index, receipts)) = sent.try_next().await? {
+                let (leaves, branches) = &mut disks[index];
+                leaves.extend(receipts);
+                if leaves.len() > LEAVES_PENDING_MAX {
+                    let open = leaves[leaves.len() - 1].0 / FANOUT;
+                    let whole = leaves.partition_point(|(span, _)| span / FANOUT < open);
+                    branches.extend(self.branches(leaves.drain(..whole).collect()).await?);
+                }
+            }
+            Ok(disks)
+        };
+        let ((), disks) = tokio::try_join!(scan, store)?;
+
+        let tops: Vec<_> = (sizes.into_iter().zip(disks))
+            .map(|(size, (leaves, branches))| self.finish(size, leaves, branches))
+            .collect();
+        stream::iter(tops).buffered(REQUESTS_IN_FLIGHT).try_collect().await
+    }
+
+    /// Makes the snapshot. Each root in `description` must be that of one of `uploaded`.
+    pub async fn commit(&self, description: Description, uploaded: &[Uploaded]) -> Result<Committed, Error> {
+        let receipts = uploaded.iter().filter_map(|uploaded| uploaded.top).collect();
+        Ok(self.client.post(&self.path("commit"), &Commit { description, receipts }).await?)
+    }
+
+    pub async fn abort(&self) -> Result<(), Error> {
+        Ok(self.client.post(&self.path("abort"), &Empty {}).await.map(|Empty {}| ())?)
+    }
+
+    fn path(&self, step: &str) -> String {
+        format!("/v1/imports/{}/{step}", self.id)
+    }
+
+    async fn send(&self, Batch { upload, spans, .. }: Batch) -> Result<Level, Error> {
+        let cuts = spans.into_iter().map(|number| {
+            let (source, progress) = (upload.source.clone(), self.progress.clone());
+            blocking(move || cut(&*source, number, &progress))
+        });
+        let mut pending: Vec<_> = try_join_all(cuts).await?.into_iter().flatten().collect();
+        let mut stored = Level::new();
+        for _ in 0..ROUNDS_MAX {
+            if pending.is_empty() {
+                stored.sort_unstable_by_key(|(span, _)| *span);
+                return Ok(stored);
+            }
+            let spans = pending.iter().map(|cut| cut.span.clone()).collect();
+            let request = Spans { disk: upload.disk.clone(), spans };
+            let replies = self.client.bulk(&self.path("spans"), &request, pending.len()).await?;
+            let mut packing = Vec::new();
+            for (cut, reply) in pending.into_iter().zip(replies) {
+                match reply {
+                    SpanReply::Stored(receipt) => stored.push((cut.span.number, receipt)),
+                    SpanReply::Needs(extents) => {
+                        let progress = self.progress.clone();
+                        packing.push(blocking(move || cut.with_chunks(&extents, &progress)));
+                    }
+                }
+            }
+            pending = join_all(packing).await;
+        }
+        let problem = Code::Failed.because("the site keeps losing chunks; check its `status`");
+        Err(ClientError::from(problem).into())
+    }
+
+    /// Has the site store the branches over `level`.
+    async fn branches(&self, level: Level) -> Result<Level, Error> {
+        let groups = level.chunk_by(|a, b| a.0 / FANOUT == b.0 / FANOUT);
+        let slots = |group: &[(u64, Receipt)]| -> NewBranch {
+            group.iter().map(|(position, page)| ((position % FANOUT) as u8, *page)).collect()
+        };
+        let (positions, branches): (Vec<_>, Vec<_>) =
+            groups.map(|group| (group[0].0 / FANOUT, slots(group))).unzip();
+        let mut receipts: Vec<Receipt> = Vec::new();
+        for request in branches.chunks(wire::BRANCHES_MAX) {
+            let path = self.path("branches");
+            receipts.extend(self.client.bulk::<Receipt>(&path, &request, request.len()).await?);
+        }
+        Ok(positions.into_iter().zip(receipts).collect())
+    }
+
+    async fn finish(&self, size: u64, leaves: Level, mut earlier: Level) -> Result<Uploaded, Error> {
+        let mut level = leaves;
+        for _ in 0..Root::zeros(size).level() {
+            earlier.extend(self.branches(level).await?);
+            level = std::mem::take(&mut earlier);
+        }
+        Ok(Uploaded { size, top: level.pop().map(|(_, top)| top) })
+    }
+}
+
+/// Lists the spans that may hold data, until the receiver goes away. Holes cost nothing.
+fn scan(uploads: Vec<Upload>, batches: &mpsc::Sender<Batch>, progress: &Progress) -> Result<(), Error> {
+    for (index, upload) in uploads.into_iter().enumerate() {
+        let (source, size) = (&upload.source, upload.source.size());
+        let (mut offset, mut data_end) = (0, 0);
+        while offset < size {
+            let mut spans = Vec::new();
+            while spans.len() < wire::SPANS_MAX && offset < size {
+                if offset >= data_end {
+                    let data = source.next_data(offset).map_err(Error::reading(source.name()))?;
+                    let data = data.filter(|data| data.start < size);
+                    let next = data.as_ref().map_or(size, |data| data.start / SPAN_BYTES * SPAN_BYTES);
+                    progress.done.add(next.saturating_sub(offset));
+                    (offset, data_end) = (next.max(offset), data.map_or(size, |data| data.end));
+                }
+                spans.extend((offset < size).then_some(offset / SPAN_BYTES));
+                offset += SPAN_BYTES;
+            }
+            if batches.blocking_send(Batch { index, upload: upload.clone(), spans }).is_err() {
+                return Ok(());
+            }
+        }
+    }
+    Ok(())
+}
+
+/// Returns `None` if the span is all zeros.
+fn cut(source: &dyn Source, number: u64, progress: &Progress) -> Result<Option<Cut>, Error> {
+    let range = number * SPAN_BYTES..source.size().min((number + 1) * SPAN_BYTES);
+    let length = range.end - range.start;
+    let bytes = source.read(range).map_err(Error::reading(source.name()))?;
+    assert_eq!(bytes.len() as u64, length, "a source reads exactly what it is asked for");
+    let (leaf, chunks) = Leaf::cut(bytes);
+    progress.done.add(length);
+    Ok(leaf.encode().map(|(_, page)| {
+        let leaf = (page.id(), page.bytes().clone());
+        Cut { span: wire::Span { number, leaf, chunks: Vec::new() }, chunks }
+    }))
+}
+
+impl Cut {
+    fn with_chunks(mut self, extents: &[u16], progress: &Progress) -> Self {
+        let mut included: std::collections::HashSet<_> =
+            self.span.chunks.iter().map(|(id, _)| *id).collect();
+        for chunk in extents.iter().filter_map(|extent| self.chunks.get(usize::from(*extent))) {
+            if included.insert(chunk.id()) {
+                let packed = chunk.pack();
+                progress.transferred.add(packed.bytes().len() as u64);
+                self.span.chunks.push((chunk.id(), packed));
+            }
+        }
+        self
+    }
+}

@@ -1,0 +1,117 @@
+//! From a flock file to a snapshot. Every image is opened and checked before the site is asked.
+
+use std::path::Path;
+use std::sync::Arc;
+
+use api::{Client, ClientError};
+use flock::{Committed, Description, Image, ImportRequest, Vm};
+use format::{Name, Root};
+use host::{DiskSpec, Nic, VmSpec};
+
+use crate::source::open_plain;
+use crate::{Begun, Error, FlockFile, Import, Progress, Upload, VmEntry, open};
+
+/// The disk that holds a VM's UEFI variables.
+pub const FIRMWARE_VARS: &str = "firmware-vars";
+
+/// Imports the flock that the file at `path` describes. If it fails, or `interrupted` completes,
+/// the import is aborted and leaves no flock or snapshot behind.
+pub async fn import_file(
+    client: &Client,
+    path: &Path,
+    request: &ImportRequest,
+    progress: Arc<Progress>,
+    interrupted: impl Future<Output = ()>,
+) -> Result<Committed, Error> {
+    let file = FlockFile::read(path)?;
+    let folder = path.parent().unwrap_or(Path::new(""));
+    let check = |description: &Description| {
+        api::wire::check(description).map_err(|problem| {
+            Error::Invalid(format!("{} cannot be imported: {problem}", path.display()))
+        })
+    };
+    // Once with every size zero, so that a file past the limits opens no image.
+    check(&describe(&file, std::iter::repeat(Root::zeros(0)))?)?;
+    let mut uploads = Vec::new();
+    for vm in &file.vms {
+        uploads.extend(open_all(folder, vm).await?);
+    }
+    check(&describe(&file, uploads.iter().map(|upload| Root::zeros(upload.source.size())))?)?;
+
+    let import = match Import::begin(client, &file.name, request).await? {
+        Begun::Open(import) => import.with_progress(progress),
+        Begun::Done(committed) => return Ok(committed),
+    };
+    let uploaded = tokio::select! {
+        uploaded = import.upload_all(uploads) => uploaded,
+        () = interrupted => Err(Error::Interrupted),
+    };
+    let outcome = async {
+        let uploaded = uploaded?;
+        import.commit(describe(&file, uploaded.iter().map(|one| one.root()))?, &uploaded).await
+    };
+    match outcome.await {
+        Ok(committed) => Ok(committed),
+        Err(error) => {
+            // The site drops an import that nobody aborts, so this may fail or be skipped.
+            if !matches!(error, Error::Site(ClientError::Unreachable { .. })) {
+                let _ = import.abort().await;
+            }
+            Err(error)
+        }
+    }
+}
+
+/// A VM's images and files, in the order in which [`describe`] takes their roots.
+async fn open_all(folder: &Path, vm: &VmEntry) -> Result<Vec<Upload>, Error> {
+    let named = |disk: &Name| Some((vm.name.clone(), disk.clone()));
+    let mut uploads = Vec::new();
+    for disk in &vm.disks {
+        let source = open(folder, &disk.image, disk.format).await?;
+        uploads.push(Upload { source, disk: named(&disk.name) });
+    }
+    let vars = vm.firmware_vars.iter().map(|path| (path, named(&firmware_vars())));
+    let files = vm.kernel.iter().chain(&vm.initrd).chain(&vm.files).map(|path| (path, None));
+    for (path, disk) in vars.chain(files) {
+        uploads.push(Upload { source: open_plain(&folder.join(path))?, disk });
+    }
+    Ok(uploads)
+}
+
+fn describe(file: &FlockFile, mut roots: impl Iterator<Item = Root>) -> Result<Description, Error> {
+    let mut root = || roots.next().expect("one root for each image and file");
+    let mut vms = Vec::new();
+    for vm in &file.vms {
+        let firmware_vars = vm.firmware_vars.as_ref().map(|_| firmware_vars());
+        let names = vm.disks.iter().map(|disk| disk.name.clone()).chain(firmware_vars.clone());
+        let (disks, images) = names
+            .map(|name| {
+                let root = root();
+                (DiskSpec { name, size: root.size }, Image { root, profile: None })
+            })
+            .unzip();
+        let mut spec = VmSpec::new(vm.name.clone(), disks);
+        spec.cpus = vm.cpus.unwrap_or(spec.cpus);
+        spec.memory_bytes = vm.memory.map_or(spec.memory_bytes, |memory| memory.0);
+        spec.after = vm.after.clone();
+        spec.kernel = vm.kernel.as_ref().map(|_| root());
+        spec.initrd = vm.initrd.as_ref().map(|_| root());
+        spec.cmdline = vm.cmdline.clone();
+        spec.firmware_vars = firmware_vars;
+        let nic = |nic: &crate::NicEntry| Nic { mac: nic.mac.clone(), bridge: nic.bridge.clone() };
+        spec.nics = vm.nics.iter().map(nic).collect();
+        for path in &vm.files {
+            let name = path.file_name().unwrap_or_default().to_string_lossy();
+            if spec.files.insert(name.to_string(), root()).is_some() {
+                let vm = &vm.name;
+                return Err(Error::Invalid(format!("VM {vm} has two files named {name}; rename one")));
+            }
+        }
+        vms.push(Vm { spec, disks: images });
+    }
+    Ok(Description { vms })
+}
+
+fn firmware_vars() -> Name {
+    Name::new(FIRMWARE_VARS).expect("a valid name")
+}

@@ -1,0 +1,111 @@
+//! Files and block devices, read as they are.
+
+use std::fs::File;
+use std::io::{self, Seek};
+use std::ops::Range;
+use std::os::unix::fs::FileTypeExt;
+use std::path::{Path, PathBuf};
+
+use bytes::Bytes;
+use nix::fcntl::{FcntlArg, fcntl};
+use nix::libc;
+use rustix::fs::{Mode, OFlags, SeekFrom};
+use rustix::io::Errno;
+
+use super::Source;
+use crate::Error;
+
+/// QEMU holds a shared lock on this byte of an image that it may write to,
+const QEMU_WRITES: i64 = 101;
+/// and does not open an image for writing while someone holds one on this byte.
+const QEMU_FORBIDS_WRITES: i64 = 201;
+
+pub(super) struct Raw {
+    path: PathBuf,
+    file: File,
+    size: u64,
+    is_device: bool,
+}
+
+impl Raw {
+    pub fn open(path: &Path) -> Result<Self, Error> {
+        let open = || -> io::Result<(Self, bool)> {
+            // Without NONBLOCK, opening a named pipe would wait for a writer.
+            let flags = OFlags::RDONLY | OFlags::NONBLOCK | OFlags::CLOEXEC;
+            let mut file = File::from(rustix::fs::open(path, flags, Mode::empty())?);
+            let kind = file.metadata()?.file_type();
+            if !kind.is_file() && !kind.is_block_device() {
+                return Err(io::Error::other("it is neither a file nor a block device"));
+            }
+            let in_use = exclude_qemu(&file)?;
+            let size = file.seek(io::SeekFrom::End(0))?;
+            Ok((Self { path: path.into(), file, size, is_device: kind.is_block_device() }, in_use))
+        };
+        match open().map_err(Error::reading(path.display()))? {
+            (raw, false) => Ok(raw),
+            (_, true) => Err(Error::Invalid(format!(
+                "{} is locked by a running QEMU that may write to it; shut that VM down first",
+                path.display()
+            ))),
+        }
+    }
+}
+
+/// Keeps QEMU from writing for as long as `file` is open, and returns whether one already may.
+/// Locking before looking, as QEMU does, means that at least one of two racers sees the other.
+fn exclude_qemu(file: &File) -> io::Result<bool> {
+    let byte = |kind: i32, l_start| libc::flock {
+        l_type: kind as _,
+        l_whence: libc::SEEK_SET as _,
+        l_start,
+        l_len: 1,
+        l_pid: 0,
+    };
+    match fcntl(file, FcntlArg::F_OFD_SETLK(&byte(libc::F_RDLCK, QEMU_FORBIDS_WRITES))) {
+        Err(nix::Error::EAGAIN | nix::Error::EACCES) => return Ok(true),
+        other => other?,
+    };
+    let mut writer = byte(libc::F_WRLCK, QEMU_WRITES);
+    fcntl(file, FcntlArg::F_OFD_GETLK(&mut writer))?;
+    Ok(i32::from(writer.l_type) != libc::F_UNLCK)
+}
+
+impl Source for Raw {
+    fn name(&self) -> String {
+        self.path.display().to_string()
+    }
+
+    fn size(&self) -> u64 {
+        self.size
+    }
+
+    fn next_data(&self, offset: u64) -> io::Result<Option<Range<u64>>> {
+        if self.is_device {
+            return Ok((offset < self.size).then_some(offset..self.size));
+        }
+        match rustix::fs::seek(&self.file, SeekFrom::Data(offset)) {
+            Ok(start) => Ok(Some(start..rustix::fs::seek(&self.file, SeekFrom::Hole(start))?)),
+            // A file that was cut short also has no more data, which must not pass for zeros.
+            Err(Errno::NXIO) if self.file.metadata()?.len() != self.size => Err(resized()),
+            Err(Errno::NXIO) => Ok(None),
+            Err(error) => Err(error.into()),
+        }
+    }
+
+    fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
+        let len = (range.end - range.start) as usize;
+        let mut bytes = Vec::with_capacity(len);
+        while bytes.len() < len {
+            let offset = range.start + bytes.len() as u64;
+            if rustix::io::pread(&self.file, rustix::buffer::spare_capacity(&mut bytes), offset)? == 0 {
+                return Err(resized());
+            }
+        }
+        bytes.truncate(len);
+        Ok(bytes.into())
+    }
+}
+
+fn resized() -> io::Error {
+    io::Error::other("its size changed during the import")
+}
