@@ -67,7 +67,13 @@ impl fmt::Display for Role {
 impl Credential {
     /// A site's first credential.
     pub fn first_admin() -> Self {
-        Self { name: "admin".into(), role: Role::Admin, project: None, expires: None, revoked: false }
+        Self {
+            name: "admin".into(),
+            role: Role::Admin,
+            project: None,
+            expires: None,
+            revoked: false,
+        }
     }
 
     pub fn works_at(&self, now: Timestamp) -> bool {

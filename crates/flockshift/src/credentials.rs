@@ -43,7 +43,8 @@ impl Command {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         match self {
             Self::Create { site, name, role, valid_for } => {
-                let (credential, token) = create(session, &site, Some(name), role, valid_for).await?;
+                let (credential, token) =
+                    create(session, &site, Some(name), role, valid_for).await?;
                 print_token(session, &credential, &token)
             }
             Self::Ls { site } => {
@@ -66,7 +67,11 @@ impl Command {
 /// Prints one line with all that a new node needs to reach the site and be let in.
 pub async fn join_token(session: &Session, site: &str, valid_for: Duration) -> anyhow::Result<()> {
     let (credential, token) = create(session, site, None, Role::Join, Some(valid_for)).await?;
-    print_token(session, &credential, &Access { token, ..session.config()?.access(site)? }.to_string())
+    print_token(
+        session,
+        &credential,
+        &Access { token, ..session.config()?.access(site)? }.to_string(),
+    )
 }
 
 async fn create(

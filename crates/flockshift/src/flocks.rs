@@ -125,15 +125,20 @@ impl Command {
             Self::Snapshot { target } => {
                 let request = SnapshotRequest { snapshot: target.snapshot(), request_id };
                 let done: Committed = act(session, &target, "snapshot", &request).await?;
-                session.print(&done, format!("Saved {}:{}@{}.", target.site, done.flock, done.snapshot))
+                session.print(
+                    &done,
+                    format!("Saved {}:{}@{}.", target.site, done.flock, done.snapshot),
+                )
             }
             Self::Launch { target, clone_as, network, disks_only } => {
-                let (snapshot, clone_as) = (target.snapshot(), clone_as.map(|name| name.to_string()));
+                let (snapshot, clone_as) =
+                    (target.snapshot(), clone_as.map(|name| name.to_string()));
                 let request = LaunchRequest { snapshot, clone_as, disks_only, network, request_id };
                 let done: Launched = act(session, &target, "launch", &request).await?;
                 let note = if done.depends_on_source { STILL_ARRIVING } else { "" };
                 let vms = text::vms(&done.vms);
-                session.print(&done, format!("Launched {}:{}.\n{vms}{note}", target.site, done.flock))
+                session
+                    .print(&done, format!("Launched {}:{}.\n{vms}{note}", target.site, done.flock))
             }
             Self::Stop { target, shutdown } => {
                 let (force, timeout_s) = (shutdown.force, shutdown.timeout_s());
@@ -142,7 +147,8 @@ impl Command {
                 session.print(&done, format!("Stopped {target}."))
             }
             Self::Restore { target } => {
-                let request = RestoreRequest { snapshot: target.snapshot().unwrap_or_default(), request_id };
+                let request =
+                    RestoreRequest { snapshot: target.snapshot().unwrap_or_default(), request_id };
                 let done = act(session, &target, "restore", &request).await?;
                 session.print(&done, format!("Restored {target}.{}", saved_as(&done)))
             }
@@ -150,15 +156,23 @@ impl Command {
                 let snapshot = target.snapshot().unwrap_or_default();
                 let request = PromoteRequest { snapshot, force, request_id };
                 let done = act(session, &target, "promote", &request).await?;
-                session.print(&done, format!("Promoted {target}. Launch it next.{}", saved_as(&done)))
+                session
+                    .print(&done, format!("Promoted {target}. Launch it next.{}", saved_as(&done)))
             }
             Self::Verify { target } => verify(session, &target).await,
             Self::Ls { place: (site, None) } => {
                 let list: FlockList = session.client(&site)?.get("/v1/flocks").await?;
                 let rows = list.flocks.iter().map(|flock| {
                     let arriving = if flock.depends_on_source { ", arriving" } else { "" };
-                    let (vms, snapshots) = (flock.vm_count.to_string(), flock.snapshot_count.to_string());
-                    [flock.name.clone(), word(flock.state) + arriving, flock.home.clone(), vms, snapshots]
+                    let (vms, snapshots) =
+                        (flock.vm_count.to_string(), flock.snapshot_count.to_string());
+                    [
+                        flock.name.clone(),
+                        word(flock.state) + arriving,
+                        flock.home.clone(),
+                        vms,
+                        snapshots,
+                    ]
                 });
                 session.print(&list, table(["FLOCK", "STATE", "HOME", "VMS", "SNAPSHOTS"], rows))
             }
@@ -168,7 +182,8 @@ impl Command {
             }
             Self::Show { target } => {
                 let view = view(session, &target).await?;
-                let mut head = format!("{target}: {}, at home in {}\n", word(view.state), view.home);
+                let mut head =
+                    format!("{target}: {}, at home in {}\n", word(view.state), view.home);
                 head.extend(view.job.iter().map(|job| format!("Job {job} is moving it.\n")));
                 head.extend(view.depends_on_source.then_some(STILL_ARRIVING));
                 session.print(&view, [head, text::vms(&view.vms), snapshots(&view)].join("\n"))
@@ -186,14 +201,16 @@ impl Command {
                 let request = PruneRequest { keep_last, keep_daily, dry_run, request_id };
                 let done: Removed = act(session, &target, "prune", &request).await?;
                 let verb = if dry_run { "Would delete" } else { "Deleted" };
-                let lines: String = done.removed.iter().map(|name| format!("{verb} @{name}\n")).collect();
+                let lines: String =
+                    done.removed.iter().map(|name| format!("{verb} @{name}\n")).collect();
                 session.print(&done, format!("{lines}Snapshots kept: {}", done.kept.len()))
             }
         }
     }
 }
 
-const STILL_ARRIVING: &str = "Some of its data is still only at the other site, and is streaming in.\n";
+const STILL_ARRIVING: &str =
+    "Some of its data is still only at the other site, and is streaming in.\n";
 
 async fn act<R: DeserializeOwned>(
     session: &Session,
@@ -223,7 +240,8 @@ fn snapshots(view: &FlockView) -> String {
 }
 
 async fn verify(session: &Session, target: &Target) -> anyhow::Result<()> {
-    let (client, which) = (session.client(&target.site)?, Which { snapshot: target.snapshot.clone() });
+    let (client, which) =
+        (session.client(&target.site)?, Which { snapshot: target.snapshot.clone() });
     let done: Verified =
         spin(format!("verify {target}"), client.post(&target.route("verify"), &which)).await?;
     let copies = done.copies.iter().enumerate().filter(|(_, chunks)| **chunks > 0);
@@ -244,7 +262,9 @@ async fn verify(session: &Session, target: &Target) -> anyhow::Result<()> {
 fn confirm(target: &Target) -> anyhow::Result<()> {
     let all = if target.snapshot.is_none() { " with all its snapshots" } else { "" };
     if !std::io::stdin().is_terminal() {
-        return Err(Usage(format!("this deletes {target}{all} for good; add --yes to do so")).into());
+        return Err(
+            Usage(format!("this deletes {target}{all} for good; add --yes to do so")).into()
+        );
     }
     eprint!("Delete {target}{all} for good? [y/N] ");
     let answer = std::io::stdin().lines().next().transpose()?.unwrap_or_default();

@@ -35,7 +35,8 @@ impl Import {
         let snapshot = self.snapshot.map(|name| name.to_string());
         let request = ImportRequest { snapshot, update: self.update, request_id: None };
         let progress = Arc::<Progress>::default();
-        let import = image::import_file(&client, &self.file, &request, progress.clone(), interrupt()?);
+        let import =
+            image::import_file(&client, &self.file, &request, progress.clone(), interrupt()?);
         let flock::Committed { flock, snapshot } = watch("importing", &progress, import).await?;
         let sent = progress.transferred.get();
         session.print(
@@ -63,12 +64,15 @@ impl Export {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         let Target { site, flock, snapshot } = self.target;
         let client = session.client(&site)?;
-        let options = ExportOptions { snapshot, qcow2: self.format == "qcow2", overwrite: self.force };
+        let options =
+            ExportOptions { snapshot, qcow2: self.format == "qcow2", overwrite: self.force };
         let progress = Arc::<Progress>::default();
-        let export = image::export(&client, &flock, &self.dir, &options, progress.clone(), interrupt()?);
+        let export =
+            image::export(&client, &flock, &self.dir, &options, progress.clone(), interrupt()?);
         let done = watch("exporting", &progress, export).await?;
         let (size, file) = (bytes(done.logical_bytes), done.flock_file.display());
-        session.print(&done, format!("Exported {site}:{flock}@{} ({size}) as {file}.", done.snapshot))
+        session
+            .print(&done, format!("Exported {site}:{flock}@{} ({size}) as {file}.", done.snapshot))
     }
 }
 

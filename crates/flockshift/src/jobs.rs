@@ -7,8 +7,8 @@ use anyhow::{anyhow, bail};
 use api::{Client, ClientError, Code, Empty, LimitsRequest};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use flock::{
-    CopyRequest, EstimateRequest, Estimated, JobList, JobState, JobView, Limits, MoveRequest, Until,
-    When,
+    CopyRequest, EstimateRequest, Estimated, JobList, JobState, JobView, Limits, MoveRequest,
+    Until, When,
 };
 use format::Name;
 use futures::StreamExt;
@@ -132,7 +132,8 @@ impl Sending {
         let source = session.client(&target.site)?;
         if self.dry_run {
             let request = EstimateRequest { to: self.to.to_string(), snapshot: target.snapshot() };
-            let estimate = spin("estimating", source.post(&target.route("estimate"), &request)).await?;
+            let estimate =
+                spin("estimating", source.post(&target.route("estimate"), &request)).await?;
             return session.print(&estimate, describe_estimate(&estimate));
         }
         let job: JobView = source.change(&target.route(action), request).await?;
@@ -151,7 +152,9 @@ impl Sending {
 impl Command {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         match self {
-            Self::Ls { site: Some(site) } => Sites(vec![session.client(&site)?]).list(session).await,
+            Self::Ls { site: Some(site) } => {
+                Sites(vec![session.client(&site)?]).list(session).await
+            }
             Self::Ls { site: None } => Sites::all(session)?.list(session).await,
             Self::Show { id } => {
                 let job = Sites::all(session)?.look(&id, "", |_| GRACE).await?;
@@ -182,7 +185,10 @@ impl Command {
                 }
                 let limits: Limits = client.get("/v1/limits").await?;
                 let Limits { moves, copies } = limits;
-                session.print(&limits, format!("{site} runs {moves} moves and {copies} copies at once."))
+                session.print(
+                    &limits,
+                    format!("{site} runs {moves} moves and {copies} copies at once."),
+                )
             }
         }
     }
@@ -222,8 +228,11 @@ impl Sites {
         grace: impl Fn(&JobView) -> Duration,
     ) -> Result<JobView, ClientError> {
         let route = &format!("/v1/jobs/{id}{query}");
-        let mut asks: FuturesUnordered<_> =
-            self.0.iter().map(|site| async move { (site, site.get::<JobView>(route).await) }).collect();
+        let mut asks: FuturesUnordered<_> = self
+            .0
+            .iter()
+            .map(|site| async move { (site, site.get::<JobView>(route).await) })
+            .collect();
         let mut errors = Vec::new();
         while let Some((site, answer)) = asks.next().await {
             match answer {
@@ -233,17 +242,26 @@ impl Sites {
                     while let Ok(Some((site, answer))) = timeout_at(deadline, asks.next()).await {
                         views.extend(answer.map(|job| (site, job)));
                     }
-                    let best = views.into_iter().max_by_key(|(site, job)| freshness(job, site.site()));
+                    let best =
+                        views.into_iter().max_by_key(|(site, job)| freshness(job, site.site()));
                     return Ok(best.expect("one site answered").1);
                 }
                 Err(error) => errors.push(error),
             }
         }
-        Err(errors.into_iter().min_by_key(|error| error.code() == Code::NotFound).expect("one site"))
+        Err(errors
+            .into_iter()
+            .min_by_key(|error| error.code() == Code::NotFound)
+            .expect("one site"))
     }
 
     /// Returns the job once it reaches `until`, or as it is after `patience`.
-    async fn follow(&self, id: &str, until: Until, patience: Option<Duration>) -> Result<JobView, ClientError> {
+    async fn follow(
+        &self,
+        id: &str,
+        until: Until,
+        patience: Option<Duration>,
+    ) -> Result<JobView, ClientError> {
         let (bar, start) = (bar(id), Instant::now());
         loop {
             let left = patience.map(|patience| patience.saturating_sub(start.elapsed()));
@@ -261,12 +279,15 @@ impl Sites {
             }
             bar.set_message(format!("{id}: {}", job.error.as_ref().unwrap_or(&job.step)));
             bar.set_length(job.logical_bytes);
-            bar.set_position(job.bytes_remaining.map_or(0, |left| job.logical_bytes.saturating_sub(left)));
+            bar.set_position(
+                job.bytes_remaining.map_or(0, |left| job.logical_bytes.saturating_sub(left)),
+            );
         }
     }
 
     async fn list(&self, session: &Session) -> anyhow::Result<()> {
-        let asks = self.0.iter().map(|site| async move { (site, site.get::<JobList>("/v1/jobs").await) });
+        let asks =
+            self.0.iter().map(|site| async move { (site, site.get::<JobList>("/v1/jobs").await) });
         let (mut views, mut errors) = (Vec::new(), Vec::new());
         for (site, answer) in futures::future::join_all(asks).await {
             match answer {
@@ -279,7 +300,8 @@ impl Sites {
         }
         errors.iter().for_each(|error| eprintln!("warning: some jobs may be missing: {error}"));
         views.sort_by_key(|(site, job)| freshness(job, site));
-        let by_id: BTreeMap<_, _> = views.into_iter().map(|(_, job)| (job.job.clone(), job)).collect();
+        let by_id: BTreeMap<_, _> =
+            views.into_iter().map(|(_, job)| (job.job.clone(), job)).collect();
         let mut list = JobList { jobs: by_id.into_values().collect() };
         list.jobs.sort_by_key(|job| job.created);
         let rows = list.jobs.iter().map(|job| {
@@ -305,7 +327,8 @@ fn describe(job: &JobView) -> String {
     let JobView { job: id, kind, from, flock, .. } = job;
     let snapshot: String = job.snapshot.iter().map(|name| format!("@{name}")).collect();
     let to: String = job.to.iter().map(|site| format!(" to {site}")).collect();
-    let mut lines = vec![format!("Job {id}, {kind} {from}:{flock}{snapshot}{to}: {}", word(job.state))];
+    let mut lines =
+        vec![format!("Job {id}, {kind} {from}:{flock}{snapshot}{to}: {}", word(job.state))];
     lines.extend((!job.state.has_ended()).then(|| format!("Step: {}", job.step)));
     lines.extend(job.error.iter().map(|error| format!("Error: {error}")));
     if let (Some(_), Some(sent), Some(left)) = (&job.to, job.link_bytes, job.bytes_remaining) {
@@ -315,7 +338,9 @@ fn describe(job: &JobView) -> String {
     lines.extend(job.downtime_s.map(|seconds| format!("The guests were down for {seconds:.1} s.")));
     lines.extend((!job.vms.is_empty()).then(|| text::vms(&job.vms).trim_end().into()));
     lines.extend(job.depends_on_source.then(|| {
-        format!("The rest is streaming in. The flock depends on {from} until `job wait {id}` returns.")
+        format!(
+            "The rest is streaming in. The flock depends on {from} until `job wait {id}` returns."
+        )
     }));
     lines.join("\n")
 }

@@ -21,6 +21,10 @@ pub struct Libvirt {
     target: Target,
     /// [default: every VM]
     vm: Option<Name>,
+    /// Leave out `<reconnect>`, which libvirt before 9.2 rejects. A restart of the host agent then
+    /// pauses the guest for good
+    #[arg(long)]
+    no_reconnect: bool,
 }
 
 impl Libvirt {
@@ -31,18 +35,24 @@ impl Libvirt {
         ensure!(!vms.is_empty(), "{target} has no VM of that name; `show {target}` lists them");
         let mut xml = BTreeMap::new();
         for vm in &vms {
-            let unserved = || format!("the disks are not served; run `launch {target} --disks-only`");
-            xml.insert(&vm.name, disks(vm).with_context(unserved)?);
+            let unserved =
+                || format!("the disks are not served; run `launch {target} --disks-only`");
+            xml.insert(&vm.name, disks(vm, !self.no_reconnect).with_context(unserved)?);
         }
         let text: String = xml.values().map(String::as_str).collect();
         session.print(&json!({ "vms": xml }), text)
     }
 }
 
-fn disks(vm: &VmView) -> Option<String> {
+fn disks(vm: &VmView, reconnect: bool) -> Option<String> {
     // A comment cannot hold two dashes in a row.
-    let title = format!("{} on host {}", vm.name, vm.host.as_ref()?).replace("--", "- -").replace("--", "- -");
+    let title = format!("{} on host {}", vm.name, vm.host.as_ref()?)
+        .replace("--", "- -")
+        .replace("--", "- -");
     let mut xml = format!("<!-- {title} -->\n");
+    let reconnect = reconnect
+        .then(|| format!("\n    <reconnect delay='{RECONNECT_DELAY_S}'/>"))
+        .unwrap_or_default();
     let guest_disks = vm.disks.iter().filter(|disk| disk.name != image::FIRMWARE_VARS);
     for (disk, letter) in guest_disks.zip('a'..='z') {
         let uri: Uri = disk.nbd_uri.as_ref()?.parse().ok()?;
@@ -59,8 +69,7 @@ fn disks(vm: &VmView) -> Option<String> {
 <disk type='network' device='disk'>
   <driver name='qemu' type='raw' discard='unmap' error_policy='stop' rerror_policy='stop'/>
   <source protocol='nbd' name='{export}'>
-    <host {host}/>
-    <reconnect delay='{RECONNECT_DELAY_S}'/>
+    <host {host}/>{reconnect}
   </source>
   <target dev='vd{letter}' bus='virtio'/>
 </disk>

@@ -44,7 +44,8 @@ impl Command {
                 session.print(&document, document.to_pretty_json()?)
             }
             Self::Reference => {
-                let mut text = "# Commands\n\n<!-- Made by `flockshift reference`. -->\n".to_owned();
+                let mut text =
+                    "# Commands\n\n<!-- Made by `flockshift reference`. -->\n".to_owned();
                 let mut root = Cli::command().disable_help_subcommand(true);
                 root.build();
                 reference(&mut text, &mut root, true)?;
@@ -66,7 +67,9 @@ fn reference(text: &mut String, command: &mut clap::Command, is_root: bool) -> s
         writeln!(text, "```text\n{}\n```", usage.trim_start_matches("Usage: "))?;
         let rows: String = (command.get_arguments())
             .filter(|arg| !arg.is_hide_set() && arg.is_global_set() == is_root)
-            .filter(|arg| arg.get_id() != "help" && (arg.get_help().is_some() || !arg.is_positional()))
+            .filter(|arg| {
+                arg.get_id() != "help" && (arg.get_help().is_some() || !arg.is_positional())
+            })
             .map(row)
             .collect();
         if !rows.is_empty() {
@@ -80,10 +83,13 @@ fn reference(text: &mut String, command: &mut clap::Command, is_root: bool) -> s
 fn row(arg: &clap::Arg) -> String {
     let mut meaning = arg.get_help().map(ToString::to_string).unwrap_or_default();
     if arg.get_action().takes_values() {
-        let values: Vec<_> = arg.get_possible_values().iter().map(|v| v.get_name().to_owned()).collect();
-        let defaults: Vec<_> = arg.get_default_values().iter().map(|v| v.to_string_lossy()).collect();
+        let values: Vec<_> =
+            arg.get_possible_values().iter().map(|v| v.get_name().to_owned()).collect();
+        let defaults: Vec<_> =
+            arg.get_default_values().iter().map(|v| v.to_string_lossy()).collect();
         meaning.extend((!values.is_empty()).then(|| format!(" [one of: {}]", values.join(", "))));
-        meaning.extend((!defaults.is_empty()).then(|| format!(" [default: {}]", defaults.join(","))));
+        meaning
+            .extend((!defaults.is_empty()).then(|| format!(" [default: {}]", defaults.join(","))));
     }
     meaning.extend(arg.get_env().map(|name| format!(" [or `{}`]", name.display())));
     format!("| `{arg}` | {} |\n", meaning.trim().replace('|', "\\|"))

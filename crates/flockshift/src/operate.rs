@@ -148,7 +148,10 @@ impl Command {
             }
             Self::Site(command) => command.run(session).await,
             Self::Node(command) => command.run(session).await,
-            Self::Link(LinkCommand::Cap { sites: TwoSites { site, site2 }, rate: Cap(bits_per_s) }) => {
+            Self::Link(LinkCommand::Cap {
+                sites: TwoSites { site, site2 },
+                rate: Cap(bits_per_s),
+            }) => {
                 let request = CapRequest { bits_per_s, request_id: None };
                 for (at, from) in [(&site, &site2), (&site2, &site)] {
                     let route = format!("/v1/pairs/{from}/cap");
@@ -170,7 +173,10 @@ impl SiteCommand {
             Self::Pair { sites: TwoSites { site, site2 }, replace } => {
                 let (one, other) = (session.client(&site)?, session.client(&site2)?);
                 tokio::try_join!(one.trust(&other, replace), other.trust(&one, replace))?;
-                session.print(&json!({ "sites": [site, site2] }), format!("Paired {site} and {site2}."))
+                session.print(
+                    &json!({ "sites": [site, site2] }),
+                    format!("Paired {site} and {site2}."),
+                )
             }
             Self::Backup { site, file } => {
                 let dump = session.client(&site)?.get_bytes("/v1/backup").await?;
@@ -188,12 +194,20 @@ impl NodeCommand {
     async fn run(self, session: &Session) -> anyhow::Result<()> {
         match self {
             //NODERUN
-            Self::Token { site, valid_for } => crate::credentials::join_token(session, &site, valid_for).await,
+            Self::Token { site, valid_for } => {
+                crate::credentials::join_token(session, &site, valid_for).await
+            }
             Self::Ls { site } => {
                 let nodes = status(&session.client(&site)?).await?.health.nodes;
                 let rows = nodes.iter().map(|node| {
                     let roles = node.roles.iter().map(word).collect::<Vec<_>>().join(",");
-                    let up = if node.catching_up { "catching up" } else if node.up { "up" } else { "down" };
+                    let up = if node.catching_up {
+                        "catching up"
+                    } else if node.up {
+                        "up"
+                    } else {
+                        "down"
+                    };
                     let state = format!("{}, {up}", word(node.state));
                     let (stored, free) = (bytes(node.stored_bytes), bytes(node.free_bytes));
                     [node.name.to_string(), roles, node.rack.clone(), state, stored, free]
@@ -209,7 +223,11 @@ impl NodeCommand {
                 node.report(session, if wait { "drained" } else { "draining" })
             }
             Self::Remove { node, force } => {
-                node.change(session, if force { NodeAction::ForceRemove } else { NodeAction::Remove }).await?;
+                node.change(
+                    session,
+                    if force { NodeAction::ForceRemove } else { NodeAction::Remove },
+                )
+                .await?;
                 node.report(session, "removed")
             }
             Self::OkToStop(node) => {
@@ -231,15 +249,22 @@ impl NodeCommand {
 
 impl OneNode {
     async fn change(&self, session: &Session, action: NodeAction) -> anyhow::Result<Empty> {
-        let (route, request) = (format!("/v1/nodes/{}", self.node), NodeRequest { action, request_id: None });
+        let (route, request) =
+            (format!("/v1/nodes/{}", self.node), NodeRequest { action, request_id: None });
         Ok(session.client(&self.site)?.change(&route, &request).await?)
     }
 
     async fn drained(&self, client: &Client) -> anyhow::Result<()> {
         loop {
             let health = status(client).await?.health;
-            let Some(node) = health.nodes.iter().find(|node| node.name == self.node) else { return Ok(()) };
-            anyhow::ensure!(word(node.state) == "draining", "the drain of {} was called off", self.node);
+            let Some(node) = health.nodes.iter().find(|node| node.name == self.node) else {
+                return Ok(());
+            };
+            anyhow::ensure!(
+                word(node.state) == "draining",
+                "the drain of {} was called off",
+                self.node
+            );
             if node.partitions == 0 && !health.rebalancing {
                 return Ok(());
             }
@@ -249,7 +274,10 @@ impl OneNode {
 
     fn report(&self, session: &Session, state: &str) -> anyhow::Result<()> {
         let Self { site, node } = self;
-        session.print(&json!({ "site": site, "node": node, "state": state }), format!("Node {node} is {state}."))
+        session.print(
+            &json!({ "site": site, "node": node, "state": state }),
+            format!("Node {node} is {state}."),
+        )
     }
 }
 
@@ -269,7 +297,11 @@ fn describe(Status { site, health, link }: &Status) -> String {
     lines.push(format!("Repair: {chunks} chunks, {partitions} partitions to compare{moving}"));
     for pair in &link.paired {
         let trip = or_dash(link.round_trip_ms.map(|ms| format!("{ms:.0} ms")));
-        lines.push(format!("Link:   to {}, round trip {trip}, {}", pair.site, describe_cap(pair.cap_bits_per_s)));
+        lines.push(format!(
+            "Link:   to {}, round trip {trip}, {}",
+            pair.site,
+            describe_cap(pair.cap_bits_per_s)
+        ));
     }
     lines.extend(link.classes.iter().filter(|_| !link.paired.is_empty()).map(|class| {
         let [received, sent] = [class.received_bytes, class.sent_bytes].map(bytes);

@@ -65,7 +65,11 @@ struct Cut {
 }
 
 impl Import {
-    pub async fn begin(client: &Client, flock: &Name, request: &ImportRequest) -> Result<Begun, Error> {
+    pub async fn begin(
+        client: &Client,
+        flock: &Name,
+        request: &ImportRequest,
+    ) -> Result<Begun, Error> {
         Ok(match client.change(&format!("/v1/flocks/{flock}/import"), request).await? {
             ImportBegun::Open(id) => Begun::Open(Self::join(client, id)),
             ImportBegun::Done(committed) => Begun::Done(committed),
@@ -134,7 +138,11 @@ impl Import {
     }
 
     /// Makes the snapshot. Each root in `description` must be that of one of `uploaded`.
-    pub async fn commit(&self, description: Description, uploaded: &[Uploaded]) -> Result<Committed, Error> {
+    pub async fn commit(
+        &self,
+        description: Description,
+        uploaded: &[Uploaded],
+    ) -> Result<Committed, Error> {
         let receipts = uploaded.iter().filter_map(|uploaded| uploaded.top).collect();
         Ok(self.client.post(&self.path("commit"), &Commit { description, receipts }).await?)
     }
@@ -194,7 +202,12 @@ impl Import {
         Ok(positions.into_iter().zip(receipts).collect())
     }
 
-    async fn finish(&self, size: u64, leaves: Level, mut earlier: Level) -> Result<Uploaded, Error> {
+    async fn finish(
+        &self,
+        size: u64,
+        leaves: Level,
+        mut earlier: Level,
+    ) -> Result<Uploaded, Error> {
         let mut level = leaves;
         for _ in 0..Root::zeros(size).level() {
             earlier.extend(self.branches(level).await?);
@@ -205,7 +218,11 @@ impl Import {
 }
 
 /// Lists the spans that may hold data, until the receiver goes away. Holes cost nothing.
-fn scan(uploads: Vec<Upload>, batches: &mpsc::Sender<Batch>, progress: &Progress) -> Result<(), Error> {
+fn scan(
+    uploads: Vec<Upload>,
+    batches: &mpsc::Sender<Batch>,
+    progress: &Progress,
+) -> Result<(), Error> {
     for (index, upload) in uploads.into_iter().enumerate() {
         let (source, size) = (&upload.source, upload.source.size());
         let (mut offset, mut data_end) = (0, 0);
@@ -215,7 +232,8 @@ fn scan(uploads: Vec<Upload>, batches: &mpsc::Sender<Batch>, progress: &Progress
                 if offset >= data_end {
                     let data = source.next_data(offset).map_err(Error::reading(source.name()))?;
                     let data = data.filter(|data| data.start < size);
-                    let next = data.as_ref().map_or(size, |data| data.start / SPAN_BYTES * SPAN_BYTES);
+                    let next =
+                        data.as_ref().map_or(size, |data| data.start / SPAN_BYTES * SPAN_BYTES);
                     progress.done.add(next.saturating_sub(offset));
                     (offset, data_end) = (next.max(offset), data.map_or(size, |data| data.end));
                 }

@@ -104,7 +104,9 @@ fn describe(file: &FlockFile, mut roots: impl Iterator<Item = Root>) -> Result<D
             let name = path.file_name().unwrap_or_default().to_string_lossy();
             if spec.files.insert(name.to_string(), root()).is_some() {
                 let vm = &vm.name;
-                return Err(Error::Invalid(format!("VM {vm} has two files named {name}; rename one")));
+                return Err(Error::Invalid(format!(
+                    "VM {vm} has two files named {name}; rename one"
+                )));
             }
         }
         vms.push(Vm { spec, disks: images });

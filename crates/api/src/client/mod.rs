@@ -151,7 +151,8 @@ impl Client {
         count: usize,
     ) -> Result<Vec<R>, ClientError> {
         let (body, content_type) = (crate::to_postcard(body).into(), "application/octet-stream");
-        let request = Request { body, content_type, spread: true, ..Request::new(Method::POST, path) };
+        let request =
+            Request { body, content_type, spread: true, ..Request::new(Method::POST, path) };
         match postcard::from_bytes::<Vec<R>>(&self.send(request).await?) {
             Ok(items) if items.len() == count => Ok(items),
             Ok(items) => Err(self.unreadable(format!("{} items, not {count}", items.len()))),

@@ -72,13 +72,21 @@ impl Caller {
 }
 
 /// Reads the catalog each time, so a revoked token stops working at once.
-pub async fn fresh(State(api): State<Api>, request: Request, next: Next) -> Result<Response, Problem> {
+pub async fn fresh(
+    State(api): State<Api>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
     let key = token_key(&request)?;
     admit(look_up(&api, &key).await?, request, next).await
 }
 
 /// For chunk traffic, which may go on for a few seconds after its token is revoked.
-pub async fn recent(State(api): State<Api>, request: Request, next: Next) -> Result<Response, Problem> {
+pub async fn recent(
+    State(api): State<Api>,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
     let key = token_key(&request)?;
     let credential = api.credentials.get(key.clone(), look_up(&api, &key)).await?;
     admit(credential, request, next).await
@@ -90,7 +98,9 @@ fn token_key(request: &Request) -> Result<String, Problem> {
         Some((scheme, secret)) if scheme.eq_ignore_ascii_case("bearer") => {
             Ok(Token::from_secret(secret.trim().into()).key)
         }
-        _ => Err(Code::Unauthorized.because("no token was sent; add `Authorization: Bearer TOKEN`")),
+        _ => {
+            Err(Code::Unauthorized.because("no token was sent; add `Authorization: Bearer TOKEN`"))
+        }
     }
 }
 
@@ -104,7 +114,11 @@ async fn look_up(api: &Api, key: &str) -> Result<Credential, Problem> {
     })
 }
 
-async fn admit(credential: Credential, mut request: Request, next: Next) -> Result<Response, Problem> {
+async fn admit(
+    credential: Credential,
+    mut request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
     if !credential.works_at(Timestamp::now()) {
         return Err(Code::Unauthorized.because(format!(
             "credential {} has expired or was revoked; ask an admin for a new one",

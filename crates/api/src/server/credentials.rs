@@ -11,7 +11,9 @@ use super::Api;
 use super::auth::{Caller, Scope};
 use super::extract::{Json, Path, Reply, reply};
 use super::once::once;
-use crate::{Code, Credential, CredentialList, CredentialRequest, Empty, Once, Problem, Role, Token};
+use crate::{
+    Code, Credential, CredentialList, CredentialRequest, Empty, Once, Problem, Role, Token,
+};
 
 const TOKEN_BYTES: std::ops::RangeInclusive<usize> = 32..=256;
 const PER_PROJECT_MAX: usize = 1000;
@@ -114,7 +116,10 @@ async fn revoke_credential(
             )));
         }
         let lasts = |one: &Credential| !one.revoked && one.expires.is_none();
-        if !others.iter().any(|(_, one)| one.role == Role::Admin && one.project.is_none() && lasts(one)) {
+        if !others
+            .iter()
+            .any(|(_, one)| one.role == Role::Admin && one.project.is_none() && lasts(one))
+        {
             return Err(Code::Conflict.because(format!(
                 "{name} is the site's last admin credential that does not expire; create another"
             )));

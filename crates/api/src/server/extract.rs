@@ -51,7 +51,8 @@ impl<T: DeserializeOwned> FromRequest<Api> for Bulk<T> {
             return Err(too_large());
         }
         let turn = api.bulk_turns.clone().acquire_owned().await.expect("it is never closed");
-        let broken = || Code::Unavailable.because("the request did not arrive whole; send it again");
+        let broken =
+            || Code::Unavailable.because("the request did not arrive whole; send it again");
         let mut frames = request.into_body().into_data_stream();
         let mut body = Vec::with_capacity(declared);
         while let Some(frame) =

@@ -66,7 +66,8 @@ async fn node_metrics(
     Path(name): Path<Name>,
 ) -> Result<impl IntoResponse, Problem> {
     caller.whole_site(Role::ReadOnly)?;
-    let peer = api.site.catalog().members_loaded().await.borrow().get(&name).map(|node| node.peer());
+    let peer =
+        api.site.catalog().members_loaded().await.borrow().get(&name).map(|node| node.peer());
     let peer = peer.ok_or_else(|| site::AdminError::NoSuchNode(name.clone()))?;
     let text = api.site.endpoint().call(&peer, &Scrape, SCRAPE_TIMEOUT).await.map_err(|error| {
         Code::Failed.because(format!("node {name} did not answer ({error}); check that it runs"))
@@ -95,7 +96,12 @@ impl Gauges {
     }
 }
 
-fn encode(status: &Status, jobs: &[JobView], holds: &[(String, HoldRecord)], now: Timestamp) -> String {
+fn encode(
+    status: &Status,
+    jobs: &[JobView],
+    holds: &[(String, HoldRecord)],
+    now: Timestamp,
+) -> String {
     let mut gauges = Gauges(Registry::with_prefix("flockshift_site"));
     let health = &status.health;
     gauges.one("healthy", "Every node is up and no copy is missing", health.healthy.into());
@@ -127,8 +133,16 @@ fn encode(status: &Status, jobs: &[JobView], holds: &[(String, HoldRecord)], now
             (labels.map(|(label, text)| (label, text.clone())).into(), value(job))
         })
     };
-    gauges.each("job_queued", "The job waits its turn", open(|j| (j.state == JobState::Queued).into()));
-    gauges.each("job_stalled", "The job is stalled", open(|j| (j.state == JobState::Stalled).into()));
+    gauges.each(
+        "job_queued",
+        "The job waits its turn",
+        open(|j| (j.state == JobState::Queued).into()),
+    );
+    gauges.each(
+        "job_stalled",
+        "The job is stalled",
+        open(|j| (j.state == JobState::Stalled).into()),
+    );
     let depends = open(|job| job.depends_on_source.into());
     gauges.each("job_depends_on_source", "The moved flock still reads from its source", depends);
     let remaining = open(|job| job.bytes_remaining.unwrap_or(0));
@@ -141,6 +155,7 @@ fn encode(status: &Status, jobs: &[JobView], holds: &[(String, HoldRecord)], now
     gauges.one("oldest_hold_seconds", help, oldest.unwrap_or(0).max(0) as u64);
 
     let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &gauges.0).expect("a string takes any text");
+    prometheus_client::encoding::text::encode(&mut text, &gauges.0)
+        .expect("a string takes any text");
     text
 }

@@ -25,6 +25,7 @@ use axum_server::accept::NoDelayAcceptor;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use format::Name;
 use futures::future::BoxFuture;
+use rustls::crypto::aws_lc_rs;
 use rustls::server::ResolvesServerCert;
 use serde_json::Value;
 use tokio::sync::Semaphore;
@@ -103,15 +104,22 @@ pub async fn serve(server: Server, stop: CancellationToken) -> io::Result<()> {
         .fallback(unknown)
         .method_not_allowed_fallback(unknown)
         .layer(from_fn_with_state(api.clone(), auth::fresh));
-    let bulk = axum::Router::from(bulk_routes()).layer(from_fn_with_state(api.clone(), auth::recent));
+    let bulk =
+        axum::Router::from(bulk_routes()).layer(from_fn_with_state(api.clone(), auth::recent));
     let app = bulk.merge(control).layer(DefaultBodyLimit::max(extract::BODY_BYTES_MAX));
 
-    let tls = rustls::ServerConfig::builder().with_no_client_auth().with_cert_resolver(certificate);
-    let tls = RustlsAcceptor::new(RustlsConfig::from_config(Arc::new(tls))).acceptor(NoDelayAcceptor::new());
+    let tls = rustls::ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
+        .with_safe_default_protocol_versions()
+        .map_err(io::Error::other)?
+        .with_no_client_auth()
+        .with_cert_resolver(certificate);
+    let tls = RustlsAcceptor::new(RustlsConfig::from_config(Arc::new(tls)))
+        .acceptor(NoDelayAcceptor::new());
     let handle = axum_server::Handle::new();
     listener.set_nonblocking(true)?;
     let server = axum_server::from_tcp(listener)?.acceptor(tls).handle(handle.clone()).http1_only();
-    let served = stop.run_until_cancelled(server.serve(app.with_state(api).into_make_service())).await;
+    let served =
+        stop.run_until_cancelled(server.serve(app.with_state(api).into_make_service())).await;
     handle.shutdown();
     served.unwrap_or(Ok(()))
 }

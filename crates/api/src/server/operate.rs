@@ -49,7 +49,10 @@ impl From<AdminError> for Problem {
 
 /// Gives what another site needs in order to pair with this one.
 #[utoipa::path(get, path = "/v1/site", tag = "site", responses((status = OK, body = SiteInfo)))]
-async fn site_info(State(api): State<Api>, Extension(caller): Extension<Caller>) -> Reply<SiteInfo> {
+async fn site_info(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+) -> Reply<SiteInfo> {
     caller.whole_site(Role::ReadOnly)?;
     let nodes = api.site.catalog().list::<Node>("").await?.into_iter();
     let link_nodes = nodes
@@ -61,7 +64,10 @@ async fn site_info(State(api): State<Api>, Extension(caller): Extension<Caller>)
 
 /// Reports health, space, repair backlog and link use.
 #[utoipa::path(get, path = "/v1/status", tag = "site", responses((status = OK, body = Status)))]
-async fn site_status(State(api): State<Api>, Extension(caller): Extension<Caller>) -> Reply<Status> {
+async fn site_status(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+) -> Reply<Status> {
     caller.whole_site(Role::ReadOnly)?;
     reply(status(&api).await)
 }
@@ -69,7 +75,8 @@ async fn site_status(State(api): State<Api>, Extension(caller): Extension<Caller
 pub async fn status(api: &Api) -> Result<Status, Problem> {
     let pairs = api.site.catalog().list::<PairedSite>("");
     let (health, pairs, usage) = tokio::join!(api.site.health(), pairs, api.link.usage());
-    let pair = |(site, pair): (String, PairedSite)| Pair { site, cap_bits_per_s: pair.cap_bits_per_s };
+    let pair =
+        |(site, pair): (String, PairedSite)| Pair { site, cap_bits_per_s: pair.cap_bits_per_s };
     let class = |(index, class): (usize, Class)| ClassUse {
         class: class.name().into(),
         received_bytes: usage.received_bytes[index],
@@ -87,7 +94,8 @@ pub async fn status(api: &Api) -> Result<Status, Problem> {
 #[utoipa::path(post, path = "/v1/gc", tag = "site", responses((status = OK, body = Collected)))]
 async fn gc(State(api): State<Api>, Extension(caller): Extension<Caller>) -> Reply<Collected> {
     caller.whole_site(Role::Operator)?;
-    let report = collect::run_cycle(&api.site).await.map_err(|error| Code::Failed.because(error))?;
+    let report =
+        collect::run_cycle(&api.site).await.map_err(|error| Code::Failed.because(error))?;
     Ok(Collected { bytes_freed: report.bytes_freed }.into())
 }
 
@@ -116,7 +124,8 @@ async fn set_limits(
     caller.whole_site(Role::Admin)?;
     let set = async {
         let old = api.flocks.limits().await?;
-        let new = Limits { moves: moves.unwrap_or(old.moves), copies: copies.unwrap_or(old.copies) };
+        let new =
+            Limits { moves: moves.unwrap_or(old.moves), copies: copies.unwrap_or(old.copies) };
         Ok(api.flocks.set_limits(new).await.map(drop)?)
     };
     once(&api, request_id.as_deref(), ("limits", moves, copies), set).await
@@ -136,7 +145,8 @@ async fn pair(
         return Err(Code::Invalid.because(format!("both sites are named {name}; pair two sites")));
     }
     let ca = CertificateDer::from_pem_slice(ca_pem.as_bytes()).ok();
-    if link_nodes.is_empty() || ca.is_none_or(|ca| rustls::RootCertStore::empty().add(ca).is_err()) {
+    if link_nodes.is_empty() || ca.is_none_or(|ca| rustls::RootCertStore::empty().add(ca).is_err())
+    {
         return Err(Code::Invalid.because(format!("site {name} needs a valid CA and a link node")));
     }
     let record = api.site.catalog().transact(|tx| async move {

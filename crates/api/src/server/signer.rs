@@ -69,5 +69,6 @@ fn check(expected: Mac, given: Mac) -> Result<(), Problem> {
     if u128::from_ne_bytes(expected) ^ u128::from_ne_bytes(given) == 0 {
         return Ok(());
     }
-    Err(Code::Forbidden.because("a reference was not issued for this import or export; start again"))
+    Err(Code::Forbidden
+        .because("a reference was not issued for this import or export; start again"))
 }

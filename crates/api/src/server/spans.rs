@@ -9,7 +9,9 @@
 
 use std::collections::HashSet;
 
-use format::{BLOCK_BYTES, Chunk, Fingerprint, Leaf, Name, Packed, Page, PageRef, Root, SPAN_BYTES};
+use format::{
+    BLOCK_BYTES, Chunk, Fingerprint, Leaf, Name, Packed, Page, PageRef, Root, SPAN_BYTES,
+};
 use site::Site;
 use tree::ReadError;
 
@@ -39,7 +41,8 @@ struct Offer {
 
 impl Intake {
     pub async fn take(&self, span: wire::Span) -> Result<SpanReply, Problem> {
-        let offer = if span.chunks.is_empty() { check(span) } else { compute(|| check(span)).await }?;
+        let offer =
+            if span.chunks.is_empty() { check(span) } else { compute(|| check(span)).await }?;
         let parent = self.parent_leaf(offer.number).await?;
         let id = offer.page.0.page;
         let witness = self.limited.as_ref().map(|(signer, project)| signer.witness(project, id));
@@ -126,9 +129,8 @@ impl Intake {
 
 /// Accepts only what cutting a span can give: whole chunks, each the length that its extent says.
 fn check(span: wire::Span) -> Result<Offer, Problem> {
-    let bad = |what: &str| {
-        Code::Invalid.because(format!("span {} {what}; import again", span.number))
-    };
+    let bad =
+        |what: &str| Code::Invalid.because(format!("span {} {what}; import again", span.number));
     let page = Chunk::verify(span.leaf.0, span.leaf.1).ok().and_then(|c| Page::decode(&c).ok());
     let Some(Page::Leaf(leaf)) = page else { return Err(bad("has a damaged leaf page")) };
     let listed: HashSet<_> = leaf.extents.iter().map(|extent| extent.chunk).collect();

@@ -88,7 +88,8 @@ impl Fetch {
             let spans = spans;
             for output in &outputs {
                 let Some(top) = output.root.top else { continue };
-                let grant = self.0.tops.get(&top.page).ok_or_else(|| damaged("a root is missing"))?;
+                let grant =
+                    self.0.tops.get(&top.page).ok_or_else(|| damaged("a root is missing"))?;
                 self.descend(output, output.root.level(), vec![(0, *grant)], &spans).await?;
             }
             Ok(())
@@ -118,11 +119,14 @@ impl Fetch {
                 if page.level() != level || children.len() != granted.children.len() {
                     return Err(damaged("a map page is out of place"));
                 }
-                let grants = children.into_iter().zip(granted.children).map(|(id, mac)| Grant { id, mac });
+                let grants =
+                    children.into_iter().zip(granted.children).map(|(id, mac)| Grant { id, mac });
                 match page {
                     Page::Branch(branch) => {
                         let slots = branch.children.into_keys();
-                        below.extend(slots.map(|slot| position * FANOUT + u64::from(slot)).zip(grants));
+                        below.extend(
+                            slots.map(|slot| position * FANOUT + u64::from(slot)).zip(grants),
+                        );
                     }
                     Page::Leaf(leaf) => {
                         let (output, grants) = (output.clone(), grants.collect());
@@ -140,7 +144,10 @@ impl Fetch {
 
     async fn read(&self, grants: &[Grant]) -> Result<Vec<Granted>, Error> {
         let granted: Vec<Granted> = self.0.client.bulk(&self.0.path, &grants, grants.len()).await?;
-        self.0.progress.transferred.add(granted.iter().map(|g| g.packed.bytes().len() as u64).sum());
+        self.0
+            .progress
+            .transferred
+            .add(granted.iter().map(|g| g.packed.bytes().len() as u64).sum());
         Ok(granted)
     }
 
@@ -164,7 +171,9 @@ impl Fetch {
             });
             let runs = span.runs(&opened.collect::<Result<_, Error>>()?, &places)?;
             let Output { file, path, root } = &*span.output;
-            runs.into_iter().try_for_each(|run| run.write(file)).map_err(Error::writing(path.display()))?;
+            runs.into_iter()
+                .try_for_each(|run| run.write(file))
+                .map_err(Error::writing(path.display()))?;
             // Starts writing to the disk now, so that the final sync finds little left to do.
             let length = NonZeroU64::new(SPAN_BYTES);
             let _ = rustix::fs::fadvise(file, span.offset(0), length, rustix::fs::Advice::DontNeed);
@@ -244,7 +253,14 @@ impl Run {
         let (mut to, end) = (self.offset, self.offset + self.length);
         while to < end {
             let left = (end - to) as usize;
-            if rustix::fs::copy_file_range(&output.file, Some(&mut from), file, Some(&mut to), left)? == 0 {
+            if rustix::fs::copy_file_range(
+                &output.file,
+                Some(&mut from),
+                file,
+                Some(&mut to),
+                left,
+            )? == 0
+            {
                 return Err(io::ErrorKind::UnexpectedEof.into());
             }
         }

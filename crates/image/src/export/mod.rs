@@ -141,7 +141,11 @@ fn publish(whole: TempPath, path: &Path) -> Result<(), Error> {
         .map_err(Error::writing(path.display()))
 }
 
-fn plan(flock: &Name, description: &Description, qcow2: bool) -> Result<(FlockFile, Vec<Planned>), Error> {
+fn plan(
+    flock: &Name,
+    description: &Description,
+    qcow2: bool,
+) -> Result<(FlockFile, Vec<Planned>), Error> {
     let mut planned = Vec::new();
     let mut vms = Vec::new();
     for flock::Vm { spec, disks } in &description.vms {
@@ -151,7 +155,8 @@ fn plan(flock: &Name, description: &Description, qcow2: bool) -> Result<(FlockFi
             path
         };
         let nic = |nic: &host::Nic| NicEntry { mac: nic.mac.clone(), bridge: nic.bridge.clone() };
-        let file = |(name, root): (&String, &Root)| add(&format!("files/{name}"), *root, Format::Raw);
+        let file =
+            |(name, root): (&String, &Root)| add(&format!("files/{name}"), *root, Format::Raw);
         let mut vm = VmEntry {
             name: spec.name.clone(),
             cpus: Some(spec.cpus),

@@ -97,7 +97,9 @@ impl Source for Raw {
         let mut bytes = Vec::with_capacity(len);
         while bytes.len() < len {
             let offset = range.start + bytes.len() as u64;
-            if rustix::io::pread(&self.file, rustix::buffer::spare_capacity(&mut bytes), offset)? == 0 {
+            if rustix::io::pread(&self.file, rustix::buffer::spare_capacity(&mut bytes), offset)?
+                == 0
+            {
                 return Err(resized());
             }
         }
