@@ -13,7 +13,7 @@ pub use client::{Client, ClientError};
 pub use config::{Access, Config, ConfigError, SiteConfig};
 pub use credential::{Credential, Role, Token};
 pub use problem::{Code, Problem};
-pub use server::{Enrol, Server, openapi, serve, serve_metrics};
+pub use server::{Enrol, Server, openapi, serve};
 
 fn to_postcard(value: &impl serde::Serialize) -> Vec<u8> {
     let size = postcard::experimental::serialized_size(value).expect("bodies have known lengths");

@@ -3,6 +3,7 @@
 //! Nothing is kept on this side between runs. An import resumes because the site still has the
 //! spans of the last attempt, and says so.
 
+use std::collections::HashSet;
 use std::sync::Arc;
 
 use api::wire::{self, Commit, ImportBegun, NewBranch, Receipt, SpanReply, Spans, Uploaded};
@@ -10,7 +11,7 @@ use api::{Client, ClientError, Code, Empty};
 use flock::{Committed, Description, ImportRequest};
 use format::{Chunk, FANOUT, Leaf, Name, Root, SPAN_BYTES};
 use futures::future::{join_all, try_join_all};
-use futures::{StreamExt, TryStreamExt, stream};
+use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use tokio::sync::{Semaphore, mpsc};
 
 use crate::{Error, Progress, Source, blocking, cores, spawn};
@@ -105,15 +106,13 @@ impl Import {
         let turns = Arc::new(Semaphore::new(BATCHES_MAX.min(cores() + BATCHES_SPARE)));
         let store = async {
             let sent = stream::poll_fn(move |context| found.poll_recv(context))
-                .then(|batch| {
-                    let (import, turn) = (self.clone(), turns.clone().acquire_owned());
-                    async move {
-                        let turn = turn.await;
-                        spawn(async move {
-                            let _turn = turn;
-                            Ok::<_, Error>((batch.index, import.send(batch).await?))
-                        })
-                    }
+                .then(|batch| turns.clone().acquire_owned().map(|turn| (batch, turn)))
+                .map(|(batch, turn)| {
+                    let import = self.clone();
+                    spawn(async move {
+                        let _turn = turn;
+                        Ok::<_, Error>((batch.index, import.send(batch).await?))
+                    })
                 })
                 .buffered(BATCHES_AHEAD_MAX);
             let mut sent = std::pin::pin!(sent);
@@ -264,8 +263,7 @@ fn cut(source: &dyn Source, number: u64, progress: &Progress) -> Result<Option<C
 
 impl Cut {
     fn with_chunks(mut self, extents: &[u16], progress: &Progress) -> Self {
-        let mut included: std::collections::HashSet<_> =
-            self.span.chunks.iter().map(|(id, _)| *id).collect();
+        let mut included: HashSet<_> = self.span.chunks.iter().map(|(id, _)| *id).collect();
         for chunk in extents.iter().filter_map(|extent| self.chunks.get(usize::from(*extent))) {
             if included.insert(chunk.id()) {
                 let packed = chunk.pack();

@@ -1,46 +1,28 @@
-//! Prometheus metrics: the site's as a whole, and each node's own by way of an API node.
+//! Prometheus metrics of the site as a whole. Each node serves its own on a port of its own.
 
 use std::sync::atomic::AtomicU64;
-use std::time::Duration;
 
 use axum::Extension;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
 use flock::{JobState, JobView};
-use format::Name;
 use jiff::Timestamp;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use serde::{Deserialize, Serialize};
 use site::{HoldRecord, NodeHealth};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Api;
 use super::auth::Caller;
-use super::extract::Path;
-use crate::{Code, Problem, Role, Status};
+use crate::{Problem, Role, Status};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-const SCRAPE_TIMEOUT: Duration = Duration::from_secs(5);
-
-#[derive(Serialize, Deserialize)]
-struct Scrape;
-
-impl rpc::Method for Scrape {
-    const NAME: &'static str = "api.metrics.v1";
-    type Reply = String;
-}
-
-/// Lets API nodes read this process's metrics. Every node calls it.
-pub fn serve_metrics(router: &rpc::Router) {
-    router.handle(|_, Scrape| async { rpc::metrics::encode() });
-}
 
 pub fn routes() -> OpenApiRouter<Api> {
-    OpenApiRouter::new().routes(routes!(site_metrics)).routes(routes!(node_metrics))
+    OpenApiRouter::new().routes(routes!(site_metrics))
 }
 
 /// Gives the whole site's metrics, the same at any API node.
@@ -55,24 +37,6 @@ async fn site_metrics(
     let (status, jobs, holds) =
         tokio::join!(super::operate::status(&api), api.flocks.jobs(None), holds);
     Ok(([(CONTENT_TYPE, OPEN_METRICS)], encode(&status?, &jobs?.jobs, &holds?, Timestamp::now())))
-}
-
-/// Gives one node's own metrics.
-#[utoipa::path(get, path = "/v1/nodes/{node}/metrics", tag = "nodes",
-    params(("node" = String, Path)), responses((status = OK, description = "OpenMetrics text")))]
-async fn node_metrics(
-    State(api): State<Api>,
-    Extension(caller): Extension<Caller>,
-    Path(name): Path<Name>,
-) -> Result<impl IntoResponse, Problem> {
-    caller.whole_site(Role::ReadOnly)?;
-    let peer =
-        api.site.catalog().members_loaded().await.borrow().get(&name).map(|node| node.peer());
-    let peer = peer.ok_or_else(|| site::AdminError::NoSuchNode(name.clone()))?;
-    let text = api.site.endpoint().call(&peer, &Scrape, SCRAPE_TIMEOUT).await.map_err(|error| {
-        Code::Failed.because(format!("node {name} did not answer ({error}); check that it runs"))
-    })?;
-    Ok(([(CONTENT_TYPE, OPEN_METRICS)], text))
 }
 
 /// Label values are names or ids, which hold nothing that needs escaping.

@@ -34,7 +34,6 @@ use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 
-pub use self::metrics::serve_metrics;
 use self::recent::Recent;
 use self::signer::Signer;
 use crate::{Code, Credential, Problem};
