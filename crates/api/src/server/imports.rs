@@ -35,13 +35,13 @@ pub fn bulk_routes() -> OpenApiRouter<Api> {
 async fn open(api: &Api, project: &Name, id: &str) -> Result<(Arc<Import>, Signer), Problem> {
     let load = async { Ok(Arc::new(api.flocks.import(project, id).await?)) };
     let import = api.imports.get(format!("{project}/{id}"), load).await?;
-    let signer = signer(api, project, &import).await?;
+    let signer = signer(api, project, id).await?;
     Ok((import, signer))
 }
 
-/// With the floor signed too, a receipt cannot outlive the seal that it stands for.
-async fn signer(api: &Api, project: &Name, import: &Import) -> Result<Signer, Problem> {
-    Ok(Signer::of(api).await?.within(&("import", project, &import.id, import.hold.floor)))
+/// An id stands for one hold and is never used again, so a receipt cannot outlive its seal.
+async fn signer(api: &Api, project: &Name, id: &str) -> Result<Signer, Problem> {
+    Ok(Signer::of(api).await?.within(&("import", project, id)))
 }
 
 /// Starts an import.
@@ -130,7 +130,7 @@ async fn commit(
 ) -> Reply<Committed> {
     let project = caller.project(Role::Operator)?;
     wire::check(&description)?;
-    let signer = signer(&api, &project, &api.flocks.import(&project, &id).await?).await?;
+    let signer = signer(&api, &project, &id).await?;
     receipts.iter().try_for_each(|receipt| signer.check_receipt(receipt))?;
     let levels: HashMap<_, _> = receipts.iter().map(|r| (r.page, r.level)).collect();
     for root in wire::roots(&description) {
