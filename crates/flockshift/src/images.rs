@@ -62,7 +62,7 @@ pub struct Export {
 
 impl Export {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
-        let Target { site, flock, snapshot } = self.target;
+        let Target { site, flock, snapshot } = self.target.clone();
         let client = session.client(&site)?;
         let options =
             ExportOptions { snapshot, qcow2: self.format == "qcow2", overwrite: self.force };
@@ -71,8 +71,7 @@ impl Export {
             image::export(&client, &flock, &self.dir, &options, progress.clone(), interrupt()?);
         let done = watch("exporting", &progress, export).await?;
         let (size, file) = (bytes(done.logical_bytes), done.flock_file.display());
-        session
-            .print(&done, format!("Exported {site}:{flock}@{} ({size}) as {file}.", done.snapshot))
+        session.print(&done, format!("Exported {} ({size}) as {file}.", self.target))
     }
 }
 

@@ -101,7 +101,7 @@ pub enum Command {
 impl Copy {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         let (to, snapshot) = (self.sending.to.to_string(), self.target.snapshot());
-        let request = CopyRequest { to, snapshot, request_id: None };
+        let request = CopyRequest { to, snapshot, detach: self.sending.detach, request_id: None };
         self.sending.send(session, &self.target, "copy", &request, Until::Ended).await
     }
 }
@@ -110,6 +110,7 @@ impl Move {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         let request = MoveRequest {
             to: self.sending.to.to_string(),
+            detach: self.sending.detach,
             when: self.when,
             disks_only: self.disks_only,
             force: self.shutdown.force,

@@ -36,7 +36,8 @@ pub struct ExportOptions {
 #[derive(Clone, Debug, Serialize)]
 pub struct Exported {
     pub flock: Name,
-    pub snapshot: String,
+    /// `None` for a stopped flock's present state.
+    pub snapshot: Option<String>,
     pub flock_file: PathBuf,
     /// The non-zero bytes of the disks.
     pub logical_bytes: u64,
@@ -67,7 +68,7 @@ pub async fn export(
     let _ = client.post::<Empty>(&format!("/v1/exports/{}/end", begun.id), &Empty {}).await;
     written.map(|()| Exported {
         flock: flock.clone(),
-        snapshot: begun.snapshot,
+        snapshot: Some(begun.snapshot).filter(|name| !name.is_empty()),
         flock_file: folder.join(FLOCK_FILE),
         logical_bytes: begun.description.logical_bytes(),
     })
