@@ -137,6 +137,12 @@ impl Shared {
         if now.is_none_or(|now| now.journal != record.journal) {
             return Err(DiskError::Unavailable(format!("disk {id} changed meanwhile; try again")));
         }
-        recovered
+        match recovered {
+            Err(error @ DiskError::Damaged(_)) if record.journal.from_backup => {
+                tracing::warn!(disk = id, %error, "going back to the root in the catalog's backup");
+                Ok(Vec::new())
+            }
+            recovered => recovered,
+        }
     }
 }

@@ -33,7 +33,7 @@ pub use error::DiskError;
 pub use fence::fence;
 pub use live::LiveDisk;
 pub use read::Run;
-pub use record::{DiskState, create, feed, remove, state};
+pub use record::{DiskState, after_restore, create, feed, remove, state};
 
 /// Names a disk within a site.
 pub type DiskId = String;

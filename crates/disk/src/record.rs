@@ -1,6 +1,6 @@
 //! A disk's record in the catalog, and the pin that always changes with it.
 
-use catalog::{CatalogError, Record, Txn};
+use catalog::{CatalogError, Dump, Record, Txn};
 use format::{Name, Root};
 use link::Transfer;
 use serde::{Deserialize, Serialize};
@@ -213,6 +213,18 @@ pub async fn feed(tx: &Txn, clone: &str, parent: &str) -> Result<(), CatalogErro
     if let (Some(mut record), Some(taught)) = records {
         record.feeds = Some(Feeds { parent: parent.to_owned(), parent_profile: taught.profile });
         record.save(tx, clone);
+    }
+    Ok(())
+}
+
+/// Prepares a backup of the catalog for being restored.
+///
+/// Every disk loses its writer. One whose journal has since been folded and deleted goes back to
+/// its root as of the backup, like everything else in it, where it would otherwise be damaged.
+pub fn after_restore(dump: &mut Dump) -> Result<(), CatalogError> {
+    for (id, mut record) in dump.list::<DiskRecord>()? {
+        (record.holder, record.journal.from_backup) = (None, true);
+        dump.put(&id, &record);
     }
     Ok(())
 }

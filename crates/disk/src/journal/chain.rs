@@ -16,6 +16,9 @@ pub(crate) struct Chain {
     /// the ticket that it was made under is current. So an unlisted segment with another ticket
     /// is garbage, and no clock is needed to say so.
     pub ticket: u64,
+    /// The list comes from a backup of the catalog, so its segments may rightly be long gone.
+    #[serde(default)]
+    pub from_backup: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
@@ -36,7 +39,7 @@ impl Chain {
         if ticket != self.ticket {
             return false;
         }
-        self.ticket = segment.id;
+        (self.ticket, self.from_backup) = (segment.id, false);
         self.segments.retain(|earlier| earlier.start < segment.start);
         self.segments.push(segment);
         self.fold_to(self.folded);
@@ -53,7 +56,7 @@ impl Chain {
     /// Drops every segment. Nothing unfolded may have been acknowledged, now or later.
     pub fn close(&mut self, new_ticket: u64) {
         self.segments.clear();
-        self.ticket = new_ticket;
+        (self.ticket, self.from_backup) = (new_ticket, false);
     }
 
     pub fn lists(&self, id: u64) -> bool {

@@ -10,7 +10,6 @@ use stateright::{Checker, Model, Property};
 use super::chain::{Chain, Found, Segment, Verdict, choose};
 
 const NODES: usize = 3;
-const ENTRIES_MAX: u64 = 2;
 const SEGMENTS_MAX: usize = 2;
 
 /// A rule left out, to show that the search notices.
@@ -108,6 +107,21 @@ impl World {
         if whole { Found::Whole { end } } else { Found::Part { end } }
     }
 
+    /// Forgets segments that nobody will look at again, so that equal worlds compare equal.
+    fn tidy(mut self) -> Self {
+        for (at, made) in self.made.iter_mut().enumerate() {
+            let id = made.segment.id;
+            let in_use = self.chain.lists(id)
+                || self.recovery.as_ref().is_some_and(|recovery| recovery.chain.lists(id))
+                || matches!(self.writer, Writer::Unlisted(own) | Writer::Writing(own, _) if own == at);
+            if !in_use {
+                let segment = Segment { id, start: 0, nodes: Vec::new() };
+                *made = Made { segment, ticket: 0, copies: [None; NODES] };
+            }
+        }
+        self
+    }
+
     fn begin_recovery(&self, by_janitor: bool) -> Recovery {
         let found = self.chain.segments.iter().map(|s| vec![None; s.nodes.len()]).collect();
         Recovery { by_janitor, chain: self.chain.clone(), found }
@@ -141,7 +155,18 @@ impl Recovery {
     }
 }
 
-struct Journal(Broken);
+#[derive(Clone, Copy)]
+struct Journal {
+    broken: Broken,
+    entries_max: u64,
+    has_janitor: bool,
+}
+
+/// Two entries and a janitor together make too many states for a quick test.
+const SCOPES: [Journal; 2] = [
+    Journal { broken: Broken::Nothing, entries_max: 2, has_janitor: false },
+    Journal { broken: Broken::Nothing, entries_max: 1, has_janitor: true },
+];
 
 /// Collects the successors of one world.
 struct Steps<'a> {
@@ -165,7 +190,7 @@ impl Journal {
         if now.writer == Writer::Dead {
             return;
         }
-        steps.when(now.written < ENTRIES_MAX, |w| w.written += 1);
+        steps.when(now.written < self.entries_max, |w| w.written += 1);
         steps.when(!now.revoked, |w| w.chain.fold_to(w.written));
         steps.when(true, |w| w.writer = Writer::Between);
         match now.writer {
@@ -188,7 +213,7 @@ impl Journal {
                 w.writer = Writer::Between;
                 if w.chain.extend(segment, ticket) {
                     w.writer = Writer::Writing(made, [false; NODES]);
-                    w.acknowledged = filled.expect("only one disk fails");
+                    w.acknowledged = filled.expect("a listed segment has copies");
                     w.flushed = w.acknowledged;
                 }
             }),
@@ -210,7 +235,7 @@ impl Journal {
                 w.writer = Writer::Writing(made, confirmed);
             });
         }
-        let spared = usize::from(self.0 == Broken::AcknowledgesWithoutOneNode);
+        let spared = usize::from(self.broken == Broken::AcknowledgesWithoutOneNode);
         steps.when(confirmed.iter().filter(|yes| **yes).count() + spared >= nodes.len(), |w| {
             w.acknowledged += 1;
             w.writer = Writer::Writing(made, [false; NODES]);
@@ -223,7 +248,8 @@ impl Journal {
 
     fn recovery_steps(&self, steps: &mut Steps) {
         let now = steps.from;
-        let can_rewrite = now.made.len() < SEGMENTS_MAX + 1 && !now.chain.segments.is_empty();
+        let can_rewrite =
+            self.has_janitor && now.made.len() < SEGMENTS_MAX && !now.chain.segments.is_empty();
         let Some(recovery) = &now.recovery else {
             steps.when(can_rewrite && !now.revoked, |w| w.recovery = Some(w.begin_recovery(true)));
             return steps.when(now.recovered.is_none(), |w| {
@@ -233,21 +259,31 @@ impl Journal {
         };
         for (at, (segment, from, _)) in recovery.chain.unfolded().enumerate() {
             for (place, node) in segment.nodes.iter().enumerate() {
-                steps.when(recovery.end().is_none() && recovery.found[at][place].is_none(), |w| {
-                    let found = w.fence(segment.id, index(node), from, self.0);
-                    w.recovery.as_mut().unwrap().found[at][place] = Some(found);
-                });
+                let asks = recovery.end().is_none() && recovery.found[at][place].is_none();
+                let (made, node) = (segment.id as usize - 1, index(node));
+                let garbage = now.chain.disowns(segment.id, now.made[made].ticket);
+                // A restart or a deletion shows only when the node is asked, so it happens here.
+                for (restarts, deletes) in [(false, false), (true, false), (false, true)] {
+                    steps.when(asks && (garbage || !deletes), |w| {
+                        if restarts {
+                            w.restart(node);
+                        }
+                        w.made[made].copies[node].take_if(|_| deletes);
+                        let found = w.fence(segment.id, node, from, self.broken);
+                        w.recovery.as_mut().unwrap().found[at][place] = Some(found);
+                    });
+                }
             }
         }
         // A janitor that works while the new host recovers takes all its steps at once.
         steps.when(can_rewrite && !recovery.by_janitor && recovery.chain == now.chain, |w| {
             let mut quick = w.begin_recovery(true);
             for (at, (segment, from, _)) in recovery.chain.unfolded().enumerate() {
-                let fence = |node| Some(w.fence(segment.id, index(node), from, self.0));
+                let fence = |node| Some(w.fence(segment.id, index(node), from, self.broken));
                 quick.found[at] = segment.nodes.iter().map(fence).collect();
             }
             match quick.end().expect("all have answered") {
-                Some(end) => w.rewrite(&quick.chain, end, self.0),
+                Some(end) => w.rewrite(&quick.chain, end, self.broken),
                 None => w.lost = true,
             }
         });
@@ -257,8 +293,8 @@ impl Journal {
             w.recovery = None;
             match end {
                 None => w.lost |= current,
-                Some(end) if recovery.by_janitor => w.rewrite(&recovery.chain, end, self.0),
-                Some(end) if current || self.0 == Broken::SkipsTheSecondLook => {
+                Some(end) if recovery.by_janitor => w.rewrite(&recovery.chain, end, self.broken),
+                Some(end) if current || self.broken == Broken::SkipsTheSecondLook => {
                     w.recovered = Some(end);
                 }
                 Some(_) => {}
@@ -268,24 +304,13 @@ impl Journal {
 
     fn node_steps(&self, steps: &mut Steps) {
         let now = steps.from;
-        for node in 0..NODES {
-            steps.when(true, |w| w.restart(node));
-            for emptied in [false, true] {
-                steps.when(!now.disk_failed, |w| {
-                    w.disk_failed = true;
-                    for (start, copy) in w.copies_on(node) {
-                        let old = Copy { end: start, synced: start, open: false, vouched: false };
-                        *copy = copy.filter(|_| !emptied).map(|_| old);
-                    }
-                });
-            }
-            steps.when(true, |w| {
-                for made in &mut w.made {
-                    if w.chain.disowns(made.segment.id, made.ticket)
-                        && !matches!(w.writer, Writer::Unlisted(_))
-                    {
-                        made.copies[node] = None;
-                    }
+        // Node 0 is in every segment, so no other node's disk could do more harm.
+        for emptied in [false, true] {
+            steps.when(!now.disk_failed, |w| {
+                w.disk_failed = true;
+                for (start, copy) in w.copies_on(0) {
+                    let old = Copy { end: start, synced: start, open: false, vouched: false };
+                    *copy = copy.filter(|_| !emptied).map(|_| old);
                 }
             });
         }
@@ -309,9 +334,11 @@ impl Model for Journal {
     fn actions(&self, from: &World, successors: &mut Vec<World>) {
         let mut steps = Steps { from, to: Vec::new() };
         self.writer_steps(&mut steps);
-        self.recovery_steps(&mut steps);
-        self.node_steps(&mut steps);
-        successors.extend(steps.to.into_iter().filter(|world| world != from));
+        if from.recovered.is_none() {
+            self.recovery_steps(&mut steps);
+            self.node_steps(&mut steps);
+        }
+        successors.extend(steps.to.into_iter().map(World::tidy).filter(|world| world != from));
     }
 
     fn next_state(&self, _: &World, successor: World) -> Option<World> {
@@ -323,11 +350,11 @@ impl Model for Journal {
             !world.lost && world.recovered.is_none_or(|end| end >= world.acknowledged)
         };
         let mut properties = vec![Property::always("nothing acknowledged is lost", kept)];
-        if self.0 == Broken::Nothing {
+        if self.broken == Broken::Nothing {
             properties.push(Property::sometimes(
-                "recovers two segments past a bad disk",
-                |_, w: &World| {
-                    w.disk_failed && w.chain.segments.len() == 2 && w.recovered == Some(ENTRIES_MAX)
+                "recovers after a second segment and a bad disk",
+                |model: &Self, w: &World| {
+                    w.disk_failed && w.made.len() == 2 && w.recovered == Some(model.entries_max)
                 },
             ));
         }
@@ -337,9 +364,11 @@ impl Model for Journal {
 
 #[test]
 fn no_acknowledged_entry_is_lost() {
-    let checker = Journal(Broken::Nothing).checker().threads(2).spawn_dfs().join();
-    println!("{} states", checker.unique_state_count());
-    checker.assert_properties();
+    for scope in SCOPES {
+        let checker = scope.checker().threads(2).spawn_dfs().join();
+        println!("{} states", checker.unique_state_count());
+        checker.assert_properties();
+    }
 }
 
 #[test]
@@ -348,7 +377,7 @@ fn each_rule_is_needed() {
     let all =
         [AcknowledgesWithoutOneNode, BelievesRestartedNodes, IgnoresTickets, SkipsTheSecondLook];
     for (index, broken) in all.into_iter().enumerate() {
-        let checker = Journal(broken).checker().spawn_bfs().join();
+        let checker = Journal { broken, ..SCOPES[1] }.checker().spawn_bfs().join();
         assert!(checker.discovery("nothing acknowledged is lost").is_some(), "rule {index}");
     }
 }

@@ -24,7 +24,7 @@ use crate::entry::Entry;
 const COPIES: usize = 3;
 /// Any one node may be lost, so a segment never starts on fewer, unless the site has only one.
 const COPIES_MIN: usize = 2;
-const LANE: u8 = 40;
+const LANE: u8 = 50;
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// Once enough nodes have answered, the rest get this long, or twice what those took if longer.
 const LAG_MIN: Duration = Duration::from_secs(1);
