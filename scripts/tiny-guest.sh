@@ -66,7 +66,8 @@ fi
 if asked deaf; then
   while :; do sleep 1000; done
 fi
-asked once || dd if=/dev/input/event0 of=/dev/null bs=24 count=1 2> /dev/null
+button=$(grep -A5 'Power Button' /proc/bus/input/devices | grep -o 'event[0-9]*')
+asked once || dd if="/dev/input/$button" of=/dev/null bs=24 count=1 2> /dev/null
 kill -9 -1 2> /dev/null
 wait
 cd /
