@@ -11,6 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use format::Fingerprint;
 use parking_lot::RwLock;
+use rustix::fs::{FallocateFlags, fallocate};
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
@@ -116,6 +117,15 @@ impl Packs {
 
     pub fn sync(&self, number: u32) -> Result<()> {
         Ok(self.file(number)?.map_or(Ok(()), |(file, _)| file.sync_data())?)
+    }
+
+    /// Gives a stretch of a pack back to the file system. It reads as damage from then on.
+    pub fn punch(&self, place: Place) -> Result<()> {
+        let Some(pack) = self.known.read().get(&place.pack).copied() else { return Ok(()) };
+        let file = File::options().write(true).open(self.path(place.pack, pack.salt))?;
+        let flags = FallocateFlags::PUNCH_HOLE | FallocateFlags::KEEP_SIZE;
+        Ok(fallocate(file, flags, place.offset.into(), place.bytes.into())
+            .map_err(io::Error::from)?)
     }
 
     /// A chunk's packed bytes, or `None` if no sound record of it lies at that place.

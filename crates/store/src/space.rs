@@ -3,10 +3,13 @@
 use std::fs::{self, File};
 use std::path::Path;
 
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
-use crate::Result;
 use crate::node::Node;
+use crate::pack::{Place, Position};
+use crate::record::Kind;
+use crate::{Error, Result};
 
 /// A file of this size is given up when something else has filled the disk to the last byte, so
 /// that marks and deletions can still be written.
@@ -78,6 +81,54 @@ impl Node {
             free_bytes,
             full: free_bytes < format::CHUNK_BYTES_MAX as u64,
         }
+    }
+
+    /// Repeats `step` for as long as it runs out of room and more can be made.
+    pub fn making_room(&self, mut step: impl FnMut() -> Result<()>) -> Result<()> {
+        loop {
+            match step() {
+                Err(Error::Full) if self.punch_out_dead_chunks()? => {}
+                other => return other,
+            }
+        }
+    }
+
+    /// Frees space without needing any first, which compaction cannot. Says whether it found some.
+    fn punch_out_dead_chunks(&self) -> Result<bool> {
+        // Records past this may be written and not yet in the index, and so look dead.
+        let end = (self.writers.lock(), self.log.end()).1;
+        let mut packs = self.packs.numbers();
+        packs.sort_by_cached_key(|&pack| {
+            i64::from(self.ledger.lock().live_bytes(pack)) - i64::from(self.packs.bytes(pack))
+        });
+        let mut punched_bytes = 0;
+        for pack in packs {
+            let mut dead = Vec::new();
+            self.packs.scan(Position { pack, offset: 0 }, |records| {
+                for &(record, place) in records.iter().filter(|(r, _)| r.kind == Kind::Chunk) {
+                    let live = self.index.get(record.entry.id)?.is_some_and(|s| s.place == place);
+                    dead.extend(
+                        (!live && Position { pack, offset: place.offset } < end).then_some(place),
+                    );
+                }
+                Ok(())
+            })?;
+            // The records that made them dead must outlast a power cut.
+            self.log.sync()?;
+            let joined = dead.into_iter().coalesce(|a, b| match a.offset + a.bytes == b.offset {
+                true => Ok(Place { bytes: a.bytes + b.bytes, ..a }),
+                false => Err((a, b)),
+            });
+            for place in joined {
+                self.packs.punch(place)?;
+                punched_bytes += u64::from(place.bytes);
+            }
+            let nothing_dead = self.packs.bytes(pack) < self.ledger.lock().live_bytes(pack) + 4096;
+            if punched_bytes > 4 * u64::from(self.space.pack_bytes) || nothing_dead {
+                break;
+            }
+        }
+        Ok(punched_bytes > 0)
     }
 
     /// Gives the ballast up if the disk is at its last bytes, and takes it back once there is room.

@@ -94,7 +94,11 @@ impl Node {
                     chosen.push((id, slot.place.bytes));
                 }
             }
-            let stayed = self.write(chosen.iter().map(|&(id, _)| Edit::DropBelow(id, below)))?;
+            let mut stayed = Vec::new();
+            self.making_room(|| {
+                self.write(chosen.iter().map(|&(id, _)| Edit::DropBelow(id, below)))
+                    .map(|present| stayed = present)
+            })?;
             for ((_, bytes), _) in chosen.into_iter().zip(stayed).filter(|(_, stayed)| !stayed) {
                 freed += Freed { chunks: 1, bytes: bytes.into() };
             }

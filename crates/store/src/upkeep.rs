@@ -156,7 +156,7 @@ impl Node {
             if self.wake.stopping() {
                 break;
             }
-            self.retire(&group.iter().map(|&(_, pack)| pack).collect())?;
+            self.making_room(|| self.retire(&group.iter().map(|&(_, pack)| pack).collect()))?;
         }
         Ok(())
     }

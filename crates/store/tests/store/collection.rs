@@ -156,3 +156,32 @@ fn reads_are_right_while_compaction_moves_their_chunks() {
     assert_eq!(store.take_lost().ids, []);
     assert!(files(dir.path().join("packs")).len() <= 2);
 }
+
+/// Run with `STORE_SMALL_FS` naming an empty file system of about 64 MiB, such as a tmpfs.
+#[test]
+#[ignore = "needs a file system of its own"]
+fn a_file_system_that_something_else_filled_still_serves_and_collects() {
+    let dir = tempfile::tempdir_in(std::env::var("STORE_SMALL_FS").unwrap()).unwrap();
+    let fill = || {
+        let filler = fs::File::options().create(true).append(true).open(dir.path().join("filler"));
+        std::io::copy(&mut std::io::repeat(1), &mut filler.unwrap()).unwrap_err();
+    };
+    let store = open(dir.path().join("store"));
+    store.put(&chunks(0..8000), 0).unwrap();
+    let mut marking = store.marking(1, &[]).unwrap();
+    fill();
+    assert_eq!(store.put(&chunks(8000..8001), 0), Err(Error::Full));
+    assert_holds(&store, 0..8000);
+    marking.add(&[chunk(0).0.prefix()], &[]).unwrap();
+    assert_eq!(marking.finish(&[ALL]).err(), Some(Error::Full));
+    assert_eq!(store.sweep(1, &[1]).unwrap(), Freed::default());
+    drop(store);
+
+    let store = open(dir.path().join("store"));
+    let live: Vec<_> = ids(0..8000).into_iter().step_by(2).collect();
+    mark(&store, 2, &live, ALL).reseal(1).unwrap();
+    store.expire_seals(1).unwrap();
+    assert_eq!(store.sweep(1, &[2]).unwrap().chunks, 4000);
+    store.put(&chunks(8000..9000), 0).unwrap();
+    (0..8000).step_by(2).for_each(|number| assert_holds(&store, number..number + 1));
+}
