@@ -10,6 +10,7 @@ use futures::{StreamExt, stream};
 use rand::{Rng, SeedableRng};
 use site::Site;
 use site::testing::Cluster;
+use tokio::runtime::{Builder, Handle};
 use tree::ChunkSource;
 
 #[global_allocator]
@@ -43,6 +44,16 @@ fn cpu_time() -> Duration {
     Duration::from_millis(ticks * 10)
 }
 
+fn calls_made() -> f64 {
+    let metrics = rpc::metrics::encode();
+    metrics
+        .lines()
+        .find_map(|line| line.strip_prefix("flockshift_rpc_requests_total "))
+        .unwrap()
+        .parse()
+        .unwrap()
+}
+
 async fn time<F>(
     what: &str,
     site: &Site,
@@ -52,7 +63,7 @@ async fn time<F>(
 ) where
     F: Future<Output = ()> + Send + 'static,
 {
-    let (began, cpu) = (Instant::now(), cpu_time());
+    let (began, cpu, calls_before) = (Instant::now(), cpu_time(), calls_made());
     let calls = stream::iter(chunks.chunks(batch))
         .map(|batch| tokio::spawn(call(site.clone(), batch.to_vec())));
     calls.buffer_unordered(CALLERS).for_each(async |done| done.unwrap()).await;
@@ -60,7 +71,11 @@ async fn time<F>(
         chunks.len() as f64 / began.elapsed().as_secs_f64(),
         (cpu_time() - cpu) / chunks.len() as u32,
     );
-    println!("{what:<34} {rate:>9.0} chunks/s {:>6} µs of CPU each", cpu.as_micros());
+    let calls = (calls_made() - calls_before) / chunks.len() as f64;
+    println!(
+        "{what:<34} {rate:>9.0} chunks/s, each {:>4} µs of CPU and {calls:.2} calls",
+        cpu.as_micros()
+    );
 }
 
 async fn put(site: Site, chunks: Vec<Chunk>) {
@@ -75,13 +90,23 @@ async fn have(site: Site, chunks: Vec<Chunk>, floor: u64, expected: bool) {
     assert!(site.have(&ids(&chunks), floor).await.unwrap().iter().all(|&have| have == expected));
 }
 
+async fn timed_read(site: Site, chunk: Chunk) -> Duration {
+    let began = Instant::now();
+    get(site, vec![chunk]).await;
+    began.elapsed()
+}
+
 /// Reads one chunk at a time, as a booting guest does, until `done`.
-async fn guest(what: &str, site: &Site, chunks: &[Chunk], done: impl Fn(usize) -> bool) {
+async fn guest(
+    what: &str,
+    (site, runtime): &(Site, Handle),
+    chunks: &[Chunk],
+    done: impl Fn(usize) -> bool,
+) {
     let mut took = Vec::new();
     while took.is_empty() || !done(took.len()) {
-        let (chunk, began) = (chunks[rand::random_range(0..chunks.len())].clone(), Instant::now());
-        tokio::spawn(get(site.clone(), vec![chunk])).await.unwrap();
-        took.push(began.elapsed());
+        let chunk = chunks[rand::random_range(0..chunks.len())].clone();
+        took.push(runtime.spawn(timed_read(site.clone(), chunk)).await.unwrap());
     }
     took.sort();
     let at = |percent: usize| took[(took.len() - 1) * percent / 100];
@@ -111,7 +136,9 @@ async fn main() {
         health.layout_version
     );
 
-    let (guests, bulk) = (cluster.client("guests"), cluster.site().bulk());
+    // Guests are on a host of their own, so they do not share the writers' threads.
+    let host = Builder::new_multi_thread().worker_threads(1).enable_all().build().unwrap();
+    let (guests, bulk) = ((cluster.client("guests"), host.handle().clone()), cluster.site().bulk());
     let (stored, more, late) = (chunks(count), chunks(count), chunks(count / 4));
     time("have, absent", &bulk, &stored, 256, |site, chunks| have(site, chunks, 1, false)).await;
     time("put", &bulk, &stored, BATCH, put).await;
@@ -155,4 +182,5 @@ async fn main() {
     cluster.settled().await;
     let repaired = cluster.node(1).storage.store().usage().chunks;
     println!("a wiped node regained {repaired} chunks in {:.2?}", began.elapsed());
+    host.shutdown_background();
 }

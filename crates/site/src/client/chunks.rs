@@ -9,7 +9,6 @@ use tree::{ChunkSink, ChunkSource, ReadError, WriteError};
 
 use super::Site;
 use super::ballot::{Goal, Verdict};
-use super::remote::INLINE_BYTES_MAX;
 use super::round::{Item, settle};
 use crate::records::Hold;
 use crate::wire::Question;
@@ -43,22 +42,18 @@ impl Site {
     }
 
     async fn put_window(&self, chunks: &[Chunk], floor: u64) -> Result<(), WriteError> {
-        let pack = move |chunks: &[Chunk]| -> Vec<Item> {
-            chunks
-                .iter()
-                .map(|chunk| item(chunk.id(), Question::Put(floor, chunk.pack())))
-                .collect()
-        };
-        let mut items =
-            if chunks.iter().map(|chunk| chunk.bytes().len()).sum::<usize>() <= INLINE_BYTES_MAX {
-                pack(chunks)
-            } else {
-                let parts = chunks
-                    .chunks(PACK_CHUNKS)
-                    .map(<[Chunk]>::to_vec)
-                    .map(|part| crate::blocking(move || pack(&part)));
-                futures::future::join_all(parts).await.into_iter().flatten().collect()
+        let pack = |part: &[Chunk]| {
+            let (bytes, part) = (part.iter().map(|chunk| chunk.bytes().len()).sum(), part.to_vec());
+            let pack = move || {
+                Vec::from_iter(
+                    part.iter().map(|chunk| item(chunk.id(), Question::Put(floor, chunk.pack()))),
+                )
             };
+            self.shared.dialer.compute(self.urgent, bytes, pack)
+        };
+        let parts: Vec<_> = chunks.chunks(PACK_CHUNKS).map(pack).collect();
+        let mut items: Vec<Item> =
+            futures::future::join_all(parts).await.into_iter().flatten().collect();
         settle(self, Goal::Store, &mut items).await
     }
 

@@ -10,7 +10,7 @@ use std::time::Duration;
 use format::{Chunk, Fingerprint, Name, Packed};
 use parking_lot::Mutex;
 use rpc::{Endpoint, Peer};
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
 
 use super::ballot::Vote;
@@ -25,7 +25,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a node is avoided after a failed call or a bad copy.
 const DISTRUST: Duration = Duration::from_secs(1);
 /// Below this many bytes, handing work to another thread costs more than doing it.
-pub(super) const INLINE_BYTES_MAX: usize = 128 << 10;
+const INLINE_BYTES_MAX: usize = 128 << 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Kind {
@@ -75,11 +75,33 @@ pub(crate) struct Dialer {
     pub endpoint: Endpoint,
     version: Mutex<Version>,
     latency: [Mutex<Latency>; Traffic::COUNT],
+    /// One permit a core, for bulk and for urgent work.
+    cores: [Semaphore; 2],
 }
 
 impl Dialer {
     pub fn new(endpoint: Endpoint) -> Self {
-        Self { endpoint, version: Mutex::default(), latency: Default::default() }
+        let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        Self {
+            endpoint,
+            version: Mutex::default(),
+            latency: Default::default(),
+            cores: [cores; 2].map(Semaphore::new),
+        }
+    }
+
+    /// Compresses or verifies `bytes` of chunks. Urgent work never waits its turn behind bulk.
+    pub(super) async fn compute<T: Send + 'static>(
+        &self,
+        urgent: bool,
+        bytes: usize,
+        work: impl FnOnce() -> T + Send + 'static,
+    ) -> T {
+        if bytes <= INLINE_BYTES_MAX {
+            return work();
+        }
+        let _core = self.cores[usize::from(urgent)].acquire().await;
+        crate::blocking(work).await
     }
 
     /// Keeps the higher of the known version and this one, and returns it.
@@ -282,11 +304,9 @@ impl Remote {
         let size = |answer: &Answer| {
             if let Answer::Bytes(packed) = answer { packed.bytes().len() } else { 0 }
         };
-        let (outcomes, bad) = if answers.iter().map(size).sum::<usize>() <= INLINE_BYTES_MAX {
-            verify(ask, answers)
-        } else {
-            crate::blocking(move || verify(ask, answers)).await
-        };
+        let bytes = answers.iter().map(size).sum();
+        let (outcomes, bad) =
+            self.dialer.compute(traffic.urgent, bytes, move || verify(ask, answers)).await;
         if !bad.is_empty() {
             self.complain(traffic, peer, bad);
         }

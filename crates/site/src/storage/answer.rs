@@ -6,6 +6,7 @@ use std::time::Duration;
 use format::{Fingerprint, Packed};
 use rpc::Call;
 use store::Entry;
+use tokio::sync::Semaphore;
 
 use super::Service;
 use crate::layout::Partition;
@@ -14,37 +15,63 @@ use crate::wire::{Answer, Ask, ENTRIES_MAX, Inspect, Question, READS_MAX, Report
 
 /// Reads that one thread does in turn. A batch is split up so that a cold disk gets several at once.
 const READS_PER_THREAD: usize = 16;
+/// Threads at the disk for one kind of request. Bulk reads get few, so that a guest's read finds a short
+/// queue. Writes get many, since all that wait together share one sync.
+const BULK_READ_THREADS: usize = 4;
+const OTHER_THREADS: usize = 32;
 /// How long a report waits for live peers to acknowledge recent writes.
 const FLUSH_WAIT: Duration = Duration::from_secs(2);
 
+pub(super) struct Turns {
+    bulk_reads: Semaphore,
+    guest_reads: Semaphore,
+    bulk_changes: Semaphore,
+    guest_changes: Semaphore,
+}
+
+impl Default for Turns {
+    fn default() -> Self {
+        let [bulk_reads, guest_reads, bulk_changes, guest_changes] =
+            [BULK_READ_THREADS, OTHER_THREADS, OTHER_THREADS, OTHER_THREADS].map(Semaphore::new);
+        Self { bulk_reads, guest_reads, bulk_changes, guest_changes }
+    }
+}
+
 impl Service {
     pub(super) async fn answer(self: Arc<Self>, _: Call, ask: Ask) -> (Version, Vec<Answer>) {
-        self.raise(ask.version);
-        let (count, is_read) = (ask.questions.len(), |question: &Question| {
-            matches!(question, Question::Read | Question::Check)
-        });
-        let reads = ask.questions.iter().filter(|(_, question)| is_read(question)).count();
+        let Ask { version, urgent, questions } = ask;
+        self.raise(version);
+        let reads = questions
+            .iter()
+            .filter(|(_, question)| matches!(question, Question::Read | Question::Check))
+            .count();
+        if questions.len() > ENTRIES_MAX
+            || reads > READS_MAX
+            || (reads != 0 && reads != questions.len())
+        {
+            // No client sends such a batch, and one that did would take this for a failure.
+            return (self.version(), Vec::new());
+        }
         // Whether "no" counts is judged before the look-up too, or a catch-up could finish in between.
-        let sure_before = self.sure_of(ask.questions.iter().map(|(id, _)| *id));
-        let ids: Vec<Fingerprint> = ask.questions.iter().map(|(id, _)| *id).collect();
+        let ids: Vec<Fingerprint> = questions.iter().map(|(id, _)| *id).collect();
+        let sure_before = self.sure_of(&ids);
 
-        let mut answers =
-            if reads > READS_MAX || count > ENTRIES_MAX || (reads != 0 && reads != count) {
-                return (self.version(), Vec::new());
-            } else if reads == 0 {
-                self.on_disk(move |service| service.change(&ask.questions)).await
-            } else {
-                if ask.urgent {
-                    self.copier.note_guest();
-                }
-                let parts = ask.questions.chunks(READS_PER_THREAD).map(<[_]>::to_vec);
-                let parts = parts.map(|part| self.on_disk(move |service| service.read(&part)));
-                futures::future::join_all(parts).await.into_iter().flatten().collect()
-            };
+        let mut answers = if reads == 0 {
+            let _turn = if urgent { &self.turns.guest_changes } else { &self.turns.bulk_changes }
+                .acquire()
+                .await;
+            self.on_disk(move |service| service.change(&questions)).await
+        } else {
+            let parts: Vec<_> = questions
+                .chunks(READS_PER_THREAD)
+                .map(|part| self.read_in_turn(urgent, part.to_vec()))
+                .collect();
+            futures::future::join_all(parts).await.into_iter().flatten().collect()
+        };
 
         if answers.iter().any(|answer| matches!(answer, Answer::No)) {
             self.collect_damage();
-            let sure = sure_before.into_iter().zip(self.sure_of(ids.into_iter()));
+            let sure = sure_before.into_iter().zip(self.sure_of(&ids));
             for (answer, (before, after)) in answers.iter_mut().zip(sure) {
                 if matches!(answer, Answer::No) && !(before && after) {
                     *answer = Answer::Unsure;
@@ -55,15 +82,16 @@ impl Service {
         (self.version(), answers)
     }
 
-    fn sure_of(&self, ids: impl Iterator<Item = Fingerprint>) -> Vec<bool> {
+    fn sure_of(&self, ids: &[Fingerprint]) -> Vec<bool> {
         let (members, version, chores) = (self.site.members(), self.version(), self.chores.lock());
         let current = chores.layout().is_some_and(|layout| layout.version == version.layout);
-        ids.map(|id| {
-            current
-                && !chores.is_missing(id)
-                && chores.is_sure(Partition::of(id), |name| members.is_up(name))
-        })
-        .collect()
+        ids.iter()
+            .map(|&id| {
+                current
+                    && !chores.is_missing(id)
+                    && chores.is_sure(Partition::of(id), |name| members.is_up(name))
+            })
+            .collect()
     }
 
     /// Takes the store's list of damaged copies, for repair.
@@ -74,6 +102,19 @@ impl Service {
             chores.note_damage(damage.ids, damage.overflowed);
             self.chores_added.notify_one();
         }
+    }
+
+    async fn read_in_turn(
+        self: &Arc<Self>,
+        urgent: bool,
+        questions: Vec<(Fingerprint, Question)>,
+    ) -> Vec<Answer> {
+        if urgent {
+            self.copier.note_guest();
+        }
+        let _turn =
+            if urgent { &self.turns.guest_reads } else { &self.turns.bulk_reads }.acquire().await;
+        self.on_disk(move |service| service.read(&questions)).await
     }
 
     fn read(&self, questions: &[(Fingerprint, Question)]) -> Vec<Answer> {
@@ -146,6 +187,7 @@ impl Service {
 
     pub(super) async fn inspect(self: Arc<Self>, _: Call, request: Inspect) -> Report {
         self.collect_damage();
+        self.forget_collected_losses().await;
         let members = self.site.members();
         let is_up = |name: &format::Name| members.is_up(name);
         let mut up_to = u64::MAX;

@@ -4,7 +4,7 @@
 //! holder acknowledges it. When it cannot (it restarted, or the list grew too long) it invites that
 //! holder to compare whole partitions, and the chore moves to that holder's list.
 
-use std::collections::{BTreeMap, BTreeSet, HashSet, VecDeque};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet, VecDeque};
 use std::sync::Arc;
 
 use format::{Fingerprint, Name};
@@ -54,8 +54,8 @@ pub(super) struct Chores {
     ripe: Vec<Entry>,
     /// Damaged here, and not yet asked for.
     pub damaged: HashSet<Fingerprint>,
-    /// Damaged here, and every other holder lacks them too.
-    pub lost: HashSet<Fingerprint>,
+    /// Damaged here, and every other holder lacks them too. With the bound of the last sweep before that.
+    pub lost: HashMap<Fingerprint, u64>,
     /// Partitions that are not held, and that may have chunks here.
     pub strays: BTreeSet<Partition>,
 }
@@ -72,7 +72,7 @@ impl Chores {
             young: Vec::new(),
             ripe: Vec::new(),
             damaged: HashSet::new(),
-            lost: HashSet::new(),
+            lost: HashMap::new(),
             strays: BTreeSet::new(),
         }
     }
@@ -118,7 +118,7 @@ impl Chores {
         self.strays = Partition::all().filter(|&partition| !self.holds(partition)).collect();
         let strays = &self.strays;
         self.damaged.retain(|&id| !strays.contains(&Partition::of(id)));
-        self.lost.retain(|&id| !strays.contains(&Partition::of(id)));
+        self.lost.retain(|&id, _| !strays.contains(&Partition::of(id)));
 
         for partition in layout.held_by(&self.me) {
             // A receiver starts again at each version: only then has it fenced writers who knew other receivers.
@@ -208,12 +208,13 @@ impl Chores {
         &mut self,
         sought: &[Fingerprint],
         unanswered: &[Fingerprint],
+        swept_below: u64,
     ) -> Vec<Fingerprint> {
         let unanswered: HashSet<_> = unanswered.iter().collect();
         let mut lost: Vec<Fingerprint> =
             sought.iter().copied().filter(|id| !unanswered.contains(id)).collect();
         lost.retain(|id| self.damaged.remove(id));
-        self.lost.extend(&lost);
+        self.lost.extend(lost.iter().map(|&id| (id, swept_below)));
         lost
     }
 
@@ -335,7 +336,7 @@ impl Chores {
     }
 
     pub fn is_missing(&self, id: Fingerprint) -> bool {
-        self.damaged.contains(&id) || self.lost.contains(&id)
+        self.damaged.contains(&id) || self.lost.contains_key(&id)
     }
 
     /// Whether every catch-up is done, with no owner left out.

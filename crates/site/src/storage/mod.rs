@@ -20,6 +20,7 @@ use store::Store;
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
+use self::answer::Turns;
 use self::chores::Chores;
 use self::copy::Copier;
 use crate::Site;
@@ -60,6 +61,7 @@ struct Service {
     chores_added: Notify,
     chores_done: watch::Sender<()>,
     copier: Copier,
+    turns: Turns,
     last_error: Mutex<Option<String>>,
 }
 
@@ -102,6 +104,7 @@ pub fn serve_with(
         chores_added: Notify::new(),
         chores_done: watch::Sender::new(()),
         copier: Copier::default(),
+        turns: Turns::default(),
         last_error: Mutex::new(None),
     });
     service.route(router, Service::answer);

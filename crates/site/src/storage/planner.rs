@@ -6,7 +6,7 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use catalog::{CatalogError, Members, Node, NodeState, Role};
+use catalog::{CatalogError, Members, Node, NodeState, Restored, Role};
 use format::Name;
 use tokio::time::{Instant, sleep_until};
 
@@ -59,6 +59,9 @@ impl Planner {
         members: &Arc<Members>,
         layout: Option<Arc<Layout>>,
     ) -> Result<Option<Instant>, CatalogError> {
+        if let Some(layout) = &layout {
+            self.renew_if_restored(layout).await?;
+        }
         let (now, grace) = (Instant::now(), self.settings.replace_after);
         let down = members
             .nodes()
@@ -93,6 +96,22 @@ impl Planner {
             wake.push(Some(Instant::now() + (since.elapsed() / 4).clamp(POLL_MIN, POLL_MAX)));
         }
         Ok(wake.into_iter().flatten().min())
+    }
+
+    /// A backup's layout may be older than one that nodes have seen, so it needs a version above them all.
+    /// Nodes then hand back whatever had moved since.
+    async fn renew_if_restored(&self, layout: &Layout) -> Result<(), CatalogError> {
+        let catalog = self.site.catalog();
+        if catalog
+            .get::<Restored>(Restored::KEY)
+            .await?
+            .is_some_and(|restored| layout.version < restored.number_floor)
+            && let Some(restored) = catalog.get::<Layout>(Layout::KEY).await?
+            && restored.version <= layout.version
+        {
+            self.publish(Some(restored.version), &restored).await?;
+        }
+        Ok(())
     }
 
     /// Plans from the catalog's own records: a node missing from a stale mirror must not be taken for lost.

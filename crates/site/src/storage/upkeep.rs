@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use catalog::Members;
 use format::{Fingerprint, Name};
+use store::Entry;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -16,7 +17,7 @@ use crate::metrics::METRICS;
 use crate::wire::{READS_MAX, Version, Work};
 
 /// A write is offered to the other holders one to two ticks after it is made.
-const TICK: Duration = Duration::from_millis(250);
+const TICK: Duration = Duration::from_secs(1);
 const RETRY_MIN: Duration = Duration::from_millis(50);
 const RETRY_MAX: Duration = Duration::from_secs(2);
 
@@ -44,7 +45,7 @@ pub(super) async fn run(service: Arc<Service>) {
                 tracing::warn!(%error, "serving what is here, and waiting for the catalog to catch up on the rest")
             }
         }
-        sleep(TICK).await;
+        sleep(RETRY_MIN).await;
     };
     service.raise(Version { layout: 0, epoch });
     service.epoch.get_or_init(|| epoch);
@@ -179,6 +180,28 @@ impl Service {
         Ok(())
     }
 
+    /// Stops reporting a lost chunk once a later sweep has found that nothing refers to it.
+    pub(super) async fn forget_collected_losses(self: &Arc<Self>) {
+        let swept_below = self.store.swept_below();
+        let earlier = |(&id, &then): (&Fingerprint, &u64)| {
+            (then < swept_below).then_some(Entry { id, stamp: 0, seal: None })
+        };
+        let losses: Vec<Entry> = self.chores.lock().lost.iter().filter_map(earlier).collect();
+        if losses.is_empty() {
+            return;
+        }
+        self.on_disk(move |service| {
+            for (entry, doomed) in
+                losses.iter().zip(service.store.doomed(&losses).unwrap_or_default())
+            {
+                if doomed {
+                    service.chores.lock().lost.remove(&entry.id);
+                }
+            }
+        })
+        .await;
+    }
+
     /// Asks every other holder, since any one of them may lack the stamp that this node's copy had.
     async fn replace_damaged(self: &Arc<Self>, layout: &Layout) -> Result<(), String> {
         let (members, damaged) =
@@ -203,7 +226,7 @@ impl Service {
                 }
             }
         }
-        let lost = self.chores.lock().give_up(&damaged, &unanswered);
+        let lost = self.chores.lock().give_up(&damaged, &unanswered, self.store.swept_below());
         if let Some(first) = lost.first() {
             tracing::error!(chunks = lost.len(), %first, "no node has a good copy; run `verify` to see which snapshots need them");
         }

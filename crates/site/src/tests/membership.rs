@@ -116,3 +116,25 @@ async fn a_node_that_was_given_up_for_lost_hands_over_the_last_copies() {
     assert_fully_stored(&cluster, &ids(&stored), 2).await;
     assert_eq!(site.get(&ids(&stored)).await.unwrap(), stored);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn data_follows_an_older_layout_back_after_the_catalog_is_restored() {
+    let mut cluster = Cluster::start(3).await;
+    let (site, stored) = (cluster.site(), chunks(1, 600));
+    let backup = &site.fresh_layout().await.unwrap().unwrap();
+    for _ in 0..3 {
+        cluster.add().await;
+    }
+    cluster.settled().await;
+    site.put(stored.clone(), 2).await.unwrap();
+
+    let restore = |tx: catalog::Txn| async move {
+        tx.put(crate::Layout::KEY, backup);
+        tx.put(catalog::Restored::KEY, &catalog::Restored { number_floor: 1 << 40 });
+        Ok::<_, catalog::CatalogError>(())
+    };
+    site.catalog().transact(restore).await.unwrap();
+    assert_fully_stored(&cluster, &ids(&stored), 2).await;
+    assert_eq!(site.get(&ids(&stored)).await.unwrap(), stored);
+    site.put(chunks(2, 100), 2).await.unwrap();
+}
