@@ -3,7 +3,7 @@
 //! A host may attach a disk only in a transaction that finds the VM's [`Assignment`]. Once the
 //! assignment is gone and the disks are fenced, no agent can write again, however late it wakes.
 
-use catalog::{CatalogError, Record, Txn};
+use catalog::{CatalogError, Dump, Record, Txn};
 use disk::DiskId;
 use format::Name;
 use link::Transfer;
@@ -111,4 +111,14 @@ pub fn unassign(tx: &Txn, vm: &Assignment) {
 pub async fn assignments(tx: &Txn, flock: &str) -> Result<Vec<Assignment>, CatalogError> {
     let found = tx.list::<Assignment>(&format!("{flock}\n")).await?;
     Ok(found.into_iter().map(|(_, vm)| vm).collect())
+}
+
+/// Withdraws every assignment from a catalog backup that is about to be restored. The VMs may have
+/// been stopped, or moved to another site, since it was taken.
+pub fn after_restore(dump: &mut Dump) -> Result<(), CatalogError> {
+    for (key, vm) in dump.list::<Assignment>()? {
+        dump.delete::<Load>(&vm.load_key());
+        dump.delete::<Assignment>(&key);
+    }
+    Ok(())
 }

@@ -14,6 +14,7 @@ const BOOT_TIME_MAX: Duration = Duration::from_secs(5);
 /// `mov dx, 0xf4; mov al, 0x20; out dx, al; hlt`, which makes QEMU exit with `0x20 * 2 + 1`.
 const BOOT_CODE: [u8; 7] = [0xba, 0xf4, 0x00, 0xb0, 0x20, 0xee, 0xf4];
 const BOOTED: i32 = 0x41;
+const TIMED_OUT: i32 = 124;
 
 pub async fn kvm_works(qemu: &Path) -> io::Result<bool> {
     // A hang burns a core until the limit, so all this machine's agents share that verdict until
@@ -24,7 +25,7 @@ pub async fn kvm_works(qemu: &Path) -> io::Result<bool> {
         return Ok(false);
     }
     let mut disk = tempfile::NamedTempFile::new_in(user_dir()?)?;
-    disk.write_all(&[&BOOT_CODE[..], &[0; 510 - BOOT_CODE.len()], &[0x55, 0xaa]].concat())?;
+    disk.write_all(&boot_sector(&BOOT_CODE))?;
     disk.as_file().set_len(1 << 20)?;
     // `timeout` ends a hung QEMU even if this process is killed first.
     let mut command = tokio::process::Command::new("timeout");
@@ -33,9 +34,12 @@ pub async fn kvm_works(qemu: &Path) -> io::Result<bool> {
     command.arg(format!("file={},format=raw,if=virtio", disk.path().display()));
     let status =
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).status().await?;
-    const TIMED_OUT: i32 = 124;
     if status.code() == Some(TIMED_OUT) {
         std::fs::write(hangs, "")?;
     }
     Ok(status.code() == Some(BOOTED))
+}
+
+pub(super) fn boot_sector(code: &[u8]) -> Vec<u8> {
+    [code, &vec![0; 510 - code.len()], &[0x55, 0xaa]].concat()
 }

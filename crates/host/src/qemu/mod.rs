@@ -4,6 +4,8 @@ mod command;
 mod guest;
 mod kvm;
 mod qmp;
+#[cfg(test)]
+mod tests;
 
 pub use command::Machine;
 pub use guest::{Guest, Phase, Wish, kill};

@@ -123,3 +123,23 @@ async fn a_qemu_that_cannot_start_says_why() {
         "{error}"
     );
 }
+
+#[tokio::test]
+async fn what_the_firmware_writes_to_its_variables_is_kept() {
+    let cluster = Cluster::start(3, Config::default()).await;
+    let blank = std::fs::read("/usr/share/OVMF/OVMF_VARS_4M.fd").expect("install ovmf");
+    let root = store(&cluster, blank.clone()).await;
+    let spec = VmSpec {
+        firmware_vars: "root".parse().ok(),
+        memory_bytes: 128 << 20,
+        ..spec("vm", root.size)
+    };
+    let vms = [assign(&cluster, 0, spec, Mode::Qemu { network: false }, Some(root)).await];
+    let started = cluster.hosts().start(&vms).await.unwrap();
+    prints(&started[0], "BdsDxe").await;
+    cluster.hosts().release(&vms).await.unwrap();
+    let boot_order: Vec<_> = "BootOrder".encode_utf16().flat_map(u16::to_le_bytes).collect();
+    let has_boot_order =
+        |vars: &[u8]| vars.windows(boot_order.len()).any(|name| name == boot_order);
+    assert!(!has_boot_order(&blank) && has_boot_order(&contents(&cluster, &vms[0]).await));
+}

@@ -1,0 +1,96 @@
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::time::Duration;
+
+use bytes::Bytes;
+use nbd::{Errno, Extent, Piece};
+use tokio::time::{sleep, timeout};
+
+use super::*;
+use crate::paths::LaunchDir;
+use crate::{DiskSpec, VmSpec};
+
+/// `mov dx, 0x3f8; mov al, '!'; out dx, al; hlt`, which prints on the serial console.
+const BOOT_CODE: [u8; 7] = [0xba, 0xf8, 0x03, 0xb0, b'!', 0xee, 0xf4];
+const SIZE: usize = 1 << 20;
+
+/// A bootable disk whose reads fail until it is mended.
+#[derive(Clone, Default)]
+struct Flaky {
+    mended: Arc<AtomicBool>,
+}
+
+impl nbd::Exports for Flaky {
+    type Export = Self;
+
+    fn names(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    fn open(&self, _: &str) -> Result<Self, String> {
+        Ok(self.clone())
+    }
+}
+
+impl nbd::Export for Flaky {
+    fn size(&self) -> u64 {
+        SIZE as u64
+    }
+
+    async fn read(&self, offset: u64, len: u32) -> Result<Vec<Piece>, Errno> {
+        let mut image = super::kvm::boot_sector(&BOOT_CODE);
+        image.resize(SIZE, 0);
+        let data = Bytes::from(image).slice(offset as usize..).slice(..len as usize);
+        self.mended.load(SeqCst).then(|| vec![Piece::Data(data)]).ok_or(Errno::IO)
+    }
+
+    async fn write(&self, _: u64, _: Bytes, _: bool) -> Result<(), Errno> {
+        Err(Errno::IO)
+    }
+
+    async fn zero(&self, _: u64, _: u32, _: bool) -> Result<(), Errno> {
+        Err(Errno::IO)
+    }
+
+    async fn flush(&self) -> Result<(), Errno> {
+        Ok(())
+    }
+
+    async fn block_status(&self, _: u64, len: u32) -> Result<Vec<Extent>, Errno> {
+        Ok(vec![Extent { len, zero: false }])
+    }
+}
+
+#[tokio::test]
+async fn a_guest_pauses_on_a_disk_error_and_goes_on_when_it_clears() {
+    let folder = tempfile::Builder::new().prefix("a,b c").tempdir().unwrap();
+    let (dir, console) = (LaunchDir(folder.path().into()), folder.path().join("console"));
+    let (disk, listener) = (Flaky::default(), crate::bind(&dir.disk_socket()).unwrap());
+    let mended = disk.mended.clone();
+    tokio::spawn(async move { nbd::serve(listener.accept().await?.0, &disk).await });
+    let disks = vec![DiskSpec { name: "root".parse().unwrap(), size: SIZE as u64 }];
+    let machine = Machine {
+        spec: &VmSpec { memory_bytes: 32 << 20, ..VmSpec::new("vm".parse().unwrap(), disks) },
+        network: false,
+        kvm: false,
+        kernel: None,
+        initrd: None,
+        firmware: Path::new(""),
+        console: &console,
+        dir: &dir,
+    };
+    let guest = Guest::spawn(&crate::Config::default().qemu, &machine).await.unwrap();
+    guest.wish.send_replace(Wish::Run);
+    let story = timeout(Duration::from_secs(120), async {
+        let stalled = guest.reach(|phase| *phase == Phase::Stalled).await;
+        mended.store(true, SeqCst);
+        while stalled == Phase::Stalled && !std::fs::read(&console).unwrap().contains(&b'!') {
+            sleep(Duration::from_millis(20)).await;
+        }
+        (stalled, guest.reach(|phase| *phase == Phase::Running).await)
+    });
+    let story = story.await;
+    kill(&dir).await;
+    assert_eq!(story, Ok((Phase::Stalled, Phase::Running)));
+}
