@@ -1,5 +1,6 @@
 //! Steering an emulator that runs in another process: one JSON request and reply per connection.
 
+use std::convert::Infallible;
 use std::net::SocketAddr;
 use std::time::Duration;
 
@@ -46,7 +47,7 @@ impl Control {
     }
 }
 
-pub async fn serve(emulator: Emulator, control: Control) -> anyhow::Result<()> {
+pub async fn serve(emulator: Emulator, control: Control) -> anyhow::Result<Infallible> {
     let listener = TcpListener::bind(control.address).await?;
     loop {
         let (mut stream, _) = listener.accept().await?;

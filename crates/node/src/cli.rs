@@ -1,0 +1,107 @@
+//! The commands that run on a node's own machine.
+
+use std::io::IsTerminal;
+use std::path::PathBuf;
+
+use format::Name;
+use serde_json::{Value, json};
+use tracing_subscriber::EnvFilter;
+
+use crate::settings::DEFAULT_DIR;
+use crate::{Folder, Options};
+
+/// Found a site, with this machine as its first node
+#[derive(Debug, clap::Args)]
+pub struct SiteInit {
+    site: Name,
+    #[command(flatten)]
+    options: Options,
+    /// The client configuration to add the site and its admin credential to [default: DIR/admin.toml]
+    #[arg(long, value_name = "FILE")]
+    write_config: Option<PathBuf>,
+}
+
+impl SiteInit {
+    pub async fn run(self, json: bool) -> anyhow::Result<()> {
+        let config = self.write_config.unwrap_or_else(|| self.options.dir.join("admin.toml"));
+        let changed = crate::init(self.site.clone(), self.options, &config)?;
+        let text = format!(
+            "Site {} is founded, and its admin credential is in {}. Start this node with `node run`.",
+            self.site,
+            config.display()
+        );
+        report(json, json!({ "site": self.site, "config": config, "changed": changed }), text);
+        Ok(())
+    }
+}
+
+/// Make this machine a node of a site, or change the options of one that is
+#[derive(Debug, clap::Args)]
+pub struct Join {
+    /// What `node token` printed
+    #[arg(long, env = "FLOCKSHIFT_JOIN_TOKEN", hide_env_values = true)]
+    token: String,
+    #[command(flatten)]
+    options: Options,
+}
+
+impl Join {
+    pub async fn run(self, json: bool) -> anyhow::Result<()> {
+        let earlier = Folder::new(&self.options.dir).settings()?;
+        let settings = crate::join(&self.token.parse()?, self.options).await?;
+        let (site, node) = (&settings.site, &settings.name);
+        let changed = earlier.as_ref() != Some(&settings);
+        let text = format!("Node {node} is in site {site}. Start it with `node run`.");
+        report(json, json!({ "site": site, "node": node, "changed": changed }), text);
+        Ok(())
+    }
+}
+
+/// Run this machine's node until it is stopped. With --json, it logs one JSON object a line
+#[derive(Debug, clap::Args)]
+pub struct Run {
+    /// The folder that `site init` or `node join` wrote
+    #[arg(long, default_value = DEFAULT_DIR)]
+    dir: PathBuf,
+    /// What to log, as in `debug` or `info,link=debug`
+    #[arg(long, env = "FLOCKSHIFT_LOG", default_value = "info,openraft=off,lsm_tree=warn")]
+    log: String,
+}
+
+impl Run {
+    pub async fn run(self, json: bool) -> anyhow::Result<()> {
+        let logs = tracing_subscriber::fmt()
+            .with_env_filter(EnvFilter::try_new(self.log)?)
+            .with_ansi(std::io::stderr().is_terminal())
+            .log_internal_errors(false)
+            .with_writer(std::io::stderr);
+        if json {
+            logs.json().flatten_event(true).init();
+        } else {
+            logs.init();
+        }
+        crate::run::run(Folder::new(self.dir)).await
+    }
+}
+
+/// Rebuild a lost catalog from a backup, on one stopped catalog node
+#[derive(Debug, clap::Args)]
+pub struct Restore {
+    backup: PathBuf,
+    /// The node's own folder
+    #[arg(long, default_value = DEFAULT_DIR)]
+    dir: PathBuf,
+}
+
+impl Restore {
+    pub async fn run(self, json: bool) -> anyhow::Result<()> {
+        let records = crate::restore(&Folder::new(self.dir), &self.backup)?;
+        let text = format!("Restored {records} records. Start this node, then the others.");
+        report(json, json!({ "records": records }), text);
+        Ok(())
+    }
+}
+
+fn report(json: bool, document: Value, text: String) {
+    println!("{}", if json { document.to_string() } else { text });
+}

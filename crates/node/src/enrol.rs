@@ -1,0 +1,97 @@
+//! Joining a site: the new node's side, and the site's.
+
+use api::{Access, Code, Problem};
+use catalog::{Catalog, CatalogError, Node, Record, Role};
+use rpc::Peer;
+use serde::{Deserialize, Serialize};
+use serde_json::Value;
+
+use crate::certificate::SiteAuthority;
+use crate::{Folder, Options, Settings, data};
+
+/// The key that a node's name is bound to for as long as the node is in the site.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Enrolment {
+    pub public_pem: String,
+}
+
+impl Record for Enrolment {
+    const TABLE: &'static str = "enrolment";
+}
+
+#[derive(Serialize, Deserialize)]
+struct Request {
+    node: Node,
+    public_pem: String,
+}
+
+#[derive(Serialize, Deserialize)]
+struct Welcome {
+    cert_pem: String,
+    seeds: Vec<Peer>,
+}
+
+/// Enrols a node and writes its folder. Repeating it applies changed options and nothing else.
+pub async fn join(access: &Access, options: Options) -> anyhow::Result<Settings> {
+    let folder = Folder::new(&options.dir);
+    let (settings, node) = options.resolve(access.site.parse()?, folder.settings()?.as_ref())?;
+    data::claim(&settings)?;
+    let request = serde_json::to_value(Request { node, public_pem: folder.key()?.public_pem })?;
+    let welcome: Welcome = access.client()?.enrol(&request).await?;
+    folder.save(&settings, &welcome.cert_pem, &access.ca_pem, &welcome.seeds)?;
+    Ok(settings)
+}
+
+/// The site's side of [`join`].
+pub(crate) async fn admit(catalog: Catalog, request: Value) -> Result<Value, Problem> {
+    let Request { node, public_pem } =
+        serde_json::from_value(request).map_err(|error| Code::Invalid.because(error.to_string()))?;
+    let unavailable = |error: anyhow::Error| Code::Unavailable.because(format!("{error:#}"));
+    let authority = SiteAuthority::load(&catalog).await.map_err(unavailable)?;
+    let cert_pem = authority
+        .issue(&node, &public_pem)
+        .map_err(|error| Code::Invalid.because(error.to_string()))?;
+    match record(&catalog, &node, &public_pem).await.map_err(|error| unavailable(error.into()))? {
+        Ok(()) => {}
+        Err(refusal) => return Err(Code::Conflict.because(refusal)),
+    }
+    let mut seeds = catalog.voters().borrow().to_vec();
+    seeds.extend(catalog.members().borrow().with_role(Role::Catalog).map(Node::peer));
+    seeds.sort();
+    seeds.dedup();
+    Ok(serde_json::json!(Welcome { cert_pem, seeds }))
+}
+
+async fn record(
+    catalog: &Catalog,
+    node: &Node,
+    public_pem: &str,
+) -> Result<Result<(), String>, CatalogError> {
+    let name = &node.name;
+    catalog
+        .transact(|tx| async move {
+            let (known, enrolment) =
+                tokio::try_join!(tx.get::<Node>(name), tx.get::<Enrolment>(name))?;
+            let mut node = node.clone();
+            if let Some(known) = known {
+                if enrolment.is_none_or(|enrolment| enrolment.public_pem != public_pem) {
+                    return Ok(Err(format!(
+                        "another machine is node {name}; choose another --name, or `node remove` it"
+                    )));
+                }
+                if !known.roles.is_subset(&node.roles) {
+                    return Ok(Err(format!(
+                        "node {name} cannot drop a role; drain and remove it, then join it again"
+                    )));
+                }
+                node.state = known.state;
+                if node == known {
+                    return Ok(Ok(()));
+                }
+            }
+            tx.put(name, &node);
+            tx.put(name, &Enrolment { public_pem: public_pem.to_owned() });
+            Ok(Ok(()))
+        })
+        .await
+}

@@ -1,0 +1,129 @@
+//! The node's own folder. Every file in it is replaced whole, and only its owner can read it.
+
+use std::fs::{self, File};
+use std::io::{ErrorKind, Write};
+use std::os::unix::fs::DirBuilderExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::Context;
+use rpc::{Identity, NodeKey, Peer};
+
+use crate::Settings;
+
+const SETTINGS: &str = "node.toml";
+const KEY: &str = "key.pem";
+const CERTIFICATE: &str = "cert.pem";
+const AUTHORITY: &str = "ca.pem";
+const SEEDS: &str = "catalog-nodes.json";
+
+#[derive(Debug, Clone)]
+pub struct Folder(PathBuf);
+
+impl Folder {
+    pub fn new(path: impl Into<PathBuf>) -> Self {
+        Self(path.into())
+    }
+
+    /// `None` until `site init` or `node join` has finished here.
+    pub fn settings(&self) -> anyhow::Result<Option<Settings>> {
+        let parse = |text: String| toml::from_str(&text).with_context(|| self.invalid(SETTINGS));
+        self.read(SETTINGS)?.map(parse).transpose()
+    }
+
+    pub(crate) fn required_settings(&self) -> anyhow::Result<Settings> {
+        self.settings()?.with_context(|| {
+            format!("{} holds no node; run `site init` or `node join` first", self.0.display())
+        })
+    }
+
+    pub(crate) fn identity(&self, settings: &Settings) -> anyhow::Result<Identity> {
+        Ok(Identity {
+            name: settings.name.clone(),
+            cert_pem: self.require(CERTIFICATE)?,
+            key_pem: self.require(KEY)?,
+            ca_pem: self.require(AUTHORITY)?,
+        })
+    }
+
+    /// The node's key, made on first use. It is saved before anyone hears of it, so that a join
+    /// that is repeated after a crash is recognised as the same node.
+    pub(crate) fn key(&self) -> anyhow::Result<NodeKey> {
+        if let Some(pem) = self.read(KEY)? {
+            return NodeKey::from_pem(&pem).with_context(|| self.invalid(KEY));
+        }
+        let key = NodeKey::generate()?;
+        write(&self.0.join(KEY), &key.key_pem)?;
+        Ok(key)
+    }
+
+    /// The nodes to look for the catalog on.
+    pub(crate) fn seeds(&self) -> anyhow::Result<Vec<Peer>> {
+        serde_json::from_str(&self.require(SEEDS)?).with_context(|| self.invalid(SEEDS))
+    }
+
+    pub(crate) fn save_seeds(&self, seeds: &[Peer]) -> anyhow::Result<()> {
+        write(&self.0.join(SEEDS), &serde_json::to_string_pretty(seeds)?)
+    }
+
+    pub(crate) fn save_certificate(&self, cert_pem: &str) -> anyhow::Result<()> {
+        write(&self.0.join(CERTIFICATE), cert_pem)
+    }
+
+    /// Settings go last: a crash before them leaves a folder that counts as not yet joined.
+    pub(crate) fn save(
+        &self,
+        settings: &Settings,
+        cert_pem: &str,
+        ca_pem: &str,
+        seeds: &[Peer],
+    ) -> anyhow::Result<()> {
+        self.save_certificate(cert_pem)?;
+        write(&self.0.join(AUTHORITY), ca_pem)?;
+        self.save_seeds(seeds)?;
+        write(&self.0.join(SETTINGS), &toml::to_string(settings)?)
+    }
+
+    /// Held for as long as the node runs.
+    pub(crate) fn lock(&self) -> anyhow::Result<File> {
+        let folder = File::open(&self.0)?;
+        folder.try_lock().with_context(|| {
+            format!("the node in {} is running already; stop it first", self.0.display())
+        })?;
+        Ok(folder)
+    }
+
+    fn read(&self, file: &str) -> anyhow::Result<Option<String>> {
+        read(&self.0.join(file))
+    }
+
+    fn require(&self, file: &str) -> anyhow::Result<String> {
+        let path = self.0.join(file);
+        read(&path)?.with_context(|| format!("{} is missing; run `node join` again", path.display()))
+    }
+
+    fn invalid(&self, file: &str) -> String {
+        format!("{} is not valid", self.0.join(file).display())
+    }
+}
+
+pub(crate) fn read(path: &Path) -> anyhow::Result<Option<String>> {
+    match fs::read_to_string(path) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(None),
+        text => Ok(Some(text.with_context(|| format!("cannot read {}", path.display()))?)),
+    }
+}
+
+/// A crash leaves the old file or the new one.
+pub(crate) fn write(path: &Path, text: &str) -> anyhow::Result<()> {
+    let replace = || {
+        let path = std::path::absolute(path)?;
+        let parent = path.parent().context("it has no folder")?;
+        fs::DirBuilder::new().recursive(true).mode(0o700).create(parent)?;
+        let mut file = tempfile::NamedTempFile::new_in(parent)?;
+        file.write_all(text.as_bytes())?;
+        file.as_file().sync_all()?;
+        file.persist(&path)?;
+        anyhow::Ok(File::open(parent)?.sync_all()?)
+    };
+    replace().with_context(|| format!("cannot write {}", path.display()))
+}

@@ -1,0 +1,197 @@
+//! Starting a node's roles.
+//!
+//! There is no orderly shutdown to get wrong: whatever was confirmed is on disk already, so a
+//! node stops by exiting.
+
+use std::net::{SocketAddr, TcpListener};
+use std::sync::Arc;
+
+use anyhow::{Context, bail};
+use catalog::{Catalog, Role};
+use link::Link;
+use rpc::{Endpoint, Router};
+use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
+use site::Site;
+use store::Store;
+use tokio::signal::unix::{SignalKind, signal};
+use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
+
+use crate::certificate::{Presented, Renewal};
+use crate::settings::bind_address;
+use crate::{Folder, Settings, data, enrol};
+
+/// Runs until a signal asks the node to stop, or one of its roles fails.
+pub(crate) async fn run(folder: Folder) -> anyhow::Result<()> {
+    let settings = folder.required_settings()?;
+    let _running = folder.lock()?;
+    data::claim(&settings)?;
+    // A node of a large site has connections to hundreds of others.
+    let files = getrlimit(Resource::Nofile).maximum;
+    setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files })?;
+
+    let mut terminate = signal(SignalKind::terminate())?;
+    tokio::select! {
+        _ = terminate.recv() => Ok(()),
+        interrupt = tokio::signal::ctrl_c() => Ok(interrupt?),
+        failed = serve(folder, settings) => failed,
+    }
+}
+
+/// What every role is started with.
+struct Node {
+    settings: Settings,
+    site: Site,
+    router: Router,
+    stop: CancellationToken,
+    /// Tasks that the node cannot do without.
+    vital: JoinSet<anyhow::Result<()>>,
+}
+
+async fn serve(folder: Folder, settings: Settings) -> anyhow::Result<()> {
+    let (identity, seeds) = (folder.identity(&settings)?, folder.seeds()?);
+    let (endpoint, router) = (Endpoint::new(identity.clone())?, Router::new());
+    let stop = CancellationToken::new();
+    let mut vital = JoinSet::new();
+    listen(&endpoint, bind_address(&settings.address)?, &router).await?;
+
+    // First, because the other roles wait for a catalog that may need this node's vote.
+    if settings.has(Role::Catalog) {
+        let (dir, me) = (data::catalog_dir(&settings), settings.peer());
+        let server =
+            catalog::start(&dir, me, seeds.clone(), endpoint.clone(), &router, stop.clone())
+                .await?;
+        vital.spawn(async move {
+            server.stopped().await;
+            bail!("this node's catalog has stopped; see the log above")
+        });
+    }
+    let catalog = Catalog::connect(endpoint.clone(), seeds);
+    tokio::spawn(remember_voters(folder.clone(), catalog.clone()));
+    let site = Site::connect(catalog.clone(), endpoint.clone());
+    let mut node = Node { settings, site, router, stop, vital };
+
+    let presented = Arc::new(Presented::new(&identity)?);
+    let mut endpoints = vec![endpoint];
+    if let Some(address) = node.settings.metrics_listen {
+        node.start_metrics(address)?;
+    }
+    if node.settings.has(Role::Storage) {
+        node.start_storage().await?;
+    }
+    let link = Link::connect(node.site.clone());
+    if node.settings.has(Role::Link) {
+        let wan = Endpoint::new(identity)?;
+        endpoints.push(wan.clone());
+        node.start_link(link.clone(), wan, presented.clone()).await?;
+    }
+    if node.settings.has(Role::Host) {
+        node.start_host(link).await?;
+    }
+    // Last, so that nobody is sent here before every role answers.
+    catalog.heartbeat(node.settings.name.clone(), node.stop.clone());
+    tokio::spawn(Renewal { folder, catalog, endpoints, presented }.run());
+    tracing::info!(site = %node.settings.site, node = %node.settings.name, "started");
+
+    match node.vital.join_next().await {
+        Some(ended) => ended?,
+        None => std::future::pending().await,
+    }
+}
+
+impl Node {
+    async fn start_storage(&self) -> anyhow::Result<()> {
+        let Self { settings, site, router, stop, .. } = self;
+        let (dir, me) = (&settings.data_dir, &settings.name);
+        let options =
+            store::Options { capacity_bytes: settings.capacity_bytes, ..Default::default() };
+        let store = tokio::task::block_in_place(|| Store::open(dir.join("store"), options))?;
+        link::serve_claims(router);
+        disk::journal::serve(&dir.join("journal"), me.clone(), site.clone(), router, stop.clone())?;
+        let _storage = site::serve(site, me.clone(), store, dir, router, stop.clone()).await?;
+        Ok(())
+    }
+
+    async fn start_link(
+        &mut self,
+        link: Link,
+        wan: Endpoint,
+        certificate: Arc<Presented>,
+    ) -> anyhow::Result<()> {
+        let Self { settings, site, router, stop, vital } = self;
+        let (Some(api_address), Some(wan_address)) = (&settings.api_address, &settings.wan_address)
+        else {
+            bail!("a link node needs `api_address` and `wan_address` in node.toml")
+        };
+        let (me, wan_router) = (&settings.name, Router::new());
+        link::start(me.clone(), site.clone(), router, wan.clone(), &wan_router, stop.clone());
+        let flocks = flock::start(
+            settings.site.clone(),
+            me.clone(),
+            site.clone(),
+            link.clone(),
+            router,
+            &wan_router,
+            stop.clone(),
+        );
+        listen(&wan, settings.wan_listen.unwrap_or(bind_address(wan_address)?), &wan_router).await?;
+
+        let catalog = site.catalog().clone();
+        let server = api::Server {
+            listener: bind(bind_address(api_address)?)?,
+            certificate,
+            name: settings.site.clone(),
+            ca_pem: wan.identity().ca_pem,
+            site: site.clone(),
+            link,
+            flocks,
+            enrol: Arc::new(move |request| Box::pin(enrol::admit(catalog.clone(), request))),
+        };
+        let served = api::serve(server, stop.clone());
+        vital.spawn(async move { served.await.context("the API has stopped") });
+        Ok(())
+    }
+
+    async fn start_host(&self, link: Link) -> anyhow::Result<()> {
+        let Self { settings, site, router, stop, .. } = self;
+        let (config, dir) = (settings.host.clone(), settings.data_dir.join("host"));
+        let me = settings.name.clone();
+        Ok(host::start(config, &dir, me, site.clone(), link, router, stop.clone()).await?)
+    }
+
+    fn start_metrics(&mut self, address: SocketAddr) -> anyhow::Result<()> {
+        const FORMAT: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
+        let page = async || ([("content-type", FORMAT)], rpc::metrics::encode());
+        let routes = axum::Router::new().route("/metrics", axum::routing::get(page));
+        let listener = tokio::net::TcpListener::from_std(bind(address)?)?;
+        self.vital.spawn(async move { Ok(axum::serve(listener, routes).await?) });
+        Ok(())
+    }
+}
+
+async fn listen(endpoint: &Endpoint, address: SocketAddr, router: &Router) -> anyhow::Result<()> {
+    let bound = endpoint.listen(&address.to_string(), router.clone()).await;
+    bound.map(drop).with_context(|| format!("cannot listen on {address}"))
+}
+
+fn bind(address: SocketAddr) -> anyhow::Result<TcpListener> {
+    let listener =
+        TcpListener::bind(address).with_context(|| format!("cannot listen on {address}"))?;
+    listener.set_nonblocking(true)?;
+    Ok(listener)
+}
+
+/// Keeps the voters outside the data folder, so that the node finds them after losing that.
+async fn remember_voters(folder: Folder, catalog: Catalog) {
+    let mut voters = catalog.voters();
+    loop {
+        let current = voters.borrow_and_update().to_vec();
+        let stale = !current.is_empty() && folder.seeds().ok().as_ref() != Some(&current);
+        if stale && let Err(error) = folder.save_seeds(&current) {
+            tracing::warn!("cannot record the catalog's voters: {error:#}");
+        }
+        if voters.changed().await.is_err() {
+            return;
+        }
+    }
+}

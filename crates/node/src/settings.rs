@@ -1,0 +1,169 @@
+//! What an operator says about a node, and the `node.toml` that keeps it.
+
+use std::collections::BTreeSet;
+use std::net::SocketAddr;
+use std::path::PathBuf;
+
+use anyhow::{Context, ensure};
+use bytesize::ByteSize;
+use catalog::{Node, Role};
+use format::Name;
+use rpc::Peer;
+use serde::{Deserialize, Serialize};
+
+use crate::data;
+
+pub(crate) const DEFAULT_DIR: &str = "/var/lib/flockshift";
+
+#[derive(Debug, Clone, clap::Args)]
+pub struct Options {
+    /// The node's name in its site: lower-case letters, digits and '-'
+    #[arg(long)]
+    pub name: Name,
+    /// Where the site's other nodes reach this one
+    #[arg(long, value_name = "HOST:PORT")]
+    pub address: String,
+    /// Any of storage, catalog, link and host, separated by commas
+    #[arg(long, required = true, value_delimiter = ',', value_parser = role)]
+    pub roles: Vec<Role>,
+    /// The folder for the node's settings and key
+    #[arg(long, default_value = DEFAULT_DIR)]
+    pub dir: PathBuf,
+    /// The folder for the node's data. Mount its disk first
+    #[arg(long, value_name = "DIR")]
+    pub data: PathBuf,
+    /// Copies of a chunk are spread over racks
+    #[arg(long, default_value = "")]
+    pub rack: String,
+    /// This node's share of the site's data, relative to the others'
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
+    pub weight: u32,
+    /// The most space that chunks may take [default: the whole disk]
+    #[arg(long)]
+    pub capacity: Option<ByteSize>,
+    /// Where clients reach a link node's API [default: the port after --address]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub api_address: Option<String>,
+    /// Where the other site reaches a link node [default: two ports after --address]
+    #[arg(long, value_name = "HOST:PORT")]
+    pub wan_address: Option<String>,
+    /// What to bind for the other site, if --wan-address is forwarded here
+    #[arg(long, value_name = "IP:PORT")]
+    pub wan_listen: Option<SocketAddr>,
+    /// Serve this node's Prometheus metrics here, over plain HTTP with no credential
+    #[arg(long, value_name = "IP:PORT")]
+    pub metrics_listen: Option<SocketAddr>,
+    /// The size of a host's chunk cache [default: 1GiB]
+    #[arg(long)]
+    pub cache: Option<ByteSize>,
+}
+
+fn role(text: &str) -> Result<Role, serde_json::Error> {
+    serde_json::from_value(text.into())
+}
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Settings {
+    pub site: Name,
+    pub name: Name,
+    pub address: String,
+    pub roles: BTreeSet<Role>,
+    pub api_address: Option<String>,
+    pub wan_address: Option<String>,
+    pub wan_listen: Option<SocketAddr>,
+    pub metrics_listen: Option<SocketAddr>,
+    pub data_dir: PathBuf,
+    /// The mount point that `data_dir` was on when the node joined.
+    pub data_mount: PathBuf,
+    pub capacity_bytes: Option<u64>,
+    #[serde(default)]
+    pub host: host::Config,
+}
+
+impl Options {
+    /// The node's settings and its record in the catalog. The `[host]` settings that no flag
+    /// covers are kept from `earlier`.
+    pub(crate) fn resolve(
+        self,
+        site: Name,
+        earlier: Option<&Settings>,
+    ) -> anyhow::Result<(Settings, Node)> {
+        let (host, port) = split(&self.address)?;
+        let roles = BTreeSet::from_iter(self.roles);
+        let for_link = |given: Option<String>, step: u16| {
+            let address = given.unwrap_or_else(|| format!("{host}:{}", port.saturating_add(step)));
+            split(&address)?;
+            anyhow::Ok(roles.contains(&Role::Link).then_some(address))
+        };
+        let (api_address, wan_address) =
+            (for_link(self.api_address, 1)?, for_link(self.wan_address, 2)?);
+
+        let data_dir = std::path::absolute(&self.data)?;
+        let mut host = earlier.map(|settings| settings.host.clone()).unwrap_or_default();
+        host.cache_bytes = self.cache.map_or(host.cache_bytes, |cache| cache.0);
+        let settings = Settings {
+            site,
+            name: self.name,
+            address: self.address,
+            roles,
+            api_address,
+            wan_address,
+            wan_listen: self.wan_listen,
+            metrics_listen: self.metrics_listen,
+            data_mount: data::mount_point(&data_dir)?,
+            data_dir,
+            capacity_bytes: self.capacity.map(|capacity| capacity.0),
+            host,
+        };
+        if let Some(earlier) = earlier {
+            ensure!(
+                (&earlier.site, &earlier.name) == (&settings.site, &settings.name),
+                "{} already belongs to node {} of site {}; choose another --dir",
+                self.dir.display(),
+                earlier.name,
+                earlier.site
+            );
+            if earlier.data_dir == settings.data_dir {
+                data::check_mounted(earlier)?;
+            }
+        }
+        let node = Node {
+            wan_address: settings.wan_address.clone(),
+            api_address: settings.api_address.clone(),
+            rack: self.rack,
+            weight: self.weight,
+            ..Node::new(settings.peer(), settings.roles.clone())
+        };
+        Ok((settings, node))
+    }
+}
+
+impl Settings {
+    pub fn peer(&self) -> Peer {
+        Peer { name: self.name.clone(), address: self.address.clone() }
+    }
+
+    pub(crate) fn has(&self, role: Role) -> bool {
+        self.roles.contains(&role)
+    }
+}
+
+fn split(address: &str) -> anyhow::Result<(&str, u16)> {
+    let parts = address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
+    parts
+        .filter(|(host, _)| !host.is_empty())
+        .with_context(|| format!("{address:?} is not an address; write it as HOST:PORT"))
+}
+
+/// What to bind for an advertised address. A machine's own name often resolves to loopback there,
+/// so a name binds every interface.
+pub(crate) fn bind_address(address: &str) -> anyhow::Result<SocketAddr> {
+    Ok(address.parse().unwrap_or(SocketAddr::from(([0, 0, 0, 0], split(address)?.1))))
+}
+
+/// The hosts that a node's certificate must cover for HTTPS.
+pub(crate) fn https_hosts(api_address: Option<&str>) -> Vec<String> {
+    let host = api_address.and_then(|address| split(address).ok());
+    host.map(|(host, _)| host.trim_matches(['[', ']']).to_owned()).into_iter().collect()
+}
