@@ -2,6 +2,7 @@
 
 use std::ops::Deref;
 use std::path::{Path, PathBuf};
+use std::process::Stdio;
 use std::time::Duration;
 
 use anyhow::{Context, ensure};
@@ -127,8 +128,9 @@ impl Deref for Lab {
 
 impl Drop for Lab {
     fn drop(&mut self) {
-        if let Err(error) = self.plan.down() {
-            eprintln!("cannot stop the cluster in {}: {error:#}", self.dir().display());
+        let mut down = self.command(&["dev", "down", "--dir", text(self.dir())]);
+        if !down.as_std_mut().stdout(Stdio::null()).status().is_ok_and(|status| status.success()) {
+            eprintln!("cannot stop the cluster in {}", self.dir().display());
         }
     }
 }

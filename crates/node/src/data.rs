@@ -14,6 +14,10 @@ pub(crate) fn catalog_dir(settings: &Settings) -> PathBuf {
     settings.data_dir.join("catalog")
 }
 
+pub(crate) fn host_dir(settings: &Settings) -> PathBuf {
+    settings.data_dir.join("host")
+}
+
 /// Where the file system that holds `path`, or would hold it, is mounted.
 pub(crate) fn mount_point(path: &Path) -> anyhow::Result<PathBuf> {
     let existing = path.ancestors().find_map(|ancestor| ancestor.canonicalize().ok());

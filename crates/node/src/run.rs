@@ -77,7 +77,7 @@ async fn serve(folder: Folder, settings: Settings) -> anyhow::Result<()> {
         node.start_metrics(address)?;
     }
     if node.settings.has(Role::Storage) {
-        node.start_storage().await?;
+        node.start_storage()?;
     }
     let link = Link::connect(node.site.clone());
     if node.settings.has(Role::Link) {
@@ -100,7 +100,7 @@ async fn serve(folder: Folder, settings: Settings) -> anyhow::Result<()> {
 }
 
 impl Node {
-    async fn start_storage(&self) -> anyhow::Result<()> {
+    fn start_storage(&self) -> anyhow::Result<()> {
         let Self { settings, site, router, stop, .. } = self;
         let (dir, me) = (&settings.data_dir, &settings.name);
         let options =
@@ -108,7 +108,8 @@ impl Node {
         let store = tokio::task::block_in_place(|| Store::open(dir.join("store"), options))?;
         link::serve_claims(router);
         disk::journal::serve(&dir.join("journal"), me.clone(), site.clone(), router, stop.clone())?;
-        let _storage = site::serve(site, me.clone(), store, dir, router, stop.clone()).await?;
+        let storage = site::serve(site, me.clone(), store, dir, router, stop.clone())?;
+        collect::start(site, storage, router, collect::Options::default(), stop.clone());
         Ok(())
     }
 
@@ -154,7 +155,7 @@ impl Node {
 
     async fn start_host(&self, link: Link) -> anyhow::Result<()> {
         let Self { settings, site, router, stop, .. } = self;
-        let (config, dir) = (settings.host.clone(), settings.data_dir.join("host"));
+        let (config, dir) = (settings.host.clone(), data::host_dir(settings));
         let me = settings.name.clone();
         Ok(host::start(config, &dir, me, site.clone(), link, router, stop.clone()).await?)
     }

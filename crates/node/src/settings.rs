@@ -56,6 +56,9 @@ pub struct Options {
     /// The size of a host's chunk cache [default: 1GiB]
     #[arg(long)]
     pub cache: Option<ByteSize>,
+    /// Where a host keeps its disks' sockets [default: a private folder under /tmp]
+    #[arg(long, value_name = "DIR")]
+    pub run_dir: Option<PathBuf>,
 }
 
 fn role(text: &str) -> Result<Role, serde_json::Error> {
@@ -102,6 +105,7 @@ impl Options {
         let data_dir = std::path::absolute(&self.data)?;
         let mut host = earlier.map(|settings| settings.host.clone()).unwrap_or_default();
         host.cache_bytes = self.cache.map_or(host.cache_bytes, |cache| cache.0);
+        host.run_dir = self.run_dir.map(std::path::absolute).transpose()?.or(host.run_dir);
         let settings = Settings {
             site,
             name: self.name,
@@ -142,6 +146,11 @@ impl Options {
 impl Settings {
     pub fn peer(&self) -> Peer {
         Peer { name: self.name.clone(), address: self.address.clone() }
+    }
+
+    /// Ends the guests of a stopped host, which outlive its agent, and removes their sockets.
+    pub async fn kill_guests(&self) -> std::io::Result<()> {
+        host::kill_guests(&self.host, &data::host_dir(self)).await
     }
 
     pub(crate) fn has(&self, role: Role) -> bool {

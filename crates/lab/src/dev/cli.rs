@@ -154,7 +154,7 @@ impl Dev {
             }
             Command::Link(link) => link.run(plan).await?,
             Command::Down => {
-                plan.down()?;
+                plan.down().await?;
                 (json!({}), "Both sites are down.".into())
             }
         };

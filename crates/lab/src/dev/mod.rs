@@ -84,8 +84,14 @@ impl Plan {
         self.start_member(&member).await
     }
 
-    pub fn down(&self) -> anyhow::Result<()> {
-        process::kill_all(&self.dir)
+    pub async fn down(&self) -> anyhow::Result<()> {
+        process::kill_all(&self.dir)?;
+        for host in self.members().iter().filter(|member| member.roles.contains(&Role::Host)) {
+            if let Some(settings) = node::Folder::new(host.node_dir()).settings()? {
+                settings.kill_guests().await?;
+            }
+        }
+        Ok(())
     }
 
     /// An address that leads across the link to `target`, which counts as being at site `at`.

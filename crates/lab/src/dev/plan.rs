@@ -129,6 +129,7 @@ impl Plan {
             wan_address: Some(member.port(3).to_string()),
             wan_listen: Some(member.port(2)),
             metrics_listen: Some(member.metrics()),
+            run_dir: None,
             cache: Some(ByteSize(self.size.cache_bytes)),
         }
     }

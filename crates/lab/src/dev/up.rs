@@ -44,7 +44,7 @@ impl Plan {
 
     pub(crate) async fn check_healthy(&self, cli: &Cli, site: Side) -> anyhow::Result<()> {
         let status = cli.json(&["status", site.name()]).await?;
-        ensure!(status["healthy"] == true, "its status is {status}");
+        ensure!(status["healthy"] == true && status["rebalancing"] == false, "its status is {status}");
         Ok(())
     }
 
