@@ -5,6 +5,7 @@ pub mod client;
 pub mod dev;
 pub mod emulator;
 pub mod harness;
+mod synth;
 pub mod synthetic;
 pub mod wait;
 pub mod workload;
@@ -15,4 +16,5 @@ pub use catalog::Role;
 pub mod cli {
     pub use crate::bench::{Bench, Demo};
     pub use crate::dev::cli::Dev;
+    pub use crate::synth::Synth;
 }

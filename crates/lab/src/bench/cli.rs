@@ -1,31 +1,24 @@
 //! The `bench` command.
 
-use bytesize::ByteSize;
 use serde_json::json;
 
 use super::moves::{Case, Stage};
 use crate::harness::Lab;
-use crate::synthetic::World;
+use crate::synth::WorldOptions;
 
 /// Time a seeded workload on a fresh local cluster, checking every byte
 #[derive(Debug, clap::Args)]
 pub struct Bench {
     #[arg(long, default_value = "base-missing")]
     case: Case,
-    #[arg(long, default_value_t = 1)]
-    seed: u64,
     /// How many flocks move at once
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
     flocks: u64,
     /// VMs in each flock
     #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(1..))]
     vms: u64,
-    /// The data on each VM's disk
-    #[arg(long, default_value = "256MB")]
-    data: ByteSize,
-    /// The reads in each VM's boot
-    #[arg(long, default_value_t = 200)]
-    boot_reads: usize,
+    #[command(flatten)]
+    world: WorldOptions,
     #[arg(long, default_value = "80ms")]
     rtt: String,
     /// The link's rate while the move is timed
@@ -35,7 +28,7 @@ pub struct Bench {
 
 impl Bench {
     pub async fn run(self, json: bool) -> anyhow::Result<()> {
-        let world = World { boot_reads: self.boot_reads, ..World::new(self.seed, self.data.0) };
+        let world = self.world.world();
         let options = ["--rtt", &self.rtt, "--link", &self.link];
         let lab = Lab::up(std::env::current_exe()?, &options).await?;
         let mut stage = Stage::set(&lab, world, self.case, self.flocks, self.vms).await?;

@@ -1,0 +1,234 @@
+//! The `synth` commands: synthetic flocks for sites that span many machines.
+//!
+//! Every machine works out the same bytes from the same options, so they share no images.
+
+use std::io;
+use std::ops::Range;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+use std::time::{Duration, SystemTime};
+
+use anyhow::{Context, bail};
+use bytes::Bytes;
+use bytesize::ByteSize;
+use image::{Begun, Import, Upload, Uploaded};
+use serde_json::{Value, json};
+
+use crate::synthetic::{Image, World};
+use crate::workload::Flock;
+
+/// Import, boot, write to and check synthetic flocks on real sites. Prints JSON
+#[derive(Debug, clap::Args)]
+pub struct Synth {
+    #[command(flatten)]
+    world: WorldOptions,
+    /// Which night's bytes the disks hold
+    #[arg(long, default_value_t = 1)]
+    night: u64,
+    #[command(subcommand)]
+    command: Command,
+}
+
+#[derive(Debug, Clone, clap::Args)]
+pub struct WorldOptions {
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// The data on each VM's disk
+    #[arg(long, default_value = "256MB")]
+    data: ByteSize,
+    /// How many base images there are
+    #[arg(long, default_value_t = 3, value_parser = clap::value_parser!(u64).range(1..))]
+    bases: u64,
+    /// The share of a disk that is packages, which other disks hold at other offsets
+    #[arg(long, default_value_t = 0.2)]
+    packages: f64,
+    /// The share of a disk that no other has
+    #[arg(long, default_value_t = 0.12)]
+    own: f64,
+    /// The share of a disk that each night changes
+    #[arg(long, default_value_t = 0.03)]
+    change: f64,
+    /// The reads in each VM's boot
+    #[arg(long, default_value_t = 200)]
+    boot_reads: usize,
+}
+
+impl WorldOptions {
+    pub fn world(&self) -> World {
+        let Self { seed, data, bases, packages, own, change, boot_reads } = *self;
+        World { seed, data_bytes: data.0, bases, packages, own, change, boot_reads }
+    }
+}
+
+#[derive(Debug, clap::Subcommand)]
+enum Command {
+    /// Import a flock, or upload one part of it
+    Import {
+        site: String,
+        /// `bases`, or `flock` and a number
+        flock: String,
+        #[arg(long, default_value_t = 20)]
+        vms: u64,
+        /// Upload only the VMs whose number leaves this remainder, and print their receipts
+        #[arg(long, requires = "parts", conflicts_with = "receipts")]
+        part: Option<usize>,
+        #[arg(long, value_parser = clap::value_parser!(u64).range(1..))]
+        parts: Option<u64>,
+        /// Commit the parts, given a file of all that they printed
+        #[arg(long)]
+        receipts: Option<PathBuf>,
+    },
+    /// Replay a boot as dependent reads, and check each
+    Boot {
+        #[command(flatten)]
+        disk: Disk,
+        /// Boot 0 is the usual one. Any other differs from it by a tenth
+        #[arg(long, default_value_t = 0)]
+        number: u64,
+        /// Also time the same boot from a plain file in this folder
+        #[arg(long, value_name = "DIR")]
+        local: Option<PathBuf>,
+    },
+    /// Write what changed since the night before
+    Write(Disk),
+    /// Read and check every byte
+    Check(Disk),
+}
+
+/// The arguments that a host gives its start hook.
+#[derive(Debug, clap::Args)]
+struct Disk {
+    /// Ends in the flock's number
+    flock: String,
+    /// Ends in the VM's number
+    vm: String,
+    nbd_uri: String,
+}
+
+impl Disk {
+    fn on(&self, world: World, night: u64) -> anyhow::Result<Flock> {
+        let image = world.vm(number(&self.flock)?, number(&self.vm)?, night);
+        Ok(Flock { name: self.flock.clone(), images: vec![image.into()] })
+    }
+
+    fn uris(&self) -> &[String] {
+        std::slice::from_ref(&self.nbd_uri)
+    }
+}
+
+fn number(name: &str) -> anyhow::Result<u64> {
+    let digits = &name[name.trim_end_matches(|c: char| c.is_ascii_digit()).len()..];
+    digits.parse().with_context(|| format!("{name:?} does not end in a number"))
+}
+
+fn unix_seconds(ago: Duration) -> f64 {
+    (SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default() - ago).as_secs_f64()
+}
+
+impl Synth {
+    pub async fn run(self, config: Option<&Path>) -> anyhow::Result<()> {
+        let (world, night) = (self.world.world(), self.night);
+        let started = unix_seconds(Duration::ZERO);
+        let mut report = match self.command {
+            Command::Import { site, flock, vms, part, parts, receipts } => {
+                let flock = match flock.as_str() {
+                    "bases" => world.base_flock(),
+                    _ => Flock { images: world.flock(number(&flock)?, vms, night).images, name: flock },
+                };
+                let import = begin(&api::Config::load(config)?.client(&site)?, &flock).await?;
+                match (part.zip(parts), receipts) {
+                    (Some((part, parts)), _) => {
+                        json!({ "receipts": upload(&import, &flock, part, parts as usize).await? })
+                    }
+                    (None, Some(file)) => commit(&import, &flock, read_receipts(&file)?).await?,
+                    _ => commit(&import, &flock, upload(&import, &flock, 0, 1).await?).await?,
+                }
+            }
+            Command::Boot { disk, number, local } => {
+                let boot = disk.on(world, night)?.boot(number);
+                let replayed = boot.replay(disk.uris()).await?;
+                let local = local.map(|dir| boot.replay_locally(&dir)).transpose()?;
+                json!({
+                    "flock": disk.flock,
+                    "vm": disk.vm,
+                    "running_at": unix_seconds(replayed.ended.elapsed()),
+                    "local_boot_s": local.map(|time| time.as_secs_f64()),
+                    "latencies_us": Vec::from_iter(replayed.latencies.iter().map(Duration::as_micros)),
+                })
+            }
+            Command::Write(disk) => {
+                let earlier = disk.on(world, night.saturating_sub(1))?;
+                disk.on(world, night)?.write_changes(&earlier, disk.uris()).await?;
+                json!({ "flock": disk.flock, "vm": disk.vm })
+            }
+            Command::Check(disk) => {
+                let flock = disk.on(world, night)?;
+                flock.check(disk.uris()).await?;
+                json!({ "flock": disk.flock, "vm": disk.vm, "checked_bytes": flock.images[0].size() })
+            }
+        };
+        report["started_at"] = started.into();
+        report["ended_at"] = unix_seconds(Duration::ZERO).into();
+        println!("{report}");
+        Ok(())
+    }
+}
+
+/// Receipts by VM number.
+type Receipts = Vec<(usize, Uploaded)>;
+
+/// The request id makes every machine's call join one import.
+async fn begin(client: &api::Client, flock: &Flock) -> anyhow::Result<Import> {
+    let client = client.clone().with_request_id(Some(format!("synth-{}", flock.name)));
+    match Import::begin(&client, &flock.name.parse()?, &Default::default()).await? {
+        Begun::Open(import) => Ok(import),
+        Begun::Done(_) => bail!("{} has been imported already; choose another name", flock.name),
+    }
+}
+
+async fn upload(import: &Import, flock: &Flock, part: usize, parts: usize) -> anyhow::Result<Receipts> {
+    let vms = (part..flock.images.len()).step_by(parts);
+    let source = |vm: usize| Arc::new(Image::clone(&flock.images[vm]));
+    let uploads = vms.clone().map(|vm| Upload { source: source(vm), disk: None }).collect();
+    Ok(vms.zip(import.upload_all(uploads).await?).collect())
+}
+
+fn read_receipts(file: &Path) -> anyhow::Result<Receipts> {
+    let text = std::fs::read(file).with_context(|| format!("cannot read {}", file.display()))?;
+    let mut receipts = Receipts::new();
+    for part in serde_json::Deserializer::from_slice(&text).into_iter::<Value>() {
+        receipts.extend(serde_json::from_value::<Receipts>(part?["receipts"].take())?);
+    }
+    Ok(receipts)
+}
+
+async fn commit(import: &Import, flock: &Flock, receipts: Receipts) -> anyhow::Result<Value> {
+    let (mut vms, mut uploaded) = (Vec::new(), Vec::new());
+    for vm in 0..flock.images.len() {
+        let found = receipts.iter().find(|(number, _)| *number == vm);
+        let (_, disk) = found.with_context(|| format!("no part has uploaded vm{vm}"))?;
+        let spec = json!({ "name": format!("vm{vm}"), "disks": [{ "name": "root" }] });
+        let disks = vec![flock::Image { root: disk.root(), profile: None }];
+        vms.push(flock::Vm { spec: serde_json::from_value(spec)?, disks });
+        uploaded.push(*disk);
+    }
+    Ok(json!(import.commit(flock::Description { vms }, &uploaded).await?))
+}
+
+impl image::Source for Image {
+    fn name(&self) -> String {
+        "a synthetic image".into()
+    }
+
+    fn size(&self) -> u64 {
+        self.size()
+    }
+
+    fn next_data(&self, offset: u64) -> io::Result<Option<Range<u64>>> {
+        Ok(Some(offset..self.data_bytes()).filter(|data| !data.is_empty()))
+    }
+
+    fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
+        Ok(self.read(range).into())
+    }
+}
