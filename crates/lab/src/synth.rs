@@ -207,9 +207,10 @@ async fn commit(import: &Import, flock: &Flock, receipts: Receipts) -> anyhow::R
     for vm in 0..flock.images.len() {
         let found = receipts.iter().find(|(number, _)| *number == vm);
         let (_, disk) = found.with_context(|| format!("no part has uploaded vm{vm}"))?;
-        let spec = json!({ "name": format!("vm{vm}"), "disks": [{ "name": "root" }] });
+        let root = host::DiskSpec { name: "root".parse()?, size: disk.size };
+        let spec = host::VmSpec::new(format!("vm{vm}").parse()?, vec![root]);
         let disks = vec![flock::Image { root: disk.root(), profile: None }];
-        vms.push(flock::Vm { spec: serde_json::from_value(spec)?, disks });
+        vms.push(flock::Vm { spec, disks });
         uploaded.push(*disk);
     }
     Ok(json!(import.commit(flock::Description { vms }, &uploaded).await?))
