@@ -70,7 +70,10 @@ enum Command {
     /// Hand out and revoke tokens
     #[command(subcommand)]
     Credential(credentials::Command),
-    //LAB
+    Demo(lab::cli::Demo),
+    Dev(lab::cli::Dev),
+    Bench(lab::cli::Bench),
+    Synth(lab::cli::Synth),
     #[command(flatten)]
     Manual(manual::Command),
 }
@@ -87,7 +90,10 @@ impl Command {
             Self::Job(command) => command.run(session).await,
             Self::Operate(command) => command.run(session).await,
             Self::Credential(command) => command.run(session).await,
-            //LABRUN
+            Self::Demo(command) => command.run(session.json()).await,
+            Self::Dev(command) => command.run(session.json()).await,
+            Self::Bench(command) => command.run(session.json()).await,
+            Self::Synth(command) => command.run(session.config()).await,
             Self::Manual(command) => command.run(session),
         }
     }

@@ -38,7 +38,8 @@ pub enum Command {
 
 #[derive(clap::Subcommand)]
 pub enum SiteCommand {
-    //SITE
+    Init(Box<node::cli::SiteInit>),
+    Restore(node::cli::Restore),
     /// Make two sites trust each other. It needs an admin credential for both
     Pair {
         #[command(flatten)]
@@ -57,7 +58,8 @@ pub enum SiteCommand {
 
 #[derive(clap::Subcommand)]
 pub enum NodeCommand {
-    //NODE
+    Join(Box<node::cli::Join>),
+    Run(node::cli::Run),
     /// Print a token with which machines can join a site
     Token {
         #[arg(value_parser = args::site)]
@@ -169,7 +171,8 @@ impl Command {
 impl SiteCommand {
     async fn run(self, session: &Session) -> anyhow::Result<()> {
         match self {
-            //SITERUN
+            Self::Init(command) => command.run(session.json()).await,
+            Self::Restore(command) => command.run(session.json()).await,
             Self::Pair { sites: TwoSites { site, site2 }, replace } => {
                 let (one, other) = (session.client(&site)?, session.client(&site2)?);
                 tokio::try_join!(one.trust(&other, replace), other.trust(&one, replace))?;
@@ -193,7 +196,8 @@ impl SiteCommand {
 impl NodeCommand {
     async fn run(self, session: &Session) -> anyhow::Result<()> {
         match self {
-            //NODERUN
+            Self::Join(command) => command.run(session.json()).await,
+            Self::Run(command) => command.run(session.json()).await,
             Self::Token { site, valid_for } => {
                 crate::credentials::join_token(session, &site, valid_for).await
             }

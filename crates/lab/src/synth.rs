@@ -126,16 +126,20 @@ fn unix_seconds(ago: Duration) -> f64 {
 }
 
 impl Synth {
-    pub async fn run(self, config: Option<&Path>) -> anyhow::Result<()> {
+    /// Only `import` needs the client's configuration.
+    pub async fn run(self, config: anyhow::Result<api::Config>) -> anyhow::Result<()> {
         let (world, night) = (self.world.world(), self.night);
         let started = unix_seconds(Duration::ZERO);
         let mut report = match self.command {
             Command::Import { site, flock, vms, part, parts, receipts } => {
                 let flock = match flock.as_str() {
                     "bases" => world.base_flock(),
-                    _ => Flock { images: world.flock(number(&flock)?, vms, night).images, name: flock },
+                    _ => Flock {
+                        images: world.flock(number(&flock)?, vms, night).images,
+                        name: flock,
+                    },
                 };
-                let import = begin(&api::Config::load(config)?.client(&site)?, &flock).await?;
+                let import = begin(&config?.client(&site)?, &flock).await?;
                 match (part.zip(parts), receipts) {
                     (Some((part, parts)), _) => {
                         json!({ "receipts": upload(&import, &flock, part, parts as usize).await? })
@@ -186,7 +190,12 @@ async fn begin(client: &api::Client, flock: &Flock) -> anyhow::Result<Import> {
     }
 }
 
-async fn upload(import: &Import, flock: &Flock, part: usize, parts: usize) -> anyhow::Result<Receipts> {
+async fn upload(
+    import: &Import,
+    flock: &Flock,
+    part: usize,
+    parts: usize,
+) -> anyhow::Result<Receipts> {
     let vms = (part..flock.images.len()).step_by(parts);
     let source = |vm: usize| Arc::new(Image::clone(&flock.images[vm]));
     let uploads = vms.clone().map(|vm| Upload { source: source(vm), disk: None }).collect();

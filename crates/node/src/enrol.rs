@@ -44,8 +44,8 @@ pub async fn join(access: &Access, options: Options) -> anyhow::Result<Settings>
 
 /// The site's side of [`join`].
 pub(crate) async fn admit(catalog: Catalog, request: Value) -> Result<Value, Problem> {
-    let Request { node, public_pem } =
-        serde_json::from_value(request).map_err(|error| Code::Invalid.because(error.to_string()))?;
+    let Request { node, public_pem } = serde_json::from_value(request)
+        .map_err(|error| Code::Invalid.because(error.to_string()))?;
     let unavailable = |error: anyhow::Error| Code::Unavailable.because(format!("{error:#}"));
     let authority = SiteAuthority::load(&catalog).await.map_err(unavailable)?;
     let cert_pem = authority

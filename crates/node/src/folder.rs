@@ -98,7 +98,8 @@ impl Folder {
 
     fn require(&self, file: &str) -> anyhow::Result<String> {
         let path = self.0.join(file);
-        read(&path)?.with_context(|| format!("{} is missing; run `node join` again", path.display()))
+        read(&path)?
+            .with_context(|| format!("{} is missing; run `node join` again", path.display()))
     }
 
     fn invalid(&self, file: &str) -> String {

@@ -10,7 +10,6 @@ use anyhow::{Context, bail};
 use catalog::{Catalog, Role};
 use link::Link;
 use rpc::{Endpoint, Router};
-use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use site::Site;
 use store::Store;
 use tokio::signal::unix::{SignalKind, signal};
@@ -26,9 +25,6 @@ pub(crate) async fn run(folder: Folder) -> anyhow::Result<()> {
     let settings = folder.required_settings()?;
     let _running = folder.lock()?;
     data::claim(&settings)?;
-    // A node of a large site has connections to hundreds of others.
-    let files = getrlimit(Resource::Nofile).maximum;
-    setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files })?;
 
     let mut terminate = signal(SignalKind::terminate())?;
     tokio::select! {
@@ -135,7 +131,8 @@ impl Node {
             &wan_router,
             stop.clone(),
         );
-        listen(&wan, settings.wan_listen.unwrap_or(bind_address(wan_address)?), &wan_router).await?;
+        listen(&wan, settings.wan_listen.unwrap_or(bind_address(wan_address)?), &wan_router)
+            .await?;
 
         let catalog = site.catalog().clone();
         let server = api::Server {

@@ -59,6 +59,12 @@ pub struct Options {
     /// Where a host keeps its disks' sockets [default: a private folder under /tmp]
     #[arg(long, value_name = "DIR")]
     pub run_dir: Option<PathBuf>,
+    /// What a host runs, with FLOCK VM URI..., once a --disks-only VM's disks are served
+    #[arg(long, value_name = "PROGRAM")]
+    pub start_hook: Option<PathBuf>,
+    /// What a host runs, with FLOCK VM URI..., to shut a --disks-only VM down
+    #[arg(long, value_name = "PROGRAM")]
+    pub stop_hook: Option<PathBuf>,
 }
 
 fn role(text: &str) -> Result<Role, serde_json::Error> {
@@ -105,7 +111,10 @@ impl Options {
         let data_dir = std::path::absolute(&self.data)?;
         let mut host = earlier.map(|settings| settings.host.clone()).unwrap_or_default();
         host.cache_bytes = self.cache.map_or(host.cache_bytes, |cache| cache.0);
-        host.run_dir = self.run_dir.map(std::path::absolute).transpose()?.or(host.run_dir);
+        let absolute = |path: Option<PathBuf>| path.map(std::path::absolute).transpose();
+        host.run_dir = absolute(self.run_dir)?.or(host.run_dir);
+        host.start_hook = absolute(self.start_hook)?.or(host.start_hook);
+        host.stop_hook = absolute(self.stop_hook)?.or(host.stop_hook);
         let settings = Settings {
             site,
             name: self.name,

@@ -40,7 +40,11 @@ impl Bench {
         let (running, local) = (figures.worst_time_to_running_s(), figures.local_boot_s);
         let (bytes, minimum) = (figures.link_bytes as f64, figures.minimum_bytes as f64);
         println!("time to running   {running:.2} s (a local boot takes {local:.2} s)");
-        println!("link bytes        {:.1} MB, {:.3} times the minimum", bytes / 1e6, bytes / minimum);
+        println!(
+            "link bytes        {:.1} MB, {:.3} times the minimum",
+            bytes / 1e6,
+            bytes / minimum
+        );
         println!("time to complete  {:.2} s", figures.time_to_complete_s);
         Ok(())
     }

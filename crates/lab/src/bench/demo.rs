@@ -41,9 +41,15 @@ impl Demo {
             return Ok(());
         }
         let row = |name: &str, running: f64, complete: f64, bytes: u64| {
-            println!("{name:<12}{running:>12.1} s{complete:>14.1} s{:>13.1} MB", bytes as f64 / 1e6);
+            println!(
+                "{name:<12}{running:>12.1} s{complete:>14.1} s{:>13.1} MB",
+                bytes as f64 / 1e6
+            );
         };
-        println!("\n{:<12}{:>14}{:>16}{:>16}", "", "running after", "complete after", "over the link");
+        println!(
+            "\n{:<12}{:>14}{:>16}{:>16}",
+            "", "running after", "complete after", "over the link"
+        );
         let running = moved.worst_time_to_running_s();
         row("flockshift", running, moved.time_to_complete_s, moved.link_bytes);
         row("plain copy", copy_s + moved.local_boot_s, copy_s, copy_bytes);

@@ -43,7 +43,13 @@ pub struct Stage {
 }
 
 impl Stage {
-    pub async fn set(lab: &Lab, world: World, case: Case, flocks: u64, vms: u64) -> anyhow::Result<Self> {
+    pub async fn set(
+        lab: &Lab,
+        world: World,
+        case: Case,
+        flocks: u64,
+        vms: u64,
+    ) -> anyhow::Result<Self> {
         let mut at_west = Known::default();
         if case == Case::BaseHeld {
             let bases = world.base_flock();

@@ -115,8 +115,13 @@ impl Up {
         } else {
             std::fs::create_dir_all(&dir)
                 .with_context(|| format!("cannot make {}", dir.display()))?;
-            let size =
-                Size { nodes: 5, hosts: 2, link_nodes: 3, capacity_bytes: None, cache_bytes: 512 << 20 };
+            let size = Size {
+                nodes: 5,
+                hosts: 2,
+                link_nodes: 3,
+                capacity_bytes: None,
+                cache_bytes: 512 << 20,
+            };
             let shape = Shape { rtt: Duration::from_millis(80), rate: Rate(10e9) };
             Plan::new(dir.canonicalize()?, self.size_over(size), shape)
         };

@@ -80,7 +80,8 @@ impl Plan {
             return self.start_link().await;
         }
         let member = self.members().into_iter().find(|member| member.name == name);
-        let member = member.with_context(|| format!("there is no node {name}; see `dev status`"))?;
+        let member =
+            member.with_context(|| format!("there is no node {name}; see `dev status`"))?;
         self.start_member(&member).await
     }
 

@@ -130,6 +130,8 @@ impl Plan {
             wan_listen: Some(member.port(2)),
             metrics_listen: Some(member.metrics()),
             run_dir: None,
+            start_hook: None,
+            stop_hook: None,
             cache: Some(ByteSize(self.size.cache_bytes)),
         }
     }

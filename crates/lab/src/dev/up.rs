@@ -27,7 +27,8 @@ impl Plan {
         self.start_link().await?;
         self.control.ask::<()>(Request::Reshape(self.shape)).await?;
         let members = self.members();
-        let sites = Side::BOTH.map(|side| Vec::from_iter(members.iter().filter(|m| m.site == side)));
+        let sites =
+            Side::BOTH.map(|side| Vec::from_iter(members.iter().filter(|m| m.site == side)));
         for members in &sites {
             self.found(members)?;
         }
@@ -44,7 +45,10 @@ impl Plan {
 
     pub(crate) async fn check_healthy(&self, cli: &Cli, site: Side) -> anyhow::Result<()> {
         let status = cli.json(&["status", site.name()]).await?;
-        ensure!(status["healthy"] == true && status["rebalancing"] == false, "its status is {status}");
+        ensure!(
+            status["healthy"] == true && status["rebalancing"] == false,
+            "its status is {status}"
+        );
         Ok(())
     }
 

@@ -50,15 +50,15 @@ impl nbd::Export for Export {
     async fn read(&self, offset: u64, len: u32) -> Result<Vec<Piece>, Errno> {
         let image = self.0.clone();
         let bytes = spawn_blocking(move || image.read(offset..offset + u64::from(len))).await;
-        Ok(vec![Piece::Data(bytes.map_err(|_| Errno::Io)?.into())])
+        Ok(vec![Piece::Data(bytes.map_err(|_| Errno::IO)?.into())])
     }
 
     async fn write(&self, _: u64, _: Bytes, _: bool) -> Result<(), Errno> {
-        Err(Errno::Io)
+        Err(Errno::IO)
     }
 
     async fn zero(&self, _: u64, _: u32, _: bool) -> Result<(), Errno> {
-        Err(Errno::Io)
+        Err(Errno::IO)
     }
 
     async fn flush(&self) -> Result<(), Errno> {
