@@ -1,10 +1,19 @@
 //! Rewrites a chunk as what it shares with a basis, and what it does not.
 //!
 //! ```text
-//! delta = (literal_bytes:varint literals copy_bytes:varint shift:varint)+
+//! delta = (literal_bytes:varint literals copy_bytes:varint jump:zigzag-varint)+
 //! ```
+//!
+//! A copy comes from the same offset in the basis as it has in the chunk, plus all jumps so far.
+//! zstd then codes the result, and does better with short matches than this would.
 
-const MATCH_BYTES_MIN: usize = 32;
+use format::CHUNK_BYTES_MAX;
+
+const COPY_BYTES_MIN: usize = 128;
+/// In a page each entry is a hash that zstd can do nothing with, so one entry is worth copying.
+const PAGE_COPY_BYTES_MIN: usize = 32;
+const KEY_BYTES: usize = 16;
+const TABLE_BITS: u32 = 13;
 
 pub fn put_varint(out: &mut Vec<u8>, mut value: usize) {
     while value >= 0x80 {
@@ -26,47 +35,83 @@ pub fn take_varint(input: &mut &[u8]) -> Option<usize> {
     None
 }
 
+fn slot(key: &[u8; KEY_BYTES]) -> usize {
+    let key = u128::from_le_bytes(*key);
+    let mixed = (key as u64).wrapping_mul(0x9e37_79b9_7f4a_7c15) ^ (key >> 64) as u64;
+    (mixed.wrapping_mul(0xff51_afd7_ed55_8ccd) >> (64 - TABLE_BITS)) as usize
+}
+
+fn common_prefix(a: &[u8], b: &[u8]) -> usize {
+    let words =
+        a.as_chunks::<8>().0.iter().zip(b.as_chunks::<8>().0).take_while(|(a, b)| a == b).count()
+            * 8;
+    words + a[words..].iter().zip(&b[words..]).take_while(|(a, b)| a == b).count()
+}
+
 /// `None` if the basis does not help.
-pub fn encode(target: &[u8], basis: &[u8]) -> Option<Vec<u8>> {
-    let mut index = std::collections::HashMap::new();
-    for (i, window) in basis.chunks_exact(16).enumerate() {
-        index.entry(window).or_insert(i * 16);
+pub fn encode(target: &[u8], basis: &[u8], is_page: bool) -> Option<Vec<u8>> {
+    let copy_min = if is_page { PAGE_COPY_BYTES_MIN } else { COPY_BYTES_MIN };
+    // Every 16th position of the basis is listed, and data is tried at every 7th: a copy of 128
+    // bytes holds a position that is both, and unrelated data is passed over at a GB a second.
+    let stride = if is_page { 1 } else { 7 };
+    let mut table = vec![0u32; 1 << TABLE_BITS];
+    for (i, key) in basis.as_chunks().0.iter().enumerate().rev() {
+        table[slot(key)] = (i * KEY_BYTES) as u32;
     }
-    let (mut out, mut done, mut at) = (Vec::new(), 0, 0);
-    while at + 16 <= target.len() {
-        if let Some(&from) = index.get(&target[at..at + 16]) {
+    let (mut out, mut done, mut at, mut shift) = (Vec::new(), 0, 0, 0);
+    while let Some(key) = target.get(at..).and_then(<[u8]>::first_chunk) {
+        let expected = usize::wrapping_add_signed(at, shift);
+        let found = [expected, table[slot(key)] as usize].into_iter().find_map(|from| {
+            let (before, after) =
+                basis.split_at_checked(from).filter(|(_, after)| after.starts_with(key))?;
             let back = target[done..at]
                 .iter()
                 .rev()
-                .zip(basis[..from].iter().rev())
+                .zip(before.iter().rev())
                 .take_while(|(a, b)| a == b)
                 .count();
-            let on = target[at..].iter().zip(&basis[from..]).take_while(|(a, b)| a == b).count();
-            if back + on >= MATCH_BYTES_MIN {
-                put_varint(&mut out, at - back - done);
-                out.extend(&target[done..at - back]);
-                put_varint(&mut out, back + on);
-                put_varint(&mut out, from - back);
-                done = at + on;
-                at = done;
-                continue;
-            }
-        }
-        at += 1;
+            let length = back + common_prefix(&target[at..], after);
+            (length >= copy_min).then_some((
+                at - back,
+                length,
+                from.wrapping_sub(expected) as isize,
+            ))
+        });
+        let Some((start, length, jump)) = found else {
+            at += stride;
+            continue;
+        };
+        put_step(&mut out, &target[done..start], length, jump);
+        (done, at, shift) = (start + length, start + length, shift + jump);
     }
-    put_varint(&mut out, target.len() - done);
-    out.extend(&target[done..]);
-    out.extend([0, 0]);
+    if done == 0 {
+        return None;
+    }
+    put_step(&mut out, &target[done..], 0, 0);
     (out.len() < target.len() * 7 / 8).then_some(out)
 }
 
+fn put_step(out: &mut Vec<u8>, literals: &[u8], copy_bytes: usize, jump: isize) {
+    put_varint(out, literals.len());
+    out.extend(literals);
+    put_varint(out, copy_bytes);
+    put_varint(out, ((jump << 1) ^ (jump >> (isize::BITS - 1))) as usize);
+}
+
+/// `None` if `delta` is not one against this basis. Memory is bounded whatever it holds.
 pub fn decode(mut delta: &[u8], basis: &[u8]) -> Option<Vec<u8>> {
-    let mut out = Vec::new();
-    while !delta.is_empty() && out.len() <= format::CHUNK_BYTES_MAX {
+    let (mut out, mut shift) = (Vec::with_capacity(basis.len()), 0);
+    while !delta.is_empty() {
         let literals = take_varint(&mut delta)?;
         out.extend(delta.split_off(..literals)?);
-        let (length, from) = (take_varint(&mut delta)?, take_varint(&mut delta)?);
-        out.extend(basis.get(from..from + length)?);
+        let (length, jump) = (take_varint(&mut delta)?, take_varint(&mut delta)?);
+        shift += (jump >> 1) as isize ^ -((jump & 1) as isize);
+        if length > 0 {
+            out.extend(basis.get(out.len().checked_add_signed(shift)?..)?.get(..length)?);
+        }
+        if out.len() > CHUNK_BYTES_MAX {
+            return None;
+        }
     }
     Some(out)
 }

@@ -65,7 +65,9 @@ impl Encoder {
         let began = Instant::now();
         let (mut out, mut count, mut raw_bytes) = (Vec::new(), 0, 0);
         for (chunk, basis) in inputs {
-            let delta = basis.as_ref().and_then(|basis| delta::encode(chunk.bytes(), basis));
+            let delta = basis
+                .as_ref()
+                .and_then(|basis| delta::encode(chunk.bytes(), basis, chunk.id().is_page()));
             let body = delta.as_deref().unwrap_or(chunk.bytes());
             let mut header = Vec::new();
             delta::put_varint(&mut header, body.len() * 2 + usize::from(delta.is_some()));
@@ -149,3 +151,6 @@ impl Decoder {
         entries.collect::<Option<Vec<_>>>().filter(|_| rest.is_empty())
     }
 }
+
+#[cfg(test)]
+mod tests;

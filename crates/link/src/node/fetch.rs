@@ -91,6 +91,11 @@ impl LinkNode {
                     .map(|chunk| (chunk.id(), chunk)),
             );
             wants.retain(|want| !got.contains_key(&want.id));
+            // Without this look, each of a crowd would claim a stored chunk in turn to find it.
+            let ids: Vec<_> = wants.iter().map(|want| want.id).collect();
+            let found = self.site.find(&ids).await.unwrap_or_default();
+            got.extend(found.into_iter().flatten().map(|chunk| (chunk.id(), chunk)));
+            wants.retain(|want| !got.contains_key(&want.id));
         }
         METRICS.demand_seconds.observe(began.elapsed().as_secs_f64());
         Ok(ids.iter().map(|id| got[id].clone()).collect())

@@ -152,9 +152,10 @@ impl Flight {
         })
     }
 
-    /// The request's items. From here on the chunks count as asked for.
+    /// The request's items. From here on they count as asked for, and other claims are let go.
     pub fn depart(&mut self) -> Vec<Item> {
         self.claims.unconfirmed = self.wants.iter().map(|want| want.id).collect();
+        drop(self.claims.split_off_idle());
         self.wants.iter().map(|want| want.item).collect()
     }
 

@@ -140,7 +140,7 @@ impl Window {
 
     /// The queue to aim for: a small part of the round trip, but a piece's time at least.
     fn target(&self) -> f64 {
-        let piece_s = 1.2 * PIECE_BYTES_MIN / self.peak_rate.max(100_000.0);
+        let piece_s = 1.1 * PIECE_BYTES_MIN / self.peak_rate.max(100_000.0);
         (self.round_trip / 10.0).max(piece_s).max(0.004)
     }
 

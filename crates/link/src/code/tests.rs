@@ -1,0 +1,83 @@
+use proptest::prelude::*;
+use rand::{Rng, SeedableRng, rngs::StdRng};
+
+use super::*;
+
+fn noise(seed: u64, length: usize) -> Vec<u8> {
+    let mut bytes = vec![0; length];
+    StdRng::seed_from_u64(seed).fill_bytes(&mut bytes);
+    bytes
+}
+
+fn plain(bytes: Vec<u8>) -> Input {
+    (Chunk::data(bytes.into()), None)
+}
+
+fn round_trip(
+    encoder: &mut Encoder,
+    decoder: &mut Decoder,
+    inputs: &[Input],
+    budget: usize,
+) -> (usize, usize) {
+    let (count, bytes) = encoder.piece(inputs, budget);
+    for (entry, (chunk, basis)) in decoder.piece(&bytes, count).unwrap().into_iter().zip(inputs) {
+        assert_eq!(entry.open(chunk.id(), basis.as_deref()).as_ref(), Some(chunk));
+    }
+    (count, bytes.len())
+}
+
+#[test]
+fn a_piece_is_coded_against_the_pieces_before_it() {
+    let (mut encoder, mut decoder) = (Encoder::new(Step::BOOT_MAX, None), Decoder::default());
+    let bytes = noise(1, 64 << 10);
+    let first = round_trip(&mut encoder, &mut decoder, &[plain(bytes.clone())], usize::MAX);
+    let second =
+        round_trip(&mut encoder, &mut decoder, &[plain(bytes[4096..].to_vec())], usize::MAX);
+    assert!(first.1 > 64 << 10 && second.1 < 100, "{first:?} {second:?}");
+}
+
+#[test]
+fn a_piece_ends_soon_after_its_budget() {
+    let inputs: Vec<_> = (0..64).map(|seed| plain(noise(seed, 32 << 10))).collect();
+    let (count, bytes) =
+        round_trip(&mut Encoder::new(Step::QUICK, None), &mut Decoder::default(), &inputs, 200_000);
+    assert!(count >= 1 && bytes < 200_000 + 2 * CHUNK_BYTES_MAX, "{count} chunks in {bytes}");
+}
+
+#[test]
+fn a_piece_that_unpacks_to_too_much_is_refused() {
+    let bomb = zstd::encode_all(&vec![0; 64 << 20][..], 1).unwrap();
+    assert!(Decoder::default().piece(&bomb, 1).is_none());
+}
+
+/// Sites of different releases must go on understanding each other.
+#[test]
+fn the_format_of_this_release_is_read() {
+    let basis: Vec<u8> = (0..4096u32).map(|i| (i % 251) as u8).collect();
+    let chunk = Chunk::data([&b"new"[..], &basis[..4093]].concat().into());
+    // A frame with one raw block: an entry of 7 bytes that is a delta, with 3 literals and a copy.
+    let piece = b"\x28\xb5\x2f\xfd\x00\x00\x40\x00\x00\x0f\x03new\xfd\x1f\x05";
+    let entry = Decoder::default().piece(piece, 1).unwrap().remove(0);
+    assert_eq!(entry.open(chunk.id(), Some(&basis)), Some(chunk));
+}
+
+proptest! {
+    #[test]
+    fn edits_cost_about_their_own_size(edits in prop::collection::vec((0..30_000usize, 0..200usize, 0..200usize), 0..8), is_page: bool) {
+        let basis = noise(1, 32 << 10);
+        let mut target = basis.clone();
+        for (at, removed, added) in &edits {
+            target.splice(*at..at + removed, noise(2 + *at as u64, *added));
+        }
+        let delta = delta::encode(&target, &basis, is_page).unwrap();
+        prop_assert!(delta.len() < 20 + edits.len() * 700, "{}", delta.len());
+        prop_assert_eq!(delta::decode(&delta, &basis), Some(target));
+    }
+
+    #[test]
+    fn any_bytes_are_parsed_without_a_panic(bytes: Vec<u8>, basis: Vec<u8>, count in 0..4usize) {
+        delta::decode(&bytes, &basis);
+        Decoder::default().piece(&bytes, count);
+        Decoder::default().piece(&zstd::encode_all(&bytes[..], 1).unwrap(), count);
+    }
+}
