@@ -65,3 +65,12 @@ async fn unsealed(
     let sealed = site.sealed(&maps::ids(&pages), floor).await?;
     Ok(pages.into_iter().zip(sealed).filter(|(_, sealed)| !sealed).map(|(page, _)| page).collect())
 }
+
+async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
+    match tokio::task::spawn_blocking(work).await {
+        Ok(result) => result,
+        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
+        // The runtime is shutting down, and is about to drop this task.
+        Err(_) => std::future::pending().await,
+    }
+}

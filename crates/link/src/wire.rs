@@ -39,7 +39,8 @@ pub struct Disk {
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Ask {
     pub class: Class,
-    pub stream: Stream,
+    /// `None` for a piece that stands alone.
+    pub turn: Option<Turn>,
     /// The source leaves off the last items rather than send much more than this.
     pub budget_bytes: u32,
     /// Left out when it is the same as in the stream's last request.
@@ -47,12 +48,13 @@ pub struct Ask {
     pub items: Vec<Item>,
 }
 
-/// A connection carries at most one stream, and at most one request of it at a time.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
-pub enum Stream {
-    None,
-    Start,
-    Continue,
+/// A request's place in its connection's stream.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Turn {
+    /// Counts from zero on each connection.
+    pub number: u32,
+    /// The destination has dropped its decoder, so this piece must start a frame.
+    pub restart: bool,
 }
 
 #[derive(Debug, Serialize, Deserialize)]

@@ -63,7 +63,7 @@ impl Encoder {
     /// Codes inputs until about `budget_bytes` have come out. Returns how many it took.
     pub fn piece(&mut self, inputs: &[Input], budget_bytes: usize) -> (usize, Bytes) {
         let began = Instant::now();
-        let (mut out, mut count, mut raw_bytes) = (Vec::new(), 0, 0);
+        let (mut out, mut count, mut raw_bytes, mut unflushed) = (Vec::new(), 0, 0, 0);
         for (chunk, basis) in inputs {
             let delta = basis
                 .as_ref()
@@ -73,6 +73,12 @@ impl Encoder {
             delta::put_varint(&mut header, body.len() * 2 + usize::from(delta.is_some()));
             self.feed(&header, &mut out);
             self.feed(body, &mut out);
+            // zstd holds back up to 128 KiB, which on a slow link is many times the budget.
+            unflushed += body.len();
+            if unflushed / 4 >= budget_bytes {
+                self.flush(&mut out);
+                unflushed = 0;
+            }
             count += 1;
             raw_bytes += chunk.bytes().len();
             if out.len() >= budget_bytes
@@ -82,9 +88,13 @@ impl Encoder {
                 break;
             }
         }
-        while self.zstd.flush(&mut room(&mut out)).expect("zstd takes any bytes") > 0 {}
+        self.flush(&mut out);
         self.history_bytes += raw_bytes;
         (count, out.into())
+    }
+
+    fn flush(&mut self, out: &mut Vec<u8>) {
+        while self.zstd.flush(&mut room(out)).expect("zstd takes any bytes") > 0 {}
     }
 
     fn feed(&mut self, bytes: &[u8], out: &mut Vec<u8>) {

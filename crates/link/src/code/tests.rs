@@ -28,7 +28,7 @@ fn round_trip(
 
 #[test]
 fn a_piece_is_coded_against_the_pieces_before_it() {
-    let (mut encoder, mut decoder) = (Encoder::new(Step::BOOT_MAX, None), Decoder::default());
+    let (mut encoder, mut decoder) = (Encoder::new(Step::USUAL, None), Decoder::default());
     let bytes = noise(1, 64 << 10);
     let first = round_trip(&mut encoder, &mut decoder, &[plain(bytes.clone())], usize::MAX);
     let second =

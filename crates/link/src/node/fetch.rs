@@ -12,8 +12,9 @@ use super::queue::Tier;
 use super::{Job, LinkNode};
 use crate::calls::Join;
 use crate::claims::Holder;
+use crate::code::Decoder;
 use crate::metrics::{CALL_OVERHEAD_BYTES, METRICS};
-use crate::wire::{Ask, Disk, Stream};
+use crate::wire::{Ask, Disk};
 use crate::{Class, LinkError, site_for};
 
 /// A round ends in nothing when a claim's holder fails, or another fetch takes the claim first.
@@ -157,7 +158,7 @@ impl LinkNode {
         if !flight.wants.is_empty() {
             let ask = Ask {
                 class,
-                stream: Stream::None,
+                turn: None,
                 budget_bytes: u32::MAX,
                 disk: None,
                 items: flight.depart(),
@@ -171,7 +172,7 @@ impl LinkNode {
                 piece.bytes.len() as u64 + CALL_OVERHEAD_BYTES,
                 asked as u64 + CALL_OVERHEAD_BYTES,
             );
-            flight.arrive(&remote, None, None, piece).await?;
+            flight.arrive(&remote, None, Decoder::default(), piece, drop).await?;
         }
         Ok(flight)
     }

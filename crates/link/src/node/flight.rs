@@ -20,7 +20,7 @@ use crate::maps::{self, Against};
 use crate::metrics::METRICS;
 use crate::remote::Remote;
 use crate::wire::{Disk, Item, Piece};
-use crate::{Class, LinkError, site_for};
+use crate::{Class, LinkError, blocking, site_for};
 
 /// A guest waits this long for a slower class to bring a chunk, and then has it sent again.
 const PROMOTED_WAIT_MAX: Duration = Duration::from_secs(1);
@@ -165,14 +165,15 @@ impl Flight {
     }
 
     /// Verifies the reply and shows its chunks to whoever waits. What the source left off stays
-    /// in `wants`, unclaimed. Gives back the decoder for the stream's next piece.
+    /// in `wants`, unclaimed. `pass_on` gets the decoder as soon as the next piece can have it.
     pub async fn arrive(
         &mut self,
         remote: &Remote,
         disk: Option<Disk>,
-        decoder: Option<Decoder>,
+        mut decoder: Decoder,
         piece: Piece,
-    ) -> Result<Decoder, LinkError> {
+        pass_on: impl FnOnce(Decoder),
+    ) -> Result<(), LinkError> {
         let bad = || {
             METRICS.bad_pieces.inc();
             let why = format!(
@@ -183,12 +184,13 @@ impl Flight {
             LinkError::Unavailable(why)
         };
         let count = piece.count as usize;
-        let decoder = if piece.starts_frame { Some(Decoder::default()) } else { decoder };
-        let mut decoder =
-            decoder.filter(|_| (1..=self.wants.len()).contains(&count)).ok_or_else(bad)?;
+        if !(1..=self.wants.len()).contains(&count) {
+            return Err(bad());
+        }
         let (entries, decoder) =
             blocking(move || (decoder.piece(&piece.bytes, count), decoder)).await;
         let entries = entries.ok_or_else(bad)?;
+        pass_on(decoder);
 
         let sent: Vec<_> = self.wants.drain(..count).collect();
         let needed = |(want, entry): (&Want, &crate::code::Entry)| {
@@ -233,7 +235,7 @@ impl Flight {
         }
         self.arrived = Arc::new(chunks);
         self.listing.arrived.send_replace(Some(self.arrived.clone()));
-        Ok(decoder)
+        Ok(())
     }
 
     /// Waits until this node may keep what has arrived in memory while it is stored.
@@ -255,14 +257,5 @@ impl Flight {
         self.arrived.iter().for_each(|chunk| _ = self.claims.unconfirmed.remove(&chunk.id()));
         self.claims.release().await;
         Ok(self.later)
-    }
-}
-
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await {
-        Ok(result) => result,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down, and is about to drop this task.
-        Err(_) => std::future::pending().await,
     }
 }

@@ -1,7 +1,6 @@
 //! One class's connections to the source, and the loop that keeps them busy under credit.
 //!
-//! A lane is a connection with one zstd stream and one piece in flight. Credit comes before the
-//! claim, so a claimed chunk is never waiting for the cap or for its turn.
+//! Credit comes before the claim, so a claimed chunk is never waiting for the cap or for another job.
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -9,26 +8,25 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rpc::{Connection, Peer, Traffic};
+use rpc::{Peer, RpcError};
 use tokio::sync::{Notify, mpsc};
 
 use super::fetch::Errand;
 use super::flight::{Flight, Want};
-use super::queue::{Owner, Queue, Run, Tier};
+use super::lane::Lane;
+use super::queue::{Owner, Piece, Queue, Tier};
 use super::{LinkNode, Pairing};
-use crate::code::Decoder;
 use crate::pace::{Borrow, Grant, Settle};
-use crate::remote::Remote;
-use crate::wire::{Ask, Disk, PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX, Stream};
+use crate::wire::{PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX};
 use crate::{Class, LinkError};
 
 const LANES_MAX: usize = 48;
 /// Opened across the site as soon as a class has work, while its first pages are on their way.
 const WARM_LANES: usize = 24;
 const GRANTS_AT_ONCE_MAX: usize = 8;
-const DECODER_IDLE_MAX: Duration = Duration::from_secs(5);
-/// Lanes send no keep-alives, so they are closed before a firewall would forget them.
-const CONNECTION_IDLE_MAX: Duration = Duration::from_secs(240);
+/// A run this long is cut in two if its stream cannot keep up. Each cut costs bytes, and saves time.
+const BOOT_SPLIT_CHUNKS_MIN: usize = 256;
+const BULK_SPLIT_CHUNKS_MIN: usize = 4096;
 const RATIO_START: f64 = 3.0;
 
 /// What became of one piece.
@@ -79,39 +77,9 @@ impl Owner for Sender {
     }
 }
 
-/// An open lane. After any failure it is dropped, since its two ends may no longer agree.
-struct Lane {
-    remote: Arc<Remote>,
-    connection: Connection,
-    decoder: Option<Decoder>,
-    disk: Option<Disk>,
-    counted: Traffic,
-    used: Instant,
-}
-
-impl Lane {
-    async fn open(pairing: &Pairing, remote: Arc<Remote>) -> Result<Lane, LinkError> {
-        let connection = remote.open().await.map_err(|error| pairing.unreachable(error))?;
-        Ok(Lane {
-            remote,
-            connection,
-            decoder: None,
-            disk: None,
-            counted: Traffic::default(),
-            used: Instant::now(),
-        })
-    }
-}
-
-impl Drop for Lane {
-    fn drop(&mut self) {
-        self.connection.close();
-    }
-}
-
 struct Slot {
-    /// Locked while it is being opened or used.
-    lane: tokio::sync::Mutex<Option<Lane>>,
+    /// Locked while it is being opened.
+    lane: tokio::sync::Mutex<Option<Arc<Lane>>>,
     /// Raw bytes for each byte on the link, of late.
     ratio: Mutex<f64>,
 }
@@ -154,7 +122,10 @@ impl Lanes {
             .map(|_| Slot { lane: Default::default(), ratio: Mutex::new(RATIO_START) });
         Arc::new(Lanes {
             class,
-            queue: Mutex::new(Queue::new(LANES_MAX)),
+            queue: Mutex::new(Queue::new(
+                LANES_MAX,
+                if class == Class::Bulk { BULK_SPLIT_CHUNKS_MIN } else { BOOT_SPLIT_CHUNKS_MIN },
+            )),
             slots: slots.collect(),
             changed: Notify::new(),
         })
@@ -173,26 +144,28 @@ impl Lanes {
         for index in 0..WARM_LANES.div_ceil(link_nodes) {
             if self.slots[index].lane.try_lock().is_ok_and(|lane| lane.is_none()) {
                 let (lanes, pairing) = (self.clone(), pairing.clone());
-                node.spawn(async move {
-                    if let (Ok(mut lane), Ok(remote)) =
-                        (lanes.slots[index].lane.try_lock(), pairing.remote(index))
-                        && lane.is_none()
-                        && !remote.is_down()
-                    {
-                        *lane = Lane::open(&pairing, remote).await.ok();
-                    }
-                });
+                node.spawn(async move { _ = lanes.lane(&pairing, index).await });
             }
         }
     }
 
     pub fn shed_idle(&self) {
         for mut lane in self.slots.iter().filter_map(|slot| slot.lane.try_lock().ok()) {
-            lane.take_if(|lane| lane.used.elapsed() > CONNECTION_IDLE_MAX);
-            if let Some(lane) = lane.as_mut().filter(|lane| lane.used.elapsed() > DECODER_IDLE_MAX)
-            {
-                lane.decoder = None;
+            lane.take_if(|lane| !lane.shed());
+        }
+    }
+
+    /// The slot's lane, opened if need be.
+    async fn lane(&self, pairing: &Pairing, index: usize) -> Result<Arc<Lane>, LinkError> {
+        let remote = pairing.remote(index)?;
+        let (asked, mut kept) = (Instant::now(), self.slots[index].lane.lock().await);
+        match kept.as_ref().filter(|lane| lane.leads_to(&remote)) {
+            Some(lane) => Ok(lane.clone()),
+            // Those who queued behind a failed attempt do not each repeat it.
+            None if remote.is_down() && asked.elapsed() > Duration::from_secs(1) => {
+                Err(pairing.unreachable(RpcError::TimedOut(remote.peer.name.clone())))
             }
+            None => Ok(kept.insert(Lane::open(pairing, remote).await?).clone()),
         }
     }
 
@@ -238,33 +211,32 @@ impl Lanes {
             });
             fitting.count()
         };
-        let picked = self.queue.lock().pick(fits);
-        if let Some((lane, piece)) = picked {
-            node.spawn(self.clone().carry(node.clone(), lane, piece, credit));
+        let picked = self.queue.lock().pick(fits, |want| want.bytes);
+        if let Some(piece) = picked {
+            node.spawn(self.clone().carry(node.clone(), piece, credit));
         }
     }
 
     async fn carry(
         self: Arc<Self>,
         node: Arc<LinkNode>,
-        index: usize,
-        mut piece: Run<Sender, Want>,
+        mut piece: Piece<Sender, Want>,
         credit: Credit,
     ) {
         let Sender { errand, reports } = piece.owner.clone();
-        let wants = Vec::from(std::mem::take(&mut piece.items));
+        let wants = std::mem::take(&mut piece.items);
         let bytes = |wants: &[Want]| wants.iter().map(|want| want.bytes as u64).sum::<u64>();
         let (mut chunks, mut taken_bytes) = (wants.len(), bytes(&wants));
-        let mut flown = self.fly(&node, index, &errand, wants, credit).await;
+        let mut flown = self.fly(&node, piece.lane, &errand, wants, credit).await;
         let mut room = None;
         if let Ok(flight) = &mut flown {
             // The lane stays busy while the site's stores are behind, which slows the link to suit.
             room = Some(flight.room().await);
             chunks -= flight.wants.len();
             taken_bytes -= bytes(&flight.wants);
-            piece.items = std::mem::take(&mut flight.wants).into();
+            piece.items = std::mem::take(&mut flight.wants);
         }
-        self.queue.lock().finish(index, piece);
+        self.queue.lock().finish(piece);
         self.changed.notify_one();
         let landed = async { flown?.land().await }.await;
         drop(room);
@@ -282,45 +254,20 @@ impl Lanes {
         wants: Vec<Want>,
         credit: Credit,
     ) -> Result<Flight, LinkError> {
-        let (pairing, slot) = (&errand.job.pairing, &self.slots[index]);
-        let mut kept = slot.lane.lock().await;
-        let remote = pairing.remote(index)?;
-        let mut lane = match kept
-            .take()
-            .filter(|lane| Arc::ptr_eq(&lane.remote, &remote) && !lane.connection.is_closed())
-        {
-            Some(lane) => lane,
-            None => Lane::open(pairing, remote).await?,
-        };
+        let lane = self.lane(&errand.job.pairing, index).await?;
         let mut flight = Flight::board(node, &errand.job, self.class, wants).await?;
         if !flight.wants.is_empty() {
-            let ask = Ask {
-                class: self.class,
-                stream: if lane.decoder.is_some() { Stream::Continue } else { Stream::Start },
-                budget_bytes: (credit.bytes * 3 / 2) as u32,
-                disk: errand.disk.filter(|disk| lane.disk.replace(*disk) != Some(*disk)),
-                items: flight.depart(),
-            };
-            let reply = lane.remote.watch(Some(&lane.connection), lane.connection.call(&ask)).await;
-            let before = std::mem::replace(&mut lane.counted, lane.connection.bytes());
-            let received = lane.counted.received - before.received;
-            flight.count_bytes(received, lane.counted.sent - before.sent);
-            let piece = reply
-                .map_err(|error| pairing.unreachable(error))?
-                .map_err(LinkError::Unavailable)?;
-            credit.spend(received);
-
-            let coded_bytes = piece.bytes.len();
-            lane.decoder =
-                Some(flight.arrive(&lane.remote, errand.disk, lane.decoder.take(), piece).await?);
+            let mut coded_bytes = 1;
+            lane.carry(errand, &mut flight, credit.bytes * 3 / 2, |bytes| {
+                coded_bytes = bytes;
+                credit.spend(bytes);
+            })
+            .await?;
             let raw_bytes: usize = flight.arrived.iter().map(|chunk| chunk.bytes().len()).sum();
-            let seen = (raw_bytes as f64 / coded_bytes.max(1) as f64).max(1.0);
             // Slow to rise and quick to fall, because too large a piece is what builds a queue.
-            let mut ratio = slot.ratio.lock();
-            *ratio = seen.min(*ratio * 2.0);
+            let mut ratio = self.slots[index].ratio.lock();
+            *ratio = (raw_bytes as f64 / coded_bytes as f64).min(*ratio * 1.5).max(1.0);
         }
-        lane.used = Instant::now();
-        *kept = Some(lane);
         Ok(flight)
     }
 }

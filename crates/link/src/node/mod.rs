@@ -3,6 +3,7 @@
 mod fetch;
 mod flight;
 mod job;
+mod lane;
 mod lanes;
 mod pairing;
 mod queue;
@@ -82,7 +83,7 @@ pub fn start(
     node.spawn(async move {
         loop {
             tokio::time::sleep(UPKEEP_EVERY).await;
-            source.drop_idle_encoders();
+            source.streams.drop_idle_encoders();
             upkeep.pairings.borrow().values().for_each(|pairing| pairing.upkeep());
         }
     });

@@ -1,12 +1,29 @@
 //! Decides which chunks cross next, and on which lane.
 //!
 //! A run is a list of neighbouring chunks. It stays on one lane, so that each piece is coded
-//! against the ones before it, and is cut in two when a lane would otherwise stand idle.
+//! against the ones before it. Only a long one is cut in two, when its lane cannot keep up.
 
-use std::collections::{HashMap, VecDeque};
+use std::collections::{BTreeSet, HashMap, VecDeque};
 
 /// One pick in this many goes to the job that has waited longest, whatever its size.
 const ELDER_TURN: u64 = 8;
+/// Past this, another run is started if there is one.
+const LOAD_USUAL: Load = Load { pieces: 4, bytes: 8 << 20 };
+/// Past this, pieces would only queue at the source, with their chunks claimed.
+const LOAD_MAX: Load = Load { pieces: 32, bytes: 16 << 20 };
+
+/// What a lane has in flight. The bytes are raw.
+#[derive(Clone, Copy, Default)]
+struct Load {
+    pieces: usize,
+    bytes: usize,
+}
+
+impl Load {
+    fn room(self, limit: Load) -> usize {
+        if self.bytes < limit.bytes { limit.pieces.saturating_sub(self.pieces) } else { 0 }
+    }
+}
 
 /// What chunks are for, from the first to go to the last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -28,26 +45,38 @@ pub trait Owner: Clone {
     fn is_gone(&self) -> bool;
 }
 
-pub struct Run<O, T> {
-    pub owner: O,
-    pub items: VecDeque<T>,
+struct Run<O, T> {
+    owner: O,
+    items: VecDeque<T>,
     number: u64,
     lane: Option<usize>,
 }
 
+/// The front of a run, which counts against its lane until [`Queue::finish`].
+pub struct Piece<O, T> {
+    pub owner: O,
+    pub items: Vec<T>,
+    pub lane: usize,
+    run: u64,
+    bytes: usize,
+}
+
 pub struct Queue<O, T> {
     runs: Vec<Run<O, T>>,
-    busy: Vec<bool>,
+    loads: Vec<Load>,
+    split_items_min: usize,
     runs_made: u64,
     picks: u64,
     last_pick: HashMap<u64, u64>,
 }
 
 impl<O: Owner, T> Queue<O, T> {
-    pub fn new(lanes: usize) -> Self {
+    pub fn new(lanes: usize, split_items_min: usize) -> Self {
+        let loads = vec![Load::default(); lanes];
         Queue {
             runs: Vec::new(),
-            busy: vec![false; lanes],
+            loads,
+            split_items_min,
             runs_made: 0,
             picks: 0,
             last_pick: HashMap::new(),
@@ -59,14 +88,19 @@ impl<O: Owner, T> Queue<O, T> {
         self.runs.push(Run { owner, items, number: self.runs_made, lane: None });
     }
 
-    /// How many pieces could be picked now, at most.
+    /// About how many pieces could be picked now. Zero only if none could.
     pub fn pickable(&mut self) -> usize {
         self.runs.retain(|run| !run.items.is_empty() && !run.owner.is_gone());
         if self.runs.is_empty() {
             self.last_pick.clear();
         }
-        let items: usize = self.runs.iter().map(|run| run.items.len()).sum();
-        self.busy.iter().filter(|busy| !**busy).count().min(items)
+        let spare = self.loads.iter().map(|load| load.room(LOAD_USUAL)).max().unwrap_or(0);
+        let room = |run: &Run<O, T>| {
+            let own = run.lane.map_or(0, |lane| self.loads[lane].room(LOAD_MAX));
+            let movable = run.lane.is_none() || run.items.len() >= self.split_items_min;
+            (own + if movable { spare } else { 0 }).min(run.items.len())
+        };
+        self.runs.iter().map(room).sum()
     }
 
     pub fn items(&self) -> impl Iterator<Item = &T> {
@@ -77,84 +111,88 @@ impl<O: Owner, T> Queue<O, T> {
         self.runs.drain(..).map(|run| run.owner).collect()
     }
 
-    /// The next piece and its lane, which is busy until [`Queue::finish`]. `take` is given the lane
-    /// and the run, and says how many items to take.
+    /// The next piece. `take` is given the lane and the run, and says how many items to take.
     pub fn pick(
         &mut self,
         take: impl FnOnce(usize, &VecDeque<T>) -> usize,
-    ) -> Option<(usize, Run<O, T>)> {
+        bytes: impl Fn(&T) -> usize,
+    ) -> Option<Piece<O, T>> {
         if self.pickable() == 0 {
             return None;
         }
         self.picks += 1;
         let elder_turn = self.picks.is_multiple_of(ELDER_TURN);
         let rank = |owner: &O| {
-            let last_pick =
-                if elder_turn { self.last_pick.get(&owner.job()).copied().unwrap_or(0) } else { 0 };
+            let last_pick = self.last_pick.get(&owner.job()).copied().filter(|_| elder_turn);
             (last_pick, owner.tier(), owner.job_remaining_bytes(), owner.job())
         };
-        let first = self.runs.iter().map(|run| &run.owner).min_by_key(|owner| rank(owner))?;
-        let (job, tier) = (first.job(), first.tier());
-        self.last_pick.insert(job, self.picks);
+        let ranks: BTreeSet<_> = self.runs.iter().map(|run| rank(&run.owner)).collect();
+        let index = ranks.into_iter().find_map(|(_, tier, _, job)| self.place(job, tier))?;
 
-        let index = self.place(job, tier);
         let run = &mut self.runs[index];
         let lane = run.lane.expect("just placed");
-        self.busy[lane] = true;
         let count = take(lane, &run.items).clamp(1, run.items.len());
-        Some((
-            lane,
-            Run { owner: run.owner.clone(), items: run.items.drain(..count).collect(), ..*run },
-        ))
+        let items: Vec<_> = run.items.drain(..count).collect();
+        let bytes = items.iter().map(bytes).sum();
+        self.loads[lane].pieces += 1;
+        self.loads[lane].bytes += bytes;
+        self.last_pick.insert(run.owner.job(), self.picks);
+        Some(Piece { owner: run.owner.clone(), items, lane, run: run.number, bytes })
     }
 
-    /// Finds or makes a run of this job and tier that has a free lane.
-    fn place(&mut self, job: u64, tier: Tier) -> usize {
-        let mut group: Vec<usize> = (0..self.runs.len())
-            .filter(|i| self.runs[*i].owner.job() == job && self.runs[*i].owner.tier() == tier)
-            .collect();
+    /// Finds or makes a run of this job and tier whose lane has room.
+    fn place(&mut self, job: u64, tier: Tier) -> Option<usize> {
+        let in_group =
+            |i: &usize| self.runs[*i].owner.job() == job && self.runs[*i].owner.tier() == tier;
+        let mut group: Vec<usize> = (0..self.runs.len()).filter(in_group).collect();
         if tier == Tier::NearFault {
             // The newest fault is where the guest is now.
             group.reverse();
         }
-        if let Some(ready) =
-            group.iter().find(|i| self.runs[**i].lane.is_some_and(|lane| !self.busy[lane]))
-        {
-            return *ready;
+        let room =
+            |i: usize, limit| self.runs[i].lane.map_or(0, |lane| self.loads[lane].room(limit));
+        let spare = self.spare_lane();
+        let ready = |i: &usize| {
+            room(*i, LOAD_USUAL) > 0 || (self.runs[*i].lane.is_none() && spare.is_some())
+        };
+        if let Some(index) = group.iter().copied().find(ready) {
+            self.runs[index].lane = self.runs[index].lane.or(spare);
+            return Some(index);
         }
-        // Low lanes first: the fewer in use, the fewer encoders the source keeps.
-        let taken: Vec<_> = self.runs.iter().filter_map(|run| run.lane).collect();
-        let free = (0..self.busy.len()).filter(|lane| !self.busy[*lane]);
-        let lane = free.min_by_key(|lane| taken.contains(lane)).expect("a lane is free");
-        self.runs.iter_mut().for_each(|run| _ = run.lane.take_if(|own| *own == lane));
-
-        if let Some(waiting) = group.iter().find(|i| self.runs[**i].lane.is_none()) {
-            self.runs[*waiting].lane = Some(lane);
-            return *waiting;
+        let longest = group.iter().copied().max_by_key(|i| self.runs[*i].items.len())?;
+        if spare.is_none() || self.runs[longest].items.len() < self.split_items_min {
+            return group
+                .into_iter()
+                .filter(|i| room(*i, LOAD_MAX) > 0)
+                .max_by_key(|i| room(*i, LOAD_MAX));
         }
-        let longest = group
-            .into_iter()
-            .max_by_key(|i| self.runs[*i].items.len())
-            .expect("the group has a run");
         let run = &mut self.runs[longest];
         self.runs_made += 1;
-        let half = Run {
-            owner: run.owner.clone(),
-            items: run.items.split_off(run.items.len() / 2),
-            number: self.runs_made,
-            lane: Some(lane),
-        };
+        let items = run.items.split_off(run.items.len() / 2);
+        let half = Run { owner: run.owner.clone(), items, number: self.runs_made, lane: spare };
         self.runs.insert(longest + 1, half);
-        longest + 1
+        Some(longest + 1)
     }
 
-    /// Frees a lane. Any items still in its piece go back to the front of their run.
-    pub fn finish(&mut self, lane: usize, piece: Run<O, T>) {
-        self.busy[lane] = false;
-        match self.runs.iter_mut().find(|run| run.number == piece.number) {
-            Some(run) => piece.items.into_iter().rev().for_each(|item| run.items.push_front(item)),
-            None if piece.items.is_empty() => {}
-            None => self.runs.insert(0, piece),
+    /// Low lanes first: the fewer in use, the fewer encoders the source keeps.
+    fn spare_lane(&self) -> Option<usize> {
+        let mut runs = vec![0; self.loads.len()];
+        self.runs.iter().filter_map(|run| run.lane).for_each(|lane| runs[lane] += 1);
+        (0..runs.len())
+            .filter(|lane| self.loads[*lane].room(LOAD_USUAL) > 0)
+            .min_by_key(|lane| runs[*lane])
+    }
+
+    /// Any items still in the piece go back to the front of their run.
+    pub fn finish(&mut self, Piece { owner, items, lane, run, bytes }: Piece<O, T>) {
+        self.loads[lane].pieces -= 1;
+        self.loads[lane].bytes -= bytes;
+        match self.runs.iter_mut().find(|listed| listed.number == run) {
+            Some(run) => items.into_iter().rev().for_each(|item| run.items.push_front(item)),
+            None if items.is_empty() => {}
+            None => self
+                .runs
+                .insert(0, Run { owner, items: items.into(), number: run, lane: Some(lane) }),
         }
     }
 }
@@ -182,15 +220,15 @@ mod tests {
     }
 
     fn next(queue: &mut Queue<Fixed, u32>) -> u32 {
-        let (lane, mut piece) = queue.pick(|_, _| 1).unwrap();
-        let item = piece.items.pop_front().unwrap();
-        queue.finish(lane, piece);
+        let mut piece = queue.pick(|_, _| 1, |_| 1).unwrap();
+        let item = piece.items.remove(0);
+        queue.finish(piece);
         item
     }
 
     #[test]
     fn the_short_job_goes_first_and_the_long_one_still_moves() {
-        let mut queue = Queue::new(4);
+        let mut queue = Queue::new(4, 100);
         queue.submit(Fixed(1000, Tier::Sweep), (1000..2000).collect());
         queue.submit(Fixed(100, Tier::Sweep), (0..100).collect());
         let long = (0..80).filter(|_| next(&mut queue) >= 1000).count();
@@ -199,7 +237,7 @@ mod tests {
 
     #[test]
     fn profiles_go_before_the_newest_fault_and_then_the_sweep() {
-        let mut queue = Queue::new(4);
+        let mut queue = Queue::new(4, 100);
         for (item, tier) in
             [(4, Tier::Sweep), (3, Tier::NearFault), (2, Tier::NearFault), (1, Tier::Profile)]
         {
@@ -209,16 +247,18 @@ mod tests {
     }
 
     #[test]
-    fn an_idle_lane_takes_the_far_half_and_a_run_keeps_its_lane() {
-        let mut queue = Queue::new(2);
-        queue.submit(Fixed(1, Tier::Sweep), (0..10).collect());
-        let (lane, mut first) = queue.pick(|_, _| 2).unwrap();
-        let (other, second) = queue.pick(|_, _| 2).unwrap();
-        assert_eq!((lane, other, Vec::from(second.items)), (0, 1, vec![6, 7]));
-        assert!(queue.pick(|_, _| 2).is_none());
-        first.items.pop_front();
-        queue.finish(lane, first);
-        let (lane, third) = queue.pick(|_, _| 2).unwrap();
-        assert_eq!((lane, Vec::from(third.items)), (0, vec![1, 2]));
+    fn only_a_long_run_is_cut_and_each_half_keeps_its_lane() {
+        let mut queue = Queue::new(3, 100);
+        queue.submit(Fixed(1, Tier::Sweep), (0..104).collect());
+        let pieces = Vec::from_iter(std::iter::from_fn(|| queue.pick(|_, _| 1, |_| 1)));
+        let on = |lane| {
+            Vec::from_iter(
+                pieces.iter().filter(|piece| piece.lane == lane).map(|piece| piece.items[0]),
+            )
+        };
+        assert_eq!([on(0), on(1), on(2)], [(0..32).collect(), (54..86).collect(), vec![]]);
+        assert_eq!(queue.pickable(), 0);
+        queue.finish(pieces.into_iter().next().unwrap());
+        assert_eq!(next(&mut queue), 0);
     }
 }

@@ -12,7 +12,7 @@ use crate::calls::GetRate;
 use crate::code::Decoder;
 use crate::crew::Crew;
 use crate::maps::{self, Placed};
-use crate::wire::{Ask, Disk, Item, Stream, Weigh};
+use crate::wire::{Ask, Disk, Item, Weigh};
 use crate::{Class, Estimate, LinkError, Wanted};
 
 /// How many pages of one level are read, over all disks. Leaves are about 5 KiB each.
@@ -37,13 +37,8 @@ impl Peek<'_> {
         while sent.len() < absent.len() {
             let rest = &absent[sent.len()..];
             let items = rest.iter().copied().map(Item::Id).collect();
-            let ask = Ask {
-                class: Class::Bulk,
-                stream: Stream::None,
-                budget_bytes: u32::MAX,
-                disk: None,
-                items,
-            };
+            let ask =
+                Ask { class: Class::Bulk, turn: None, budget_bytes: u32::MAX, disk: None, items };
             let piece = self.crew.relay(self.from, &ask).await?.map_err(LinkError::Unavailable)?;
             let entries =
                 Decoder::default().piece(&piece.bytes, (piece.count as usize).clamp(1, rest.len()));

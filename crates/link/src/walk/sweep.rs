@@ -22,7 +22,7 @@ use crate::wire::Disk;
 use crate::{Class, LinkError};
 
 /// A task is sized to lack about this much, going by the tasks before it.
-const TASK_LACKING_BYTES: f64 = (32 << 20) as f64;
+const TASK_LACKING_BYTES: f64 = (64 << 20) as f64;
 const TASKS_PER_NODE: usize = 24;
 /// These two bound the walk's memory: it holds the children of this many lowest branches.
 const BRANCHES_PER_BATCH: usize = 16;
@@ -62,7 +62,7 @@ impl<'a> Sweep<'a> {
     pub async fn run(&self, disks: &[Disk]) -> Result<(), LinkError> {
         self.left_bytes.store(disks.iter().map(|disk| disk.root.data_bytes()).sum(), Relaxed);
         if disks.iter().any(|disk| disk.basis.is_some()) {
-            *self.recent.lock() = (1.0, 8.0);
+            *self.recent.lock() = (1.0, 4.0);
         }
         self.slots.add_permits(
             TASKS_PER_NODE * self.team.persist(|| self.team.crew.nodes()).await?.len(),

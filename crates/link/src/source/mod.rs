@@ -2,43 +2,39 @@
 //!
 //! It keeps nothing but each connection's zstd stream, so any link node can answer any request.
 
+mod stream;
+
 use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use catalog::Role;
 use format::CHUNK_BYTES_MAX;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use rpc::{Call, Peer, Router};
 use site::Site;
 use tokio::sync::Semaphore;
 use tree::{ChunkSource, ReadError};
 
-use crate::Class;
+use self::stream::Streams;
 use crate::code::effort::{Effort, Step};
 use crate::code::{Encoder, Input};
 use crate::maps::{self, Against, Pages};
 use crate::metrics::{CALL_OVERHEAD_BYTES, METRICS, Traffic};
 use crate::wire::*;
+use crate::{Class, blocking};
 
-/// A stream's encoder takes tens of megabytes, and is dropped after this long unused.
-const ENCODER_IDLE_MAX: Duration = Duration::from_secs(5);
 /// A basis that takes longer to read is done without.
 const BASIS_TIME_MAX: Duration = Duration::from_secs(2);
 /// Changing level starts a new frame, so a small change waits until this much has been coded.
-const FRAME_BYTES_MIN: usize = 16 << 20;
-
-#[derive(Default)]
-struct Session {
-    disk: Option<Disk>,
-    encoder: Option<(Encoder, Instant)>,
-}
+const FRAME_BYTES_MIN: usize = 32 << 20;
 
 pub struct Source {
     site: Site,
     pages: Pages,
     traffic: Arc<Traffic>,
-    sessions: Mutex<HashMap<u64, Session>>,
+    pub streams: Streams,
     effort: Mutex<Effort>,
     cores: usize,
     /// Bulk is coded on one thread a core at most, so that it cannot crowd out a demand reply.
@@ -58,7 +54,7 @@ impl Source {
             site,
             pages,
             traffic,
-            sessions: Mutex::default(),
+            streams: Streams::default(),
             effort: Mutex::default(),
             cores,
             coding: Semaphore::new(cores),
@@ -89,81 +85,64 @@ impl Source {
         source
     }
 
-    pub fn drop_idle_encoders(&self) {
-        for session in self.sessions.lock().values_mut() {
-            session.encoder.take_if(|(_, used)| used.elapsed() > ENCODER_IDLE_MAX);
-        }
+    async fn answer(&self, call: Call, ask: Ask) -> Result<Piece, String> {
+        let at_source = |error| format!("at the source, {error}");
+        let piece = match ask.turn {
+            None => {
+                let inputs = self.read(ask.class, ask.disk, &ask.items).await.map_err(at_source)?;
+                let (count, bytes) = blocking(move || {
+                    Encoder::new(Step::QUICK, Some(raw_bytes(&inputs))).piece(&inputs, usize::MAX)
+                })
+                .await;
+                Piece { starts_frame: true, count: count as u32, bytes }
+            }
+            Some(turn) => {
+                let place = self
+                    .streams
+                    .place(&call, turn, ask.disk)
+                    .await
+                    .ok_or("the connection has closed")?;
+                let inputs =
+                    self.read(ask.class, place.disk, &ask.items).await.map_err(at_source)?;
+                let encoder = OptionFuture::from(place.before).await.and_then(Result::ok);
+                let (encoder, piece) = self.code(&ask, encoder, inputs).await;
+                _ = place.after.send(encoder);
+                piece
+            }
+        };
+        self.traffic.count(ask.class, 0, piece.bytes.len() as u64 + CALL_OVERHEAD_BYTES);
+        Ok(piece)
     }
 
-    async fn answer(self: Arc<Self>, call: Call, ask: Ask) -> Result<Piece, String> {
-        let (disk, encoder) = self.resume(&call, &ask);
-        let inputs = self
-            .read(ask.class, disk, &ask.items)
-            .await
-            .map_err(|error| format!("at the source, {error}"))?;
-
-        let began = Instant::now();
+    /// Codes the next piece of a stream, in a new frame if the level should change.
+    async fn code(
+        &self,
+        ask: &Ask,
+        encoder: Option<Encoder>,
+        inputs: Vec<Input>,
+    ) -> (Encoder, Piece) {
         let now = || self.clock.1.elapsed().as_secs_f64();
-        let alone = ask.stream == Stream::None;
-        let step = match (alone, ask.class) {
-            (true, _) => Step::QUICK,
-            (_, Class::Bulk) => self.effort.lock().choose(now(), self.cores),
-            _ => self.effort.lock().choose(now(), self.cores).min(Step::BOOT_MAX),
-        };
+        let step = self.effort.lock().choose(now(), self.cores);
+        let step = if ask.class == Class::Bulk { step } else { step.min(Step::USUAL) };
         let encoder = encoder.filter(|old| {
-            old.step == step
-                || (old.history_bytes < FRAME_BYTES_MIN
-                    && !old.step.far_above(step)
-                    && !step.far_above(old.step))
+            old.step == step || (old.history_bytes < FRAME_BYTES_MIN && !old.step.must_become(step))
         });
-        let starts_frame = encoder.is_none();
-        let _core = if ask.class == Class::Bulk && !alone {
-            self.coding.acquire().await.ok()
-        } else {
-            None
-        };
-        let coding = tokio::task::spawn_blocking(move || {
-            let mut encoder =
-                encoder.unwrap_or_else(|| Encoder::new(step, alone.then(|| raw_bytes(&inputs))));
-            let (count, bytes) = encoder.piece(&inputs, ask.budget_bytes as usize);
-            (encoder, count, raw_bytes(&inputs[..count]), bytes)
-        });
-        let (encoder, count, raw_bytes, bytes) = coding.await.map_err(|error| error.to_string())?;
-        if !alone {
-            if !starts_frame {
-                self.effort.lock().record(
-                    now(),
-                    encoder.step,
-                    raw_bytes,
-                    began.elapsed().as_secs_f64(),
-                );
-            }
-            METRICS.level.set(encoder.step.level().into());
-            if let Some(session) = self.sessions.lock().get_mut(&call.connection) {
-                session.encoder = Some((encoder, Instant::now()));
-            }
+        let (starts_frame, budget_bytes) = (encoder.is_none(), ask.budget_bytes as usize);
+        let _core = if ask.class == Class::Bulk { self.coding.acquire().await.ok() } else { None };
+        let began = now();
+        let (encoder, (count, bytes), raw_bytes) = blocking(move || {
+            let mut encoder = encoder.unwrap_or_else(|| Encoder::new(step, None));
+            let coded = encoder.piece(&inputs, budget_bytes);
+            let raw_bytes = raw_bytes(&inputs[..coded.0]);
+            (encoder, coded, raw_bytes)
+        })
+        .await;
+        // A frame's first piece also pays for clearing its tables.
+        if !starts_frame {
+            self.effort.lock().record(now(), encoder.step, raw_bytes, now() - began);
         }
-        self.traffic.count(ask.class, 0, bytes.len() as u64 + CALL_OVERHEAD_BYTES);
-        Ok(Piece { starts_frame, count: count as u32, bytes })
-    }
-
-    /// Takes the connection's encoder, so that a failed request leaves none behind.
-    fn resume(self: &Arc<Self>, call: &Call, ask: &Ask) -> (Option<Disk>, Option<Encoder>) {
-        if ask.stream == Stream::None {
-            return (ask.disk, None);
-        }
-        let mut sessions = self.sessions.lock();
-        let session = sessions.entry(call.connection).or_insert_with(|| {
-            let (source, call) = (self.clone(), call.clone());
-            tokio::spawn(async move {
-                call.closed.cancelled().await;
-                source.sessions.lock().remove(&call.connection);
-            });
-            Session::default()
-        });
-        session.disk = ask.disk.or(session.disk);
-        let encoder = session.encoder.take().filter(|_| ask.stream == Stream::Continue);
-        (session.disk, encoder.map(|(encoder, _)| encoder))
+        METRICS.level.set(encoder.step.level().into());
+        (encoder, Piece { starts_frame, count: count as u32, bytes })
     }
 
     async fn weigh(&self, weigh: Weigh) -> Result<Weight, String> {
@@ -171,14 +150,14 @@ impl Source {
             .read(Class::Bulk, Some(weigh.disk), &weigh.items)
             .await
             .map_err(|error| error.to_string())?;
-        let coding = tokio::task::spawn_blocking(move || {
-            let (count, bytes) = Encoder::new(Step::BOOT_MAX, None).piece(&inputs, usize::MAX);
+        let coding = blocking(move || {
+            let (count, bytes) = Encoder::new(Step::USUAL, None).piece(&inputs, usize::MAX);
             Weight {
                 raw_bytes: raw_bytes(&inputs[..count]) as u64,
                 coded_bytes: bytes.len() as u64,
             }
         });
-        coding.await.map_err(|error| error.to_string())
+        Ok(coding.await)
     }
 
     /// The first of the items, as many as one piece can hold, with their bases.

@@ -1,0 +1,66 @@
+//! Puts each connection's requests back in order, since they are answered concurrently.
+//!
+//! A stream's encoder passes from each piece to the next. A piece that fails drops it, and the next
+//! starts a new frame.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+use rpc::Call;
+use tokio::sync::{oneshot, watch};
+
+use crate::code::Encoder;
+use crate::wire::{Disk, Turn};
+
+/// An encoder takes about 20 MiB, and is dropped after this long unused.
+const ENCODER_IDLE_MAX: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+struct Session {
+    next_turn: watch::Sender<u32>,
+    disk: Option<Disk>,
+    encoder: Option<(oneshot::Receiver<Encoder>, Instant)>,
+}
+
+/// One piece's place in its stream.
+pub struct Place {
+    pub disk: Option<Disk>,
+    pub before: Option<oneshot::Receiver<Encoder>>,
+    pub after: oneshot::Sender<Encoder>,
+}
+
+#[derive(Clone, Default)]
+pub struct Streams(Arc<Mutex<HashMap<u64, Session>>>);
+
+impl Streams {
+    /// Waits until every earlier request has its place. `None` if the connection ends first.
+    pub async fn place(&self, call: &Call, turn: Turn, disk: Option<Disk>) -> Option<Place> {
+        let open = || {
+            let (streams, call) = (self.clone(), call.clone());
+            tokio::spawn(async move {
+                call.closed.cancelled().await;
+                streams.0.lock().remove(&call.connection);
+            });
+            Session::default()
+        };
+        let mut next =
+            self.0.lock().entry(call.connection).or_insert_with(open).next_turn.subscribe();
+        next.wait_for(|next| *next == turn.number).await.ok()?;
+
+        let mut sessions = self.0.lock();
+        let session = sessions.get_mut(&call.connection)?;
+        let (after, receiver) = oneshot::channel();
+        let before = session.encoder.replace((receiver, Instant::now())).filter(|_| !turn.restart);
+        session.disk = disk.or(session.disk);
+        session.next_turn.send_replace(turn.number.wrapping_add(1));
+        Some(Place { disk: session.disk, before: before.map(|(encoder, _)| encoder), after })
+    }
+
+    pub fn drop_idle_encoders(&self) {
+        for session in self.0.lock().values_mut() {
+            session.encoder.take_if(|(_, used)| used.elapsed() > ENCODER_IDLE_MAX);
+        }
+    }
+}
