@@ -1,8 +1,8 @@
 //! The database's file, with a reserve beside it for the day that the disk fills.
 //!
 //! Deleting data takes catalog writes, so a catalog that stopped on a full disk could never be
-//! helped. The reserve is given up a little at a time, and only when a write needs it, so that
-//! other writers on the disk cannot take it all. With the reserve spent, writes wait: to Raft the
+//! helped. The reserve is given up only as each write needs it, so that
+//! other writers on the disk cannot take it. With the reserve spent, writes wait: to Raft the
 //! node is slow, not broken, and it carries on when space appears.
 
 use std::fs::{File, OpenOptions};
@@ -17,7 +17,7 @@ use redb::{BackendError, StorageBackend};
 use rustix::fs::{FallocateFlags, fallocate};
 use tokio_util::sync::CancellationToken;
 
-const RELEASE_BYTES: u64 = 256 << 10;
+const BLOCK_BYTES: u64 = 4096;
 const FULL_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(Debug)]
@@ -51,10 +51,12 @@ impl Reserve {
         self.exhausted.load(Ordering::Relaxed)
     }
 
-    fn spend_on(&self, mut write: impl FnMut() -> io::Result<()>) -> io::Result<()> {
+    fn spend_on(&self, bytes: u64, mut write: impl FnMut() -> io::Result<()>) -> io::Result<()> {
         loop {
             match write() {
-                Err(error) if is_full(&error) && !self.stop.is_cancelled() => self.release()?,
+                Err(error) if is_full(&error) && !self.stop.is_cancelled() => {
+                    self.release(bytes)?
+                }
                 result => {
                     self.exhausted.store(false, Ordering::Relaxed);
                     return result;
@@ -63,14 +65,16 @@ impl Reserve {
         }
     }
 
-    fn release(&self) -> io::Result<()> {
+    fn release(&self, needed: u64) -> io::Result<()> {
         let bytes = self.file.metadata()?.len();
-        if bytes > 0 {
+        if bytes == self.bytes_wanted {
             tracing::warn!(
                 bytes,
                 "the catalog's disk is full and it is living on its reserve; free some space"
             );
-            return self.file.set_len(bytes.saturating_sub(RELEASE_BYTES));
+        }
+        if bytes > 0 {
+            return self.file.set_len(bytes.saturating_sub(needed.max(BLOCK_BYTES)));
         }
         if !self.exhausted.swap(true, Ordering::Relaxed) {
             tracing::error!(
@@ -106,7 +110,7 @@ impl StorageBackend for DatabaseFile {
     }
 
     fn set_len(&self, len: u64) -> Result<(), BackendError> {
-        Ok(self.reserve.spend_on(|| self.file.set_len(len))?)
+        Ok(self.reserve.spend_on(0, || self.file.set_len(len))?)
     }
 
     /// Never retried: after a failed sync the kernel may have dropped the writes.
@@ -115,6 +119,6 @@ impl StorageBackend for DatabaseFile {
     }
 
     fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
-        Ok(self.reserve.spend_on(|| self.file.write_all_at(data, offset))?)
+        Ok(self.reserve.spend_on(data.len() as u64, || self.file.write_all_at(data, offset))?)
     }
 }

@@ -73,8 +73,13 @@ impl Voter {
             if nodes.refresh(self) {
                 self.attend(|all| nodes.by_name.keys().for_each(|name| all.expect(name)))?;
             }
-            for node in
-                self.attend(|all| all.tick())?.iter().filter_map(|name| nodes.by_name.get(name))
+            // Only a catalog node is likely to have died with the old leader, and knocking on every
+            // door would add to the rush of handshakes.
+            let quiet = self.attend(|all| all.tick())?;
+            for node in quiet
+                .iter()
+                .filter_map(|name| nodes.by_name.get(name))
+                .filter(|node| node.has(Role::Catalog))
             {
                 let (voter, peer) = (self.clone(), node.peer());
                 tokio::spawn(async move {

@@ -26,7 +26,7 @@ struct Memory {
     entries: BTreeMap<u64, Entry>,
 }
 
-fn size(entry: &Entry) -> usize {
+pub fn size(entry: &Entry) -> usize {
     match &entry.payload {
         EntryPayload::Normal(commit) => commit.bytes(),
         _ => 0,

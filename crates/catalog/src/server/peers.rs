@@ -17,6 +17,7 @@ use rpc::{Endpoint, Method, Peer};
 use serde::{Deserialize, Serialize};
 
 use super::disk::Image;
+use super::log;
 use super::recovery::{Gate, Refusal};
 use super::types::{Id, LogId, Types, Vote, ballot_of, position_of, vote_for};
 use crate::protocol::PAGE_BYTES;
@@ -28,7 +29,12 @@ const SNAPSHOT_LANE: u8 = 32;
 
 /// Far above a heartbeat's period: a reply may wait for an fsync on a busy disk.
 const REPLY_TIMEOUT: Duration = Duration::from_secs(3);
-const SNAPSHOT_PIECE_TIMEOUT: Duration = Duration::from_secs(60);
+
+/// Allows 1 MiB/s on top. One long limit for all would leave a follower behind for that long
+/// whenever a connection died silently.
+fn timeout_for(bytes: usize) -> Duration {
+    REPLY_TIMEOUT + Duration::from_micros(bytes as u64)
+}
 
 #[derive(Serialize, Deserialize)]
 pub struct Append {
@@ -180,7 +186,10 @@ impl Channel {
                 bytes,
                 last: rest.is_empty(),
             };
-            match self.call(SNAPSHOT_LANE, &piece, SNAPSHOT_PIECE_TIMEOUT).await? {
+            // The last piece's answer waits for the whole to be stored.
+            let limit =
+                timeout_for(piece.bytes.len() + if piece.last { offset as usize } else { 0 });
+            match self.call(SNAPSHOT_LANE, &piece, limit).await? {
                 Ok(Some(vote)) => return Ok(vote),
                 Ok(None) => offset += piece.bytes.len() as u64,
                 Err(refusal) => return overruled(refusal),
@@ -197,8 +206,9 @@ impl RaftNetworkV2<Types> for Channel {
         request: AppendEntriesRequest<Types>,
         _: RPCOption,
     ) -> Result<AppendResult<Types>, RPCError<Types>> {
+        let limit = timeout_for(request.entries.iter().map(log::size).sum());
         let append = Append { from: self.network.me.clone(), request };
-        let reply = self.call(self.lane, &append, REPLY_TIMEOUT).await?;
+        let reply = self.call(self.lane, &append, limit).await?;
         Ok(match reply.or_else(|refusal| overruled(refusal).map(Appended::HigherVote))? {
             Appended::Matched(last) => Ok(last),
             Appended::Conflict(log_id, hint) => {

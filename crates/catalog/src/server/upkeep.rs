@@ -29,12 +29,10 @@ impl Voter {
         loop {
             let seen = {
                 let metrics = metrics.borrow_watched();
-                let peer =
-                    metrics.current_leader.and_then(|id| metrics.membership_config.get_node(&id));
-                // A leader that has voted itself out is no longer among the members.
-                let peer = peer.or(metrics.state.is_leader().then_some(&self.me));
-                let peer =
-                    peer.filter(|peer| peer.name != self.me.name || metrics.state.is_leader());
+                let other = metrics.current_leader.filter(|&id| id != self.id);
+                let other = other.and_then(|id| metrics.membership_config.get_node(&id));
+                // The members may have an old address for this node, or have just voted it out.
+                let peer = metrics.state.is_leader().then_some(&self.me).or(other);
                 peer.map(|peer| Leader { ballot: ballot_of(&metrics.vote), peer: peer.clone() })
             };
             if *self.leader.borrow() != seen {

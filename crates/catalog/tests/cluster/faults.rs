@@ -128,3 +128,40 @@ async fn a_client_outlives_all_of_its_seeds() {
     let restarted = catalog::Catalog::connect(cluster.endpoint("again"), cluster.seeds());
     assert_eq!(increment(&restarted, "n").await, Ok(5));
 }
+
+/// Needs a small file system of its own; docs/catalog.md has the command.
+#[tokio::test(flavor = "multi_thread")]
+#[ignore = "fills the temporary folder's file system"]
+async fn a_full_disk_still_takes_deletions_and_recovers() {
+    let disk = rustix::fs::statvfs(std::env::temp_dir()).unwrap();
+    assert!(
+        disk.f_blocks * disk.f_frsize <= 64 << 20,
+        "set TMPDIR to a file system of 64 MiB or less"
+    );
+    let mut cluster = Cluster::start(1).await;
+    let catalog = cluster.catalog();
+    let text = crate::Text("x".repeat(1000));
+    for n in 0..300 {
+        catalog.put(&n.to_string(), &text).await.unwrap();
+    }
+    let mut filler = tempfile::tempfile().unwrap();
+    let mut fill = || while std::io::Write::write_all(&mut filler, &[1; 4096]).is_ok() {};
+    fill();
+    cluster.restart(0).await;
+    for n in 0..300 {
+        fill();
+        catalog.delete::<crate::Text>(&n.to_string()).await.unwrap();
+    }
+
+    let (writer, large) = (catalog.clone(), crate::Text("y".repeat(4 << 20)));
+    let writing = tokio::spawn(async move { writer.put("large", &large).await });
+    let reserve = cluster.data_dir(0).join("reserve");
+    while fs::metadata(&reserve).unwrap().len() > 0 {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    assert!(!writing.is_finished());
+    drop(filler);
+    assert_eq!(writing.await.unwrap(), Ok(()));
+    cluster.restart(0).await;
+    assert_eq!(catalog.list::<crate::Text>("").await.unwrap().len(), 1);
+}

@@ -1,3 +1,7 @@
+mod fixtures;
 mod history;
 mod model;
+mod presence;
+mod records;
+mod roster;
 mod simulation;

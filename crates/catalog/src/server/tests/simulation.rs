@@ -3,7 +3,7 @@
 //! `SEEDS=100..200` chooses the seeds. Tokio's scheduler follows the seed only when built with
 //! `--cfg tokio_unstable`, so that is needed for an exact replay.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
@@ -119,8 +119,10 @@ async fn run_node(
 struct World {
     sim: Sim<'static>,
     rng: StdRng,
+    authority: Rc<Authority>,
     machines: Vec<Rc<RefCell<Machine>>>,
     hosts: Vec<String>,
+    clients: Vec<Catalog>,
     history: Rc<RefCell<History>>,
 }
 
@@ -162,12 +164,14 @@ impl World {
 
         let history = Rc::<RefCell<History>>::default();
         let mut hosts: Vec<String> = (0..nodes).map(host).collect();
+        let mut clients = Vec::new();
         for client in 0..CLIENTS {
             let name = format!("c{client}");
             let catalog =
                 Catalog::connect(endpoint(&authority, &name), vec![peer(0)]).seeded(rng.random());
             let (history, rng) = (history.clone(), StdRng::from_rng(&mut rng));
             hosts.push(name.clone());
+            clients.push(catalog.clone());
             sim.client(name.clone(), async move {
                 catalog.heartbeat(Name::new(name)?, CancellationToken::new());
                 tokio::task::spawn_local(history::work(catalog.clone(), history.clone(), rng));
@@ -177,7 +181,7 @@ impl World {
                 std::future::pending().await
             });
         }
-        Self { sim, rng, machines, hosts, history }
+        Self { sim, rng, authority, machines, hosts, clients, history }
     }
 
     fn pass(&mut self, time: Duration) {
@@ -316,5 +320,44 @@ fn transactions_stay_strictly_serializable_under_faults() {
             history.last_tick,
             world.sim.elapsed()
         );
+    }
+}
+
+/// The time is simulated, so a busy machine cannot change it.
+#[test]
+fn writes_resume_within_two_seconds_of_losing_the_leader() {
+    for (seed, crash) in [(0, true), (0, false), (1, true), (1, false)] {
+        let mut world = World::new(seed);
+        world.settle();
+        let leader = world.clients[0].leader().unwrap();
+        if crash {
+            world.sim.crash(leader.name.as_str());
+        } else {
+            for other in world.hosts.iter().filter(|other| **other != *leader.name) {
+                world.sim.hold(leader.name.as_str(), other.as_str());
+            }
+        }
+        let (lost_at, written) = (world.sim.elapsed(), Rc::new(Cell::new(false)));
+        let catalog = Catalog::connect(
+            endpoint(&world.authority, "probe"),
+            world.clients[0].voters().borrow().clone(),
+        );
+        let done = written.clone();
+        world.sim.client("probe", async move {
+            catalog.tick().await?;
+            done.set(true);
+            Ok(())
+        });
+        if !crash {
+            world.sim.hold(leader.name.as_str(), "probe");
+        }
+        while !written.get() {
+            world.pass(Duration::from_millis(10));
+            assert!(
+                world.sim.elapsed() - lost_at < Duration::from_secs(2),
+                "seed {seed}, crash {crash}"
+            );
+        }
+        println!("seed {seed}, crash {crash}: {:?}", world.sim.elapsed() - lost_at);
     }
 }

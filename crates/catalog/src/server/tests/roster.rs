@@ -1,0 +1,63 @@
+use format::Name;
+use rpc::Peer;
+
+use crate::server::roster::Health::{self, Away, Dead, Up};
+use crate::server::roster::{Candidate, Roster, Step};
+
+fn peer(id: u64) -> Peer {
+    Peer { name: Name::new(format!("n{id}")).unwrap(), address: format!("n{id}:1") }
+}
+
+/// The first `voters` vote. `None` is a live node that has no record or is draining.
+fn roster(voters: u64, nodes: &[Option<Health>]) -> Roster {
+    let candidate = |id, health| (id, Candidate { peer: peer(id), rack: String::new(), health });
+    Roster {
+        voters: (0..voters).collect(),
+        members: (0..voters).map(|id| (id, peer(id))).collect(),
+        caught_up: (0..voters)
+            .filter(|&id| matches!(nodes[id as usize], Some(Up) | None))
+            .collect(),
+        candidates: (0..)
+            .zip(nodes)
+            .filter_map(|(id, health)| Some(candidate(id, (*health)?)))
+            .collect(),
+    }
+}
+
+fn set(voters: &[u64]) -> Option<Step> {
+    Some(Step::SetVoters(voters.iter().copied().collect()))
+}
+
+#[test]
+fn a_dead_voter_goes_only_if_three_remain() {
+    assert_eq!(roster(3, &[Up, Up, Dead].map(Some)).next_step(), None);
+    assert_eq!(roster(4, &[Up, Up, Dead, Up].map(Some)).next_step(), set(&[0, 1, 3]));
+}
+
+#[test]
+fn a_voter_that_is_away_keeps_its_seat() {
+    assert_eq!(roster(5, &[Up, Up, Away, Up, Up, Up].map(Some)).next_step(), None);
+}
+
+#[test]
+fn a_leaving_voter_waits_for_its_successor() {
+    let mut roster = roster(3, &[None, Some(Up), Some(Up), Some(Up)]);
+    assert_eq!(roster.next_step(), Some(Step::SetNode(3, peer(3))));
+    roster.members.insert(3, peer(3));
+    assert_eq!(roster.next_step(), None);
+    roster.caught_up.insert(3);
+    assert_eq!(roster.next_step(), set(&[1, 2, 3]));
+}
+
+#[test]
+fn no_change_leaves_the_catalog_without_a_live_majority() {
+    assert_eq!(roster(1, &[None]).next_step(), None);
+    assert_eq!(roster(3, &[None, Some(Up), Some(Away)]).next_step(), None);
+}
+
+#[test]
+fn a_spare_in_an_unused_rack_comes_first() {
+    let mut roster = roster(4, &[Some(Up); 6]);
+    roster.candidates.get_mut(&5).unwrap().rack = "other".into();
+    assert_eq!(roster.next_step(), Some(Step::SetNode(5, peer(5))));
+}
