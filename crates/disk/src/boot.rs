@@ -25,8 +25,9 @@ use crate::{DiskError, borrow};
 
 const BATCH_CHUNKS: usize = 32;
 const BATCHES_IN_FLIGHT: usize = 12;
-/// What a fault that crosses the link brings with it.
-const AROUND_BEFORE_BYTES: u64 = 64 << 10;
+/// What a fault that crosses the link brings into the cache, ahead of bulk. More would slow a guest
+/// on a slow link. The link itself sends a wider window to the site as bulk.
+const AROUND_BEFORE_BYTES: u64 = 256 << 10;
 const AROUND_AFTER_BYTES: u64 = 512 << 10;
 /// How often a recording is looked at, to see whether it is worth storing.
 const REVIEW: Duration = Duration::from_secs(2);
@@ -49,7 +50,7 @@ pub(crate) fn start(disk: &Arc<Attached>) {
         began: Instant::now(),
         recorder: Recorder::default(),
         earlier: None,
-        sample: Vec::new(),
+        sample: disk.state.lock().boot_sample.clone(),
         progress: progress.clone(),
         _tasks: tasks.clone().drop_guard(),
     };
@@ -95,8 +96,11 @@ impl Attached {
             (boot.merged()?, boot.sample.clone())
         };
         let (leaf, _) = format::Leaf::cut(profile.encode().into());
-        let stored = self.state.lock().profile.and_then(|root| root.top);
-        (leaf.encode().map(|(page, _)| page) != stored).then_some((profile, sample))
+        let top = leaf.encode().map(|(page, _)| page);
+        let state = self.state.lock();
+        let is_stored =
+            state.profile.and_then(|root| root.top) == top && state.boot_sample == sample;
+        (!is_stored).then_some((profile, sample))
     }
 
     fn ahead(&self) -> (Reader, Root) {

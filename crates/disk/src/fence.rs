@@ -32,7 +32,11 @@ pub async fn fence(
             Ok((record, Some(hold))) => {
                 up_to = Some(record.attachment);
                 let shared = Shared::new(site.clone(), link.clone(), CACHE_BYTES);
-                settle(&shared, record.lease(id), record, hold).boxed().await
+                let settled = settle(&shared, record.lease(id), record, &hold).boxed().await;
+                if let Err(DiskError::Full(_) | DiskError::Damaged(_)) = settled {
+                    _ = site.close_hold(&hold).await;
+                }
+                settled
             }
             Err(error) => Err(error),
         };
@@ -74,17 +78,17 @@ async fn settle(
     shared: &Shared,
     lease: Lease,
     parent: DiskRecord,
-    hold: Hold,
+    hold: &Hold,
 ) -> Result<DiskState, DiskError> {
     let id = lease.disk.as_str();
     let entries = shared.recover(id, &parent).await?;
     let reader = shared.reader(parent.arriving.as_ref(), Need::Ahead);
-    let sink = shared.sink(&hold, true);
+    let sink = shared.sink(hold, true);
     let root = fold(&reader, &sink, parent.root, &entries, 0).await?;
     sink.finish().await?;
 
     let end = entries.last().map_or(parent.journal.folded, |entry| entry.end());
-    let (lease, hold) = (&lease, &hold);
+    let lease = &lease;
     let commit = |tx| async move {
         let mut record = DiskRecord::require(&tx, id).await?;
         if record.lease(id) != *lease {

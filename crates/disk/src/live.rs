@@ -66,13 +66,14 @@ pub(crate) struct State {
     /// As the catalog has them.
     pub root: Root,
     pub profile: Option<Root>,
+    pub boot_sample: Vec<u64>,
     pub arriving: Option<Arc<Arriving>>,
     pub folded: u64,
     /// Every entry from `folded` to `end`, in order and again by offset.
     pub entries: VecDeque<Arc<Entry>>,
     pub overlay: Overlay,
     pub end: u64,
-    /// No later than when the oldest of `entries` was written.
+    /// The last fold, or the first write after it if that left no entries.
     pub dirty_since: Instant,
     /// The number of [`Held`]s. New writes wait while there is one.
     pub holds: usize,
@@ -106,6 +107,7 @@ impl LiveDisk {
         let state = State {
             root: record.root,
             profile: record.profile,
+            boot_sample: record.boot_sample,
             arriving: record.arriving.map(Arc::new),
             folded,
             end: recovered.last().map_or(folded, |entry| entry.end()),

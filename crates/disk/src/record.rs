@@ -133,7 +133,10 @@ fn fold_hold_id(id: &str) -> String {
     format!("fold/{id}")
 }
 
+/// Always at a fresh floor: a fold that keeps failing on a full site must not keep collection from
+/// freeing the space that it needs.
 pub(crate) async fn open_fold_hold(tx: &Txn, id: &str) -> Result<Hold, CatalogError> {
+    close_fold_hold(tx, id);
     Hold::open(tx, &fold_hold_id(id), "fold").await
 }
 

@@ -193,7 +193,7 @@ impl Attached {
     fn adopt(&self, record: &DiskRecord) {
         let folded = record.journal.folded;
         let mut state = self.state.lock();
-        state.profile = record.profile;
+        (state.profile, state.boot_sample) = (record.profile, record.boot_sample.clone());
         if folded <= state.folded {
             return;
         }

@@ -3,8 +3,9 @@
 //! A live writer does both for itself. This is for the journal whose host died or whose node was
 //! away. A node with no quiet segment makes no requests.
 
+use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use catalog::NodeState;
 use format::Name;
@@ -21,27 +22,52 @@ use crate::DiskError;
 use crate::record::DiskRecord;
 
 const PERIOD: Duration = Duration::from_secs(5);
+/// Visits to one segment thin out to this, which bounds what quiet disks cost the catalog.
+const GAP_MAX: Duration = Duration::from_secs(60);
+
+struct Visit {
+    at: Instant,
+    /// The segment's nodes that were up then. Losing one brings the next visit forward.
+    up: Vec<Name>,
+    gap: Duration,
+}
 
 pub(super) async fn run(shelf: Arc<Shelf>, me: Name, site: Site) {
     let nodes = Nodes::new(site);
+    let mut visits = HashMap::<u64, Visit>::new();
     loop {
         // Uneven, so that the holders of one segment seldom repair it at the same time.
         tokio::time::sleep(PERIOD.mul_f64(rand::random_range(0.5..1.5))).await;
-        for (id, file) in shelf.list().into_iter().filter(|(_, file)| file.idle_for() >= PERIOD) {
-            if let Err(error) = tend(&nodes, &shelf, &me, id, &file).await {
-                tracing::warn!(disk = file.label.disk, %error, "cannot look after a journal");
+        let segments = shelf.list();
+        visits.retain(|id, _| segments.contains_key(id));
+        for (id, file) in segments.into_iter().filter(|(_, file)| file.idle_for() >= PERIOD) {
+            let (members, last) = (nodes.members().await, visits.get(&id));
+            let is_up = |node: &Name| members.is_up(node);
+            if last.is_some_and(|last| last.at.elapsed() < last.gap && last.up.iter().all(is_up)) {
+                continue;
+            }
+            let gap = last.map_or(PERIOD, |last| GAP_MAX.min(2 * last.gap));
+            match tend(&nodes, &shelf, &me, id, &file).await {
+                Ok(mut up) => {
+                    up.retain(is_up);
+                    visits.insert(id, Visit { at: Instant::now(), up, gap });
+                }
+                Err(error) => {
+                    tracing::warn!(disk = file.label.disk, %error, "cannot look after a journal");
+                }
             }
         }
     }
 }
 
+/// Returns the segment's nodes, if it is listed.
 async fn tend(
     nodes: &Nodes,
     shelf: &Arc<Shelf>,
     me: &Name,
     id: u64,
     file: &SegmentFile,
-) -> Result<(), DiskError> {
+) -> Result<Vec<Name>, DiskError> {
     let Label { disk, ticket, .. } = &file.label;
     let chain = nodes.catalog().get::<DiskRecord>(disk).await?.map(|record| record.journal);
     let Some(chain) = chain.filter(|chain| !chain.disowns(id, *ticket)) else {
@@ -49,15 +75,14 @@ async fn tend(
         if let Ok(Err(error)) = tokio::task::spawn_blocking(move || shelf.delete(id)).await {
             tracing::warn!(disk, %error, "cannot delete an orphaned journal segment");
         }
-        return Ok(());
+        return Ok(Vec::new());
     };
     let listed = chain.segments.iter().find(|listed| listed.id == id && listed.nodes.contains(me));
-    if let Some(segment) = listed
-        && sound_copies(nodes, segment).await < nodes.strength().await
-    {
+    let Some(segment) = listed.cloned() else { return Ok(Vec::new()) };
+    if sound_copies(nodes, &segment).await < nodes.strength().await {
         rewrite(nodes, disk, chain).await?;
     }
-    Ok(())
+    Ok(segment.nodes)
 }
 
 /// A copy that its node cannot vouch for may be an old one, so it does not count.

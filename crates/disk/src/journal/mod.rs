@@ -12,6 +12,8 @@ mod model;
 mod nodes;
 mod recover;
 mod service;
+#[cfg(test)]
+mod tests;
 mod wire;
 mod writer;
 

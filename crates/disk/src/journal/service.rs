@@ -98,8 +98,8 @@ impl Shelf {
         self.segments.lock().get(&id).cloned().ok_or(Refusal::Unknown)
     }
 
-    pub fn list(&self) -> Vec<(u64, Arc<SegmentFile>)> {
-        self.segments.lock().iter().map(|(id, file)| (*id, file.clone())).collect()
+    pub fn list(&self) -> HashMap<u64, Arc<SegmentFile>> {
+        self.segments.lock().clone()
     }
 
     pub fn delete(&self, id: u64) -> io::Result<()> {

@@ -1,9 +1,11 @@
 //! Live disks on a whole site in this process.
 
+mod arriving;
 mod boots;
 mod cuts;
 mod faults;
 mod random;
+mod space;
 
 use std::path::PathBuf;
 use std::time::{Duration, Instant};

@@ -1,0 +1,79 @@
+//! The stored formats, and what needs a node to misbehave on request.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use rpc::Call;
+
+use super::file::{Label, SegmentFile};
+use super::nodes::encode;
+use super::wire::{Append, Create, Refusal};
+use crate::entry::Entry;
+use crate::record::DiskRecord;
+use crate::{DiskError, testing};
+
+const SEGMENT_V1: &[u8] = include_bytes!("../../tests/golden/v1.segment");
+const RECORD_V1: &str = include_str!("../../tests/golden/record-v1.json");
+
+#[test]
+fn writes_and_opens_version_1_segments() {
+    let dir = tempfile::tempdir().unwrap();
+    let path = dir.path().join("segment");
+    let label = Label { disk: "shop/db/root".into(), ticket: 77, start: 1000 };
+    let write =
+        Entry { position: 1000, range: 513..518, data: Some("hello".into()), _budget: None };
+    let zero = Entry { position: write.end(), range: 0..1 << 40, data: None, _budget: None };
+    let file = SegmentFile::create(path.clone(), label.clone()).unwrap();
+    file.append(1000, &encode(&[Arc::new(write), Arc::new(zero)])).unwrap();
+    file.sync().unwrap();
+    assert_eq!(std::fs::read(&path).unwrap(), SEGMENT_V1);
+
+    let file = SegmentFile::open(path.clone()).unwrap().unwrap();
+    assert_eq!(file.label, label);
+    assert_eq!(file.append(1055, b"more"), Err(Refusal::Closed));
+    let slice = file.fence_and_read(1000).unwrap();
+    assert_eq!((slice.end, slice.vouched), (1055, false));
+    let entries = Entry::decode_all(1000, slice.bytes);
+    let found: Vec<_> = entries.into_iter().map(|entry| (entry.range, entry.data)).collect();
+    assert_eq!(found, [(513..518, Some(Bytes::from("hello"))), (0..1 << 40, None)]);
+
+    std::fs::write(&path, &SEGMENT_V1[..12]).unwrap();
+    assert!(SegmentFile::open(path.clone()).unwrap().is_none());
+    std::fs::write(&path, b"FSJ2").unwrap();
+    assert!(SegmentFile::open(path).is_err());
+}
+
+#[test]
+fn opens_version_1_records() {
+    let record: DiskRecord = serde_json::from_str(RECORD_V1).unwrap();
+    let unfolded: Vec<_> =
+        record.journal.unfolded().map(|(s, from, to)| (s.id, from, to)).collect();
+    assert_eq!(unfolded, [(11, 4121, Some(8242)), (12, 8242, None)]);
+    assert_eq!((record.root.size, record.attachment), (8192, 3));
+    assert_eq!(record.arriving.unwrap().transfer.hold.floor, 4);
+    assert_eq!((record.cuts.len(), record.feeds.unwrap().parent), (1, "parent".into()));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn full_nodes_are_passed_over_and_then_named() {
+    let mut cluster = testing::cluster(3).await;
+    testing::create(&cluster.site(), "d", "....").await;
+    let disk = testing::host(&cluster, "host").attach("d").await.unwrap();
+    let fill = |node: &site::testing::Node| {
+        node.router.handle(|_: Call, _: Create| async { Err(Refusal::Full) });
+        node.router.handle(|_: Call, _: Append| async { Err(Refusal::Full) });
+    };
+    disk.write(0, "a".into(), true).await.unwrap();
+    fill(cluster.node(0));
+    disk.write(1, "b".into(), true).await.unwrap();
+    fill(cluster.node(1));
+    let refusal = disk.write(2, "c".into(), true).await.unwrap_err();
+    assert!(matches!(&refusal, DiskError::Full(nodes) if nodes.contains("node1")), "{refusal}");
+    assert!(disk.read(0, 2).await.unwrap().concat() == b"ab");
+
+    cluster.restart(1).await;
+    while disk.write(3, "d".into(), true).await.is_err() {
+        tokio::time::sleep(std::time::Duration::from_millis(20)).await;
+    }
+    assert_eq!(testing::settled_bytes(&cluster.site(), "d").await, "abcd");
+}
