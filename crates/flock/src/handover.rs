@@ -22,6 +22,12 @@ pub struct Term {
 }
 
 impl Term {
+    /// Whether a site must remember this term even with no flock to go with it. If it did not, late
+    /// letters of a move that the promotion overruled could still hand it the flock.
+    pub fn must_be_remembered(&self) -> bool {
+        self.promotions > 0
+    }
+
     fn moved_to(&self, home: &Name) -> Self {
         Self { promotions: self.promotions, moves: self.moves + 1, home: home.clone() }
     }

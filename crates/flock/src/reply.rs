@@ -175,7 +175,7 @@ impl JobState {
 pub struct JobView {
     /// The job's id.
     pub job: String,
-    /// `copy`, `move`, `promote`, `fence`, `snapshot`, `launch` or `stop`.
+    /// `copy`, `move`, `promote`, `fence`, `confirm`,  `snapshot`, `launch` or `stop`.
     pub kind: String,
     pub project: String,
     pub flock: String,
@@ -204,7 +204,7 @@ pub struct JobView {
     pub bytes_remaining: Option<u64>,
     pub chunks_sent: Option<u64>,
     pub chunks_sent_again: Option<u64>,
-    /// From asking the guests to stop until the destination reported them launched.
+    /// From asking the guests to stop until they were launched, less one trip over the link.
     pub downtime_s: Option<f64>,
     #[schema(value_type = String, format = DateTime)]
     pub created: Timestamp,

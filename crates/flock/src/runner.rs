@@ -15,7 +15,7 @@ use crate::commands::{launch, promote, snapshot, stop};
 use crate::flocks::heir;
 use crate::records::{Flock, Job, Kind, LIMITS_KEY, Lane, Outcome, Progress, Run, Task};
 use crate::transfer::{incoming, outgoing};
-use crate::{Error, Flocks, Limits, Result};
+use crate::{Error, Flocks, Limits, Result, recover};
 
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(25);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
@@ -132,6 +132,7 @@ impl Runner {
             Task::Stop(halt) => stop::run(self, *halt).await,
             Task::Fence => promote::fence(self).await,
             Task::Announce(term) => promote::announce(self, &job, term).await,
+            Task::Confirm => recover::confirm(self, &job).await,
             Task::Send(outgoing) => outgoing::step(self, outgoing).await,
             Task::Receive(_) => incoming::step(self).await,
         }
@@ -144,7 +145,7 @@ impl Runner {
         self.update(|tx, mut job: Job| async move {
             let outcome = Outcome::Failed(error.clone());
             let ended = match &job.task {
-                Task::Fence | Task::Announce(_) => false,
+                Task::Fence | Task::Announce(_) | Task::Confirm => false,
                 Task::Send(_) => outgoing::abandon(&tx, &job.id, outcome).await?,
                 Task::Receive(_) => incoming::abandon(&tx, &job.id, outcome).await?,
                 Task::Snapshot { .. } | Task::Launch { .. } | Task::Stop(_) => {

@@ -86,7 +86,7 @@ impl Flocks {
                     return Ok(None);
                 }
                 (None, Task::Receive(_)) => incoming::IN_USE,
-                (None, Task::Fence | Task::Announce(_)) => {
+                (None, Task::Fence | Task::Announce(_) | Task::Confirm) => {
                     "it keeps the flock from having two writers"
                 }
                 (None, _) if job.locked => "it is under way; wait for it, or use `stop --force`",
@@ -206,6 +206,9 @@ fn summarise(task: &Task) -> Summary {
             local("fence", "saving the writes made since the flock was promoted elsewhere")
         }
         Task::Announce(_) => local("promote", "fencing the flock's earlier home"),
+        Task::Confirm => {
+            local("confirm", "asking the paired sites whether the flock still lives here")
+        }
         Task::Send(outgoing) => {
             let moving = outgoing.moving.as_ref();
             let launched = moving.is_some_and(|moving| moving.launched);

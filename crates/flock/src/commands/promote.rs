@@ -7,7 +7,7 @@ use link::PairedSite;
 
 use crate::flocks::Once;
 use crate::handover::Term;
-use crate::records::{Flock, Halt, Job, Key, Outcome, Task};
+use crate::records::{Flock, Halt, Job, Key, Outcome, Remnant, Task};
 use crate::runner::Runner;
 use crate::transfer::incoming;
 use crate::transfer::wire::{Body, Letter};
@@ -30,7 +30,7 @@ impl Flocks {
         let once = Once::new("promote", key, &request, request.request_id.as_ref())?;
         self.once(&once, |tx| async move {
             let flock = Flock::load(&tx, key).await?;
-            if flock.standing.live {
+            if flock.live().is_ok() {
                 return Err(Error::Conflict(format!(
                     "{key} already lives at this site; `restore` it instead"
                 )));
@@ -45,15 +45,22 @@ impl Flocks {
             // A move from here that has had no answer is overruled by the new term.
             flock.moving = None;
             flock.require_idle()?;
-            flock.standing.promote(&self.name);
+            let saved_as =
+                flock.save_later_writes(&tx, "before-promote").await?.map(|name| name.to_string());
             flock.set_disks(&tx, &description, None).await?;
+            self.raise_term(&tx, &mut flock, Some(name));
             flock.save(&tx);
-            let mut job = Job::new(&self.name, &flock, Task::Announce(flock.standing.term.clone()));
-            job.snapshot = Some(name.clone());
-            self.enqueue(&tx, &job, None);
-            Ok(Restored { flock: key.to_string(), snapshot: name.to_string(), saved_as: None })
+            Ok(Restored { flock: key.to_string(), snapshot: name.to_string(), saved_as })
         })
         .await
+    }
+
+    /// Makes this site the flock's home, with a job to tell the others. The caller saves the flock.
+    pub(crate) fn raise_term(&self, tx: &Txn, flock: &mut Flock, snapshot: Option<&Name>) {
+        flock.standing.promote(&self.name);
+        flock.unconfirmed = false;
+        let job = Job::new(&self.name, flock, Task::Announce(flock.standing.term.clone()));
+        self.enqueue(tx, &Job { snapshot: snapshot.cloned(), ..job }, None);
     }
 
     /// Takes in a term from another site, and returns the flock if this site has it. If the term
@@ -74,14 +81,20 @@ impl Flocks {
                 }
                 flock.save(&tx);
             }
+            if flock.is_none()
+                && term.must_be_remembered()
+                && tx.get::<Remnant>(lineage).await?.is_none_or(|known| known.0 < *term)
+            {
+                tx.put(lineage, &Remnant(term.clone()));
+            }
             Ok(flock)
         })
         .await
     }
 }
 
-/// Tells every paired site of the promotion, and waits until none is still writing.
-pub async fn announce(runner: &Runner, job: &Job, term: &Term) -> Result<()> {
+/// Trades terms with every paired site. Succeeds once none is writing under an earlier one.
+pub async fn tell_all(runner: &Runner, job: &Job, term: &Term) -> Result<()> {
     let flocks = &runner.flocks;
     let letter = &Letter::new(flocks, &job.flock, &job.lineage, term, Body::Notice);
     let tell = |site: Name| async move {
@@ -96,7 +109,11 @@ pub async fn announce(runner: &Runner, job: &Job, term: &Term) -> Result<()> {
     let sites = flocks.catalog().list::<PairedSite>("").await?;
     let told =
         join_all(sites.into_iter().map(|(_, site)| tell(site.name)).collect::<Vec<_>>()).await;
-    told.into_iter().collect::<Result<()>>()?;
+    told.into_iter().collect()
+}
+
+pub async fn announce(runner: &Runner, job: &Job, term: &Term) -> Result<()> {
+    tell_all(runner, job, term).await?;
     let finish = |tx: Txn, mut job: Job| async move {
         job.finish(&tx, None, Outcome::Done);
         Ok(())

@@ -1,6 +1,7 @@
 //! `rm` and `prune`. Each is one transaction, and collection frees the space later.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use catalog::Txn;
 use format::Name;
@@ -10,6 +11,8 @@ use crate::flocks::{Once, optional_name};
 use crate::records::{Entry, Flock, Key};
 use crate::transfer::incoming;
 use crate::{Error, Flocks, PruneRequest, RemoveRequest, Removed, Result};
+
+const HAND_OVER_WAIT: Duration = Duration::from_secs(3);
 
 impl Flocks {
     /// Deletes a snapshot or a stopped flock. Jobs, clones and exports keep what they still need.
@@ -21,6 +24,12 @@ impl Flocks {
     ) -> Result<Removed> {
         let (key, name) = (&Key::new(project, flock), &optional_name(request.snapshot.as_ref())?);
         let once = Once::new("rm", key, &request, request.request_id.as_ref())?;
+        // A client can learn from the destination that a move is through before this site does.
+        let is_settled = |flock: Option<&Flock>| {
+            flock.is_none_or(|flock| flock.standing.live || flock.moving.is_none())
+        };
+        let _ = tokio::time::timeout(HAND_OVER_WAIT, self.catalog().wait(&key.path(), is_settled))
+            .await;
         self.once(&once, |tx| async move {
             let mut flock = Flock::load(&tx, key).await?;
             let mut transfers = BTreeSet::new();

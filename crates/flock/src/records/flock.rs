@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use site::Pin;
 
 use super::random_id;
-use crate::handover::Standing;
+use crate::handover::{Standing, Term};
 use crate::{Description, Error, Image, Result, Vm};
 
 /// Keeps the flock's record small enough to rewrite at every snapshot.
@@ -69,10 +69,21 @@ pub struct Flock {
     pub busy: Option<String>,
     /// The move, from or to this site, whose hand-over is not settled.
     pub moving: Option<String>,
+    /// The record is from a backup, and the flock may have moved away since.
+    pub unconfirmed: bool,
 }
 
 impl Record for Flock {
     const TABLE: &str = "flock";
+}
+
+/// The latest term of a promoted flock that this site does not hold, keyed by its lineage.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Remnant(pub Term);
+
+impl Record for Remnant {
+    const TABLE: &str = "flock_remnant";
 }
 
 /// A flock's present state.
@@ -179,6 +190,7 @@ impl Flock {
             hosts: BTreeMap::new(),
             busy: None,
             moving: None,
+            unconfirmed: false,
         }
     }
 
@@ -204,6 +216,9 @@ impl Flock {
     pub fn save(&self, tx: &Txn) {
         if self.disks.is_none() && self.snapshots.is_empty() && self.moving.is_none() {
             tx.delete::<Self>(&self.key.path());
+            if self.standing.term.must_be_remembered() {
+                tx.put(&self.lineage, &Remnant(self.standing.term.clone()));
+            }
         } else {
             tx.put(&self.key.path(), self);
         }
@@ -211,6 +226,13 @@ impl Flock {
 
     /// The writable disks, if the flock lives at this site.
     pub fn live(&self) -> Result<&Disks> {
+        if self.unconfirmed && self.standing.live {
+            return Err(Error::Conflict(format!(
+                "this site's catalog was restored from a backup, and {} may have moved away since; \
+                 wait until the paired sites have been reached, or `promote` it if they are lost",
+                self.key
+            )));
+        }
         self.disks.as_ref().filter(|_| self.standing.live).ok_or_else(|| {
             Error::Conflict(match &self.moving {
                 Some(job) => format!("{} is being handed over between sites; wait for job {job}", self.key),
@@ -282,6 +304,7 @@ impl Flock {
     }
 
     pub async fn remove_disks(&mut self, tx: &Txn) -> Result<()> {
+        self.unconfirmed = false;
         if let Some(disks) = self.disks.take() {
             let ids: Vec<_> = disks.vms.iter().flat_map(|vm| disks.ids(vm)).collect();
             try_join_all(ids.iter().map(|id| disk::remove(tx, id))).await?;

@@ -61,6 +61,8 @@ pub enum Task {
     Fence,
     /// Tells every paired site of a promotion.
     Announce(Term),
+    /// Asks every paired site whether a flock in a restored catalog still lives here.
+    Confirm,
     Send(Outgoing),
     Receive(Incoming),
 }
@@ -137,6 +139,8 @@ pub struct Incoming {
     pub target: Option<String>,
     /// Flocks that have made disks from this round's data before it was whole.
     pub dependents: BTreeSet<Name>,
+    /// When the source began to stop the guests, by this site's clock.
+    pub stopped: Option<Timestamp>,
     pub launched: Option<Result<()>>,
     /// The source has ended its side, so this record may be pruned.
     pub parted: bool,

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use catalog::Txn;
+use jiff::Timestamp;
 use link::Transfer;
 use site::{Hold, Pin};
 
@@ -11,7 +12,7 @@ use super::wire::{JobLetter, Letter, Report, Want};
 use crate::commands::launch::choose_mode;
 use crate::handover::{Arrival, Ask, Standing};
 use crate::records::{
-    Cargo, Flock, Horizon, Incoming, Job, Key, Label, Lane, Outcome, Placed, Reached,
+    Cargo, Flock, Horizon, Incoming, Job, Key, Label, Lane, Outcome, Placed, Reached, Remnant,
 };
 use crate::runner::interrupt;
 use crate::{Error, Flocks, Result};
@@ -34,7 +35,7 @@ pub async fn job(flocks: &Flocks, letter: &Letter, asked: &JobLetter) -> Result<
     flocks
         .transact(|tx| async move {
             let (job, progress) = tokio::join!(Received::load(&tx, id), tx.get(id));
-            let Job { task, outcome, .. } = job?;
+            let Job { task, outcome, downtime_s, .. } = job?;
             let launched = match (asked.until, task.launched) {
                 (Want::Launched, Some(Ok(()))) => {
                     tx.get::<Placed>(id).await?.map(|placed| placed.0)
@@ -43,7 +44,7 @@ pub async fn job(flocks: &Flocks, letter: &Letter, asked: &JobLetter) -> Result<
             };
             let Incoming { arrival, round, reached, transfer, .. } = task;
             let (closed, progress) = (transfer.is_none(), progress?.unwrap_or_default());
-            Ok(Report { arrival, round, reached, launched, outcome, closed, progress })
+            Ok(Report { arrival, round, reached, launched, downtime_s, outcome, closed, progress })
         })
         .await
 }
@@ -61,18 +62,13 @@ fn is_worth_reporting(job: &Received, asked: &JobLetter) -> bool {
         }
 }
 
-pub async fn part(
-    flocks: &Flocks,
-    letter: &Letter,
-    id: &str,
-    downtime_s: Option<f64>,
-) -> Result<()> {
+pub async fn part(flocks: &Flocks, letter: &Letter, id: &str) -> Result<()> {
     flocks
         .transact(|tx| async move {
             if let Some(mut job) =
                 Received::find(&tx, id).await?.filter(|job| job.task.from == letter.from)
             {
-                (job.task.parted, job.downtime_s) = (true, downtime_s);
+                job.task.parted = true;
                 job.save(&tx);
             }
             Ok(())
@@ -85,13 +81,14 @@ async fn apply(flocks: &Flocks, tx: &Txn, letter: &Letter, asked: &JobLetter) ->
     let (job, existing) = tokio::join!(tx.get::<Job>(id), Flock::find(tx, &letter.flock));
     let (job, existing) = (job?, existing?);
     let is_foreign = existing.as_ref().is_some_and(|flock| flock.lineage != letter.lineage);
-    let mut flock = existing.filter(|_| !is_foreign).unwrap_or_else(|| {
-        Flock::new(
-            letter.flock.clone(),
-            letter.lineage.clone(),
-            Standing::heard_of(letter.term.clone()),
-        )
-    });
+    let mut flock = match existing.filter(|_| !is_foreign) {
+        Some(flock) => flock,
+        None => {
+            let known = tx.get::<Remnant>(&letter.lineage).await?.map(|known| known.0);
+            let term = known.into_iter().fold(letter.term.clone(), Ord::max);
+            Flock::new(letter.flock.clone(), letter.lineage.clone(), Standing::heard_of(term))
+        }
+    };
     let Some(job) = job else { return open(flocks, tx, letter, asked, flock, is_foreign).await };
     let taken = || {
         Error::Conflict(format!(
@@ -122,6 +119,8 @@ async fn apply(flocks: &Flocks, tx: &Txn, letter: &Letter, asked: &JobLetter) ->
                 if let Some(cargo) = next {
                     unload(tx, &mut job, &mut flock, cargo).await?;
                 }
+                job.task.stopped =
+                    asked.down_for.and_then(|time| Timestamp::now().checked_sub(time).ok());
                 take(tx, &mut job, &mut flock, asked.round).await?;
                 resume(tx, &job, &flock, None).await?;
             } else {
@@ -173,6 +172,7 @@ async fn open(
         reached: Reached::Recorded,
         target: None,
         dependents: Default::default(),
+        stopped: None,
         launched: None,
         parted: false,
     };

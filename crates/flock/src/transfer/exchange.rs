@@ -42,6 +42,10 @@ pub async fn letter(
         ask,
         round: task.round,
         cargo: if is_news { Some(job.cargo(tx).await?) } else { None },
+        down_for: task
+            .moving
+            .as_ref()
+            .and_then(|moving| Some(Timestamp::now().duration_since(moving.stopped?))),
         until,
     };
     let term = standing.map_or(&task.term, |standing| &standing.term);
@@ -149,9 +153,7 @@ async fn hear_arrival(
     if moving.departure == Departure::Taken {
         if let (Some(vms), false) = (&report.launched, moving.launched) {
             moving.launched = true;
-            job.downtime_s = moving
-                .stopped
-                .map(|stopped| Timestamp::now().duration_since(stopped).as_secs_f64());
+            job.downtime_s = report.downtime_s;
             tx.put(&job.id, &Placed(vms.clone()));
             job.set_lane(tx, None).await?;
         }
@@ -219,7 +221,7 @@ pub async fn part(runner: &Runner) -> Result<()> {
     let flocks = &runner.flocks;
     let job: Sent = runner.update(|_, job| async { Ok(job) }).await?;
     if job.task.round > 0 {
-        let body = Body::Part { id: job.id.clone(), downtime_s: job.downtime_s };
+        let body = Body::Part { id: job.id.clone() };
         let letter = Letter::new(flocks, &job.flock, &job.lineage, &job.task.term, body);
         match letter.send(flocks, &job.task.to).await {
             Err(error) if error.is_transient() => return Err(error),

@@ -8,6 +8,7 @@ use std::time::Duration;
 use catalog::Txn;
 use futures::future::try_join_all;
 use host::Warm;
+use jiff::Timestamp;
 use link::{Class, Transfer};
 use site::Pin;
 use tokio::sync::watch;
@@ -73,6 +74,9 @@ async fn launch(runner: &Runner) -> Result<()> {
         job.unlock(&tx, flock.as_mut());
         flock.iter().for_each(|flock| flock.save(&tx));
         job.task.launched = Some(launched.clone().map(|vms| tx.put(&job.id, &Placed(vms))));
+        let stopped = job.task.stopped.filter(|_| launched.is_ok());
+        job.downtime_s =
+            stopped.map(|stopped| Timestamp::now().duration_since(stopped).as_secs_f64());
         if let Err(error) = launched {
             let (key, site) = (&job.flock, &runner.flocks.name);
             let text = format!(

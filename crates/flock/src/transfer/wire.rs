@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use format::Name;
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use link::PairedSite;
 use rpc::{Method, Router};
 use serde::de::DeserializeOwned;
@@ -54,7 +54,6 @@ pub enum Body {
     /// The source has ended this job and will not ask about it again.
     Part {
         id: String,
-        downtime_s: Option<f64>,
     },
     Estimate(Box<Cargo>),
 }
@@ -69,6 +68,8 @@ pub struct JobLetter {
     pub round: u32,
     /// Left out once the destination has recorded this round.
     pub cargo: Option<Cargo>,
+    /// How long ago the source began to stop the guests.
+    pub down_for: Option<SignedDuration>,
     pub until: Want,
 }
 
@@ -112,6 +113,7 @@ pub struct Report {
     pub reached: Reached,
     /// Only in answer to [`Want::Launched`].
     pub launched: Option<Vec<VmView>>,
+    pub downtime_s: Option<f64>,
     pub outcome: Option<Outcome>,
     /// The destination will ask for no more of the job's data.
     pub closed: bool,
@@ -176,7 +178,7 @@ async fn receive(flocks: &Flocks, letter: &Letter) -> Result<Answer> {
         Body::Job(job) => {
             answer::job(flocks, letter, job).await.map(|report| answer.report = Some(report))
         }
-        Body::Part { id, downtime_s } => answer::part(flocks, letter, id, *downtime_s).await,
+        Body::Part { id } => answer::part(flocks, letter, id).await,
         Body::Estimate(cargo) => {
             estimate::answer(flocks, letter, cargo).await.map(|cost| answer.estimate = Some(cost))
         }

@@ -1,0 +1,71 @@
+//! Flocks in a catalog that has been restored from a backup.
+//!
+//! A flock may have moved away since the backup, so the restored record alone does not make this
+//! site its writer. Each flock that lived here is stopped, and stays unusable until every paired
+//! site has said that it knows of no later term, or an operator promotes it.
+
+use catalog::{CatalogError, Dump, Txn};
+
+use crate::commands::promote::tell_all;
+use crate::records::{Flock, Halt, Job, Outcome, Run, Task};
+use crate::runner::Runner;
+use crate::{Result, vms};
+
+/// Edits a backup that is about to become a site's catalog. The caller also drops the hosts'
+/// assignments, so that no VM starts by itself.
+pub fn after_restore(dump: &mut Dump) -> Result<(), CatalogError> {
+    for (path, mut flock) in
+        dump.list::<Flock>()?.into_iter().filter(|(_, flock)| flock.standing.live)
+    {
+        let site = flock.standing.term.home.clone();
+        let mut job = Job::new(&site, &flock, Task::Confirm);
+        job.seize(&mut flock);
+        flock.unconfirmed = true;
+        dump.put(&path, &flock);
+        dump.put(&job.id, &job);
+        // No node has the site's name, so the first link node to come up takes the job over.
+        dump.put(&job.id, &Run { runner: site, fence: 0, queue: None });
+    }
+    Ok(())
+}
+
+pub async fn confirm(runner: &Runner, job: &Job) -> Result<()> {
+    if job.locked {
+        // A journal that the backup names may be gone. The flock can then still be restored.
+        match vms::halt(runner, Halt::Force).await {
+            Err(error) if error.is_transient() => return Err(error),
+            Err(error) => {
+                tracing::warn!(flock = %job.flock, %error, "could not recover a flock's last writes")
+            }
+            Ok(()) => {}
+        }
+        let unlock = |tx: Txn, mut job: Job| async move {
+            let mut flock =
+                job.find_flock(&tx).await?.filter(|flock| flock.busy.as_ref() == Some(&job.id));
+            job.unlock(&tx, flock.as_mut());
+            job.save(&tx);
+            if let Some(mut flock) = flock {
+                flock.set_mode(None);
+                flock.save(&tx);
+            }
+            Ok(())
+        };
+        return runner.update(unlock).await;
+    }
+    let doubtful = |tx: Txn, job: Job| async move {
+        Ok(job.find_flock(&tx).await?.filter(|flock| flock.unconfirmed && flock.standing.live))
+    };
+    if let Some(flock) = runner.update(doubtful).await? {
+        tell_all(runner, job, &flock.standing.term).await?;
+    }
+    let finish = |tx: Txn, mut job: Job| async move {
+        let mut flock = doubtful(tx.clone(), job.clone()).await?;
+        if let Some(flock) = &mut flock {
+            // A new term outranks any hand-over that the lost catalog had begun.
+            runner.flocks.raise_term(&tx, flock, None);
+        }
+        job.finish(&tx, flock, Outcome::Done);
+        Ok(())
+    };
+    runner.update(finish).await
+}
