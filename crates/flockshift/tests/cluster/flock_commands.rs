@@ -1,0 +1,152 @@
+//! The commands that stay within one site, through the real binary.
+
+use crate::flock_support::*;
+use anyhow::Result;
+use lab::harness::nbd_uris;
+
+#[tokio::test]
+async fn snapshots_clones_and_restores_keep_their_own_bytes() -> Result<()> {
+    let lab = &cluster(&[]).await?;
+    let [one, two, three] = [1, 2, 3].map(|night| sample(1, 8, night));
+    let uris = serve_at_east(lab, &one).await?;
+    one.check(&uris).await?;
+    two.write_changes(&one, &uris).await?;
+    assert_eq!(run(lab, "snapshot east:flock1@s2").await?["snapshot"], "s2");
+    refused(lab, "snapshot east:flock1@s2", "already has a snapshot").await?;
+    three.write_changes(&two, &uris).await?;
+
+    refused(lab, "restore east:flock1@s1", "is running").await?;
+    refused(lab, "rm east:flock1 --yes", "is running").await?;
+    refused(lab, "launch east:flock1", "other options").await?;
+    three.check(&served(lab, "launch east:flock1 --as now --disks-only").await?).await?;
+    refused(lab, "launch east:flock1@s1 --as now --disks-only", "already has a flock").await?;
+    check_snapshot(lab, "east", "s1", &one).await?;
+    check_snapshot(lab, "east", "s2", &two).await?;
+
+    run(lab, "stop east:flock1").await?;
+    refused(lab, "launch east:flock1@s1 --disks-only", "--as").await?;
+    let saved = field(&run(lab, "restore east:flock1@s1").await?, "saved_as");
+    assert_eq!(served(lab, "launch east:flock1@s1 --disks-only").await?, uris);
+    one.check(&uris).await?;
+    check_snapshot(lab, "east", &saved, &three).await?;
+    refused(lab, "restore east:nothing@s1", "no flock named nothing").await
+}
+
+#[tokio::test]
+async fn an_update_adds_a_snapshot_and_keeps_what_it_replaces() -> Result<()> {
+    let lab = &cluster(&[]).await?;
+    let [one, two, three] = [1, 2, 3].map(|night| sample(1, 8, night));
+    let error = async |options| one.import(lab, "east", options).await.unwrap_err().to_string();
+    assert!(error(&["--update"]).await.contains("no flock named"));
+    two.write_changes(&one, &serve_at_east(lab, &one).await?).await?;
+    assert!(error(&[]).await.contains("--update"));
+    assert!(error(&["--update"]).await.contains("is running"));
+    run(lab, "stop east:flock1").await?;
+
+    three.import(lab, "east", &["--update", "--snapshot", "s3"]).await?;
+    let [s1, saved, s3] = snapshots(lab, "east:flock1").await?.try_into().unwrap();
+    assert_eq!([s1, s3], ["s1", "s3"]);
+    check_snapshot(lab, "east", &saved, &two).await?;
+    three.check(&served(lab, "launch east:flock1 --disks-only").await?).await
+}
+
+#[tokio::test]
+async fn stop_pulls_the_plug_only_when_forced() -> Result<()> {
+    let lab = &cluster(&[]).await?;
+    let uris = serve_at_east(lab, &sample(1, 4, 1)).await?;
+    let guest = Counter::start(&uris[0]).await?;
+    refused(lab, "stop east:flock1", "still connected").await?;
+    refused(lab, "move east:flock1 west --disks-only", "still connected").await?;
+    assert!(guest.is_writing());
+    assert_eq!(state(lab, "east:flock1").await?, "running");
+
+    run(lab, "stop east:flock1 --force").await?;
+    assert_eq!(state(lab, "east:flock1").await?, "stopped");
+    run(lab, "stop east:flock1").await?;
+    guest.check_fenced(&served(lab, "launch east:flock1 --disks-only").await?[0]).await
+}
+
+#[tokio::test]
+async fn a_vm_whose_host_is_gone_launches_on_another() -> Result<()> {
+    let lab = &cluster(&[]).await?;
+    let [one, two] = [1, 2].map(|night| sample(1, 8, night));
+    two.write_changes(&one, &serve_at_east(lab, &one).await?).await?;
+    let lost = field(&run(lab, "show east:flock1").await?["vms"][0], "host");
+    lab.kill(&lost)?;
+    refused(lab, "snapshot east:flock1", &lost).await?;
+    refused(lab, "stop east:flock1 --timeout 1", "--force").await?;
+
+    let launched = run(lab, "launch east:flock1 --disks-only").await?;
+    assert_ne!(launched["vms"][0]["host"], lost);
+    two.check(&nbd_uris(&launched)?).await?;
+    assert_eq!(snapshots(lab, "east:flock1").await?, ["s1"]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn deleting_everything_gives_the_space_back() -> Result<()> {
+    let lab = &cluster(&[]).await?;
+    let flock = sample(1, 8, 1);
+    flock.import(lab, "east", &["--snapshot", "s1"]).await?;
+    for name in ["s2", "s3", "s4"] {
+        run(lab, format!("snapshot east:flock1@{name}")).await?;
+    }
+    lab.healthy(lab::emulator::Side::East).await?;
+    let verified = run(lab, "verify east:flock1@s1").await?;
+    assert_eq!((&verified["ok"], number(&verified, "copies_min")), (&true.into(), 3));
+    assert!(number(&verified, "bytes") > flock.data_bytes() / 3, "{verified}");
+
+    assert_eq!(run(lab, "prune east:flock1 --keep-last 1 --dry-run").await?["kept"][0], "s4");
+    run(lab, "prune east:flock1 --keep-last 2 --keep-daily 1").await?;
+    run(lab, "rm east:flock1@s4 --yes").await?;
+    assert_eq!(snapshots(lab, "east:flock1").await?, ["s3"]);
+    refused(lab, "verify east:flock1@s1", "no snapshot named s1").await?;
+
+    let clone = served(lab, "launch east:flock1@s3 --as kept --disks-only").await?;
+    run(lab, "rm east:flock1 --yes").await?;
+    assert_eq!(flock_names(lab, "east").await?, ["kept"]);
+    let collect = async || -> Result<u64> {
+        for _ in 0..3 {
+            run(lab, "gc east").await?;
+        }
+        Ok(number(&run(lab, "status east").await?, "stored_bytes"))
+    };
+    assert!(collect().await? > 0);
+    flock.check(&clone).await?;
+    run(lab, "stop east:kept").await?;
+    run(lab, "rm east:kept --yes").await?;
+    assert_eq!(collect().await?, 0);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_repeated_request_does_not_act_twice() -> Result<()> {
+    let lab = &cluster(&[]).await?;
+    let flock = sample(1, 4, 1);
+    let import = async || flock.import(lab, "east", &["--request-id", "import"]).await;
+    let first = field(&import().await?, "snapshot");
+    assert_eq!(import().await?["snapshot"], first);
+
+    let commands = [
+        ("snapshot east:flock1".into(), "snapshot"),
+        (format!("restore east:flock1@{first}"), "saved_as"),
+        ("launch east:flock1 --as twin --disks-only".into(), "vms"),
+        ("stop east:twin".into(), "flock"),
+        ("rm east:twin --yes".into(), "flock"),
+        ("copy east:flock1 west".into(), "job"),
+        ("move east:flock1 west --disks-only".into(), "job"),
+    ];
+    for (id, (command, answer)) in commands.iter().enumerate() {
+        let command = format!("{command} --request-id {id}");
+        let (one, other) = tokio::try_join!(run(lab, &command), run(lab, &command))?;
+        assert!(!one[answer].is_null(), "{command}: {one}");
+        assert_eq!(
+            [&other[answer], &run(lab, &command).await?[answer]],
+            [&one[answer]; 2],
+            "{command}"
+        );
+    }
+    // The import's, the snapshot, what the restore replaced, and the move's.
+    assert_eq!(snapshots(lab, "east:flock1").await?.len(), 4);
+    refused(lab, "snapshot east:flock1@other --request-id 0", "different request").await
+}

@@ -1,0 +1,212 @@
+//! Moves while the link is cut and nodes die.
+
+use std::time::Duration;
+
+use crate::flock_support::*;
+use anyhow::{Result, bail};
+use futures::future::try_join_all;
+use lab::Role;
+use lab::emulator::Side;
+use lab::harness::{Lab, nbd_uris};
+use lab::workload::Flock;
+
+/// The steps of a move that last at least a round trip, in order, as its source names them.
+const STEPS: [&str; 3] = [
+    "sending the boot set",
+    "handing over",
+    "running at the destination while the rest streams in",
+];
+
+/// A move of a flock whose guest is writing.
+struct Moving {
+    flock: Flock,
+    guest: Counter,
+    job: String,
+}
+
+impl Moving {
+    /// Starts moves until one is caught at `step`.
+    async fn at(lab: &Lab, step: &str, numbers: &mut impl Iterator<Item = u64>) -> Result<Self> {
+        let rank = |step: &str| STEPS.iter().position(|known| *known == step);
+        for number in numbers.take(10) {
+            let flock = sample(number, 4, 1);
+            let guest = Counter::start(&serve_at_east(lab, &flock).await?[0]).await?;
+            run(lab, "job limits east --moves 0").await?;
+            let job =
+                detach(lab, format!("move {} west --force --disks-only", flock.at("east"))).await?;
+            run(lab, "job limits east --moves 32").await?;
+            let is_there = |job: &serde_json::Value| {
+                job["state"] == "done" || rank(&field(job, "step")) >= rank(step)
+            };
+            let caught = job_when(lab, "east", &job, is_there).await?["step"] == step;
+            let moving = Self { flock, guest, job };
+            if caught {
+                return Ok(moving);
+            }
+            moving.ends_at_west(lab).await?;
+        }
+        bail!("no move was caught {step}")
+    }
+
+    async fn ends_at_west(self, lab: &Lab) -> Result<()> {
+        finish(lab, &self.job).await?;
+        assert_eq!(state(lab, &self.flock.at("east")).await?, "copy");
+        // Launching again only moves a VM whose host has died since.
+        assert_eq!(state(lab, &self.flock.at("west")).await?, "running");
+        let uris = served(lab, format!("launch {} --disks-only", self.flock.at("west"))).await?;
+        self.guest.check_fenced(&uris[0]).await?;
+        check_others(&self.flock, &uris).await
+    }
+}
+
+async fn slow_cluster() -> Result<Lab> {
+    cluster(&["--rtt", "400ms"]).await
+}
+
+#[tokio::test]
+async fn a_move_rides_out_a_cut_link_at_each_step() -> Result<()> {
+    let (lab, numbers) = (&slow_cluster().await?, &mut (1..));
+    for step in STEPS {
+        let moving = Moving::at(lab, step, numbers).await?;
+        lab.cut().await?;
+        job_when(lab, "east", &moving.job, |job| {
+            job["state"] == "stalled" || job["state"] == "done"
+        })
+        .await?;
+        let west = state(lab, &moving.flock.at("west")).await.unwrap_or_default();
+        let east = state(lab, &moving.flock.at("east")).await?;
+        assert!(east != "running" || west != "running", "both sites run it, cut while {step}");
+        lab.heal().await?;
+        moving.ends_at_west(lab).await?;
+    }
+    Ok(())
+}
+
+/// Whichever link node runs the job at a site, one of these rounds hits it.
+async fn each_step_with(
+    fault: fn(&Lab, &str) -> Result<()>,
+    mend: impl AsyncFn(&Lab, &str) -> Result<()>,
+) -> Result<()> {
+    let (lab, numbers) = (&slow_cluster().await?, &mut (1..));
+    let [east, west] = Side::BOTH.map(|site| lab.nodes(site, Role::Link));
+    for (round, step) in STEPS.into_iter().enumerate() {
+        let moving = Moving::at(lab, step, numbers).await?;
+        let victims = [&east[round], &west[round]];
+        victims.iter().try_for_each(|node| fault(lab, node))?;
+        moving.ends_at_west(lab).await?;
+        for node in victims {
+            mend(lab, node).await?;
+        }
+        try_join_all(Side::BOTH.map(|site| lab.healthy(site))).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_move_outlives_a_killed_node_per_site_at_each_step() -> Result<()> {
+    each_step_with(Lab::kill, async |lab, node| lab.start(node).await).await
+}
+
+#[tokio::test]
+async fn a_move_outlives_a_paused_node_per_site_at_each_step() -> Result<()> {
+    each_step_with(Lab::pause, async |lab, node| lab.resume(node)).await
+}
+
+#[tokio::test]
+async fn a_move_outlives_a_killed_host_per_site_at_each_step() -> Result<()> {
+    let (lab, numbers) = (&slow_cluster().await?, &mut (1..));
+    let victims = Side::BOTH.map(|site| lab.nodes(site, Role::Host).remove(0));
+    for step in STEPS {
+        let moving = Moving::at(lab, step, numbers).await?;
+        victims.iter().try_for_each(|node| lab.kill(node))?;
+        moving.ends_at_west(lab).await?;
+        try_join_all(victims.iter().map(|node| lab.start(node))).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_move_outlives_a_restart_of_both_sites_at_each_step() -> Result<()> {
+    let (lab, numbers) = (&slow_cluster().await?, &mut (1..));
+    for step in STEPS {
+        let moving = Moving::at(lab, step, numbers).await?;
+        lab.cut().await?;
+        lab.plan().members().iter().try_for_each(|node| lab.kill(&node.name))?;
+        lab.dev(&["down"]).await?;
+        lab.dev(&["up"]).await?;
+        moving.ends_at_west(lab).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_flock_that_is_refused_after_its_hand_over_runs_at_its_source_again() -> Result<()> {
+    let lab = &cluster(&["--rtt", "2s"]).await?;
+    let Moving { flock, guest, job } = Moving::at(lab, "handing over", &mut (1..)).await?;
+    // The hand-over is on its way, and will find no host.
+    lab.nodes(Side::West, Role::Host).iter().try_for_each(|node| lab.kill(node))?;
+    refused(lab, format!("job wait {job}"), "no host").await?;
+    let uris = served(lab, format!("show {}", flock.at("east"))).await?;
+    guest.check_fenced(&uris[0]).await?;
+    check_others(&flock, &uris).await?;
+    assert!(!flock_names(lab, "west").await?.contains(&flock.name));
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_source_may_delete_and_collect_a_flock_that_runs_lazily_elsewhere() -> Result<()> {
+    let lab = &cluster(&["--link", "1mbit"]).await?;
+    let flock = sample(1, 32, 1);
+    flock.import(lab, "east", &[]).await?;
+    let moved = run(lab, "move east:flock1 west --disks-only").await?;
+    run(lab, "rm east:flock1 --yes").await?;
+    for _ in 0..4 {
+        tokio::try_join!(run(lab, "gc east"), run(lab, "gc west"))?;
+    }
+    let job = field(&moved, "job");
+    assert!(
+        number(&run(lab, format!("job show {job}")).await?, "bytes_remaining")
+            > flock.data_bytes() / 2
+    );
+    lab.set_rate("10gbit").await?;
+    flock.check(&nbd_uris(&moved)?).await?;
+    finish(lab, &job).await?;
+    for _ in 0..3 {
+        tokio::try_join!(run(lab, "gc east"), run(lab, "gc west"))?;
+    }
+    assert_eq!(run(lab, "status east").await?["stored_bytes"], 0);
+    assert_eq!(
+        run(lab, format!("verify west:flock1@{}", field(&moved, "snapshot"))).await?["ok"],
+        true
+    );
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_destination_that_restarts_with_the_link_cut_serves_what_has_arrived() -> Result<()> {
+    let lab = &cluster(&["--link", "2mbit"]).await?;
+    let flock = sample(1, 32, 1);
+    flock.import(lab, "east", &[]).await?;
+    let moved = run(lab, "move east:flock1 west --disks-only").await?;
+    let uris = nbd_uris(&moved)?;
+    let start = flock.images[0].read(0..65536);
+    assert_eq!(nbd::Client::connect(&uris[0]).await?.read(0, 65536).await?, start);
+
+    lab.cut().await?;
+    let west: Vec<_> =
+        lab.plan().members().into_iter().filter(|node| node.site == Side::West).collect();
+    west.iter().try_for_each(|node| lab.kill(&node.name))?;
+    try_join_all(west.iter().map(|node| lab.start(&node.name))).await?;
+    let read = async || Ok(nbd::Client::connect(&uris[0]).await?.read(0, 65536).await?);
+    assert_eq!(
+        lab::wait::until("the disk to be served", lab::harness::PATIENCE, read).await?,
+        start
+    );
+    let mut everything = std::pin::pin!(flock.check(&uris));
+    assert!(tokio::time::timeout(Duration::from_secs(2), &mut everything).await.is_err());
+
+    lab.set_rate("10gbit").await?;
+    lab.heal().await?;
+    everything.await?;
+    finish(lab, &field(&moved, "job")).await.map(drop)
+}
