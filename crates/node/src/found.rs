@@ -87,7 +87,10 @@ pub fn restore(folder: &Folder, backup: &Path) -> anyhow::Result<usize> {
     );
     data::claim(&settings)?;
     let records = dump.records();
-    catalog::restore(&data::catalog_dir(&settings), settings.peer(), dump, |_, _| Ok(()))?;
+    catalog::restore(&data::catalog_dir(&settings), settings.peer(), dump, |dump, _| {
+        disk::after_restore(dump)?;
+        host::after_restore(dump)
+    })?;
     folder.save_seeds(&[settings.peer()])?;
     Ok(records)
 }

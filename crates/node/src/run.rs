@@ -58,8 +58,7 @@ async fn serve(folder: Folder, settings: Settings) -> anyhow::Result<()> {
             catalog::start(&dir, me, seeds.clone(), endpoint.clone(), &router, stop.clone())
                 .await?;
         vital.spawn(async move {
-            server.stopped().await;
-            bail!("this node's catalog has stopped; see the log above")
+            server.stopped().await.context("this node's catalog has stopped")
         });
     }
     let catalog = Catalog::connect(endpoint.clone(), seeds);
