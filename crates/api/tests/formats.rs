@@ -6,7 +6,7 @@ use format::{Fingerprint, PageRef};
 
 #[test]
 fn a_stored_credential_is_found_by_its_token_and_read() {
-    assert_eq!(Token::from_secret("fs1_golden".into()).key, "KEY");
+    assert_eq!(Token::from_secret("fs1_golden".into()).key, "8cdc815beef99bfd8bd734626781522619ccb23e4a1f325452749a412b852bed");
     let stored = r#"{"name":"ci","role":"read-only","project":"acme","expires":"2027-02-01T00:00:00Z","revoked":false}"#;
     let credential: Credential = serde_json::from_str(stored).unwrap();
     assert_eq!((credential.role, credential.project.as_deref()), (Role::ReadOnly, Some("acme")));
