@@ -6,7 +6,10 @@ use format::{Fingerprint, PageRef};
 
 #[test]
 fn a_stored_credential_is_found_by_its_token_and_read() {
-    assert_eq!(Token::from_secret("fs1_golden".into()).key, "8cdc815beef99bfd8bd734626781522619ccb23e4a1f325452749a412b852bed");
+    assert_eq!(
+        Token::from_secret("fs1_golden".into()).key,
+        "8cdc815beef99bfd8bd734626781522619ccb23e4a1f325452749a412b852bed"
+    );
     let stored = r#"{"name":"ci","role":"read-only","project":"acme","expires":"2027-02-01T00:00:00Z","revoked":false}"#;
     let credential: Credential = serde_json::from_str(stored).unwrap();
     assert_eq!((credential.role, credential.project.as_deref()), (Role::ReadOnly, Some("acme")));
@@ -26,7 +29,10 @@ fn a_join_token_is_read_whole_or_not_at_all() {
 #[test]
 fn span_replies_keep_their_bytes() {
     let page = PageRef { page: Fingerprint::from_bytes([1; 32]), blocks: 300 };
-    let replies = vec![SpanReply::Stored(Receipt { page, level: 0, mac: [2; 16] }), SpanReply::Needs(vec![5])];
+    let replies = vec![
+        SpanReply::Stored(Receipt { page, level: 0, mac: [2; 16] }),
+        SpanReply::Needs(vec![5]),
+    ];
     let expected = [&[2, 0][..], &[1; 32], &[0xac, 2, 0], &[2; 16], &[1, 1, 5]].concat();
     assert_eq!(postcard::to_stdvec(&replies).unwrap(), expected);
 }

@@ -1,7 +1,12 @@
 //! Tests of the real binary against local clusters.
 
+mod api_access;
+mod cli_commands;
 mod flock_commands;
 mod flock_support;
+mod import_failures;
+mod import_images;
 mod job_commands;
 mod move_commands;
 mod move_faults;
+mod user;
