@@ -21,7 +21,8 @@ use crate::placement::{Candidate, place};
 use crate::record::{HostFacts, Load, VmId};
 use crate::wire::{self, PATIENCE, Report};
 use crate::{
-    Assignment, CutDisk, DiskStatus, HostError, VmSpec, VmState, VmStatus, unassign, waves,
+    Assignment, CutDisk, DiskStatus, HostError, Mode, VmSpec, VmState, VmStatus, paths, unassign,
+    waves,
 };
 
 /// For calls that have a safe way to go on without the host.
@@ -183,11 +184,8 @@ impl Hosts {
         let (reports, facts) =
             tokio::join!(self.each(&all, wire::Status, SHORT_PATIENCE), self.facts(vms));
         let facts = facts.unwrap_or_default();
-        let unknown = |error: HostError| Report {
-            state: VmState::Unknown,
-            console: None,
-            error: Some(error.to_string()),
-        };
+        let unknown =
+            |error: HostError| Report { state: VmState::Unknown, error: Some(error.to_string()) };
         vms.iter()
             .map(|vm| describe(vm, reports[&vm.id()].clone().unwrap_or_else(unknown), &facts))
             .collect()
@@ -330,7 +328,10 @@ fn describe(vm: &Assignment, report: Report, facts: &BTreeMap<Name, HostFacts>) 
         size: disk.size,
         nbd_uri: facts.get(&vm.host).map(|facts| facts.run_dir.uri(&vm.id(), &disk.name)),
     });
-    let Report { state, console, error } = report;
+    let runs_here = facts.get(&vm.host).filter(|_| vm.mode != Mode::DisksOnly);
+    let console =
+        runs_here.map(|facts| paths::console(&facts.consoles, &vm.id()).display().to_string());
+    let Report { state, error } = report;
     let (name, host) = (vm.spec.name.clone(), vm.host.clone());
     VmStatus { name, host, state, disks: disks.collect(), console, error }
 }

@@ -133,6 +133,11 @@ pub fn user_dir() -> io::Result<PathBuf> {
     create_private(&dir).map(|()| dir)
 }
 
+/// The file that receives the serial console of every launch of a VM.
+pub fn console(consoles: &Path, id: &VmId) -> PathBuf {
+    consoles.join(format!("{}.log", hash(id.key().as_bytes())))
+}
+
 pub fn hash(bytes: &[u8]) -> String {
     blake3::hash(bytes).to_hex()[..HASH_DIGITS].to_owned()
 }

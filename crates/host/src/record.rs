@@ -3,6 +3,8 @@
 //! A host may attach a disk only in a transaction that finds the VM's [`Assignment`]. Once the
 //! assignment is gone and the disks are fenced, no agent can write again, however late it wakes.
 
+use std::path::PathBuf;
+
 use catalog::{CatalogError, Dump, Record, Txn};
 use disk::DiskId;
 use format::Name;
@@ -74,8 +76,9 @@ impl Record for Load {
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub(crate) struct HostFacts {
     pub memory_bytes: u64,
-    /// Lets a VM's URIs be given while the host is away.
+    /// These let a VM's URIs and console be given while the host is away.
     pub run_dir: RunDir,
+    pub consoles: PathBuf,
 }
 
 impl Record for HostFacts {

@@ -109,6 +109,5 @@ impl Method for Prewarm {
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Report {
     pub state: VmState,
-    pub console: Option<String>,
     pub error: Option<String>,
 }

@@ -2,11 +2,14 @@
 
 mod api_access;
 mod cli_commands;
+mod cut;
 mod flock_commands;
 mod flock_support;
+mod guest_move;
 mod import_failures;
 mod import_images;
 mod job_commands;
 mod move_commands;
 mod move_faults;
+mod nbd_tools;
 mod user;

@@ -133,7 +133,16 @@ impl Agent {
         let catalog = host.site.catalog();
         let memory = rustix::system::sysinfo();
         let memory_bytes = memory.totalram * u64::from(memory.mem_unit);
-        catalog.put(&host.me, &HostFacts { memory_bytes, run_dir: host.run_dir.clone() }).await?;
+        catalog
+            .put(
+                &host.me,
+                &HostFacts {
+                    memory_bytes,
+                    run_dir: host.run_dir.clone(),
+                    consoles: host.consoles.clone(),
+                },
+            )
+            .await?;
         let loads = catalog.mirror::<Load>(&format!("{}/", host.me)).await;
         let ids: Vec<_> = loads.borrow().values().map(|load| load.id.clone()).collect();
         let assigned: Vec<_> = self.read(&ids).await?.into_iter().flatten().collect();

@@ -1,6 +1,7 @@
 //! The agent's answers. Each works on all of a request's VMs at once.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use disk::{DiskId, Held};
 use format::Name;
@@ -14,6 +15,9 @@ use crate::cut::{self, Writers};
 use crate::record::VmId;
 use crate::wire::{self, Report};
 use crate::{CutDisk, HostError, VmState, handle};
+
+/// How long a status request waits for a new agent to find its guests.
+const RECOVERY_WAIT: Duration = Duration::from_secs(1);
 
 pub fn register(router: &Router, agent: &Arc<Agent>) {
     router.handle(|_, wire::Ping| async {});
@@ -38,7 +42,11 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
         agent.host.stop.run_until_cancelled(ending).await.unwrap_or_default()
     });
     handle(router, agent, |agent, _, wire::Status(ids)| async move {
-        let absent = Report { state: VmState::Starting, console: None, error: None };
+        if tokio::time::timeout(RECOVERY_WAIT, agent.recovered()).await.is_err() {
+            let cause = "its agent is waiting for the catalog".into();
+            return Err(HostError::Unreachable { host: agent.host.me.clone(), cause });
+        }
+        let absent = Report { state: VmState::Starting, error: None };
         Ok(ids.iter().map(|id| agent.find(id).map_or(absent.clone(), |vm| vm.report())).collect())
     });
     handle(router, agent, |agent, call, wire::Prewarm { vms, arriving }| async move {

@@ -1,6 +1,5 @@
 //! One launch of one VM on this host, from attaching its disks to letting them go.
 
-use std::path::PathBuf;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -239,7 +238,7 @@ impl Vm {
                     kernel: kernel.as_ref().map(|file| file.to_path_buf()),
                     initrd: initrd.as_ref().map(|file| file.to_path_buf()),
                     firmware: &self.host.config.firmware,
-                    console: &self.console(),
+                    console: &paths::console(&self.host.consoles, &self.assignment.id()),
                     dir: &self.dir,
                 };
                 let _first_boot_here =
@@ -284,12 +283,6 @@ impl Vm {
         self.guest.lock().clone().filter(|guest| !matches!(*guest.phase.borrow(), Phase::Gone(_)))
     }
 
-    fn console(&self) -> PathBuf {
-        self.host
-            .consoles
-            .join(format!("{}.log", paths::hash(self.assignment.id().key().as_bytes())))
-    }
-
     fn did_not_start(&self, cause: impl ToString) -> HostError {
         HostError::DidNotStart {
             vm: self.name(),
@@ -330,6 +323,9 @@ impl Vm {
                 Mode::Qemu { .. } => self.shut_down_qemu(limit).await?,
                 Mode::DisksOnly => self.shut_down_foreign(limit).await?,
             }
+            // There is no folder yet if the host has just rebooted and is about to boot the guest.
+            paths::create_private(&self.dir.0)
+                .map_err(|error| HostError::Unavailable(error.to_string()))?;
             self.dir.set(Mark::Off, true);
             Ok(())
         };
@@ -420,8 +416,6 @@ impl Vm {
             }
             None | Some(Phase::Loading | Phase::Waiting) => VmState::Starting,
         };
-        let console = (self.assignment.mode != Mode::DisksOnly)
-            .then(|| self.console().to_string_lossy().into());
-        Report { state, console, error }
+        Report { state, error }
     }
 }

@@ -1,0 +1,45 @@
+# shellcheck shell=bash
+# Shared by the benchmarks that boot real Debian guests. They take FLOCKSHIFT and IMAGES as their
+# first two arguments; docs/hosts.md says what IMAGES must hold.
+
+flockshift=$(realpath "$1")
+images=$(realpath "$2")
+work=$(mktemp -d)
+PATH=$PATH:/usr/sbin:/sbin
+export FLOCKSHIFT_CONFIG=$work/cluster/config.toml
+trap 'dev down &> /dev/null; [ -n "${FLOCKSHIFT_KEEP:-}" ] || rm -rf "$work"' EXIT
+
+fs() { "$flockshift" --json "$@"; }
+dev() { fs dev "$@" --dir "$work/cluster"; }
+fail() { echo "FAILED: $*" >&2; exit 1; }
+since() { awk "BEGIN { printf \"%.1f\", $EPOCHREALTIME - $1 }"; }
+
+# Makes the disk whose job.sh, given on standard input, each guest runs once its service is ready.
+make_job_disk() {
+    mkdir "$work/job"
+    cat > "$work/job/job.sh"
+    mke2fs -q -t ext2 -d "$work/job" "$work/job.raw" 1M > /dev/null
+}
+
+# Prints a flock file's entry for one VM.
+describe_vm() {
+    cat <<VM
+[[vm]]
+name = "$1"
+cpus = 2
+memory = "2GiB"
+kernel = "$images/vmlinuz"
+initrd = "$images/initrd.img"
+cmdline = "root=/dev/vda rw console=ttyS0 quiet flock=job"
+disks = [{ name = "root", image = "$images/$1.n1.raw" }, { name = "job", image = "$work/job.raw" }]
+VM
+}
+
+# Waits until a console has this many lines that match a pattern.
+await_lines() {
+    local console=$1 pattern=$2 count=${3:-1} deadline=$((SECONDS + 1800))
+    until (($(grep -acE "$pattern" "$console") >= count)); do
+        ((SECONDS < deadline)) || fail "no $pattern on the console: $(tail "$console")"
+        sleep 0.2
+    done
+}
