@@ -10,6 +10,8 @@ use store::{Options, Store};
 
 const CHUNK_BYTES: usize = 16 << 10;
 
+type Call<'a> = dyn Fn(&[(Fingerprint, Packed)]) -> Result<()> + Sync + 'a;
+
 fn chunk(number: u64) -> (Fingerprint, Packed) {
     let name = number.to_le_bytes();
     (Fingerprint::of_data(&name), Packed::from_bytes(name.repeat(CHUNK_BYTES / 8).into()))
@@ -20,7 +22,7 @@ fn main() -> Result<()> {
     for (threads, batch, calls) in [(1, 1, 1000), (16, 1, 1000), (1, 64, 500), (8, 64, 100)] {
         let dir = tempfile::tempdir_in(&parent)?;
         let store = Store::open(dir.path(), Options::default())?;
-        let time = |what: &str, call: &(dyn Fn(&[(Fingerprint, Packed)]) -> Result<()> + Sync)| {
+        let time = |what: &str, call: &Call| {
             let caller = |thread: u64| -> Result<Vec<Duration>> {
                 let firsts = (thread * calls..(thread + 1) * calls).map(|call| call * batch);
                 let batches = firsts.map(|first| Vec::from_iter((first..first + batch).map(chunk)));

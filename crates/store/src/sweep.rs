@@ -72,7 +72,7 @@ impl Node {
                 Ok(true)
             })?;
         }
-        self.compact_packs()?;
+        self.compact_packs(true)?;
         let live_entries = self.ledger.lock().total.chunks;
         self.index.shrink(live_entries)?;
         self.adjust_ballast();

@@ -96,7 +96,7 @@ fn tidy(node: &Node, quiet: bool) -> Result<()> {
     node.checkpoint_if(|ledger| quiet && ledger.unsaved.0 > 0)?;
     while !node.wake.stopping() && node.index.compact()? {}
     match node.compacting.try_lock() {
-        Some(_alone) => node.compact_packs(),
+        Some(_alone) => node.compact_packs(quiet),
         None => Ok(()),
     }
 }
@@ -140,14 +140,17 @@ fn worth_compacting(bytes: u32, live_bytes: u32, newest: bool, full: bool) -> bo
 
 impl Node {
     /// Rewrites the packs that are worth it. The caller holds `compacting`.
-    pub fn compact_packs(&self) -> Result<()> {
+    ///
+    /// A stream of raises keeps the newest pack mostly dead, so that one is left out unless asked for.
+    pub fn compact_packs(&self, newest_too: bool) -> Result<()> {
         let (newest, full) = (self.log.end().pack, self.usage().full);
         let mut chosen: Vec<_> = {
             let ledger = self.ledger.lock();
             self.packs.numbers().into_iter().map(|pack| (ledger.live_bytes(pack), pack)).collect()
         };
         chosen.retain(|&(live, pack)| {
-            worth_compacting(self.packs.bytes(pack), live, pack >= newest, full)
+            (newest_too || pack < newest)
+                && worth_compacting(self.packs.bytes(pack), live, pack >= newest, full)
         });
         // Emptiest first: on a full disk those make room for the rest.
         chosen.sort_unstable();
