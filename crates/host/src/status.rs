@@ -68,7 +68,10 @@ pub enum HostError {
     #[error("this site has no host that is up and active; start a node with the host role")]
     NoHosts,
     /// Worth trying again.
-    #[error("host {host} did not answer ({cause}); try again, or use --force to go on without it")]
+    #[error(
+        "host {host} did not answer ({cause}); try again once it is back, or go on without it \
+         by `stop --force` or `move --force`"
+    )]
     Unreachable { host: Name, cause: String },
     /// The catalog, storage or the link failed for now. Worth trying again.
     #[error("{0}")]

@@ -207,6 +207,7 @@ impl Cut {
                     {
                         Ok(Some(Ok(share))) => Event::Cut(share),
                         Ok(None) => Event::Failed("it gave up waiting and let writes go on".into()),
+                        Err(HostError::Unreachable { cause, .. }) => Event::Failed(cause),
                         Ok(Some(Err(error))) | Err(error) => failed(&error),
                     },
                 ))
