@@ -1,6 +1,7 @@
 //! The agent: keeps this host's launches in step with the catalog, and answers [`crate::Hosts`].
 
 mod boot_files;
+mod console;
 mod export;
 mod hook;
 mod requests;
@@ -234,7 +235,9 @@ impl Agent {
     }
 
     async fn supervise(self: Arc<Self>, vm: Arc<Vm>, loads: Mirror<Load>) {
+        let console = paths::console(&self.host.consoles, &vm.assignment.id());
         tokio::select! {
+            () = console::keep_small(&console) => {}
             () = vm.ended.cancelled() => {}
             () = vm.fenced() => tracing::warn!(vm = %vm.name(), "a disk was fenced, so its guest is ended"),
             () = self.withdrawn(&vm.assignment, loads) => {}

@@ -13,7 +13,7 @@ use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::export::{Access, Door, Gate};
-use super::{Host, hook};
+use super::{Host, console, hook};
 use crate::paths::{self, LaunchDir, Mark};
 use crate::qemu::{self, Guest, Machine, Phase, Wish};
 use crate::wire::Report;
@@ -241,8 +241,7 @@ impl Vm {
                     console: &paths::console(&self.host.consoles, &self.assignment.id()),
                     dir: &self.dir,
                 };
-                let _first_boot_here =
-                    std::fs::rename(machine.console, machine.console.with_extension("old"));
+                console::begin_afresh(machine.console);
                 let spawned = Guest::spawn(&self.host.config.qemu, &machine).await;
                 let guest = Arc::new(spawned.map_err(|error| self.did_not_start(error))?);
                 self.guest.lock().insert(guest).clone()

@@ -7,7 +7,7 @@ use std::time::Duration;
 use disk::DiskId;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use prometheus_client::metrics::histogram::{Histogram, exponential_buckets};
+use prometheus_client::metrics::histogram::Histogram;
 use rpc::{Call, Endpoint, Method, Peer, Router};
 use serde::{Deserialize, Serialize};
 use site::Hold;
@@ -23,7 +23,8 @@ use crate::{CutDisk, HostError};
 pub const HOLD_TIME_MAX: Duration = Duration::from_secs(2);
 
 static PAUSE_SECONDS: LazyLock<Histogram> = LazyLock::new(|| {
-    let histogram = Histogram::new(exponential_buckets(0.001, 2.0, 12));
+    let histogram =
+        Histogram::new([0.001, 0.002, 0.005, 0.01, 0.02, 0.05, 0.1, 0.2, 0.5, 1.0, 2.0]);
     rpc::metrics::register(
         "cut_pause_seconds",
         "How long cuts held this host's writes",

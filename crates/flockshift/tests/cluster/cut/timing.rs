@@ -4,6 +4,9 @@ use std::os::unix::fs::FileExt;
 use std::sync::{Arc, Mutex};
 use std::time::Instant;
 
+use lab::Role;
+use lab::dev::NodeStatus;
+use lab::emulator::Side;
 use rand::Rng;
 use tokio::time::sleep;
 
@@ -38,6 +41,36 @@ fn summary(mut times: Vec<Duration>) -> String {
     format!("median {:.1} ms, p99 {:.1} ms, worst {:.1} ms", at(50), at(99), at(100))
 }
 
+fn hosts(lab: &Lab) -> impl Iterator<Item = NodeStatus> {
+    lab.nodes(Side::East, Role::Host).into_iter().map(|name| lab.node(&name).unwrap())
+}
+
+/// The resident memory of all east's agents together.
+fn resident_mib(lab: &Lab) -> f64 {
+    let kib = |host: NodeStatus| -> Option<f64> {
+        let status = std::fs::read_to_string(format!("/proc/{}/status", host.pid?)).ok()?;
+        status.split_once("VmRSS:")?.1.split_whitespace().next()?.parse().ok()
+    };
+    hosts(lab).map(|host| kib(host).unwrap() / 1024.0).sum()
+}
+
+/// How many holds lasted no longer than each bound, by the hosts' own clocks.
+async fn holds(lab: &Lab) -> anyhow::Result<Vec<(String, u64)>> {
+    let mut totals = Vec::new();
+    for host in hosts(lab) {
+        let metrics =
+            reqwest::get(format!("http://{}/metrics", host.metrics)).await?.text().await?;
+        let buckets = metrics
+            .lines()
+            .filter_map(|line| line.split_once("cut_pause_seconds_bucket{le=")?.1.split_once("} "));
+        for (i, (bound, count)) in buckets.enumerate() {
+            totals.extend((i == totals.len()).then(|| (bound.replace('"', ""), 0)));
+            totals[i].1 += count.parse::<u64>()?;
+        }
+    }
+    Ok(totals)
+}
+
 #[tokio::test(flavor = "multi_thread")]
 #[ignore = "a benchmark"]
 async fn pause_and_commit() -> anyhow::Result<()> {
@@ -49,7 +82,14 @@ async fn pause_and_commit() -> anyhow::Result<()> {
         (0..size).step_by(DATA_EVERY).try_for_each(|at| file.write_all_at(&random_block(), at))?;
         let slowest = Arc::new(Mutex::default());
         let mut writers = tokio::task::JoinSet::new();
-        for disk in serve(&lab, "timed", &image).await? {
+        let empty = resident_mib(&lab);
+        let disks = serve(&lab, "timed", &image).await?;
+        let per_disk = (resident_mib(&lab) - empty) / VMS as f64;
+        lab.json(&["stop", "east:timed"]).await?;
+        let began = Instant::now();
+        lab.json(&["launch", "east:timed", "--disks-only"]).await?;
+        let launch = began.elapsed();
+        for disk in disks {
             writers.spawn(write_at_random(disk, size, slowest.clone()));
         }
         let take_slowest = || std::mem::take(&mut *slowest.lock().unwrap());
@@ -66,6 +106,8 @@ async fn pause_and_commit() -> anyhow::Result<()> {
         }
         assert!(writers.try_join_next().is_none(), "a writer failed");
         println!("{VMS} disks of {gib} GiB, {SNAPSHOTS} snapshots");
+        println!("  launch {launch:.0?}, {per_disk:.2} MiB for each idle disk");
+        println!("  holds within so many seconds:    {:?}", holds(&lab).await?);
         println!("  slowest write during a snapshot: {}", summary(during));
         println!("  slowest write between two:       {}", summary(between));
         println!("  the whole command:               {}", summary(commits));
