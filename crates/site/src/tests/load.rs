@@ -114,7 +114,13 @@ async fn every_answer_is_right_while_nodes_are_killed_paused_wiped_and_rolled_ba
             cluster.restart(node).await;
         }
         // The next fault comes as soon as the site calls itself healthy, which must be true by then.
-        cluster.settled().await;
+        let began = Instant::now();
+        let health = cluster.settled().await;
+        println!(
+            "fault {fault} on node {node}: {} bytes, healthy after {:.1?}",
+            health.stored_bytes,
+            began.elapsed()
+        );
     }
     load.finish(&cluster).await;
 }
