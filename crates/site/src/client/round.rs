@@ -104,9 +104,12 @@ impl<'a> Round<'a> {
         let mut avoided = vec![None; view.remotes.len()];
         let mut avoid = |member: usize| {
             let remote = &view.remotes[member];
-            *avoided[member].get_or_insert_with(|| {
-                remote.is_distrusted(now)
-                    || (goal == Goal::Read && remote.is_silent(traffic, now, hedge_after))
+            *avoided[member].get_or_insert_with(|| match goal {
+                Goal::Count => !remote.is_up(),
+                Goal::Read => {
+                    remote.is_distrusted(now) || remote.is_silent(traffic, now, hedge_after)
+                }
+                Goal::Store | Goal::Confirm | Goal::Probe => remote.is_distrusted(now),
             })
         };
         let ballots = items
