@@ -1,4 +1,4 @@
-//! Fetching ahead of a guest: along its boot profile and around its faults. And recording its boot.
+//! Fetching ahead of a guest along its boot profile, and recording its boot.
 //!
 //! All of it is optional. A failure here costs time and nothing else.
 
@@ -19,16 +19,12 @@ use crate::cache::Reader;
 use crate::disks::{Need, Shared};
 use crate::error::Backoff;
 use crate::live::Attached;
-use crate::record::{Arriving, DiskRecord};
+use crate::record::DiskRecord;
 use crate::upkeep::Goal;
 use crate::{DiskError, borrow};
 
-const BATCH_CHUNKS: usize = 32;
+pub(crate) const BATCH_CHUNKS: usize = 32;
 const BATCHES_IN_FLIGHT: usize = 12;
-/// What a fault that crosses the link brings into the cache, ahead of bulk. More would slow a guest
-/// on a slow link. The link itself sends a wider window to the site as bulk.
-const AROUND_BEFORE_BYTES: u64 = 256 << 10;
-const AROUND_AFTER_BYTES: u64 = 512 << 10;
 /// How often a recording is looked at, to see whether it is worth storing.
 const REVIEW: Duration = Duration::from_secs(2);
 
@@ -103,7 +99,7 @@ impl Attached {
         (!is_stored).then_some((profile, sample))
     }
 
-    fn ahead(&self) -> (Reader, Root) {
+    pub fn ahead(&self) -> (Reader, Root) {
         let state = self.state.lock();
         (self.shared.reader(state.arriving.as_deref(), Need::Ahead), state.root)
     }
@@ -236,18 +232,6 @@ async fn prefetch(
         reader.warm(&batch).await
     };
     due.boxed().try_for_each_concurrent(BATCHES_IN_FLIGHT, fetch).await
-}
-
-/// Asks for the neighbours of a read that is crossing the link, unless the host is busy already.
-pub(crate) fn read_around(disk: &Arc<Attached>, arriving: &Arriving, root: Root, at: &Range<u64>) {
-    let before = at.start.saturating_sub(AROUND_BEFORE_BYTES)..at.start;
-    let after = at.end..root.size.min(at.end.saturating_add(AROUND_AFTER_BYTES));
-    let reader = disk.shared.reader(Some(arriving), Need::Ahead);
-    disk.spawn(|disk| async move {
-        let Ok(_slot) = disk.shared.prefetches.try_acquire() else { return };
-        let Ok(extents) = tree::extents(&reader, root, &[after, before]).await else { return };
-        _ = reader.warm(&extents.iter().map(|extent| extent.chunk).collect::<Vec<_>>()).await;
-    });
 }
 
 /// Gives a clone's profile to the stopped disk that it came from. Of many clones the first wins,

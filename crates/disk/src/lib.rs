@@ -8,6 +8,7 @@
 //! A read goes to the disk's unfolded writes, the host's cache, the site and then the link. It
 //! returns verified bytes or it waits.
 
+mod ahead;
 mod boot;
 mod borrow;
 mod cache;

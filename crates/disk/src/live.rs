@@ -14,6 +14,7 @@ use tokio::time::Instant;
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tree::ReadError;
 
+use crate::ahead::Streak;
 use crate::boot::{self, Boot};
 use crate::cache::Reader;
 use crate::disks::{Need, Shared};
@@ -51,6 +52,7 @@ pub(crate) struct Attached {
     pub state: Mutex<State>,
     pub journal: Writer,
     pub boot: Mutex<Option<Boot>>,
+    pub streak: Mutex<Streak>,
     /// Cancelled once the disk is fenced, detached or dropped.
     pub ended: CancellationToken,
     pub writes_released: Notify,
@@ -126,6 +128,7 @@ impl LiveDisk {
             state: Mutex::new(state),
             journal,
             boot: Mutex::new(None),
+            streak: Mutex::default(),
             ended: CancellationToken::new(),
             writes_released: Notify::new(),
             fold_due: Notify::new(),
@@ -167,12 +170,13 @@ impl LiveDisk {
         disk.persist(range, |reader, View { root, arriving, parts }| async move {
             if parts.iter().any(|(_, part)| matches!(part, Part::Inherited)) {
                 disk.record_touch(range.clone());
+                disk.read_ahead(range);
             }
             let mut read = std::pin::pin!(read::read(&reader, root, parts));
-            if let Some(arriving) = arriving {
+            if arriving.is_some() {
                 match tokio::time::timeout(LINK_FAULT, &mut read).await {
                     Ok(done) => return done,
-                    Err(_) => boot::read_around(disk, &arriving, root, range),
+                    Err(_) => disk.read_around(range),
                 }
             }
             read.await

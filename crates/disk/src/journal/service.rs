@@ -17,6 +17,8 @@ use super::wire::{Append, Create, Delete, Fence, Probe, Refusal, Sync};
 
 /// New segments are refused below this much free space, which is left for folds and collection.
 const FREE_BYTES_MIN: u64 = 64 << 20;
+/// Copying this much to the page cache is quicker than waking another thread to do it.
+const INLINE_BYTES_MAX: usize = 128 << 10;
 
 pub(super) struct Shelf {
     dir: PathBuf,
@@ -33,8 +35,11 @@ pub fn serve(
 ) -> io::Result<()> {
     let shelf = Arc::new(Shelf::open(dir)?);
     route(router, &shelf, |shelf, request: Create| shelf.create(request));
-    route(router, &shelf, |shelf, Append { segment, position, bytes }| {
-        shelf.get(segment)?.append(position, &bytes)
+    let appends = shelf.clone();
+    router.handle(move |_: Call, Append { segment, position, bytes }| {
+        let (file, is_small) = (appends.get(segment), bytes.len() <= INLINE_BYTES_MAX);
+        let append = move || file?.append(position, &bytes);
+        async move { if is_small { append() } else { blocking(append).await } }
     });
     route(router, &shelf, |shelf, Sync { segment }| shelf.get(segment)?.sync());
     route(router, &shelf, |shelf, Fence { segment, position }| {
@@ -46,7 +51,7 @@ pub fn serve(
     Ok(())
 }
 
-/// Every request touches a file, so each runs on a thread that may block.
+/// Answers `M` on a thread that may block.
 fn route<M, T>(router: &Router, shelf: &Arc<Shelf>, work: fn(&Shelf, M) -> Result<T, Refusal>)
 where
     M: Method<Reply = Result<T, Refusal>> + Send + 'static,
@@ -55,11 +60,15 @@ where
     let shelf = shelf.clone();
     router.handle(move |_: Call, request: M| {
         let shelf = shelf.clone();
-        async move {
-            let done = tokio::task::spawn_blocking(move || work(&shelf, request)).await;
-            done.unwrap_or_else(|error| Err(Refusal::Failed(error.to_string())))
-        }
+        blocking(move || work(&shelf, request))
     });
+}
+
+async fn blocking<T: Send + 'static>(
+    work: impl FnOnce() -> Result<T, Refusal> + Send + 'static,
+) -> Result<T, Refusal> {
+    let done = tokio::task::spawn_blocking(work).await;
+    done.unwrap_or_else(|error| Err(Refusal::Failed(error.to_string())))
 }
 
 impl Shelf {

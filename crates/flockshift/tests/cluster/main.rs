@@ -3,6 +3,7 @@
 mod api_access;
 mod cli_commands;
 mod cut;
+mod disk_durability;
 mod flock_commands;
 mod flock_support;
 mod guest_move;

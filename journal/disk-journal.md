@@ -1,0 +1,66 @@
+# Where a guest's writes wait
+
+## The problem
+
+QEMU reconnects to a restarted NBD server without replaying the writes that it has had answers to.
+A server that answers from its own memory, as the protocol allows until the next FLUSH, therefore
+takes writes away from under a running guest when it crashes. The same gap breaks a cut across
+hosts: if A was answered on a host that then died, and B followed on another, the flock's disks
+hold B without A.
+
+## Options
+
+| A plain write is answered when | A host's crash | A host's loss | Cost of a write |
+|---|---|---|---|
+| the host has it in memory | the guest must be killed | unflushed writes go | none |
+| the host has it in a local file | safe | unflushed writes go | a local write, and a second log to recover |
+| **all of a segment's nodes have received it** | safe | safe | one round trip |
+| they have all synced it | safe | safe | a round trip and three fsyncs |
+
+Only the third was built. The fourth is what FUA asks for, so the benchmark's "write and flush" row
+shows its price. The first two would win the write rows of that benchmark, as qemu-nbd does, but
+each needs a way to tell that a guest has lost writes and to stop it. With the third a host keeps
+nothing, and its restart is the same code as attaching somewhere else.
+
+## What made it small
+
+- **Positions are byte offsets in one stream.** A node appends and reads bytes and never parses an
+  entry. The reader checks them, with a checksum seeded by the position.
+- **A node never appends to a file that an earlier process made.** So a fence needs no record on
+  disk, and a node that has not restarted can vouch for a segment's length alone. The first design
+  always needed two of three answers. With this rule a segment on two nodes, in a site that is
+  down to two, can still be recovered from one.
+- **One operation does all repair.** "Write everything unsynced to a new segment, then list it"
+  serves a slow node, a dead node, a long segment, a new host's recovered entries and a janitor's
+  repair. There is no copying back and no record of a segment's end, which is the next one's start.
+- **Segments are made at the first write.** Attaching is one catalog write, and a disk that was
+  detached or has been idle for a minute has no journal to recover.
+- **Tickets, not clocks, identify garbage.** A segment exists on its nodes before the catalog lists
+  it, which looks just like an orphan. It carries the ticket that it was made under, and is garbage
+  only once the ticket has changed.
+
+## Wrong guesses
+
+- *Listing a segment first and filling it second* saves a round trip, but listing cuts the previous
+  segment short at the synced position. A host lost in between would take answered writes with it.
+- *An empty disk counts as one of two answers.* It says nothing about length. Paired with an old
+  disk it would shorten the journal, so it counts only when every node has answered.
+- *A recovery can trust the list that it started from.* A janitor may replace a segment meanwhile
+  and delete its copies. If the last one left is on an old disk, all three nodes have answered and
+  the short copy wins. This came up while writing the model, after the first version was done. A
+  recovery now reads the record again at the end.
+- *A cut's hold protects its root.* It protects only the new chunks. The inherited ones lose their
+  pin at the next fold, so the disk pins each cut until the hold closes.
+- *A fold can keep its hold between attempts.* On a full site that hold kept collection from
+  freeing the space that the fold was waiting for. Each attempt now takes a fresh floor.
+
+## The model
+
+`crates/disk/src/journal/model.rs` drives the shipped `Chain` and `choose` through a writer, a new
+host, a janitor, restarts, one old or empty disk and a power cut. It searches 1.36 million states
+with two entries and no janitor, and 0.95 million with one entry and a janitor. It finds a lost
+write when any of four rules is taken out.
+
+With restarts and deletions as steps of their own, the search passed 2.6 million states with no end
+in sight. Neither shows until a node is asked, so they became outcomes of the question. Two entries
+and a janitor together still took too long for the test suite, and were not searched to the end.

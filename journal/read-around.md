@@ -1,0 +1,45 @@
+# How far to read around a fault
+
+## The problem
+
+A boot is a chain of reads, each waiting on the last. With no profile, each that misses costs 80 ms:
+95 s for one Debian web server. Fetching a fault's neighbours saves later faults, but they queue
+for the link, and a guest then waits behind its own guesses.
+
+## Method
+
+`journal/disk-studies` (`around`) replays reads recorded from real boots, against the real images'
+chunks and their compressed sizes, over a **simulated** link of 80 ms. Nothing else uses the link,
+pages are free and the guest takes no time of its own. A cell is seconds stalled / MB sent. Windows
+are KiB before and after the fault.
+
+| Case | Mbit/s | none | 0, 128 | 64, 512 | 256, 512 | 512, 1024 | 512, 2048 | 2048, 8192 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|
+| web, nothing held | 1000 | 95 / 38 | 56 / 46 | 31 / 67 | 24 / 74 | 17 / 97 | 13 / 118 | **6** / 196 |
+| | 20 | 110 | 66 | 38 | **35** | 39 | 47 | 59 |
+| database, nothing held | 1000 | 81 / 30 | 48 / 36 | 27 / 52 | 22 / 58 | 15 / 79 | 12 / 97 | **6** / 171 |
+| | 20 | 93 | 55 | 33 | **29** | 33 | 40 | 52 |
+| Java, base held | 1000 | 85 / 34 | 47 / 38 | 22 / 47 | 17 / 49 | 11 / 57 | 9 / 64 | **4** / 95 |
+| | 20 | 98 | 55 | 28 | 25 | **24** | 26 | 34 |
+| web, a sibling's profile by offset | 1000 | 27 / 10 | 16 / 12 | 9 / 17 | 7 / 19 | 5 / 25 | 4 / 30 | **2** / 57 |
+| | 20 | 31 | 19 | 11 | **9.6** | 10 | 12 | 17 |
+| web, last night's profile, base held | 1000 | 2.3 / 0 | 1.5 / 1 | 1.2 / 2 | 1.1 / 2 | 1.0 / 4 | 1.0 / 6 | **0.8** / 27 |
+| | 20 | 2.4 | 1.6 | 1.3 | 1.1 | **1.0** | 1.1 | 1.8 |
+
+## What it showed
+
+- The first guess was 64 KiB back and 512 KiB on, since guests read forwards. Reading 256 KiB back
+  instead saved another fifth of the stall on a fast link.
+- No one window is right. With link to spare the widest wins by four times. At 20 Mbit/s, which is
+  also each VM's share when 500 boot over 10 Gbit/s, it loses by 70%.
+- A profile matters far more than any window, and with one the window hardly matters.
+
+## Chosen
+
+Both, at different priorities. The host fetches 256 KiB back and 512 KiB on in the boot class,
+which is the best window on a slow link. The link fetches the widest window as bulk, into the site
+and not the host's cache. Those bytes had to cross anyway, so only their order changes, and they
+get only the capacity that faults and boot sets leave. The two together were not simulated.
+
+A host cannot tell a read that the site answers from one that crosses the link without asking twice.
+It takes any read of an arriving disk that lasts 10 ms to be crossing.
