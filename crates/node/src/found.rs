@@ -89,7 +89,8 @@ pub fn restore(folder: &Folder, backup: &Path) -> anyhow::Result<usize> {
     let records = dump.records();
     catalog::restore(&data::catalog_dir(&settings), settings.peer(), dump, |dump, _| {
         disk::after_restore(dump)?;
-        host::after_restore(dump)
+        host::after_restore(dump)?;
+        flock::after_restore(dump)
     })?;
     folder.save_seeds(&[settings.peer()])?;
     Ok(records)

@@ -1,6 +1,6 @@
 //! The calling end of one connection.
 
-use std::collections::HashMap;
+use std::collections::BTreeMap;
 use std::io;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
@@ -18,7 +18,7 @@ use crate::wire::{Meter, Metered, Outbox};
 use crate::{Method, RpcError, Traffic};
 
 /// Calls that await a reply's tag and payload. `None` once the connection has ended.
-type Waiting = Mutex<Option<HashMap<u32, oneshot::Sender<(u32, Vec<u8>)>>>>;
+type Waiting = Mutex<Option<BTreeMap<u32, oneshot::Sender<(u32, Vec<u8>)>>>>;
 
 /// Closes when the last clone is dropped.
 #[derive(Clone)]
@@ -39,7 +39,7 @@ impl Connection {
         let meter = stream.get_ref().0.meter.clone();
         let (reader, writer) = tokio::io::split(stream);
         let (outbox, drain) = Outbox::new(writer);
-        let waiting = Arc::new(Mutex::new(Some(HashMap::new())));
+        let waiting = Arc::new(Mutex::new(Some(BTreeMap::new())));
         tokio::spawn({
             let (waiting, closed) = (waiting.clone(), closed.clone());
             async move {
