@@ -50,6 +50,8 @@ fn cpu() -> Duration {
 #[tokio::main]
 async fn main() {
     let nodes: usize = std::env::args().nth(1).map_or(500, |nodes| nodes.parse().unwrap());
+    let log = tracing_subscriber::EnvFilter::from_default_env();
+    tracing_subscriber::fmt().with_env_filter(log).init();
     let mut cluster = Cluster::start(5).await;
     let catalog = &cluster.catalog();
     let mut members = catalog.members();

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use format::Name;
+use rpc::Connection;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -69,19 +70,29 @@ async fn keep_fresh(route: &Arc<Route>, members: &watch::Sender<Arc<Members>>) {
 }
 
 pub async fn beat(route: Arc<Route>, name: Name) {
+    let mut last = None;
     loop {
         let leader = route.current().await;
+        tracing::debug!(%name, leader = %leader.peer.name, leader.ballot.term, "sending heartbeats");
         tokio::select! {
             biased;
             () = route.changed_from(Some(&leader)) => {}
-            _ = beat_to(&route, &leader, &name) => route.doubt(&leader).await,
+            _ = beat_to(&route, &leader, &name, &mut last) => route.doubt(&leader).await,
         }
     }
 }
 
 /// Returns when the connection or the leader fails. The connection carries nothing else, so that
 /// its closing means that this task has ended, and no large reply delays a beat.
-async fn beat_to(route: &Route, leader: &Leader, name: &Name) -> Option<()> {
+///
+/// The `last` connection stays open until this one has carried a beat. It may lead to the same
+/// node, elected again, which would take its closing for this node's death.
+async fn beat_to(
+    route: &Route,
+    leader: &Leader,
+    name: &Name,
+    last: &mut Option<Connection>,
+) -> Option<()> {
     let connection = answered(route, leader, route.endpoint.connect(&leader.peer)).await?.ok()?;
     let mut beat = Heartbeat { name: name.clone(), voters_revision: 0 };
     loop {
@@ -92,6 +103,7 @@ async fn beat_to(route: &Route, leader: &Leader, name: &Name) -> Option<()> {
             }
             route.saw_voters(voters);
         }
+        *last = Some(connection.clone());
         tokio::select! {
             biased;
             _ = connection.closed() => return None,

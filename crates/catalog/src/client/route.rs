@@ -170,7 +170,8 @@ impl Route {
     /// Returns after a whole round has ended. Callers that arrive during one share it.
     async fn search(&self, known: Option<&Leader>) {
         let rounds = self.rounds.load(Ordering::Relaxed);
-        let _turn = self.searching.lock().await;
+        // A caller may leave its future unpolled in the middle of a round, so the wait has a limit.
+        let _turn = tokio::time::timeout(FIND_TIMEOUT, self.searching.lock()).await;
         if self.rounds.load(Ordering::Relaxed) == rounds {
             self.ask_around(known).await;
             self.rounds.fetch_add(1, Ordering::Relaxed);

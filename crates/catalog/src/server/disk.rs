@@ -25,6 +25,7 @@ const META: TableDefinition<&str, &[u8]> = TableDefinition::new("meta");
 const LOG: TableDefinition<u64, &[u8]> = TableDefinition::new("log");
 const ROWS: TableDefinition<&str, &[u8]> = TableDefinition::new("rows");
 
+const SLOW_SYNC: Duration = Duration::from_secs(1);
 const CACHE_BYTES: usize = 4 << 20;
 /// Raft waits when this many updates are queued.
 const QUEUED_MAX: usize = 4096;
@@ -273,7 +274,14 @@ impl Writer {
             (result, database) = blocking(inline, move || {
                 let started = std::time::Instant::now();
                 let result = write(&database, updates);
-                METRICS.sync_seconds.observe(started.elapsed().as_secs_f64());
+                let took = started.elapsed();
+                METRICS.sync_seconds.observe(took.as_secs_f64());
+                if took > SLOW_SYNC {
+                    tracing::warn!(
+                        ?took,
+                        "the catalog's disk is slow, which delays commits and elections"
+                    );
+                }
                 (result, database)
             })
             .await?;

@@ -120,6 +120,7 @@ pub async fn start(
     start_with(Options::default(), data_dir, me, seeds, endpoint, router, stop).await
 }
 
+/// [`start`] with other [`Options`].
 pub async fn start_with(
     options: Options,
     data_dir: &Path,
@@ -206,7 +207,15 @@ async fn run(
     service::serve(&voter, router);
     Ok(Server(tokio::spawn(async move {
         let work = async {
-            tokio::join!(biased; voter.rejoin(), voter.poll_while_stranded(), voter.watch_leader(), voter.lead(), voter.tidy())
+            tokio::join!(
+                biased;
+                voter.rejoin(),
+                voter.poll_while_stranded(),
+                voter.watch_leader(),
+                voter.stay_connected(),
+                voter.lead(),
+                voter.tidy(),
+            )
         };
         let mut written = None;
         tokio::select! {

@@ -22,7 +22,7 @@ use super::recovery::{Gate, Refusal};
 use super::types::{Id, LogId, Types, Vote, ballot_of, position_of, vote_for};
 use crate::protocol::PAGE_BYTES;
 
-const ENTRIES_LANE: u8 = 30;
+pub const ENTRIES_LANE: u8 = 30;
 /// Heartbeats, votes and polls, which must not queue behind entries.
 pub const CONTROL_LANE: u8 = 31;
 const SNAPSHOT_LANE: u8 = 32;

@@ -75,6 +75,9 @@ impl Attendance {
         for (name, seat) in &mut self.nodes {
             seat.silent_ticks = seat.silent_ticks.saturating_add(1);
             if seat.silent_ticks > SILENT_TICKS_MAX {
+                if seat.up != Some(false) {
+                    tracing::info!(%name, "a node has stopped sending heartbeats");
+                }
                 seat.set(false, &mut self.changes);
             } else if seat.up.is_none() && seat.silent_ticks == PROBE_AT_TICK {
                 probes.push(name.clone());

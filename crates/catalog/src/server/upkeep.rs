@@ -2,14 +2,15 @@
 
 use std::time::Duration;
 
+use futures::future::join_all;
 use openraft::async_runtime::watch::WatchReceiver;
 use openraft::raft::TransferLeaderRequest;
 use tokio::time::{sleep, timeout};
 
 use super::Voter;
 use super::metrics::METRICS;
-use super::peers::CONTROL_LANE;
-use super::types::{Vote, ballot_of, position_of};
+use super::peers::{CONTROL_LANE, ENTRIES_LANE};
+use super::types::{Vote, ballot_of, position_of, voters_of};
 use crate::protocol::Leader;
 
 const PERIOD: Duration = Duration::from_secs(1);
@@ -125,6 +126,20 @@ impl Voter {
         let Some((standing, _)) = self.standing().await else { return };
         if standing.vote == dead.ballot && self.gate.lock().is_caught_up(standing.log) {
             let _ = self.raft.trigger().elect(true).await;
+        }
+    }
+
+    /// Keeps connections open between all voters. When a leader dies, every node of the site dials
+    /// the survivors at once, and an election should not queue behind those handshakes.
+    pub(super) async fn stay_connected(&self) {
+        loop {
+            sleep(PERIOD).await;
+            let voters = voters_of(&self.raft.server_metrics().borrow_watched().membership_config);
+            let others = voters.peers.iter().filter(|peer| peer.name != self.me.name);
+            let lanes = others.flat_map(|peer| {
+                [CONTROL_LANE, ENTRIES_LANE].map(|lane| self.endpoint.pooled(lane, peer))
+            });
+            let _ = timeout(PERIOD, join_all(lanes)).await;
         }
     }
 

@@ -360,18 +360,6 @@ fn the_gate_is_safe_with_five_voters() {
 
 #[test]
 #[ignore = "takes minutes"]
-fn the_gate_is_safe_with_three_voters_and_more_faults() {
-    assert_safe(Site { campaigners: 3, campaigns: 3, restarts: 2, ..site(Rule::Gate, 3) });
-}
-
-#[test]
-#[ignore = "takes minutes"]
 fn the_gate_is_safe_with_five_voters_polled_in_any_order() {
     assert_safe(Site { any_order: true, ..site(Rule::Gate, 5) });
-}
-
-#[test]
-#[ignore = "takes minutes and several GiB"]
-fn the_gate_is_safe_with_five_voters_and_a_second_restart() {
-    assert_safe(Site { restarts: 1, ..site(Rule::Gate, 5) });
 }

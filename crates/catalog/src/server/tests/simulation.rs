@@ -1,7 +1,7 @@
 //! The real catalog and its clients on a simulated network, clock and disk, under seeded faults.
 //!
 //! `SEEDS=100..200` chooses the seeds. Tokio's scheduler follows the seed only when built with
-//! `--cfg tokio_unstable`, so that is needed for an exact replay.
+//! `--cfg tokio_unstable`, so a replay should use that.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
