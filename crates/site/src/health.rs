@@ -9,11 +9,12 @@ use format::Name;
 use serde::{Deserialize, Serialize};
 
 use crate::Site;
-use crate::layout::{COPIES, Layout, Partition, QUORUM};
+use crate::layout::{COPIES, Layout, PARTITIONS, Partition, QUORUM};
 use crate::wire::{Inspect, Report};
 
 /// Longer than a node waits for its peers before it reports.
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(4);
+const ROOM_TIMEOUT: Duration = Duration::from_millis(300);
 const INSPECT_LANE: u8 = 10;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, utoipa::ToSchema)]
@@ -96,6 +97,36 @@ impl Site {
                 _ => tokio::time::sleep(Duration::from_millis(50)).await,
             }
         }
+    }
+
+    /// Estimates the compressed bytes of new chunks that still fit, quickly enough to ask before a launch.
+    /// None if no node answers in time.
+    pub async fn room(&self) -> Option<u64> {
+        let layout = self.with_patience(ROOM_TIMEOUT).layout().await.ok()?;
+        let mut shares = vec![0; layout.members.len()];
+        Partition::all()
+            .flat_map(|partition| layout.holder_positions(partition))
+            .for_each(|holder| shares[holder] += 1);
+        let ask = async |name: &Name, share: u64| {
+            let reports =
+                tokio::time::timeout(ROOM_TIMEOUT, self.inspect([name].into_iter(), false))
+                    .await
+                    .ok()?;
+            let free =
+                reports.get(name).map(|report| if report.full { 0 } else { report.free_bytes })?;
+            free.saturating_mul(PARTITIONS as u64).checked_div(share)
+        };
+        let asks: Vec<_> = layout
+            .members
+            .iter()
+            .zip(shares)
+            .map(|(member, share)| ask(&member.name, share))
+            .collect();
+        let mut rooms: Vec<u64> =
+            futures::future::join_all(asks).await.into_iter().flatten().collect();
+        rooms.sort_unstable();
+        // Writes go on with one node full, if there is a third copy to do without.
+        rooms.get(usize::from(rooms.len() >= COPIES)).copied()
     }
 
     pub(crate) async fn survey(&self) -> Result<(Option<Layout>, Health), CatalogError> {

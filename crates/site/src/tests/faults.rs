@@ -212,6 +212,8 @@ async fn a_full_disk_refuses_writes_by_name_and_still_serves() {
     let store = store::Options { capacity_bytes: Some(24 << 20), ..store::Options::default() };
     let cluster = Cluster::with_options(3, Options { store, ..Options::default() }).await;
     let (site, mut stored) = (cluster.site(), Vec::new());
+    let roomy = async || site.room().await.is_some_and(|room| (8 << 20..=24 << 20).contains(&room));
+    eventually("the site reports its room", roomy).await;
     let refusal = loop {
         let batch = chunks(stored.len() as u64, 100);
         match site.put(batch.clone(), 1).await {
@@ -220,6 +222,19 @@ async fn a_full_disk_refuses_writes_by_name_and_still_serves() {
         }
     };
     assert!(matches!(&refusal, WriteError::Full(nodes) if nodes.contains("node")), "{refusal}");
+    // A `spawn` shows that the future can be sent between threads.
+    let room = async || {
+        tokio::spawn({
+            let site = site.clone();
+            async move { site.room().await }
+        })
+        .await
+        .unwrap()
+    };
+    eventually("the site reports no room", async || {
+        room().await.is_some_and(|room| room < 2 << 20)
+    })
+    .await;
     assert_eq!(site.get(&ids(&stored)).await.unwrap(), stored);
     assert!(site.have(&ids(&stored), 2).await.unwrap().iter().all(|&have| have));
     let health = site.health().await.unwrap();
