@@ -1,0 +1,43 @@
+#!/usr/bin/env bash
+# Builds target/flockshift_VERSION_ARCH.deb and prints its path.
+#   build-deb.sh [BINARY]     packages BINARY instead of a new release build
+set -euo pipefail
+binary=$(realpath -m "${1:-$(dirname "$0")/../target/release/flockshift}")
+cd "$(dirname "$0")/.."
+if (($# == 0)); then cargo build --locked --release -p flockshift; fi
+
+root=$(mktemp -d)
+trap 'rm -rf "$root"' EXIT
+umask 022
+chmod 755 "$root"
+put() { install -D -m "$1" "$2" "$root/$3"; }
+
+install -D -s "$binary" "$root/usr/bin/flockshift"
+put 644 packaging/flockshift.service lib/systemd/system/flockshift.service
+put 755 packaging/postinst.sh DEBIAN/postinst
+put 755 packaging/prerm.sh DEBIAN/prerm
+"$binary" completions bash | put 644 /dev/stdin usr/share/bash-completion/completions/flockshift
+"$binary" completions zsh | put 644 /dev/stdin usr/share/zsh/vendor-completions/_flockshift
+"$binary" completions fish | put 644 /dev/stdin usr/share/fish/vendor_completions.d/flockshift.fish
+mkdir -p "$root/usr/share/man/man1" "$root/usr/share/doc" target
+"$binary" man "$root/usr/share/man/man1" >/dev/null
+gzip -9n "$root"/usr/share/man/man1/*
+cp -r docs "$root/usr/share/doc/flockshift"
+
+version=$("$binary" --version | cut -d' ' -f2)
+architecture=$(dpkg --print-architecture)
+cat >"$root/DEBIAN/control" <<END
+Package: flockshift
+Version: $version
+Architecture: $architecture
+Maintainer: Flockshift maintainers
+Section: admin
+Priority: optional
+Depends: adduser, libc6 (>= $(getconf GNU_LIBC_VERSION | cut -d' ' -f2)), libgcc-s1
+Recommends: qemu-utils
+Suggests: qemu-system-x86, ovmf
+Description: snapshots, moves and launches groups of VMs between datacenters
+END
+package=$PWD/target/flockshift_${version}_$architecture.deb
+dpkg-deb --root-owner-group -Zzstd --build "$root" "$package" >&2
+echo "$package"
