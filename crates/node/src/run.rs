@@ -68,9 +68,6 @@ async fn serve(folder: Folder, settings: Settings) -> anyhow::Result<()> {
 
     let presented = Arc::new(Presented::new(&identity)?);
     let mut endpoints = vec![endpoint];
-    if let Some(address) = node.settings.metrics_listen {
-        node.start_metrics(address)?;
-    }
     if node.settings.has(Role::Storage) {
         node.start_storage()?;
     }
@@ -82,6 +79,9 @@ async fn serve(folder: Folder, settings: Settings) -> anyhow::Result<()> {
     }
     if node.settings.has(Role::Host) {
         node.start_host(link).await?;
+    }
+    if let Some(address) = node.settings.metrics_listen {
+        node.start_metrics(address)?;
     }
     // Last, so that nobody is sent here before every role answers.
     catalog.heartbeat(node.settings.name.clone(), node.stop.clone());

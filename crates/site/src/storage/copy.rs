@@ -86,6 +86,8 @@ impl Drop for Claim<'_> {
         if !self.ids.is_empty() {
             let mut fetching = self.copier.fetching.lock();
             self.ids.iter().for_each(|id| _ = fetching.remove(id));
+            // A waiter takes this lock while it holds the watch's, so never hold both here.
+            drop(fetching);
             self.copier.released.send_replace(());
         }
     }
