@@ -29,7 +29,7 @@ use crate::{DiskError, DiskState, Held, Run, read};
 /// Writers wait when this much is unfolded, which bounds the host's memory and the journal.
 const UNFOLDED_BYTES_MAX: usize = 64 << 20;
 /// Longer writes are split, so that no one entry can exceed the budget or a frame.
-const ENTRY_BYTES_MAX: usize = 4 << 20;
+const ENTRY_BYTES_MAX: usize = 1 << 20;
 /// What an entry costs in memory beyond its data.
 const ENTRY_OVERHEAD_BYTES: usize = 256;
 /// A read of an arriving disk that takes this long is taken to be crossing the link.

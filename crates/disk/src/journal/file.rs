@@ -5,7 +5,7 @@
 //!
 //! Only the process that made a file appends to it. One that finds a file cannot tell whether its
 //! disk was rolled back, so it serves the bytes and does not vouch for their length. That is also
-//! why a fence needs no record on disk. Every method blocks.
+//! why a fence needs no record on disk. Methods may block, unless async.
 
 use std::fs::{self, File};
 use std::io::{self, Read, Write};
@@ -15,13 +15,16 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
+use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_64;
 
-use super::wire::{BATCH_BYTES, Refusal, Slice};
+use super::wire::{Refusal, SLICE_BYTES, Slice};
 use crate::DiskId;
 
 const MAGIC: &[u8; 4] = b"FSJ1";
 const LABEL_BYTES_MAX: usize = 64 << 10;
+/// An earlier append that takes longer than this was lost with its connection.
+const TURN_WAIT_MAX: Duration = Duration::from_secs(10);
 
 /// Whose a segment is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -37,6 +40,8 @@ pub(super) struct SegmentFile {
     file: File,
     header_bytes: u64,
     tail: Mutex<Tail>,
+    /// Follows the tail's end, for appends that have overtaken an earlier one.
+    turn: watch::Sender<u64>,
     /// How far the file is durable, or `None` if not even its name is. Held across an fsync, so
     /// that the callers who queue behind it share the next one.
     synced: Mutex<Option<u64>>,
@@ -83,7 +88,20 @@ impl SegmentFile {
             vouched: found.is_none(),
             appended_at: Instant::now(),
         };
-        Self { label, path, file, header_bytes, tail: Mutex::new(tail), synced: Mutex::new(None) }
+        let turn = watch::Sender::new(if tail.open { tail.end } else { u64::MAX });
+        let (tail, synced) = (Mutex::new(tail), Mutex::new(None));
+        Self { label, path, file, header_bytes, tail, turn, synced }
+    }
+
+    /// Waits until an append at `position` is next, or never will be.
+    pub async fn await_turn(&self, position: u64) {
+        let mut turn = self.turn.subscribe();
+        _ = tokio::time::timeout(TURN_WAIT_MAX, turn.wait_for(|end| *end >= position)).await;
+    }
+
+    fn close(&self, tail: &mut Tail) {
+        tail.open = false;
+        self.turn.send_replace(u64::MAX);
     }
 
     pub fn append(&self, position: u64, bytes: &[u8]) -> Result<(), Refusal> {
@@ -92,9 +110,10 @@ impl SegmentFile {
             return Err(Refusal::Closed);
         }
         let written = self.file.write_all_at(bytes, self.offset_of(position));
-        written.inspect_err(|_| tail.open = false)?;
+        written.inspect_err(|_| self.close(&mut tail))?;
         tail.end += bytes.len() as u64;
         tail.appended_at = Instant::now();
+        self.turn.send_replace(tail.end);
         Ok(())
     }
 
@@ -115,7 +134,8 @@ impl SegmentFile {
         if outcome.is_err() {
             // The kernel may have dropped the pages, and a second fsync would not say so.
             let mut tail = self.tail.lock();
-            (tail.open, tail.vouched) = (false, false);
+            tail.vouched = false;
+            self.close(&mut tail);
         }
         outcome?;
         *synced = Some(end);
@@ -125,13 +145,13 @@ impl SegmentFile {
     pub fn fence_and_read(&self, position: u64) -> Result<Slice, Refusal> {
         let (end, vouched) = {
             let mut tail = self.tail.lock();
-            tail.open = false;
+            self.close(&mut tail);
             (tail.end, tail.vouched)
         };
         if position < self.label.start {
             return Err(Refusal::Unknown);
         }
-        let mut bytes = vec![0; end.saturating_sub(position).min(BATCH_BYTES as u64) as usize];
+        let mut bytes = vec![0; end.saturating_sub(position).min(SLICE_BYTES as u64) as usize];
         match self.file.read_exact_at(&mut bytes, self.offset_of(position.min(end))) {
             Ok(()) => Ok(Slice { bytes: bytes.into(), end, vouched }),
             // Cut short behind our back: a damaged copy is one that ends early.
@@ -152,7 +172,7 @@ impl SegmentFile {
     }
 
     pub fn delete(&self) -> io::Result<()> {
-        self.tail.lock().open = false;
+        self.close(&mut self.tail.lock());
         fs::remove_file(&self.path)
     }
 

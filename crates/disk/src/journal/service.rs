@@ -37,9 +37,13 @@ pub fn serve(
     route(router, &shelf, |shelf, request: Create| shelf.create(request));
     let appends = shelf.clone();
     router.handle(move |_: Call, Append { segment, position, bytes }| {
-        let (file, is_small) = (appends.get(segment), bytes.len() <= INLINE_BYTES_MAX);
-        let append = move || file?.append(position, &bytes);
-        async move { if is_small { append() } else { blocking(append).await } }
+        let file = appends.get(segment);
+        async move {
+            let (file, is_small) = (file?, bytes.len() <= INLINE_BYTES_MAX);
+            file.await_turn(position).await;
+            let append = move || file.append(position, &bytes);
+            if is_small { append() } else { blocking(append).await }
+        }
     });
     route(router, &shelf, |shelf, Sync { segment }| shelf.get(segment)?.sync());
     route(router, &shelf, |shelf, Fence { segment, position }| {

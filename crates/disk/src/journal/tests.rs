@@ -43,6 +43,21 @@ fn writes_and_opens_version_1_segments() {
     assert!(SegmentFile::open(path).is_err());
 }
 
+#[tokio::test]
+async fn an_append_waits_for_the_one_before_it_or_for_a_fence() {
+    let dir = tempfile::tempdir().unwrap();
+    let label = Label { disk: "d".into(), ticket: 0, start: 10 };
+    let file = SegmentFile::create(dir.path().join("segment"), label).unwrap();
+    let (mut second, mut third) = (Box::pin(file.await_turn(12)), Box::pin(file.await_turn(14)));
+    assert!(futures::poll!(&mut second).is_pending());
+    assert_eq!(file.append(12, b"cd"), Err(Refusal::Closed));
+    file.append(10, b"ab").unwrap();
+    assert!(futures::poll!(&mut second).is_ready() && futures::poll!(&mut third).is_pending());
+    assert_eq!(file.fence_and_read(10).unwrap().bytes, "ab");
+    assert!(futures::poll!(&mut third).is_ready());
+    assert_eq!(file.append(12, b"cd"), Err(Refusal::Closed));
+}
+
 #[test]
 fn opens_version_1_records() {
     let record: DiskRecord = serde_json::from_str(RECORD_V1).unwrap();

@@ -6,8 +6,10 @@ use serde::{Deserialize, Serialize};
 
 use super::file::Label;
 
-/// The most bytes that one read returns, and about the most that one append carries.
-pub(super) const BATCH_BYTES: usize = 4 << 20;
+/// The most bytes that one read returns.
+pub(super) const SLICE_BYTES: usize = 4 << 20;
+/// An append takes no further entry once it has this much.
+pub(super) const BATCH_BYTES: usize = 1 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub(super) enum Refusal {
@@ -51,7 +53,8 @@ method! {
 }
 
 method! {
-    /// Adds bytes at the segment's end. They then outlive the node's process, but not its power.
+    /// Adds bytes at the segment's end, once the appends before it have arrived. They then outlive
+    /// the node's process, but not its power.
     Append "journal.append.v1" { segment: u64, position: u64, bytes: Bytes } -> ()
 }
 

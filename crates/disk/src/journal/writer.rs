@@ -1,14 +1,16 @@
 //! The one writer of a journal.
 //!
-//! One append and one sync are in flight at a time. What arrives meanwhile goes in the next, so
-//! batches grow with the load. The writer keeps every entry until it is synced or folded, which
-//! lets it abandon a segment at any moment and start the next from that point.
+//! Small writes that arrive while an append or a sync is in flight share the next one, so batches
+//! grow with the load. Large ones overlap. The writer keeps every entry until it is synced or
+//! folded, which lets it abandon a segment at any moment and start the next from that point.
 
 use std::collections::VecDeque;
 use std::convert::Infallible;
 use std::sync::Arc;
 use std::time::Duration;
 
+use futures::StreamExt;
+use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 use rpc::Peer;
 use tokio::sync::{Notify, watch};
@@ -27,6 +29,9 @@ use crate::record::Lease;
 const SEGMENT_BYTES_MAX: u64 = 256 << 20;
 /// Syncing unasked bounds what a new segment must start with.
 const UNSYNCED_BYTES_MAX: u64 = 8 << 20;
+const APPENDS_MAX: usize = 8;
+/// Less than this waits for the appends in flight, and is joined by what comes meanwhile.
+const OVERLAP_BYTES_MIN: u64 = 128 << 10;
 /// A disk that is idle this long, with everything folded, gives up its segment.
 const IDLE: Duration = Duration::from_secs(60);
 /// How often a segment that is short of copies looks for more.
@@ -227,24 +232,29 @@ impl Writer {
 
     async fn keep_appending(&self, segment: u64, start: u64, nodes: &[Peer]) -> Ending {
         let mut review = Instant::now() + REVIEW;
+        let (mut sent, mut in_flight) = (self.progress.borrow().received, FuturesOrdered::new());
         loop {
-            let position = self.progress.borrow().received;
-            let batch: Vec<_> = {
-                let entries = &self.queue.lock().entries;
-                let sent = entries.partition_point(|entry| entry.position < position);
-                entries.range(sent..).take(batch_length(entries.range(sent..))).cloned().collect()
-            };
-            let Some(end) = batch.last().map(|entry| entry.end()) else {
-                let idle = timeout(IDLE, self.to_append.notified()).await.is_err();
-                if idle && !self.has_unfolded_or_unacknowledged() {
-                    return Ending::Idle;
-                }
-                continue;
-            };
-            let append = Append { segment, position, bytes: encode(&batch) };
-            if let Err(cause) = self.nodes.call_all(nodes, &append).await {
-                return Ending::Failed(cause);
+            while let Some(batch) = self.next_batch(sent, in_flight.len()) {
+                let append = Append { segment, position: sent, bytes: encode(&batch) };
+                sent += append.bytes.len() as u64;
+                in_flight.push_back(async move {
+                    self.nodes.call_all(nodes, &append).await.map(|()| sent)
+                });
             }
+            // In order, so that `received` never passes an append that has not been answered.
+            let end = tokio::select! {
+                biased;
+                Some(appended) = in_flight.next() => match appended {
+                    Ok(end) => end,
+                    Err(cause) => return Ending::Failed(cause),
+                },
+                pushed = timeout(IDLE, self.to_append.notified()) => {
+                    if pushed.is_err() && !self.has_unfolded_or_unacknowledged() {
+                        return Ending::Idle;
+                    }
+                    continue;
+                }
+            };
             self.advance(end, 0);
             self.to_sync.notify_one();
             if end - start >= SEGMENT_BYTES_MAX {
@@ -257,6 +267,22 @@ impl Writer {
                 }
             }
         }
+    }
+
+    /// The entries to send next, from `position`, if it is time to.
+    fn next_batch(&self, position: u64, in_flight: usize) -> Option<Vec<Arc<Entry>>> {
+        let queue = self.queue.lock();
+        let waiting_bytes = queue.end - position;
+        let is_due = match in_flight {
+            0 => waiting_bytes > 0,
+            1..APPENDS_MAX => waiting_bytes >= OVERLAP_BYTES_MIN,
+            _ => false,
+        };
+        is_due.then(|| {
+            let sent = queue.entries.partition_point(|entry| entry.position < position);
+            let unsent = || queue.entries.range(sent..);
+            unsent().take(batch_length(unsent())).cloned().collect()
+        })
     }
 
     async fn keep_syncing(&self, segment: u64, nodes: &[Peer]) -> Result<Infallible, String> {
