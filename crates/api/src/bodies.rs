@@ -37,6 +37,7 @@ pub struct Status {
     #[serde(flatten)]
     pub health: site::Health,
     pub link: LinkStatus,
+    pub collection: collect::Status,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
@@ -111,11 +112,6 @@ pub enum NodeAction {
 pub struct NodeRequest {
     pub action: NodeAction,
     pub request_id: Option<String>,
-}
-
-#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
-pub struct Collected {
-    pub bytes_freed: u64,
 }
 
 /// Creates a credential in the request's project, or with none for the whole site.

@@ -10,6 +10,7 @@ pub mod wire;
 
 pub use bodies::*;
 pub use client::{Client, ClientError};
+pub use collect::Report as Collected;
 pub use config::{Access, Config, ConfigError, SiteConfig};
 pub use credential::{Credential, Role, Token};
 pub use problem::{Code, Problem};
@@ -17,5 +18,5 @@ pub use server::{Enrol, Server, openapi, serve};
 
 fn to_postcard(value: &impl serde::Serialize) -> Vec<u8> {
     let size = postcard::experimental::serialized_size(value).expect("bodies have known lengths");
-    postcard::to_extend(value, Vec::with_capacity(size)).expect("bodies have known lengths")
+    postcard::to_io(value, Vec::with_capacity(size)).expect("bodies have known lengths")
 }

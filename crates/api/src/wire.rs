@@ -69,10 +69,21 @@ pub struct Span {
     /// The encoded leaf page, and its fingerprint.
     pub leaf: (Fingerprint, Bytes),
     pub chunks: Vec<(Fingerprint, Packed)>,
+    /// For chunks that the site has confirmed earlier in this import, and need not look up again.
+    pub vouchers: Vec<Voucher>,
+}
+
+/// The site's word that this import may rely on the chunk of the extent at this position.
+pub type Voucher = (u16, Mac);
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SpanReply {
+    pub outcome: Outcome,
+    pub vouchers: Vec<Voucher>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
-pub enum SpanReply {
+pub enum Outcome {
     Stored(Receipt),
     /// Send the span again with the chunks of these extents as well.
     Needs(Vec<u16>),

@@ -1,6 +1,6 @@
 //! What this release stores and hands out, which later ones must still understand.
 
-use api::wire::{Receipt, SpanReply};
+use api::wire::{Outcome, Receipt};
 use api::{Access, Credential, Role, Token};
 use format::{Fingerprint, PageRef};
 
@@ -27,12 +27,10 @@ fn a_join_token_is_read_whole_or_not_at_all() {
 }
 
 #[test]
-fn span_replies_keep_their_bytes() {
+fn span_outcomes_keep_their_bytes() {
     let page = PageRef { page: Fingerprint::from_bytes([1; 32]), blocks: 300 };
-    let replies = vec![
-        SpanReply::Stored(Receipt { page, level: 0, mac: [2; 16] }),
-        SpanReply::Needs(vec![5]),
-    ];
+    let replies =
+        vec![Outcome::Stored(Receipt { page, level: 0, mac: [2; 16] }), Outcome::Needs(vec![5])];
     let expected = [&[2, 0][..], &[1; 32], &[0xac, 2, 0], &[2; 16], &[1, 1, 5]].concat();
     assert_eq!(postcard::to_stdvec(&replies).unwrap(), expected);
 }

@@ -146,7 +146,7 @@ impl Command {
             Self::Gc { site } => {
                 let client = session.client(&site)?;
                 let done: Collected = spin("collecting", client.post("/v1/gc", &Empty {})).await?;
-                session.print(&done, format!("Freed {}.", bytes(done.bytes_freed)))
+                session.print(&done, describe_cycle(&done))
             }
             Self::Site(command) => command.run(session).await,
             Self::Node(command) => command.run(session).await,
@@ -289,7 +289,7 @@ async fn status(client: &Client) -> anyhow::Result<Status> {
     Ok(client.get("/v1/status").await?)
 }
 
-fn describe(Status { site, health, link }: &Status) -> String {
+fn describe(Status { site, health, link, collection }: &Status) -> String {
     let up = health.nodes.iter().filter(|node| node.up).count();
     let [stored, free] = [health.stored_bytes, health.free_bytes].map(bytes);
     let mut lines = vec![format!("{site} is {}", word(health.state).replace('_', " "))];
@@ -299,6 +299,10 @@ fn describe(Status { site, health, link }: &Status) -> String {
     let moving = if health.rebalancing { "; rebalancing" } else { "" };
     let (chunks, partitions) = (health.repair_chunks, health.repair_partitions);
     lines.push(format!("Repair: {chunks} chunks, {partitions} partitions to compare{moving}"));
+    lines.extend(
+        collection.last.iter().map(|last| format!("Last collection: {}", describe_cycle(last))),
+    );
+    lines.extend(collection.error.iter().map(|error| format!("Collection is failing: {error}")));
     for pair in &link.paired {
         let trip = or_dash(link.round_trip_ms.map(|ms| format!("{ms:.0} ms")));
         lines.push(format!(
@@ -312,6 +316,15 @@ fn describe(Status { site, health, link }: &Status) -> String {
         format!("        {:6} {received} in, {sent} out", class.class)
     }));
     lines.join("\n")
+}
+
+fn describe_cycle(cycle: &Collected) -> String {
+    let mut text = format!("Freed {}.", bytes(cycle.bytes_freed));
+    text.extend(
+        cycle.blocked_by.iter().map(|hold| format!("\n  More is kept until this ends: {hold}")),
+    );
+    text.extend(cycle.warnings.iter().map(|warning| format!("\n  {warning}")));
+    text
 }
 
 fn describe_cap(bits_per_s: Option<u64>) -> String {

@@ -6,12 +6,15 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
-use api::wire::{self, Commit, ImportBegun, NewBranch, Receipt, SpanReply, Spans, Uploaded};
+use api::wire::{
+    self, Commit, ImportBegun, Mac, NewBranch, Outcome, Receipt, SpanReply, Spans, Uploaded,
+};
 use api::{Client, ClientError, Code, Empty};
 use flock::{Committed, Description, ImportRequest};
-use format::{Chunk, FANOUT, Leaf, Name, Root, SPAN_BYTES};
+use format::{Chunk, FANOUT, Fingerprint, Leaf, Name, Root, SPAN_BYTES};
 use futures::future::{join_all, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
+use quick_cache::sync::Cache;
 use tokio::sync::{Semaphore, mpsc};
 
 use crate::{Error, Progress, Source, blocking, cores, spawn};
@@ -23,6 +26,8 @@ const BATCHES_MAX: usize = 24;
 const BATCHES_AHEAD_MAX: usize = 1024;
 /// Receipts that gather before they are traded for their branches', which bounds their memory.
 const LEAVES_PENDING_MAX: usize = 2048;
+/// How many confirmed chunks are remembered: about 16 GB of data, in 50 MB.
+const VOUCHERS_MAX: usize = 1 << 19;
 const REQUESTS_IN_FLIGHT: usize = 16;
 /// An offer, the chunks, and once more for each thing that can change at the site in between.
 const ROUNDS_MAX: usize = 6;
@@ -39,6 +44,7 @@ pub struct Import {
     client: Client,
     id: String,
     progress: Arc<Progress>,
+    vouchers: Arc<Cache<Fingerprint, Mac>>,
 }
 
 /// A disk or a file to upload.
@@ -63,6 +69,8 @@ struct Cut {
     span: wire::Span,
     /// One for each extent.
     chunks: Vec<Chunk>,
+    /// One for each extent.
+    vouchers: Vec<Option<Mac>>,
 }
 
 impl Import {
@@ -79,7 +87,12 @@ impl Import {
 
     /// Takes part in an import that was begun elsewhere.
     pub fn join(client: &Client, id: String) -> Self {
-        Self { client: client.clone(), id, progress: Arc::default() }
+        Self {
+            client: client.clone(),
+            id,
+            progress: Arc::default(),
+            vouchers: Arc::new(Cache::new(VOUCHERS_MAX)),
+        }
     }
 
     pub fn with_progress(self, progress: Arc<Progress>) -> Self {
@@ -166,14 +179,20 @@ impl Import {
                 stored.sort_unstable_by_key(|(span, _)| *span);
                 return Ok(stored);
             }
-            let spans = pending.iter().map(|cut| cut.span.clone()).collect();
+            let spans = pending.iter_mut().map(|cut| cut.offer(&self.vouchers)).collect();
             let request = Spans { disk: upload.disk.clone(), spans };
             let replies = self.client.bulk(&self.path("spans"), &request, pending.len()).await?;
             let mut packing = Vec::new();
-            for (cut, reply) in pending.into_iter().zip(replies) {
-                match reply {
-                    SpanReply::Stored(receipt) => stored.push((cut.span.number, receipt)),
-                    SpanReply::Needs(extents) => {
+            for (mut cut, SpanReply { outcome, vouchers }) in pending.into_iter().zip(replies) {
+                for (position, mac) in vouchers {
+                    if let Some(voucher) = cut.vouchers.get_mut(usize::from(position)) {
+                        *voucher = Some(mac);
+                        self.vouchers.insert(cut.chunks[usize::from(position)].id(), mac);
+                    }
+                }
+                match outcome {
+                    Outcome::Stored(receipt) => stored.push((cut.span.number, receipt)),
+                    Outcome::Needs(extents) => {
                         let progress = self.progress.clone();
                         packing.push(blocking(move || cut.with_chunks(&extents, &progress)));
                     }
@@ -257,11 +276,20 @@ fn cut(source: &dyn Source, number: u64, progress: &Progress) -> Result<Option<C
     progress.done.add(length);
     Ok(leaf.encode().map(|(_, page)| {
         let leaf = (page.id(), page.bytes().clone());
-        Cut { span: wire::Span { number, leaf, chunks: Vec::new() }, chunks }
+        let span = wire::Span { number, leaf, chunks: Vec::new(), vouchers: Vec::new() };
+        Cut { span, vouchers: vec![None; chunks.len()], chunks }
     }))
 }
 
 impl Cut {
+    fn offer(&mut self, known: &Cache<Fingerprint, Mac>) -> wire::Span {
+        for (voucher, chunk) in self.vouchers.iter_mut().zip(&self.chunks) {
+            *voucher = voucher.or_else(|| known.get(&chunk.id()));
+        }
+        let vouchers = (0..).zip(&self.vouchers).filter_map(|(at, mac)| Some((at, (*mac)?)));
+        wire::Span { vouchers: vouchers.collect(), ..self.span.clone() }
+    }
+
     fn with_chunks(mut self, extents: &[u16], progress: &Progress) -> Self {
         let mut included: HashSet<_> = self.span.chunks.iter().map(|(id, _)| *id).collect();
         for chunk in extents.iter().filter_map(|extent| self.chunks.get(usize::from(*extent))) {

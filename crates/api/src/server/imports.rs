@@ -8,7 +8,6 @@ use axum::extract::State;
 use axum::response::Response;
 use flock::{Begun, Committed, Import, ImportRequest};
 use format::{Branch, Name};
-use futures::future::try_join_all;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
@@ -83,7 +82,7 @@ async fn spans(
         limited: caller.is_limited().then_some((Signer::of(&api).await?, project)),
         parent: parent.and_then(|(parent, (vm, disk))| Some(parent.image(&vm, &disk)?.root)),
     };
-    postcard_reply(&try_join_all(request.spans.into_iter().map(|span| intake.take(span))).await?)
+    postcard_reply(&intake.take(request.spans).await?)
 }
 
 /// Stores branch pages over pages that the import has receipts for.

@@ -114,6 +114,14 @@ fn encode(
     let failed = jobs.iter().filter(|job| job.state == JobState::Failed).count();
     gauges.one("jobs_failed", "Failed jobs on record", failed as u64);
 
+    let failing = status.collection.error.is_some();
+    gauges.one("collection_failing", "The last collection cycle failed", failing.into());
+    let blocked = status.collection.last.as_ref().is_some_and(|last| last.blocked_by.is_some());
+    gauges.one(
+        "collection_blocked",
+        "A hold kept the last cycle from freeing more",
+        blocked.into(),
+    );
     let oldest = holds.iter().map(|(_, hold)| now.duration_since(hold.opened_at).as_secs()).max();
     let help = "The age of the oldest hold, which keeps collection from freeing newer data";
     gauges.one("oldest_hold_seconds", help, oldest.unwrap_or(0).max(0) as u64);

@@ -74,7 +74,8 @@ async fn site_status(
 
 pub async fn status(api: &Api) -> Result<Status, Problem> {
     let pairs = api.site.catalog().list::<PairedSite>("");
-    let (health, pairs, usage) = tokio::join!(api.site.health(), pairs, api.link.usage());
+    let (health, pairs, usage, collection) =
+        tokio::join!(api.site.health(), pairs, api.link.usage(), collect::status(&api.site));
     let pair =
         |(site, pair): (String, PairedSite)| Pair { site, cap_bits_per_s: pair.cap_bits_per_s };
     let class = |(index, class): (usize, Class)| ClassUse {
@@ -87,16 +88,14 @@ pub async fn status(api: &Api) -> Result<Status, Problem> {
         round_trip_ms: usage.round_trip_ms,
         classes: Class::ALL.into_iter().enumerate().map(class).collect(),
     };
-    Ok(Status { site: api.name.to_string(), health: health?, link })
+    Ok(Status { site: api.name.to_string(), health: health?, link, collection: collection? })
 }
 
 /// Runs one whole collection cycle.
 #[utoipa::path(post, path = "/v1/gc", tag = "site", responses((status = OK, body = Collected)))]
 async fn gc(State(api): State<Api>, Extension(caller): Extension<Caller>) -> Reply<Collected> {
     caller.whole_site(Role::Operator)?;
-    let report =
-        collect::run_cycle(&api.site).await.map_err(|error| Code::Failed.because(error))?;
-    Ok(Collected { bytes_freed: report.bytes_freed }.into())
+    reply(collect::run_cycle(&api.site).await.map_err(|error| Code::Failed.because(error)))
 }
 
 /// Returns every catalog record at one instant, the site's secrets among them.

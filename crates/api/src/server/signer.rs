@@ -47,6 +47,15 @@ impl Signer {
         Grant { id, mac: self.mac(id.as_bytes()) }
     }
 
+    /// The message is longer than any receipt's, so one cannot pass for the other.
+    pub fn voucher(&self, chunk: Fingerprint) -> Mac {
+        self.mac([*chunk.as_bytes(), [0; 32]].as_flattened())
+    }
+
+    pub fn check_voucher(&self, chunk: Fingerprint, mac: Mac) -> Result<(), Problem> {
+        check(self.voucher(chunk), mac)
+    }
+
     pub fn check_receipt(&self, receipt: &Receipt) -> Result<(), Problem> {
         check(self.receipt(receipt.page, receipt.level).mac, receipt.mac)
     }

@@ -12,12 +12,13 @@ use std::collections::HashSet;
 use format::{
     BLOCK_BYTES, Chunk, Fingerprint, Leaf, Name, Packed, Page, PageRef, Root, SPAN_BYTES,
 };
+use futures::future::try_join_all;
 use site::Site;
 use tree::ReadError;
 
 use super::rebase::{self, Chunks};
 use super::signer::Signer;
-use crate::wire::{self, SpanReply};
+use crate::wire::{self, Outcome, SpanReply};
 use crate::{Code, Problem};
 
 pub struct Intake {
@@ -37,51 +38,118 @@ struct Offer {
     page: (PageRef, Chunk),
     sent: Chunks,
     packed: Vec<(Fingerprint, Packed)>,
+    /// Chunks that came with a voucher.
+    vouched: HashSet<Fingerprint>,
+    /// The span's leaf in the snapshot being updated.
+    parent: Option<Leaf>,
+    /// Whether the caller may learn which of these chunks the site has.
+    may_ask: bool,
+    reply: Option<SpanReply>,
+}
+
+impl Offer {
+    fn id(&self) -> Fingerprint {
+        self.page.0.page
+    }
+
+    /// The chunks that came with neither their bytes nor a voucher.
+    fn unproven(&self) -> impl Iterator<Item = Fingerprint> {
+        let ids = self.leaf.extents.iter().map(|extent| extent.chunk);
+        ids.filter(|id| !self.sent.contains_key(id) && !self.vouched.contains(id))
+    }
+}
+
+fn unanswered(offers: &mut [Offer]) -> Vec<&mut Offer> {
+    offers.iter_mut().filter(|offer| offer.reply.is_none()).collect()
 }
 
 impl Intake {
-    pub async fn take(&self, span: wire::Span) -> Result<SpanReply, Problem> {
-        let offer =
-            if span.chunks.is_empty() { check(span) } else { compute(|| check(span)).await }?;
-        let parent = self.parent_leaf(offer.number).await?;
-        let id = offer.page.0.page;
-        let witness = self.limited.as_ref().map(|(signer, project)| signer.witness(project, id));
-        let may_ask = match &witness {
-            Some(witness) if parent.as_ref() != Some(&offer.leaf) => {
+    /// Each step asks the storage nodes once for all the spans.
+    pub async fn take(&self, spans: Vec<wire::Span>) -> Result<Vec<SpanReply>, Problem> {
+        let mut offers = try_join_all(spans.into_iter().map(|span| self.examine(span))).await?;
+
+        let mut first = unanswered(&mut offers);
+        first.retain(|offer| offer.may_ask && offer.sent.is_empty());
+        let ids: Vec<_> = first.iter().map(|offer| offer.id()).collect();
+        for (offer, sealed) in first.into_iter().zip(self.site.sealed(&ids, self.floor).await?) {
+            offer.reply = sealed.then(|| self.stored(offer));
+        }
+
+        let updates = unanswered(&mut offers).into_iter().map(|offer| async {
+            if let Some(parent) = offer.parent.take().filter(|parent| *parent != offer.leaf) {
+                let outcome = self.update(offer, parent).await?;
+                offer.reply = outcome.map(|outcome| SpanReply { outcome, vouchers: Vec::new() });
+            }
+            Ok::<_, Problem>(())
+        });
+        try_join_all(updates).await?;
+
+        self.ask_for_chunks(unanswered(&mut offers)).await?;
+        self.store(unanswered(&mut offers)).await?;
+        Ok(offers.into_iter().map(|offer| offer.reply.expect("the rest were stored")).collect())
+    }
+
+    async fn examine(&self, span: wire::Span) -> Result<Offer, Problem> {
+        let signer = self.signer;
+        let mut offer = if span.chunks.is_empty() {
+            check(span, &signer)?
+        } else {
+            compute(move || check(span, &signer)).await?
+        };
+        offer.parent = self.parent_leaf(offer.number).await?;
+        offer.may_ask = match self.witness(&offer) {
+            Some(witness) if offer.parent.as_ref() != Some(&offer.leaf) => {
                 self.site.have(&[witness.id()], self.floor).await?[0]
             }
             _ => true,
         };
-        if may_ask && offer.sent.is_empty() && self.site.sealed(&[id], self.floor).await?[0] {
-            return Ok(self.stored(offer.page.0));
-        }
-        if let Some(parent) = parent.filter(|parent| *parent != offer.leaf)
-            && let Some(reply) = self.update(&offer, parent).await?
-        {
-            return Ok(reply);
-        }
+        Ok(offer)
+    }
 
-        let unsent = offer.leaf.extents.iter().map(|extent| extent.chunk);
-        let unsent: HashSet<_> = unsent.filter(|id| !offer.sent.contains_key(id)).collect();
-        let mut lacking = if may_ask { self.lacking(unsent).await? } else { unsent };
-        if !lacking.is_empty() {
-            let needs = (0..).zip(&offer.leaf.extents).filter(|(_, e)| lacking.remove(&e.chunk));
-            return Ok(SpanReply::Needs(needs.map(|(position, _)| position).collect()));
+    fn witness(&self, offer: &Offer) -> Option<Chunk> {
+        self.limited.as_ref().map(|(signer, project)| signer.witness(project, offer.id()))
+    }
+
+    /// Answers the offers that cannot be stored as they are.
+    async fn ask_for_chunks(&self, offers: Vec<&mut Offer>) -> Result<(), Problem> {
+        let askable = offers.iter().filter(|offer| offer.may_ask);
+        let lacking = self.lacking(askable.flat_map(|offer| offer.unproven()).collect()).await?;
+        for offer in offers {
+            let (mut needed, held): (HashSet<_>, HashSet<_>) =
+                offer.unproven().partition(|id| !offer.may_ask || lacking.contains(id));
+            if !needed.is_empty() {
+                let needs = (0..).zip(&offer.leaf.extents).filter(|(_, e)| needed.remove(&e.chunk));
+                let outcome = Outcome::Needs(needs.map(|(position, _)| position).collect());
+                let vouchers = self.vouchers(offer, |id| held.contains(id));
+                offer.reply = Some(SpanReply { outcome, vouchers });
+            }
         }
-        let Offer { page: (page, encoded), mut packed, .. } = offer;
-        packed.extend([encoded].iter().chain(&witness).map(|chunk| (chunk.id(), chunk.pack())));
+        Ok(())
+    }
+
+    async fn store(&self, mut offers: Vec<&mut Offer>) -> Result<(), Problem> {
+        let mut packed = Vec::new();
+        for offer in &mut offers {
+            offer.sent.clear();
+            packed.append(&mut offer.packed);
+            let own = [offer.page.1.clone()].into_iter().chain(self.witness(offer));
+            packed.extend(own.map(|chunk| (chunk.id(), chunk.pack())));
+        }
         self.site.put_packed(packed, self.floor).await?;
-        self.seal(page).await
+        let ids: Vec<_> = offers.iter().map(|offer| offer.id()).collect();
+        self.site.seal(&ids, self.floor).await?;
+        offers.into_iter().for_each(|offer| offer.reply = Some(self.stored(offer)));
+        Ok(())
     }
 
     /// Returns `None` if the parent has lost chunks, so that the span must be stored afresh.
-    async fn update(&self, offer: &Offer, parent: Leaf) -> Result<Option<SpanReply>, Problem> {
+    async fn update(&self, offer: &Offer, parent: Leaf) -> Result<Option<Outcome>, Problem> {
         let needs: Vec<_> = rebase::changed(&parent, &offer.leaf)
             .filter(|(_, extent)| !offer.sent.contains_key(&extent.chunk))
             .map(|(position, _)| position)
             .collect();
         if !needs.is_empty() {
-            return Ok(Some(SpanReply::Needs(needs)));
+            return Ok(Some(Outcome::Needs(needs)));
         }
         let old = self.site.find(&rebase::replaced(&parent, &offer.leaf)).await?;
         let mut chunks = offer.sent.clone();
@@ -98,7 +166,8 @@ impl Intake {
         }
         new.push(encoded);
         self.site.put(new, self.floor).await?;
-        self.seal(page).await.map(Some)
+        self.site.seal(&[page.page], self.floor).await?;
+        Ok(Some(Outcome::Stored(self.signer.receipt(page, 0))))
     }
 
     async fn parent_leaf(&self, number: u64) -> Result<Option<Leaf>, Problem> {
@@ -117,18 +186,19 @@ impl Intake {
         Ok(ids.into_iter().zip(held).filter(|(_, held)| !held).map(|(id, _)| id).collect())
     }
 
-    async fn seal(&self, page: PageRef) -> Result<SpanReply, Problem> {
-        self.site.seal(&[page.page], self.floor).await?;
-        Ok(self.stored(page))
+    fn stored(&self, offer: &Offer) -> SpanReply {
+        let outcome = Outcome::Stored(self.signer.receipt(offer.page.0, 0));
+        SpanReply { outcome, vouchers: self.vouchers(offer, |id| !offer.vouched.contains(id)) }
     }
 
-    fn stored(&self, page: PageRef) -> SpanReply {
-        SpanReply::Stored(self.signer.receipt(page, 0))
+    fn vouchers(&self, offer: &Offer, wanted: impl Fn(&Fingerprint) -> bool) -> Vec<wire::Voucher> {
+        let extents = (0..).zip(&offer.leaf.extents).filter(|(_, extent)| wanted(&extent.chunk));
+        extents.map(|(position, extent)| (position, self.signer.voucher(extent.chunk))).collect()
     }
 }
 
 /// Accepts only what cutting a span can give: whole chunks, each the length that its extent says.
-fn check(span: wire::Span) -> Result<Offer, Problem> {
+fn check(span: wire::Span, signer: &Signer) -> Result<Offer, Problem> {
     let bad =
         |what: &str| Code::Invalid.because(format!("span {} {what}; import again", span.number));
     let page = Chunk::verify(span.leaf.0, span.leaf.1).ok().and_then(|c| Page::decode(&c).ok());
@@ -154,8 +224,25 @@ fn check(span: wire::Span) -> Result<Offer, Problem> {
             return Err(bad("has an extent that is not a whole chunk"));
         }
     }
+    let mut vouched = HashSet::new();
+    for (position, mac) in span.vouchers {
+        let extent = leaf.extents.get(usize::from(position));
+        let id = extent.ok_or_else(|| bad("has a stray voucher"))?.chunk;
+        signer.check_voucher(id, mac)?;
+        vouched.insert(id);
+    }
     let page = leaf.encode().ok_or_else(|| bad("is empty"))?;
-    Ok(Offer { number: span.number, leaf, page, sent, packed: span.chunks })
+    Ok(Offer {
+        number: span.number,
+        leaf,
+        page,
+        sent,
+        packed: span.chunks,
+        vouched,
+        parent: None,
+        may_ask: false,
+        reply: None,
+    })
 }
 
 /// Keeps hashing off the threads that also answer guests' reads and clients' pings.

@@ -1,7 +1,7 @@
 //! What each credential may do, and what it may learn.
 
 use anyhow::Result;
-use api::wire::{self, ExportBegun, Grant, Granted, Receipt, SpanReply, Spans};
+use api::wire::{self, ExportBegun, Grant, Granted, Outcome, Receipt, SpanReply, Spans};
 use api::{ClientError, Code, Which};
 use bytes::Bytes;
 use flock::ImportRequest;
@@ -190,14 +190,18 @@ async fn knowing_a_fingerprint_grants_no_read() -> Result<()> {
     let import = begin(&bolt, "loot").await?;
     let (leaf, chunks) = Leaf::cut(secret.clone());
     let (top, page) = leaf.encode().expect("it holds data");
-    let offer = async |chunks| {
-        let span = wire::Span { number: 0, leaf: (page.id(), page.bytes().clone()), chunks };
+    let offer = async |chunks, vouchers| {
+        let span =
+            wire::Span { number: 0, leaf: (page.id(), page.bytes().clone()), chunks, vouchers };
         let route = format!("/v1/imports/{}/spans", import.id());
         bolt.bulk::<SpanReply>(&route, &Spans { disk: None, spans: vec![span] }, 1).await
     };
-    assert!(matches!(&offer(vec![]).await?[0], SpanReply::Needs(all) if all.len() == chunks.len()));
+    assert!(
+        matches!(&offer(vec![], vec![]).await?[0].outcome, Outcome::Needs(all) if all.len() == chunks.len())
+    );
     let forged = chunks.iter().map(|chunk| (chunk.id(), chunks[0].pack())).collect();
-    assert_eq!(code(offer(forged).await), Some(Code::Invalid));
+    assert_eq!(code(offer(forged, vec![]).await), Some(Code::Invalid));
+    assert_eq!(code(offer(vec![], vec![(0, own.grants[0].mac)]).await), Some(Code::Forbidden));
 
     // Nor can their root be committed: with no receipt, a forged one, or one from their import.
     let upload = Upload { source: std::sync::Arc::new(secret), disk: None };

@@ -13,7 +13,9 @@ use std::sync::Arc;
 use api::Client;
 use api::wire::{ExportBegun, GRANTS_MAX, Grant, Granted};
 use format::{BLOCK_BYTES, Chunk, FANOUT, Fingerprint, Leaf, Page, Root, SPAN_BYTES};
+use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use parking_lot::Mutex;
 use quick_cache::sync::Cache;
 use tokio::sync::mpsc;
 
@@ -22,6 +24,9 @@ use crate::{Error, Progress, blocking, cores, spawn};
 /// Spans in memory at once, beyond one for each core: they cover the site's latency.
 const SPANS_SPARE: usize = 12;
 const SPANS_MAX: usize = 40;
+/// Files written at once. A file takes one write at a time, but neighbours in a flock tend to be
+/// alike, and a chunk that two lanes want at the same moment is fetched twice.
+const LANES_MAX: usize = 3;
 /// How many written chunks are remembered: about 16 GB of data, in 40 MB.
 const WRITTEN_MAX: usize = 1 << 19;
 
@@ -29,6 +34,8 @@ pub struct Output {
     pub file: File,
     pub path: PathBuf,
     pub root: Root,
+    /// Writers sleep here, since they would spin on the kernel's lock.
+    pub writing: Mutex<()>,
 }
 
 #[derive(Clone)]
@@ -83,22 +90,25 @@ impl Fetch {
     /// Fills files that are all holes and already have their full length.
     pub async fn write_all(self, outputs: Vec<Arc<Output>>) -> Result<(), Error> {
         self.0.progress.total.add(outputs.iter().map(|output| output.root.data_bytes()).sum());
-        let (spans, mut found) = mpsc::channel(GRANTS_MAX);
-        let walk = async {
-            let spans = spans;
-            for output in &outputs {
-                let Some(top) = output.root.top else { continue };
-                let grant =
-                    self.0.tops.get(&top.page).ok_or_else(|| damaged("a root is missing"))?;
-                self.descend(output, output.root.level(), vec![(0, *grant)], &spans).await?;
-            }
-            Ok(())
-        };
+        let (spans, mut found) = mpsc::channel(1);
+        let per_lane = outputs.len().div_ceil(LANES_MAX.min(cores().div_ceil(2))).max(1);
+        let walks: Vec<_> =
+            outputs.chunks(per_lane).map(|lane| self.walk(lane, spans.clone())).collect();
+        drop(spans);
         let write = stream::poll_fn(move |context| found.poll_recv(context))
             .map(|span| spawn(self.clone().write(span)))
             .buffer_unordered(SPANS_MAX.min(cores() + SPANS_SPARE))
             .try_collect::<()>();
-        tokio::try_join!(walk, write).map(drop)
+        tokio::try_join!(try_join_all(walks), write).map(drop)
+    }
+
+    async fn walk(&self, outputs: &[Arc<Output>], spans: mpsc::Sender<Span>) -> Result<(), Error> {
+        for output in outputs {
+            let Some(top) = output.root.top else { continue };
+            let grant = self.0.tops.get(&top.page).ok_or_else(|| damaged("a root is missing"))?;
+            self.descend(output, output.root.level(), vec![(0, *grant)], &spans).await?;
+        }
+        Ok(())
     }
 
     /// `pages` are of one `level`, each with its position in that level.
@@ -170,10 +180,12 @@ impl Fetch {
                 Ok((grant.id, granted.packed.open(grant.id).map_err(damaged)?))
             });
             let runs = span.runs(&opened.collect::<Result<_, Error>>()?, &places)?;
-            let Output { file, path, root } = &*span.output;
+            let Output { file, path, root, writing } = &*span.output;
+            let turn = writing.lock();
             runs.into_iter()
                 .try_for_each(|run| run.write(file))
                 .map_err(Error::writing(path.display()))?;
+            drop(turn);
             // Starts writing to the disk now, so that the final sync finds little left to do.
             let length = NonZeroU64::new(SPAN_BYTES);
             let _ = rustix::fs::fadvise(file, span.offset(0), length, rustix::fs::Advice::DontNeed);

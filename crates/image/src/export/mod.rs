@@ -96,7 +96,12 @@ async fn write(
     for (path, planned) in paths.iter().zip(&planned) {
         let (file, partial) = create_beside(path)?;
         file.set_len(planned.root.size).map_err(Error::writing(path.display()))?;
-        outputs.push(Arc::new(Output { file, path: path.clone(), root: planned.root }));
+        outputs.push(Arc::new(Output {
+            file,
+            path: path.clone(),
+            root: planned.root,
+            writing: Default::default(),
+        }));
         partials.push(partial);
     }
     fetch.write_all(outputs).await?;
