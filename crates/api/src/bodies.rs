@@ -20,6 +20,12 @@ pub struct Which {
     pub snapshot: Option<Name>,
 }
 
+/// Where a site's API is served.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct Urls {
+    pub urls: Vec<String>,
+}
+
 /// What other sites and new nodes need to know about a site.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct SiteInfo {

@@ -274,7 +274,16 @@ impl Sites {
                 () if has_reached(job, until) => Duration::ZERO,
                 () => POLL / 20,
             };
-            let job = self.look(id, &query, grace).await?;
+            let look = self.look(id, &query, grace);
+            let job = match left {
+                None => look.await?,
+                Some(left) => match tokio::time::timeout(left + 8 * POLL, look).await {
+                    Ok(job) => job?,
+                    Err(_) => {
+                        Err(Code::Unavailable.because("no site answered in time; try again"))?
+                    }
+                },
+            };
             if has_reached(&job, until) || left.is_some_and(|left| left <= POLL) {
                 return Ok(job);
             }

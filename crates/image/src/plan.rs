@@ -38,7 +38,8 @@ pub async fn import_file(
     }
     check(&describe(&file, uploads.iter().map(|upload| Root::zeros(upload.source.size())))?)?;
 
-    let import = match Import::begin(client, &file.name, request).await? {
+    let client = client.clone().with_all_nodes().await?;
+    let import = match Import::begin(&client, &file.name, request).await? {
         Begun::Open(import) => import.with_progress(progress),
         Begun::Done(committed) => return Ok(committed),
     };

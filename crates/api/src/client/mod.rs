@@ -16,12 +16,14 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use self::nodes::{Node, Nodes, root_cause};
-use crate::{Access, Code, Empty, PairRequest, Problem, SiteInfo, Token};
+use crate::{Access, Code, Empty, PairRequest, Problem, SiteInfo, Token, Urls};
 
-/// How long a request keeps trying after its first failure, while no node answers at all.
-const SILENCE_PATIENCE: Duration = Duration::from_secs(8);
-/// The same while nodes answer "unavailable", as they do during an election.
-const UNAVAILABLE_PATIENCE: Duration = Duration::from_secs(30);
+/// How long a request keeps trying after its first failure, while every node refuses connections.
+const REFUSED_PATIENCE: Duration = Duration::from_secs(8);
+/// The same while nodes are silent or answer "unavailable", as they do during an election.
+const PATIENCE: Duration = Duration::from_secs(30);
+/// The same, whatever the cause, in the middle of an import or an export.
+const BULK_PATIENCE: Duration = Duration::from_secs(120);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -112,6 +114,12 @@ impl Client {
     /// Sends changes under `request_id` instead of a fresh id each.
     pub fn with_request_id(self, request_id: Option<String>) -> Self {
         Self { request_id, ..self }
+    }
+
+    /// Also uses the site's API nodes that the configuration does not list.
+    pub async fn with_all_nodes(self) -> Result<Self, ClientError> {
+        let Urls { urls } = self.get("/v1/urls").await?;
+        Ok(Self { nodes: self.nodes.widened(&urls).map_or(self.nodes, Arc::new), ..self })
     }
 
     /// Passes `request` to the site's enrolment of new nodes.
@@ -220,7 +228,9 @@ impl Client {
                     Err(Failure::NotSent(cause)) => node.failed(cause),
                 }
             }
-            let patience = if answer.is_some() { UNAVAILABLE_PATIENCE } else { SILENCE_PATIENCE };
+            let is_alive = answer.is_some() || self.nodes.any_slow();
+            let patience =
+                if is_alive || request.spread { request.patience() } else { REFUSED_PATIENCE };
             if failing_since.get_or_insert_with(Instant::now).elapsed() > patience {
                 break;
             }
@@ -261,7 +271,9 @@ impl Client {
                 cause if error.is_connect() => Failure::NotSent(cause),
                 cause => Failure::Lost(cause),
             })?,
-            cause = node.fallen_silent() => return Err(Failure::Lost(cause)),
+            cause = self.nodes.given_up(node, request.patience()) => {
+                return Err(Failure::Lost(cause));
+            }
         };
         node.heard();
         if status.is_success() {
@@ -274,6 +286,10 @@ impl Client {
 }
 
 impl<'a> Request<'a> {
+    fn patience(&self) -> Duration {
+        if self.spread { BULK_PATIENCE } else { PATIENCE }
+    }
+
     fn new(method: Method, path: &'a str) -> Self {
         let content_type = "application/json";
         Self { method, path, content_type, body: Bytes::new(), id: None, spread: false }

@@ -18,7 +18,11 @@ const STAGGER: Duration = Duration::from_millis(100);
 /// How long a node that failed is passed over, while others work.
 const SHUN: Duration = Duration::from_secs(30);
 
-pub(super) struct Nodes(Vec<Node>);
+pub(super) struct Nodes {
+    all: Vec<Node>,
+    /// When a search last found no node. Held by the one request that searches on behalf of all.
+    searched_in_vain: tokio::sync::Mutex<Option<Instant>>,
+}
 
 pub(super) struct Node {
     http: reqwest::Client,
@@ -58,12 +62,21 @@ impl Nodes {
             }),
             _ => Err(format!("{url:?} is not of the form https://HOST:PORT")),
         };
-        urls.iter().map(node).collect::<Result<_, _>>().map(Self)
+        let all = urls.iter().map(node).collect::<Result<_, _>>()?;
+        Ok(Self { all, searched_in_vain: Default::default() })
+    }
+
+    /// The nodes at `urls`, if these are among them. Otherwise the site is reached some other way,
+    /// such as through a proxy, and that is not to be bypassed.
+    pub fn widened(&self, urls: &[String]) -> Option<Self> {
+        let is_direct = self.all.iter().all(|node| urls.contains(&node.url));
+        let is_wider = is_direct && urls.len() > self.all.len();
+        is_wider.then(|| Self::new(self.all[0].http.clone(), urls).ok()).flatten()
     }
 
     /// Returns `None` when no node answers.
     pub async fn choose(&self, spread: bool) -> Option<Chosen<'_>> {
-        let mut usable = self.0.iter().filter(|node| !node.shunned());
+        let mut usable = self.all.iter().filter(|node| !node.shunned());
         let known = if spread {
             usable.min_by_key(|node| node.in_flight.load(Relaxed))
         } else {
@@ -71,15 +84,51 @@ impl Nodes {
         };
         let node = match known {
             Some(node) => node,
-            None => self.first_to_answer().await?,
+            None => self.search().await?,
         };
         node.in_flight.fetch_add(1, Relaxed);
         Some(Chosen(node))
     }
 
+    /// Returns, with the cause, once `node` is silent and another answers, or all have been silent
+    /// for `patience`. On an overloaded site every node is slow, and sending again makes it worse.
+    pub async fn given_up(&self, node: &Node, patience: Duration) -> String {
+        loop {
+            let cause = node.fallen_silent().await;
+            let since = Instant::now();
+            loop {
+                match self.search().await {
+                    Some(found) if std::ptr::eq(found, node) => break,
+                    None if since.elapsed() < patience => tokio::time::sleep(PING_INTERVAL).await,
+                    _ => return cause,
+                }
+            }
+        }
+    }
+
+    /// Whether some node neither answers nor refuses, so that it may only be slow.
+    pub fn any_slow(&self) -> bool {
+        self.all.iter().any(|node| node.seen.lock().ping_timeout > PING_TIMEOUT_MIN)
+    }
+
+    async fn search(&self) -> Option<&Node> {
+        let asked = Instant::now();
+        let mut in_vain = self.searched_in_vain.lock().await;
+        let answered = |node: &&Node| !node.shunned() && node.seen.lock().heard > Some(asked);
+        if let Some(node) = self.all.iter().find(answered) {
+            return Some(node);
+        }
+        if *in_vain > Some(asked) {
+            return None;
+        }
+        let found = self.first_to_answer().await;
+        *in_vain = found.is_none().then(Instant::now);
+        found
+    }
+
     /// Pings the nodes one shortly after another, those that failed most recently last.
     async fn first_to_answer(&self) -> Option<&Node> {
-        let mut order: Vec<_> = self.0.iter().collect();
+        let mut order: Vec<_> = self.all.iter().collect();
         order.sort_by_cached_key(|node| node.seen.lock().failure.as_ref().map(|(at, _)| *at));
         let mut untried = order.into_iter();
         let mut pings = FuturesUnordered::new();
@@ -100,7 +149,7 @@ impl Nodes {
         let cause = |node: &Node| {
             node.seen.lock().failure.as_ref().map(|(_, cause)| format!("{}: {cause}", node.url))
         };
-        self.0.iter().filter_map(cause).collect::<Vec<_>>().join("; ")
+        self.all.iter().filter_map(cause).collect::<Vec<_>>().join("; ")
     }
 }
 
@@ -122,7 +171,7 @@ impl Node {
     }
 
     /// Returns, with the cause, once the node stops answering pings.
-    pub async fn fallen_silent(&self) -> String {
+    async fn fallen_silent(&self) -> String {
         let since = Instant::now();
         loop {
             tokio::time::sleep(PING_INTERVAL).await;

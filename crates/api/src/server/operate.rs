@@ -20,12 +20,13 @@ use super::extract::{Json, Path, Reply, reply};
 use super::once::once;
 use crate::{
     CapRequest, ClassUse, Code, Collected, Empty, LimitsRequest, LinkStatus, NodeAction,
-    NodeRequest, Pair, PairRequest, Problem, Role, SiteInfo, Status,
+    NodeRequest, Pair, PairRequest, Problem, Role, SiteInfo, Status, Urls,
 };
 
 pub fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new()
         .routes(routes!(site_info))
+        .routes(routes!(urls))
         .routes(routes!(site_status))
         .routes(routes!(gc))
         .routes(routes!(backup))
@@ -60,6 +61,16 @@ async fn site_info(
         .filter_map(|(_, node)| Some(Peer { name: node.name, address: node.wan_address? }))
         .collect();
     Ok(SiteInfo { name: api.name.clone(), ca_pem: api.ca_pem.clone(), link_nodes }.into())
+}
+
+/// Lists the API nodes that are up.
+#[utoipa::path(get, path = "/v1/urls", tag = "site", responses((status = OK, body = Urls)))]
+async fn urls(State(api): State<Api>, Extension(caller): Extension<Caller>) -> Reply<Urls> {
+    caller.projects(Role::ReadOnly)?;
+    let members = api.site.catalog().members().borrow().clone();
+    let nodes = members.up_with_role(catalog::Role::Link);
+    let urls = nodes.filter_map(|node| Some(format!("https://{}", node.api_address.as_ref()?)));
+    Ok(Urls { urls: urls.collect() }.into())
 }
 
 /// Reports health, space, repair backlog and link use.

@@ -185,3 +185,30 @@ async fn an_import_outlasts_a_paused_api_node_and_an_export_a_dead_one() -> Resu
     );
     Ok(())
 }
+
+#[tokio::test]
+async fn an_import_that_knows_one_url_outlasts_a_restart_of_the_site_without_that_node()
+-> Result<()> {
+    let lab = Lab::up(BINARY, &["--hosts", "0"]).await?;
+    let bytes = noise(1, 200 * MIB);
+    fs::write(lab.dir().join("shop.raw"), &bytes)?;
+    let mut config = api::Config::load(Some(&lab.dir().join("config.toml")))?;
+    config.sites.values_mut().for_each(|site| site.urls.truncate(1));
+    let one_url = lab.dir().join("one-url.toml");
+    fs::write(&one_url, config.to_toml()?)?;
+    let (_server, uri) = slowly(&lab, "shop.raw").await?;
+    let mut import = lab.command(&["import", &flock_file(lab.dir(), "shop", &[&uri])?, "east"]);
+    let mut import = import.arg("--config").arg(one_url).stderr(Stdio::piped()).spawn()?;
+    under_way(&lab).await?;
+
+    let nodes = lab.nodes(Side::East, Role::Storage);
+    nodes.iter().try_for_each(|node| lab.kill(node))?;
+    // By the time that a new command has given up, the import must not have.
+    says(&lab.fails(&["ls", "east"]).await?, &["unreachable"]);
+    assert!(import.try_wait()?.is_none(), "the import has ended");
+    futures::future::try_join_all(nodes[1..].iter().map(|node| lab.start(node))).await?;
+    let output = import.wait_with_output().await?;
+    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    assert!(first_disk(&lab, lab.dir(), "east:shop").await? == bytes);
+    Ok(())
+}

@@ -58,6 +58,7 @@ pub async fn export(
     progress: Arc<Progress>,
     interrupted: impl Future<Output = ()>,
 ) -> Result<Exported, Error> {
+    let client = &client.clone().with_all_nodes().await?;
     let which = Which { snapshot: options.snapshot.clone() };
     let begun: ExportBegun = client.post(&format!("/v1/flocks/{flock}/export"), &which).await?;
     let written = tokio::select! {
