@@ -25,45 +25,69 @@ const OTHER_CONNECTIONS: u32 = 8;
 #[tokio::main]
 async fn main() -> anyhow::Result<()> {
     let args: Vec<String> = std::env::args().collect();
-    let mbit: f64 = args.get(2).context("usage: link_figures BINARY MBIT_PER_S [SECONDS]")?.parse()?;
+    let mbit: f64 =
+        args.get(2).context("usage: link_figures BINARY MBIT_PER_S [SECONDS]")?.parse()?;
     let phase = Duration::from_secs(args.get(3).map_or(Ok(10), |text| text.parse())?);
     let capacity = mbit * 1e6 / 8.0;
-    let lab = Lab::up(&args[1], &["--nodes", "3", "--hosts", "1", "--link", &format!("{mbit}mbit")]).await?;
+    let lab =
+        Lab::up(&args[1], &["--nodes", "3", "--hosts", "1", "--link", &format!("{mbit}mbit")])
+            .await?;
 
     // Enough that the copy outlasts the phases, and that most reads miss.
     let disk_bytes = ((capacity * phase.as_secs_f64() * 3.0) as u64).max(256 << 20);
-    let flock = World { own: 0.9, packages: 0.05, ..World::new(rand::random(), disk_bytes) }.flock(0, VMS, 1);
+    let flock = World { own: 0.9, packages: 0.05, ..World::new(rand::random(), disk_bytes) }
+        .flock(0, VMS, 1);
     flock.import(&lab, "east", &["--snapshot", "s"]).await?;
     lab.json(&["copy", "east:flock0@s", "west", "--detach"]).await?;
     let launch = ["launch", "west:flock0@s", "--as", "early", "--disks-only"];
-    let launched = lab::wait::until("the launch", PATIENCE, async || lab.json(&launch).await).await?;
+    let launched =
+        lab::wait::until("the launch", PATIENCE, async || lab.json(&launch).await).await?;
     let uris = nbd_uris(&launched)?;
     tokio::time::sleep(Duration::from_secs(3)).await;
 
-    let carried = async || anyhow::Ok(lab.plan().control.ask::<Carried>(Request::Carried).await?.to_west as f64);
-    let share = |bytes: f64, since: Instant| 100.0 * bytes / since.elapsed().as_secs_f64() / capacity;
+    let carried = async || {
+        anyhow::Ok(lab.plan().control.ask::<Carried>(Request::Carried).await?.to_west as f64)
+    };
+    let share =
+        |bytes: f64, since: Instant| 100.0 * bytes / since.elapsed().as_secs_f64() / capacity;
     let (before, began) = (carried().await?, Instant::now());
     let mut misses = read_at_random(&flock, &uris, phase).await?;
     println!("bulk fills {:.1}% of {mbit} Mbit/s", share(carried().await? - before, began));
     misses.sort();
     let trips = |percent: usize| misses[misses.len() * percent / 100].div_duration_f64(ROUND_TRIP);
     ensure!(!misses.is_empty(), "no read missed");
-    println!("{} misses, in round trips: median {:.2}, p90 {:.2}, p99 {:.2}", misses.len(), trips(50), trips(90), trips(99));
+    println!(
+        "{} misses, in round trips: median {:.2}, p90 {:.2}, p99 {:.2}",
+        misses.len(),
+        trips(50),
+        trips(90),
+        trips(99)
+    );
 
     let (received, _others) = other_traffic(&lab, capacity / 2.0).await?;
     tokio::time::sleep(Duration::from_secs(2)).await;
     let (before, others_before, began) = (carried().await?, received.load(Relaxed), Instant::now());
     tokio::time::sleep(phase).await;
-    let (all, others) = (carried().await? - before, (received.load(Relaxed) - others_before) as f64);
-    println!("beside traffic that offers 50%: it gets {:.1}%, bulk {:.1}%", share(others, began), share(all - others, began));
+    let (all, others) =
+        (carried().await? - before, (received.load(Relaxed) - others_before) as f64);
+    println!(
+        "beside traffic that offers 50%: it gets {:.1}%, bulk {:.1}%",
+        share(others, began),
+        share(all - others, began)
+    );
     Ok(())
 }
 
 /// Reads 4 KiB at a time from each disk, checks it, and returns the times of the reads that missed.
 /// Each span's map page is loaded by an earlier read, so that a time is that of one fetch.
-async fn read_at_random(flock: &Flock, uris: &[String], time: Duration) -> anyhow::Result<Vec<Duration>> {
+async fn read_at_random(
+    flock: &Flock,
+    uris: &[String],
+    time: Duration,
+) -> anyhow::Result<Vec<Duration>> {
     let readers = uris.iter().zip(&flock.images).map(async |(uri, image)| {
-        let (disk, began, mut misses) = (nbd::Client::connect(uri).await?, Instant::now(), Vec::new());
+        let (disk, began, mut misses) =
+            (nbd::Client::connect(uri).await?, Instant::now(), Vec::new());
         while began.elapsed() < time {
             let span = rand::rng().random_range(0..image.data_bytes() / format::SPAN_BYTES);
             for (nth, within) in [3 << 20, 1 << 20, 0].into_iter().enumerate() {
@@ -80,9 +104,13 @@ async fn read_at_random(flock: &Flock, uris: &[String], time: Duration) -> anyho
 }
 
 /// Sends to the west at a steady rate until dropped, and counts what arrives.
-async fn other_traffic(lab: &Lab, bytes_per_s: f64) -> anyhow::Result<(Arc<AtomicU64>, JoinSet<anyhow::Result<()>>)> {
+async fn other_traffic(
+    lab: &Lab,
+    bytes_per_s: f64,
+) -> anyhow::Result<(Arc<AtomicU64>, JoinSet<anyhow::Result<()>>)> {
     let listener = TcpListener::bind("127.0.0.1:0").await?;
-    let route = Route { listen: "127.0.0.1:0".parse()?, target: listener.local_addr()?, to: Side::West };
+    let route =
+        Route { listen: "127.0.0.1:0".parse()?, target: listener.local_addr()?, to: Side::West };
     let front: SocketAddr = lab.plan().control.ask(Request::Front(route)).await?;
     let (received, mut tasks) = (Arc::new(AtomicU64::new(0)), JoinSet::new());
     for _ in 0..OTHER_CONNECTIONS {

@@ -125,6 +125,19 @@ async fn a_basis_that_either_site_lacks_costs_only_bytes() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_basis_whose_pages_alone_are_here_vouches_for_nothing() {
+    let Pair { east, west, .. } = Pair::start().await;
+    let base = noise(1, 8 * MIB);
+    let (basis, clone) = (store(&east, &base).await, scribble(&base));
+    let root = store(&east, &clone).await;
+    let transfer = west.transfer_from(&east, "job").await;
+    let pages = west.link().source(&transfer, Class::Boot);
+    tree::leaves(&pages, basis, std::slice::from_ref(&(0..basis.size))).await.unwrap();
+    pull(&west, &transfer, &[Wanted { root, basis: Some(basis), profile: None }]).await;
+    assert_holds(&west, root, &clone).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn staging_brings_the_boot_set_and_no_more() {
     let Pair { east, west, wire } = Pair::start().await;
     let disk = noise(1, 32 * MIB);

@@ -10,6 +10,7 @@ mod guest_move;
 mod import_failures;
 mod import_images;
 mod job_commands;
+mod link_bytes;
 mod move_commands;
 mod move_faults;
 mod nbd_tools;

@@ -4,7 +4,7 @@
 
 /// Each level worth using, with the bytes a second that one idle core codes at it.
 const LEVELS: [(i32, f64); 6] =
-    [(1, 600e6), (3, 400e6), (6, 130e6), (9, 80e6), (16, 8e6), (19, 3e6)];
+    [(1, 600e6), (3, 300e6), (6, 120e6), (9, 80e6), (16, 8e6), (19, 3e6)];
 /// The node has other work, and must be able to catch up.
 const CORES_SHARE_MAX: f64 = 0.75;
 /// A burst of a few seconds keeps its level: it would save little time by sending more bytes.

@@ -49,7 +49,10 @@ impl Encoder {
                 CParameter::HashLog(window_log.min(17)),
                 CParameter::ChainLog(window_log.min(16)),
             ]);
-        } else if step.level() > 9 {
+        } else if (Step::QUICK..Step::USUAL).contains(&step) {
+            // The tables of these levels forget most of the window.
+            parameters.push(CParameter::EnableLongDistanceMatching(true));
+        } else if step > Step::USUAL {
             // Left alone, these levels take up to 80 MiB of tables for each of dozens of streams.
             parameters.extend([CParameter::HashLog(21), CParameter::ChainLog(22)]);
         }

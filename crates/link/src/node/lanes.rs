@@ -8,21 +8,23 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
-use rpc::{Peer, RpcError};
+use rpc::RpcError;
 use tokio::sync::{Notify, mpsc};
 
+use super::credit::{Credit, borrow};
 use super::fetch::Errand;
 use super::flight::{Flight, Want};
 use super::lane::Lane;
 use super::queue::{Owner, Piece, Queue, Tier};
 use super::{LinkNode, Pairing};
-use crate::pace::{Borrow, Grant, Settle};
+use crate::pace::Borrow;
 use crate::wire::{PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX};
 use crate::{Class, LinkError};
 
 const LANES_MAX: usize = 48;
-/// Opened across the site as soon as a class has work, while its first pages are on their way.
-const WARM_LANES: usize = 24;
+/// Opened across the site, and one a node at least, while a class's first pages are on their way.
+/// The rest open when they are needed, since each handshake costs about 5 kB.
+const WARM_LANES: usize = 8;
 const GRANTS_AT_ONCE_MAX: usize = 8;
 /// A run this long is cut in two if its stream cannot keep up. Each cut costs bytes, and saves time.
 const BOOT_SPLIT_CHUNKS_MIN: usize = 256;
@@ -82,31 +84,6 @@ struct Slot {
     lane: tokio::sync::Mutex<Option<Arc<Lane>>>,
     /// Raw bytes for each byte on the link, of late.
     ratio: Mutex<f64>,
-}
-
-/// Credit, which goes back to its lender when dropped.
-struct Credit {
-    node: Arc<LinkNode>,
-    lender: Peer,
-    settle: Option<Settle>,
-    bytes: u64,
-}
-
-impl Credit {
-    fn spend(mut self, bytes: u64) {
-        self.settle.iter_mut().for_each(|settle| settle.used_bytes = bytes);
-    }
-}
-
-impl Drop for Credit {
-    fn drop(&mut self) {
-        let (crew, lender, settle) = (
-            self.node.crew.clone(),
-            self.lender.clone(),
-            self.settle.take().expect("dropped once"),
-        );
-        self.node.spawn(async move { _ = crew.call(&lender, &settle).await });
-    }
 }
 
 pub struct Lanes {
@@ -213,6 +190,8 @@ impl Lanes {
         };
         let picked = self.queue.lock().pick(fits, |want| want.bytes);
         if let Some(piece) = picked {
+            let raw_bytes: usize = piece.items.iter().map(|want| want.bytes).sum();
+            credit.expect((raw_bytes as f64 / *self.slots[piece.lane].ratio.lock()) as u64);
             node.spawn(self.clone().carry(node.clone(), piece, credit));
         }
     }
@@ -269,23 +248,5 @@ impl Lanes {
             *ratio = (raw_bytes as f64 / coded_bytes as f64).min(*ratio * 1.5).max(1.0);
         }
         Ok(flight)
-    }
-}
-
-/// Asks the first link node that answers. Two may pace for a moment, which only lengthens a queue.
-async fn borrow(node: &Arc<LinkNode>, borrow: Borrow) -> Result<Vec<Credit>, LinkError> {
-    let mut tries = 0;
-    loop {
-        let lender = node.crew.nodes().await?.swap_remove(0);
-        let credit = |grant: Grant| Credit {
-            node: node.clone(),
-            lender: lender.clone(),
-            settle: Some(Settle { from: borrow.from.clone(), grant: grant.id, used_bytes: 0 }),
-            bytes: grant.bytes,
-        };
-        match node.crew.call(&lender, &borrow).await {
-            Err(_) if tries < 2 => tries += 1,
-            reply => return Ok(reply??.into_iter().map(credit).collect()),
-        }
     }
 }

@@ -1,5 +1,6 @@
 //! The link role at the destination: fetches what this site's nodes ask for.
 
+mod credit;
 mod fetch;
 mod flight;
 mod job;
@@ -28,7 +29,7 @@ use crate::calls::*;
 use crate::crew::{Crew, Ping};
 use crate::maps::Pages;
 use crate::metrics::{CALL_OVERHEAD_BYTES, Traffic};
-use crate::pace::{Borrow, Settle};
+use crate::pace::{Borrow, Enlarge, Settle};
 use crate::source::Source;
 use crate::{Class, LinkError, handle};
 
@@ -109,6 +110,11 @@ fn serve(router: &Router, node: &Arc<LinkNode>) {
     handle(router, node, |node, call, borrow: Borrow| async move {
         let pacer = node.pairing(&borrow.from).await?.pacer.clone();
         Ok(call.closed.run_until_cancelled(pacer.lend(borrow)).await.unwrap_or_default())
+    });
+    handle(router, node, |node, _, enlarge: Enlarge| async move {
+        if let Ok(pairing) = node.pairing(&enlarge.from).await {
+            pairing.pacer.enlarge(enlarge.grant, enlarge.extra_bytes);
+        }
     });
     handle(router, node, |node, _, settle: Settle| async move {
         if let Ok(pairing) = node.pairing(&settle.from).await {

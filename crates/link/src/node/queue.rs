@@ -12,6 +12,9 @@ const LOAD_USUAL: Load = Load { pieces: 4, bytes: 8 << 20 };
 /// Past this, pieces would only queue at the source, with their chunks claimed.
 const LOAD_MAX: Load = Load { pieces: 32, bytes: 16 << 20 };
 
+/// Credit counts coded bytes, which can be a thousandth of these. This bounds both ends' memory.
+const IN_FLIGHT_BYTES_MAX: usize = 192 << 20;
+
 /// What a lane has in flight. The bytes are raw.
 #[derive(Clone, Copy, Default)]
 struct Load {
@@ -93,6 +96,9 @@ impl<O: Owner, T> Queue<O, T> {
         self.runs.retain(|run| !run.items.is_empty() && !run.owner.is_gone());
         if self.runs.is_empty() {
             self.last_pick.clear();
+        }
+        if self.loads.iter().map(|load| load.bytes).sum::<usize>() >= IN_FLIGHT_BYTES_MAX {
+            return 0;
         }
         let spare = self.loads.iter().map(|load| load.room(LOAD_USUAL)).max().unwrap_or(0);
         let room = |run: &Run<O, T>| {

@@ -1,11 +1,11 @@
 //! Turns a part of a disk into the chunks that this site lacks, and fetches them.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use format::{BLOCK_BYTES, Chunk, Extent, FANOUT, SPAN_BYTES};
+use format::{BLOCK_BYTES, Chunk, Extent, FANOUT, Fingerprint, SPAN_BYTES};
 use tokio_util::sync::CancellationToken;
 use tree::{ChunkSource, ReadError};
 
@@ -117,13 +117,8 @@ impl LinkNode {
         level: u8,
         pages: &[Placed],
     ) -> Result<Vec<Chunk>, LinkError> {
-        let mut like = HashMap::new();
-        if let Some(basis) = errand.disk.and_then(|disk| disk.basis) {
-            let positions = pages.iter().map(|(position, _)| *position).collect();
-            like.extend(
-                maps::pages_at(&self.pages, basis, level, &positions).await.unwrap_or_default(),
-            );
-        }
+        let like: HashMap<_, _> =
+            self.basis_pages(errand, level, pages).await.into_iter().collect();
         let want = |&(position, page): &Placed| match like.get(&position) {
             Some(basis) => Want {
                 item: Item::Like { id: page.page, basis: basis.page },
@@ -144,6 +139,28 @@ impl LinkNode {
             Err(ReadError::Missing(_)) => self.demand(&errand.job, &ids).await,
             pages => Ok(pages?),
         }
+    }
+
+    /// The pages that the basis has at the same positions as `pages`, if it can be read.
+    async fn basis_pages(&self, errand: &Errand, level: u8, pages: &[Placed]) -> Vec<Placed> {
+        let Some(basis) = errand.disk.and_then(|disk| disk.basis) else { return Vec::new() };
+        let positions = pages.iter().map(|(position, _)| *position).collect();
+        maps::pages_at(&self.pages, basis, level, &positions).await.unwrap_or_default()
+    }
+
+    /// Chunks that need no look-up, because a leaf of the basis that is sealed at the transfer's
+    /// floor has them. After a small change that is nearly all of a leaf's chunks.
+    async fn vouched_for(
+        &self,
+        errand: &Errand,
+        leaves: &[Placed],
+    ) -> Result<HashSet<Fingerprint>, LinkError> {
+        let mut like = maps::ids(&self.basis_pages(errand, 0, leaves).await);
+        let mut sealed =
+            site_for(&self.site, errand.class).sealed(&like, errand.job.floor()).await?.into_iter();
+        like.retain(|_| sealed.next() == Some(true));
+        let pages = self.pages.get(&like).await.unwrap_or_default();
+        Ok(pages.iter().flat_map(maps::extents).flatten().map(|extent| extent.chunk).collect())
     }
 
     async fn unsealed(
@@ -215,6 +232,8 @@ impl LinkNode {
                     .map(|(index, extent)| want(errand, *span, index, extent)),
             );
         }
+        let vouched = self.vouched_for(errand, &leaves).await?;
+        wants.retain(|want| !vouched.contains(&want.id));
         let wants = self.lacking(errand, wants).await?;
         let (lacking_bytes, mut ahead) = (total_bytes(&wants), Ahead(&errand.job, 0));
         ahead.add(data_bytes.saturating_sub(lacking_bytes));

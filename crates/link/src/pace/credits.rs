@@ -88,6 +88,17 @@ impl Credits {
         Ok(Grant { id: self.next_id, bytes })
     }
 
+    /// Chunks are sent whole, so on a slow link a piece can be several times its grant.
+    pub fn enlarge(&mut self, now: f64, id: u64, extra_bytes: u64) {
+        let Some(lent) = self.lent.get_mut(&id) else { return };
+        lent.bytes += extra_bytes;
+        self.lent_bytes += extra_bytes;
+        self.spaced_until += extra_bytes as f64 / self.window.spacing_rate();
+        if let Some(cap) = self.cap_bytes_per_s {
+            self.charge_cap(now, extra_bytes as f64 / cap);
+        }
+    }
+
     /// Takes a grant back. `used_bytes` crossed the link under it, which may be more or less.
     pub fn settle(&mut self, now: f64, id: u64, used_bytes: u64) {
         let Some(lent) = self.lent.remove(&id) else { return };

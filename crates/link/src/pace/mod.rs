@@ -51,6 +51,19 @@ impl Method for Settle {
     type Reply = ();
 }
 
+/// Says that a piece is expected to be larger than its grant.
+#[derive(Serialize, Deserialize)]
+pub struct Enlarge {
+    pub from: Name,
+    pub grant: u64,
+    pub extra_bytes: u64,
+}
+
+impl Method for Enlarge {
+    const NAME: &str = "link.enlarge.v1";
+    type Reply = ();
+}
+
 type Waiter = (Borrow, oneshot::Sender<Vec<Grant>>);
 
 struct State {
@@ -115,6 +128,10 @@ impl Pacer {
         self.changed.notify_one();
     }
 
+    pub fn enlarge(&self, grant: u64, extra_bytes: u64) {
+        self.state.lock().credits.enlarge(self.now(), grant, extra_bytes);
+    }
+
     pub fn set_cap(&self, bits_per_s: Option<u64>) {
         self.state.lock().credits.cap_bytes_per_s = bits_per_s.map(|bits| bits.max(1) as f64 / 8.0);
         self.changed.notify_one();
@@ -144,6 +161,11 @@ impl Pacer {
             let wait =
                 wake_at.map_or(Duration::MAX, |at| Duration::from_secs_f64((at - now).max(0.0)));
             _ = tokio::time::timeout(wait, self.changed.notified()).await;
+            if let Some(late_by) =
+                wake_at.map(|at| self.now() - at).filter(|late_by| *late_by >= 0.0)
+            {
+                self.state.lock().credits.window.on_woken(late_by);
+            }
         }
     }
 

@@ -5,16 +5,17 @@
 //! shrinks when it is over, so the link stays full, a demand read waits behind little, and other
 //! people's traffic gets what it asks for. Times are seconds on any steady clock.
 
-const WINDOW_BYTES_START: f64 = 256.0 * 1024.0;
+const WINDOW_BYTES_START: f64 = 128.0 * 1024.0;
 const WINDOW_BYTES_MIN: f64 = 32.0 * 1024.0;
 const WINDOW_BYTES_MAX: f64 = 1024.0 * 1024.0 * 1024.0;
 /// A fixed count makes a piece take the same few milliseconds on a link of any speed.
-const PIECES_PER_WINDOW: f64 = 20.0;
+const PIECES_PER_WINDOW: f64 = 32.0;
 const PIECE_BYTES_MIN: f64 = 8.0 * 1024.0;
 const PIECE_BYTES_MAX: f64 = 2.0 * 1024.0 * 1024.0;
 /// The least delay is forgotten after one to two of these, so that a new route is accepted.
 const BASE_MEMORY_S: f64 = 30.0;
 const PEAK_HALF_LIFE_S: f64 = 10.0;
+const TIMER_TICK_S: f64 = 0.0015;
 
 /// What was seen since the window last changed. A round lasts as long as a piece is in flight.
 #[derive(Default)]
@@ -23,7 +24,8 @@ struct Round {
     delivered_bytes: f64,
     pieces: f64,
     latency_sum: f64,
-    queues: Vec<f64>,
+    probes: u32,
+    least_queue: f64,
     /// Whether anyone had to wait for the window. One that is not used says nothing of the link.
     limited: bool,
 }
@@ -57,6 +59,9 @@ pub struct Window {
     round_trip: f64,
     latency: f64,
     queue: f64,
+    last_queue: f64,
+    /// How late this process has been woken of late.
+    lateness: f64,
     peak_rate: f64,
     /// Until the link first fills, the window doubles every round.
     starting: bool,
@@ -73,6 +78,8 @@ impl Default for Window {
             round_trip: 0.0,
             latency: 0.0,
             queue: 0.0,
+            last_queue: 0.0,
+            lateness: 0.0,
             peak_rate: 0.0,
             starting: true,
             calm_rounds: 0,
@@ -122,9 +129,21 @@ impl Window {
     pub fn on_probe(&mut self, now: f64, one_way: f64, round_trip: f64) {
         self.round_trip = self.least_round_trip.add(now, round_trip);
         let queue = one_way - self.least_delay.add(now, one_way);
-        if self.round.queues.len() < 1024 {
-            self.round.queues.push(queue);
+        let round = &mut self.round;
+        round.least_queue = if round.probes == 0 { queue } else { round.least_queue.min(queue) };
+        round.probes += 1;
+        // By the time that a queue shows, the window has doubled once more than it should have.
+        if std::mem::replace(&mut self.last_queue, queue).min(queue) > 4.0 * self.target()
+            && self.starting
+        {
+            self.starting = false;
+            self.bytes = (self.bytes / 2.0).max(WINDOW_BYTES_MIN);
         }
+    }
+
+    /// On a busy machine probes wait for the CPU as well, which is no reason to back off.
+    pub fn on_woken(&mut self, late_by: f64) {
+        self.lateness += 0.05 * ((late_by - TIMER_TICK_S).clamp(0.0, 0.05) - self.lateness);
     }
 
     pub fn on_delivered(&mut self, now: f64, bytes: u64, latency: f64) {
@@ -133,49 +152,58 @@ impl Window {
         round.pieces += 1.0;
         round.latency_sum += latency;
         self.latency = round.latency_sum / round.pieces;
-        if now - round.began >= self.latency && round.queues.len() >= 2 {
+        if now - round.began >= self.latency && round.probes >= 3 {
             self.end_round(now);
         }
     }
 
-    /// The queue to aim for: a small part of the round trip, but a piece's time at least.
+    /// The queue that should remain even at a round's emptiest. The usual one is a few pieces more.
     fn target(&self) -> f64 {
-        let piece_s = 1.1 * PIECE_BYTES_MIN / self.peak_rate.max(100_000.0);
-        (self.round_trip / 10.0).max(piece_s).max(0.004)
+        (self.round_trip / 25.0).max(0.003) + self.lateness
     }
 
     fn end_round(&mut self, now: f64) {
-        let mut round =
-            std::mem::replace(&mut self.round, Round { began: now, ..Round::default() });
+        let round = std::mem::replace(&mut self.round, Round { began: now, ..Round::default() });
         let elapsed = now - round.began;
         let rate = round.delivered_bytes / elapsed;
         self.peak_rate = rate.max(self.peak_rate * 0.5f64.powf(elapsed / PEAK_HALF_LIFE_S));
-        // The median, because one probe that waited for a busy CPU says nothing of the link.
-        round.queues.sort_by(f64::total_cmp);
-        self.queue = round.queues[(round.queues.len() - 1) / 2];
+        // The least, since pieces come in clumps and probes wait for CPUs: neither means that the
+        // link is full, but a queue that never drains does.
+        self.queue = round.least_queue;
 
         let (queue, target) = (self.queue, self.target());
         let latency = self.latency.max(queue + 0.001);
-        self.starting &= round.queues[0] < target;
-        self.calm_rounds = if queue < target / 4.0 { (self.calm_rounds + 1).min(16) } else { 0 };
+        self.starting &= queue < target;
+        self.calm_rounds = if queue < target / 2.0 { (self.calm_rounds + 1).min(16) } else { 0 };
         // What would bring the queue to its target if it were all ours. Half of it, since the
         // effect of a change shows a round late.
         let correction = 0.5 * (target - queue) / latency;
         let change = match (self.starting, round.limited) {
             (true, true) => 1.0,
             (true, false) => 0.0,
+            (false, _) if queue > latency / 4.0 => 1.5 * correction,
             (false, _) if queue > target => correction,
-            (false, true) => correction.max(2f64.powi(self.calm_rounds - 8)).min(1.0),
+            (false, true) => correction.max(f64::from(self.calm_rounds.pow(2)) / 100.0).min(1.0),
             (false, false) => 0.0,
         };
         // A queue that outlasts a retreat to a quarter of our rate is somebody else's. And where
-        // the wait is one that probes do not see, more than a few round trips' worth is no use.
+        // the wait is one that probes do not see, more than a second's worth is no use.
         let floor = self.peak_rate * self.round_trip / 4.0;
-        let ceiling = (self.peak_rate * 3.0 * (self.round_trip + 0.05)).max(WINDOW_BYTES_START);
+        let ceiling = (self.peak_rate * (1.0 + 2.0 * self.round_trip)).max(WINDOW_BYTES_START);
         let ceiling = if round.limited { ceiling } else { self.bytes };
         self.bytes = (self.bytes * (1.0 + change))
             .min(ceiling)
             .max(floor)
             .clamp(WINDOW_BYTES_MIN, WINDOW_BYTES_MAX);
+        tracing::debug!(
+            window = self.bytes,
+            rate,
+            latency,
+            queue,
+            target,
+            round.limited,
+            self.starting,
+            "a round ended"
+        );
     }
 }

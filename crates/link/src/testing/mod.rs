@@ -133,7 +133,7 @@ impl Side {
             Side { name: name.parse().unwrap(), slots: Vec::new(), cluster, link, options };
         for index in 0..side.options.link_nodes {
             let wan_address = watch::Sender::default();
-            let address = wire.front(wan_address.subscribe()).await;
+            let address = wire.front(usize::from(name == "west"), wan_address.subscribe()).await;
             let front = Peer { name: format!("{name}-link{index}").parse().unwrap(), address };
             side.slots.push(Slot { front, wan_address, running: None });
             side.restart_link_node(index).await;
