@@ -24,11 +24,14 @@ Followers then drop the lease and campaign in turn, behind a pre-vote, so a wron
 
 With 500 nodes in the voters' own process the first version took 1.6 to 3.7 s, against 0.08 to 0.2 s with three nodes.
 Every node dials the survivors at once. Three changes followed: the benchmark gave the crowd its own threads, a new
-leader knocks only on quiet catalog nodes, and voters keep connections to each other open. The first failover of a
-run, which opens 2,000 connections, took 12.2 s before that last change and anywhere from 0.07 to 15.7 s after, on a
-machine overloaded 2 to 12 times. I guessed at the growth of the descriptor table, then at slow fsyncs. Growing the
-table beforehand still gave 2.0 s, and a run on tmpfs 4.5 s, so the cause is not established. In two of those failovers
-a live node was also reported down. It needs measuring on separate machines.
+leader knocks only on quiet catalog nodes, and voters keep connections to each other open.
+
+None of that was the main cause. About one kill in five still took 2 to 16 s, with further elections and live nodes
+reported down. I blamed handshakes, then the growth of the descriptor table, then fsync, then the busy machine.
+Growing the table beforehand, a run on tmpfs, and sampling the threads' kernel waits ruled those out. The clue was that
+a run without the write phase never showed it. After a failover 1,000 polls arrive with revisions up to 15 s old, and
+each scanned all history since then, under the state's lock, which starved Raft of threads. With an index of the last
+change to each key, 16 kills out of 16 took under 1.7 s, and no live node was reported down.
 
 A node whose only seed died within a second of its start never found the catalog again, and was voted out while
 healthy. Clients now also ask every catalog node in the member list, and a voter that answers Raft is never dead.

@@ -17,6 +17,9 @@ const FATES_MAX: usize = 1 << 16;
 const HISTORY_CHANGES_MAX: usize = 1 << 16;
 const HISTORY_BYTES_MAX: usize = 32 << 20;
 
+/// Up to this many changes are scanned. Past it, looking up the prefix is cheaper.
+const HISTORY_SCAN_MAX: usize = if cfg!(test) { 8 } else { 512 };
+
 pub type Key = Arc<str>;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -48,6 +51,8 @@ pub struct Records {
     fates: Fates,
     fate_by_id: HashMap<[u8; 16], Outcome>,
     history: VecDeque<Change>,
+    /// The last revision in history to change or delete each key.
+    last_changed: BTreeMap<Key, u64>,
     history_bytes: usize,
     /// The oldest revision that history can rebuild.
     history_start: u64,
@@ -168,12 +173,16 @@ impl Records {
         self.bytes -= size(&key, before.as_ref());
         self.history_bytes += size(&key, before.as_ref());
         self.unsaved.insert(key.clone());
+        self.last_changed.insert(key.clone(), self.revision);
         self.history.push_back(Change { revision: self.revision, key, before });
         while (self.history.len() > HISTORY_CHANGES_MAX || self.history_bytes > HISTORY_BYTES_MAX)
             && let Some(oldest) = self.history.pop_front()
         {
             self.history_bytes -= size(&oldest.key, oldest.before.as_ref());
             self.history_start = oldest.revision;
+            if self.last_changed.get(&oldest.key) == Some(&oldest.revision) {
+                self.last_changed.remove(&oldest.key);
+            }
         }
     }
 
@@ -225,16 +234,29 @@ impl Records {
         }
     }
 
+    /// After a failover every node's polls arrive at once with old revisions, so the cost must not
+    /// follow the length of history.
+    fn changed(&self, after: u64, prefix: &str) -> Result<Vec<&str>, Expired> {
+        let since =
+            self.history.len() - self.history.partition_point(|change| change.revision <= after);
+        if since <= HISTORY_SCAN_MAX || after < self.history_start {
+            return Ok(self.undo(after, |key| key.starts_with(prefix))?.into_keys().collect());
+        }
+        let from = self.last_changed.range::<str, _>((Included(prefix), Unbounded));
+        let under = from.take_while(|(key, _)| key.starts_with(prefix));
+        Ok(under.filter(|(_, revision)| **revision > after).map(|(key, _)| &**key).collect())
+    }
+
     /// A delta too large for one reply also counts as expired: reading afresh comes in pages.
     pub fn delta(&self, after: u64, prefix: &str) -> Result<Delta, Expired> {
-        let changed = self.undo(after, |key| key.starts_with(prefix))?;
-        if changed.keys().map(|key| key.len() + size(key, self.rows.get(*key))).sum::<usize>()
+        let changed = self.changed(after, prefix)?;
+        if changed.iter().map(|key| key.len() + size(key, self.rows.get(*key))).sum::<usize>()
             > PAGE_BYTES
         {
             return Err(Expired);
         }
         let latest = |key: &str| (key.to_owned(), self.rows.get(key).map(|row| row.value.clone()));
-        Ok(Delta { revision: self.revision, changes: changed.into_keys().map(latest).collect() })
+        Ok(Delta { revision: self.revision, changes: changed.into_iter().map(latest).collect() })
     }
 }
 
