@@ -5,3 +5,7 @@ cd "$(dirname "$0")/.."
 
 scripts/install-test-tools.sh
 cargo nextest run --locked --workspace --all-features "$@"
+if (($#)); then exit; fi
+
+binary=target/debug/flockshift
+scripts/check-manual.sh "$binary" docs/{lab,installing,night}.md

@@ -35,10 +35,16 @@ impl Lab {
         if keep {
             eprintln!("keeping {}", dir.path().display());
         }
-        let cli = Cli::new(binary.into(), dir.path().join("config.toml"));
+        let binary = binary.into();
+        let cli = Cli::new(binary.clone(), dir.path().join("config.toml"));
         let up = cli.json(&[&["dev", "up", "--dir", text(dir.path())], options].concat()).await;
-        let lab = Plan::load(dir.path()).map(|plan| Self { cli, plan, _dir: dir });
-        up.and(lab)
+        up.and(Self::at(binary, dir))
+    }
+
+    /// Takes over the cluster in `dir`, whether or not it is up.
+    pub fn at(binary: impl Into<PathBuf>, dir: TempDir) -> anyhow::Result<Self> {
+        let plan = Plan::load(dir.path())?;
+        Ok(Self { cli: Cli::new(binary.into(), plan.config()), plan, _dir: dir })
     }
 
     /// The cluster's folder, which has room for a test's own files too.

@@ -19,7 +19,7 @@ pub(crate) fn host_dir(settings: &Settings) -> PathBuf {
 }
 
 /// Where the file system that holds `path`, or would hold it, is mounted.
-pub(crate) fn mount_point(path: &Path) -> anyhow::Result<PathBuf> {
+pub fn mount_point(path: &Path) -> anyhow::Result<PathBuf> {
     let existing = path.ancestors().find_map(|ancestor| ancestor.canonicalize().ok());
     let existing = existing.with_context(|| format!("cannot reach {}", path.display()))?;
     let device = existing.metadata()?.dev();

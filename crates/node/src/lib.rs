@@ -12,6 +12,7 @@ mod found;
 mod run;
 mod settings;
 
+pub use data::mount_point;
 pub use enrol::join;
 pub use folder::Folder;
 pub use found::{init, restore};

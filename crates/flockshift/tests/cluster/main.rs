@@ -14,4 +14,6 @@ mod link_bytes;
 mod move_commands;
 mod move_faults;
 mod nbd_tools;
+mod node_folders;
+mod release_fixture;
 mod user;

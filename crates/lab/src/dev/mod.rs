@@ -14,7 +14,7 @@ use std::path::PathBuf;
 
 use anyhow::Context;
 use catalog::Role;
-pub use plan::{Plan, Size};
+pub use plan::{Member, Plan, Size};
 use serde::{Deserialize, Serialize};
 
 use crate::emulator::{self, Carried, Emulator, Request, Route, Side};
