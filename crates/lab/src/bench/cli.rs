@@ -1,51 +1,104 @@
 //! The `bench` command.
 
-use serde_json::json;
+use std::fs::File;
+use std::io;
+use std::path::PathBuf;
+use std::time::Instant;
 
-use super::moves::{Case, Stage};
+use clap::value_parser;
+use serde_json::json;
+use tokio::task::block_in_place;
+
+use super::moves::Trial;
+use super::stage::{Case, Stage};
+use super::trouble::Trouble;
+use crate::emulator::Shape;
 use crate::harness::Lab;
 use crate::synth::WorldOptions;
+
+/// The link's rate while last night's copies are made.
+const STAGING_RATE: &str = "1gbit";
 
 /// Time a seeded workload on a fresh local cluster, checking every byte
 #[derive(Debug, clap::Args)]
 pub struct Bench {
     #[arg(long, default_value = "base-missing")]
     case: Case,
-    /// How many flocks move at once
-    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
+    /// What else happens during the moves
+    #[arg(long)]
+    trouble: Option<Trouble>,
+    /// How many moves are requested at once, or how many clones a storm launches
+    #[arg(long, default_value_t = 1, value_parser = value_parser!(u64).range(1..))]
     flocks: u64,
     /// VMs in each flock
-    #[arg(long, default_value_t = 20, value_parser = clap::value_parser!(u64).range(1..))]
+    #[arg(long, default_value_t = 20, value_parser = value_parser!(u64).range(1..))]
     vms: u64,
+    /// How many moves east lets out of its queue at once
+    #[arg(long, default_value_t = 20)]
+    at_once: u32,
     #[command(flatten)]
     world: WorldOptions,
+    /// Storage nodes in each site
+    #[arg(long, default_value_t = 6)]
+    nodes: u16,
+    /// Host agents in each site
+    #[arg(long, default_value_t = 2)]
+    hosts: u16,
     #[arg(long, default_value = "80ms")]
     rtt: String,
     /// The link's rate while the move is timed
     #[arg(long, default_value = "100mbit")]
     link: String,
+    /// Measure another build of `flockshift`
+    #[arg(long, value_name = "FILE")]
+    binary: Option<PathBuf>,
+    /// Keep in step with other benchmarks that name this folder, so that none sets up or checks
+    /// while another's VMs boot
+    #[arg(long, value_name = "DIR")]
+    together: Option<PathBuf>,
 }
 
 impl Bench {
     pub async fn run(self, json: bool) -> anyhow::Result<()> {
-        let world = self.world.world();
-        let options = ["--rtt", &self.rtt, "--link", &self.link];
-        let lab = Lab::up(std::env::current_exe()?, &options).await?;
-        let mut stage = Stage::set(&lab, world, self.case, self.flocks, self.vms).await?;
-        let figures = stage.measure(&lab).await?;
-        if json {
-            println!("{}", json!(figures));
-            return Ok(());
-        }
-        let (running, local) = (figures.worst_time_to_running_s(), figures.local_boot_s);
-        let (bytes, minimum) = (figures.link_bytes as f64, figures.minimum_bytes as f64);
-        println!("time to running   {running:.2} s (a local boot takes {local:.2} s)");
-        println!(
-            "link bytes        {:.1} MB, {:.3} times the minimum",
-            bytes / 1e6,
-            bytes / minimum
-        );
-        println!("time to complete  {:.2} s", figures.time_to_complete_s);
+        let (staged, running) = (self.meeting("staged")?, self.meeting("running")?);
+        let began = Instant::now();
+        let rate = self.link.parse().map_err(anyhow::Error::msg)?;
+        let (nodes, hosts) = (self.nodes.to_string(), self.hosts.to_string());
+        let options =
+            ["--nodes", &nodes, "--hosts", &hosts, "--rtt", &self.rtt, "--link", STAGING_RATE];
+        let lab = Lab::up(self.binary.map_or_else(std::env::current_exe, Ok)?, &options).await?;
+        lab.json(&["job", "limits", "east", "--moves", &self.at_once.to_string()]).await?;
+        let stage = Stage::set(&lab, self.world.world(), self.case, self.flocks, self.vms).await?;
+        let trial = Trial::new(stage);
+        lab.set_rate(&self.link).await?;
+        eprintln!("set up in {:.0?}", began.elapsed());
+
+        staged.wait()?;
+        let shape = Shape { rate, ..lab.plan().shape };
+        let (figures, booted) = trial.time(&lab, shape, self.trouble, || running.arrive()).await?;
+        running.wait()?;
+        let figures = trial.finish(&lab, figures, booted).await?;
+        println!("{}", if json { json!(figures).to_string() } else { figures.to_string() });
         Ok(())
+    }
+
+    fn meeting(&self, name: &str) -> io::Result<Meeting> {
+        let file = self.together.as_ref().map(|dir| File::create(dir.join(name))).transpose()?;
+        file.iter().try_for_each(File::lock_shared)?;
+        Ok(Meeting(file))
+    }
+}
+
+/// A barrier between processes. Each holds a shared lock until it arrives or dies.
+struct Meeting(Option<File>);
+
+impl Meeting {
+    fn arrive(&self) {
+        self.0.iter().for_each(|file| drop(file.unlock()));
+    }
+
+    fn wait(self) -> io::Result<()> {
+        self.arrive();
+        block_in_place(|| self.0.iter().try_for_each(File::lock))
     }
 }

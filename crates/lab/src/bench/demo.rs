@@ -8,7 +8,8 @@ use serde_json::json;
 use tokio::io::AsyncWriteExt;
 use tokio::net::{TcpListener, TcpStream};
 
-use super::moves::{Case, Stage};
+use super::moves::Trial;
+use super::stage::{Case, Stage};
 use crate::emulator::Side;
 use crate::harness::Lab;
 use crate::synthetic::World;
@@ -28,11 +29,13 @@ impl Demo {
         let lab = Lab::up(std::env::current_exe()?, &["--link", LINK]).await?;
         eprintln!("Importing {VMS} VMs at east, and booting them once");
         let world = World { bases: 1, boot_reads: 60, ..World::new(rand::random(), DATA_BYTES) };
-        let mut stage = Stage::set(&lab, world, Case::BaseMissing, 1, VMS).await?;
+        let stage = Stage::set(&lab, world, Case::BaseMissing, 1, VMS).await?;
         eprintln!("Moving them to west, booting them there, and checking every byte");
-        let moved = stage.measure(&lab).await?;
+        let (flock, trial) = (stage.moving[0].clone(), Trial::new(stage));
+        let (figures, booted) = trial.time(&lab, lab.plan().shape, None, || ()).await?;
+        let moved = trial.finish(&lab, figures, booted).await?;
         eprintln!("Copying the same disks plainly over the same link");
-        let (copy_time, copy_bytes) = plain_copy(&lab, &stage.flocks[0]).await?;
+        let (copy_time, copy_bytes) = plain_copy(&lab, &flock).await?;
         let copy_s = copy_time.as_secs_f64();
 
         if json {
@@ -50,7 +53,7 @@ impl Demo {
             "\n{:<12}{:>14}{:>16}{:>16}",
             "", "running after", "complete after", "over the link"
         );
-        let running = moved.worst_time_to_running_s();
+        let running = moved.time_to_running_s.worst;
         row("flockshift", running, moved.time_to_complete_s, moved.link_bytes);
         row("plain copy", copy_s + moved.local_boot_s, copy_s, copy_bytes);
         println!("\nEvery byte of the {VMS} disks read back right at west, with the link cut.");

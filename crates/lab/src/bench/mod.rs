@@ -2,7 +2,11 @@
 
 mod cli;
 mod demo;
+mod figures;
+mod gauges;
 mod moves;
+mod stage;
+mod trouble;
 
 pub use cli::Bench;
 pub use demo::Demo;

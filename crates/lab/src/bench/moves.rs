@@ -1,128 +1,185 @@
-//! Setting up each kind of move, and measuring it.
+//! The timed part: the moves, the boots at west, and the check of every byte afterwards.
 
-use std::time::Instant;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
-use anyhow::Context;
+use anyhow::{Context, ensure};
+use catalog::Role;
+use format::BLOCK_BYTES;
 use futures::future::try_join_all;
-use serde::Serialize;
+use rand::RngExt;
+use serde_json::Value;
+use tokio::time::sleep;
 
+use super::figures::{Figures, Spread};
+use super::gauges;
+use super::stage::Stage;
+use super::trouble::Trouble;
+use crate::emulator::{Carried, Request, Shape};
 use crate::harness::{Lab, nbd_uris};
-use crate::synthetic::World;
-use crate::workload::{Flock, Known};
+use crate::synthetic::rng;
+use crate::workload::{Boot, Flock, Replayed};
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, clap::ValueEnum)]
-#[serde(rename_all = "kebab-case")]
-pub enum Case {
-    /// West holds nothing
-    BaseMissing,
-    /// West holds the base images
-    BaseHeld,
-    /// West holds last night's copy, and the guests have written since
-    Repeat,
-    /// West holds nothing, and the flock has no boot of its own on record
-    NeverBooted,
+const PROBE_PAUSE: Duration = Duration::from_millis(50);
+/// More boots than this are not replayed locally: they do not run at once at west either.
+const LOCAL_FLOCKS_MAX: usize = 50;
+
+/// A stage with its boots worked out. Each differs a little from the one recorded at east.
+pub struct Trial {
+    stage: Stage,
+    boots: Vec<Boot>,
+    clone_boots: Vec<Boot>,
 }
 
-#[derive(Debug, Clone, Serialize)]
-pub struct Figures {
-    /// From the request to the last boot read, for each flock.
-    pub time_to_running_s: Vec<f64>,
-    /// The same boots from plain local files.
-    pub local_boot_s: f64,
-    /// Every byte in both directions, from the requests until the copies were complete.
-    pub link_bytes: u64,
-    pub minimum_bytes: u64,
-    pub time_to_complete_s: f64,
-    pub data_bytes: u64,
+/// A flock or a clone that has booted at west.
+pub struct Booted {
+    flock: Flock,
+    reply: Value,
+    uris: Vec<String>,
+    launched: Instant,
+    replayed: Replayed,
 }
 
-/// Flocks that are running at east, and what west holds.
-pub struct Stage {
-    pub flocks: Vec<Flock>,
-    at_west: Known,
-}
-
-impl Stage {
-    pub async fn set(
-        lab: &Lab,
-        world: World,
-        case: Case,
-        flocks: u64,
-        vms: u64,
-    ) -> anyhow::Result<Self> {
-        let mut at_west = Known::default();
-        if case == Case::BaseHeld {
-            let bases = world.base_flock();
-            bases.import(lab, "west", &[]).await?;
-            at_west.add(&bases);
-        }
-        if case == Case::NeverBooted {
-            // Some other customer has booted these bases at east before.
-            let other = world.flock(flocks, vms, 1);
-            other.import(lab, "east", &[]).await?;
-            boot(lab, &other).await?;
-            lab.json(&["stop", &other.at("east")]).await?;
-        }
-        let mut staged = Vec::new();
-        for number in 0..flocks {
-            let mut flock = world.flock(number, vms, 1);
-            flock.import(lab, "east", &[]).await?;
-            if case == Case::Repeat {
-                lab.json(&["copy", &flock.at("east"), "west"]).await?;
-                at_west.add(&flock);
-                let tonight = world.flock(number, vms, 2);
-                tonight.write_changes(&flock, &boot(lab, &flock).await?).await?;
-                flock = tonight;
-            } else if case != Case::NeverBooted {
-                boot(lab, &flock).await?;
-            }
-            staged.push(flock);
-        }
-        Ok(Self { flocks: staged, at_west })
+impl Trial {
+    pub fn new(stage: Stage) -> Self {
+        let boots = stage.moving.iter().map(|flock| flock.boot(1)).collect();
+        let clones = stage.storm.iter().flat_map(|(flock, n)| (1..=*n).map(|n| flock.boot(n)));
+        Self { boots, clone_boots: clones.collect(), stage }
     }
 
-    /// Moves all the flocks at once, and boots each at west a little differently than at east.
-    pub async fn measure(&mut self, lab: &Lab) -> anyhow::Result<Figures> {
-        let boots: Vec<_> = self.flocks.iter().map(|flock| flock.boot(1)).collect();
-        let bytes_before = lab.link_bytes().await?;
-        let requested = Instant::now();
-        let moves = self.flocks.iter().zip(&boots).map(async |(flock, boot)| {
-            let moved = lab.json(&["move", &flock.at("east"), "west", "--disks-only"]).await?;
-            let uris = nbd_uris(&moved)?;
-            let running = boot.replay(&uris).await?.ended - requested;
-            lab.json(&["job", "wait", moved["job"].as_str().context("no job")?]).await?;
-            anyhow::Ok((running.as_secs_f64(), uris))
-        });
-        let (time_to_running_s, uris): (_, Vec<_>) = try_join_all(moves).await?.into_iter().unzip();
-        let time_to_complete_s = requested.elapsed().as_secs_f64();
-        let link_bytes = lab.link_bytes().await? - bytes_before;
+    /// Requests all the moves at once. `all_running` is called after the last boot read.
+    pub async fn time(
+        &self,
+        lab: &Lab,
+        shape: Shape,
+        trouble: Option<Trouble>,
+        all_running: impl FnOnce(),
+    ) -> anyhow::Result<(Figures, Vec<Booted>)> {
+        let other_bytes = AtomicU64::new(0);
+        let trouble = async {
+            let Some(trouble) = trouble else { return std::future::pending().await };
+            trouble.make(lab, shape.rate, &other_bytes).await
+        };
+        tokio::select! {
+            Err(error) = trouble => Err(error),
+            timed = self.run(lab, shape, &other_bytes, all_running) => timed,
+        }
+    }
 
+    async fn run(
+        &self,
+        lab: &Lab,
+        Shape { rtt, rate }: Shape,
+        other_bytes: &AtomicU64,
+        all_running: impl FnOnce(),
+    ) -> anyhow::Result<(Figures, Vec<Booted>)> {
+        let before = carried(lab).await?;
+        let requested = Instant::now();
+        let moves = self.stage.moving.iter().zip(&self.boots).map(async |(flock, boot)| {
+            launch(lab, &["move", &flock.at("east"), "west"], flock, boot).await
+        });
+        let (moved, (copy, mut clones)) = tokio::try_join!(try_join_all(moves), self.storm(lab))?;
+        all_running();
+        let busiest_node_ratio = gauges::busiest_node_ratio(lab).await?;
+
+        let replies = moved.iter().map(|booted| &booted.reply).chain(&copy);
+        let waits = try_join_all(replies.map(async |reply| {
+            lab.json(&["job", "wait", reply["job"].as_str().context("no job")?]).await
+        }));
+        let mut probes = Vec::new();
+        let jobs = tokio::select! {
+            jobs = waits => jobs?,
+            Err(error) = probe(&moved[0], &mut probes) => return Err(error),
+        };
+        let time_to_complete_s = requested.elapsed().as_secs_f64();
+        let (after, other) = (carried(lab).await?, other_bytes.load(Relaxed));
+
+        let timed = if clones.is_empty() { &moved } else { &clones };
+        let since = |instant: Instant| (instant - requested).as_secs_f64();
+        let downtimes = moved.iter().zip(&jobs).filter_map(|(booted, job)| {
+            let booting = booted.replayed.ended - booted.launched;
+            Some(job["downtime_s"].as_f64()? + booting.as_secs_f64())
+        });
+        let fill = |bytes: u64| bytes as f64 * 8.0 / rate.0 / time_to_complete_s;
+        let figures = Figures {
+            time_to_launch_s: timed.iter().map(|booted| since(booted.launched)).collect(),
+            time_to_running_s: timed.iter().map(|booted| since(booted.replayed.ended)).collect(),
+            downtime_s: downtimes.collect(),
+            time_to_complete_s,
+            boot_misses: Spread::of_misses(timed.iter().flat_map(|b| &b.replayed.latencies), rtt),
+            later_misses: Spread::of_misses(&probes, rtt),
+            link_bytes: after.total() - before.total() - other,
+            chunks_sent_again: jobs.iter().filter_map(|j| j["chunks_sent_again"].as_u64()).sum(),
+            link_fill: fill(after.to_west - before.to_west - other),
+            other_fill: fill(other),
+            busiest_node_ratio,
+            node_peak_bytes: gauges::peak_memory_bytes(lab, Role::Storage),
+            host_peak_bytes: gauges::peak_memory_bytes(lab, Role::Host),
+            ..Figures::default()
+        };
+        // Clones share all their data, so checking one checks the copy.
+        Ok((figures, moved.into_iter().chain(clones.pop()).collect()))
+    }
+
+    /// Starts the copy, and launches all the clones as soon as west knows of it.
+    async fn storm(&self, lab: &Lab) -> anyhow::Result<(Option<Value>, Vec<Booted>)> {
+        let Some((flock, _)) = &self.stage.storm else { return Ok((None, Vec::new())) };
+        let copy = lab.json(&["copy", &flock.at("east"), "west", "--detach"]).await?;
+        let clones = self.clone_boots.iter().enumerate().map(async |(number, boot)| {
+            let name = format!("clone{number}");
+            launch(lab, &["launch", &flock.at("west"), "--as", &name], flock, boot).await
+        });
+        Ok((Some(copy), try_join_all(clones).await?))
+    }
+
+    /// Checks every byte at west, and adds the yardsticks to `figures`.
+    pub async fn finish(
+        mut self,
+        lab: &Lab,
+        figures: Figures,
+        booted: Vec<Booted>,
+    ) -> anyhow::Result<Figures> {
         // With the link cut, the check also shows that west no longer needs east.
         lab.cut().await?;
-        for (flock, uris) in self.flocks.iter().zip(&uris) {
+        for Booted { flock, uris, .. } in &booted {
             flock.check(uris).await?;
         }
         lab.heal().await?;
+        let boots = if self.clone_boots.is_empty() { &self.boots } else { &self.clone_boots };
+        let boots = &boots[..boots.len().min(LOCAL_FLOCKS_MAX)];
+        let flocks = Vec::from_iter(booted.into_iter().map(|booted| booted.flock));
         Ok(Figures {
-            time_to_running_s,
-            local_boot_s: boots[0].replay_locally(lab.dir())?.as_secs_f64(),
-            link_bytes,
-            minimum_bytes: self.at_west.minimum_bytes(&self.flocks)?,
-            time_to_complete_s,
-            data_bytes: self.flocks.iter().map(Flock::data_bytes).sum(),
+            local_boot_s: Boot::replay_all_locally(boots, lab.dir())?.as_secs_f64(),
+            minimum_bytes: self.stage.at_west.minimum_bytes(&flocks)?,
+            data_bytes: flocks.iter().map(Flock::data_bytes).sum(),
+            ..figures
         })
     }
 }
 
-/// Launches a flock at east and plays its usual boot.
-async fn boot(lab: &Lab, flock: &Flock) -> anyhow::Result<Vec<String>> {
-    let uris = nbd_uris(&lab.json(&["launch", &flock.at("east"), "--disks-only"]).await?)?;
-    flock.boot(0).replay(&uris).await?;
-    Ok(uris)
+async fn carried(lab: &Lab) -> anyhow::Result<Carried> {
+    lab.plan().control.ask(Request::Carried).await
 }
 
-impl Figures {
-    pub fn worst_time_to_running_s(&self) -> f64 {
-        self.time_to_running_s.iter().copied().fold(0.0, f64::max)
+async fn launch(lab: &Lab, command: &[&str], flock: &Flock, boot: &Boot) -> anyhow::Result<Booted> {
+    let reply = lab.json(&[command, &["--disks-only"]].concat()).await?;
+    let (launched, uris) = (Instant::now(), nbd_uris(&reply)?);
+    let replayed = boot.replay(&uris).await?;
+    Ok(Booted { flock: flock.clone(), reply, uris, launched, replayed })
+}
+
+/// Reads random blocks of a flock one at a time, until dropped.
+async fn probe(booted: &Booted, latencies: &mut Vec<Duration>) -> anyhow::Result<()> {
+    let disks = try_join_all(booted.uris.iter().map(|uri| nbd::Client::connect(uri))).await?;
+    let (mut rng, block) = (rng(&[disks.len() as u64]), BLOCK_BYTES as u64);
+    loop {
+        let vm = rng.random_range(0..disks.len());
+        let image = &booted.flock.images[vm];
+        let offset = rng.random_range(0..image.data_bytes() / block) * block;
+        let asked = Instant::now();
+        let found = disks[vm].read(offset, BLOCK_BYTES).await?;
+        latencies.push(asked.elapsed());
+        ensure!(found == image.read(offset..offset + block), "vm{vm} is wrong at {offset}");
+        sleep(PROBE_PAUSE).await;
     }
 }

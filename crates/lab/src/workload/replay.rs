@@ -1,5 +1,6 @@
 //! Boots replayed as dependent reads: each VM issues its next read only when the last has returned.
 
+use std::collections::{HashMap, HashSet};
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -12,7 +13,7 @@ use tokio::task::JoinSet;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::Flock;
-use crate::synthetic::Read;
+use crate::synthetic::{Image, Read};
 
 /// One boot of every VM of a flock, with the right answers worked out beforehand.
 #[derive(Clone)]
@@ -62,19 +63,31 @@ impl Boot {
 
     /// How long the same boot takes from plain files in `dir`, with a cold page cache.
     pub fn replay_locally(&self, dir: &Path) -> anyhow::Result<Duration> {
-        let files = self.flock.images.par_iter().zip(&self.reads).map(|(image, reads)| {
+        Self::replay_all_locally(std::slice::from_ref(self), dir)
+    }
+
+    /// The same for several boots at once. Clones of one image share its file.
+    pub fn replay_all_locally(boots: &[Self], dir: &Path) -> anyhow::Result<Duration> {
+        let mut by_image: HashMap<_, (&Image, Vec<_>)> = HashMap::new();
+        for (image, reads) in boots.iter().flat_map(|b| b.flock.images.iter().zip(&b.reads)) {
+            by_image.entry(Arc::as_ptr(image).addr()).or_insert((image, Vec::new())).1.push(reads);
+        }
+        let files = by_image.into_par_iter().map(|(_, (image, vms))| {
             let file = tempfile::tempfile_in(dir)?;
-            for (Read { offset, length }, _) in reads.iter() {
-                file.write_all_at(&image.read(*offset..offset + length), *offset)?;
+            let all = vms.iter().flat_map(|reads| reads.iter());
+            let ranges = all.map(|(read, _)| read.offset..read.offset + read.length);
+            for range in HashSet::<_>::from_iter(ranges) {
+                file.write_all_at(&image.read(range.clone()), range.start)?;
             }
             file.sync_all()?;
             fadvise(&file, 0, None, Advice::DontNeed)?;
-            Ok((file, reads))
+            Ok((file, vms))
         });
         let files: Vec<_> = files.collect::<anyhow::Result<_>>()?;
         let started = Instant::now();
         std::thread::scope(|scope| {
-            let vms = files.iter().map(|(file, reads)| {
+            let vms = files.iter().flat_map(|(file, vms)| vms.iter().map(move |vm| (file, vm)));
+            let vms = vms.map(|(file, reads)| {
                 scope.spawn(|| {
                     reads.iter().try_for_each(|(read, answer)| {
                         let mut bytes = vec![0; read.length as usize];
