@@ -1,0 +1,1 @@
+"""A black-box checker of Flockshift's promises."""

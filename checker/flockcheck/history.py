@@ -1,0 +1,215 @@
+"""The record of a run: all that passes from recording to checking.
+
+Times are seconds on one monotonic clock. `begin` is read before a request is sent and `end` after
+its answer came, so the system acted in between.
+"""
+
+import json
+import time
+from collections import defaultdict
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Any, TypeVar
+
+VERSION = 1
+SITES = ("east", "west")
+now = time.monotonic
+
+Json = dict[str, Any]
+# Block values as [first, count]: consecutive numbers, or one repeated if it is not positive.
+Runs = list[list[int]]
+# The blocks of each "VM/DISK".
+Content = dict[str, Runs]
+
+
+@dataclass(slots=True)
+class Start:
+    version: int
+    seed: int
+    own_cluster: bool
+
+
+@dataclass(slots=True)
+class Call:
+    """One command. `purpose` tells the rules what the client knew when it sent it."""
+
+    begin: float
+    end: float
+    args: list[str]
+    request: str
+    purpose: str
+    ok: bool
+    reply: Json
+
+
+@dataclass(slots=True)
+class Timeline:
+    """A flock's disks from an import, restore or clone onward. It goes on across moves."""
+
+    id: int
+    base: str
+
+
+@dataclass(slots=True)
+class Session:
+    """One launch's sockets. `job` is the transfer that brought its data, if there was one."""
+
+    id: int
+    timeline: int
+    site: str
+    flock: str
+    job: str
+    at: float
+
+
+@dataclass(slots=True)
+class Fenced:
+    """A stop or move has reported that this session no longer has the disks."""
+
+    session: int
+    at: float
+
+
+@dataclass(slots=True)
+class Io:
+    """One NBD `write`, `fua` write, `flush`, `read`, or `hole` reported by block status."""
+
+    begin: float
+    end: float
+    session: int
+    op: str
+    disk: str
+    block: int
+    values: Runs
+    ok: bool
+
+
+@dataclass(slots=True)
+class Image:
+    """What was imported as the snapshot `key`, which is FLOCK@NAME."""
+
+    key: str
+    content: Content
+
+
+@dataclass(slots=True)
+class Cut:
+    """The snapshot `key` was taken of a timeline, at some time in this window."""
+
+    key: str
+    timeline: int
+    begin: float
+    end: float
+
+
+@dataclass(slots=True)
+class Saved:
+    key: str
+    site: str
+    at: float
+
+
+@dataclass(slots=True)
+class Dropped:
+    """The client is about to ask for this snapshot's deletion."""
+
+    key: str
+    site: str
+    at: float
+
+
+@dataclass(slots=True)
+class Export:
+    key: str
+    site: str
+    at: float
+    content: Content
+
+
+@dataclass(slots=True)
+class Fault:
+    """For a link cut, `site` is the one that stops hearing, or empty for both."""
+
+    kind: str
+    site: str
+    node: str
+    begin: float
+    end: float
+
+
+@dataclass(slots=True)
+class Crossing:
+    """The emulator's count over one trial, in which `needed` of `total` bytes had to cross."""
+
+    case: str
+    total: int
+    needed: int
+    carried: int
+
+
+@dataclass(slots=True)
+class Stuck:
+    """Work that had not finished long after the faults stopped."""
+
+    actor: str
+    doing: str
+    last_error: str
+
+
+@dataclass(slots=True)
+class Crash:
+    node: str
+    evidence: str
+
+
+Event = (
+    Start
+    | Call
+    | Timeline
+    | Session
+    | Fenced
+    | Io
+    | Image
+    | Cut
+    | Saved
+    | Dropped
+    | Export
+    | Fault
+    | Crossing
+    | Stuck
+    | Crash
+)
+E = TypeVar("E", bound=Event)
+
+
+class History:
+    def __init__(self) -> None:
+        self._events: dict[type, list[Any]] = defaultdict(list)
+
+    def add(self, event: Event) -> None:
+        self._events[type(event)].append(event)
+
+    def all(self, kind: type[E]) -> list[E]:
+        return self._events[kind]
+
+    def calls(self, purpose: str) -> list[Call]:
+        return [call for call in self.all(Call) if call.purpose == purpose]
+
+    def save(self, path: Path) -> None:
+        with path.open("w") as file:
+            for kind, events in self._events.items():
+                for event in events:
+                    fields = {name: getattr(event, name) for name in event.__slots__}
+                    print(json.dumps({"event": kind.__name__, **fields}), file=file)
+
+    @classmethod
+    def load(cls, path: Path) -> "History":
+        kinds = {kind.__name__: kind for kind in Event.__args__}
+        history = cls()
+        with path.open() as file:
+            for line in file:
+                fields = json.loads(line)
+                history.add(kinds[fields.pop("event")](**fields))
+        if [start.version for start in history.all(Start)] != [VERSION]:
+            raise SystemExit(f"{path} is not a version {VERSION} record; record the run again")
+        return history

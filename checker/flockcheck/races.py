@@ -1,0 +1,76 @@
+"""Counts the races that a run was meant to provoke. A run without one of them proves too little."""
+
+from bisect import bisect_left
+from collections import Counter, defaultdict
+
+from .faults import LINK_FAULTS, NODE_FAULTS
+from .history import SITES, Call, Crossing, Cut, Fault, Fenced, History, Io, Session, Start
+
+
+def _between(times: list[float], begin: float, end: float) -> bool:
+    return bisect_left(times, begin) < bisect_left(times, end)
+
+
+def count(history: History) -> dict[str, int]:
+    sessions = {session.id: session for session in history.all(Session)}
+    fences = {fence.session: fence.at for fence in history.all(Fenced)}
+    # For each job, the times at which it was seen unfinished.
+    unfinished: dict[str, list[float]] = defaultdict(list)
+    moves: dict[str, str] = {}
+    for call in history.calls("job"):
+        if call.reply.get("state") in ("running", "stalled"):
+            unfinished[call.reply["job"]].append(call.begin)
+        if call.reply.get("state") == "done" and call.reply["kind"] == "move":
+            moves[call.reply["job"]] = call.reply["to"]
+    seen: Counter[str] = Counter()
+    by_timeline: dict[int, list[float]] = defaultdict(list)
+    by_site: dict[str, list[float]] = defaultdict(list)
+    for io in history.all(Io):
+        session = sessions[io.session]
+        if io.op in ("write", "fua"):
+            by_site[session.site].append(io.begin)
+            if io.ok:
+                by_timeline[session.timeline].append(io.begin)
+            seen["stale"] += io.begin > fences.get(io.session, io.begin)
+        elif io.op == "read" and io.ok and unfinished.get(session.job):
+            seen["early"] += io.begin < unfinished[session.job][-1]
+    for call in history.all(Call):
+        seen[call.args[0]] += call.ok
+        seen["clone"] += call.ok and "--as" in call.args
+        if call.args[0] == "gc" and call.reply.get("bytes_freed"):
+            seen[f"gc {call.args[1]}"] += 1
+    counts = {
+        "acknowledged writes": sum(map(len, by_timeline.values())),
+        "cuts among writes": sum(
+            _between(by_timeline[cut.timeline], cut.begin, cut.end) for cut in history.all(Cut)
+        ),
+        "reads of a disk still arriving": seen["early"],
+        "writes sent after a fence": seen["stale"],
+        "launches at a site that the flock had left": len(history.calls("moved away")),
+        "copies of data already held": len(history.calls("already held")),
+        "clones": seen["clone"],
+        "restores": seen["restore"],
+    }
+    for site in SITES:
+        counts[f"moves to {site}"] = list(moves.values()).count(site)
+        counts[f"cycles that freed space at {site}"] = seen[f"gc {site}"]
+    if history.all(Start)[0].own_cluster:
+        faults = history.all(Fault)
+        in_job = sorted(time for times in unfinished.values() for time in times)
+        for kind in NODE_FAULTS:
+            counts[f"{kind} among writes"] = sum(
+                _between(by_site[f.site], f.begin - 1, f.end) for f in faults if f.kind == kind
+            )
+        for label, kinds in (("node fault", NODE_FAULTS), *((k, (k,)) for k in LINK_FAULTS)):
+            counts[f"{label} in a transfer"] = sum(
+                _between(in_job, f.begin, f.end) for f in faults if f.kind in kinds
+            )
+        counts["transfers resumed part way"] = sum(
+            crossing.case == "resumed" and 0 < crossing.needed < crossing.total * 0.8
+            for crossing in history.all(Crossing)
+        )
+    return counts
+
+
+def missing(history: History) -> list[str]:
+    return [race for race, times in count(history).items() if not times]

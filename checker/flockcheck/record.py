@@ -1,0 +1,120 @@
+"""The course of one run: trials, load under faults, calm, and a last look."""
+
+import asyncio
+import contextlib
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass
+from functools import partial
+
+from . import faults, races, rules, trials, workload
+from .client import Client, World
+from .history import SITES, VERSION, Start, Stuck, now
+
+Work = Callable[[Client], Coroutine[None, None, None]]
+_LAB = ("--rtt", "20ms", "--link", "100mbit", "--cache", "32MiB")
+# Each tenant's first site, and its writers' mean rest in seconds.
+_TENANTS = (("east", 0.01), ("west", 0.03), ("east", 0.1))
+# A slow machine gets this much longer for the intended races to happen.
+_OVERTIME_SECONDS = 420
+
+
+@dataclass
+class Options:
+    seconds: float
+    patience: float
+    own_cluster: bool
+    stop_early: bool
+
+
+class Actors:
+    def __init__(self, world: World) -> None:
+        self.world = world
+        self.tasks: dict[asyncio.Task[None], Client] = {}
+
+    def start(self, name: str, work: Work) -> None:
+        client = Client(self.world, name)
+        self.tasks[asyncio.create_task(work(client))] = client
+
+    async def finish(self, patience: float) -> bool:
+        done, late = await asyncio.wait(self.tasks, timeout=patience)
+        for task in late:
+            client = self.tasks[task]
+            self.world.history.add(Stuck(client.name, client.doing, client.last_error))
+        for task in done:
+            task.result()
+        self.tasks.clear()
+        return not late
+
+
+async def record(world: World, options: Options) -> None:
+    world.history.add(Start(VERSION, world.seed, options.own_cluster))
+    lab = faults.Lab(Client(world, "lab"))
+    if not options.own_cluster:
+        await _phases(world, options)
+        return
+    try:
+        up = await lab.client.once("dev", "up", "--dir", str(lab.folder), *_LAB)
+        if not up.ok:
+            raise SystemExit(f"dev up failed: {up.reply}")
+        await _phases(world, options)
+        await lab.note_crashes()
+    finally:
+        await lab.client.once("dev", "down", "--dir", str(lab.folder))
+
+
+async def _phases(world: World, options: Options) -> None:
+    actors, collectors = Actors(world), Actors(world)
+    try:
+        for site in SITES:
+            collectors.start(f"collector of {site}", partial(workload.collect, site=site))
+        for trial in (trials.once, trials.resume) if options.own_cluster else ():
+            actors.start(f"trial {trial.__name__}", trial)
+            if not await actors.finish(options.patience):
+                return
+        if not await _load(actors, options):
+            return
+        world.calm.set()
+        if await actors.finish(options.patience):
+            for task in collectors.tasks:
+                task.cancel()
+            for site in SITES:
+                actors.start(f"last look at {site}", partial(_last_look, site=site))
+            await actors.finish(options.patience)
+    finally:
+        while others := asyncio.all_tasks() - {asyncio.current_task()}:
+            for other in others:
+                other.cancel()
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait(others, timeout=1)
+
+
+async def _load(actors: Actors, options: Options) -> bool:
+    """Runs load and faults until the time is up. False if the run should end here."""
+    world = actors.world
+    shared = world.numbers(3000)
+    for number, (home, rest) in enumerate(_TENANTS):
+        actors.start(
+            f"tenant {number}", partial(workload.tenant, site=home, shared=shared, rest=rest)
+        )
+    actors.start("churn", partial(workload.churn, shared=shared))
+    if options.own_cluster:
+        actors.start("link faults", faults.break_link)
+        for site in SITES:
+            actors.start(f"faults at {site}", partial(faults.break_nodes, site=site))
+    end = now() + options.seconds
+    while now() < end or (now() < end + _OVERTIME_SECONDS and races.missing(world.history)):
+        await asyncio.sleep(5)
+        for task in actors.tasks:
+            if task.done():
+                task.result()
+        if options.stop_early and rules.violations(world.history):
+            return False
+    return True
+
+
+async def _last_look(client: Client, site: str) -> None:
+    """Everything has been deleted. The manual gives collection three cycles to free it."""
+    await client.healthy(site)
+    for _ in range(3):
+        await client.succeed("gc", site, purpose="last gc")
+    await client.healthy(site, purpose="emptied")

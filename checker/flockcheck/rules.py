@@ -1,0 +1,218 @@
+"""The promises, as plain functions of a record."""
+
+import math
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from .content import GARBAGE, ZERO, unpack
+from .history import (
+    Call,
+    Content,
+    Crash,
+    Crossing,
+    Cut,
+    Dropped,
+    Export,
+    Fault,
+    Fenced,
+    History,
+    Image,
+    Io,
+    Saved,
+    Session,
+    Start,
+    Stuck,
+    Timeline,
+)
+from .registers import Registers, Span, overlap
+
+# TLS, maps, job records, probes, and chunks that straddle the edge of shared data.
+_LINK_OVERHEAD = 0.1
+_EMPTY_SITE_BYTES = 1 << 20
+
+
+@dataclass(frozen=True)
+class Violation:
+    promise: str
+    evidence: str
+
+
+Found = Iterator[Violation]
+
+
+def violations(history: History) -> list[Violation]:
+    rules = (_blocks, _exports, _listings, _verified, _crossings, _writers, _repeats, _ending)
+    return [violation for rule in rules for violation in rule(history)]
+
+
+def _contents(history: History) -> dict[str, Content]:
+    """Each snapshot as it was imported, or else as it was first exported."""
+    exported = {export.key: export.content for export in reversed(history.all(Export))}
+    return exported | {image.key: image.content for image in history.all(Image)}
+
+
+def _name(value: int) -> str:
+    return {ZERO: "zeros", GARBAGE: "bytes that nobody wrote"}.get(value, f"value {value}")
+
+
+def _blocks(history: History) -> Found:
+    """Each read, and each snapshot as a whole, shows the disks at an instant within its call."""
+    registers, contents = Registers(history), _contents(history)
+    bases = {
+        timeline.id: {disk: unpack(runs) for disk, runs in contents[timeline.base].items()}
+        for timeline in history.all(Timeline)
+    }
+    sessions = {session.id: session for session in history.all(Session)}
+    fences = {fence.session: fence.at for fence in history.all(Fenced)}
+    for io in history.all(Io):
+        if io.op not in ("read", "hole") or not io.ok or io.end > fences.get(io.session, math.inf):
+            continue
+        session = sessions[io.session]
+        for block, value in enumerate(unpack(io.values), io.block):
+            register = registers.at(session.timeline, io.disk, block)
+            initial = bases[session.timeline][io.disk][block]
+            if any(a <= io.end and io.begin <= b for a, b in register.spans(value, initial)):
+                continue
+            latest = register.latest(io.begin)
+            arrived = session.job and not (latest and latest.session == session.id)
+            yield Violation(
+                "P7" if value in registers.stale else "P3" if arrived else "P1",
+                f"at {io.begin:.3f}, a {io.op} of {session.site}:{session.flock} {io.disk} block "
+                f"{block} gave {_name(value)}; it began as {_name(initial)}, last write: {latest}",
+            )
+            break
+    for cut in history.all(Cut):
+        if cut.key in contents:
+            yield from _one_cut(cut, contents[cut.key], bases[cut.timeline], registers)
+
+
+def _one_cut(cut: Cut, content: Content, base: dict[str, list[int]], registers: Registers) -> Found:
+    if {d: len(unpack(runs)) for d, runs in content.items()} != {d: len(base[d]) for d in base}:
+        yield Violation("P1", f"{cut.key} does not have its flock's disks and sizes")
+        return
+    window: list[Span] = [(cut.begin, cut.end)]
+    instants, torn = window, ""
+    for disk, runs in content.items():
+        for block, value in enumerate(unpack(runs)):
+            register = registers.at(cut.timeline, disk, block)
+            spans = register.spans(value, base[disk][block])
+            if spans == [(-math.inf, math.inf)]:
+                continue
+            if not overlap(spans, window):
+                yield Violation(
+                    "P7" if value in registers.stale else "P1",
+                    f"{cut.key}, cut in {window}, has {_name(value)} at {disk} block {block}, "
+                    f"which held that in {spans}; last write: {register.latest(cut.begin)}",
+                )
+                return
+            if narrowed := overlap(spans, instants):
+                instants = narrowed
+            else:
+                torn = f"{disk} block {block} is as in {spans}, and others as in {instants}"
+    if torn:
+        yield Violation("P2", f"{cut.key} shows no single instant: {torn}")
+
+
+def _exports(history: History) -> Found:
+    contents = _contents(history)
+    for export in history.all(Export):
+        if export.content != contents[export.key]:
+            yield Violation("P1", f"at {export.at:.3f}, {export.site}:{export.key} had changed")
+
+
+def _listings(history: History) -> Found:
+    """A site lists each snapshot from its commit until someone asks to delete it."""
+    drops: dict[tuple[str, str], list[float]] = defaultdict(list)
+    for drop in history.all(Dropped):
+        drops[drop.site, drop.key].append(drop.at)
+    kept: dict[str, list[tuple[str, float, float]]] = defaultdict(list)
+    for saved in history.all(Saved):
+        flock, name = saved.key.split("@")
+        until = min((at for at in drops[saved.site, saved.key] if at > saved.at), default=math.inf)
+        kept[f"{saved.site}:{flock}"].append((name, saved.at, until))
+    for call in history.all(Call):
+        if call.args[0] == "show" and (call.ok or call.reply.get("code") == "not_found"):
+            listed = {snapshot["name"] for snapshot in call.reply.get("snapshots", [])}
+            for name, since, until in kept[call.args[1]]:
+                if since < call.begin and call.end < until and name not in listed:
+                    yield Violation("P1", f"at {call.begin:.3f}, {call.args[1]} had lost {name}")
+
+
+def _verified(history: History) -> Found:
+    """With at most one node down, `verify` finds a copy of every chunk."""
+    if not history.all(Start)[0].own_cluster:
+        return
+    restarts = [fault for fault in history.all(Fault) if fault.kind.startswith("restart")]
+    for call in history.all(Call):
+        if call.args[0] == "verify" and call.reply.get("missing"):
+            site = call.args[1].split(":")[0]
+            if not any(
+                fault.site in ("", site) and fault.begin < call.end and call.begin < fault.end
+                for fault in restarts
+            ):
+                yield Violation("P4", f"at {call.begin:.3f}, verify {call.args[1]}: {call.reply}")
+
+
+def _crossings(history: History) -> Found:
+    for crossing in history.all(Crossing):
+        if crossing.carried > crossing.needed + crossing.total * _LINK_OVERHEAD:
+            yield Violation("P5" if crossing.case == "resumed" else "P6", str(crossing))
+    for call in history.calls("already held"):
+        if call.ok and call.reply["chunks_sent"]:
+            yield Violation("P6", f"chunks crossed that the destination held: {call.reply}")
+
+
+def _writers(history: History) -> Found:
+    sessions = {session.id: session for session in history.all(Session)}
+    fences = {fence.session: fence.at for fence in history.all(Fenced)}
+    for io in history.all(Io):
+        if io.op in ("write", "fua") and io.ok and io.begin > fences.get(io.session, math.inf):
+            fenced = fences.pop(io.session)
+            yield Violation("P7", f"{sessions[io.session]}, fenced at {fenced:.3f}, took {io}")
+    for call in history.calls("moved away"):
+        if call.ok:
+            yield Violation(
+                "P7", f"at {call.begin:.3f}, {call.args[1]} launched after it had moved"
+            )
+    for call in history.calls("in use"):
+        if call.ok:
+            yield Violation("no pulled plug", f"{call.args[1]} was stopped under its hypervisor")
+
+
+def _repeats(history: History) -> Found:
+    first: dict[str, Call] = {}
+    for call in history.all(Call):
+        if call.purpose != "repeat":
+            first[call.request] = call
+        elif call.ok:
+            before = first[call.request].reply
+            fields = ("job",) if "job" in before else ("snapshot", "saved_as")
+            if any(call.reply.get(field) != before.get(field) for field in fields):
+                yield Violation("request ids", f"{call.args} gave {before}, then {call.reply}")
+        elif call.reply.get("code") in ("conflict", "not_found"):
+            yield Violation("request ids", f"{call.args} succeeded, then gave {call.reply}")
+
+
+def _ending(history: History) -> Found:
+    for stuck in history.all(Stuck):
+        reading = stuck.doing.startswith(("export", "verify", "read all"))
+        yield Violation("P4" if reading else "progress", str(stuck))
+    for crash in history.all(Crash):
+        yield Violation("no crash", str(crash))
+    for call in history.all(Call):
+        if call.reply.get("code") == "no_json":
+            yield Violation("one JSON document", str(call))
+    states: dict[str, dict[str, str]] = defaultdict(dict)
+    for call in history.calls("final"):
+        site, flock = call.args[1].split(":")
+        states[flock][site] = call.reply.get("state", "copy")
+    for flock, by_site in states.items():
+        if len(by_site) == 2 and sorted(by_site.values()) != ["copy", "running"]:
+            yield Violation("P7", f"{flock} ended as {by_site}")
+    if history.all(Start)[0].own_cluster:
+        last_cycles = {call.args[1]: call.reply for call in history.calls("last gc")}
+        for call in history.calls("emptied"):
+            left, cycle = call.reply.get("stored_bytes", 0), last_cycles[call.args[1]]
+            if left > _EMPTY_SITE_BYTES and not cycle.get("blocked_by"):
+                yield Violation("space comes back", f"{call.args[1]} keeps {left} bytes: {cycle}")

@@ -1,0 +1,75 @@
+"""Set pieces on a quiet cluster, where every byte that the emulator carries has one cause."""
+
+import asyncio
+
+from .client import Client
+from .content import BLOCK
+from .faults import Lab
+from .flock import Flock, other
+from .history import SITES, Crossing
+
+
+async def once(client: Client) -> None:
+    """Two copies and an early clone want the same data at once. Then a third flock does."""
+    lab, site = Lab(client), client.random.choice(SITES)
+    data = list(client.world.numbers(4096))
+    total = len(data) * BLOCK
+    first, second, late = (Flock(client, site, "once") for _ in range(3))
+    snapshots = [
+        await first.load({"a/root": data}),
+        await second.load({"a/root": data[2048:], "b/root": data[:2048]}),
+        await late.load({"a/root": [0] * 37 + data}),
+    ]
+
+    async def read_early() -> Flock:
+        while not (clone := await first.clone(other(site), snapshots[0])):
+            await asyncio.sleep(0.02)
+        await (await clone.launch("the trial's copy")).scan()
+        return clone
+
+    before = await lab.link_bytes()
+    *_, clone = await asyncio.gather(
+        first.copy(snapshots[0]), second.copy(snapshots[1]), read_early()
+    )
+    between = await lab.link_bytes()
+    client.world.history.add(Crossing("wanted thrice", total, total, between - before))
+    await late.copy(snapshots[2])
+    carried = await lab.link_bytes() - between
+    client.world.history.add(Crossing("held at other offsets", total, 0, carried))
+
+    guest = await clone.launch()
+    guest.start(0.01)
+    await guest.work(10)
+    await client.answer("stop", clone.at(), "--timeout", "1s", purpose="in use")
+    await guest.close()
+    for flock in (clone, first, second, late):
+        await flock.destroy()
+
+
+async def resume(client: Client) -> None:
+    """Past half way, the link is cut and both whole sites restart."""
+    lab, site = Lab(client), client.random.choice(SITES)
+    data = list(client.world.numbers(8192))
+    total = len(data) * BLOCK
+    flock = Flock(client, site, "resume")
+    snapshot = await flock.load({"a/root": data})
+    while not (job := await flock.send("copy", snapshot)):
+        await asyncio.sleep(0.5)
+    before = await lab.link_bytes()
+    while await lab.link_bytes() - before < total * 0.6:
+        await asyncio.sleep(0.02)
+    await lab.dev("link", "cut")
+    # The job's own figure says what the destination has confirmed. It lags, which is only lenient.
+    await asyncio.sleep(1.5)
+    needed = (await client.succeed("job", "show", job))["bytes_remaining"]
+    async with lab.fault("restart both sites", ""):
+        async with lab.killed(await lab.nodes()):
+            await lab.dev("link", "heal")
+            await asyncio.sleep(0.5)
+            before = await lab.link_bytes()
+        for place in SITES:
+            await client.healthy(place)
+    await flock.arrive(job)
+    client.world.history.add(Crossing("resumed", total, needed, await lab.link_bytes() - before))
+    await flock.export(other(site), snapshot)
+    await flock.destroy()

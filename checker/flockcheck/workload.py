@@ -1,0 +1,201 @@
+"""The mixed load. Each actor owns its flocks, and ends by reading all of them back."""
+
+import asyncio
+
+from .client import Client
+from .content import ZERO
+from .flock import Disks, Flock, other
+from .guest import Guest
+from .history import SITES, now
+
+_SNAPSHOTS_KEPT = 3
+# In blocks. The first disk spans several leaves of its map and ends inside one.
+_SHAPE = {"db/root": 2300, "db/log": 300, "web/root": 1100}
+
+
+def make_disks(client: Client, shared: range) -> Disks:
+    """Runs of new data, of zeros, and of data that other flocks have or had at other offsets."""
+    disks: Disks = {}
+    for disk, size in _SHAPE.items():
+        values: list[int] = []
+        while len(values) < size:
+            count = client.random.randint(20, 200)
+            start = client.random.randrange(len(shared) - count)
+            kinds = (client.world.numbers(count), shared[start : start + count], [ZERO] * count)
+            values += client.random.choice(kinds)
+        disks[disk] = values[:size]
+    return disks
+
+
+class Tenant:
+    """Keeps one flock running, and snapshots, copies, moves, clones and restores it."""
+
+    guest: Guest
+
+    def __init__(self, client: Client, site: str, shared: range, rest: float) -> None:
+        self.client, self.shared, self.rest = client, shared, rest
+        self.flock = Flock(client, site, "tenant")
+
+    async def run(self) -> None:
+        flock, client = self.flock, self.client
+        await flock.load(make_disks(client, self.shared))
+        await self._launch()
+        actions = [self._move] * 3 + [self._snapshots] * 2
+        actions += [self._copy, self._restore, self._update, self._restart]
+        try:
+            while not client.world.calm.is_set():
+                for action in client.random.sample(actions, len(actions)):
+                    if not client.world.calm.is_set():
+                        await self.guest.work(client.random.randint(10, 150))
+                        await action()
+                        await self._thin()
+            await self._audit()
+        finally:
+            await self.guest.close()
+        await flock.destroy()
+
+    async def _launch(self, job: str = "") -> None:
+        self.guest = await self.flock.launch(job)
+        self.guest.start(self.rest)
+
+    async def _stop(self) -> None:
+        if self.client.random.random() < 0.3:
+            await self.guest.close()
+            stopped = (await self.client.answer("stop", self.flock.at(), "--timeout", "3s")).ok
+        else:
+            stopped = False
+        if not stopped:
+            await self.client.succeed("stop", self.flock.at(), "--force")
+        await self.guest.fenced()
+
+    async def _snapshots(self, count: int = 3) -> None:
+        self.guest.rush = True
+        names = [await self.flock.snapshot() for _ in range(count)]
+        self.guest.rush = False
+        for name in filter(None, names):
+            await self.flock.export(self.flock.site, name)
+
+    async def _restart(self) -> None:
+        await self._stop()
+        await self._launch()
+        await self.guest.scan()
+
+    async def _restore(self) -> None:
+        if saved := self.flock.saved[self.flock.site]:
+            snapshot = self.client.random.choice(saved)
+            await self.flock.export(self.flock.site, snapshot)
+            await self._stop()
+            await self.flock.restore(snapshot)
+            await self._launch()
+            await self.guest.scan()
+
+    async def _update(self) -> None:
+        await self.guest.scan()
+        await self._stop()
+        await self.flock.load(make_disks(self.client, self.shared))
+        await self._launch()
+
+    async def _copy(self) -> None:
+        """Runs a clone at the destination while the snapshot arrives."""
+        flock, there = self.flock, other(self.flock.site)
+        if not (snapshot := await flock.snapshot()):
+            return
+        await flock.export(flock.site, snapshot)
+        if not (job := await flock.send("copy", snapshot)):
+            return
+        arrival = asyncio.create_task(flock.arrive(job))
+        while not (clone := await flock.clone(there, snapshot)) and not arrival.done():
+            await asyncio.sleep(0.05)
+        if clone:
+            guest = await clone.launch(job)
+            guest.start(self.rest)
+            try:
+                await guest.scan()
+                await arrival
+                await guest.scan()
+            finally:
+                await guest.close()
+            await clone.destroy()
+        if (await arrival)["state"] == "done":
+            await flock.export(there, snapshot)
+
+    async def _move(self) -> None:
+        flock, client, choices = self.flock, self.client, self.client.random
+        source, begin = flock.site, now()
+        flags = ["--disks-only", "--when", choices.choice(("ready", "ready", "ready", "complete"))]
+        force, cancel, drop = (choices.random() < odds for odds in (0.8, 0.15, 0.5))
+        if not force:
+            await self.guest.close()
+        job = await flock.send("move", "", *flags, *(["--force"] if force else ["--timeout=3s"]))
+        if job and cancel:
+            await asyncio.sleep(choices.uniform(0, 0.2))
+            await client.answer("job", "cancel", job)
+        view = await client.job(job, until_launched=True) if job else {}
+        if not job or not view["launched"]:
+            await self.guest.close()
+            await self._launch()
+            return
+        flock.site = other(source)
+        flock.note_cut(view["snapshot"], begin)
+        # The old sockets are at another site, so the new guest need not wait for the old one.
+        stale = asyncio.create_task(self.guest.fenced())
+        await asyncio.sleep(0)
+        await self._launch(job)
+        arrival = asyncio.create_task(flock.arrive(job))
+        scan = asyncio.create_task(self.guest.scan())
+        await client.once("launch", flock.at(source), "--disks-only", purpose="moved away")
+        if drop:
+            await flock.drop(source, view["snapshot"])
+        await asyncio.gather(stale, scan)
+        client.doing = f"job wait {job}"
+        if (await arrival)["state"] == "done":
+            await flock.export(flock.site, view["snapshot"])
+
+    async def _thin(self) -> None:
+        """Each snapshot is read once more before it goes, when it has seen the most cycles."""
+        for site, saved in self.flock.saved.items():
+            if len(saved) > _SNAPSHOTS_KEPT:
+                await self.flock.show(site)
+            while len(saved) > _SNAPSHOTS_KEPT:
+                await self.client.succeed("verify", self.flock.at(site, saved[0]))
+                await self.flock.drop(site, saved[0])
+
+    async def _audit(self) -> None:
+        flock = self.flock
+        await self.guest.work(10)
+        await self.guest.scan()
+        for site in SITES:
+            await self.client.healthy(site)
+            for snapshot in (await flock.show(site, "final")).get("snapshots", []):
+                await flock.export(site, snapshot["name"])
+                await self.client.succeed("verify", flock.at(site, snapshot["name"]))
+        await self._snapshots(1)
+
+
+async def churn(client: Client, shared: range) -> None:
+    """Imports, copies and deletes the same data over and over, so that doomed chunks are reused."""
+    images = [make_disks(client, shared) for _ in range(2)]
+    while not client.world.calm.is_set():
+        site, disks = client.random.choice(SITES), client.random.choice(images)
+        first, twin = Flock(client, site, "churn"), Flock(client, site, "twin")
+        snapshot = await first.load(disks)
+        await first.copy(snapshot)
+        twin_snapshot = await twin.load(disks)
+        job = (await twin.copy(twin_snapshot))["job"]
+        await client.succeed("job", "show", job, purpose="already held")
+        await first.destroy()
+        await asyncio.sleep(client.random.uniform(0, 2))
+        for place in SITES:
+            await twin.export(place, twin_snapshot)
+        await twin.destroy()
+        await asyncio.sleep(client.random.uniform(0, 1))
+
+
+async def collect(client: Client, site: str) -> None:
+    while True:
+        if not (await client.once("gc", site)).reply.get("bytes_freed"):
+            await asyncio.sleep(0.05)
+
+
+async def tenant(client: Client, site: str, shared: range, rest: float) -> None:
+    await Tenant(client, site, shared, rest).run()

@@ -1,0 +1,105 @@
+"""The rules, on tiny records whose verdicts are known."""
+
+import unittest
+
+from flockcheck import rules
+from flockcheck.content import GARBAGE, decode, encode, pack, unpack
+from flockcheck.history import (
+    VERSION,
+    Call,
+    Crossing,
+    Cut,
+    Dropped,
+    Event,
+    Export,
+    Fault,
+    Fenced,
+    History,
+    Image,
+    Io,
+    Saved,
+    Session,
+    Start,
+    Timeline,
+)
+
+EAST, WEST = 1, 2
+
+
+def verdict(*events: Event) -> set[str]:
+    """Disks a and b have one block each, which begin as 10 and 20."""
+    history = History()
+    for event in (
+        Start(VERSION, 0, True),
+        Image("f@base", {"a": pack([10]), "b": pack([20])}),
+        Timeline(0, "f@base"),
+        Session(EAST, 0, "east", "f", "", 0),
+        Session(WEST, 0, "west", "f", "a move", 0),
+        *events,
+    ):
+        history.add(event)
+    return {violation.promise for violation in rules.violations(history)}
+
+
+def io(op: str, disk: str, value: int, at: float, ok: bool = True, session: int = EAST) -> Io:
+    return Io(at, at + 1, session, op, disk, 0, pack([value]), ok)
+
+
+def snapshot(a: int, b: int, begin: float, end: float) -> tuple[Event, ...]:
+    return Cut("f@s", 0, begin, end), Export("f@s", "east", end, {"a": pack([a]), "b": pack([b])})
+
+
+class Rules(unittest.TestCase):
+    def test_blocks_name_themselves(self) -> None:
+        values = [0, 0, 5, 6, 9]
+        self.assertEqual(unpack(pack(decode(b"".join(map(encode, values))))), values)
+        self.assertEqual(decode(encode(5)[:-1] + b"?"), [GARBAGE])
+
+    def test_a_read_sees_the_last_acknowledged_write_or_one_in_flight(self) -> None:
+        write = io("fua", "a", 11, 2)
+        for value, at, expected in ((10, 2.5, ""), (11, 2.5, ""), (10, 4, "P1"), (11, 0, "P1")):
+            self.assertEqual("".join(verdict(write, io("read", "a", value, at))), expected)
+
+    def test_a_failed_write_may_or_may_not_take_effect(self) -> None:
+        for value in (10, 11):
+            self.assertFalse(verdict(io("write", "a", 11, 0, ok=False), io("read", "a", value, 5)))
+
+    def test_only_unflushed_writes_may_be_lost_and_only_with_their_whole_site(self) -> None:
+        lost = (io("write", "a", 11, 0), io("read", "a", 10, 9))
+        restart = Fault("restart site", "east", "", 5, 7)
+        self.assertFalse(verdict(*lost, restart))
+        self.assertFalse(verdict(*lost, restart, io("flush", "a", 0, 7)))
+        self.assertEqual(verdict(*lost, restart, io("flush", "a", 0, 2)), {"P1"})
+        self.assertEqual(verdict(*lost, Fault("kill host", "east", "h", 5, 7)), {"P1"})
+
+    def test_a_cut_keeps_the_order_of_writes(self) -> None:
+        writes = (io("write", "a", 11, 2), io("write", "b", 21, 4))
+        for a, b in ((10, 20), (11, 20), (11, 21)):
+            self.assertFalse(verdict(*writes, *snapshot(a, b, 0, 9)))
+        self.assertEqual(verdict(*writes, *snapshot(10, 21, 0, 9)), {"P2"})
+        self.assertEqual(verdict(*writes, *snapshot(11, 20, 6, 9)), {"P1"})
+
+    def test_a_block_that_has_not_arrived_is_no_hole(self) -> None:
+        self.assertEqual(verdict(io("hole", "a", 0, 0, session=WEST)), {"P3"})
+
+    def test_a_snapshot_stays_as_it_was_until_deleted(self) -> None:
+        changed = Export("f@base", "west", 3, {"a": pack([10]), "b": pack([0])})
+        self.assertEqual(verdict(changed), {"P1"})
+        unlisted = (Saved("f@base", "east", 0), Call(3, 4, ["show", "east:f"], "", "", True, {}))
+        self.assertEqual(verdict(*unlisted), {"P1"})
+        self.assertFalse(verdict(*unlisted, Dropped("f@base", "east", 2)))
+
+    def test_missing_chunks(self) -> None:
+        verify = Call(0, 1, ["verify", "east:f@base"], "", "", False, {"missing": 1})
+        self.assertEqual(verdict(verify), {"P4"})
+
+    def test_link_bytes(self) -> None:
+        self.assertFalse(verdict(Crossing("resumed", 100, 40, 45)))
+        self.assertEqual(verdict(Crossing("resumed", 100, 40, 100)), {"P5"})
+        self.assertEqual(verdict(Crossing("wanted thrice", 100, 100, 150)), {"P6"})
+
+    def test_a_fenced_session_cannot_write(self) -> None:
+        refused = (Fenced(EAST, 1), io("write", "a", 11, 2, ok=False))
+        self.assertFalse(verdict(*refused))
+        self.assertEqual(verdict(*refused, io("read", "a", 11, 5, session=WEST)), {"P7"})
+        self.assertEqual(verdict(Fenced(EAST, 1), io("write", "a", 11, 2)), {"P7"})
