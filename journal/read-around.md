@@ -41,5 +41,9 @@ which is the best window on a slow link. The link fetches the widest window as b
 and not the host's cache. Those bytes had to cross anyway, so only their order changes, and they
 get only the capacity that faults and boot sets leave. The two together were not simulated.
 
+On a local cluster with the emulated link at 20 Mbit/s, the web server's reads took 46 s after a
+move with no profile and nothing held, and 77 MB crossed. That is one run on a busy machine, with
+pages and bulk sharing the link. The simulation says 35 s for the host's window and 110 s for none.
+
 A host cannot tell a read that the site answers from one that crosses the link without asking twice.
 It takes any read of an arriving disk that lasts 10 ms to be crossing.

@@ -247,7 +247,8 @@ pub(crate) async fn teach_parent(disk: &Attached) {
             return Ok(());
         };
         let mut parent = DiskRecord::require(&tx, &feeds.parent).await?;
-        if parent.holder.is_none() && parent.profile == feeds.parent_profile {
+        let is_at_rest = parent.holder.is_none() && parent.arriving.is_none();
+        if is_at_rest && parent.profile == feeds.parent_profile {
             (parent.profile, parent.boot_sample) = (clone.profile, clone.boot_sample);
             parent.save(&tx, &feeds.parent);
         }

@@ -5,6 +5,7 @@ use std::sync::Arc;
 use format::Name;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use tokio::sync::Mutex;
 
 use super::chain::{Chain, Found, Segment, Verdict, choose};
 use super::nodes::{Fault, Nodes, describe};
@@ -33,9 +34,10 @@ async fn recover_segment(
     from: u64,
     end: Option<u64>,
 ) -> Result<Vec<Entry>, DiskError> {
+    let turn = &Mutex::new(());
     let mut reads = FuturesUnordered::new();
     for (index, node) in segment.nodes.iter().enumerate() {
-        reads.push(async move { (index, read_copy(nodes, node, segment.id, from).await) });
+        reads.push(async move { (index, read_copy(nodes, node, segment.id, from, turn).await) });
     }
     let mut found = vec![None; segment.nodes.len()];
     let mut copies: Vec<Vec<Entry>> = segment.nodes.iter().map(|_| Vec::new()).collect();
@@ -68,11 +70,13 @@ async fn recover_segment(
     )))
 }
 
+/// Long copies are read one at a time, by `turn`, because the first is nearly always enough.
 async fn read_copy(
     nodes: &Nodes,
     node: &Name,
     segment: u64,
     from: u64,
+    turn: &Mutex<()>,
 ) -> Result<(Found, Vec<Entry>), Fault> {
     let nothing = Ok((Found::Nothing, Vec::new()));
     let Some(node) = nodes.members().await.get(node).map(catalog::Node::peer) else {
@@ -82,7 +86,7 @@ async fn read_copy(
             _ => Err(Fault::Silent("its address is not known yet".into())),
         };
     };
-    let (mut stream, mut vouched) = (Vec::new(), true);
+    let (mut stream, mut vouched, mut own_turn) = (Vec::new(), true, None);
     loop {
         let position = from + stream.len() as u64;
         let slice = match nodes.call(&node, &Fence { segment, position }).await {
@@ -96,6 +100,9 @@ async fn read_copy(
             let end = entries.last().map_or(from, Entry::end);
             let whole = vouched && end >= slice.end;
             return Ok((if whole { Found::Whole { end } } else { Found::Part { end } }, entries));
+        }
+        if own_turn.is_none() {
+            own_turn = Some(turn.lock().await);
         }
     }
 }
