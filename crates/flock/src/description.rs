@@ -71,12 +71,14 @@ impl Description {
         self.vms.iter().map(|vm| &vm.spec)
     }
 
-    /// Gives each disk that has no boot profile that of the same disk in `parent`.
-    pub(crate) fn inherit_profiles(&mut self, parent: &Self) {
+    /// Gives each disk the boot profile of the same disk in `other`, if that has one.
+    pub(crate) fn take_profiles(&mut self, other: &Self) {
         for vm in &mut self.vms {
             for (disk, image) in vm.spec.disks.iter().zip(&mut vm.disks) {
-                image.profile =
-                    image.profile.or_else(|| parent.image(&vm.spec.name, &disk.name)?.profile);
+                image.profile = other
+                    .image(&vm.spec.name, &disk.name)
+                    .and_then(|same| same.profile)
+                    .or(image.profile);
             }
         }
     }

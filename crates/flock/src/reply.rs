@@ -186,6 +186,8 @@ pub struct JobView {
     pub state: JobState,
     /// What it is doing now, in words.
     pub step: String,
+    /// The link node that runs it at this site, while it has work left here.
+    pub runner: Option<String>,
     /// Why it failed or is stalled.
     pub error: Option<String>,
     /// The destination has recorded the job.

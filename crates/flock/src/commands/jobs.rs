@@ -9,7 +9,7 @@ use site::Hold;
 
 use crate::handover::{Arrival, Departure};
 use crate::records::{
-    Incoming, Job, LIMITS_KEY, Outcome, Outgoing, Placed, Progress, Reached, Step, Task,
+    Incoming, Job, LIMITS_KEY, Outcome, Outgoing, Placed, Progress, Reached, Run, Step, Task,
     no_such_job,
 };
 use crate::transfer::{self, incoming};
@@ -21,7 +21,10 @@ const CANCEL_WAIT: Duration = Duration::from_secs(180);
 impl Flocks {
     /// Transfers, promotions, and any other job that has not ended. With no `project`, everyone's.
     pub async fn jobs(&self, project: Option<&Name>) -> Result<JobList> {
-        let (jobs, progress) = self.catalog().snapshot2::<Job, Progress>().await?;
+        let catalog = self.catalog();
+        let ((jobs, progress), runs) =
+            tokio::try_join!(catalog.snapshot2::<Job, Progress>(), catalog.list::<Run>(""))?;
+        let runs: HashMap<_, _> = runs.into_iter().collect();
         let mut progress: HashMap<_, _> = progress.into_iter().collect();
         let is_routine = |job: &Job| {
             matches!(job.task, Task::Snapshot { .. } | Task::Launch { .. } | Task::Stop(_))
@@ -30,7 +33,9 @@ impl Flocks {
             |job: &Job| belongs(job, project) && (job.outcome.is_none() || !is_routine(job));
         let listed = jobs.into_iter().filter(|(_, job)| is_listed(job));
         let mut jobs: Vec<_> = listed
-            .map(|(id, job)| self.view(&job, progress.remove(&id).unwrap_or_default()))
+            .map(|(id, job)| {
+                self.view(&job, progress.remove(&id).unwrap_or_default(), runs.get(&id))
+            })
             .collect();
         jobs.sort_by_key(|job| job.created);
         Ok(JobList { jobs })
@@ -38,9 +43,9 @@ impl Flocks {
 
     pub async fn job(&self, project: Option<&Name>, id: &str) -> Result<JobView> {
         self.transact(|tx| async move {
-            let (job, progress, placed) =
-                tokio::join!(load(&tx, project, id), tx.get(id), tx.get::<Placed>(id));
-            let view = self.view(&job?, progress?.unwrap_or_default());
+            let (job, progress, run, placed) =
+                tokio::join!(load(&tx, project, id), tx.get(id), tx.get(id), tx.get::<Placed>(id));
+            let view = self.view(&job?, progress?.unwrap_or_default(), run?.as_ref());
             Ok(JobView { vms: placed?.map(|placed| placed.0).unwrap_or_default(), ..view })
         })
         .await
@@ -133,7 +138,7 @@ impl Flocks {
         Ok(limits)
     }
 
-    fn view(&self, job: &Job, progress: Progress) -> JobView {
+    fn view(&self, job: &Job, progress: Progress, run: Option<&Run>) -> JobView {
         let Summary { kind, step, offered, launched, whole } = summarise(&job.task);
         let has_begun = !matches!(&job.task, Task::Send(outgoing) if outgoing.round == 0);
         let (state, step, error) = match (&job.outcome, progress.stalled, progress.waiting) {
@@ -166,6 +171,7 @@ impl Flocks {
             to: to.map(Name::to_string),
             state,
             step,
+            runner: run.map(|run| run.runner.to_string()),
             error,
             offered,
             launched,

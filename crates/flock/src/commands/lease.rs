@@ -157,8 +157,8 @@ impl Flocks {
 
     /// Commits the images as a snapshot, which becomes the flock's present state.
     ///
-    /// Every root must be durable under the import's hold, or come from its parent. A disk with no
-    /// boot profile inherits its parent's, or else borrows from disks with the same content.
+    /// Every root must be durable under the import's hold, or come from its parent. A disk
+    /// inherits its parent's boot profile, or else borrows from disks with the same content.
     pub async fn import_commit(
         &self,
         project: &Name,
@@ -170,7 +170,7 @@ impl Flocks {
             Begun::Open(import) => import,
             Begun::Done(committed) => return Ok(committed),
         };
-        import.parent.iter().for_each(|parent| description.inherit_profiles(parent));
+        import.parent.iter().for_each(|parent| description.take_profiles(parent));
         self.borrow_profiles(&import.hold, &mut description).await;
         let description = &description;
         self.transact(|tx| async move {

@@ -361,16 +361,15 @@ impl Flock {
         Ok(tx.get::<Contents>(&self.contents_key(&entry.label.id)).await?.ok_or_else(lost)?.0)
     }
 
-    /// As [`Self::contents`], with the present disks' boot profiles where the snapshot has none.
+    /// As [`Self::contents`], with the present disks' boot profiles, which later boots have fed.
     pub async fn contents_to_boot(&self, tx: &Txn, entry: &Entry) -> Result<Description> {
         let mut description = self.contents(tx, entry).await?;
         // A hold covers only what its transfer brings, so whole and arriving roots cannot share a pin.
-        let may_borrow = entry.arriving.is_none()
-            && description.images().any(|(_, _, image)| image.profile.is_none());
+        let may_borrow = entry.arriving.is_none();
         if let Some(disks) =
             self.disks.as_ref().filter(|disks| may_borrow && disks.arriving.is_none())
         {
-            description.inherit_profiles(&disks.describe(tx).await?);
+            description.take_profiles(&disks.describe(tx).await?);
         }
         Ok(description)
     }

@@ -151,6 +151,8 @@ pub struct Incoming {
 #[serde(rename_all = "snake_case")]
 pub enum Reached {
     Recorded,
+    /// The destination has room for the flock.
+    Checked,
     /// The boot set is at the destination.
     Staged,
     /// Everything is.

@@ -6,13 +6,13 @@
 use std::time::Duration;
 
 use catalog::Txn;
-use futures::future::try_join_all;
-use host::Warm;
+
 use jiff::Timestamp;
-use link::{Class, Transfer};
+use link::Transfer;
 use site::Pin;
 use tokio::sync::watch;
 
+use super::prepare::{prepare, prewarm};
 use crate::handover::{Arrival, Ask};
 use crate::records::{Cargo, Entry, Flock, Incoming, Job, Key, Outcome, Placed, Progress, Reached};
 use crate::runner::Runner;
@@ -40,10 +40,10 @@ pub async fn step(runner: &Runner) -> Result<()> {
     };
     let fetching = runner.persist(|| async {
         match (&cargo.snapshot, job.task.reached) {
-            (None, Reached::Recorded) => stage(runner, job, transfer, cargo).await,
-            (Some(_), Reached::Recorded | Reached::Staged) => {
-                pull(runner, job, transfer, cargo).await
+            (None, Reached::Recorded | Reached::Checked) => {
+                prepare(runner, job, transfer, cargo).await
             }
+            (Some(_), Reached::Recorded) => pull(runner, job, transfer, cargo).await,
             _ => Ok(()),
         }
     });
@@ -87,54 +87,6 @@ async fn launch(runner: &Runner) -> Result<()> {
         save_or_close(&tx, &mut job).await
     };
     runner.update(record).await
-}
-
-/// Brings the boot set of a flock that is still running at its source.
-async fn stage(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Cargo) -> Result<()> {
-    let link = &runner.flocks.link;
-    let mut blobs: Vec<_> = cargo.description.specs().flat_map(|spec| spec.boot_blobs()).collect();
-    blobs.retain(|_| !job.task.disks_only);
-    blobs.sort_unstable_by_key(|root| root.top.map(|top| top.page));
-    blobs.dedup();
-    let source = &link.source(transfer, Class::Boot);
-    let kernels = try_join_all(
-        blobs.into_iter().map(|root| async move { tree::read_blob(source, root).await.map(drop) }),
-    );
-    let (staged, kernels, ()) = tokio::join!(
-        link.stage(transfer, &cargo.wanted),
-        kernels,
-        prewarm(runner, job, transfer, cargo)
-    );
-    staged?;
-    kernels?;
-    let record = |tx: Txn, mut job: Received| async move {
-        job.task.reached = Reached::Staged;
-        job.save(&tx);
-        Ok(())
-    };
-    runner.update(record).await
-}
-
-/// Chooses the VMs' hosts and has them start filling their caches. A failure only costs time.
-async fn prewarm(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Cargo) {
-    let specs = &cargo.description.specs().cloned().collect::<Vec<_>>();
-    let choose = |tx: Txn, job: Received| async move {
-        let mut flock = job.load_flock(&tx).await?;
-        let hosts = runner.flocks.hosts.choose(specs, &flock.hosts).await?;
-        if hosts != flock.hosts {
-            flock.hosts = hosts;
-            flock.save(&tx);
-        }
-        Ok(flock.hosts)
-    };
-    let Ok(chosen) = runner.update(choose).await else { return };
-    let warm = cargo.description.vms.iter().map(|vm| Warm {
-        host: chosen[&vm.spec.name].clone(),
-        blobs: vm.spec.boot_blobs().filter(|_| !job.task.disks_only).collect(),
-        disks: vm.disks.iter().map(|image| (image.root, image.profile)).collect(),
-    });
-    let (hosts, warm, transfer) = (runner.flocks.hosts.clone(), warm.collect(), transfer.clone());
-    tokio::spawn(async move { hosts.prewarm(warm, Some(&transfer)).await });
 }
 
 /// Brings a whole snapshot and commits it.

@@ -13,6 +13,7 @@ mod estimate;
 mod exchange;
 pub mod incoming;
 pub mod outgoing;
+mod prepare;
 pub mod wire;
 
 use catalog::Txn;

@@ -211,7 +211,7 @@ pub fn want(job: &Outgoing, is_running: bool) -> Want {
     match (job.step, &job.moving) {
         // A stopped flock has no downtime to save, so its launch overlaps its boot set.
         (Step::Sending, Some(Move { when: When::Ready, .. })) if !is_running => {
-            Want::Reached(Reached::Recorded)
+            Want::Reached(Reached::Checked)
         }
         (Step::Sending, Some(Move { when: When::Ready, .. })) => Want::Reached(Reached::Staged),
         (Step::Sending | Step::Finishing, _) if job.round_heard > 0 => {

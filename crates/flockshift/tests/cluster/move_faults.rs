@@ -82,20 +82,25 @@ async fn a_move_rides_out_a_cut_link_at_each_step() -> Result<()> {
     Ok(())
 }
 
-/// Whichever link node runs the job at a site, one of these rounds hits it.
+/// The victim at each site is the job's runner there, which also stores chunks and votes.
 async fn each_step_with(
     fault: fn(&Lab, &str) -> Result<()>,
     mend: impl AsyncFn(&Lab, &str) -> Result<()>,
 ) -> Result<()> {
     let (lab, numbers) = (&slow_cluster().await?, &mut (1..));
-    let [east, west] = Side::BOTH.map(|site| lab.nodes(site, Role::Link));
-    for (round, step) in STEPS.into_iter().enumerate() {
+    for step in STEPS {
         let moving = Moving::at(lab, step, numbers).await?;
-        let victims = [&east[round], &west[round]];
-        victims.iter().try_for_each(|node| fault(lab, node))?;
+        
+        let mut victims = Vec::new();
+        for site in Side::BOTH {
+            let listed = job_when(lab, site.name(), &moving.job, |_| true).await?;
+            let any = || lab.nodes(site, Role::Link).remove(0);
+            victims.push(listed["runner"].as_str().map_or_else(any, Into::into));
+            fault(lab, victims.last().unwrap())?;
+        }
         moving.ends_at_west(lab).await?;
         for node in victims {
-            mend(lab, node).await?;
+            mend(lab, &node).await?;
         }
         try_join_all(Side::BOTH.map(|site| lab.healthy(site))).await?;
     }

@@ -1,0 +1,112 @@
+//! What the destination of a move does while the guests still run at the source.
+
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use catalog::Txn;
+use futures::future::try_join_all;
+use host::Warm;
+use link::{Class, Transfer};
+
+use crate::records::{Cargo, Incoming, Job, Reached};
+use crate::runner::Runner;
+use crate::{Error, Flocks, Result};
+
+/// A storage node that is slow to say how much room it has does not hold a move up.
+const SURVEY_TIMEOUT: Duration = Duration::from_millis(500);
+
+type Received = Job<Incoming>;
+
+/// Checks for room, brings the boot set and warms the hosts, all at once.
+pub async fn prepare(
+    runner: &Runner,
+    job: &Received,
+    transfer: &Transfer,
+    cargo: &Cargo,
+) -> Result<()> {
+    let link = &runner.flocks.link;
+    let reach = |reached| {
+        runner.update(move |tx, mut job: Received| async move {
+            job.task.reached = reached;
+            job.save(&tx);
+            Ok(())
+        })
+    };
+    let checked = async {
+        require_room(&runner.flocks, transfer, cargo).await?;
+        reach(Reached::Checked).await
+    };
+    let staged = async { Ok(link.stage(transfer, &cargo.wanted).await?) };
+    let mut blobs: Vec<_> = cargo.description.specs().flat_map(|spec| spec.boot_blobs()).collect();
+    blobs.retain(|_| !job.task.disks_only);
+    blobs.sort_unstable_by_key(|root| root.top.map(|top| top.page));
+    blobs.dedup();
+    let source = &link.source(transfer, Class::Boot);
+    let kernels = try_join_all(blobs.into_iter().map(|root| async move {
+        tree::read_blob(source, root).await.map(drop).map_err(Error::from)
+    }));
+    let warmed = async {
+        prewarm(runner, job, transfer, cargo).await;
+        Ok(())
+    };
+    tokio::try_join!(checked, staged, kernels, warmed)?;
+    reach(Reached::Staged).await
+}
+
+/// Refuses a flock that would not fit. Once it runs here, running out of room stalls its guests.
+///
+/// Only a site too full for the flock's whole size pays the round trips that an estimate takes.
+async fn require_room(flocks: &Flocks, transfer: &Transfer, cargo: &Cargo) -> Result<()> {
+    let Ok(health) = tokio::time::timeout(SURVEY_TIMEOUT, flocks.site.health()).await else {
+        return Ok(());
+    };
+    let health = health?;
+    // Chunks are spread by weight, so the fullest node sets the limit.
+    let counted = health.nodes.iter().filter(|node| node.capacity_bytes > 0 && node.partitions > 0);
+    let shares: u64 = counted.clone().map(|node| node.partitions).sum();
+    let copies = health.copies.min(counted.clone().count()) as f64;
+    let room_by = |node: &site::NodeHealth| match node.full {
+        true => 0,
+        false => (node.free_bytes as f64 * shares as f64 / node.partitions as f64 / copies) as u64,
+    };
+    let mut rooms: Vec<_> = counted.map(room_by).collect();
+    rooms.sort_unstable();
+    // Writes go on without any one node.
+    let Some(&room) = rooms.get(1).or(rooms.first()) else { return Ok(()) };
+    if cargo.description.logical_bytes() <= room {
+        return Ok(());
+    }
+    let needed = flocks.link.estimate(&transfer.from, &cargo.wanted).await?.link_bytes;
+    if needed <= room {
+        return Ok(());
+    }
+    Err(Error::Full(format!(
+        "site {} is too full: the flock needs about {} and there is room for {}; \
+         delete snapshots there and run `gc`, or add storage nodes",
+        flocks.name,
+        ByteSize(needed),
+        ByteSize(room)
+    )))
+}
+
+/// Chooses the VMs' hosts and has them start filling their caches. A failure only costs time.
+pub async fn prewarm(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Cargo) {
+    let specs = &cargo.description.specs().cloned().collect::<Vec<_>>();
+    let choose = |tx: Txn, job: Received| async move {
+        let mut flock = job.load_flock(&tx).await?;
+        let hosts = runner.flocks.hosts.choose(specs, &flock.hosts).await?;
+        if hosts != flock.hosts {
+            flock.hosts = hosts;
+            flock.save(&tx);
+        }
+        Ok(flock.hosts)
+    };
+    let Ok(chosen) = runner.update(choose).await else { return };
+    let warm = cargo.description.vms.iter().map(|vm| Warm {
+        host: chosen[&vm.spec.name].clone(),
+        blobs: vm.spec.boot_blobs().filter(|_| !job.task.disks_only).collect(),
+        disks: vm.disks.iter().map(|image| (image.root, image.profile)).collect(),
+    });
+    let (hosts, warm, transfer) = (runner.flocks.hosts.clone(), warm.collect(), transfer.clone());
+    tokio::spawn(async move { hosts.prewarm(warm, Some(&transfer)).await });
+}
