@@ -207,3 +207,33 @@ pub(crate) fn idle_view(spec: &VmSpec) -> VmView {
         disks: spec.disks.iter().map(disk).collect(),
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::samples::{name, root, vm};
+
+    #[test]
+    fn a_flock_that_could_not_launch_is_refused_with_its_fault() {
+        let fault = |change: fn(&mut VmSpec)| {
+            let mut description = Description { vms: vec![vm("db"), vm("web")] };
+            description.vms[1].spec.after.push(name("db"));
+            description.check().unwrap();
+            change(&mut description.vms[0].spec);
+            description.check().unwrap_err().to_string()
+        };
+        assert!(fault(|db| db.name = name("web")).contains("two VMs are named web"));
+        assert!(fault(|db| db.after.push(name("web"))).contains("cycle"));
+        assert!(
+            fault(|db| db.after.push(name("mail"))).contains("mail, which is not in the flock")
+        );
+        assert!(fault(|db| db.cpus = 0).contains("VM db: `cpus`"));
+        assert!(fault(|db| db.disks[0].size += 1).contains("sizes"));
+        assert!(fault(|db| db.initrd = Some(root())).contains("need a `kernel`"));
+        assert!(fault(|db| db.files.extend([("../x".into(), root())])).contains("plain file name"));
+        assert!(
+            fault(|db| db.nics.push(Nic { mac: "1,x=y".into(), bridge: "br0".into() }))
+                .contains("MAC")
+        );
+    }
+}

@@ -47,8 +47,7 @@ pub fn start(
     wan: &Router,
     stop: CancellationToken,
 ) -> Flocks {
-    let hosts = Hosts::new(site.clone(), link.clone());
-    let flocks = Flocks { name: site_name, me, site, link, hosts, hostless: Arc::default() };
+    let flocks = Flocks::new(site_name, me, site, link);
     commands::verify::serve(&flocks, router);
     transfer::wire::serve(&flocks, wan);
     tokio::spawn(stop.clone().run_until_cancelled_owned(runner::supervise(flocks.clone())));
@@ -95,6 +94,11 @@ impl Once {
 }
 
 impl Flocks {
+    pub(crate) fn new(name: Name, me: Name, site: Site, link: Link) -> Self {
+        let hosts = Hosts::new(site.clone(), link.clone());
+        Self { name, me, site, link, hosts, hostless: Arc::default() }
+    }
+
     pub fn site_name(&self) -> &Name {
         &self.name
     }

@@ -72,6 +72,7 @@ impl Standing {
 
 /// What the source of a move says to its destination.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Ask {
     /// Get ready for the flock.
     Offer,

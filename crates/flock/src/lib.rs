@@ -14,6 +14,8 @@ mod recover;
 mod reply;
 mod request;
 mod runner;
+#[cfg(test)]
+mod samples;
 mod tidy;
 mod transfer;
 mod vms;

@@ -2,6 +2,8 @@
 
 mod flock;
 mod job;
+#[cfg(test)]
+mod tests;
 
 pub use flock::*;
 pub use job::*;

@@ -108,3 +108,39 @@ fn likely_bases<'a>(
     }
     bases
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::samples::{flock, label, name};
+
+    fn with_snapshots(mut flock: Flock, snapshots: &[(&str, bool)]) -> Flock {
+        let entry = |&(id, is_shared): &(&str, bool)| Entry {
+            label: label(id),
+            vm_count: 1,
+            logical_bytes: 0,
+            arriving: None,
+            shared: is_shared.then(|| name("west")).into_iter().collect(),
+            interim_of: None,
+        };
+        flock.snapshots = snapshots.iter().map(entry).collect();
+        flock
+    }
+
+    #[test]
+    fn bases_are_the_newest_that_the_destination_has_held_and_then_the_origin() {
+        let golden = with_snapshots(flock("golden"), &[("g1", false), ("g2", true), ("g3", false)]);
+        let bases = |snapshots| {
+            let mut clone = with_snapshots(flock("shop"), snapshots);
+            clone.origin = Some(SnapshotRef { flock: name("golden"), id: "g1".into() });
+            let bases = likely_bases(&clone, Some(&golden), &name("west"), Some(&label("sent")));
+            bases.iter().map(|(_, entry)| entry.label.id.clone()).collect::<Vec<_>>()
+        };
+        assert_eq!(bases(&[("sent", false)]), ["g1", "g2"]);
+        assert_eq!(bases(&[("a", true), ("b", false), ("sent", true)]), ["a", "g1", "g2", "b"]);
+        assert_eq!(
+            bases(&[("a", true), ("b", true), ("c", true), ("d", false)]),
+            ["c", "b", "g1", "g2"]
+        );
+    }
+}

@@ -8,6 +8,8 @@
 //! has a hold open until then.
 
 mod answer;
+#[cfg(test)]
+mod answer_tests;
 mod cargo;
 mod estimate;
 mod exchange;

@@ -1,7 +1,5 @@
 //! What the destination of a move does while the guests still run at the source.
 
-use std::time::Duration;
-
 use bytesize::ByteSize;
 use catalog::Txn;
 use futures::future::try_join_all;
@@ -11,9 +9,6 @@ use link::{Class, Transfer};
 use crate::records::{Cargo, Incoming, Job, Reached};
 use crate::runner::Runner;
 use crate::{Error, Flocks, Result};
-
-/// A storage node that is slow to say how much room it has does not hold a move up.
-const SURVEY_TIMEOUT: Duration = Duration::from_millis(500);
 
 type Received = Job<Incoming>;
 
@@ -57,22 +52,7 @@ pub async fn prepare(
 ///
 /// Only a site too full for the flock's whole size pays the round trips that an estimate takes.
 async fn require_room(flocks: &Flocks, transfer: &Transfer, cargo: &Cargo) -> Result<()> {
-    let Ok(health) = tokio::time::timeout(SURVEY_TIMEOUT, flocks.site.health()).await else {
-        return Ok(());
-    };
-    let health = health?;
-    // Chunks are spread by weight, so the fullest node sets the limit.
-    let counted = health.nodes.iter().filter(|node| node.capacity_bytes > 0 && node.partitions > 0);
-    let shares: u64 = counted.clone().map(|node| node.partitions).sum();
-    let copies = health.copies.min(counted.clone().count()) as f64;
-    let room_by = |node: &site::NodeHealth| match node.full {
-        true => 0,
-        false => (node.free_bytes as f64 * shares as f64 / node.partitions as f64 / copies) as u64,
-    };
-    let mut rooms: Vec<_> = counted.map(room_by).collect();
-    rooms.sort_unstable();
-    // Writes go on without any one node.
-    let Some(&room) = rooms.get(1).or(rooms.first()) else { return Ok(()) };
+    let Some(room) = flocks.site.room().await else { return Ok(()) };
     if cargo.description.logical_bytes() <= room {
         return Ok(());
     }

@@ -7,7 +7,7 @@ use anyhow::{Result, bail};
 use futures::future::try_join_all;
 use lab::Role;
 use lab::emulator::Side;
-use lab::harness::{Lab, nbd_uris};
+use lab::harness::{Lab, nbd_uris, text};
 use lab::workload::Flock;
 
 /// The steps of a move that last at least a round trip, in order, as its source names them.
@@ -90,7 +90,7 @@ async fn each_step_with(
     let (lab, numbers) = (&slow_cluster().await?, &mut (1..));
     for step in STEPS {
         let moving = Moving::at(lab, step, numbers).await?;
-        
+
         let mut victims = Vec::new();
         for site in Side::BOTH {
             let listed = job_when(lab, site.name(), &moving.job, |_| true).await?;
@@ -214,4 +214,34 @@ async fn a_destination_that_restarts_with_the_link_cut_serves_what_has_arrived()
     lab.heal().await?;
     everything.await?;
     finish(lab, &field(&moved, "job")).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_restored_catalog_does_not_bring_back_a_flock_that_has_moved_away() -> Result<()> {
+    let lab = &cluster(&[]).await?;
+    let [moved, stayed] = [1, 2].map(|number| sample(number, 4, 1));
+    for flock in [&moved, &stayed] {
+        flock.import(lab, "east", &[]).await?;
+    }
+    let backup = lab.dir().join("backup.json");
+    lab.json(&["site", "backup", "east", text(&backup)]).await?;
+    finish(lab, &field(&run(lab, "move east:flock1 west --disks-only").await?, "job")).await?;
+
+    lab.cut().await?;
+    let voters = lab.nodes(Side::East, Role::Catalog);
+    for node in &voters {
+        lab.kill(node)?;
+        std::fs::remove_dir_all(lab.node(node)?.data_dir.join("catalog"))?;
+    }
+    lab.json(&["site", "restore", text(&backup), "--dir", text(&lab.dir().join(&voters[0]))])
+        .await?;
+    try_join_all(voters.iter().map(|node| lab.start(node))).await?;
+    lab.healthy(Side::East).await?;
+    refused(lab, "launch east:flock1 --disks-only", "restored from a backup").await?;
+
+    lab.heal().await?;
+    flock_when(lab, "east:flock1", "copy").await?;
+    let launch = async || served(lab, "launch east:flock2 --disks-only").await;
+    stayed.check(&lab::wait::until("a launch", lab::harness::PATIENCE, launch).await?).await?;
+    moved.check(&served(lab, "show west:flock1").await?).await
 }

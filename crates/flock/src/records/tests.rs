@@ -1,0 +1,142 @@
+//! Records and letters as the first release wrote them. Later releases must still read these.
+
+use std::collections::BTreeMap;
+use std::fmt::Debug;
+use std::time::Duration;
+
+use host::Mode;
+use link::{Transfer, Wanted};
+use serde::de::DeserializeOwned;
+use serde_json::Value;
+use site::Hold;
+
+use super::*;
+use crate::commands::lease::{Lease, Purpose};
+use crate::description::idle_view;
+use crate::handover::{Arrival, Ask, Departure};
+use crate::samples::*;
+use crate::transfer::wire::{Answer, Body, JobLetter, Letter, Report, Want};
+use crate::{Committed, Error, Limits, When};
+
+struct Golden(BTreeMap<String, Value>);
+
+impl Golden {
+    fn holds<T: DeserializeOwned + PartialEq + Debug>(&mut self, name: &str, value: T) {
+        assert_eq!(serde_json::from_value::<T>(self.0.remove(name).unwrap()).unwrap(), value);
+    }
+}
+
+#[test]
+fn the_first_releases_records_and_letters_open() {
+    let mut golden =
+        Golden(serde_json::from_str(include_str!("../../tests/records-v1.json")).unwrap());
+    let hold = Hold { id: "east-1".into(), floor: 3 };
+    let transfer = Transfer { id: "east-1".into(), from: name("east"), hold: hold.clone() };
+    let origin = SnapshotRef { flock: name("golden"), id: "s0".into() };
+    let mut shop = flock("shop");
+    let (mode, arriving) = (Some(Mode::Qemu { network: true }), Some(transfer));
+    shop.disks =
+        Some(Disks { id: "d1".into(), vms: vec![vm("db").spec], mode, arriving: arriving.clone() });
+    shop.snapshots.push(Entry {
+        label: label("s1"),
+        vm_count: 1,
+        logical_bytes: 4096,
+        arriving: arriving.clone(),
+        shared: [name("east")].into(),
+        interim_of: Some("east-1".into()),
+    });
+    shop.origin = Some(origin.clone());
+    shop.hosts.insert(name("db"), name("host-1"));
+    let term = shop.standing.term.clone();
+    let wanted = vec![Wanted { root: root(), basis: Some(root()), profile: None }];
+    let cargo = Cargo { bases: vec![origin], wanted, ..cargo(2, Some(label("s1"))) };
+    let failure = Outcome::Failed(Error::Conflict("why".into()));
+    let outgoing = Outgoing {
+        to: name("west"),
+        term: term.clone(),
+        detached: true,
+        moving: Some(Move {
+            departure: Departure::Given(term.clone()),
+            when: When::Ready,
+            halt: Halt::Ask(Duration::from_secs(120)),
+            disks_only: false,
+            was: mode,
+            round_began: Some(time()),
+            stopped: Some(time()),
+            launched: false,
+        }),
+        step: Step::Following,
+        round: 2,
+        round_heard: 1,
+        ending: Some(failure.clone()),
+    };
+    let incoming = Incoming {
+        from: name("east"),
+        arrival: Some(Arrival::Taken),
+        disks_only: false,
+        transfer: arriving,
+        round: 2,
+        reached: Reached::Staged,
+        target: Some("s1".into()),
+        dependents: [name("shop")].into(),
+        stopped: Some(time()),
+        launched: Some(Ok(())),
+        parted: false,
+    };
+    let tasks = [
+        Task::Snapshot { name: Some(name("s2")) },
+        Task::Launch { disks_only: true, network: false },
+        Task::Stop(Halt::Force),
+        Task::Fence,
+        Task::Announce(term.clone()),
+        Task::Confirm,
+    ];
+    let job =
+        |task| Job { id: "east-1".into(), created: time(), ..Job::new(&name("east"), &shop, task) };
+    golden.holds("outgoing", job(Task::Send(outgoing)));
+    golden.holds("incoming", job(Task::Receive(incoming)));
+    golden.holds("tasks", tasks);
+    golden.holds("flock", shop.clone());
+    golden.holds("remnant", Remnant(term.clone()));
+    golden.holds("snapshot", Contents(cargo.description.clone()));
+    golden
+        .holds("run", Run { runner: name("link-1"), fence: 4, queue: Some((Lane::Moves, time())) });
+    golden.holds("limits", Limits { moves: 1, copies: 2 });
+    golden.holds("placed", Placed(vec![idle_view(&vm("db").spec)]));
+    golden.holds("horizon", Horizon { created: time() });
+    golden.holds("receipt", Receipt { request: "stop".into(), reply: "east-1".into(), at: time() });
+    let purposes = [
+        Purpose::Import { hold, snapshot: None, parent: None, receipt: Some("acme/1".into()) },
+        Purpose::Imported(Committed { flock: "shop".into(), snapshot: "s1".into() }),
+        Purpose::Export { snapshot: Some(name("s1")), description: Default::default() },
+    ];
+    let lease =
+        |purpose| Lease { id: "l1".into(), flock: shop.key.clone(), touched: time(), purpose };
+    golden.holds("leases", purposes.map(lease));
+
+    let asked = JobLetter {
+        id: "east-1".into(),
+        created: time(),
+        is_move: true,
+        disks_only: false,
+        ask: Ask::Take(term.clone()),
+        round: 2,
+        cargo: Some(cargo),
+        down_for: Some(jiff::SignedDuration::from_millis(1500)),
+        until: Want::Launched,
+    };
+    let (flock, lineage, body) = (shop.key, shop.lineage, Body::Job(Box::new(asked)));
+    golden.holds("letter", Letter { from: name("east"), flock, lineage, term: term.clone(), body });
+    let report = Report {
+        arrival: Some(Arrival::Refused),
+        round: 2,
+        reached: Reached::Checked,
+        launched: None,
+        downtime_s: None,
+        outcome: Some(failure),
+        closed: true,
+        progress: Progress { bytes_remaining: Some(9), ..Default::default() },
+    };
+    golden.holds("answer", Answer { term: Some(term), report: Some(report), ..Default::default() });
+    assert!(golden.0.is_empty());
+}
