@@ -153,9 +153,9 @@ pub enum Reached {
     Recorded,
     /// The destination has room for the flock.
     Checked,
-    /// The boot set is at the destination.
+    /// It holds as much of the boot set as is worth keeping the guests running for.
     Staged,
-    /// Everything is.
+    /// It holds everything.
     Committed,
 }
 

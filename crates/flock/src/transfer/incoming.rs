@@ -21,7 +21,7 @@ use crate::{Error, Result, vms};
 pub const IN_USE: &str =
     "VMs at the destination depend on it; wait for it, or `stop` and `rm` their flock there";
 
-const REPORT_PERIOD: Duration = Duration::from_millis(400);
+pub const REPORT_PERIOD: Duration = Duration::from_millis(400);
 /// Figures are not worth holding a commit up for.
 const STATS_TIMEOUT: Duration = Duration::from_secs(1);
 
@@ -93,34 +93,26 @@ async fn launch(runner: &Runner) -> Result<()> {
 async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Cargo) -> Result<()> {
     let link = &runner.flocks.link;
     runner.take_turn().await;
-    let (sender, progress) = watch::channel(link::Progress::default());
-    let report = || async {
-        let stats =
-            tokio::time::timeout(STATS_TIMEOUT, link.stats(&job.id)).await.unwrap_or_default();
-        let now = progress.borrow().clone();
-        move |progress: &mut Progress| {
-            progress.stalled = now.stalled;
-            if now.logical_bytes > 0 {
-                progress.bytes_remaining = Some(now.bytes_remaining.min(job.logical_bytes));
-            }
-            // A link node that restarts forgets its last few.
-            if stats.link_bytes >= progress.stats.link_bytes {
-                progress.stats = stats;
-            }
-        }
-    };
-    let reporting = async {
-        loop {
-            tokio::time::sleep(REPORT_PERIOD).await;
-            runner.note(report().await).await;
-        }
-    };
+    let (sender, pulled) = watch::channel(link::Progress::default());
     let fetching = async {
         if job.task.arrival == Some(Arrival::Taken) {
             // The walk would only compete with the boot. If this fails, it brings the same data.
             let _ = link.stage(transfer, &cargo.wanted).await;
         }
         link.pull(transfer, &cargo.wanted, sender).await
+    };
+    let reporting = async {
+        loop {
+            tokio::time::sleep(REPORT_PERIOD).await;
+            let now = pulled.borrow().clone();
+            let left =
+                (now.logical_bytes > 0).then_some(now.bytes_remaining.min(job.logical_bytes));
+            report(runner, |progress| {
+                progress.stalled = now.stalled;
+                progress.bytes_remaining = left.or(progress.bytes_remaining);
+            })
+            .await;
+        }
     };
     tokio::select! {
         pulled = fetching => pulled?,
@@ -129,14 +121,22 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
     if job.task.arrival == Some(Arrival::Expected) {
         prewarm(runner, job, transfer, cargo).await;
     }
-    let last = report().await;
-    runner
-        .note(|progress| {
-            last(progress);
-            (progress.stalled, progress.bytes_remaining) = (None, Some(0));
-        })
-        .await;
+    report(runner, |progress| (progress.stalled, progress.bytes_remaining) = (None, Some(0))).await;
     runner.update(|tx, job| async move { commit(&tx, job, transfer, cargo).await }).await
+}
+
+/// Notes what the job has cost so far, along with `change`.
+pub async fn report(runner: &Runner, change: impl FnOnce(&mut Progress)) {
+    let stats = runner.flocks.link.stats(&runner.id);
+    let stats = tokio::time::timeout(STATS_TIMEOUT, stats).await.unwrap_or_default();
+    let note = |progress: &mut Progress| {
+        change(progress);
+        // A link node that restarts forgets its last few.
+        if stats.link_bytes >= progress.stats.link_bytes {
+            progress.stats = stats;
+        }
+    };
+    runner.note(note).await;
 }
 
 /// Records that the round's snapshot, and everything that was made from it early, is whole.

@@ -6,6 +6,7 @@ use futures::future::try_join_all;
 use host::Warm;
 use link::{Class, Transfer};
 
+use super::incoming::{REPORT_PERIOD, report};
 use crate::records::{Cargo, Incoming, Job, Reached};
 use crate::runner::Runner;
 use crate::{Error, Flocks, Result};
@@ -22,14 +23,20 @@ pub async fn prepare(
     let link = &runner.flocks.link;
     let reach = |reached| {
         runner.update(move |tx, mut job: Received| async move {
-            job.task.reached = reached;
-            job.save(&tx);
+            if job.task.reached < reached {
+                job.task.reached = reached;
+                job.save(&tx);
+            }
             Ok(())
         })
     };
     let checked = async {
         require_room(&runner.flocks, transfer, cargo).await?;
-        reach(Reached::Checked).await
+        // A repeat move lacks little of its boot set, so waiting for it would mostly add round trips.
+        let is_repeat =
+            cargo.wanted.iter().all(|wanted| wanted.profile.is_none() || wanted.basis.is_some())
+                && cargo.wanted.iter().any(|wanted| wanted.basis.is_some());
+        reach(if is_repeat { Reached::Staged } else { Reached::Checked }).await
     };
     let staged = async { Ok(link.stage(transfer, &cargo.wanted).await?) };
     let mut blobs: Vec<_> = cargo.description.specs().flat_map(|spec| spec.boot_blobs()).collect();
@@ -44,7 +51,16 @@ pub async fn prepare(
         prewarm(runner, job, transfer, cargo).await;
         Ok(())
     };
-    tokio::try_join!(checked, staged, kernels, warmed)?;
+    let reporting = async {
+        loop {
+            tokio::time::sleep(REPORT_PERIOD).await;
+            report(runner, |_| {}).await;
+        }
+    };
+    tokio::select! {
+        done = async { tokio::try_join!(checked, staged, kernels, warmed) } => done?,
+        never = reporting => never,
+    };
     reach(Reached::Staged).await
 }
 

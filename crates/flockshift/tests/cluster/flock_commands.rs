@@ -1,7 +1,10 @@
 //! The commands that stay within one site, through the real binary.
 
 use crate::flock_support::*;
+use std::os::unix::fs::FileExt;
+
 use anyhow::Result;
+use lab::emulator::Side;
 use lab::harness::nbd_uris;
 
 #[tokio::test]
@@ -91,7 +94,7 @@ async fn deleting_everything_gives_the_space_back() -> Result<()> {
     for name in ["s2", "s3", "s4"] {
         run(lab, format!("snapshot east:flock1@{name}")).await?;
     }
-    lab.healthy(lab::emulator::Side::East).await?;
+    lab.healthy(Side::East).await?;
     let verified = run(lab, "verify east:flock1@s1").await?;
     assert_eq!((&verified["ok"], number(&verified, "copies_min")), (&true.into(), 3));
     assert!(number(&verified, "bytes") > flock.data_bytes() / 3, "{verified}");
@@ -149,4 +152,27 @@ async fn a_repeated_request_does_not_act_twice() -> Result<()> {
     // The import's, the snapshot, what the restore replaced, and the move's.
     assert_eq!(snapshots(lab, "east:flock1").await?.len(), 4);
     refused(lab, "snapshot east:flock1@other --request-id 0", "different request").await
+}
+
+#[tokio::test]
+async fn verify_counts_copies_and_names_a_damaged_disk() -> Result<()> {
+    let lab = &cluster(&[]).await?;
+    sample(1, 8, 1).import(lab, "east", &["--snapshot", "s1"]).await?;
+    lab.healthy(Side::East).await?;
+    let nodes = lab.nodes(Side::East, lab::Role::Storage);
+    lab.kill(&nodes[0])?;
+    let verified = run(lab, "verify east:flock1@s1").await?;
+    assert_eq!((&verified["ok"], number(&verified, "copies_min")), (&true.into(), 2));
+
+    for node in &nodes[1..] {
+        for pack in std::fs::read_dir(lab.node(node)?.data_dir.join("store/packs"))? {
+            let pack = std::fs::OpenOptions::new().write(true).open(pack?.path())?;
+            pack.write_all_at(&vec![0; pack.metadata()?.len() as usize], 0)?;
+        }
+    }
+    let output = lab.output(&["verify", "east:flock1@s1", "--json"]).await?;
+    let verified: serde_json::Value = serde_json::from_slice(&output.stdout)?;
+    assert_eq!((output.status.code(), &verified["ok"]), (Some(1), &false.into()));
+    assert_eq!(verified["damaged"], serde_json::json!(["vm0/root", "vm1/root"]));
+    Ok(())
 }

@@ -4,7 +4,7 @@ use std::path::Path;
 
 use crate::flock_support::*;
 use anyhow::{Result, ensure};
-use lab::harness::{PATIENCE, nbd_uris};
+use lab::harness::{Lab, PATIENCE, nbd_uris, text};
 use lab::wait::until;
 use serde_json::Value;
 
@@ -182,6 +182,27 @@ async fn a_home_that_returns_after_a_promotion_is_fenced_and_keeps_its_writes() 
     flock.check(&served(lab, "move west:flock1 east --disks-only").await?).await
 }
 
+/// Imports the tiny Linux guest. A flock named `kernel` gets an empty disk.
+async fn import_guest(lab: &Lab, site: &str, name: &str, words: &str) -> Result<()> {
+    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/tiny-guest.sh");
+    let guest = String::from_utf8(std::process::Command::new(script).output()?.stdout)?;
+    let (guest, file) = (guest.trim(), lab.dir().join("guest.toml"));
+    std::fs::write(lab.dir().join("empty.raw"), [0; 512])?;
+    let root = if name == "kernel" { "empty.raw".into() } else { format!("{guest}/root.raw") };
+    let flock = format!(
+        "name = '{name}'
+        [[vm]]
+        name = 'vm'
+        memory = '128MiB'
+        kernel = '{guest}/vmlinuz'
+        initrd = '{guest}/initrd.img'
+        cmdline = 'console=ttyS0 quiet no_timer_check {words}'
+        disks = [{{ name = 'root', image = '{root}' }}]"
+    );
+    std::fs::write(&file, flock)?;
+    lab.json(&["import", text(&file), site]).await.map(drop)
+}
+
 async fn console_shows(vms: &Value, text: &str) -> Result<String> {
     until(text, PATIENCE, async || {
         let printed =
@@ -194,18 +215,10 @@ async fn console_shows(vms: &Value, text: &str) -> Result<String> {
 
 #[tokio::test]
 async fn a_linux_guest_boots_at_the_destination_before_its_disk_has_arrived() -> Result<()> {
-    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/tiny-guest.sh");
-    let guest = String::from_utf8(std::process::Command::new(script).output()?.stdout)?;
     let lab = &cluster(&[]).await?;
     // Its kernel is at west already, so that the link can be slow and the test short.
-    let kernel = format!(
-        "name = 'kernel'\n[[vm]]\nname = 'vm'\nkernel = '{0}/vmlinuz'\ninitrd = '{0}/initrd.img'\ndisks = [{{ name = 'root', image = 'empty.raw' }}]",
-        guest.trim()
-    );
-    std::fs::write(lab.dir().join("kernel.toml"), kernel)?;
-    std::fs::write(lab.dir().join("empty.raw"), [0; 512])?;
-    lab.json(&["import", lab::harness::text(&lab.dir().join("kernel.toml")), "west"]).await?;
-    lab.json(&["import", &format!("{}/flock.toml", guest.trim()), "east"]).await?;
+    import_guest(lab, "west", "kernel", "").await?;
+    import_guest(lab, "east", "tiny", "").await?;
     console_shows(&run(lab, "launch east:tiny").await?, "FLOCK-READY boot 1").await?;
 
     lab.set_rate("1mbit").await?;
@@ -217,4 +230,16 @@ async fn a_linux_guest_boots_at_the_destination_before_its_disk_has_arrived() ->
     finish(lab, &job).await?;
     run(lab, "stop west:tiny").await?;
     console_shows(&moved, "FLOCK-OFF").await.map(drop)
+}
+
+#[tokio::test]
+async fn a_guest_that_will_not_shut_down_moves_only_by_force() -> Result<()> {
+    let lab = &cluster(&[]).await?;
+    import_guest(lab, "east", "deaf", "flock=deaf").await?;
+    console_shows(&run(lab, "launch east:deaf").await?, "FLOCK-READY boot 1").await?;
+    refused(lab, "move east:deaf west --timeout 2", "did not shut down").await?;
+    assert_eq!(run(lab, "show east:deaf").await?["vms"][0]["state"], "running");
+    console_shows(&run(lab, "move east:deaf west --force").await?, "FLOCK-READY boot 2")
+        .await
+        .map(drop)
 }

@@ -145,6 +145,25 @@ async fn a_move_outlives_a_restart_of_both_sites_at_each_step() -> Result<()> {
 }
 
 #[tokio::test]
+async fn guests_that_wait_for_their_last_changes_start_again_when_the_link_is_lost() -> Result<()> {
+    let lab = &cluster(&["--rtt", "1s"]).await?;
+    let flock = sample(1, 4, 1);
+    let uris = serve_at_east(lab, &flock).await?;
+    let first = Counter::start(&uris[0]).await?;
+    let job = detach(lab, "move east:flock1 west --force --disks-only --when complete").await?;
+    job_when(lab, "east", &job, |job| job["step"] == "sending the last changes").await?;
+    lab.cut().await?;
+    job_when(lab, "east", &job, |job| job["step"] == "copying").await?;
+    first.check_fenced(&uris[0]).await?;
+
+    let guest = Counter::start(&uris[0]).await?;
+    lab.heal().await?;
+    Moving { flock, guest, job }.ends_at_west(lab).await?;
+    assert_eq!(snapshots(lab, "west:flock1").await?.len(), 1);
+    Ok(())
+}
+
+#[tokio::test]
 async fn a_flock_that_is_refused_after_its_hand_over_runs_at_its_source_again() -> Result<()> {
     let lab = &cluster(&["--rtt", "2s"]).await?;
     let Moving { flock, guest, job } = Moving::at(lab, "handing over", &mut (1..)).await?;
@@ -233,8 +252,14 @@ async fn a_restored_catalog_does_not_bring_back_a_flock_that_has_moved_away() ->
         lab.kill(node)?;
         std::fs::remove_dir_all(lab.node(node)?.data_dir.join("catalog"))?;
     }
-    lab.json(&["site", "restore", text(&backup), "--dir", text(&lab.dir().join(&voters[0]))])
-        .await?;
+    lab.json(&[
+        "site",
+        "restore",
+        text(&backup),
+        "--dir",
+        text(&lab.dir().join(&voters[0]).join("node")),
+    ])
+    .await?;
     try_join_all(voters.iter().map(|node| lab.start(node))).await?;
     lab.healthy(Side::East).await?;
     refused(lab, "launch east:flock1 --disks-only", "restored from a backup").await?;
