@@ -111,11 +111,12 @@ impl Flocks {
         self.catalog().members().borrow().clone()
     }
 
-    pub(crate) async fn transact<T, F>(&self, body: impl FnMut(Txn) -> F) -> Result<T>
+    /// Boxed, because futures that nest transactions by value grow too large for a thread's stack.
+    pub(crate) async fn transact<T, F>(&self, mut body: impl FnMut(Txn) -> F) -> Result<T>
     where
         F: Future<Output = Result<T>>,
     {
-        self.catalog().transact(body).await
+        Box::pin(self.catalog().transact(|tx| Box::pin(body(tx)))).await
     }
 
     pub(crate) async fn flock(&self, key: &Key) -> Result<Flock> {
@@ -133,7 +134,7 @@ impl Flocks {
             if let Some(reply) = once.earlier(&tx).await? {
                 return Ok(reply);
             }
-            let reply = body(tx.clone()).await?;
+            let reply = Box::pin(body(tx.clone())).await?;
             if let Some(key) = &once.key {
                 let receipt = Receipt {
                     request: once.request.clone(),

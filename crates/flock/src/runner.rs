@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use catalog::{Mirror, Role, Txn};
+use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -126,16 +127,19 @@ impl Runner {
 
     async fn step(&self) -> Result<()> {
         let job: Job = self.update(|_, job| async { Ok(job) }).await?;
-        match &job.task {
-            Task::Snapshot { name } => snapshot::run(self, name.as_ref()).await,
-            Task::Launch { disks_only, network } => launch::run(self, *disks_only, *network).await,
-            Task::Stop(halt) => stop::run(self, *halt).await,
-            Task::Fence => promote::fence(self).await,
-            Task::Announce(term) => promote::announce(self, &job, term).await,
-            Task::Confirm => recover::confirm(self, &job).await,
-            Task::Send(outgoing) => outgoing::step(self, outgoing).await,
-            Task::Receive(_) => incoming::step(self).await,
-        }
+        let step = match &job.task {
+            Task::Snapshot { name } => snapshot::run(self, name.as_ref()).boxed(),
+            Task::Launch { disks_only, network } => {
+                launch::run(self, *disks_only, *network).boxed()
+            }
+            Task::Stop(halt) => stop::run(self, *halt).boxed(),
+            Task::Fence => promote::fence(self).boxed(),
+            Task::Announce(term) => promote::announce(self, &job, term).boxed(),
+            Task::Confirm => recover::confirm(self, &job).boxed(),
+            Task::Send(outgoing) => outgoing::step(self, outgoing).boxed(),
+            Task::Receive(_) => incoming::step(self).boxed(),
+        };
+        step.await
     }
 
     /// Ends the job with `error`, or returns the error if the job is one that must not give up.
@@ -166,7 +170,7 @@ impl Runner {
         let mut pause = RETRY_PAUSE_MIN;
         let mut cause = None;
         loop {
-            match work().await {
+            match Box::pin(work()).await {
                 Err(error) if error.is_transient() => {
                     self.stall(&error).await;
                     cause = Some(error.to_string());
@@ -196,7 +200,7 @@ impl Runner {
         self.flocks
             .transact(|tx| async move {
                 let (_, job) = tokio::try_join!(self.check_fence(&tx), Job::load(&tx, &self.id))?;
-                body(tx, job).await
+                Box::pin(body(tx, job)).await
             })
             .await
     }

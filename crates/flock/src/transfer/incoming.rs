@@ -97,9 +97,9 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
     let fetching = async {
         if job.task.arrival == Some(Arrival::Taken) {
             // The walk would only compete with the boot. If this fails, it brings the same data.
-            let _ = link.stage(transfer, &cargo.wanted).await;
+            let _ = Box::pin(link.stage(transfer, &cargo.wanted)).await;
         }
-        link.pull(transfer, &cargo.wanted, sender).await
+        Box::pin(link.pull(transfer, &cargo.wanted, sender)).await
     };
     let reporting = async {
         loop {

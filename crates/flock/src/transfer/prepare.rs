@@ -31,14 +31,14 @@ pub async fn prepare(
         })
     };
     let checked = async {
-        require_room(&runner.flocks, transfer, cargo).await?;
+        Box::pin(require_room(&runner.flocks, transfer, cargo)).await?;
         // A repeat move lacks little of its boot set, so waiting for it would mostly add round trips.
         let is_repeat =
             cargo.wanted.iter().all(|wanted| wanted.profile.is_none() || wanted.basis.is_some())
                 && cargo.wanted.iter().any(|wanted| wanted.basis.is_some());
         reach(if is_repeat { Reached::Staged } else { Reached::Checked }).await
     };
-    let staged = async { Ok(link.stage(transfer, &cargo.wanted).await?) };
+    let staged = async { Ok(Box::pin(link.stage(transfer, &cargo.wanted)).await?) };
     let mut blobs: Vec<_> = cargo.description.specs().flat_map(|spec| spec.boot_blobs()).collect();
     blobs.retain(|_| !job.task.disks_only);
     blobs.sort_unstable_by_key(|root| root.top.map(|top| top.page));

@@ -179,9 +179,9 @@ async fn receive(flocks: &Flocks, letter: &Letter) -> Result<Answer> {
             answer::job(flocks, letter, job).await.map(|report| answer.report = Some(report))
         }
         Body::Part { id } => answer::part(flocks, letter, id).await,
-        Body::Estimate(cargo) => {
-            estimate::answer(flocks, letter, cargo).await.map(|cost| answer.estimate = Some(cost))
-        }
+        Body::Estimate(cargo) => Box::pin(estimate::answer(flocks, letter, cargo))
+            .await
+            .map(|cost| answer.estimate = Some(cost)),
     };
     answer.error = handled.err();
     // Last, so that the term is no older than the report. A hand-over has stored its own by now.
