@@ -2,8 +2,8 @@
 # Installs the Debian packages and the test runner that the tests need, if any is missing.
 set -euo pipefail
 
-packages=(busybox-static cpio curl e2fsprogs fio jq libnbd-bin libvirt-clients libxml2-utils
-  ovmf qemu-system-x86 qemu-utils shellcheck xz-utils)
+packages=(busybox-static chromium cpio curl e2fsprogs fio jq libnbd-bin libvirt-clients libxml2-utils
+  ovmf prometheus qemu-system-x86 qemu-utils shellcheck xz-utils)
 
 as_root() { if ((EUID == 0)); then "$@"; else sudo "$@"; fi; }
 installed() { [[ $(dpkg-query -W -f '${db:Status-Status}' "$1" 2>/dev/null) == installed ]]; }

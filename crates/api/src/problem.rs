@@ -2,6 +2,7 @@
 
 use axum::Json;
 use axum::http::StatusCode;
+use axum::http::header::WWW_AUTHENTICATE;
 use axum::response::{IntoResponse, Response};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -57,6 +58,9 @@ impl Code {
 
 impl IntoResponse for Problem {
     fn into_response(self) -> Response {
-        (self.code.status(), Json(self)).into_response()
+        let challenge =
+            [(WWW_AUTHENTICATE, r#"Basic realm="Flockshift: the password is a token""#)];
+        let challenge = (self.code == Code::Unauthorized).then_some(challenge);
+        (self.code.status(), challenge, Json(self)).into_response()
     }
 }

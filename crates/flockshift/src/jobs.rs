@@ -170,12 +170,7 @@ impl Command {
                 Ok(())
             }
             Self::Cancel { id } => {
-                let sites = Sites::all(session)?;
-                let from = sites.look(&id, "", |_| Duration::ZERO).await?.from;
-                let source = sites.0.iter().find(|client| client.site() == from);
-                let route = format!("/v1/jobs/{id}/cancel");
-                let cancel = source.unwrap_or(&sites.0[0]).post(&route, &Empty {});
-                let job = spin("cancelling", cancel).await?;
+                let job = spin("cancelling", Sites::all(session)?.cancel(&id)).await?;
                 session.print(&job, describe(&job))
             }
             Self::Limits { site, moves, copies } => {
@@ -293,6 +288,22 @@ impl Sites {
                 job.bytes_remaining.map_or(0, |left| job.logical_bytes.saturating_sub(left)),
             );
         }
+    }
+
+    /// Asks the source, or else the destination, which can give a job up by itself.
+    async fn cancel(&self, id: &str) -> anyhow::Result<JobView> {
+        let JobView { from, to, .. } = self.look(id, "", |_| Duration::ZERO).await?;
+        let client = |name: &str| self.0.iter().find(|client| client.site() == name);
+        let route = format!("/v1/jobs/{id}/cancel");
+        let mut unreachable = None;
+        for site in client(&from).into_iter().chain(to.as_deref().and_then(client)) {
+            match site.post(&route, &Empty {}).await {
+                Err(error) if error.code() == Code::Unavailable => unreachable = Some(error),
+                answer => return Ok(answer?),
+            }
+        }
+        Err(unreachable
+            .map_or_else(|| anyhow!("add site {from} to the client configuration"), Into::into))
     }
 
     async fn list(&self, session: &Session) -> anyhow::Result<()> {

@@ -50,9 +50,8 @@ fn disks(vm: &VmView, reconnect: bool) -> Option<String> {
         .replace("--", "- -")
         .replace("--", "- -");
     let mut xml = format!("<!-- {title} -->\n");
-    let reconnect = reconnect
-        .then(|| format!("\n    <reconnect delay='{RECONNECT_DELAY_S}'/>"))
-        .unwrap_or_default();
+    let element = format!("\n    <reconnect delay='{RECONNECT_DELAY_S}'/>");
+    let reconnect = if reconnect { element.as_str() } else { "" };
     let guest_disks = vm.disks.iter().filter(|disk| disk.name != image::FIRMWARE_VARS);
     for (disk, letter) in guest_disks.zip('a'..='z') {
         let uri: Uri = disk.nbd_uri.as_ref()?.parse().ok()?;

@@ -3,9 +3,12 @@
 use std::time::Duration;
 
 use axum::extract::{Query, Request, State};
+use axum::http::Method;
 use axum::http::header::AUTHORIZATION;
 use axum::middleware::Next;
 use axum::response::Response;
+use base64::Engine;
+use base64::engine::general_purpose::STANDARD;
 use format::Name;
 use jiff::Timestamp;
 use serde::Deserialize;
@@ -94,14 +97,22 @@ pub async fn recent(
 
 fn token_key(request: &Request) -> Result<String, Problem> {
     let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
-    match header.and_then(|value| value.split_once(' ')) {
+    let secret = match header.and_then(|value| value.split_once(' ')) {
         Some((scheme, secret)) if scheme.eq_ignore_ascii_case("bearer") => {
-            Ok(Token::from_secret(secret.trim().into()).key)
+            Some(secret.trim().into())
         }
-        _ => {
-            Err(Code::Unauthorized.because("no token was sent; add `Authorization: Bearer TOKEN`"))
-        }
-    }
+        // A browser adds its password to requests that other sites' pages make, so it only reads.
+        Some(("Basic", pair)) if request.method() == Method::GET => password(pair),
+        _ => None,
+    };
+    secret.map(|secret| Token::from_secret(secret).key).ok_or_else(|| {
+        Code::Unauthorized.because("no token was sent; add `Authorization: Bearer TOKEN`")
+    })
+}
+
+fn password(pair: &str) -> Option<String> {
+    let pair = String::from_utf8(STANDARD.decode(pair).ok()?).ok()?;
+    Some(pair.split_once(':')?.1.trim().into())
 }
 
 async fn look_up(api: &Api, key: &str) -> Result<Credential, Problem> {

@@ -66,7 +66,7 @@ fn encode(
     holds: &[(String, HoldRecord)],
     now: Timestamp,
 ) -> String {
-    let mut gauges = Gauges(Registry::with_prefix("flockshift_site"));
+    let mut gauges = Gauges(Registry::with_prefix("flockshift_status"));
     let health = &status.health;
     gauges.one("healthy", "Every node is up and no copy is missing", health.healthy.into());
     let at_risk = health.state == site::State::AtRisk;

@@ -1,12 +1,15 @@
 //! The HTTPS server. It keeps no state that matters, so any link node can answer any request.
 
+mod arrival;
 mod auth;
 mod credentials;
 mod exports;
 mod extract;
 mod flocks;
+mod history;
 mod imports;
 mod metrics;
+mod night;
 mod once;
 mod operate;
 mod rebase;
@@ -85,6 +88,7 @@ impl Deref for Api {
 /// Serves until `stop`, then drops its connections: clients carry on at another node.
 pub async fn serve(server: Server, stop: CancellationToken) -> io::Result<()> {
     let Server { listener, certificate, name, ca_pem, site, link, flocks, enrol } = server;
+    tokio::spawn(stop.clone().run_until_cancelled_owned(history::record(site.catalog().clone())));
     let api = Api(Arc::new(Shared {
         name,
         ca_pem,
@@ -130,6 +134,7 @@ fn control_routes() -> OpenApiRouter<Api> {
         .merge(operate::routes())
         .merge(credentials::routes())
         .merge(metrics::routes())
+        .merge(night::routes())
 }
 
 fn bulk_routes() -> OpenApiRouter<Api> {

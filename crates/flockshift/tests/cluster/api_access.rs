@@ -66,7 +66,7 @@ async fn no_route_is_open_without_a_token_or_to_a_lesser_role() -> Result<()> {
     let metrics = http.get(format!("{}/metrics", viewer.urls[1])).bearer_auth(&viewer.token);
     says(
         &metrics.send().await?.text().await?,
-        &["flockshift_site_node_up{node=\"east-2\"} 1", "# EOF"],
+        &["flockshift_status_node_up{node=\"east-2\"} 1", "# EOF"],
     );
     let spans = format!("{}/v1/imports/x/spans", viewer.urls[0]);
     let garbage = http.post(spans).bearer_auth(&viewer.token).body(vec![0xff; 4096]).send().await?;

@@ -158,3 +158,20 @@ async fn libvirt_accepts_the_disk_xml() -> Result<()> {
     )?;
     run(dir, "virt-xml-validate vm.xml domain").map(drop)
 }
+
+#[tokio::test]
+async fn a_copy_whose_source_is_lost_is_cancelled_at_its_destination() -> Result<()> {
+    let lab = Lab::up(BINARY, &["--nodes", "3", "--hosts", "0", "--link", "1mbit"]).await?;
+    lab.json(&["import", &flock_of(lab.dir(), "shop", &noise(1, 32 * MIB))?, "east"]).await?;
+    let job = lab.json(&words("copy east:shop west --detach")).await?;
+    let id = job["job"].as_str().unwrap_or("");
+    lab::wait::until("the offer", lab::harness::PATIENCE, async || {
+        anyhow::ensure!(lab.json(&words("job ls west")).await?["jobs"][0]["job"] == id);
+        Ok(())
+    })
+    .await?;
+    lab.nodes(Side::East, Role::Storage).iter().try_for_each(|node| lab.kill(node))?;
+    assert_eq!(lab.json(&["job", "cancel", id]).await?["state"], "cancelled");
+    says(&lab.fails(&["job", "wait", id]).await?, &["was cancelled"]);
+    Ok(())
+}

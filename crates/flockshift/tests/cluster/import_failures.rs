@@ -189,7 +189,8 @@ async fn an_import_outlasts_a_paused_api_node_and_an_export_a_dead_one() -> Resu
 #[tokio::test]
 async fn an_import_that_knows_one_url_outlasts_a_restart_of_the_site_without_that_node()
 -> Result<()> {
-    let lab = Lab::up(BINARY, &["--hosts", "0"]).await?;
+    // Seven nodes have five voters. A catalog of three needs all of them back after a restart.
+    let lab = Lab::up(BINARY, &["--nodes", "7", "--hosts", "0"]).await?;
     let bytes = noise(1, 200 * MIB);
     fs::write(lab.dir().join("shop.raw"), &bytes)?;
     let mut config = api::Config::load(Some(&lab.dir().join("config.toml")))?;

@@ -64,7 +64,11 @@ pub async fn first_disk(cli: &Cli, dir: &Path, target: &str) -> Result<Vec<u8>> 
 pub fn run(dir: &Path, line: &str) -> Result<String> {
     let mut words = line.split(' ');
     let output = Command::new(words.next().unwrap_or("")).args(words).current_dir(dir).output()?;
-    ensure!(output.status.success(), "`{line}`: {}", String::from_utf8_lossy(&output.stderr));
+    ensure!(
+        output.status.success(),
+        "`{line}`: {}",
+        String::from_utf8_lossy(&[&output.stdout[..], &output.stderr].concat())
+    );
     Ok(String::from_utf8(output.stdout)?)
 }
 

@@ -1,0 +1,79 @@
+//! Which parts of a disk have arrived, from the seals on its map.
+//!
+//! A cell is judged by one page within it, so the cost does not grow with the disk.
+
+use std::ops::Range;
+
+use format::{FANOUT, Page, PageRef, Root};
+use site::Site;
+
+use crate::Problem;
+
+const CELLS_MAX: u64 = 128;
+const ZEROS: char = ' ';
+const ARRIVED: char = '#';
+const AWAITED: char = '.';
+
+struct Cells {
+    cells: Vec<char>,
+    spans: u64,
+}
+
+impl Cells {
+    /// The cells that the page at `position` of `level` touches.
+    fn under(&self, level: u8, position: u64) -> Range<usize> {
+        let (width, count) = (FANOUT.pow(level.into()), self.cells.len() as u64);
+        let [start, end] = [position, position + 1].map(|at| (at * width).min(self.spans) * count);
+        (start / self.spans) as usize..end.div_ceil(self.spans) as usize
+    }
+
+    fn paint(&mut self, level: u8, position: u64, with: char) {
+        let under = self.under(level, position);
+        self.cells[under].iter_mut().filter(|cell| **cell != AWAITED).for_each(|cell| *cell = with);
+    }
+}
+
+pub async fn map(site: &Site, root: Root, floor: u64) -> Result<String, Problem> {
+    let spans = root.spans().max(1);
+    let mut cells = Cells { cells: vec![ZEROS; spans.min(CELLS_MAX) as usize], spans };
+    let mut pages: Vec<(u64, PageRef)> = root.top.map(|top| (0, top)).into_iter().collect();
+    for level in (0..=root.level()).rev() {
+        pages.dedup_by_key(|(position, _)| cells.under(level, *position).start);
+        let ids =
+            |pages: &[(u64, PageRef)]| Vec::from_iter(pages.iter().map(|(_, page)| page.page));
+        let mut sealed = site.sealed(&ids(&pages), floor).await?.into_iter();
+        pages.retain(|(position, _)| {
+            let is_sealed = sealed.next() == Some(true);
+            if is_sealed || level == 0 {
+                cells.paint(level, *position, if is_sealed { ARRIVED } else { AWAITED });
+            }
+            !is_sealed && level > 0
+        });
+        let found = site.find(&ids(&pages)).await?;
+        for ((position, _), chunk) in std::mem::take(&mut pages).into_iter().zip(found) {
+            match chunk.and_then(|chunk| Page::decode(&chunk).ok()) {
+                Some(Page::Branch(branch)) => pages.extend(
+                    (branch.children.into_iter())
+                        .map(|(slot, child)| (position * FANOUT + u64::from(slot), child)),
+                ),
+                _ => cells.paint(level, position, AWAITED),
+            }
+        }
+    }
+    Ok(cells.cells.into_iter().collect())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_cell_is_awaited_while_any_page_that_touches_it_is() {
+        let mut cells = Cells { cells: vec![ZEROS; 8], spans: 1000 };
+        cells.paint(1, 1, AWAITED);
+        cells.paint(1, 0, ARRIVED);
+        cells.paint(0, 999, ARRIVED);
+        cells.paint(1, 200, AWAITED);
+        assert_eq!(String::from_iter(cells.cells), "##...  #");
+    }
+}

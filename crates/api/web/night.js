@@ -1,0 +1,179 @@
+// Draws one site's night from its API. Text from the API is only ever added as text.
+"use strict";
+
+const CLASSES = ["demand", "boot", "bulk"];
+const DAY_S = 86400;
+const SVG_TAGS = new Set(["svg", "rect", "line", "text", "title"]);
+const CELL_CLASSES = { "#": "arrived", ".": "awaited" };
+
+function make(tag, attributes, ...children) {
+  const space = SVG_TAGS.has(tag) ? "2000/svg" : "1999/xhtml";
+  const element = document.createElementNS(`http://www.w3.org/${space}`, tag);
+  for (const [name, value] of Object.entries(attributes)) element.setAttribute(name, value);
+  element.append(...children);
+  return element;
+}
+
+const fill = (id, children) => document.getElementById(id).replaceChildren(...children);
+const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
+const clock = (seconds) => new Date(seconds * 1000).toTimeString().slice(0, 5);
+const bytes = (count) => scaled(count, "B");
+
+function scaled(count, unit) {
+  const power = Math.max(0, Math.min(5, Math.floor(Math.log10(count) / 3)));
+  return `${Number((count / 1000 ** power).toPrecision(3))} ${["", ..."kMGTP"][power]}${unit}`;
+}
+
+async function get(path) {
+  const response = await fetch(location.origin + path, { signal: AbortSignal.timeout(30000) });
+  const body = await response.json();
+  if (!response.ok) throw Object.assign(new Error(body.error), { code: body.code });
+  return body;
+}
+
+function drawNodes({ site, state, problems, nodes, collection }) {
+  document.title = `${site}: ${state.replace("_", " ")} · Flockshift`;
+  fill("site", [site]);
+  fill("state", [make("b", { class: state }, state.replace("_", " "))]);
+  fill("problems", [...problems, collection.error].filter(Boolean).map((text) => make("li", {}, text)));
+  fill("nodes", nodes.map((node) => {
+    const notes = [node.catching_up && "catching up", node.full && "full", node.state !== "active" && node.state];
+    const note = node.up ? notes.filter(Boolean).join(", ") : "down";
+    const kind = node.up ? (note ? "busy" : "up") : "down";
+    const space = node.capacity_bytes ? `${bytes(node.stored_bytes)}, ${bytes(node.free_bytes)} free` : "";
+    return make("div", { class: kind, "data-node": node.name },
+      make("b", {}, node.name), ` ${note || "up"}`,
+      make("div", { class: "dim" }, node.roles.join(" ")), make("div", { class: "dim" }, space));
+  }));
+}
+
+// The night starts after the last six hours of silence.
+function nightStart({ now_s, steps }) {
+  const first = steps.findLast((step, n) => n === 0 || step.at_s - steps[n - 1].at_s > 6 * 3600);
+  return Math.min(first?.at_s ?? now_s, now_s - 120);
+}
+
+function drawLink(history) {
+  const { now_s, step_s, steps } = history;
+  const [left, width, top, height] = [70, 1110, 8, 180];
+  const range = Number(document.getElementById("range").value);
+  const start = Math.floor((range ? now_s - range : nightStart(history)) / step_s) * step_s;
+  const bar_s = step_s * Math.ceil((now_s - start) / step_s / 280);
+  const bars = Array.from({ length: Math.floor((now_s - start) / bar_s) + 1 }, () => [[0, 0, 0], [0, 0, 0]]);
+  for (const step of steps) {
+    const bar = bars[Math.floor((step.at_s - start) / bar_s)];
+    [step.received_bytes, step.sent_bytes].forEach((counts, way) =>
+      counts.forEach((count, kind) => bar && (bar[way][kind] += count)));
+  }
+  const peaks = [0, 1].map((way) => Math.max(...bars.map((bar) => sum(bar[way]))));
+  const room = peaks.map((peak) => Math.max(peak, sum(peaks) / 10, 1));
+  const scale = height / sum(room);
+  const zero = top + room[0] * scale;
+  const rate = (count) => scaled(count * 8 / bar_s, "bit/s");
+  const shapes = [];
+
+  for (const count of [1, 0.5, 0].map((part) => room[0] * part).concat(-room[1])) {
+    const y = zero - count * scale;
+    const fits = count === 0 || (sum(peaks) > 0 && Math.abs(y - zero) > 14);
+    shapes.push(make("line", { x1: left, x2: left + width, y1: y, y2: y }));
+    if (fits) shapes.push(make("text", { x: left - 6, y: y + 4, "text-anchor": "end" }, rate(Math.abs(count))));
+  }
+  const [length_s, barWidth] = [bars.length * bar_s, width / bars.length];
+  const tick_s = [60, 300, 900, 3600, 3 * 3600].find((seconds) => length_s / seconds <= 12) ?? 3 * 3600;
+  for (let at = Math.ceil(start / tick_s) * tick_s; at <= start + length_s; at += tick_s) {
+    const x = left + (at - start) / length_s * width;
+    shapes.push(make("text", { x, y: top + height + 17, "text-anchor": "middle" }, clock(at)));
+  }
+  bars.forEach((bar, n) => bar.forEach((counts, way) => counts.forEach((count, kind) => {
+    if (!count) return;
+    const below = sum(counts.slice(0, kind));
+    const y = zero + (way ? below : -below - count) * scale;
+    const box = { x: left + n * barWidth, y, width: barWidth * 0.92, height: count * scale };
+    const label = `${clock(start + n * bar_s)} ${CLASSES[kind]} ${way ? "sent" : "received"}: ${rate(count)}`;
+    shapes.push(make("rect", { class: CLASSES[kind], ...box }, make("title", {}, label)));
+  })));
+  fill("link", shapes);
+  fill("classes", CLASSES.flatMap((name, kind) => {
+    const total = sum(bars.map((bar) => bar[0][kind] + bar[1][kind]));
+    return [make("i", { class: name }), ` ${name} ${bytes(total)}`];
+  }));
+}
+
+const arrived = (job) => job.logical_bytes - job.bytes_remaining;
+const saved = (job) => Math.max(0, arrived(job) - job.link_bytes);
+
+function drawJobs(jobs) {
+  const count = (...states) => jobs.filter((job) => states.includes(job.state)).length;
+  const totals = {
+    "done": count("done"),
+    "under way": count("running", "stalled"),
+    "queued": count("queued"),
+    "failed": count("failed"),
+    "depend on their source": jobs.filter((job) => job.depends_on_source).length,
+    "arrived": bytes(sum(jobs.map(arrived))),
+    "over the link": bytes(sum(jobs.map((job) => job.link_bytes))),
+    "saved": bytes(sum(jobs.map(saved))),
+  };
+  fill("totals", Object.entries(totals).map(([name, value]) =>
+    make("div", { class: "dim" }, make("b", { class: name === "failed" && value ? "failed" : "total" }, value), name)));
+
+  fill("jobs", jobs.map((job) => {
+    const share = job.logical_bytes ? arrived(job) / job.logical_bytes : Number(job.state === "done");
+    const live = job.depends_on_source ? "launched, reads from its source" : job.step;
+    const detail = job.error ?? (job.ended ? clock(Date.parse(job.ended) / 1000) : live);
+    const numbers = [bytes(job.logical_bytes), bytes(job.link_bytes), bytes(saved(job)),
+      job.downtime_s === null ? "" : `${job.downtime_s.toFixed(1)} s`];
+    return make("tr", { "data-job": job.job, title: job.job },
+      make("td", {}, make("b", {}, flockName(job))),
+      make("td", { class: "dim" }, `${job.kind} ${job.from} → ${job.to}`),
+      make("td", {}, make("span", { class: job.state }, job.state), make("small", {}, detail)),
+      make("td", { class: "number" }, `${Math.floor(share * 100)}% `, make("progress", { value: share })),
+      ...numbers.map((text) => make("td", { class: "number" }, text)));
+  }));
+}
+
+const flockName = (job) => (job.project === "default" ? job.flock : `${job.project}/${job.flock}`);
+
+function diskMap({ vm, disk, size, cells }) {
+  const runs = [...cells.matchAll(/#+|\.+/g)].map((run) =>
+    make("rect", { class: CELL_CLASSES[run[0][0]], x: run.index, width: run[0].length, height: 1 }));
+  return make("div", { class: "disk", title: `${vm}/${disk}, ${bytes(size)}` },
+    make("span", {}, `${vm}/${disk}`),
+    make("svg", { viewBox: `0 0 ${cells.length} 1`, preserveAspectRatio: "none" }, ...runs));
+}
+
+// One job at a time, since each map costs the site some look-ups.
+async function drawMaps(jobs) {
+  const drawn = [];
+  for (const job of jobs) {
+    // A job may end, or not have its snapshot yet.
+    const { disks } = await get(`/v1/jobs/${job.job}/map`).catch((error) => {
+      if (error.code !== "conflict") throw error;
+      return {};
+    });
+    if (disks) drawn.push(make("h3", {}, flockName(job)), make("div", { class: "disks" }, ...disks.map(diskMap)));
+  }
+  fill("maps", drawn.length ? drawn : [make("span", { class: "dim" }, "Nothing is arriving at this site.")]);
+}
+
+// Runs `work` again and again. While it fails, the page says that what it shows is old.
+const failures = new Map();
+async function repeat(pause_ms, work) {
+  await work().then(() => failures.delete(work), (error) => failures.set(work, error.message));
+  fill("offline", [...new Set(failures.values())].map((cause) => `Not up to date: ${cause}. `));
+  setTimeout(() => repeat(pause_ms, work), pause_ms);
+}
+
+repeat(3000, async () => {
+  const [status, all] = await Promise.all([get("/v1/status"), get("/v1/jobs")]);
+  const isRecent = (job) => !job.ended || Date.now() - Date.parse(job.ended) < DAY_S * 1000;
+  const urgency = (job) => ["stalled", "failed", "running", "queued", "done", "cancelled"].indexOf(job.state);
+  const jobs = all.jobs.filter((job) => job.to && isRecent(job)).reverse().sort((a, b) => urgency(a) - urgency(b));
+  drawNodes(status);
+  drawJobs(jobs);
+  await drawMaps(jobs.filter((job) => job.to === status.site && ["running", "stalled"].includes(job.state)));
+});
+
+const refreshLink = async () => drawLink(await get("/v1/link/history"));
+document.getElementById("range").addEventListener("change", refreshLink);
+repeat(10000, refreshLink);

@@ -1,0 +1,120 @@
+//! The web page in a real browser, and the alert rules against a real site's metrics.
+
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use lab::harness::{Lab, PATIENCE, text};
+use lab::wait::until;
+use serde_json::{Value, json};
+
+use crate::user::{BINARY, MIB, credential, flock_of, noise, run, says};
+
+/// West, half way through receiving a moved flock, with the link cut and one of its nodes dead.
+async fn troubled_night() -> Result<(Lab, api::Access, String)> {
+    let lab = Lab::up(BINARY, &["--hosts", "1", "--rtt", "2ms", "--link", "40mbit"]).await?;
+    let west = credential(&lab, "viewer", &["--role", "read-only"]).await?.1.access("west")?;
+    let shared = noise(1, 16 * MIB);
+    lab.json(&["import", &flock_of(lab.dir(), "base", &shared)?, "west"]).await?;
+    let disk = [shared, noise(2, 48 * MIB)].concat();
+    lab.json(&["import", &flock_of(lab.dir(), "shop", &disk)?, "east"]).await?;
+    let job = lab.json(&["move", "east:shop", "west", "--disks-only"]).await?;
+    let id = job["job"].as_str().unwrap_or("").to_owned();
+    until("some bulk", PATIENCE, async || {
+        ensure!(lab.link_bytes().await? > 2 * MIB as u64);
+        Ok(())
+    })
+    .await?;
+    lab.cut().await?;
+    lab.kill("west-2")?;
+    until("the stall", PATIENCE, async || {
+        let job: Value = west.client()?.get(&format!("/v1/jobs/{id}")).await?;
+        ensure!(job["state"] == "stalled" && job["depends_on_source"] == true, "{job}");
+        Ok(())
+    })
+    .await?;
+    Ok((lab, west, id))
+}
+
+/// The page once its scripts have run. The browser can reach nothing but the loopback network.
+async fn browse(dir: &Path, url: &str) -> Result<String> {
+    let output = tokio::process::Command::new("chromium")
+        .args(["--headless", "--no-sandbox", "--disable-gpu", "--ignore-certificate-errors"])
+        .args(["--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*"])
+        .args(["--disable-background-networking", "--virtual-time-budget=2000", "--dump-dom"])
+        .args([&format!("--user-data-dir={}", text(&dir.join("browser"))), url])
+        .kill_on_drop(true)
+        .output()
+        .await?;
+    Ok(String::from_utf8(output.stdout)?)
+}
+
+#[tokio::test]
+async fn the_page_shows_the_night_to_those_with_a_token() -> Result<()> {
+    let (lab, west, id) = troubled_night().await?;
+    let url = west.urls[0].replace("://", &format!("://anyone:{}@", west.token));
+    let shows = async |words: &[&str]| {
+        until("the page", PATIENCE, async || {
+            let page = browse(lab.dir(), &url).await?;
+            ensure!(words.iter().all(|word| page.contains(word)), "{words:?} are not in {page}");
+            Ok(page)
+        })
+        .await
+    };
+    let row = format!("data-job=\"{id}\"");
+    let page = shows(&[&row, "bulk received", "class=\"down\" data-node=\"west-2\""]).await?;
+    says(&page, &["west: degraded", "move east → west", ">stalled<", "vm/d0", "67.1 MB"]);
+    says(&page, &["<rect class=\"arrived\" x=\"0\"", "<rect class=\"awaited\""]);
+    assert!(!page.contains("Not up to date") && !page.contains("NaN"), "{page}");
+
+    lab.set_rate("1gbit").await?;
+    lab.heal().await?;
+    lab.json(&["job", "wait", &id]).await?;
+    shows(&[&row, ">done<", "100% ", "Nothing is arriving"]).await?;
+
+    // A browser sends its password with any site's request, so that must never change anything.
+    let authority = reqwest::Certificate::from_pem(west.ca_pem.as_bytes())?;
+    let http = reqwest::Client::builder().tls_certs_only([authority]).no_proxy().build()?;
+    let admin = api::Config::load(Some(&lab.dir().join("config.toml")))?.access("west")?.token;
+    let collect = http.post(format!("{}/v1/gc", west.urls[0])).basic_auth("", Some(admin));
+    assert_eq!(collect.send().await?.status(), 401);
+    for path in ["/", "/night.js"] {
+        assert_eq!(http.get(format!("{}{path}", west.urls[0])).send().await?.status(), 401);
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn the_alert_rules_fire_on_a_troubled_site() -> Result<()> {
+    let (lab, west, _) = troubled_night().await?;
+    for _ in 0..3 {
+        lab.json(&["gc", "west"]).await?;
+    }
+    let metrics = String::from_utf8(west.client()?.get_bytes("/metrics").await?.into())?;
+    let rules = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../packaging/alerts.yml");
+    let rules_text = std::fs::read_to_string(&rules)?;
+    let words = rules_text.split(|c: char| !c.is_alphanumeric() && c != '_');
+    for name in words.filter(|word| word.starts_with("flockshift_")) {
+        says(&metrics, &[&format!("# TYPE {name} ")]);
+    }
+
+    // The site stays as it is for 13 hours, and its holds grow older.
+    let samples = metrics.lines().filter(|line| !line.starts_with('#'));
+    let series = samples.filter_map(|line| line.rsplit_once(' ')).map(|(series, value)| {
+        let growth = if series.ends_with("oldest_hold_seconds") { 60 } else { 0 };
+        json!({ "series": series, "values": format!("{value}+{growth}x780") })
+    });
+    let firing =
+        ["DependsOnSource", "JobStalled", "CopiesMissing", "NodeDown", "HoldBlocksCollection"].map(
+            |name| json!({ "labels": format!("{{alertname=\"Flockshift{name}\"}}"), "value": 1 }),
+        );
+    // How much space is left depends on the machine.
+    let expr =
+        "count by (alertname) (ALERTS{alertstate='firing', alertname!='FlockshiftSpaceLow'})";
+    let check = json!({ "expr": expr, "eval_time": "13h", "exp_samples": firing });
+    let test = json!({ "interval": "1m", "input_series": Vec::from_iter(series), "promql_expr_test": [check] });
+    std::fs::write(
+        lab.dir().join("test.yml"),
+        json!({ "rule_files": [rules], "tests": [test] }).to_string(),
+    )?;
+    run(lab.dir(), "promtool test rules test.yml").map(drop)
+}

@@ -1,0 +1,84 @@
+# Prometheus alert rules over a site's /metrics. docs/monitoring.md has the scrape configuration,
+# which supplies the `site` label. Every link node reports the whole site, hence each `max by`.
+groups:
+  - name: flockshift
+    rules:
+      - alert: FlockshiftSiteUnreachable
+        expr: max by (site) (up{job="flockshift"}) == 0
+        for: 2m
+        labels: { severity: critical }
+        annotations:
+          summary: No link node of {{ $labels.site }} answers, or its catalog is down.
+          description: Check the link and catalog nodes. The other alerts are silent meanwhile.
+
+      - alert: FlockshiftDependsOnSource
+        expr: max by (site, project, flock, id) (flockshift_status_job_depends_on_source) == 1
+        for: 4h
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.flock }} has moved but still reads from its source."
+          description: Keep the source site and the link up. `flockshift job show {{ $labels.id }}` says what is left.
+
+      - alert: FlockshiftJobStalled
+        expr: max by (site, project, flock, id) (flockshift_status_job_stalled) == 1
+        for: 5m
+        labels: { severity: critical }
+        annotations:
+          summary: The job that sends {{ $labels.flock }} is stalled, and guests may be waiting for data.
+          description: "`flockshift job show {{ $labels.id }}` gives the cause. It goes on by itself once that is fixed."
+
+      - alert: FlockshiftJobFailed
+        expr: max by (site) (delta(flockshift_status_jobs_failed[30m])) > 0
+        labels: { severity: warning }
+        annotations:
+          summary: A job failed at {{ $labels.site }}.
+          description: "`flockshift job ls {{ $labels.site }}` lists it."
+
+      - alert: FlockshiftCopiesMissing
+        expr: max by (site) (flockshift_status_repair_chunks + flockshift_status_repair_partitions) > 0
+        for: 1h
+        labels: { severity: warning }
+        annotations:
+          summary: Some chunks at {{ $labels.site }} have lacked a copy for an hour.
+          description: "`flockshift status {{ $labels.site }}` shows the repair backlog and what holds it up."
+
+      - alert: FlockshiftDataAtRisk
+        expr: max by (site) (flockshift_status_at_risk) == 1
+        for: 1m
+        labels: { severity: critical }
+        annotations:
+          summary: Some chunks at {{ $labels.site }} may have one reachable copy or none.
+          description: Start the storage nodes that are down, and stop no other.
+
+      - alert: FlockshiftNodeDown
+        expr: max by (site, node) (flockshift_status_node_up) == 0
+        for: 5m
+        labels: { severity: warning }
+        annotations:
+          summary: Node {{ $labels.node }} of {{ $labels.site }} is down.
+          description: Start it, or run `flockshift node remove --force` if it is lost for good.
+
+      - alert: FlockshiftHoldBlocksCollection
+        expr: >-
+          max by (site) (flockshift_status_collection_blocked) == 1
+          and max by (site) (flockshift_status_oldest_hold_seconds) > 12 * 3600
+        labels: { severity: warning }
+        annotations:
+          summary: An unfinished transfer or import has kept {{ $labels.site }} from freeing space for 12 hours.
+          description: "`flockshift status {{ $labels.site }}` names it. Let it finish, or cancel it."
+
+      - alert: FlockshiftCollectionFailing
+        expr: max by (site) (flockshift_status_collection_failing) == 1
+        for: 6h
+        labels: { severity: warning }
+        annotations:
+          summary: Collection at {{ $labels.site }} keeps failing.
+          description: "`flockshift status {{ $labels.site }}` gives the cause."
+
+      - alert: FlockshiftSpaceLow
+        expr: max by (site) (flockshift_status_free_bytes / flockshift_status_capacity_bytes) < 0.15
+        for: 15m
+        labels: { severity: warning }
+        annotations:
+          summary: "{{ $labels.site }} has under 15% of its space left."
+          description: Prune snapshots, or join storage nodes.
