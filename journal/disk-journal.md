@@ -64,3 +64,23 @@ write when any of four rules is taken out.
 With restarts and deletions as steps of their own, the search passed 2.6 million states with no end
 in sight. Neither shows until a node is asked, so they became outcomes of the question. Two entries
 and a janitor together still took too long for the test suite, and were not searched to the end.
+It also has one append in flight, where the writer now overlaps several. A node applies them in
+order, so its copy is still a prefix of the journal, which is all that the rules rely on.
+
+## Speed
+
+The first run of `bench/disk-io.sh` had cached reads at two to five times qemu-nbd's rate, and two
+bad gaps: first reads and writes. We blamed the fold for the writes, since it hashes, compresses and
+stores every byte again. But a 48 MiB burst, which never waits for a fold, ran at the same 170 MiB/s
+as a long stream. The limit was having one append in flight, with the host and the nodes taking turns.
+
+| Ratio to qemu-nbd, two alternating runs each | Before | After | Change |
+|---|--:|--:|---|
+| First sequential read, 128 KiB, 1 in flight | 0.19, 0.23 | 1.60, 1.17 | read ahead of a scan |
+| Sequential write, 1 MiB, 8 in flight | 0.21, 0.15 | 0.51, 0.24 | up to 8 appends of 1 MiB overlap |
+| Random write, 4 KiB, 16 in flight | 0.32, 0.38 | 0.75, 0.43 | a node copies small appends on the thread that received them |
+| Random write, 4 KiB, 1 in flight | 0.18, 0.27 | 0.34, 0.22 | the same, with no clear gain |
+
+These were release builds with their data in memory, on a machine under a load of 60 to 100, and
+other parts of the system changed between the two. What is left of the last row is the round trip
+itself. Only answering from the host, the first two options above, would remove it.
