@@ -33,6 +33,9 @@ pub struct Restored {
     pub snapshot: String,
     /// The snapshot that holds the state that was replaced.
     pub saved_as: Option<String>,
+    /// The flock that holds that state instead, if it was running and had not all arrived.
+    #[serde(default)]
+    pub set_aside_as: Option<String>,
 }
 
 /// The snapshots that `rm` or `prune` deleted and those it left.

@@ -6,8 +6,8 @@ use futures::future::join_all;
 use link::PairedSite;
 
 use crate::flocks::Once;
-use crate::handover::Term;
-use crate::records::{Flock, Halt, Job, Key, Outcome, Remnant, Task};
+use crate::handover::{Standing, Term};
+use crate::records::{Flock, Halt, Job, Key, Outcome, Remnant, Task, random_id};
 use crate::runner::Runner;
 use crate::transfer::incoming;
 use crate::transfer::wire::{Body, Letter};
@@ -30,7 +30,8 @@ impl Flocks {
         let once = Once::new("promote", key, &request, request.request_id.as_ref())?;
         self.once(&once, |tx| async move {
             let flock = Flock::load(&tx, key).await?;
-            if flock.live().is_ok() {
+            // A flock that was still arriving when its source was lost has no other way forward.
+            if flock.live().is_ok() && flock.arriving().is_none() {
                 return Err(Error::Conflict(format!(
                     "{key} already lives at this site; `restore` it instead"
                 )));
@@ -44,15 +45,49 @@ impl Flocks {
             let mut flock = Flock::load(&tx, key).await?;
             // A move from here that has had no answer is overruled by the new term.
             flock.moving = None;
+            let set_aside_as = self.set_aside(&tx, &mut flock).await?.map(|name| name.to_string());
             flock.require_idle()?;
             let saved_as =
                 flock.save_later_writes(&tx, "before-promote").await?.map(|name| name.to_string());
             flock.set_disks(&tx, &description, None).await?;
             self.raise_term(&tx, &mut flock, Some(name));
             flock.save(&tx);
-            Ok(Restored { flock: key.to_string(), snapshot: name.to_string(), saved_as })
+            Ok(Restored {
+                flock: key.to_string(),
+                snapshot: name.to_string(),
+                saved_as,
+                set_aside_as,
+            })
         })
         .await
+    }
+
+    /// Stops a flock that is running on data that has not all arrived, and makes its disks a flock
+    /// of their own. They cannot be saved as a snapshot without their source, which may yet return.
+    async fn set_aside(&self, tx: &Txn, flock: &mut Flock) -> Result<Option<Name>> {
+        let Some(disks) =
+            flock.disks.take_if(|disks| disks.arriving.is_some() && disks.mode.is_some())
+        else {
+            return Ok(None);
+        };
+        host::assignments(tx, &flock.key.path())
+            .await?
+            .iter()
+            .for_each(|vm| host::unassign(tx, vm));
+        flock.busy = None;
+        let (lineage, stem) = (random_id(), flock.key.name.chars().take(24).collect::<String>());
+        let key = flock.key.sibling(&Name::new(format!("{stem}-aside-{}", &lineage[..8]))?);
+        incoming::depend(tx, disks.arriving.as_ref(), &key).await?;
+        let mut aside = Flock {
+            disks: Some(disks),
+            isolated: true,
+            ..Flock::new(key, lineage, Standing::founded(&self.name))
+        };
+        let mut job = Job::new(&self.name, &aside, Task::Stop(Halt::Force));
+        job.seize(&mut aside);
+        self.enqueue(tx, &job, None);
+        aside.save(tx);
+        Ok(Some(aside.key.name))
     }
 
     /// Makes this site the flock's home, with a job to tell the others. The caller saves the flock.

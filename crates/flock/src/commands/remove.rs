@@ -8,7 +8,7 @@ use format::Name;
 use jiff::Timestamp;
 
 use crate::flocks::{Once, optional_name};
-use crate::records::{Entry, Flock, Key};
+use crate::records::{Entry, Flock, Job, Key, Task};
 use crate::transfer::incoming;
 use crate::{Error, Flocks, PruneRequest, RemoveRequest, Removed, Result};
 
@@ -36,7 +36,9 @@ impl Flocks {
             if let Some(name) = name {
                 flock.entry(name)?;
             } else {
-                flock.require_idle()?;
+                if !is_stranded(&tx, &flock).await? {
+                    flock.require_idle()?;
+                }
                 transfers.extend(flock.arriving().map(|transfer| transfer.id.clone()));
                 flock.remove_disks(&tx).await?;
             }
@@ -91,6 +93,18 @@ impl Flocks {
         };
         self.once(&once, body).await
     }
+}
+
+/// Whether the VMs are gone but their last writes may never be folded: the source that holds the
+/// disks' maps is lost, or the site is full. Deleting the flock must not wait for that.
+async fn is_stranded(tx: &Txn, flock: &Flock) -> Result<bool> {
+    let is_left_alone = match &flock.busy {
+        Some(id) => matches!(Job::<Task>::load(tx, id).await?.task, Task::Stop(_)),
+        None => true,
+    };
+    Ok(is_left_alone
+        && flock.moving.is_none()
+        && host::assignments(tx, &flock.key.path()).await?.is_empty())
 }
 
 fn report(flock: &Flock, removed: &[Entry]) -> Removed {

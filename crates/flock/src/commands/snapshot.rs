@@ -46,7 +46,12 @@ impl Flocks {
             flock.set_disks(&tx, &description, entry.arriving).await?;
             flock.save(&tx);
             let saved_as = saved_as.map(|name| name.to_string());
-            Ok(Restored { flock: key.to_string(), snapshot: name.to_string(), saved_as })
+            Ok(Restored {
+                flock: key.to_string(),
+                snapshot: name.to_string(),
+                saved_as,
+                set_aside_as: None,
+            })
         })
         .await
     }

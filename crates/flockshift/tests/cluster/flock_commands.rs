@@ -165,8 +165,8 @@ async fn verify_counts_copies_and_names_a_damaged_disk() -> Result<()> {
     assert_eq!((&verified["ok"], number(&verified, "copies_min")), (&true.into(), 2));
 
     lab.start(&nodes[0]).await?;
-lab.healthy(Side::East).await?;
-for node in &nodes {
+    lab.healthy(Side::East).await?;
+    for node in &nodes {
         for pack in std::fs::read_dir(lab.node(node)?.data_dir.join("store/packs"))? {
             let pack = std::fs::OpenOptions::new().write(true).open(pack?.path())?;
             pack.write_all_at(&vec![0; pack.metadata()?.len() as usize], 0)?;
@@ -175,6 +175,6 @@ for node in &nodes {
     let output = lab.output(&["verify", "east:flock1@s1", "--json"]).await?;
     let verified: serde_json::Value = serde_json::from_slice(&output.stdout)?;
     assert_eq!((output.status.code(), &verified["ok"]), (Some(1), &false.into()), "{verified}");
-assert_eq!(verified["damaged"], serde_json::json!(["vm0/root", "vm1/root"]));
+    assert_eq!(verified["damaged"], serde_json::json!(["vm0/root", "vm1/root"]));
     Ok(())
 }

@@ -270,3 +270,70 @@ async fn a_restored_catalog_does_not_bring_back_a_flock_that_has_moved_away() ->
     stayed.check(&lab::wait::until("a launch", lab::harness::PATIENCE, launch).await?).await?;
     moved.check(&served(lab, "show west:flock1").await?).await
 }
+
+/// Loses the source of a move whose guest is writing, and promotes an earlier copy in its place.
+async fn promote_during_a_move(lab: &Lab) -> Result<Moving> {
+    let earlier = sample(1, 32, 1);
+    earlier.import(lab, "east", &["--snapshot", "s1"]).await?;
+    run(lab, "copy east:flock1@s1 west").await?;
+    let later = Flock { name: earlier.name.clone(), ..sample(2, 32, 1) };
+    later.import(lab, "east", &["--update"]).await?;
+    lab.set_rate("1mbit").await?;
+    let moved = run(lab, "move east:flock1 west --disks-only").await?;
+    let guest = Counter::start(&nbd_uris(&moved)?[0]).await?;
+    lab.cut().await?;
+
+    let name = field(&run(lab, "promote west:flock1@s1 --force").await?, "set_aside_as");
+    earlier.check(&served(lab, "launch west:flock1 --disks-only").await?).await?;
+    Ok(Moving { flock: Flock { name, ..later }, guest, job: field(&moved, "job") })
+}
+
+#[tokio::test]
+async fn a_flock_that_a_promotion_set_aside_is_whole_once_its_source_returns() -> Result<()> {
+    let lab = &cluster(&[]).await?;
+    let Moving { flock, guest, job } = promote_during_a_move(lab).await?;
+    lab.set_rate("10gbit").await?;
+    lab.heal().await?;
+    finish(lab, &job).await?;
+    let uris = served(lab, format!("launch {} --disks-only", flock.at("west"))).await?;
+    guest.check_fenced(&uris[0]).await?;
+    check_others(&flock, &uris).await
+}
+
+#[tokio::test]
+async fn a_move_whose_source_never_returns_can_be_cleared_away() -> Result<()> {
+    let lab = &cluster(&[]).await?;
+    let Moving { flock, job, .. } = promote_during_a_move(lab).await?;
+    run(lab, format!("rm {} --yes", flock.at("west"))).await?;
+    let arriving = field(&run(lab, "show west:flock1").await?["arriving"][0], "name");
+    run(lab, format!("rm west:flock1@{arriving} --yes")).await?;
+    job_when(lab, "west", &job, |job| job["state"] == "cancelled").await?;
+    for _ in 0..3 {
+        run(lab, "gc west").await?;
+    }
+    assert_eq!(run(lab, "verify west:flock1@s1").await?["ok"], true);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_flock_that_cannot_finish_stopping_without_its_source_can_be_deleted() -> Result<()> {
+    let lab = &cluster(&["--link", "1mbit"]).await?;
+    sample(1, 32, 1).import(lab, "east", &[]).await?;
+    let moved = run(lab, "move east:flock1 west --disks-only").await?;
+    lab.cut().await?;
+    let disk = nbd::Client::connect(&nbd_uris(&moved)?[0]).await?;
+    disk.write(20 << 20, vec![1; 4096].into(), true).await?;
+    refused(lab, "rm west:flock1 --yes", "is running").await?;
+
+    let stop = lab.output(&["stop", "west:flock1", "--force"]);
+    let remove = lab::wait::until("rm", lab::harness::PATIENCE, async || {
+        run(lab, "rm west:flock1 --yes").await
+    });
+    tokio::try_join!(stop, remove)?;
+    job_when(lab, "west", &field(&moved, "job"), |job| job["state"] == "cancelled").await?;
+    for _ in 0..3 {
+        run(lab, "gc west").await?;
+    }
+    assert_eq!(run(lab, "status west").await?["stored_bytes"], 0);
+    Ok(())
+}
