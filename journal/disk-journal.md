@@ -53,6 +53,10 @@ nothing, and its restart is the same code as attaching somewhere else.
   pin at the next fold, so the disk pins each cut until the hold closes.
 - *A fold can keep its hold between attempts.* On a full site that hold kept collection from
   freeing the space that the fold was waiting for. Each attempt now takes a fresh floor.
+- *A writer learns of a lost node from its next append.* A quiet guest sends none, and its journal
+  waited 30 s for a fold. Replacing all three nodes in that time, each once the site was healthy
+  again, and then killing the host lost flushed writes. A writer now watches its connections to
+  the segment's nodes, and janitors look whenever a node comes or goes.
 
 ## The model
 

@@ -1,7 +1,7 @@
 //! Looks after segments that have gone quiet: deletes orphans, and restores lost copies.
 //!
 //! A live writer does both for itself. This is for the journal whose host died or whose node was
-//! away. A node with no quiet segment makes no requests.
+//! away. It looks at once when a node comes or goes. A node with no segment makes no requests.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -27,32 +27,39 @@ const GAP_MAX: Duration = Duration::from_secs(60);
 
 struct Visit {
     at: Instant,
-    /// The segment's nodes that were up then. Losing one brings the next visit forward.
-    up: Vec<Name>,
     gap: Duration,
+    listed: Option<Segment>,
 }
 
 pub(super) async fn run(shelf: Arc<Shelf>, me: Name, site: Site) {
+    let mut members = site.catalog().members();
     let nodes = Nodes::new(site);
     let mut visits = HashMap::<u64, Visit>::new();
     loop {
         // Uneven, so that the holders of one segment seldom repair it at the same time.
-        tokio::time::sleep(PERIOD.mul_f64(rand::random_range(0.5..1.5))).await;
+        let pause = PERIOD.mul_f64(rand::random_range(0.5..1.5));
+        let nodes_changed = tokio::select! {
+            Ok(()) = members.changed() => true,
+            () = tokio::time::sleep(pause) => false,
+        };
         let segments = shelf.list();
         visits.retain(|id, _| segments.contains_key(id));
-        for (id, file) in segments.into_iter().filter(|(_, file)| file.idle_for() >= PERIOD) {
-            let (members, last) = (nodes.members().await, visits.get(&id));
-            let is_up = |node: &Name| members.is_up(node);
-            if last.is_some_and(|last| last.at.elapsed() < last.gap && last.up.iter().all(is_up)) {
+        for (id, file) in segments {
+            let last = visits.get(&id);
+            let is_due =
+                file.idle_for() >= PERIOD && last.is_none_or(|last| last.at.elapsed() >= last.gap);
+            let may_be_short = match last.and_then(|last| last.listed.as_ref()) {
+                Some(segment) => nodes_changed && is_short(&nodes, segment).await,
+                None => nodes_changed,
+            };
+            if !is_due && !may_be_short {
                 continue;
             }
-            let gap = last.map_or(PERIOD, |last| GAP_MAX.min(2 * last.gap));
+            let gap = last.filter(|_| is_due).map_or(PERIOD, |last| GAP_MAX.min(2 * last.gap));
             match tend(&nodes, &shelf, &me, id, &file).await {
-                Ok(mut up) => {
-                    up.retain(is_up);
-                    visits.insert(id, Visit { at: Instant::now(), up, gap });
-                }
+                Ok(listed) => _ = visits.insert(id, Visit { at: Instant::now(), gap, listed }),
                 Err(error) => {
+                    visits.remove(&id);
                     tracing::warn!(disk = file.label.disk, %error, "cannot look after a journal");
                 }
             }
@@ -60,33 +67,39 @@ pub(super) async fn run(shelf: Arc<Shelf>, me: Name, site: Site) {
     }
 }
 
-/// Returns the segment's nodes, if it is listed.
+/// Returns the segment, if it is listed.
 async fn tend(
     nodes: &Nodes,
     shelf: &Arc<Shelf>,
     me: &Name,
     id: u64,
     file: &SegmentFile,
-) -> Result<Vec<Name>, DiskError> {
+) -> Result<Option<Segment>, DiskError> {
     let Label { disk, ticket, .. } = &file.label;
-    let chain = nodes.catalog().get::<DiskRecord>(disk).await?.map(|record| record.journal);
-    let Some(chain) = chain.filter(|chain| !chain.disowns(id, *ticket)) else {
+    let record = nodes.catalog().get::<DiskRecord>(disk).await?;
+    let Some(record) = record.filter(|record| !record.journal.disowns(id, *ticket)) else {
         let shelf = shelf.clone();
         if let Ok(Err(error)) = tokio::task::spawn_blocking(move || shelf.delete(id)).await {
             tracing::warn!(disk, %error, "cannot delete an orphaned journal segment");
         }
-        return Ok(Vec::new());
+        return Ok(None);
     };
-    let listed = chain.segments.iter().find(|listed| listed.id == id && listed.nodes.contains(me));
-    let Some(segment) = listed.cloned() else { return Ok(Vec::new()) };
-    if sound_copies(nodes, &segment).await < nodes.strength().await {
-        rewrite(nodes, disk, chain).await?;
+    let mut listed = record.journal.segments.iter();
+    let listed = listed.find(|listed| listed.id == id && listed.nodes.contains(me)).cloned();
+    let members = nodes.members().await;
+    let has_writer = record.holder.is_some_and(|host| members.is_up(&host));
+    if let Some(segment) = &listed
+        && (!has_writer || file.idle_for() >= PERIOD)
+        && is_short(nodes, segment).await
+    {
+        rewrite(nodes, disk, record.journal).await?;
     }
-    Ok(segment.nodes)
+    Ok(listed)
 }
 
-/// A copy that its node cannot vouch for may be an old one, so it does not count.
-async fn sound_copies(nodes: &Nodes, segment: &Segment) -> usize {
+/// Whether a new segment would have more copies. One that its node cannot vouch for may be an old
+/// one, so it does not count.
+async fn is_short(nodes: &Nodes, segment: &Segment) -> bool {
     let (members, probe) = (&nodes.members().await, &Probe { segment: segment.id });
     let mut probes = Vec::new();
     for node in segment.nodes.iter().filter_map(|name| members.get(name)) {
@@ -94,7 +107,8 @@ async fn sound_copies(nodes: &Nodes, segment: &Segment) -> usize {
             probes.push(async move { nodes.call(&node.peer(), probe).await });
         }
     }
-    join_all(probes).await.iter().filter(|vouched| matches!(vouched, Ok(true))).count()
+    let sound = join_all(probes).await.iter().filter(|vouched| matches!(vouched, Ok(true))).count();
+    sound < nodes.strength().await
 }
 
 /// Copies the whole chain into one new segment. The attachment is untouched: a writer that is

@@ -17,7 +17,7 @@ use tokio::time::{Instant, timeout_at};
 
 use super::chain::Segment;
 use super::file::Label;
-use super::wire::{Append, BATCH_BYTES, Create, Delete, Refusal, Sync};
+use super::wire::{Append, BATCH_BYTES, Create, Delete, Probe, Refusal, Sync};
 use crate::DiskError;
 use crate::entry::Entry;
 
@@ -75,6 +75,40 @@ impl Nodes {
         let calls = |node| self.call(node, request);
         let (_, faults) = self.gather(nodes, calls, COPIES_MIN, Instant::now()).await;
         if faults.is_empty() { Ok(()) } else { Err(describe(&faults)) }
+    }
+
+    /// Waits until a segment may have lost a copy. A writer with nothing to send would not notice
+    /// otherwise, and its nodes could be replaced one by one under it.
+    pub(super) async fn first_loss(&self, segment: u64, nodes: &[Peer]) -> String {
+        let mut losses = FuturesUnordered::new();
+        for node in nodes {
+            losses.push(async move {
+                tokio::select! {
+                    () = self.disconnection(segment, node) => {}
+                    () = self.going_down(&node.name) => {}
+                }
+                format!("{} has restarted or is down", node.name)
+            });
+        }
+        losses.next().await.expect("a segment has nodes")
+    }
+
+    async fn disconnection(&self, segment: u64, node: &Peer) {
+        // The probe covers a restart from before this connection was made.
+        if let Ok(connection) = self.site.endpoint().pooled(LANE, node).await
+            && let Ok(Ok(true)) = connection.call(&Probe { segment }).await
+        {
+            connection.closed().await;
+        }
+    }
+
+    /// A node that was chosen although it seemed down must first be seen up.
+    async fn going_down(&self, node: &Name) {
+        let mut members = self.catalog().members();
+        _ = members.wait_for(|members| members.is_up(node)).await;
+        if members.wait_for(|members| !members.is_up(node)).await.is_err() {
+            std::future::pending().await
+        }
     }
 
     /// Returns the nodes that succeeded, and why the others did not.

@@ -1,17 +1,21 @@
 //! Stopping a journal's writer and reading back everything it acknowledged.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use format::Name;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use tokio::sync::Mutex;
+use tokio::time::timeout;
 
 use super::chain::{Chain, Found, Segment, Verdict, choose};
 use super::nodes::{Fault, Nodes, describe};
 use super::wire::{Fence, Refusal};
 use crate::DiskError;
 use crate::entry::Entry;
+
+const THIRD_ANSWER_WAIT: Duration = Duration::from_secs(1);
 
 /// The entries that the root lacks. Once this returns, no more can be acknowledged in `chain`.
 pub(crate) async fn recover(
@@ -42,32 +46,45 @@ async fn recover_segment(
     let mut found = vec![None; segment.nodes.len()];
     let mut copies: Vec<Vec<Entry>> = segment.nodes.iter().map(|_| Vec::new()).collect();
     let mut faults = Vec::new();
-    while let Some((index, read)) = reads.next().await {
-        match read {
-            Ok((copy, entries)) => (found[index], copies[index]) = (Some(copy), entries),
-            Err(fault) => faults.push((segment.nodes[index].clone(), fault)),
-        }
-        match choose(&found, end) {
-            Verdict::Take(index) => {
-                let mut entries = copies.swap_remove(index);
-                entries.retain(|entry| end.is_none_or(|end| entry.position < end));
-                return Ok(entries);
+    loop {
+        let next = match choose(&found, end) {
+            Verdict::Wait => reads.next().await,
+            // Two answers allow for one old disk. The third, if it is prompt, allows for two.
+            Verdict::Take(index)
+                if end.is_none() && matches!(found[index], Some(Found::Part { .. })) =>
+            {
+                timeout(THIRD_ANSWER_WAIT, reads.next()).await.ok().flatten()
             }
-            Verdict::Wait => {}
-            Verdict::Lost => {
-                let nodes: Vec<&str> = segment.nodes.iter().map(Name::as_str).collect();
-                return Err(DiskError::Damaged(format!(
-                    "recent writes to disk {disk} are gone from all of {}; bring back one of \
-                     their data folders, or launch a snapshot of the flock with --as",
-                    nodes.join(", ")
-                )));
+            Verdict::Take(_) | Verdict::Lost => None,
+        };
+        match next {
+            Some((index, Ok((copy, entries)))) => {
+                (found[index], copies[index]) = (Some(copy), entries)
             }
+            Some((index, Err(fault))) => faults.push((segment.nodes[index].clone(), fault)),
+            None => break,
         }
     }
-    Err(DiskError::Unavailable(format!(
-        "too few nodes answered to recover the recent writes to disk {disk} ({}); bring one back",
-        describe(&faults)
-    )))
+    match choose(&found, end) {
+        Verdict::Take(index) => {
+            let mut entries = copies.swap_remove(index);
+            entries.retain(|entry| end.is_none_or(|end| entry.position < end));
+            Ok(entries)
+        }
+        Verdict::Lost => {
+            let nodes: Vec<&str> = segment.nodes.iter().map(Name::as_str).collect();
+            Err(DiskError::Damaged(format!(
+                "recent writes to disk {disk} are gone from all of {}; bring back one of their \
+                 data folders, or launch a snapshot of the flock with --as",
+                nodes.join(", ")
+            )))
+        }
+        Verdict::Wait => Err(DiskError::Unavailable(format!(
+            "too few nodes answered to recover the recent writes to disk {disk} ({}); bring one \
+             back",
+            describe(&faults)
+        ))),
+    }
 }
 
 /// Long copies are read one at a time, by `turn`, because the first is nearly always enough.

@@ -180,6 +180,7 @@ impl Writer {
         let ending = tokio::select! {
             ending = self.keep_appending(id, start, &nodes) => ending,
             Err(cause) = self.keep_syncing(id, &nodes) => Ending::Failed(cause),
+            cause = self.nodes.first_loss(id, &nodes) => Ending::Failed(cause),
         };
         if let Ending::Failed(cause) = ending {
             tracing::info!(disk = self.lease.disk, cause, "moving the journal to a new segment");

@@ -249,3 +249,46 @@ async fn a_read_waits_for_its_chunks_even_if_another_reader_gives_up() {
     }
     assert_same(&second.await, &bytes, "the stalled read");
 }
+
+/// The guest writes once and goes quiet, and every node is then replaced in turn.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_quiet_journal_outlives_the_replacement_of_every_node() {
+    for host_lives in [true, false] {
+        let (mut cluster, disk) = attached(3).await;
+        write(&disk, 0..4).await;
+        disk.flush().await.unwrap();
+        let disk = host_lives.then_some(disk);
+        let blank = testing::state(&cluster.site(), "d").await.root;
+        for node in 0..3 {
+            let weakened: Vec<_> = (0..3).flat_map(|node| segments(&cluster, node)).collect();
+            cluster.wipe(node).await;
+            cluster.restart(node).await;
+            eventually("a fold or a new segment", async || {
+                testing::state(&cluster.site(), "d").await.root != blank
+                    || holders(&cluster).len() == 3 && !weakened.iter().any(|path| path.exists())
+            })
+            .await;
+            cluster.settled().await;
+        }
+        drop(disk);
+        expect(&cluster, 4).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_prompt_third_node_outweighs_two_old_disks() {
+    let (mut cluster, disk) = attached(3).await;
+    write(&disk, 0..4).await;
+    let paths = [0, 1].map(|node| segments(&cluster, node).pop().unwrap());
+    let old = fs::read(&paths[0]).unwrap();
+    write(&disk, 4..60).await;
+    drop(disk);
+    for node in 0..3 {
+        cluster.stop(node).await;
+    }
+    paths.iter().for_each(|path| fs::write(path, &old).unwrap());
+    for node in [2, 0, 1] {
+        cluster.restart(node).await;
+    }
+    expect(&cluster, 60).await;
+}
