@@ -51,8 +51,12 @@ async fn main() -> anyhow::Result<()> {
     let share =
         |bytes: f64, since: Instant| 100.0 * bytes / since.elapsed().as_secs_f64() / capacity;
     let (before, began) = (carried().await?, Instant::now());
-    let mut misses = read_at_random(&flock, &uris, phase).await?;
+    tokio::time::sleep(phase).await;
     println!("bulk fills {:.1}% of {mbit} Mbit/s", share(carried().await? - before, began));
+
+    let (before, began) = (carried().await?, Instant::now());
+    let mut misses = read_at_random(&flock, &uris, phase).await?;
+    println!("with guests faulting: {:.1}%", share(carried().await? - before, began));
     misses.sort();
     let trips = |percent: usize| misses[misses.len() * percent / 100].div_duration_f64(ROUND_TRIP);
     ensure!(!misses.is_empty(), "no read missed");

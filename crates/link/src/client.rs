@@ -16,8 +16,8 @@ use crate::crew::Crew;
 use crate::node::StatsRecord;
 use crate::{Class, Estimate, LinkError, Progress, Stats, Transfer, Usage, Wanted, maps, walk};
 
-/// So that a reply fits a frame even if every chunk is of the largest size.
-const DEMAND_CHUNKS_MAX: usize = 128;
+/// About what one piece holds. A larger read is asked for in parts, all at once.
+const DEMAND_CHUNKS_MAX: usize = 48;
 
 #[derive(Clone)]
 pub struct Link {

@@ -10,7 +10,7 @@ use crate::Class;
 /// The most chunks in one request.
 pub const PIECE_CHUNKS_MAX: usize = 1024;
 /// The source ends a piece once its chunks add up to this much.
-pub const PIECE_RAW_BYTES_MAX: usize = 4 << 20;
+pub const PIECE_RAW_BYTES_MAX: usize = 2 << 20;
 
 /// How a request names a chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]

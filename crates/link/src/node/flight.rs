@@ -48,10 +48,11 @@ impl Want {
 }
 
 type Arrived = Option<Arc<Vec<Chunk>>>;
+type Listed = (Class, watch::Receiver<Arrived>);
 
 /// This node's trips, for those who wait on their claims.
 #[derive(Clone, Default)]
-pub struct Flights(Arc<Mutex<HashMap<u64, (Class, watch::Receiver<Arrived>)>>>);
+pub struct Flights(Arc<Mutex<HashMap<u64, Listed>>>);
 
 impl Flights {
     pub async fn join(&self, join: Join) -> Vec<(Fingerprint, format::Packed)> {

@@ -21,7 +21,9 @@ use crate::pace::Borrow;
 use crate::wire::{PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX};
 use crate::{Class, LinkError};
 
-const LANES_MAX: usize = 48;
+/// Each lane in use costs the source about 20 MiB, and carries what one core codes.
+const BOOT_LANES: usize = 16;
+const BULK_LANES: usize = 32;
 /// Opened across the site, and one a node at least, while a class's first pages are on their way.
 /// The rest open when they are needed, since each handshake costs about 5 kB.
 const WARM_LANES: usize = 8;
@@ -95,15 +97,16 @@ pub struct Lanes {
 
 impl Lanes {
     pub fn new(class: Class) -> Arc<Lanes> {
-        let slots = (0..LANES_MAX)
-            .map(|_| Slot { lane: Default::default(), ratio: Mutex::new(RATIO_START) });
+        let (lanes, split_chunks_min) = match class {
+            Class::Bulk => (BULK_LANES, BULK_SPLIT_CHUNKS_MIN),
+            _ => (BOOT_LANES, BOOT_SPLIT_CHUNKS_MIN),
+        };
+        let slot = |_| Slot { lane: Default::default(), ratio: Mutex::new(RATIO_START) };
+        let queue = Mutex::new(Queue::new(lanes, split_chunks_min));
         Arc::new(Lanes {
             class,
-            queue: Mutex::new(Queue::new(
-                LANES_MAX,
-                if class == Class::Bulk { BULK_SPLIT_CHUNKS_MIN } else { BOOT_SPLIT_CHUNKS_MIN },
-            )),
-            slots: slots.collect(),
+            queue,
+            slots: (0..lanes).map(slot).collect(),
             changed: Notify::new(),
         })
     }

@@ -8,9 +8,9 @@ use std::collections::{BTreeSet, HashMap, VecDeque};
 /// One pick in this many goes to the job that has waited longest, whatever its size.
 const ELDER_TURN: u64 = 8;
 /// Past this, another run is started if there is one.
-const LOAD_USUAL: Load = Load { pieces: 4, bytes: 8 << 20 };
+const LOAD_USUAL: Load = Load { pieces: 4, bytes: 6 << 20 };
 /// Past this, pieces would only queue at the source, with their chunks claimed.
-const LOAD_MAX: Load = Load { pieces: 32, bytes: 16 << 20 };
+const LOAD_MAX: Load = Load { pieces: 32, bytes: 10 << 20 };
 
 /// Credit counts coded bytes, which can be a thousandth of these. This bounds both ends' memory.
 const IN_FLIGHT_BYTES_MAX: usize = 192 << 20;

@@ -65,6 +65,9 @@ pub struct Window {
     peak_rate: f64,
     /// Until the link first fills, the window doubles every round.
     starting: bool,
+    rounds_since_start: u64,
+    /// The rate at which the link seemed full.
+    full_rate: f64,
     calm_rounds: i32,
 }
 
@@ -82,6 +85,8 @@ impl Default for Window {
             lateness: 0.0,
             peak_rate: 0.0,
             starting: true,
+            rounds_since_start: 0,
+            full_rate: 0.0,
             calm_rounds: 0,
         }
     }
@@ -135,6 +140,7 @@ impl Window {
         // By the time that a queue shows, the window has doubled once more than it should have.
         if std::mem::replace(&mut self.last_queue, queue).min(queue) > 4.0 * self.target()
             && self.starting
+            && self.round.limited
         {
             self.starting = false;
             self.bytes = (self.bytes / 2.0).max(WINDOW_BYTES_MIN);
@@ -173,7 +179,17 @@ impl Window {
 
         let (queue, target) = (self.queue, self.target());
         let latency = self.latency.max(queue + 0.001);
-        self.starting &= queue < target;
+        if self.starting {
+            self.starting = queue < target || !round.limited;
+        } else {
+            self.rounds_since_start += 1;
+        }
+        if self.rounds_since_start <= 1 {
+            self.full_rate = self.peak_rate;
+        } else if rate > 2.0 * self.full_rate && queue < target {
+            // The link was not full after all: a passing delay ended the start.
+            (self.starting, self.rounds_since_start) = (true, 0);
+        }
         self.calm_rounds = if queue < target / 2.0 { (self.calm_rounds + 1).min(16) } else { 0 };
         // What would bring the queue to its target if it were all ours. Half of it, since the
         // effect of a change shows a round late.
