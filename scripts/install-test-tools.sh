@@ -3,7 +3,7 @@
 set -euo pipefail
 
 packages=(busybox-static chromium cpio curl e2fsprogs fio jq libnbd-bin libvirt-clients libxml2-utils
-  ovmf prometheus qemu-system-x86 qemu-utils shellcheck xz-utils)
+  ovmf prometheus python3-venv qemu-system-x86 qemu-utils shellcheck xz-utils)
 
 as_root() { if ((EUID == 0)); then "$@"; else sudo "$@"; fi; }
 installed() { [[ $(dpkg-query -W -f '${db:Status-Status}' "$1" 2>/dev/null) == installed ]]; }

@@ -9,3 +9,4 @@ if (($#)); then exit; fi
 
 binary=target/debug/flockshift
 scripts/check-manual.sh "$binary" docs/{lab,installing,night}.md
+checker/run.sh "$binary" --seed 1

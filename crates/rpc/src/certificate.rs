@@ -9,6 +9,8 @@ use serde::{Deserialize, Serialize};
 use time::{Duration, OffsetDateTime};
 
 const NODE_SUFFIX: &str = ".node.flockshift";
+/// A node of a large site makes hundreds of handshakes at once, and browsers accept this curve too.
+const KEY_KIND: &rcgen::SignatureAlgorithm = &rcgen::PKCS_ECDSA_P256_SHA256;
 const AUTHORITY_LIFE: Duration = Duration::days(50 * 365);
 const NODE_LIFE: Duration = Duration::days(2 * 365);
 /// Certificates are valid from long before they are issued, so a wrong clock cuts nobody off.
@@ -45,7 +47,7 @@ pub struct NodeKey {
 
 impl NodeKey {
     pub fn generate() -> Result<Self, CertificateError> {
-        Ok(Self::of(&KeyPair::generate()?))
+        Ok(Self::of(&KeyPair::generate_for(KEY_KIND)?))
     }
 
     pub fn from_pem(key_pem: &str) -> Result<Self, CertificateError> {
@@ -65,7 +67,7 @@ pub struct Authority {
 
 impl Authority {
     pub fn generate(site: &Name) -> Result<Self, CertificateError> {
-        let key = KeyPair::generate()?;
+        let key = KeyPair::generate_for(KEY_KIND)?;
         let mut params = params(Vec::new(), format!("Flockshift site {site}"), AUTHORITY_LIFE)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
