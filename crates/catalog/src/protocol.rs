@@ -17,6 +17,9 @@ pub const CHANGE_BYTES_MAX: usize = 16 << 20;
 pub const LONG_POLL: Duration = Duration::from_secs(15);
 /// How long a follower keeps a [`Find`] while it knows no newer leader.
 pub const FIND_WAIT: Duration = Duration::from_millis(400);
+/// How long a voter that is behind keeps a [`CaughtUp`].
+pub const CATCH_UP_WAIT: Duration = Duration::from_secs(1);
+pub const VOTERS_MAX: usize = 5;
 pub const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
 
 /// One candidate's campaign, and its time as leader if it wins. Later ballots overrule earlier ones.
@@ -71,6 +74,15 @@ pub struct Sighting {
 impl Method for Find {
     const NAME: &'static str = "catalog.find.v1";
     type Reply = Sighting;
+}
+
+/// Asks a voter whether it may vote, and has applied this revision.
+#[derive(Serialize, Deserialize)]
+pub struct CaughtUp(pub u64);
+
+impl Method for CaughtUp {
+    const NAME: &'static str = "catalog.caught-up.v1";
+    type Reply = bool;
 }
 
 /// Reads at revision `at`, or else at one that includes every transaction acknowledged so far.

@@ -86,10 +86,8 @@ impl Site {
         };
 
         let voters = self.catalog().voters().borrow().clone();
-        let left = voters
-            .iter()
-            .filter(|voter| voter.name != *name && find(&voter.name).is_some_and(|node| node.up))
-            .count();
+        let votes = |voter: &Name| find(voter).is_some_and(|node| node.up && !node.catching_up);
+        let left = voters.iter().filter(|voter| voter.name != *name && votes(&voter.name)).count();
         if voters.iter().any(|voter| voter.name == *name) && left * 2 <= voters.len() {
             return refuse(format!(
                 "only {left} of {} catalog voters would be up; start or join others",

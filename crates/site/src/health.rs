@@ -135,8 +135,12 @@ impl Site {
         let nodes: Vec<Node> = nodes.into_iter().map(|(_, node)| node).collect();
         let members = Arc::clone(&self.catalog().members_loaded().await.borrow());
         let storage = nodes.iter().filter(|node| node.has(Role::Storage));
-        let reports = self.inspect(storage.map(|node| &node.name), true).await;
-        let health = assess(layout.as_ref(), &nodes, |name| members.is_up(name), &reports);
+        let (reports, unready) = tokio::join!(
+            self.inspect(storage.map(|node| &node.name), true),
+            self.catalog().unready_voters()
+        );
+        let is_up = |name: &Name| members.is_up(name);
+        let health = assess(layout.as_ref(), &nodes, is_up, &reports, &unready?);
         Ok((layout, health))
     }
 
@@ -167,6 +171,7 @@ fn assess(
     nodes: &[Node],
     is_up: impl Fn(&Name) -> bool,
     reports: &BTreeMap<Name, Report>,
+    unready_voters: &[Name],
 ) -> Health {
     let layout_version = layout.map_or(0, Layout::version);
     let mut owned = BTreeMap::<&Name, u64>::new();
@@ -177,9 +182,10 @@ fn assess(
     let describe = |node: &Node| {
         let report = reports.get(&node.name);
         let up = if node.has(Role::Storage) { report.is_some() } else { is_up(&node.name) };
-        let catching_up = report.is_some_and(|report| {
-            report.layout != layout_version || report.work.unsure_partitions > 0
-        });
+        let catching_up = unready_voters.contains(&node.name)
+            || report.is_some_and(|report| {
+                report.layout != layout_version || report.work.unsure_partitions > 0
+            });
         let report = report.cloned().unwrap_or_default();
         NodeHealth {
             name: node.name.clone(),

@@ -4,6 +4,7 @@ mod members;
 mod mirror;
 mod route;
 mod txn;
+mod voters;
 
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;

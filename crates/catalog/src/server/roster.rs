@@ -5,8 +5,8 @@ use std::collections::{BTreeMap, BTreeSet};
 use rpc::Peer;
 
 use super::types::Id;
+use crate::protocol::VOTERS_MAX;
 
-const VOTERS_MAX: usize = 5;
 /// A dead voter keeps its seat while fewer than this many others would remain: it is more likely
 /// to return than the site is to be better off without it.
 const VOTERS_MIN: usize = 3;

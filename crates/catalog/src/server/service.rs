@@ -10,11 +10,11 @@ use tokio::time::{sleep, timeout};
 
 use super::metrics::METRICS;
 use super::presence::Attendance;
-use super::types::{ballot_of, voters_of};
+use super::types::{ballot_of, position_of, voters_of};
 use super::{Voter, handle};
 use crate::protocol::{
-    Ballot, Commit, Delta, Expired, FIND_WAIT, Find, Heartbeat, LONG_POLL, NotLeader, Outcome,
-    Page, Presence, PresenceDelta, Read, Sighting, Voters, Watch,
+    Ballot, CATCH_UP_WAIT, CaughtUp, Commit, Delta, Expired, FIND_WAIT, Find, Heartbeat, LONG_POLL,
+    NotLeader, Outcome, Page, Presence, PresenceDelta, Read, Sighting, Voters, Watch,
 };
 
 /// News for more polls than this is held for [`COALESCE`], so that a burst costs each one reply.
@@ -25,6 +25,7 @@ const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn serve(voter: &Arc<Voter>, router: &Router) {
     handle(voter, router, |voter, _, request| async move { voter.find(request).await });
+    handle(voter, router, |voter, _, request| async move { voter.caught_up(request).await });
     handle(voter, router, |voter, _, request| async move { voter.read(request).await });
     handle(voter, router, |voter, _, request| async move { voter.commit(request).await });
     handle(voter, router, |voter, call, request| async move { voter.watch(&call, request).await });
@@ -79,6 +80,14 @@ impl Voter {
         drop(timeout(FIND_WAIT, news).await);
         let voters = voters_of(&self.raft.server_metrics().borrow_watched().membership_config);
         Sighting { leader: leader.borrow().clone(), voters }
+    }
+
+    async fn caught_up(&self, CaughtUp(revision): CaughtUp) -> bool {
+        let wait = self.raft.wait(Some(CATCH_UP_WAIT));
+        let applied = wait.applied_index_at_least(Some(revision), "a health check").await;
+        applied.is_ok_and(|raft| {
+            self.gate.lock().is_caught_up(position_of(raft.last_applied.as_ref()))
+        })
     }
 
     /// Leadership is confirmed by a round of heartbeats, never by a lease and its clock. Applied

@@ -1,5 +1,8 @@
+use std::time::Duration;
+
 use catalog::testing::Cluster;
 use catalog::{Catalog, Node, Role};
+use format::Name;
 use tokio_util::sync::CancellationToken;
 
 use crate::soon;
@@ -27,4 +30,34 @@ async fn a_failover_takes_down_only_the_old_leader() {
 
     stop.cancel();
     soon(members.wait_for(|now| !now.is_up(&peer.name))).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_is_up_without_its_copy_of_the_catalog_is_unready() {
+    let mut cluster = Cluster::start(3).await;
+    let catalog = cluster.catalog();
+    let unready_are = async |names: &[&Name]| {
+        while !catalog.unready_voters().await.unwrap().iter().eq(names.iter().copied()) {
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
+    };
+    soon(unready_are(&[])).await;
+
+    // Only its heartbeats are back, as while it abstains.
+    let wiped = (cluster.leader().await + 1) % 3;
+    let name = cluster.peer(wiped).name;
+    cluster.wipe(wiped).await;
+    let stop = CancellationToken::new();
+    catalog.heartbeat(name.clone(), stop.clone());
+    soon(unready_are(&[&name])).await;
+    stop.cancel();
+
+    cluster.restart(wiped).await;
+    soon(catalog.members().wait_for(|now| now.is_up(&name))).await.unwrap();
+    soon(unready_are(&[])).await;
+
+    let (_endpoint, _router, spare) = cluster.listen("spare").await;
+    catalog.put(&spare.name, &Node::new(spare.clone(), [Role::Catalog])).await.unwrap();
+    catalog.heartbeat(spare.name.clone(), CancellationToken::new());
+    soon(unready_are(&[&spare.name])).await;
 }

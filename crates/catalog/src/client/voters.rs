@@ -1,0 +1,40 @@
+//! Whether the catalog is at full strength.
+
+use format::Name;
+use futures::future::join_all;
+
+use super::Catalog;
+use crate::protocol::{CATCH_UP_WAIT, CaughtUp, Find, VOTERS_MAX};
+use crate::{CatalogError, Node, NodeState, Role};
+
+impl Catalog {
+    /// The nodes that are up and should be keeping the catalog, but are not doing so yet: voters
+    /// that lack something committed before this call, and spares that are due a free seat.
+    pub async fn unready_voters(&self) -> Result<Vec<Name>, CatalogError> {
+        let nodes = self.list::<Node>("").await?;
+        let (request, leader) = (&CaughtUp(self.route.revision()), self.route.current().await);
+        let find = self.endpoint().call(&leader.peer, &Find { known: None }, 2 * CATCH_UP_WAIT);
+        if let Ok(sighting) = find.await {
+            self.route.saw_voters(sighting.voters);
+        }
+        let voters = self.route.voters.borrow().peers.clone();
+        let members = self.members_loaded().await.borrow().clone();
+
+        let asks =
+            voters.iter().filter(|voter| members.is_up(&voter.name)).map(|voter| async move {
+                let answer = self.endpoint().call(voter, request, 2 * CATCH_UP_WAIT).await;
+                (!matches!(answer, Ok(true))).then(|| voter.name.clone())
+            });
+        let lagging = join_all(asks.collect::<Vec<_>>()).await.into_iter().flatten();
+
+        let is_spare = |node: &Node| {
+            node.has(Role::Catalog)
+                && node.state == NodeState::Active
+                && members.is_up(&node.name)
+                && voters.iter().all(|voter| voter.name != node.name)
+        };
+        let spares = nodes.into_iter().map(|(_, node)| node).filter(is_spare);
+        let due = spares.take(VOTERS_MAX.saturating_sub(voters.len())).map(|node| node.name);
+        Ok(lagging.chain(due).collect())
+    }
+}
