@@ -23,7 +23,7 @@ export_sums() {
     rm -r "$work/export"
 }
 
-dev up --link "${3:-15mbit}" > /dev/null
+dev up --link "${3:-6mbit}" > /dev/null
 make_job_disk <<< 'sleep infinity'
 {
     echo 'name = "shop"'
@@ -45,8 +45,9 @@ await_ready "$launched" <<< "$moved"
 shown=$(fs job show "$job")
 jq -r '"  the job is \(.state), with \(.bytes_remaining) of \(.logical_bytes) bytes to come"' <<< "$shown"
 [ "$(jq -r .state <<< "$shown")" != 'done' ] || fail "the copy finished before the boots; use a slower link"
+# The rest would only be waiting.
+dev link set --link 1gbit > /dev/null
 fs job wait "$job" | jq -r '"  \(.link_bytes) link bytes, \(.chunks_sent_again) chunks sent again, \(.downtime_s) s of downtime"'
-echo "  complete $(since "$began") s after the request"
 
 fs stop west:shop --timeout 10m > /dev/null
 snapshot=$(jq -r .snapshot <<< "$moved")
