@@ -19,7 +19,7 @@ use tokio::time::sleep;
 use super::*;
 
 /// Each counter has a block of its own, and its own way round the disks.
-const STRIDES: [u64; 3] = [1, 7, 59];
+const STRIDES: [u64; 12] = [1, 7, 11, 13, 17, 19, 23, 29, 31, 37, 41, 59];
 
 /// The last value of each counter whose write was answered.
 #[derive(Default)]
@@ -103,7 +103,7 @@ async fn make_trouble(
 async fn no_snapshot_holds_a_write_without_its_predecessor() -> anyhow::Result<()> {
     let setting =
         |name, default| std::env::var(name).map_or(Ok(default), |text| text.parse::<u64>());
-    let (wanted, seed) = (setting("CUT_SNAPSHOTS", 12)?, setting("CUT_SEED", 1)?);
+    let (wanted, seed) = (setting("CUT_SNAPSHOTS", 30)?, setting("CUT_SEED", 1)?);
     let lab = six_hosts().await?;
     let image = lab.dir().join("blank.raw");
     std::fs::File::create(&image)?.set_len(STRIDES.len() as u64 * BLOCK)?;
