@@ -11,14 +11,18 @@ mod operate;
 mod session;
 mod text;
 
+use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use clap::{Parser, Subcommand};
 use format::Name;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::session::Session;
+
+const TRIM_PERIOD: Duration = Duration::from_secs(5);
 
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
@@ -99,8 +103,28 @@ impl Command {
     }
 }
 
+/// With `--json`, wrong usage prints one document too.
+fn refuse(error: &clap::Error) -> ! {
+    if error.use_stderr() && std::env::args_os().any(|argument| argument == "--json") {
+        let problem = api::Code::Invalid.because(error.to_string().trim_start_matches("error: "));
+        let _ = serde_json::to_writer_pretty(std::io::stdout(), &problem);
+        let _ = writeln!(std::io::stdout());
+    }
+    error.exit()
+}
+
+/// The allocator returns freed memory only while it is being used, so a node that has gone idle
+/// would stay as large as it ever was.
+fn keep_trimming_memory() {
+    loop {
+        std::thread::sleep(TRIM_PERIOD);
+        mimalloc::collect(true);
+    }
+}
+
 fn main() -> ExitCode {
-    let Cli { command, globals } = Cli::parse();
+    let Cli { command, globals } = Cli::try_parse().unwrap_or_else(|error| refuse(&error));
+    std::thread::spawn(keep_trimming_memory);
     let session = Session::new(globals);
     // A node keeps a connection to each peer, and an import or an export a file for each disk.
     let files = getrlimit(Resource::Nofile).maximum;

@@ -44,6 +44,8 @@ async fn wrong_usage_exits_with_two_and_failure_with_one() -> Result<()> {
         "link cap east west fast",
     ] {
         assert_eq!(cli.output(&words(line)).await?.status.code(), Some(2), "{line}");
+        let output = cli.output(&words(&format!("{line} --json"))).await?;
+        assert_eq!(serde_json::from_slice::<Value>(&output.stdout)?["code"], "invalid", "{line}");
     }
     let output = cli.output(&["ls", "east", "--json"]).await?;
     assert_eq!(output.status.code(), Some(1));
