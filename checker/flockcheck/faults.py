@@ -115,15 +115,16 @@ async def break_nodes(client: Client, site: str) -> None:
             if kind == "roll back":
                 node = next(node for node in nodes if node["name"] == copied["name"])
             whole = kind == "restart site"
+            wipe = kind == "wipe" or (kind == "kill host" and choices.random() < 0.5)
             async with lab.fault(kind, site, "" if whole else node["name"]):
                 if kind.startswith("pause"):
                     with lab.paused(node):
                         await _rest(client, 1, 7)
                 else:
                     async with lab.killed(nodes if whole else [node]):
-                        if kind in ("wipe", "roll back"):
+                        if wipe or kind == "roll back":
                             shutil.rmtree(node["data_dir"])
-                        if kind == "wipe":
+                        if wipe:
                             os.mkdir(node["data_dir"])
                         if kind == "roll back":
                             old_copy.rename(node["data_dir"])

@@ -131,6 +131,10 @@ class Flock:
                 return call.reply if call.ok else {}
             await asyncio.sleep(0.5)
 
+    async def listed(self, site: str, purpose: str = "") -> set[str]:
+        view = await self.show(site, purpose)
+        return {snapshot["name"] for snapshot in view.get("snapshots", [])}
+
     async def launch(self, job: str = "") -> Guest:
         """Has the disks served where the flock lives, unless they are already."""
         while True:
@@ -145,15 +149,18 @@ class Flock:
         self._forget(site, snapshot)
         await self.client.answer("rm", self.at(site, snapshot), "--yes")
 
+    async def remove(self, site: str) -> None:
+        for snapshot in list(self.saved[site]):
+            self._forget(site, snapshot)
+        await self.client.answer("rm", self.at(site), "--yes")
+
     async def destroy(self) -> None:
         for site in (self.site, other(self.site)):
-            for snapshot in list(self.saved[site]):
-                self._forget(site, snapshot)
             while view := await self.show(site):
                 if view["state"] == "running":
                     await self.client.answer("stop", self.at(site), "--force")
-                if not (await self.client.answer("rm", self.at(site), "--yes")).ok:
-                    await asyncio.sleep(0.5)
+                await self.remove(site)
+                await asyncio.sleep(0.05)
 
     def _forget(self, site: str, snapshot: str) -> None:
         if snapshot in self.saved[site]:

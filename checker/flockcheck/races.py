@@ -50,6 +50,7 @@ def count(history: History) -> dict[str, int]:
         "copies of data already held": len(history.calls("already held")),
         "clones": seen["clone"],
         "restores": seen["restore"],
+        "promotions": seen["promote"],
     }
     for site in SITES:
         counts[f"moves to {site}"] = list(moves.values()).count(site)

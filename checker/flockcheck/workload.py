@@ -1,6 +1,7 @@
 """The mixed load. Each actor owns its flocks, and ends by reading all of them back."""
 
 import asyncio
+import itertools
 
 from .client import Client
 from .content import ZERO
@@ -41,7 +42,7 @@ class Tenant:
         await flock.load(make_disks(client, self.shared))
         await self._launch()
         actions = [self._move] * 3 + [self._snapshots] * 2
-        actions += [self._copy, self._restore, self._update, self._restart]
+        actions += [self._copy, self._restore, self._update, self._restart, self._promote]
         try:
             while not client.world.calm.is_set():
                 for action in client.random.sample(actions, len(actions)):
@@ -144,12 +145,35 @@ class Tenant:
         arrival = asyncio.create_task(flock.arrive(job))
         scan = asyncio.create_task(self.guest.scan())
         await client.once("launch", flock.at(source), "--disks-only", purpose="moved away")
-        if drop:
+        if drop and choices.random() < 0.5:
             await flock.drop(source, view["snapshot"])
+        elif drop:
+            await flock.remove(source)
         await asyncio.gather(stale, scan)
         client.doing = f"job wait {job}"
         if (await arrival)["state"] == "done":
             await flock.export(flock.site, view["snapshot"])
+
+    async def _promote(self) -> None:
+        """Takes the flock from a home that is still writing, which must keep what it wrote."""
+        flock, home = self.flock, self.flock.site
+        if not (snapshot := await flock.snapshot()):
+            return
+        await flock.copy(snapshot)
+        await flock.export(other(home), snapshot)
+        await self.guest.work(10)
+        known = await flock.listed(home)
+        await self.client.succeed("promote", flock.at(other(home), snapshot), "--force")
+        while not (kept := {n for n in await flock.listed(home) - known if n.startswith("fenced")}):
+            await asyncio.sleep(0.2)
+        await self.guest.fenced()
+        flock.note_cut(min(kept), now())
+        flock.note_saved(home, min(kept))
+        await flock.export(home, min(kept))
+        flock.site = other(home)
+        flock.begin_timeline(flock.key(snapshot))
+        await self._launch()
+        await self.guest.scan()
 
     async def _thin(self) -> None:
         """Each snapshot is read once more before it goes, when it has seen the most cycles."""
@@ -166,23 +190,28 @@ class Tenant:
         await self.guest.scan()
         for site in SITES:
             await self.client.healthy(site)
-            for snapshot in (await flock.show(site, "final")).get("snapshots", []):
-                await flock.export(site, snapshot["name"])
-                await self.client.succeed("verify", flock.at(site, snapshot["name"]))
+            for snapshot in sorted(await flock.listed(site, "final")):
+                await flock.export(site, snapshot)
+                await self.client.succeed("verify", flock.at(site, snapshot))
         await self._snapshots(1)
 
 
 async def churn(client: Client, shared: range) -> None:
     """Imports, copies and deletes the same data over and over, so that doomed chunks are reused."""
-    images = [make_disks(client, shared) for _ in range(2)]
-    while not client.world.calm.is_set():
-        site, disks = client.random.choice(SITES), client.random.choice(images)
+    # An image that shares data with a booted disk borrows a boot profile, which is new data and
+    # rightly crosses. So only the private image's twin must send nothing.
+    private = make_disks(client, client.world.numbers(len(shared)))
+    for disks in itertools.cycle((private, make_disks(client, shared))):
+        if client.world.calm.is_set():
+            return
+        site = client.random.choice(SITES)
         first, twin = Flock(client, site, "churn"), Flock(client, site, "twin")
         snapshot = await first.load(disks)
         await first.copy(snapshot)
         twin_snapshot = await twin.load(disks)
         job = (await twin.copy(twin_snapshot))["job"]
-        await client.succeed("job", "show", job, purpose="already held")
+        if disks is private:
+            await client.succeed("job", "show", job, purpose="already held")
         await first.destroy()
         await asyncio.sleep(client.random.uniform(0, 2))
         for place in SITES:

@@ -1,26 +1,27 @@
 #!/bin/bash
-# Shows that the checker catches a broken guard: run.sh [P1 ... P7], by default all of them.
+# Shows that the checker catches a broken guard: run.sh [PATCH...], by default all of them.
 # The patches go on a throwaway copy of HEAD. Each acts only when MUTANT names it, so one build
 # serves them all.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
-[ $# -gt 0 ] || set -- P1 P2 P3 P4 P5 P6 P7
+[ $# -gt 0 ] || set -- P1 P2 P3 P4 P4-holds P5 P6 P7
 work=$PWD/.cache/mutants
 rm -rf "$work/source"
 mkdir -p "$work/source"
 git archive HEAD | tar -xm -C "$work/source"
-for promise; do
-    patch --quiet -p1 -d "$work/source" < "checker/mutants/$promise.patch"
+for mutant; do
+    patch --quiet -p1 -d "$work/source" < "checker/mutants/$mutant.patch"
 done
 cargo build -p flockshift --manifest-path "$work/source/Cargo.toml" --target-dir "$work/target"
 
 status=0
-for promise; do
-    log=$work/$promise.log
-    MUTANT=$promise checker/run.sh "$work/target/debug/flockshift" --dir "$work" \
+for mutant; do
+    log=$work/$mutant.log
+    MUTANT=$mutant checker/run.sh "$work/target/debug/flockshift" --dir "$work" \
         --seconds 300 --patience 60 --stop-early > "$log" || true
+    promise=$(sed -n 's/^Breaks: //p' "checker/mutants/$mutant.patch")
     if ! grep -m1 "^BROKEN $promise " "$log"; then
-        echo "MISSED $promise: see $log"
+        echo "MISSED $mutant: see $log"
         status=1
     fi
 done
