@@ -57,9 +57,9 @@ async fn serve(folder: Folder, settings: Settings) -> anyhow::Result<()> {
         let server =
             catalog::start(&dir, me, seeds.clone(), endpoint.clone(), &router, stop.clone())
                 .await?;
-        vital.spawn(async move {
-            server.stopped().await.context("this node's catalog has stopped")
-        });
+        vital.spawn(
+            async move { server.stopped().await.context("this node's catalog has stopped") },
+        );
     }
     let catalog = Catalog::connect(endpoint.clone(), seeds);
     tokio::spawn(remember_voters(folder.clone(), catalog.clone()));

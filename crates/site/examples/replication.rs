@@ -1,6 +1,6 @@
 //! Times a site whose nodes are threads of this process, checking every answer.
 //!
-//! `cargo run --release -p flockshift-site --example throughput -- NODES CHUNKS`
+//! `cargo run --release -p flockshift-site --example replication -- NODES CHUNKS`
 
 use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::{Duration, Instant};
