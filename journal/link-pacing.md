@@ -48,8 +48,10 @@ With pieces of very uneven size and stray 40 ms bursts, simulated at 100 Mbit/s:
 These are points on one curve. The destination decides when to ask, and the reply reaches the link a
 varying time later at a varying size, so a full link has a queue of two or three pieces. To get off the
 curve the source would have to space out its replies, in slices smaller than a chunk. That is the next
-thing to try. Until then fill is met narrowly and the median demand read misses its target, most of
+thing to try. Until then fill is near 90% and the median demand read misses its target, most of
 all at 5 Mbit/s, where one chunk is itself a third of a round trip.
+Fill is also missed at 1 Gbit/s on one shared machine: probes showed the target queue while the link was
+three quarters full, which points to waits for a CPU. Coding at a lower priority has not been tried.
 
 ## Other things that went wrong
 
