@@ -8,7 +8,7 @@ from functools import partial
 
 from . import faults, races, rules, trials, workload
 from .client import Client, World
-from .history import SITES, VERSION, Start, Stuck, now
+from .history import SITES, VERSION, Dropped, Saved, Start, Stuck, now
 
 Work = Callable[[Client], Coroutine[None, None, None]]
 _LAB = ("--rtt", "20ms", "--link", "100mbit", "--cache", "32MiB")
@@ -43,7 +43,18 @@ class Actors:
         for task in done:
             task.result()
         self.tasks.clear()
+        if late:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(_verify_all(Client(self.world, "inquest")), patience)
         return not late
+
+
+async def _verify_all(client: Client) -> None:
+    """Tells work that is stuck for lost chunks from work that is only stuck."""
+    history = client.world.history
+    kept = {f"{saved.site}:{saved.key}" for saved in history.all(Saved)}
+    for snapshot in kept - {f"{drop.site}:{drop.key}" for drop in history.all(Dropped)}:
+        await client.once("verify", snapshot)
 
 
 async def record(world: World, options: Options) -> None:

@@ -29,6 +29,8 @@ from .registers import Registers, Span, overlap
 
 # TLS, maps, job records, probes, and chunks that straddle the edge of shared data.
 _LINK_OVERHEAD = 0.1
+# A chunk and its page for the boot profile of each of a flock's three disks.
+_PROFILE_CHUNKS = 6
 _EMPTY_SITE_BYTES = 1 << 20
 
 
@@ -158,9 +160,10 @@ def _crossings(history: History) -> Found:
     for crossing in history.all(Crossing):
         if crossing.carried > crossing.needed + crossing.total * _LINK_OVERHEAD:
             yield Violation("P5" if crossing.case == "resumed" else "P6", str(crossing))
-    for call in history.calls("already held"):
-        if call.ok and call.reply["chunks_sent"]:
-            yield Violation("P6", f"chunks crossed that the destination held: {call.reply}")
+    for purpose, allowed in (("already held", 0), ("held but for profiles", _PROFILE_CHUNKS)):
+        for call in history.calls(purpose):
+            if call.ok and call.reply["chunks_sent"] > allowed:
+                yield Violation("P6", f"chunks crossed that the destination held: {call.reply}")
 
 
 def _writers(history: History) -> Found:

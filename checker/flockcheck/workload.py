@@ -199,7 +199,7 @@ class Tenant:
 async def churn(client: Client, shared: range) -> None:
     """Imports, copies and deletes the same data over and over, so that doomed chunks are reused."""
     # An image that shares data with a booted disk borrows a boot profile, which is new data and
-    # rightly crosses. So only the private image's twin must send nothing.
+    # rightly crosses. The private image's twin must send nothing at all.
     private = make_disks(client, client.world.numbers(len(shared)))
     for disks in itertools.cycle((private, make_disks(client, shared))):
         if client.world.calm.is_set():
@@ -210,8 +210,8 @@ async def churn(client: Client, shared: range) -> None:
         await first.copy(snapshot)
         twin_snapshot = await twin.load(disks)
         job = (await twin.copy(twin_snapshot))["job"]
-        if disks is private:
-            await client.succeed("job", "show", job, purpose="already held")
+        purpose = "already held" if disks is private else "held but for profiles"
+        await client.succeed("job", "show", job, purpose=purpose)
         await first.destroy()
         await asyncio.sleep(client.random.uniform(0, 2))
         for place in SITES:
