@@ -44,7 +44,7 @@ fn writes(console: &str) -> impl DoubleEndedIterator<Item = u64> {
 
 #[tokio::test]
 async fn a_guest_boots_at_west_while_its_disk_is_still_arriving() -> anyhow::Result<()> {
-    let lab = Lab::up(BINARY, &["--nodes", "3", "--hosts", "1", "--link", "40mbit"]).await?;
+    let lab = Lab::up(BINARY, &["--nodes", "3", "--hosts", "1", "--link", "12mbit"]).await?;
     import_tiny(&lab, "").await?;
     lab.json(&["launch", "east:tiny"]).await?;
     console(&lab, "east:tiny", "FLOCK-READY boot 1").await?;

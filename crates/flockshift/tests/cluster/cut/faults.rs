@@ -82,10 +82,11 @@ async fn make_trouble(
     while !enough.load(SeqCst) {
         sleep(Duration::from_millis(rng.random_range(200..1500))).await;
         let round = faults.load(SeqCst);
-        let nodes = lab.nodes(Side::East, if round % 2 == 0 { Role::Host } else { Role::Link });
+        let nodes =
+            lab.nodes(Side::East, if round.is_multiple_of(2) { Role::Host } else { Role::Link });
         // Clients try the first link node first, so it coordinates most cuts.
         let node = &nodes[if round % 4 == 1 { 0 } else { rng.random_range(0..nodes.len()) }];
-        if (round / 2 + round / 4) % 2 == 0 {
+        if (round / 2 + round / 4).is_multiple_of(2) {
             lab.kill(node)?;
             lab.start(node).await?;
         } else {
