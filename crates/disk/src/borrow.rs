@@ -6,6 +6,7 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::Range;
 
+use catalog::Txn;
 use format::profile::Profile;
 use format::{BLOCK_BYTES, Fingerprint, Root, SPAN_BYTES};
 use futures::{StreamExt, TryStreamExt, stream};
@@ -13,7 +14,7 @@ use site::{Hold, Site};
 use tree::{ChunkSource, Mapped};
 
 use crate::record::DiskRecord;
-use crate::{DiskError, boot};
+use crate::{DiskError, DiskId, boot};
 
 const SAMPLE_CHUNKS: usize = 16;
 const DONORS_MAX: usize = 3;
@@ -29,15 +30,19 @@ pub(crate) fn sample(extents: &[Mapped]) -> Vec<u64> {
     prefixes.into_iter().take(SAMPLE_CHUNKS).collect()
 }
 
-/// Stores, under `hold`, a profile for each root that resembles a disk that has booted at this
-/// site. It reads every leaf of each root, so it belongs at import and not on the way to a launch.
+/// Stores, under `hold`, a profile for each root that resembles one of `lenders` that has booted.
+/// It reads every leaf of each root, so it belongs at import and not on the way to a launch.
+///
+/// A profile shows what its lender holds and reads, so name only disks that the borrower may see.
 pub async fn borrow_profiles(
     site: &Site,
     hold: &Hold,
+    lenders: &[DiskId],
     roots: &[Root],
 ) -> Result<Vec<Option<Root>>, DiskError> {
-    let mut donors = site.catalog().list::<DiskRecord>("").await?;
-    donors.retain(|(_, donor)| !donor.boot_sample.is_empty());
+    let read = |tx: Txn| async move { tx.get_many::<DiskRecord>(lenders).await };
+    let records = site.catalog().transact(read).await?.into_iter().flatten();
+    let donors: Vec<_> = records.filter(|donor| !donor.boot_sample.is_empty()).collect();
     let (site, donors) = (&site.bulk(), &donors);
     let borrow = |root| async move {
         let profile = borrow(site, donors, root).await?;
@@ -51,17 +56,17 @@ pub async fn borrow_profiles(
 
 async fn borrow(
     source: &dyn ChunkSource,
-    donors: &[(String, DiskRecord)],
+    donors: &[DiskRecord],
     root: Root,
 ) -> Result<Profile, DiskError> {
-    let sampled: HashSet<u64> = donors.iter().flat_map(|(_, d)| &d.boot_sample).copied().collect();
+    let sampled: HashSet<u64> = donors.iter().flat_map(|d| &d.boot_sample).copied().collect();
     if sampled.is_empty() {
         return Ok(Profile::default());
     }
     let held = scan(source, root, |chunk| sampled.contains(&chunk.prefix())).await?;
     let held: HashSet<u64> = held.keys().map(Fingerprint::prefix).collect();
     let mut ranked = Vec::new();
-    for (_, donor) in donors {
+    for donor in donors {
         let shared = donor.boot_sample.iter().filter(|prefix| held.contains(prefix)).count();
         if shared >= SHARED_MIN.min(donor.boot_sample.len()) {
             ranked.push((shared, donor));

@@ -171,7 +171,10 @@ impl Flocks {
             Begun::Done(committed) => return Ok(committed),
         };
         import.parent.iter().for_each(|parent| description.take_profiles(parent));
-        self.borrow_profiles(&import.hold, &mut description).await;
+        if let Err(error) = self.borrow_profiles(project, &import.hold, &mut description).await {
+            // Profiles only speed boots up.
+            tracing::warn!(%error, "could not borrow boot profiles for an import");
+        }
         let description = &description;
         self.transact(|tx| async move {
             let lease = Lease::find(&tx, project, id).await?.ok_or_else(|| ended(id))?;
@@ -295,18 +298,31 @@ impl Flocks {
         }
     }
 
-    /// Profiles only speed boots up, so the import goes on without them.
-    async fn borrow_profiles(&self, hold: &Hold, description: &mut Description) {
+    /// Only within the project: an export shows the profile, and so what its lender has booted.
+    async fn borrow_profiles(
+        &self,
+        project: &Name,
+        hold: &Hold,
+        description: &mut Description,
+    ) -> Result<()> {
         let images = description.vms.iter_mut().flat_map(|vm| &mut vm.disks);
         let lacking: Vec<_> = images.filter(|image| image.profile.is_none()).collect();
         let roots: Vec<_> = lacking.iter().map(|image| image.root).collect();
-        match disk::borrow_profiles(&self.site, hold, &roots).await {
-            Ok(profiles) => lacking
-                .into_iter()
-                .zip(profiles)
-                .for_each(|(image, profile)| image.profile = profile),
-            Err(error) => tracing::warn!(%error, "could not borrow boot profiles for an import"),
-        }
+        let flocks = self.catalog().list::<Flock>(&format!("{project}/")).await?;
+        let disks = flocks.iter().filter_map(|(_, flock)| flock.disks.as_ref());
+        let lenders: Vec<_> =
+            disks.flat_map(|disks| disks.vms.iter().flat_map(|vm| disks.ids(vm))).collect();
+        let profiles = disk::borrow_profiles(&self.site, hold, &lenders, &roots).await?;
+        lacking.into_iter().zip(profiles).for_each(|(image, profile)| image.profile = profile);
+        Ok(())
+    }
+
+    /// The ids of the unfinished imports into a flock.
+    pub(crate) async fn imports_into(&self, key: &Key) -> Result<Vec<String>> {
+        let is_meant =
+            |lease: &Lease| lease.flock == *key && matches!(lease.purpose, Purpose::Import { .. });
+        let leases = self.catalog().list::<Lease>("").await?.into_iter();
+        Ok(leases.filter(|(_, lease)| is_meant(lease)).map(|(id, _)| id).collect())
     }
 
     async fn begun(&self, project: &Name, id: &str) -> Result<Begun> {

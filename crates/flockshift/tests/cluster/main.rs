@@ -10,6 +10,7 @@ mod flock_support;
 mod guest_move;
 mod import_failures;
 mod import_images;
+mod import_leftovers;
 mod job_commands;
 mod link_bytes;
 mod move_commands;
