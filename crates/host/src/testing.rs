@@ -16,9 +16,10 @@ use crate::{Config, Hosts};
 pub fn agent(node: &Node, link: Link, config: Config) {
     let (config, dir) = (for_node(config, &node.dir), node.dir.join("host"));
     let (name, site, stop) = (node.name.clone(), node.site.clone(), node.stop.clone());
+    // The first poll starts the agent, and the rest is only waiting.
     crate::start(config, &dir, name, site, link, &node.router, stop)
         .now_or_never()
-        .unwrap()
+        .transpose()
         .unwrap();
 }
 

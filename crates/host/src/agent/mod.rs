@@ -32,8 +32,12 @@ use crate::record::{HostFacts, Load, VmId};
 use crate::{Assignment, Config, HostError, qemu};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const SERVE_WAIT: Duration = Duration::from_secs(3);
 
 /// Runs the agent of host `me` until `stop`. Guests outlive it, and the next agent adopts them.
+///
+/// It waits a little for its disks to be served again, so that a host that shows as up has its
+/// sockets open.
 pub async fn start(
     config: Config,
     data_dir: &Path,
@@ -70,12 +74,14 @@ pub async fn start(
     let agent =
         Arc::new(Agent { host: Arc::new(host), vms: Mutex::default(), loads: SetOnce::new() });
     requests::register(router, &agent);
+    let recovering = agent.clone();
     tokio::spawn(stop.run_until_cancelled_owned(async move {
-        while let Err(error) = agent.recover().await {
+        while let Err(error) = recovering.recover().await {
             tracing::warn!(%error, "cannot learn what this host should serve");
             tokio::time::sleep(RETRY_PAUSE).await;
         }
     }));
+    let _goes_on_regardless = tokio::time::timeout(SERVE_WAIT, agent.serving()).await;
     Ok(())
 }
 
@@ -163,6 +169,12 @@ impl Agent {
         let _set_only_here = self.loads.set(loads);
         join_all(flocks.values().map(|flock| self.resume(flock))).await;
         Ok(())
+    }
+
+    async fn serving(&self) {
+        self.loads.wait().await;
+        let vms: Vec<_> = self.vms.lock().values().cloned().collect();
+        join_all(vms.iter().map(|vm| vm.served())).await;
     }
 
     /// Serves every disk at once, since guests are waiting on them, and then boots the guests that

@@ -81,6 +81,11 @@ impl Vm {
         self.disks.borrow().clone()
     }
 
+    /// Waits until the disks are attached and the sockets are listening.
+    pub async fn served(&self) -> Option<Disks> {
+        self.disks.subscribe().wait_for(Option::is_some).await.ok()?.clone()
+    }
+
     pub async fn adopt(&self) {
         *self.guest.lock() = Guest::adopt(&self.dir).await.map(Arc::new);
     }
@@ -368,14 +373,7 @@ impl Vm {
 
     /// Returns when another writer or an operator has taken one of the disks.
     pub async fn fenced(&self) {
-        let disks = self
-            .disks
-            .subscribe()
-            .wait_for(Option::is_some)
-            .await
-            .ok()
-            .and_then(|disks| disks.clone());
-        match disks.filter(|disks| !disks.is_empty()) {
+        match self.served().await.filter(|disks| !disks.is_empty()) {
             Some(disks) => drop(
                 select_all(
                     disks.iter().map(|(_, disk)| Box::pin(disk.fenced())).collect::<Vec<_>>(),
