@@ -66,7 +66,7 @@ impl Flocks {
         };
         let is_over = |job: Option<&Job>| {
             job.is_none_or(|job| {
-                !belongs(job, project) || job.outcome.is_some() || has_reached(job)
+                !belongs(job, project) || shown_outcome(job).is_some() || has_reached(job)
             })
         };
         if let Ok(waited) =
@@ -141,7 +141,7 @@ impl Flocks {
     fn view(&self, job: &Job, progress: Progress, run: Option<&Run>) -> JobView {
         let Summary { kind, step, offered, launched, whole } = summarise(&job.task);
         let has_begun = !matches!(&job.task, Task::Send(outgoing) if outgoing.round == 0);
-        let (state, step, error) = match (&job.outcome, progress.stalled, progress.waiting) {
+        let (state, step, error) = match (shown_outcome(job), progress.stalled, progress.waiting) {
             (Some(Outcome::Done), ..) => (JobState::Done, "done".into(), None),
             (Some(Outcome::Cancelled), ..) => (JobState::Cancelled, "cancelled".into(), None),
             (Some(Outcome::Failed(error)), ..) => {
@@ -193,6 +193,20 @@ impl Flocks {
     }
 }
 
+/// A refused hand-over is not over until the source has started the flock again, and says so.
+fn shown_outcome(job: &Job) -> Option<&Outcome> {
+    let is_returning = matches!(
+        job.task,
+        Task::Receive(Incoming {
+            arrival: Some(Arrival::Refused),
+            stopped: Some(_),
+            parted: false,
+            ..
+        })
+    );
+    job.outcome.as_ref().filter(|_| !is_returning)
+}
+
 struct Summary {
     kind: &'static str,
     step: &'static str,
@@ -239,6 +253,9 @@ fn summarise(task: &Task) -> Summary {
             let taken = incoming.arrival == Some(Arrival::Taken);
             let step = match (taken, &incoming.target) {
                 _ if launched => "running here while the rest streams in",
+                _ if incoming.arrival == Some(Arrival::Refused) => {
+                    "giving the flock back to its source"
+                }
                 (true, _) => "starting the VMs",
                 (false, None) => "receiving the boot set",
                 (false, Some(_)) => "copying",

@@ -111,6 +111,9 @@ async fn apply(flocks: &Flocks, tx: &Txn, letter: &Letter, asked: &JobLetter) ->
             resume(tx, &job, &flock, lane).await?;
         }
         (Ask::Take(_), _) => {
+            job.task.stopped =
+                asked.down_for.and_then(|time| Timestamp::now().checked_sub(time).ok());
+            job.save(tx);
             let refusal = lack_of_hosts(flocks)?;
             let able = refusal.is_none() && flock.disks.is_none() && !is_foreign;
             if Arrival::answer(job.task.arrival, &asked.ask, &mut flock.standing, able)
@@ -119,8 +122,7 @@ async fn apply(flocks: &Flocks, tx: &Txn, letter: &Letter, asked: &JobLetter) ->
                 if let Some(cargo) = next {
                     unload(tx, &mut job, &mut flock, cargo).await?;
                 }
-                job.task.stopped =
-                    asked.down_for.and_then(|time| Timestamp::now().checked_sub(time).ok());
+
                 take(tx, &mut job, &mut flock, asked.round).await?;
                 resume(tx, &job, &flock, None).await?;
             } else {

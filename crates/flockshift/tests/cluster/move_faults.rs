@@ -8,6 +8,7 @@ use futures::future::try_join_all;
 use lab::Role;
 use lab::emulator::Side;
 use lab::harness::{Lab, nbd_uris, text};
+use lab::synthetic::World;
 use lab::workload::Flock;
 
 /// The steps of a move that last at least a round trip, in order, as its source names them.
@@ -209,23 +210,21 @@ async fn the_source_may_delete_and_collect_a_flock_that_runs_lazily_elsewhere() 
 #[tokio::test]
 async fn a_destination_that_restarts_with_the_link_cut_serves_what_has_arrived() -> Result<()> {
     let lab = &cluster(&["--link", "2mbit"]).await?;
-    let flock = sample(1, 32, 1);
-    flock.import(lab, "east", &[]).await?;
+    let flock = World { boot_reads: 8, ..World::new(1, 32 << 20) }.flock(1, 2, 1);
+    // A first move waits until its boot set is durable. A guest's read is answered sooner than that.
+    let boot = flock.boot(0);
+    boot.replay(&serve_at_east(lab, &flock).await?).await?;
     let moved = run(lab, "move east:flock1 west --disks-only").await?;
     let uris = nbd_uris(&moved)?;
-    let start = flock.images[0].read(0..65536);
-    assert_eq!(nbd::Client::connect(&uris[0]).await?.read(0, 65536).await?, start);
 
     lab.cut().await?;
     let west: Vec<_> =
         lab.plan().members().into_iter().filter(|node| node.site == Side::West).collect();
     west.iter().try_for_each(|node| lab.kill(&node.name))?;
     try_join_all(west.iter().map(|node| lab.start(&node.name))).await?;
-    let read = async || Ok(nbd::Client::connect(&uris[0]).await?.read(0, 65536).await?);
-    assert_eq!(
-        lab::wait::until("the disk to be served", lab::harness::PATIENCE, read).await?,
-        start
-    );
+    let replay =
+        lab::wait::until("the disks", lab::harness::PATIENCE, async || boot.replay(&uris).await);
+    tokio::time::timeout(lab::harness::PATIENCE, replay).await??;
     let mut everything = std::pin::pin!(flock.check(&uris));
     assert!(tokio::time::timeout(Duration::from_secs(2), &mut everything).await.is_err());
 
