@@ -9,6 +9,7 @@ use clap::value_parser;
 use serde_json::json;
 use tokio::task::block_in_place;
 
+use super::gauges;
 use super::moves::Trial;
 use super::stage::{Case, Stage};
 use super::trouble::Trouble;
@@ -49,6 +50,9 @@ pub struct Bench {
     /// The link's rate while the move is timed
     #[arg(long, default_value = "100mbit")]
     link: String,
+    /// Print the link's traffic by class five times a second
+    #[arg(long, conflicts_with = "trouble")]
+    timeline: bool,
     /// Measure another build of `flockshift`
     #[arg(long, value_name = "FILE")]
     binary: Option<PathBuf>,
@@ -75,7 +79,10 @@ impl Bench {
 
         staged.wait()?;
         let shape = Shape { rate, ..lab.plan().shape };
-        let (figures, booted) = trial.time(&lab, shape, self.trouble, || running.arrive()).await?;
+        let (figures, booted) = tokio::select! {
+            timed = trial.time(&lab, shape, self.trouble, || running.arrive()) => timed?,
+            Err(error) = gauges::print_timeline(&lab), if self.timeline => return Err(error),
+        };
         running.wait()?;
         let figures = trial.finish(&lab, figures, booted).await?;
         println!("{}", if json { json!(figures).to_string() } else { figures.to_string() });

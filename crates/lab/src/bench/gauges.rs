@@ -1,12 +1,18 @@
 //! Readings taken from the nodes' processes and metrics ports.
 
+use std::convert::Infallible;
+use std::time::{Duration, Instant};
+
 use anyhow::Context;
 use catalog::Role;
 use futures::future::try_join_all;
+use tokio::time::interval;
 
 use crate::dev::NodeStatus;
 use crate::emulator::Side;
 use crate::harness::Lab;
+
+const TIMELINE_STEP: Duration = Duration::from_millis(200);
 
 /// For each live node of a site that has a role, the sum of the series that begin with `prefix`.
 pub async fn read(
@@ -37,6 +43,25 @@ pub async fn busiest_node_ratio(lab: &Lab) -> anyhow::Result<f64> {
     let served = read(lab, Side::West, Role::Storage, "site_served_bytes").await?;
     let bytes = served.iter().map(|(_, bytes)| *bytes);
     Ok(bytes.clone().fold(0.0, f64::max) * served.len() as f64 / bytes.sum::<f64>())
+}
+
+/// Prints what has reached west so far in each class, and the pacer's state, until dropped.
+pub async fn print_timeline(lab: &Lab) -> anyhow::Result<Infallible> {
+    let (began, mut ticks) = (Instant::now(), interval(TIMELINE_STEP));
+    let columns = ["demand", "boot", "bulk"]
+        .map(|class| (format!("link_received_bytes_total{{class=\"{class}\"}}"), 1e-6))
+        .into_iter()
+        .chain([("link_window_bytes".into(), 1e-6), ("link_queue_seconds".into(), 1e3)]);
+    eprintln!("seconds demand_MB boot_MB bulk_MB window_MB queue_ms");
+    loop {
+        ticks.tick().await;
+        let mut line = format!("{:7.2}", began.elapsed().as_secs_f64());
+        for (prefix, scale) in columns.clone() {
+            let readings = read(lab, Side::West, Role::Link, &prefix).await?;
+            line += &format!("{:9.2}", readings.iter().map(|node| node.1 * scale).sum::<f64>());
+        }
+        eprintln!("{line}");
+    }
 }
 
 pub fn peak_memory_bytes(lab: &Lab, role: Role) -> u64 {

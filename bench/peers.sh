@@ -1,0 +1,126 @@
+#!/bin/bash
+# Moves one real VM's disk with one tool over the emulated link, and replays a real boot on it.
+#
+#   bench/peers.sh FLOCKSHIFT IMAGES flockshift|copy|rsync|casync|borg|qemu [RATE]
+#
+# IMAGES holds base.raw, and its clone on two nights as web1.n1.raw and web1.n2.raw. The boot is a
+# trace of that night's, as dependent reads; Flockshift has seen only the other night's. Each result
+# is compared with its source. CASES picks among: base-missing base-held repeat.
+set -euo pipefail
+here=$(dirname "$(realpath "$0")")
+# shellcheck source=bench/guests.sh
+source "$here/guests.sh"
+tool=$3 rate=${4:-100mbit}
+export BORG_BASE_DIR=$work/borg-home BORG_UNKNOWN_UNENCRYPTED_REPO_ACCESS_IS_OK=yes
+export CASYNC_SSH_PATH=$here/peers/over-link.sh BORG_RSH=$here/peers/over-link.sh
+export FLOCKSHIFT=$flockshift CLUSTER=$work/cluster
+
+boot() {
+    awk -F, '$2 == "R" { print "read -q", $3, $4 }' "$here/traces/web1-night$1.csv" |
+        qemu-io -r -f raw "$2" > "$west/boot.log"
+    ! grep -q failed "$west/boot.log" || fail "a boot read failed"
+}
+
+# Serves $image at east, and sets $remote to its address as seen from west.
+serve() {
+    local port=$((20000 + RANDOM % 10000))
+    qemu-nbd --fork -r -t -e 8 -f raw -b 127.0.0.1 -p $port --pid-file "$west/server.pid" "$image"
+    remote=$(dev link front 127.0.0.1:$port | jq -r .address)
+}
+
+# TOOL_prepare is not timed, and leaves $held at west. TOOL_start returns once $disk can boot, and
+# TOOL_finish once west no longer needs east.
+copy_prepare() { serve; }
+copy_start() { nbdcopy "nbd://$remote" "$disk"; }
+
+rsync_prepare() { [ -z "$held" ] || cp "$held" "$disk"; }
+rsync_start() { rsync -z --sparse -I -e "$here/peers/over-link.sh" "east:$image" "$disk"; }
+
+casync_prepare() { [ -z "$held" ] || casync make --store "$west/east" "$west/old.caibx" "$held" > /dev/null; }
+casync_start() {
+    casync make --store "$west/east" "$west/new.caibx" "$image" > /dev/null
+    casync extract ${held:+--seed "$held"} --store "east:$west/east" "east:$west/new.caibx" "$disk"
+}
+
+# These are the settings with which borg sends least. The repository is at west.
+borg_save() {
+    SERVER_AT=west borg create -C zstd,3 --chunker-params buzhash,10,23,16,4095 \
+        "ssh://west$west/repo::$1" - < "$2"
+}
+borg_prepare() {
+    borg init --encryption none "$west/repo"
+    export BORG_RELOCATED_REPO_ACCESS_IS_OK=yes
+    [ -z "$held" ] || borg_save old "$held" 2> /dev/null
+}
+borg_start() {
+    borg_save new "$image" 2> /dev/null
+    (cd "$west" && borg extract --sparse repo::new 2> /dev/null && mv stdin "$disk")
+}
+
+qemu_prepare() { serve; }
+qemu_start() {
+    qemu-img create -q -f qcow2 "$west/overlay" "$(stat -c %s "$image")"
+    qemu-storage-daemon --daemonize --pidfile "$west/qemu.pid" \
+        --chardev "socket,id=qmp,path=$west/qmp,server=on,wait=off" --monitor qmp \
+        --blockdev "nbd,node-name=east,read-only=on,server.type=inet,server.host=${remote%:*},server.port=${remote#*:}" \
+        --blockdev "qcow2,node-name=overlay,backing=east,file.driver=file,file.filename=$west/overlay" \
+        --blockdev copy-on-read,node-name=top,file=overlay \
+        --nbd-server "addr.type=unix,addr.path=$west/nbd" --export nbd,id=top,node-name=top
+    qmp '{"execute":"block-stream","arguments":{"job-id":"rest","device":"overlay"}}' > /dev/null
+    disk="nbd+unix:///top?socket=$west/nbd"
+}
+qmp() { socat - "unix:$west/qmp" <<< "{\"execute\":\"qmp_capabilities\"}$1"; }
+qemu_finish() { while qmp '{"execute":"query-jobs"}' | grep -q '"rest"'; do sleep 0.2; done; }
+
+flockshift_import() {
+    printf 'name = "%s"\n[[vm]]\nname = "web"\ndisks = [{ name = "root", image = "%s" }]\n' \
+        "$1" "$2" > "$west/flock.toml"
+    fs import "$west/flock.toml" "${@:3}" > /dev/null
+}
+flockshift_prepare() {
+    if [ "$case" = repeat ]; then
+        flockshift_import shop "$held" east
+        fs copy east:shop west > /dev/null
+        flockshift_import shop "$image" east --update
+    else
+        [ -z "$held" ] || flockshift_import base "$held" west
+        flockshift_import shop "$image" east
+    fi
+    boot $((3 - night)) "$(fs launch east:shop --disks-only | jq -r '.vms[0].disks[0].nbd_uri')"
+}
+flockshift_start() {
+    moved=$(fs move east:shop west --disks-only)
+    disk=$(jq -r '.vms[0].disks[0].nbd_uri' <<< "$moved")
+}
+flockshift_finish() { fs job wait "$(jq -r .job <<< "$moved")" > /dev/null; }
+
+for case in ${CASES:-base-missing base-held repeat}; do
+    case $case in
+    base-missing) held='' night=1 ;;
+    base-held) held=$images/base.raw night=1 ;;
+    repeat) held=$images/web1.n1.raw night=2 ;;
+    esac
+    image=$images/web1.n$night.raw west=$work/west disk=$work/west/disk
+    mkdir "$west"
+    dev up --link 1gbit --nodes 3 --hosts 1 > /dev/null
+    "${tool}_prepare"
+    dev link set --link "$rate" > /dev/null
+    before=$(dev status | jq .link.bytes) began=$EPOCHREALTIME
+    "${tool}_start"
+    boot "$night" "$disk"
+    running=$(since "$began")
+    echo "$tool $case: running after $running s" >&2
+    case $tool in flockshift | qemu) "${tool}_finish" ;; esac
+    complete=$(since "$began") bytes=$(($(dev status | jq .link.bytes) - before))
+    dev link cut > /dev/null
+    qemu-img compare -q -f raw -F raw "$image" "$disk" || fail "$tool's copy differs"
+
+    dd if="$image" iflag=nocache count=0 status=none
+    began=$EPOCHREALTIME
+    boot "$night" "$image"
+    echo "$tool $case: running $running s (local $(since "$began") s), complete $complete s," \
+        "$(jq -n "$bytes / 1e5 | round / 10") MB"
+    find "$west" -maxdepth 1 -name '*.pid' -exec pkill -F {} \;
+    dev down > /dev/null
+    rm -r "$west" "$work/cluster"
+done
