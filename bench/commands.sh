@@ -1,0 +1,33 @@
+#!/bin/bash
+# Times the everyday commands on a synthetic flock, in seconds.
+#
+#   bench/commands.sh FLOCKSHIFT VMS DATA_PER_VM
+set -euo pipefail
+flockshift=$(realpath "$1")
+work=$(mktemp -d)
+export FLOCKSHIFT_CONFIG=$work/config.toml
+trap '"$flockshift" dev down --dir "$work" > /dev/null; rm -rf "$work"' EXIT
+"$flockshift" dev up --dir "$work" > /dev/null
+"$flockshift" synth --seed $RANDOM --data "$3" import east flock0 --vms "$2" > /dev/null
+
+while read -r -a command; do
+    began=$EPOCHREALTIME
+    "$flockshift" --json "${command[@]}" < /dev/null > /dev/null
+    awk "BEGIN { printf \"%.2f %s\n\", $EPOCHREALTIME - $began, \"${command[*]}\" }"
+done << 'COMMANDS'
+launch east:flock0 --disks-only
+snapshot east:flock0@a
+ls east
+show east:flock0
+launch east:flock0@a --as b --disks-only
+stop east:b
+rm east:b --yes
+stop east:flock0
+restore east:flock0@a
+copy east:flock0@a west --dry-run
+verify east:flock0@a
+prune east:flock0 --keep-last 1 --yes
+job ls
+status east
+gc east
+COMMANDS
