@@ -13,6 +13,7 @@ use api::wire::ExportBegun;
 use api::{Client, Empty, Which};
 use flock::Description;
 use format::{Name, Root};
+use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tempfile::TempPath;
 
@@ -21,6 +22,8 @@ use crate::source::qemu_img;
 use crate::{DiskEntry, Error, FlockFile, Format, Memory, NicEntry, Progress, VmEntry, blocking};
 
 const FLOCK_FILE: &str = "flock.toml";
+/// Syncs that overlap share the file system's commits.
+const SYNCS_AT_ONCE: usize = 32;
 /// qcow2 rounds a disk's size up to this, so other sizes are written raw.
 const SECTOR_BYTES: u64 = 512;
 
@@ -115,11 +118,15 @@ async fn write(
         };
         finished.push((whole, path));
     }
+    stream::iter(finished)
+        .map(|(whole, path)| blocking(move || publish(whole, &path)))
+        .buffer_unordered(SYNCS_AT_ONCE)
+        .try_collect::<()>()
+        .await?;
     let (_, partial) = create_beside(&flock_file)?;
     let text = toml::to_string(&file).expect("paths made of names are UTF-8");
     fs::write(&partial, text).map_err(Error::writing(flock_file.display()))?;
-    finished.push((partial, flock_file));
-    blocking(move || finished.into_iter().try_for_each(|(whole, path)| publish(whole, &path))).await
+    blocking(move || publish(partial, &flock_file)).await
 }
 
 /// A file that only its owner can read, and that is deleted unless it is published.

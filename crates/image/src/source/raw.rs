@@ -3,13 +3,14 @@
 use std::fs::File;
 use std::io::{self, Seek};
 use std::ops::Range;
-use std::os::unix::fs::FileTypeExt;
+use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
-use rustix::fs::{Mode, OFlags, SeekFrom};
+use rustix::buffer::spare_capacity;
+use rustix::fs::{Advice, Mode, OFlags, SeekFrom};
 use rustix::io::Errno;
 
 use super::Source;
@@ -37,6 +38,8 @@ impl Raw {
             if !kind.is_file() && !kind.is_block_device() {
                 return Err(io::Error::other("it is neither a file nor a block device"));
             }
+            // Many whole spans are read at once, so reading ahead would only run into holes.
+            rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
             let in_use = exclude_qemu(&file)?;
             let size = file.seek(io::SeekFrom::End(0))?;
             Ok((Self { path: path.into(), file, size, is_device: kind.is_block_device() }, in_use))
@@ -92,22 +95,53 @@ impl Source for Raw {
         }
     }
 
+    /// Reads around holes, since the kernel would fill its page cache with their zeros.
     fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
-        let len = (range.end - range.start) as usize;
-        let mut bytes = Vec::with_capacity(len);
-        while bytes.len() < len {
+        let at = |offset: u64| (offset.min(range.end) - range.start) as usize;
+        let mut bytes = Vec::with_capacity(at(range.end));
+        while bytes.len() < at(range.end) {
             let offset = range.start + bytes.len() as u64;
-            if rustix::io::pread(&self.file, rustix::buffer::spare_capacity(&mut bytes), offset)?
-                == 0
-            {
-                return Err(resized());
+            let data = self.next_data(offset)?.unwrap_or(range.end..range.end);
+            bytes.resize(at(data.start), 0);
+            if data.start < range.end && data.end >= range.end {
+                // Straight into the spare room, which saves clearing it first.
+                if rustix::io::pread(&self.file, spare_capacity(&mut bytes), data.start)? == 0 {
+                    return Err(resized());
+                }
+            } else {
+                bytes.resize(at(data.end), 0);
+                self.file.read_exact_at(&mut bytes[at(data.start)..], data.start)?;
             }
         }
-        bytes.truncate(len);
+        bytes.truncate(at(range.end));
         Ok(bytes.into())
     }
 }
 
 fn resized() -> io::Error {
     io::Error::other("its size changed during the import")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn reads_agree_with_the_file_wherever_its_holes_lie() {
+        let file = tempfile::NamedTempFile::new().unwrap();
+        file.as_file().set_len(300_001).unwrap();
+        for (offset, length) in [(5, 10), (40_000, 30_000), (131_072, 4096), (299_990, 11)] {
+            file.as_file().write_all_at(&vec![offset as u8 | 1; length], offset).unwrap();
+        }
+        let (whole, raw) = (std::fs::read(&file).unwrap(), Raw::open(file.path()).unwrap());
+        let edges = [0, 7, 4096, 20_000, 50_000, 131_072, 135_168, 200_000, 299_999, 300_001];
+        for start in edges {
+            for end in edges.into_iter().filter(|end| *end >= start) {
+                let read = raw.read(start as u64..end as u64).unwrap();
+                assert!(read == whole[start..end], "{start}..{end}");
+            }
+        }
+        file.as_file().set_len(100_000).unwrap();
+        assert!(raw.read(0..300_001).is_err(), "a file that shrank was read as zeros");
+    }
 }
