@@ -14,7 +14,8 @@ function make(tag, attributes, ...children) {
   return element;
 }
 
-const fill = (id, children) => document.getElementById(id).replaceChildren(...children);
+const rangeMenu = /** @type {HTMLSelectElement} */ (document.getElementById("range"));
+const fill = (id, children) => document.getElementById(id)?.replaceChildren(...children);
 const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
 const clock = (seconds) => new Date(seconds * 1000).toTimeString().slice(0, 5);
 const bytes = (count) => scaled(count, "B");
@@ -56,7 +57,7 @@ function nightStart({ now_s, steps }) {
 function drawLink(history) {
   const { now_s, step_s, steps } = history;
   const [left, width, top, height] = [70, 1110, 8, 180];
-  const range = Number(document.getElementById("range").value);
+  const range = Number(rangeMenu.value);
   const start = Math.floor((range ? now_s - range : nightStart(history)) / step_s) * step_s;
   const bar_s = step_s * Math.ceil((now_s - start) / step_s / 280);
   const bars = Array.from({ length: Math.floor((now_s - start) / bar_s) + 1 }, () => [[0, 0, 0], [0, 0, 0]]);
@@ -175,5 +176,5 @@ repeat(3000, async () => {
 });
 
 const refreshLink = async () => drawLink(await get("/v1/link/history"));
-document.getElementById("range").addEventListener("change", refreshLink);
+rangeMenu.addEventListener("change", refreshLink);
 repeat(10000, refreshLink);

@@ -227,7 +227,12 @@ pub async fn view(session: &Session, target: &Target) -> anyhow::Result<FlockVie
 }
 
 fn saved_as(done: &Restored) -> String {
-    done.saved_as.iter().map(|name| format!(" The state before is kept as @{name}.")).collect()
+    let saved = done.saved_as.iter().map(|name| format!(" The state before is kept as @{name}."));
+    let aside = done
+        .set_aside_as
+        .iter()
+        .map(|name| format!(" The flock that was arriving is now named {name}."));
+    saved.chain(aside).collect()
 }
 
 fn snapshots(view: &FlockView) -> String {

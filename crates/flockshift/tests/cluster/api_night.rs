@@ -11,7 +11,7 @@ use crate::user::{BINARY, MIB, credential, flock_of, noise, run, says};
 
 /// West, half way through receiving a moved flock, with the link cut and one of its nodes dead.
 async fn troubled_night() -> Result<(Lab, api::Access, String)> {
-    let lab = Lab::up(BINARY, &["--hosts", "1", "--rtt", "2ms", "--link", "40mbit"]).await?;
+    let lab = Lab::up(BINARY, &["--hosts", "1", "--rtt", "2ms", "--link", "5mbit"]).await?;
     let west = credential(&lab, "viewer", &["--role", "read-only"]).await?.1.access("west")?;
     let shared = noise(1, 16 * MIB);
     lab.json(&["import", &flock_of(lab.dir(), "base", &shared)?, "west"]).await?;

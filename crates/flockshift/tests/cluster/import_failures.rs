@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::process::Stdio;
+use std::sync::Arc;
 
 use anyhow::{Result, ensure};
 use lab::Role;
@@ -9,6 +10,9 @@ use lab::emulator::Side;
 use lab::harness::{Lab, PATIENCE};
 use lab::wait::until;
 use serde_json::json;
+use tokio::io::AsyncReadExt;
+use tokio::net::{UnixListener, UnixStream};
+use tokio::sync::Notify;
 
 use crate::user::{BINARY, MIB, first_disk, flock_file, flock_of, noise, run, says, small_lab};
 
@@ -120,18 +124,35 @@ async fn an_unreachable_site_is_named() -> Result<()> {
     no_flocks(&lab).await
 }
 
-/// Serves `image` slowly, so that an import of it can be caught half way.
-async fn slowly(lab: &Lab, image: &str) -> Result<(tokio::process::Child, String)> {
-    let socket = lab.dir().join("slow.sock");
+/// Serves a 200 MiB image, but holds back its last 30 MiB until released, so that an import of it
+/// is caught part way however fast or slow the machine is.
+struct HeldBack {
+    uri: String,
+    release: Arc<Notify>,
+    _server: tokio::process::Child,
+}
+
+async fn held_back(lab: &Lab, image: &str) -> Result<HeldBack> {
+    let (back, front) = (lab.dir().join("back.sock"), lab.dir().join("front.sock"));
     let mut command = tokio::process::Command::new("qemu-nbd");
-    command.args(["--read-only", "--persistent", "--shared=4", "--socket"]).arg(&socket);
-    command.args(["--object", "throttle-group,id=slow,x-bps-total=40000000", "--image-opts"]);
-    command
-        .arg(format!("driver=throttle,throttle-group=slow,file.driver=file,file.filename={image}"));
-    let server = command.current_dir(lab.dir()).stderr(Stdio::null()).kill_on_drop(true).spawn()?;
-    until("qemu-nbd", PATIENCE, async || Ok(std::os::unix::net::UnixStream::connect(&socket)?))
-        .await?;
-    Ok((server, format!("nbd+unix:///?socket={}", socket.display())))
+    command.args(["--read-only", "--format=raw", image, "--socket"]).arg(&back);
+    let _server =
+        command.current_dir(lab.dir()).stderr(Stdio::null()).kill_on_drop(true).spawn()?;
+    let server =
+        until("qemu-nbd", PATIENCE, async || Ok(UnixStream::connect(&back).await?)).await?;
+    let (listener, release) = (UnixListener::bind(&front)?, Arc::new(Notify::new()));
+    let released = release.clone();
+    tokio::spawn(async move {
+        let (mut requests, mut client) = listener.accept().await?.0.into_split();
+        let (mut replies, mut server) = server.into_split();
+        let answer = async {
+            tokio::io::copy(&mut (&mut replies).take(170 * MIB as u64), &mut client).await?;
+            released.notified().await;
+            tokio::io::copy(&mut replies, &mut client).await
+        };
+        tokio::try_join!(tokio::io::copy(&mut requests, &mut server), answer)
+    });
+    Ok(HeldBack { uri: format!("nbd+unix:///?socket={}", front.display()), release, _server })
 }
 
 async fn under_way(lab: &Lab) -> Result<()> {
@@ -147,9 +168,10 @@ async fn a_killed_import_resumes() -> Result<()> {
     let lab = small_lab().await?;
     let bytes = noise(1, 200 * MIB);
     let file = flock_of(lab.dir(), "shop", &bytes)?;
-    let (_server, uri) = slowly(&lab, "shop.raw").await?;
-    let mut first =
-        lab.command(&["import", &flock_file(lab.dir(), "shop", &[&uri])?, "east"]).spawn()?;
+    let source = held_back(&lab, "shop.raw").await?;
+    let mut first = lab
+        .command(&["import", &flock_file(lab.dir(), "shop", &[&source.uri])?, "east"])
+        .spawn()?;
     under_way(&lab).await?;
     first.kill().await?;
     no_flocks(&lab).await?;
@@ -166,13 +188,15 @@ async fn an_import_outlasts_a_paused_api_node_and_an_export_a_dead_one() -> Resu
     let lab = Lab::up(BINARY, &["--hosts", "0"]).await?;
     let bytes = noise(1, 200 * MIB);
     fs::write(lab.dir().join("shop.raw"), &bytes)?;
-    let (_server, uri) = slowly(&lab, "shop.raw").await?;
-    let mut import = lab.command(&["import", &flock_file(lab.dir(), "shop", &[&uri])?, "east"]);
+    let source = held_back(&lab, "shop.raw").await?;
+    let mut import =
+        lab.command(&["import", &flock_file(lab.dir(), "shop", &[&source.uri])?, "east"]);
     let mut import = import.stderr(Stdio::piped()).spawn()?;
     under_way(&lab).await?;
     let first = &lab.nodes(Side::East, Role::Link)[0];
     lab.pause(first)?;
     assert!(import.try_wait()?.is_none(), "the import ended before the pause");
+    source.release.notify_one();
     let output = import.wait_with_output().await?;
     assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
 
@@ -197,13 +221,15 @@ async fn an_import_that_knows_one_url_outlasts_a_restart_of_the_site_without_tha
     config.sites.values_mut().for_each(|site| site.urls.truncate(1));
     let one_url = lab.dir().join("one-url.toml");
     fs::write(&one_url, config.to_toml()?)?;
-    let (_server, uri) = slowly(&lab, "shop.raw").await?;
-    let mut import = lab.command(&["import", &flock_file(lab.dir(), "shop", &[&uri])?, "east"]);
+    let source = held_back(&lab, "shop.raw").await?;
+    let mut import =
+        lab.command(&["import", &flock_file(lab.dir(), "shop", &[&source.uri])?, "east"]);
     let mut import = import.arg("--config").arg(one_url).stderr(Stdio::piped()).spawn()?;
     under_way(&lab).await?;
 
     let nodes = lab.nodes(Side::East, Role::Storage);
     nodes.iter().try_for_each(|node| lab.kill(node))?;
+    source.release.notify_one();
     // By the time that a new command has given up, the import must not have.
     says(&lab.fails(&["ls", "east"]).await?, &["unreachable"]);
     assert!(import.try_wait()?.is_none(), "the import has ended");
