@@ -230,7 +230,7 @@ async fn a_destination_that_restarts_with_the_link_cut_serves_what_has_arrived()
 
     lab.set_rate("10gbit").await?;
     lab.heal().await?;
-    everything.await?;
+    tokio::time::timeout(lab::harness::PATIENCE, everything).await??;
     finish(lab, &field(&moved, "job")).await.map(drop)
 }
 
