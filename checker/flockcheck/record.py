@@ -82,15 +82,15 @@ async def _phases(world: World, options: Options) -> None:
             actors.start(f"trial {trial.__name__}", trial)
             if not await actors.finish(options.patience):
                 return
+        if options.own_cluster and not await _look_at_space(actors, options):
+            return
         if not await _load(actors, options):
             return
         world.calm.set()
         if await actors.finish(options.patience):
             for task in collectors.tasks:
                 task.cancel()
-            for site in SITES:
-                actors.start(f"last look at {site}", partial(_last_look, site=site))
-            await actors.finish(options.patience)
+            await _look_at_space(actors, options)
     finally:
         while others := asyncio.all_tasks() - {asyncio.current_task()}:
             for other in others:
@@ -123,7 +123,13 @@ async def _load(actors: Actors, options: Options) -> bool:
     return True
 
 
-async def _last_look(client: Client, site: str) -> None:
+async def _look_at_space(actors: Actors, options: Options) -> bool:
+    for site in SITES:
+        actors.start(f"space at {site}", partial(_free_space, site=site))
+    return await actors.finish(options.patience)
+
+
+async def _free_space(client: Client, site: str) -> None:
     """Everything has been deleted. The manual gives collection three cycles to free it."""
     await client.healthy(site)
     for _ in range(3):
