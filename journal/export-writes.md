@@ -21,7 +21,7 @@ On four cores one pair of runs went the other way (11.8 and 14.7 s), within the 
 disk. I kept the lanes, at one for every two cores.
 
 The target of three times the fastest peer is missed. Only the best runs reach it against restic
-and casync, and the gain over borg is 1.4 at the median
+and casync, and the gain over borg is 1.3 at the median
 on eight cores. The shared disk took direct writes at 900 MB/s when measured, at which syncing
 5.5 GB takes 6 s whatever the client does. `O_DIRECT` would avoid clearing pages, but would turn
 each copy into a read from the disk and give up reflinks, so I did not build it.

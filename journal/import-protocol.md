@@ -46,7 +46,7 @@ chunks, which no voucher saves. I kept it because it also lets a limited project
 repeat within one import, and sends a large site a quarter of the requests.
 
 The target was three times the fastest peer. It is met against restic and casync, and missed against
-borg with its fixed chunker, where the gain is 1.4 to 1.8 (figures in docs/importing.md). The limit
+borg with its fixed chunker, where the gain is 1.3 to 2.2 (figures in docs/importing.md). The limit
 is CPU: 34 core-seconds cannot take under 8.5 s on four cores, and the target is 6.4. About 13 of them
 go on storing three indexed copies of small chunks, where borg stores one copy of 1 MiB chunks. An
 untried step is to send chunks unasked after a run of all-new spans, which saves one look-up each.
