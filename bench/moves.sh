@@ -1,7 +1,7 @@
 #!/bin/bash
 # Runs one set of `flockshift bench` cases side by side, and prints a line for each.
 #
-#   bench/moves.sh FLOCKSHIFT single|many|night|memory [BENCH OPTION...]
+#   bench/moves.sh FLOCKSHIFT single|few|many|night|memory [BENCH OPTION...]
 #
 # Columns: seconds to launch and to running and of downtime (median/worst), of a local boot, and to complete; link
 # bytes over the minimum; link fill (moves+other traffic); reads that missed during the boot and after
@@ -27,7 +27,13 @@ single)
     for trouble in kill-storage kill-link kill-leader collection; do
         start "$trouble" --trouble "$trouble"
     done
-    start traffic --case repeat --change 0.06 --trouble traffic
+    start slowed --case repeat --change 0.06 --trouble traffic
+    ;;
+few)
+    start base-missing
+    start base-shared --case base-shared
+    start fast-link --case base-shared --link 1gbit
+    start traffic --data 128MB --trouble traffic
     ;;
 many)
     start twenty --flocks 20 --data 32MB --boot-reads 60 --link 200mbit --hosts 4

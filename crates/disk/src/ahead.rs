@@ -55,6 +55,10 @@ impl Attached {
     }
 
     pub fn read_around(self: &Arc<Self>, fault: &Range<u64>) {
+        // A guest that is only ahead of its profile would wait behind these guesses for the rest.
+        if self.is_expected(fault) {
+            return;
+        }
         let before = fault.start.saturating_sub(AROUND_BEFORE_BYTES)..fault.start;
         self.guess(vec![fault.end..fault.end.saturating_add(AROUND_AFTER_BYTES), before]);
     }

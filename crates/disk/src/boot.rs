@@ -10,6 +10,7 @@ use std::time::Duration;
 use format::profile::{Profile, Recorder};
 use format::{BLOCK_BYTES, Fingerprint, Root};
 use futures::{StreamExt, TryStreamExt, stream};
+use rangemap::RangeSet;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::DropGuard;
@@ -34,6 +35,8 @@ pub(crate) struct Boot {
     recorder: Recorder,
     /// The profile before this boot. Nothing is stored until it has been read.
     earlier: Option<Profile>,
+    /// The bytes that `earlier` covers.
+    expected: RangeSet<u64>,
     sample: Vec<u64>,
     /// The distinct bytes that the guest has read.
     progress: watch::Sender<u64>,
@@ -46,6 +49,7 @@ pub(crate) fn start(disk: &Arc<Attached>) {
         began: Instant::now(),
         recorder: Recorder::default(),
         earlier: None,
+        expected: RangeSet::new(),
         sample: disk.state.lock().boot_sample.clone(),
         progress: progress.clone(),
         _tasks: tasks.clone().drop_guard(),
@@ -61,6 +65,7 @@ pub(crate) fn start(disk: &Arc<Attached>) {
             None => disk.stored_profile().await,
         };
         if let Some(boot) = &mut *disk.boot.lock() {
+            boot.expected = earlier.ranges().collect();
             boot.earlier = Some(earlier.clone());
         }
         tokio::select! {
@@ -82,6 +87,11 @@ impl Attached {
         boot.recorder.touch(boot.began.elapsed(), range);
         let read = boot.recorder.blocks() * BLOCK_BYTES as u64;
         boot.progress.send_if_modified(|known| std::mem::replace(known, read) != read);
+    }
+
+    /// Whether a read begins inside the profile, whose prefetch then knows what follows.
+    pub fn is_expected(&self, read: &Range<u64>) -> bool {
+        self.boot.lock().as_ref().is_some_and(|boot| boot.expected.contains(&read.start))
     }
 
     /// The profile with this boot merged in and its sample, unless the catalog has it already.

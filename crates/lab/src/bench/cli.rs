@@ -64,6 +64,10 @@ pub struct Bench {
 
 impl Bench {
     pub async fn run(self, json: bool) -> anyhow::Result<()> {
+        super::until_interrupted(self.measure(json)).await
+    }
+
+    async fn measure(self, json: bool) -> anyhow::Result<()> {
         let (staged, running) = (self.meeting("staged")?, self.meeting("running")?);
         let began = Instant::now();
         let rate = self.link.parse().map_err(anyhow::Error::msg)?;

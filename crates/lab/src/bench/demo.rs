@@ -25,6 +25,10 @@ pub struct Demo {}
 
 impl Demo {
     pub async fn run(self, json: bool) -> anyhow::Result<()> {
+        super::until_interrupted(Self::show(json)).await
+    }
+
+    async fn show(json: bool) -> anyhow::Result<()> {
         eprintln!("Starting the sites east and west, 80 ms and {LINK}/s apart");
         let lab = Lab::up(std::env::current_exe()?, &["--link", LINK]).await?;
         eprintln!("Importing {VMS} VMs at east, and booting them once");

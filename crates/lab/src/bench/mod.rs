@@ -10,3 +10,16 @@ mod trouble;
 
 pub use cli::Bench;
 pub use demo::Demo;
+use tokio::signal::unix::{SignalKind, signal};
+
+/// Drops `work` on a signal, so that its cluster is stopped and deleted instead of left running.
+async fn until_interrupted(work: impl Future<Output = anyhow::Result<()>>) -> anyhow::Result<()> {
+    let mut interrupt = signal(SignalKind::interrupt())?;
+    let mut terminate = signal(SignalKind::terminate())?;
+    tokio::select! {
+        done = Box::pin(work) => return done,
+        _ = interrupt.recv() => {}
+        _ = terminate.recv() => {}
+    }
+    anyhow::bail!("interrupted")
+}

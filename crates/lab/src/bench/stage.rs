@@ -16,8 +16,10 @@ const NEW_ONE_IN: u64 = 10;
 pub enum Case {
     /// West holds nothing
     BaseMissing,
-    /// West holds the base images
+    /// West holds the base images, and east only their clones
     BaseHeld,
+    /// Both sites hold the base images
+    BaseShared,
     /// West holds last night's copy, and the guests have written since
     Repeat,
     /// West holds nothing, and the flock has no boot of its own on record
@@ -56,9 +58,12 @@ impl Stage {
         let mut parts = Vec::from_iter((0..flocks).map(|number| Part { world, number, vms, case }));
         match case {
             Case::BaseMissing | Case::Repeat => {}
-            Case::BaseHeld => {
+            Case::BaseHeld | Case::BaseShared => {
                 let bases = world.base_flock();
                 bases.import(lab, "west", &[]).await?;
+                if case == Case::BaseShared {
+                    bases.import(lab, "east", &[]).await?;
+                }
                 stage.at_west.add(&bases);
             }
             Case::NeverBooted => {
