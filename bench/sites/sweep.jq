@@ -1,6 +1,6 @@
 # Turns sweep.sh's five samples of every node into the rest of its row.
 def median: sort | .[length / 2 | floor];
-def plain_storage: map(select(.role == "storage"));
+def plain_storage: map(select(.role == "storage" or .role == "storage+catalog"));
 def link_nodes: map(select(.role | contains("link")));
 def growth($earlier; f): [$earlier, .] | transpose | map((.[1] | f // 0) - (.[0] | f // 0));
 def west_storage: map(select((.node | startswith("west")) and (.role | contains("storage"))));

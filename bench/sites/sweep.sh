@@ -8,7 +8,7 @@ here=$(dirname "$(realpath "$0")")
 binary=$(realpath "$1")
 shift
 vms=${VMS:-20} clones=${CLONES:-5} link=${LINK:-1gbit}
-read -ra world <<<"${WORLD:---data 200MB --bases 2 --own 0.033 --packages 0.03 --boot-reads 400}"
+read -ra world <<<"${WORLD:---data 100MB --bases 2 --own 0.033 --packages 0.03 --boot-reads 200}"
 
 now() { date +%s.%N; }
 since() { jq -n "$(now) - $1"; }
