@@ -34,7 +34,8 @@ pub enum Begun {
     Done(Committed),
 }
 
-/// A snapshot that stays readable, even if it is deleted, until the export ends.
+/// A snapshot that stays readable, even if it is deleted, until the export ends. Deleting the whole
+/// flock ends it.
 #[derive(Clone, Debug)]
 pub struct Export {
     pub id: String,
@@ -95,6 +96,17 @@ impl Lease {
             tx.put(&lease.pin_key(), &Pin { roots: description.roots(), covered_by: None });
         }
         lease
+    }
+
+    /// Ends a flock's unfinished imports, exports and verifications. Most were cut off by a fault,
+    /// and would keep its space for an hour.
+    pub async fn end_all(tx: &Txn, flock: &Key) -> Result<()> {
+        for (_, lease) in tx.list::<Self>("").await? {
+            if lease.flock == *flock && !matches!(lease.purpose, Purpose::Imported(_)) {
+                lease.end(tx);
+            }
+        }
+        Ok(())
     }
 
     pub fn end(&self, tx: &Txn) {
@@ -315,14 +327,6 @@ impl Flocks {
         let profiles = disk::borrow_profiles(&self.site, hold, &lenders, &roots).await?;
         lacking.into_iter().zip(profiles).for_each(|(image, profile)| image.profile = profile);
         Ok(())
-    }
-
-    /// The ids of the unfinished imports into a flock.
-    pub(crate) async fn imports_into(&self, key: &Key) -> Result<Vec<String>> {
-        let is_meant =
-            |lease: &Lease| lease.flock == *key && matches!(lease.purpose, Purpose::Import { .. });
-        let leases = self.catalog().list::<Lease>("").await?.into_iter();
-        Ok(leases.filter(|(_, lease)| is_meant(lease)).map(|(id, _)| id).collect())
     }
 
     async fn begun(&self, project: &Name, id: &str) -> Result<Begun> {

@@ -7,7 +7,7 @@ use catalog::Txn;
 use format::Name;
 use jiff::Timestamp;
 
-use crate::commands::lease::{Lease, Purpose};
+use crate::commands::lease::Lease;
 use crate::flocks::{Once, optional_name};
 use crate::records::{Entry, Flock, Job, Key, Task};
 use crate::transfer::incoming;
@@ -31,7 +31,6 @@ impl Flocks {
         };
         let _ = tokio::time::timeout(HAND_OVER_WAIT, self.catalog().wait(&key.path(), is_settled))
             .await;
-        let imports = &if name.is_none() { self.imports_into(key).await? } else { Vec::new() };
         self.once(&once, |tx| async move {
             let mut flock = Flock::load(&tx, key).await?;
             let mut transfers = BTreeSet::new();
@@ -43,11 +42,7 @@ impl Flocks {
                 }
                 transfers.extend(flock.arriving().map(|transfer| transfer.id.clone()));
                 flock.remove_disks(&tx).await?;
-                // Most were killed and run again. Their holds would keep this space for an hour.
-                let leases = tx.get_many::<Lease>(imports).await?.into_iter().flatten();
-                leases
-                    .filter(|lease| matches!(lease.purpose, Purpose::Import { .. }))
-                    .for_each(|lease| lease.end(&tx));
+                Lease::end_all(&tx, key).await?;
             }
             let removed = flock.remove_snapshots(&tx, |entry| {
                 name.as_ref().is_none_or(|name| entry.label.name == *name)

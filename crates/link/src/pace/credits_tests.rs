@@ -71,11 +71,9 @@ fn simulate(path: Path) -> Outcome {
 fn fills_links_of_any_speed_behind_a_short_queue() {
     for bits_per_s in [5e6, 20e6, 100e6, 1e9, 10e9] {
         let outcome = simulate(Path { bits_per_s, ..IDLE });
-        // A fifth of the round trip, unless the smallest piece alone takes most of that.
-        let queue_max = (1.5 * 8192.0 * 8.0 / bits_per_s).max(0.016);
         println!("{bits_per_s:e}: {outcome:?}");
         assert!(
-            outcome.fill > 0.9 && outcome.queue_median < queue_max && outcome.queue_p99 < 0.12,
+            outcome.fill > 0.9 && outcome.queue_median < 0.016 && outcome.queue_p99 < 0.12,
             "{outcome:?}"
         );
     }

@@ -10,7 +10,7 @@ const WINDOW_BYTES_MIN: f64 = 32.0 * 1024.0;
 const WINDOW_BYTES_MAX: f64 = 1024.0 * 1024.0 * 1024.0;
 /// A fixed count makes a piece take the same few milliseconds on a link of any speed.
 const PIECES_PER_WINDOW: f64 = 32.0;
-const PIECE_BYTES_MIN: f64 = 8.0 * 1024.0;
+const PIECE_BYTES_MIN: f64 = 6.0 * 1024.0;
 const PIECE_BYTES_MAX: f64 = 2.0 * 1024.0 * 1024.0;
 /// The least delay is forgotten after one to two of these, so that a new route is accepted.
 const BASE_MEMORY_S: f64 = 30.0;
