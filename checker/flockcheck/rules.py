@@ -32,8 +32,6 @@ _LINK_OVERHEAD = 0.1
 # A chunk and its page for the boot profile of each of a flock's three disks.
 _PROFILE_CHUNKS = 6
 _EMPTY_SITE_BYTES = 1 << 20
-# Three copies of a flock with no zeros.
-_SNAPSHOT_BYTES_MAX = 3 * (15 << 20)
 
 
 @dataclass(frozen=True)
@@ -218,25 +216,11 @@ def _ending(history: History) -> Found:
 
 
 def _space(history: History) -> Found:
-    """Once everything is deleted, only a hold or a cut-off command's pin may keep any data."""
+    """Once everything is deleted, only a hold may keep any data."""
     if not history.all(Start)[0].own_cluster:
         return
     for look in history.calls("emptied"):
         site, left = look.args[1], look.reply.get("stored_bytes", 0)
         cycles = [c for c in history.calls("last gc") if c.args[1] == site and c.end < look.begin]
-        faults = [f for f in history.all(Fault) if f.site == site and f.begin < look.begin]
-        pins = sum(_may_leave_a_pin(call, faults) for call in history.all(Call))
-        allowed = _EMPTY_SITE_BYTES + pins * _SNAPSHOT_BYTES_MAX
-        if left > allowed and not cycles[-1].reply.get("blocked_by"):
+        if left > _EMPTY_SITE_BYTES and not cycles[-1].reply.get("blocked_by"):
             yield Violation("space comes back", f"{site} keeps {left} bytes: {cycles[-1].reply}")
-
-
-def _may_leave_a_pin(call: Call, faults: list[Fault]) -> bool:
-    """A reader's pin lasts an hour if its node dies, or wakes to a request that has moved on."""
-    return call.args[0] in ("export", "verify") and any(
-        call.args[1].startswith(f"{fault.site}:")
-        and fault.begin < call.end
-        and call.begin < (fault.end if fault.kind == "pause" else fault.begin + 1)
-        for fault in faults
-        if fault.kind in ("kill", "pause", "wipe", "roll back", "restart site")
-    )
