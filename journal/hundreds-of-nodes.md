@@ -35,17 +35,29 @@ load and the disk differed too, so that is no measure of this change.
 The same small move cost 35 processor seconds on 10 nodes and 244 on 1,000. Requests are batched by
 node, but placement by hash gives a batch of a few hundred chunks about one for each node, so each
 question becomes a call. By the code, a new chunk costs 11: look-up (3), claim, look-up again (3), write
-(3), release. Owners then offer it to each other, up to 6 more. The rest is look-ups of base chunks, which
-are asked about again for each clone whose leaf differs. That split is reasoned, not counted.
+(3), release. Owners then offer it to each other, up to 6 more. The rest was taken to be look-ups of base
+chunks, asked about again for each clone whose leaf differs. That split is reasoned, not counted.
 
 At 260 µs a call on the storage node, a full link would take 2.4 cores on each of 300 nodes. That is
 affordable on real machines. On one machine it is the whole result: the 100 GB move ran after 32 s, with
 bulk and boots competing for the same cores.
 
-None of these has been built:
+### Remembering confirmed chunks lost
 
-- **Remember confirmed chunks for the length of a transfer**, on each link node. Clones would then ask
-  about a base chunk once for each link node instead of once for each VM. It should come first.
+If clones' repeated look-ups were the rest, a link node that remembers what the site has confirmed during a
+job should remove a third of the calls. [The patch](hundreds-of-nodes/remember-confirmed.patch) does that.
+A move of 40 VMs of 300 MB to 100 nodes, alternately, on a machine that was also running tests:
+
+| | Calls at the destination, three runs | Its processor seconds |
+|---|---|---|
+| As it is | 992,000, 995,000, 908,000 | 287, 296, 229 |
+| With the memory | 1,085,000, 1,019,000, 915,000 | 316, 320, 229 |
+
+It saved nothing, so the guess was wrong, and why is not known. Repeated look-ups may already ride in calls
+that new chunks cause. The next step is to count calls by method and kind of question, before another design.
+
+### Not built
+
 - **Answer the second look-up with the claim**, and release the claim with the write, at the first
   owner. That saves 2 of the 11.
 - **Linger before sending a bulk batch.** One link node asks one storage node about 130 things a second,
