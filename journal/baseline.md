@@ -25,8 +25,18 @@ seeds.
 | 20 moves, median (worst) | 9.3 (10.4) | 9.8 (10.9) | 0.5 | 53 | 1.26 | 64 | 1.3 |
 | 1,000 clones, median (worst) | 1.3 (1.7) | 5.8 (6.0) | 1.2 | 60 | 1.20 | 73 | 3.7 |
 
-With the base missing, a read that missed after the boot took a median of 1.5 round trips and a p99 of 3.4
-to 4.0. The largest storage node peaked at 0.9 to 1.6 GB. The night was not run on this commit.
+The set `few`, four clusters side by side, with seed 1:
+
+| Case | Launched, s | Running, s | Local boot, s | Complete, s | Bytes over the minimum | Link fill, % | Boot miss, median trips |
+|---|---|---|---|---|---|---|---|
+| Base missing | 5.3 | 8.4 | 0.2 | 65 | 1.16 | 74 | 1.7 |
+| Base at both sites | 4.0 | 5.6 | 0.1 | 39 | 1.16 | 73 | 1.7 |
+| The same at 1 Gbit/s | 2.4 | 3.4 | 0.3 | 10 | 1.16 | 28 | 1.3 |
+| Base missing, beside other traffic | 8.4 | 11.0 | 0.1 | 67 | 1.16 | 36 + 50 | 1.9 |
+
+In the first table, with the base missing, a read that missed after the boot took a median of 1.5 round
+trips and a p99 of 3.4 to 4.0. The largest storage node peaked at 0.9 to 1.6 GB.
+The night was not run on this commit.
 
 Nine clusters at once kept about three quarters of the cores busy over a whole run, set-up and checks
 included, so those rows are somewhat worse than a lone run would be.

@@ -88,4 +88,4 @@ import. The 1.1 GB of 20 moves and the 2.0 GB of the night were not broken down.
 - rsync first took 672 s and casync 422 s. `socat`, which carried their traffic, sleeps a second whenever a
   non-blocking write would block. With that fixed they took 26 and 62 s.
 - Nine clusters side by side looked light, since each link is slow. Each link node picks its zstd level as if
-  it had all the cores, and the same move takes 7.9 s among four clusters and 11.8 to 14.4 s among nine.
+  it had all the cores, and the same move takes 7.9 to 8.8 s among four clusters and 11.8 to 14.4 s among nine.
