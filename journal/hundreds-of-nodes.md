@@ -4,7 +4,7 @@
 
 The plan was 600 and then 1,000 machines. None could be had, so everything here is processes on one
 32-core machine. `flockshift synth` can upload one flock from many machines, and was written for that
-plan. Its `--part` and `--receipts` options have not completed a run.
+plan. That has been tried only from two processes on one machine.
 
 ## Forming and idling were never the problem
 

@@ -1,6 +1,7 @@
 //! Sites that earlier releases wrote open whole.
 //!
 //! A fixture is a local cluster that was killed with a live disk unfolded and a copy committed.
+//! Its keys are in the archive, and are trusted by nothing else.
 //! To add one for a new release, run this file's ignored test.
 
 use std::fs;
