@@ -30,3 +30,10 @@ that the folder was on when it joined, and refuses to start if that has changed.
 Picking free ports and binding them later races with other tests, and again at every restart. Each
 local cluster takes a random address in 127.0.0.0/8 and fixed ports on it. Two sites of 300 nodes came
 up this way in 50 s on one busy 32-core machine.
+
+## A renewal that undid a pairing
+
+Renewing at every start saves parsing a certificate's dates, but runs just when a link node loads its
+paired sites. Both rebuilt the TLS settings from a copy, so the renewal could put back an empty list of
+trusted sites, and the node then refused its peer. It showed once, on two cores, as a move that found the
+other site unreachable after a restart. The two changes now take turns.

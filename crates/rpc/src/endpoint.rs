@@ -34,6 +34,8 @@ pub struct Endpoint(Arc<Inner>);
 struct Inner {
     name: Name,
     tls: Arc<ArcSwap<Tls>>,
+    /// Held while `tls` is rebuilt, or a renewal could undo a change of trust made meanwhile.
+    rebuilding: Mutex<()>,
     network: Arc<dyn Network>,
     pool: Mutex<HashMap<(Peer, u8), Dial>>,
     closed: CancellationToken,
@@ -49,6 +51,7 @@ impl Endpoint {
         Ok(Self(Arc::new(Inner {
             name: identity.name.clone(),
             tls: Arc::new(ArcSwap::from_pointee(Tls::new(identity, Vec::new())?)),
+            rebuilding: Mutex::default(),
             network,
             pool: Mutex::default(),
             closed: CancellationToken::new(),
@@ -65,6 +68,7 @@ impl Endpoint {
 
     /// Uses a renewed certificate for new connections.
     pub fn set_identity(&self, identity: Identity) -> Result<(), CertificateError> {
+        let _alone = self.0.rebuilding.lock();
         let also_trusted = self.0.tls.load().also_trusted.clone();
         self.0.tls.store(Arc::new(Tls::new(identity, also_trusted)?));
         Ok(())
@@ -72,6 +76,7 @@ impl Endpoint {
 
     /// Sets which other sites' authorities new connections trust.
     pub fn set_trust(&self, ca_pems: Vec<String>) -> Result<(), CertificateError> {
+        let _alone = self.0.rebuilding.lock();
         self.0.tls.store(Arc::new(Tls::new(self.identity(), ca_pems)?));
         Ok(())
     }

@@ -104,3 +104,24 @@ async fn each_end_sees_the_other_go() {
     });
     assert_eq!(lost, Err(RpcError::Lost(name("server"))));
 }
+
+#[tokio::test]
+async fn a_renewal_does_not_undo_a_change_of_trust() {
+    let [east, west] = ["east", "west"].map(|site| Authority::generate(&name(site)).unwrap());
+    let (server, _, peer) = serve(&east).await;
+    let paired = endpoint(&west, "client");
+    paired.set_trust(vec![east.cert_pem.clone()]).unwrap();
+    for _ in 0..50 {
+        server.set_trust(Vec::new()).unwrap();
+        let together = std::sync::Barrier::new(2);
+        std::thread::scope(|scope| {
+            scope.spawn(|| {
+                together.wait();
+                server.set_identity(server.identity()).unwrap();
+            });
+            together.wait();
+            server.set_trust(vec![west.cert_pem.clone()]).unwrap();
+        });
+        paired.connect(&peer).await.unwrap().call(&Echo(String::new())).await.unwrap();
+    }
+}
