@@ -72,6 +72,12 @@ class Rules(unittest.TestCase):
         self.assertEqual(verdict(*lost, restart, io("flush", "a", 0, 2)), {"P1"})
         self.assertEqual(verdict(*lost, Fault("kill host", "east", "h", 5, 7)), {"P1"})
 
+    def test_an_outage_may_have_struck_at_any_time_in_its_window(self) -> None:
+        outage, read = Fault("outage", "east", "", 0, 7), io("read", "a", 10, 19)
+        self.assertFalse(verdict(outage, io("write", "a", 11, 5), read))
+        self.assertEqual(verdict(outage, io("fua", "a", 11, 5), read), {"P1"})
+        self.assertEqual(verdict(outage, io("write", "a", 11, 8), read), {"P1"})
+
     def test_a_cut_keeps_the_order_of_writes(self) -> None:
         writes = (io("write", "a", 11, 2), io("write", "b", 21, 4))
         for a, b in ((10, 20), (11, 20), (11, 21)):

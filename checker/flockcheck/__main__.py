@@ -17,8 +17,10 @@ from .record import Options, record
 _SHOWN_PER_PROMISE = 4
 
 
-def check(path: Path) -> bool:
+def check(path: Path, outages: Path | None) -> bool:
     history = History.load(path)
+    if outages:
+        history.add_outages(outages)
     counts = races.count(history)
     for race, times in counts.items():
         print(f"{times:8} {race}")
@@ -51,7 +53,7 @@ def run(args: argparse.Namespace, seed: int) -> bool:
         world.history.save(folder / "record.jsonl")
         for data in folder.glob("lab/*/data") if not args.keep else ():
             shutil.rmtree(data)
-    passed = check(folder / "record.jsonl")
+    passed = check(folder / "record.jsonl", args.outages)
     if passed and not args.keep:
         shutil.rmtree(folder)
     verdict = "passed" if passed else f"FAILED; the record and logs are in {folder}"
@@ -62,8 +64,12 @@ def run(args: argparse.Namespace, seed: int) -> bool:
 def main() -> bool:
     parser = argparse.ArgumentParser(prog="flockcheck", description=__doc__)
     commands = parser.add_subparsers(dest="command", required=True)
-    commands.add_parser("check").add_argument("record", type=Path)
-    add = commands.add_parser("run").add_argument
+    checking, running = commands.add_parser("check"), commands.add_parser("run")
+    checking.add_argument("record", type=Path)
+    for command in (checking, running):
+        told = "lines of `SITE BEGIN END` in Unix time, for when several of a site's nodes crashed"
+        command.add_argument("--outages", type=Path, help=told)
+    add = running.add_argument
     add("binary", type=Path)
     add("--seed", type=int, default=1)
     add("--runs", type=int, default=1, help="how many seeds, one after another")
@@ -75,7 +81,7 @@ def main() -> bool:
     add("--stop-early", action="store_true", help="end the load at the first violation")
     args = parser.parse_args()
     if args.command == "check":
-        return check(args.record)
+        return check(args.record, args.outages)
     # So that the cluster is taken down when CI gives up on the run.
     signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
     verdicts = [run(args, seed) for seed in range(args.seed, args.seed + args.runs)]

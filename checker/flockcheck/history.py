@@ -11,7 +11,7 @@ from dataclasses import dataclass
 from pathlib import Path
 from typing import Any, TypeVar
 
-VERSION = 1
+VERSION = 2
 SITES = ("east", "west")
 now = time.monotonic
 
@@ -27,6 +27,8 @@ class Start:
     version: int
     seed: int
     own_cluster: bool
+    # The Unix time at which the record's clock read zero.
+    epoch: float = 0
 
 
 @dataclass(slots=True)
@@ -194,6 +196,15 @@ class History:
 
     def calls(self, purpose: str) -> list[Call]:
         return [call for call in self.all(Call) if call.purpose == purpose]
+
+    def add_outages(self, path: Path) -> None:
+        """Reads lines of `SITE BEGIN END`, in Unix time, from whoever injected the faults."""
+        epoch = self.all(Start)[0].epoch
+        for line in filter(str.strip, path.read_text().splitlines()):
+            site, *times = line.split()
+            if site not in SITES or len(times) != 2:
+                raise SystemExit(f"{path}: expected `east|west BEGIN END`, found `{line}`")
+            self.add(Fault("outage", site, "", *(float(at) - epoch for at in times)))
 
     def save(self, path: Path) -> None:
         with path.open("w") as file:

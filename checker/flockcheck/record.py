@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import time
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from functools import partial
@@ -58,7 +59,7 @@ async def _verify_all(client: Client) -> None:
 
 
 async def record(world: World, options: Options) -> None:
-    world.history.add(Start(VERSION, world.seed, options.own_cluster))
+    world.history.add(Start(VERSION, world.seed, options.own_cluster, time.time() - now()))
     lab = faults.Lab(Client(world, "lab"))
     if not options.own_cluster:
         await _phases(world, options)
@@ -76,6 +77,10 @@ async def record(world: World, options: Options) -> None:
 async def _phases(world: World, options: Options) -> None:
     actors, collectors = Actors(world), Actors(world)
     try:
+        for site in SITES:
+            actors.start(f"first look at {site}", partial(_first_look, site=site))
+        if not await actors.finish(options.patience):
+            return
         for site in SITES:
             collectors.start(f"collector of {site}", partial(workload.collect, site=site))
         for trial in (trials.once, trials.resume) if options.own_cluster else ():
@@ -113,6 +118,8 @@ async def _load(actors: Actors, options: Options) -> bool:
         for site in SITES:
             actors.start(f"faults at {site}", partial(faults.break_nodes, site=site))
     end = now() + options.seconds
+    if not options.own_cluster:
+        print(f"load has begun; end your faults by {time.time() + options.seconds:.0f}", flush=True)
     while now() < end or (now() < end + _OVERTIME_SECONDS and races.missing(world.history)):
         await asyncio.sleep(5)
         for task in actors.tasks:
@@ -121,6 +128,10 @@ async def _load(actors: Actors, options: Options) -> bool:
         if options.stop_early and rules.violations(world.history):
             return False
     return True
+
+
+async def _first_look(client: Client, site: str) -> None:
+    await client.healthy(site, purpose="at first")
 
 
 async def _look_at_space(actors: Actors, options: Options) -> bool:

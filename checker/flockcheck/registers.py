@@ -59,7 +59,12 @@ class Registers:
     def __init__(self, history: History) -> None:
         sessions = {session.id: session for session in history.all(Session)}
         fences = {fence.session: fence.at for fence in history.all(Fenced)}
-        restarts = [fault for fault in history.all(Fault) if fault.kind == "restart site"]
+        # The site, and the earliest and latest time at which it can have gone down.
+        crashes = [
+            (fault.site, fault.begin, fault.end if fault.kind == "outage" else fault.begin + 1)
+            for fault in history.all(Fault)
+            if fault.kind in ("restart site", "outage")
+        ]
         flushes: dict[tuple[int, str], list[Io]] = defaultdict(list)
         for io in history.all(Io):
             if io.op == "flush" and io.ok:
@@ -72,8 +77,8 @@ class Registers:
             flushed = later[index].end if index < len(later) else fences.get(io.session, math.inf)
             site = sessions[io.session].site
             return io.op != "fua" and any(
-                fault.site == site and io.begin < fault.begin + 1 and fault.begin < flushed
-                for fault in restarts
+                where == site and io.begin < latest and earliest < flushed
+                for where, earliest, latest in crashes
             )
 
         writes: dict[tuple[int, str, int], list[tuple[int, Write]]] = defaultdict(list)

@@ -216,11 +216,11 @@ def _ending(history: History) -> Found:
 
 
 def _space(history: History) -> Found:
-    """Once everything is deleted, only a hold may keep any data."""
-    if not history.all(Start)[0].own_cluster:
-        return
+    """Once everything is deleted, only a hold may keep any of the run's data."""
+    before = {c.args[1]: c.reply["stored_bytes"] for c in history.calls("at first") if c.ok}
     for look in history.calls("emptied"):
-        site, left = look.args[1], look.reply.get("stored_bytes", 0)
+        site = look.args[1]
+        left = look.reply.get("stored_bytes", 0) - before[site]
         cycles = [c for c in history.calls("last gc") if c.args[1] == site and c.end < look.begin]
         if left > _EMPTY_SITE_BYTES and not cycles[-1].reply.get("blocked_by"):
             yield Violation("space comes back", f"{site} keeps {left} bytes: {cycles[-1].reply}")
