@@ -72,6 +72,13 @@ class Rules(unittest.TestCase):
         self.assertEqual(verdict(*lost, restart, io("flush", "a", 0, 2)), {"P1"})
         self.assertEqual(verdict(*lost, Fault("kill host", "east", "h", 5, 7)), {"P1"})
 
+    def test_a_host_that_outlives_its_storage_must_honour_a_later_flush(self) -> None:
+        lost = (io("write", "a", 11, 0), io("read", "a", 10, 19))
+        cut, flush = Fault("restart storage", "east", "", 5, 7), io("flush", "a", 0, 12)
+        self.assertFalse(verdict(*lost, cut))
+        self.assertEqual(verdict(*lost, cut, flush), {"P1"})
+        self.assertFalse(verdict(*lost, cut, Fault("kill host", "east", "h", 8, 9), flush))
+
     def test_an_outage_may_have_struck_at_any_time_in_its_window(self) -> None:
         outage, read = Fault("outage", "east", "", 0, 7), io("read", "a", 10, 19)
         self.assertFalse(verdict(outage, io("write", "a", 11, 5), read))

@@ -1,64 +1,132 @@
-"""`run` records a run and then checks it. `check` checks a saved record."""
+"""`run` records runs and then checks them. `check` checks a saved record."""
 
 import argparse
 import asyncio
+import contextlib
+import ctypes
+import multiprocessing
+import os
 import shutil
 import signal
 import sys
 import tempfile
-from collections import defaultdict
+import traceback
+from collections import Counter, defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 from . import races, rules
-from .client import World
+from .client import Client, World
+from .cluster import Cluster, delete
 from .history import Call, Crossing, History
+from .machines import Machines
+from .processes import Processes
 from .record import Options, record
 
 _SHOWN_PER_PROMISE = 4
+_NEW_USER_AND_NETWORK_NAMESPACES = 0x5000_0000
 
 
-def check(path: Path, outages: Path | None) -> bool:
+@dataclass
+class Verdict:
+    passed: bool = False
+    races: dict[str, int] = field(default_factory=dict)
+    lines: list[str] = field(default_factory=list)
+
+
+def _table(counts: dict[str, int]) -> Iterator[str]:
+    return (f"{times:8} {race}" for race, times in counts.items())
+
+
+def check(path: Path, outages: Path | None) -> Verdict:
     history = History.load(path)
     if outages:
         history.add_outages(outages)
     counts = races.count(history)
-    for race, times in counts.items():
-        print(f"{times:8} {race}")
+    lines = list(_table(counts))
     for crossing in history.all(Crossing):
-        print(f"{crossing.carried:8} link bytes for {crossing.needed} needed: {crossing.case}")
+        lines += [f"{crossing.carried:8} link bytes for {crossing.needed} needed: {crossing.case}"]
     last_cycles = {c.args[1]: c.reply for c in history.all(Call) if c.args[0] == "gc" and c.ok}
     for site, cycle in last_cycles.items():
         if cycle.get("blocked_by"):
-            print(f"note: collection at {site} ended blocked by {cycle['blocked_by']}")
+            lines += [f"note: collection at {site} ended blocked by {cycle['blocked_by']}"]
     broken: dict[str, list[str]] = defaultdict(list)
     for violation in rules.violations(history):
         broken[violation.promise].append(violation.evidence)
     for promise, found in sorted(broken.items()):
         for evidence in found[:_SHOWN_PER_PROMISE]:
-            print(f"BROKEN {promise} (1 of {len(found)}): {evidence}")
-    missing = races.missing(history)
-    if missing:
-        print(f"NEVER HAPPENED: {'; '.join(missing)}")
-    return not broken and not missing
+            lines += [f"BROKEN {promise} (1 of {len(found)}): {evidence}"]
+    if missing := races.missing(history):
+        lines += [f"NEVER HAPPENED: {'; '.join(missing)}"]
+    return Verdict(not broken and not missing, counts, lines)
 
 
-def run(args: argparse.Namespace, seed: int) -> bool:
+def _enter_own_network() -> None:
+    user, group = os.getuid(), os.getgid()
+    if ctypes.CDLL(None, use_errno=True).unshare(_NEW_USER_AND_NETWORK_NAMESPACES):
+        raise OSError(ctypes.get_errno(), "--machines needs user and network namespaces")
+    Path("/proc/self/setgroups").write_text("deny")
+    Path("/proc/self/uid_map").write_text(f"0 {user} 1")
+    Path("/proc/self/gid_map").write_text(f"0 {group} 1")
+    os.environ["PATH"] += ":/usr/sbin:/sbin"
+
+
+def run(args: argparse.Namespace, seed: int) -> Verdict:
+    """One seed, in a process of its own."""
     folder = Path(tempfile.mkdtemp(prefix=f"flockcheck-{seed}-", dir=args.dir)).resolve()
     world = World(args.binary.resolve(), args.config or folder / "lab/config.toml", folder, seed)
-    options = Options(args.seconds, args.patience, not args.config, args.stop_early)
     print(f"seed {seed}: recording in {folder}", flush=True)
+    cluster: Cluster | None = None
+    trouble = []
     try:
-        asyncio.run(record(world, options))
+        if args.machines:
+            Machines.build_image(world.binary, folder)
+            _enter_own_network()
+        if not args.config:
+            cluster = (Machines if args.machines else Processes)(Client(world, "lab"))
+        asyncio.run(record(world, cluster, Options(args.seconds, args.patience, args.stop_early)))
+    except (Exception, SystemExit):
+        trouble = [traceback.format_exc()]
     finally:
         world.history.save(folder / "record.jsonl")
-        for data in folder.glob("lab/*/data") if not args.keep else ():
-            shutil.rmtree(data)
-    passed = check(folder / "record.jsonl", args.outages)
-    if passed and not args.keep:
+        for pattern in ("lab/*/data", "lab/*/system", "*-old-data", "initrd.img", "vmlinuz"):
+            for path in folder.glob(pattern) if not args.keep else ():
+                delete(path)
+    verdict = Verdict(lines=trouble) if trouble else check(folder / "record.jsonl", args.outages)
+    if verdict.passed and not args.keep:
         shutil.rmtree(folder)
-    verdict = "passed" if passed else f"FAILED; the record and logs are in {folder}"
-    print(f"seed {seed}: {verdict}", flush=True)
-    return passed
+    outcome = "passed" if verdict.passed else f"FAILED; the record and logs are in {folder}"
+    verdict.lines += [f"seed {seed}: {outcome}"]
+    return verdict
+
+
+def _run_until_interrupted(args: argparse.Namespace, seed: int) -> Verdict:
+    try:
+        return run(args, seed)
+    except KeyboardInterrupt:
+        sys.exit(1)
+
+
+def run_all(args: argparse.Namespace) -> bool:
+    # Workers inherit this, so that each takes its cluster down when CI gives up on the run.
+    signal.signal(signal.SIGINT, signal.default_int_handler)
+    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
+    total: Counter[str] = Counter()
+    passed = 0
+    seeds = range(args.seed, args.seed + args.runs)
+    pool = multiprocessing.get_context("fork").Pool(args.jobs, maxtasksperchild=1)
+    with contextlib.suppress(KeyboardInterrupt), pool:
+        for verdict in pool.imap_unordered(partial(_run_until_interrupted, args), seeds):
+            print(*verdict.lines, sep="\n", flush=True)
+            total.update(verdict.races)
+            passed += verdict.passed
+        pool.close()
+        pool.join()
+    if args.runs > 1:
+        print("in all:", *_table(total), f"{passed} of {args.runs} seeds passed", sep="\n")
+    return bool(passed == args.runs)
 
 
 def main() -> bool:
@@ -72,20 +140,22 @@ def main() -> bool:
     add = running.add_argument
     add("binary", type=Path)
     add("--seed", type=int, default=1)
-    add("--runs", type=int, default=1, help="how many seeds, one after another")
+    add("--runs", type=int, default=1, help="how many seeds")
+    add("--jobs", type=int, default=1, help="how many of them run side by side")
     add("--seconds", type=float, default=60, help="the least time under load and faults")
     add("--patience", type=float, default=180, help="seconds to finish once the faults stop")
-    add("--config", type=Path, help="use these sites, named east and west, and inject no faults")
     add("--dir", type=Path, help="where to make the run's folder")
     add("--keep", action="store_true", help="keep that folder whole, even after a pass")
     add("--stop-early", action="store_true", help="end the load at the first violation")
+    add = running.add_mutually_exclusive_group().add_argument
+    add("--machines", action="store_true", help="give each node an emulated machine of its own")
+    add("--config", type=Path, help="use these sites, named east and west, and inject no faults")
     args = parser.parse_args()
-    if args.command == "check":
-        return check(args.record, args.outages)
-    # So that the cluster is taken down when CI gives up on the run.
-    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
-    verdicts = [run(args, seed) for seed in range(args.seed, args.seed + args.runs)]
-    return all(verdicts)
+    if args.command == "run":
+        return run_all(args)
+    verdict = check(args.record, args.outages)
+    print(*verdict.lines, sep="\n")
+    return verdict.passed
 
 
 if __name__ == "__main__":

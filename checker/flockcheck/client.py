@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from .history import Call, History, Json, now
+from .nbd import Dial
 
 # A command that ends with any other code has not said whether it acted.
 _FINAL_CODES = {"invalid", "not_found", "conflict", "failed", "full", "unauthorized", "forbidden"}
@@ -27,6 +28,8 @@ class World:
     transfers: set[str] = field(default_factory=set)
     # Keeps names and data apart from those of other runs on the same sites.
     salt: int = field(default_factory=lambda: secrets.randbits(20))
+    # Connects to a host's Unix socket.
+    dial: Dial = asyncio.open_unix_connection
     _taken: int = 0
 
     def numbers(self, count: int = 1) -> range:

@@ -1,82 +1,41 @@
-"""A local cluster, and the faults injected into it: one node per site at a time, and the link."""
+"""The faults, dealt to each site one at a time, and to the link."""
 
 import asyncio
 import contextlib
-import os
-import shutil
-import signal
-from collections.abc import AsyncIterator, Iterator
-from pathlib import Path
+import itertools
+from collections.abc import Iterator
 
 from .client import Client
-from .history import Crash, Fault, Json, now
+from .cluster import Cluster, Node, delete, shell
+from .history import SITES, Fault
+from .machines import Machines
 
-NODE_FAULTS = ("kill", "pause", "wipe", "roll back", "kill host", "pause host", "restart site")
 LINK_FAULTS = ("cut both ways", "cut one way")
+_FAULTS = (
+    *("kill", "pause", "wipe", "roll back", "damage", "kill host", "pause host"),
+    *("restart site", "restart storage", "restart both sites", "drain", "lose"),
+)
+_MACHINE_FAULTS = ("isolate", "deafen", "split", "jump clocks", "crash and restart site")
+_SLOW_FAULTS = ("outlast a voter",)
+# The manual gives a silent voter's seat away after 60 s.
+_VOTER_SILENCE_SECONDS = 70
+# Past each of the manual's periods but the week for which request ids are kept.
+_CLOCK_JUMPS = (-2 * 86400, -7200, -20, 0, 20, 900, 7200, 2 * 86400)
+_FAULTS_PER_OLD_COPY = 6
 
 
-def _alive(pid: int | None) -> bool:
-    """The main thread is a zombie before the others have let go of the files."""
-    try:
-        state = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
-        return state != "Z" or len(os.listdir(f"/proc/{pid}/task")) > 1
-    except (FileNotFoundError, ProcessLookupError):
-        return False
+def kinds(machines: bool, seconds: float) -> list[str]:
+    slow = _SLOW_FAULTS if seconds >= 4 * _VOTER_SILENCE_SECONDS else ()
+    return [*_FAULTS, *(_MACHINE_FAULTS if machines else ()), *slow]
 
 
-class Lab:
-    def __init__(self, client: Client) -> None:
-        self.client = client
-        self.folder = client.world.config.parent
-
-    async def dev(self, *args: str) -> Json:
-        return await self.client.succeed("dev", *args, "--dir", str(self.folder))
-
-    async def link_bytes(self) -> int:
-        return int((await self.dev("status"))["link"]["bytes"])
-
-    async def nodes(self, site: str = "", role: str = "") -> list[Json]:
-        nodes = (await self.dev("status"))["nodes"]
-        return [n for n in nodes if site in ("", n["site"]) and role in ("", *n["roles"])]
-
-    @contextlib.asynccontextmanager
-    async def fault(self, kind: str, site: str, node: str = "") -> AsyncIterator[None]:
-        fault = Fault(kind, site, node, now(), float("inf"))
-        self.client.world.history.add(fault)
-        yield
-        fault.end = now()
-
-    @contextlib.asynccontextmanager
-    async def killed(self, nodes: list[Json]) -> AsyncIterator[None]:
-        for node in nodes:
-            self._signal(node, signal.SIGKILL)
-        while any(_alive(node["pid"]) for node in nodes):
-            await asyncio.sleep(0.01)
-        yield
-        await asyncio.gather(*(self.dev("start", node["name"]) for node in nodes))
-
-    @contextlib.contextmanager
-    def paused(self, node: Json) -> Iterator[None]:
-        self._signal(node, signal.SIGSTOP)
-        try:
-            yield
-        finally:
-            self._signal(node, signal.SIGCONT)
-
-    async def note_crashes(self) -> None:
-        for node in await self.nodes():
-            lines = Path(node["log"]).read_text(errors="replace").splitlines()
-            for number, line in enumerate(lines):
-                if "panicked at" in line:
-                    evidence = " ".join(lines[number : number + 2])
-                    self.client.world.history.add(Crash(node["name"], evidence))
-                    break
-
-    def _signal(self, node: Json, number: signal.Signals) -> None:
-        if _alive(node["pid"]):
-            os.kill(node["pid"], number)
-        else:
-            self.client.world.history.add(Crash(node["name"], "it exited by itself"))
+def damage(files: str, start: float, share: float) -> str:
+    """A script that overwrites that share of each file, and at least 64 bytes, with noise."""
+    return (
+        f'for f in {files}; do [ -s "$f" ] || continue; n=$(($(stat -c %s "$f") / 64));'
+        f"head -c $((64 + n * {share * 1000:.0f} / 1000 * 64)) /dev/urandom |"
+        f'dd of="$f" bs=64 conv=notrunc seek=$((n * {start * 1000:.0f} / 1000)) 2> /dev/null; done'
+    )
 
 
 async def _rest(client: Client, least: float, most: float) -> None:
@@ -91,56 +50,163 @@ async def _await_transfer(client: Client) -> None:
             await _rest(client, 0.05, 0.05)
 
 
-async def break_nodes(client: Client, site: str) -> None:
-    """Deals every kind of fault before any comes again. The site heals between two."""
-    lab, choices = Lab(client), client.random
-    old_copy = client.world.folder / f"{site}-old-data"
-    while True:
-        await _rest(client, 1, 2)
-        copied = choices.choice(await lab.nodes(site, "storage"))
-        shutil.rmtree(old_copy, ignore_errors=True)
-        with lab.paused(copied):
-            await asyncio.sleep(0.1)
-            copy = ("cp", "-a", "--sparse=always", copied["data_dir"], old_copy)
-            if await (await asyncio.create_subprocess_exec(*copy)).wait():
-                raise OSError(f"could not copy {copied['data_dir']}")
-        for kind in choices.sample(NODE_FAULTS, len(NODE_FAULTS)):
-            await _rest(client, 0.5, 2)
-            await _await_transfer(client)
-            if client.world.calm.is_set():
-                return
-            nodes = await lab.nodes(site)
-            role = "host" if kind.endswith("host") else "storage"
-            node = choices.choice([node for node in nodes if role in node["roles"]])
+class Deck:
+    """Both sites draw from it, so every kind of fault is dealt before any comes again."""
+
+    def __init__(self, client: Client, kinds: list[str]) -> None:
+        rounds = (client.random.sample(kinds, len(kinds)) for _ in itertools.count())
+        self.cards: Iterator[str] = itertools.chain.from_iterable(rounds)
+        self.busy = {site: asyncio.Lock() for site in SITES}
+
+
+class Saboteur:
+    """Breaks one site, and lets it heal between two faults."""
+
+    _copied: Node
+
+    def __init__(self, client: Client, cluster: Cluster, site: str) -> None:
+        self.client, self.cluster, self.site = client, cluster, site
+        self.random = client.random
+        self._old_copy = client.world.folder / f"{site}-old-data"
+
+    async def run(self, deck: Deck) -> None:
+        for dealt in itertools.count():
+            kind = next(deck.cards)
+            sites = SITES if kind == "restart both sites" else (self.site,)
+            async with contextlib.AsyncExitStack() as turn:
+                for site in sites:
+                    await turn.enter_async_context(deck.busy[site])
+                stale = dealt % _FAULTS_PER_OLD_COPY == 0 and kind != "roll back"
+                if stale or not self._old_copy.exists() or self._copied.gone:
+                    await self._copy_a_disk()
+                await _rest(self.client, 0.5, 2)
+                await _await_transfer(self.client)
+                if self.client.world.calm.is_set():
+                    return
+                async with self.cluster.fault(kind, "" if len(sites) > 1 else self.site) as fault:
+                    await self._inject(fault)
+                    for site in sites:
+                        await self.client.healthy(site)
+
+    async def _inject(self, fault: Fault) -> None:
+        cluster, kind = self.cluster, fault.kind
+        if kind in _MACHINE_FAULTS:
+            assert isinstance(cluster, Machines)
+            await self._inject_in_machines(cluster, fault)
+        elif kind in ("drain", "lose", "outlast a voter"):
+            await self._replace_a_node(fault)
+        elif kind.startswith("restart"):
+            role = "storage" if kind == "restart storage" else ""
+            async with cluster.killed(cluster.nodes(fault.site, role)):
+                await _rest(self.client, 0, 3)
+        elif kind.startswith("pause"):
+            with cluster.paused(self._choose(fault, "host" if "host" in kind else "storage")):
+                await _rest(self.client, 1, 7)
+        else:
+            await self._kill_one(fault)
+
+    async def _kill_one(self, fault: Fault) -> None:
+        kind, first = fault.kind, ""
+        node = self._choose(fault, "host" if kind == "kill host" else "storage")
+        if kind == "roll back":
+            node, fault.node = self._copied, self._copied.name
+        if kind == "damage":
+            files = "store/packs/* store/marks/* journal/* catalog/catalog.redb"
+            first = damage(files, self.random.uniform(0, 0.9), self.random.choice((0, 0.05)))
+            first += self.random.choice(("", "; rm -rf store/index"))
+        async with self.cluster.killed([node], first):
+            if kind == "wipe" or (kind == "kill host" and self.random.random() < 0.5):
+                await self.cluster.wipe(node)
             if kind == "roll back":
-                node = next(node for node in nodes if node["name"] == copied["name"])
-            whole = kind == "restart site"
-            wipe = kind == "wipe" or (kind == "kill host" and choices.random() < 0.5)
-            async with lab.fault(kind, site, "" if whole else node["name"]):
-                if kind.startswith("pause"):
-                    with lab.paused(node):
-                        await _rest(client, 1, 7)
-                else:
-                    async with lab.killed(nodes if whole else [node]):
-                        if wipe or kind == "roll back":
-                            shutil.rmtree(node["data_dir"])
-                        if wipe:
-                            os.mkdir(node["data_dir"])
-                        if kind == "roll back":
-                            old_copy.rename(node["data_dir"])
-                        await _rest(client, 0, 3)
-                await client.healthy(site)
+                delete(node.data)
+                self._old_copy.rename(node.data)
+            await _rest(self.client, 0, 3)
+
+    async def _replace_a_node(self, fault: Fault) -> None:
+        """One joins and another leaves, while data is still moving to the first."""
+        cluster, site = self.cluster, self.site
+        leaver = self.random.choice(
+            [node for node in cluster.nodes(site, "storage") if "link" not in node.roles]
+        )
+        fault.node = leaver.name
+        await cluster.join(site)
+        await _rest(self.client, 0, 3)
+        if fault.kind == "outlast a voter":
+            await self.client.healthy(site)
+            async with cluster.killed([self._choose(fault, "link")]):
+                await _rest(self.client, _VOTER_SILENCE_SECONDS, _VOTER_SILENCE_SECONDS)
+            await self.client.healthy(site)
+        if fault.kind == "lose":
+            await cluster.kill([leaver])
+            await self._remove(leaver, "--force")
+        else:
+            await self.client.succeed("node", "drain", site, leaver.name, "--wait")
+            await self._remove(leaver)
+            await cluster.kill([leaver])
+        delete(leaver.data)
+
+    async def _remove(self, node: Node, *flags: str) -> None:
+        node.gone = True
+        while True:
+            call = await self.client.answer("node", "remove", self.site, node.name, *flags)
+            if call.ok or call.reply.get("code") == "not_found":
+                return
+            await asyncio.sleep(0.5)
+
+    async def _inject_in_machines(self, cluster: Machines, fault: Fault) -> None:
+        nodes = cluster.nodes(self.site)
+        if fault.kind == "jump clocks":
+            for _ in range(3):
+                jumps = (cluster.set_clock(n, self.random.choice(_CLOCK_JUMPS)) for n in nodes)
+                await asyncio.gather(*jumps)
+                await _rest(self.client, 2, 6)
+            await asyncio.gather(*(cluster.set_clock(node, 0) for node in nodes))
+        elif fault.kind == "crash and restart site":
+            # A restarted node finds its unsynced writes still there, and must not vouch for them.
+            await asyncio.gather(*map(cluster.crash, nodes))
+            await self.client.healthy(self.site)
+            await _rest(self.client, 0, 3)
+            async with cluster.fault("restart site", self.site) as cut:
+                await self._inject(cut)
+                await self.client.healthy(self.site)
+        else:
+            few = self.random.sample(nodes, len(nodes) // 2)
+            if fault.kind != "split":
+                few = [self._choose(fault, "")]
+            fault.node = " ".join(node.name for node in few)
+            inward = [(a, b) for a in nodes for b in few if a not in few]
+            outward = [(b, a) for a, b in inward]
+            one_way = self.random.choice((inward, outward))
+            pairs = one_way if fault.kind == "deafen" else inward + outward
+            async with cluster.dropping(self.site, pairs):
+                await _rest(self.client, 3, 15)
+
+    def _choose(self, fault: Fault, role: str) -> Node:
+        node = self.random.choice(self.cluster.nodes(self.site, role))
+        fault.node = node.name
+        return node
+
+    async def _copy_a_disk(self) -> None:
+        self._copied = self.random.choice(self.cluster.nodes(self.site, "storage"))
+        delete(self._old_copy)
+        with self.cluster.paused(self._copied):
+            await asyncio.sleep(0.1)
+            await shell('cp -a --sparse=always "$@"', self._copied.data, self._old_copy)
 
 
-async def break_link(client: Client) -> None:
-    lab = Lab(client)
+async def break_nodes(client: Client, cluster: Cluster, site: str, deck: Deck) -> None:
+    await _rest(client, 1, 2)
+    await Saboteur(client, cluster, site).run(deck)
+
+
+async def break_link(client: Client, cluster: Cluster) -> None:
     while True:
-        for deaf in client.random.sample(("", "", "east", "west"), 4):
+        for deaf in client.random.sample(("", "", *SITES), 4):
             await _rest(client, 6, 14)
             await _await_transfer(client)
             if client.world.calm.is_set():
                 return
-            async with lab.fault(LINK_FAULTS[bool(deaf)], deaf):
-                await lab.dev("link", "cut", *(["--to", deaf] if deaf else []))
+            async with cluster.fault(LINK_FAULTS[bool(deaf)], deaf):
+                await cluster.cut_link(deaf)
                 await _rest(client, 1, client.random.choice((3, 3, 15)))
-                await lab.dev("link", "heal")
+                await cluster.heal_link()

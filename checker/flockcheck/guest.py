@@ -70,16 +70,22 @@ class Lane:
     ) -> bool:
         """A request has no timeout, as under QEMU. One that is abandoned is recorded as failed."""
         io = Io(now(), float("inf"), self.guest.id, op, disk, block, pack(values), False)
+        fresh = disk not in self.connections
         try:
-            if disk not in self.connections:
-                self.connections[disk] = await nbd.Connection.open(self.guest.uris[disk])
+            if fresh:
+                self.connections[disk] = await nbd.Connection.open(
+                    self.guest.uris[disk], self.guest.client.world.dial
+                )
             io.begin = now()
             self.history.add(io)
             await send(self.connections[disk], io)
             io.ok = True
         except nbd.FAILURES as error:
             self.guest.client.last_error = f"{op} on {disk} at {self.guest.uris[disk]}: {error!r}"
-            if not isinstance(error, nbd.Refused) and disk in self.connections:
+            # A socket that has worked is kept, to show whether it works again once fenced. One that
+            # never has may lead to an earlier launch, as this process plays many hypervisors.
+            kept = isinstance(error, nbd.Refused) and not fresh
+            if not kept and disk in self.connections:
                 self.connections.pop(disk).close()
         finally:
             io.end = now()

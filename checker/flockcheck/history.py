@@ -7,7 +7,7 @@ its answer came, so the system acted in between.
 import json
 import time
 from collections import defaultdict
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, TypeVar
 
@@ -27,6 +27,8 @@ class Start:
     version: int
     seed: int
     own_cluster: bool
+    # The kinds of fault that the sites were to be dealt.
+    faults: list[str] = field(default_factory=list)
     # The Unix time at which the record's clock read zero.
     epoch: float = 0
 
@@ -130,7 +132,7 @@ class Export:
 
 @dataclass(slots=True)
 class Fault:
-    """For a link cut, `site` is the one that stops hearing, or empty for both."""
+    """`site` is empty for both. For a link cut, it is the one that stops hearing."""
 
     kind: str
     site: str

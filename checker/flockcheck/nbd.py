@@ -2,8 +2,11 @@
 
 import asyncio
 import struct
+from collections.abc import Awaitable, Callable
 from enum import IntEnum
 from urllib.parse import parse_qs, unquote, urlsplit
+
+Dial = Callable[[str], Awaitable[tuple[asyncio.StreamReader, asyncio.StreamWriter]]]
 
 _OPTION_MAGIC = 0x49484156454F5054
 _REQUEST_MAGIC = 0x25609513
@@ -38,9 +41,9 @@ class Connection:
         self._reader, self._writer = reader, writer
 
     @classmethod
-    async def open(cls, uri: str) -> "Connection":
+    async def open(cls, uri: str, dial: Dial) -> "Connection":
         parts = urlsplit(uri)
-        self = cls(*await asyncio.open_unix_connection(parse_qs(parts.query)["socket"][0]))
+        self = cls(*await dial(parse_qs(parts.query)["socket"][0]))
         try:
             await self._take(">QQH")
             self._writer.write(struct.pack(">I", 3))

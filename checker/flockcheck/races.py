@@ -1,9 +1,10 @@
 """Counts the races that a run was meant to provoke. A run without one of them proves too little."""
 
+import math
 from bisect import bisect_left
 from collections import Counter, defaultdict
 
-from .faults import LINK_FAULTS, NODE_FAULTS
+from .faults import LINK_FAULTS
 from .history import SITES, Call, Crossing, Cut, Fault, Fenced, History, Io, Session, Start
 
 
@@ -55,14 +56,16 @@ def count(history: History) -> dict[str, int]:
     for site in SITES:
         counts[f"moves to {site}"] = list(moves.values()).count(site)
         counts[f"cycles that freed space at {site}"] = seen[f"gc {site}"]
-    if history.all(Start)[0].own_cluster:
-        faults = history.all(Fault)
+    if dealt := history.all(Start)[0].faults:
+        by_site[""] = sorted(by_site["east"] + by_site["west"])
+        # Only a fault that has healed counts, so that the load does not end in the midst of it.
+        faults = [fault for fault in history.all(Fault) if fault.end < math.inf]
         in_job = sorted(time for times in unfinished.values() for time in times)
-        for kind in NODE_FAULTS:
+        for kind in dealt:
             counts[f"{kind} among writes"] = sum(
                 _between(by_site[f.site], f.begin - 1, f.end) for f in faults if f.kind == kind
             )
-        for label, kinds in (("node fault", NODE_FAULTS), *((k, (k,)) for k in LINK_FAULTS)):
+        for label, kinds in (("node fault", dealt), *((k, (k,)) for k in LINK_FAULTS)):
             counts[f"{label} in a transfer"] = sum(
                 _between(in_job, f.begin, f.end) for f in faults if f.kind in kinds
             )

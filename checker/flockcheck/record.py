@@ -9,10 +9,11 @@ from functools import partial
 
 from . import faults, races, rules, trials, workload
 from .client import Client, World
+from .cluster import Cluster
 from .history import SITES, VERSION, Dropped, Saved, Start, Stuck, now
+from .machines import Machines
 
 Work = Callable[[Client], Coroutine[None, None, None]]
-_LAB = ("--rtt", "20ms", "--link", "100mbit", "--cache", "32MiB")
 # Each tenant's first site, and its writers' mean rest in seconds.
 _TENANTS = (("east", 0.01), ("west", 0.03), ("east", 0.1))
 # A slow machine gets this much longer for the intended races to happen.
@@ -23,7 +24,6 @@ _OVERTIME_SECONDS = 420
 class Options:
     seconds: float
     patience: float
-    own_cluster: bool
     stop_early: bool
 
 
@@ -58,23 +58,21 @@ async def _verify_all(client: Client) -> None:
         await client.once("verify", snapshot)
 
 
-async def record(world: World, options: Options) -> None:
-    world.history.add(Start(VERSION, world.seed, options.own_cluster, time.time() - now()))
-    lab = faults.Lab(Client(world, "lab"))
-    if not options.own_cluster:
-        await _phases(world, options)
+async def record(world: World, cluster: Cluster | None, options: Options) -> None:
+    kinds = faults.kinds(isinstance(cluster, Machines), options.seconds) if cluster else []
+    world.history.add(Start(VERSION, world.seed, bool(cluster), kinds, time.time() - now()))
+    if not cluster:
+        await _phases(world, None, options)
         return
     try:
-        up = await lab.client.once("dev", "up", "--dir", str(lab.folder), *_LAB)
-        if not up.ok:
-            raise SystemExit(f"dev up failed: {up.reply}")
-        await _phases(world, options)
-        await lab.note_crashes()
+        await asyncio.wait_for(cluster.up(), 2 * options.patience)
+        await _phases(world, cluster, options)
+        cluster.note_crashes()
     finally:
-        await lab.client.once("dev", "down", "--dir", str(lab.folder))
+        await cluster.down()
 
 
-async def _phases(world: World, options: Options) -> None:
+async def _phases(world: World, cluster: Cluster | None, options: Options) -> None:
     actors, collectors = Actors(world), Actors(world)
     try:
         for site in SITES:
@@ -83,13 +81,9 @@ async def _phases(world: World, options: Options) -> None:
             return
         for site in SITES:
             collectors.start(f"collector of {site}", partial(workload.collect, site=site))
-        for trial in (trials.once, trials.resume) if options.own_cluster else ():
-            actors.start(f"trial {trial.__name__}", trial)
-            if not await actors.finish(options.patience):
-                return
-        if options.own_cluster and not await _look_at_space(actors, options):
+        if cluster and not await _trials(actors, cluster, options):
             return
-        if not await _load(actors, options):
+        if not await _load(actors, cluster, options):
             return
         world.calm.set()
         if await actors.finish(options.patience):
@@ -104,7 +98,15 @@ async def _phases(world: World, options: Options) -> None:
                 await asyncio.wait(others, timeout=1)
 
 
-async def _load(actors: Actors, options: Options) -> bool:
+async def _trials(actors: Actors, cluster: Cluster, options: Options) -> bool:
+    for trial in (trials.once, trials.resume, trials.rot):
+        actors.start(f"trial {trial.__name__}", partial(trial, cluster=cluster))
+        if not await actors.finish(options.patience):
+            return False
+    return await _look_at_space(actors, options)
+
+
+async def _load(actors: Actors, cluster: Cluster | None, options: Options) -> bool:
     """Runs load and faults until the time is up. False if the run should end here."""
     world = actors.world
     shared = world.numbers(3000)
@@ -113,12 +115,14 @@ async def _load(actors: Actors, options: Options) -> bool:
             f"tenant {number}", partial(workload.tenant, site=home, shared=shared, rest=rest)
         )
     actors.start("churn", partial(workload.churn, shared=shared))
-    if options.own_cluster:
-        actors.start("link faults", faults.break_link)
-        for site in SITES:
-            actors.start(f"faults at {site}", partial(faults.break_nodes, site=site))
     end = now() + options.seconds
-    if not options.own_cluster:
+    if cluster:
+        deck = faults.Deck(Client(world, "deck"), world.history.all(Start)[0].faults)
+        actors.start("link faults", partial(faults.break_link, cluster=cluster))
+        for site in SITES:
+            work = partial(faults.break_nodes, cluster=cluster, site=site, deck=deck)
+            actors.start(f"faults at {site}", work)
+    else:
         print(f"load has begun; end your faults by {time.time() + options.seconds:.0f}", flush=True)
     while now() < end or (now() < end + _OVERTIME_SECONDS and races.missing(world.history)):
         await asyncio.sleep(5)

@@ -10,6 +10,7 @@ from .content import unpack
 from .history import Fault, Fenced, History, Io, Session
 
 Span = tuple[float, float]
+_SITE_CRASHES = {"restart site", "restart storage", "restart both sites", "outage"}
 
 
 @dataclass(slots=True)
@@ -55,16 +56,17 @@ def overlap(first: list[Span], second: list[Span]) -> list[Span]:
     return merged
 
 
+def _kills_hosts(fault: Fault, site: str, since: float) -> bool:
+    kinds = {*_SITE_CRASHES, "kill host", "crash and restart site"} - {"restart storage"}
+    return fault.kind in kinds and fault.site in ("", site) and fault.begin >= since
+
+
 class Registers:
     def __init__(self, history: History) -> None:
         sessions = {session.id: session for session in history.all(Session)}
         fences = {fence.session: fence.at for fence in history.all(Fenced)}
-        # The site, and the earliest and latest time at which it can have gone down.
-        crashes = [
-            (fault.site, fault.begin, fault.end if fault.kind == "outage" else fault.begin + 1)
-            for fault in history.all(Fault)
-            if fault.kind in ("restart site", "outage")
-        ]
+        faults = history.all(Fault)
+        crashes = [fault for fault in faults if fault.kind in _SITE_CRASHES]
         flushes: dict[tuple[int, str], list[Io]] = defaultdict(list)
         for io in history.all(Io):
             if io.op == "flush" and io.ok:
@@ -74,12 +76,17 @@ class Registers:
             """Only a flush or FUA saves a write from the crash of its whole site."""
             later = flushes[io.session, io.disk]
             index = bisect_left(later, io.end, key=lambda flush: flush.begin)
-            flushed = later[index].end if index < len(later) else fences.get(io.session, math.inf)
+            flushed = later[index].end if index < len(later) else math.inf
+            saved = flushed if index < len(later) else fences.get(io.session, math.inf)
             site = sessions[io.session].site
-            return io.op != "fua" and any(
-                where == site and io.begin < latest and earliest < flushed
-                for where, earliest, latest in crashes
-            )
+            for crash in crashes:
+                latest = crash.end if crash.kind == "outage" else crash.begin + 1
+                if crash.site in ("", site) and io.begin < latest and crash.begin < saved:
+                    # A host that outlives the storage nodes still has the write to flush.
+                    forgets = (f.begin for f in faults if _kills_hosts(f, site, crash.begin))
+                    if flushed >= min(forgets, default=math.inf):
+                        return io.op != "fua"
+            return False
 
         writes: dict[tuple[int, str, int], list[tuple[int, Write]]] = defaultdict(list)
         # Values that were sent to a fenced session, and so must never be seen.

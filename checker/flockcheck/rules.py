@@ -32,6 +32,11 @@ _LINK_OVERHEAD = 0.1
 # A chunk and its page for the boot profile of each of a flock's three disks.
 _PROFILE_CHUNKS = 6
 _EMPTY_SITE_BYTES = 1 << 20
+# From some node, that is. It may be the one that runs a `verify`.
+_HIDE_SEVERAL_NODES = {
+    *("restart site", "restart storage", "restart both sites", "crash and restart site"),
+    *("isolate", "deafen", "split"),
+}
 
 
 @dataclass(frozen=True)
@@ -145,13 +150,16 @@ def _verified(history: History) -> Found:
     """With at most one node down, `verify` finds a copy of every chunk."""
     if not history.all(Start)[0].own_cluster:
         return
-    restarts = [fault for fault in history.all(Fault) if fault.kind.startswith("restart")]
+    for call in history.calls("repaired"):
+        if call.ok and call.reply["copies_min"] < 3:
+            yield Violation("repair", f"healthy after a verify, yet the next gave {call.reply}")
+    excuses = [fault for fault in history.all(Fault) if fault.kind in _HIDE_SEVERAL_NODES]
     for call in history.all(Call):
         if call.args[0] == "verify" and call.reply.get("missing"):
             site = call.args[1].split(":")[0]
             if not any(
                 fault.site in ("", site) and fault.begin < call.end and call.begin < fault.end
-                for fault in restarts
+                for fault in excuses
             ):
                 yield Violation("P4", f"at {call.begin:.3f}, verify {call.args[1]}: {call.reply}")
 

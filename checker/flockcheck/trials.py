@@ -1,17 +1,18 @@
-"""Set pieces on a quiet cluster, where every byte that the emulator carries has one cause."""
+"""Set pieces on a quiet cluster, where every byte that the link carries has one cause."""
 
 import asyncio
 
 from .client import Client
+from .cluster import Cluster
 from .content import BLOCK
-from .faults import Lab
+from .faults import damage
 from .flock import Flock, other
 from .history import SITES, Crossing
 
 
-async def once(client: Client) -> None:
+async def once(client: Client, cluster: Cluster) -> None:
     """Two copies and an early clone want the same data at once. Then a third flock does."""
-    lab, site = Lab(client), client.random.choice(SITES)
+    site = client.random.choice(SITES)
     data = list(client.world.numbers(4096))
     total = len(data) * BLOCK
     first, second, late = (Flock(client, site, "once") for _ in range(3))
@@ -27,14 +28,14 @@ async def once(client: Client) -> None:
         await (await clone.launch("the trial's copy")).scan()
         return clone
 
-    before = await lab.link_bytes()
+    before = await cluster.link_bytes()
     *_, clone = await asyncio.gather(
         first.copy(snapshots[0]), second.copy(snapshots[1]), read_early()
     )
-    between = await lab.link_bytes()
+    between = await cluster.link_bytes()
     client.world.history.add(Crossing("wanted thrice", total, total, between - before))
     await late.copy(snapshots[2])
-    carried = await lab.link_bytes() - between
+    carried = await cluster.link_bytes() - between
     client.world.history.add(Crossing("held at other offsets", total, 0, carried))
 
     guest = await clone.launch()
@@ -46,30 +47,50 @@ async def once(client: Client) -> None:
         await flock.destroy()
 
 
-async def resume(client: Client) -> None:
+async def resume(client: Client, cluster: Cluster) -> None:
     """Past half way, the link is cut and both whole sites restart."""
-    lab, site = Lab(client), client.random.choice(SITES)
+    site = client.random.choice(SITES)
     data = list(client.world.numbers(8192))
     total = len(data) * BLOCK
     flock = Flock(client, site, "resume")
     snapshot = await flock.load({"a/root": data})
     while not (job := await flock.send("copy", snapshot)):
         await asyncio.sleep(0.5)
-    before = await lab.link_bytes()
-    while await lab.link_bytes() - before < total * 0.6:
+    before = await cluster.link_bytes()
+    while await cluster.link_bytes() - before < total * 0.6:
         await asyncio.sleep(0.02)
-    await lab.dev("link", "cut")
+    await cluster.cut_link()
     # The job's own figure says what the destination has confirmed. It lags, which is only lenient.
     await asyncio.sleep(1.5)
     needed = (await client.succeed("job", "show", job))["bytes_remaining"]
-    async with lab.fault("restart both sites", ""):
-        async with lab.killed(await lab.nodes()):
-            await lab.dev("link", "heal")
+    async with cluster.fault("restart both sites", ""):
+        async with cluster.killed(cluster.nodes()):
+            await cluster.heal_link()
             await asyncio.sleep(0.5)
-            before = await lab.link_bytes()
+            before = await cluster.link_bytes()
         for place in SITES:
             await client.healthy(place)
     await flock.arrive(job)
-    client.world.history.add(Crossing("resumed", total, needed, await lab.link_bytes() - before))
+    client.world.history.add(
+        Crossing("resumed", total, needed, await cluster.link_bytes() - before)
+    )
     await flock.export(other(site), snapshot)
+    await flock.destroy()
+
+
+async def rot(client: Client, cluster: Cluster) -> None:
+    """Three nodes in turn have most of their packs spoilt. Unrepaired, that loses chunks."""
+    site = client.random.choice(SITES)
+    flock = Flock(client, site, "rot")
+    snapshot = await flock.load({"a/root": list(client.world.numbers(1500))})
+    await client.healthy(site)
+    for node in client.random.sample(cluster.nodes(site, "storage"), 3):
+        async with cluster.fault("rot", site):
+            await cluster.kill([node])
+            await cluster.start(node, damage("store/packs/*", 0.01, 0.99))
+            await client.healthy(site)
+        await flock.export(site, snapshot)
+        await client.succeed("verify", flock.at(site, snapshot))
+        await client.healthy(site)
+        await client.succeed("verify", flock.at(site, snapshot), purpose="repaired")
     await flock.destroy()
