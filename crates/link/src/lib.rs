@@ -13,6 +13,7 @@ mod claims;
 mod client;
 mod code;
 mod crew;
+mod kin;
 mod maps;
 mod metrics;
 mod node;

@@ -166,6 +166,11 @@ pub enum Against {
     Nothing,
     Page(Fingerprint),
     Range(Range<u64>),
+    /// These chunks end to end. The source is told only the hashes of their blocks.
+    Chunks {
+        ids: Vec<Fingerprint>,
+        hashes: Bytes,
+    },
 }
 
 /// The bytes for each, or `None`. A basis only saves bytes, so no failure here is an error.
@@ -175,11 +180,12 @@ pub async fn bases(
     basis: Option<Root>,
     wanted: &[Against],
 ) -> Vec<Option<Bytes>> {
-    let (mut like, mut ranges) = (Vec::new(), Vec::new());
+    let (mut like, mut ranges, mut kin) = (Vec::new(), Vec::new(), Vec::new());
     for against in wanted {
         match against {
             Against::Page(id) => like.push(*id),
             Against::Range(range) => ranges.push(range.clone()),
+            Against::Chunks { ids, .. } => kin.extend(ids),
             Against::Nothing => {}
         }
     }
@@ -189,9 +195,15 @@ pub async fn bases(
         None => Vec::new(),
     };
     let mut data = data.into_iter();
+    let mut kin = site.find(&kin).await.unwrap_or_default().into_iter();
     let next = |against: &Against| match against {
         Against::Page(_) => like.next().map(|page| page.bytes().clone()),
         Against::Range(_) => data.next().flatten(),
+        Against::Chunks { ids, .. } => {
+            let found = Vec::from_iter(kin.by_ref().take(ids.len()));
+            let parts = found.iter().map(|chunk| Some(&chunk.as_ref()?.bytes()[..]));
+            Some(parts.collect::<Option<Vec<_>>>()?.concat().into())
+        }
         Against::Nothing => None,
     };
     wanted.iter().map(next).collect()

@@ -21,11 +21,13 @@ const SILENT_TICKS_MAX: u32 = 6;
 /// One connection can die alone, as when a firewall forgets it.
 const LONE_SILENT_TICKS_MAX: u32 = 60;
 const PROBE_TIME_MAX: Duration = Duration::from_secs(3);
+const UPGRADE_CHECK_EVERY: Duration = Duration::from_secs(3600);
 
 struct Health {
     heard: Instant,
     round_trip: Option<Duration>,
     down: bool,
+    refused_hashes: Option<Instant>,
     /// Cancelled when the peer goes down, which retires every connection made before that.
     era: CancellationToken,
 }
@@ -43,6 +45,7 @@ impl Remote {
             heard: Instant::now(),
             round_trip: None,
             down: false,
+            refused_hashes: None,
             era: CancellationToken::new(),
         };
         Arc::new(Remote { peer, wan, health: Mutex::new(health), probing: AtomicBool::new(false) })
@@ -50,6 +53,14 @@ impl Remote {
 
     pub fn is_down(&self) -> bool {
         self.health.lock().down
+    }
+
+    pub fn takes_hashes(&self) -> bool {
+        self.health.lock().refused_hashes.is_none_or(|at| at.elapsed() > UPGRADE_CHECK_EVERY)
+    }
+
+    pub fn refuse_hashes(&self) {
+        self.health.lock().refused_hashes = Some(Instant::now());
     }
 
     pub fn round_trip(&self) -> Option<Duration> {

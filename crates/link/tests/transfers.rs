@@ -7,7 +7,7 @@ use std::time::Duration;
 use common::*;
 use format::profile::Profile;
 use format::{Root, SPAN_BYTES};
-use link::testing::Pair;
+use link::testing::{Options, Pair};
 use link::{Class, LinkError, Wanted};
 use serde::{Deserialize, Serialize};
 
@@ -109,6 +109,37 @@ async fn a_clone_is_coded_against_its_base_without_being_told() {
     pull(&west, &transfer, &[wanted(root)]).await;
     assert_holds(&west, root, &clone).await;
     assert!(wire.bytes() - before < 400_000, "{}", wire.bytes() - before);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn unchanged_blocks_stay_home_when_only_the_destination_holds_the_base() {
+    let Pair { east, west, wire } = Pair::start().await;
+    let base = noise(1, 16 * MIB);
+    store(&west, &base).await;
+    let clone = scribble(&base);
+    let root = store(&east, &clone).await;
+    let (transfer, before) = (west.transfer_from(&east, "job").await, wire.bytes());
+    pull(&west, &transfer, &[wanted(root)]).await;
+    assert_holds(&west, root, &clone).await;
+    // 1 MiB of blocks have changed, in over 8 MiB of chunks.
+    assert!(wire.bytes() - before < 4 * MIB as u64, "{}", wire.bytes() - before);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_ends_of_files_that_another_disk_has_elsewhere_stay_home() {
+    let Pair { east, west, wire } =
+        Pair::with_options(Options { link_nodes: 1, ..Options::default() }).await;
+    let files = Vec::from_iter((0..48).map(|seed| noise(seed, 256 << 10)));
+    let disks = [files.concat(), files.into_iter().rev().flatten().collect()];
+    let (transfer, mut cost) = (west.transfer_from(&east, "job").await, 0);
+    for disk in &disks {
+        let (root, before) = (store(&east, disk).await, wire.bytes());
+        pull(&west, &transfer, &[wanted(root)]).await;
+        assert_holds(&west, root, disk).await;
+        cost = wire.bytes() - before;
+    }
+    // The chunks that straddle two files add up to about 3 MiB.
+    assert!(cost < MIB as u64, "{cost}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -7,11 +7,14 @@
 //! A copy comes from the same offset in the basis as it has in the chunk, plus all jumps so far.
 //! zstd then codes the result, and does better with short matches than this would.
 
-use format::CHUNK_BYTES_MAX;
+use format::{BLOCK_BYTES, CHUNK_BYTES_MAX};
+use xxhash_rust::xxh3::xxh3_64;
 
 const COPY_BYTES_MIN: usize = 128;
 /// In a page each entry is a hash that zstd can do nothing with, so one entry is worth copying.
 const PAGE_COPY_BYTES_MIN: usize = 32;
+/// A false match comes about once in 50,000 chunks. The chunk then fails its check and is sent whole.
+const HASH_BYTES: usize = 3;
 const KEY_BYTES: usize = 16;
 const TABLE_BITS: u32 = 13;
 
@@ -89,6 +92,35 @@ pub fn encode(target: &[u8], basis: &[u8], is_page: bool) -> Option<Vec<u8>> {
     }
     put_step(&mut out, &target[done..], 0, 0);
     (out.len() < target.len() * 7 / 8).then_some(out)
+}
+
+fn block_hash(block: &[u8]) -> [u8; HASH_BYTES] {
+    let [a, b, c, ..] = xxh3_64(block).to_le_bytes();
+    [a, b, c]
+}
+
+pub fn block_hashes(bytes: &[u8]) -> Vec<u8> {
+    bytes.chunks_exact(BLOCK_BYTES).flat_map(block_hash).collect()
+}
+
+/// As [`encode`], for a basis that is known only by its [`block_hashes`].
+pub fn encode_by_hashes(target: &[u8], hashes: &[u8]) -> Option<Vec<u8>> {
+    let hashes = hashes.as_chunks::<HASH_BYTES>().0;
+    let hashes = &hashes[..hashes.len().min(8 * CHUNK_BYTES_MAX / BLOCK_BYTES)];
+    let (mut out, mut done, mut shift) = (Vec::new(), 0, 0);
+    for (at, block) in (0..).step_by(BLOCK_BYTES).zip(target.chunks_exact(BLOCK_BYTES)) {
+        let hash = block_hash(block);
+        if let Some(index) = hashes.iter().position(|held| *held == hash) {
+            let next = (index * BLOCK_BYTES) as isize - at as isize;
+            put_step(&mut out, &target[done..at], BLOCK_BYTES, next - shift);
+            (done, shift) = (at + BLOCK_BYTES, next);
+        }
+    }
+    if done == 0 {
+        return None;
+    }
+    put_step(&mut out, &target[done..], 0, 0);
+    Some(out)
 }
 
 fn put_step(out: &mut Vec<u8>, literals: &[u8], copy_bytes: usize, jump: isize) {

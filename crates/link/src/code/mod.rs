@@ -18,6 +18,7 @@ use bytes::Bytes;
 use format::{CHUNK_BYTES_MAX, Chunk, Fingerprint};
 use zstd::stream::raw::{self, CParameter, DParameter, InBuffer, Operation, OutBuffer};
 
+pub use self::delta::block_hashes;
 use self::effort::Step;
 use crate::wire::{PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX};
 
@@ -28,8 +29,14 @@ const PLAIN_BYTES_MAX: usize = PIECE_RAW_BYTES_MAX + CHUNK_BYTES_MAX + 4 * PIECE
 /// A piece ends early when the CPU is slower than its level assumed.
 const CODING_TIME_MAX: Duration = Duration::from_millis(100);
 
-/// A chunk, and the bytes that both sites can code it against.
-pub type Input = (Chunk, Option<Bytes>);
+/// A chunk, and what the destination can decode it against.
+pub type Input = (Chunk, Option<Basis>);
+
+pub enum Basis {
+    Bytes(Bytes),
+    /// Bytes that only the destination holds, by their [`block_hashes`].
+    Hashes(Bytes),
+}
 
 pub struct Encoder {
     zstd: raw::Encoder<'static>,
@@ -68,9 +75,10 @@ impl Encoder {
         let began = Instant::now();
         let (mut out, mut count, mut raw_bytes, mut unflushed) = (Vec::new(), 0, 0, 0);
         for (chunk, basis) in inputs {
-            let delta = basis
-                .as_ref()
-                .and_then(|basis| delta::encode(chunk.bytes(), basis, chunk.id().is_page()));
+            let delta = basis.as_ref().and_then(|basis| match basis {
+                Basis::Bytes(basis) => delta::encode(chunk.bytes(), basis, chunk.id().is_page()),
+                Basis::Hashes(hashes) => delta::encode_by_hashes(chunk.bytes(), hashes),
+            });
             let body = delta.as_deref().unwrap_or(chunk.bytes());
             let mut header = Vec::new();
             delta::put_varint(&mut header, body.len() * 2 + usize::from(delta.is_some()));

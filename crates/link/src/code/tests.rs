@@ -20,8 +20,8 @@ fn round_trip(
     budget: usize,
 ) -> (usize, usize) {
     let (count, bytes) = encoder.piece(inputs, budget);
-    for (entry, (chunk, basis)) in decoder.piece(&bytes, count).unwrap().into_iter().zip(inputs) {
-        assert_eq!(entry.open(chunk.id(), basis.as_deref()).as_ref(), Some(chunk));
+    for (entry, (chunk, _)) in decoder.piece(&bytes, count).unwrap().into_iter().zip(inputs) {
+        assert_eq!(entry.open(chunk.id(), None).as_ref(), Some(chunk));
     }
     (count, bytes.len())
 }
@@ -61,7 +61,25 @@ fn the_format_of_this_release_is_read() {
     assert_eq!(entry.open(chunk.id(), Some(&basis)), Some(chunk));
 }
 
+#[test]
+fn the_block_hashes_of_this_release_are_kept() {
+    assert_eq!(block_hashes(&[[1; 4096], [2; 4096]].concat()), [216, 252, 77, 142, 241, 135]);
+}
+
 proptest! {
+    #[test]
+    fn blocks_that_the_destination_holds_in_any_order_stay_home(held in prop::collection::vec(0..40u64, 1..60), wanted in prop::collection::vec(0..40u64, 1..=32)) {
+        let blocks = |seeds: &[u64]| Vec::from_iter(seeds.iter().flat_map(|seed| noise(*seed, 4096)));
+        let (basis, target) = (blocks(&held), blocks(&wanted));
+        let new = wanted.iter().filter(|seed| !held.contains(seed)).count();
+        let delta = delta::encode_by_hashes(&target, &block_hashes(&basis));
+        prop_assert_eq!(delta.is_none(), new == wanted.len());
+        if let Some(delta) = delta {
+            prop_assert!(delta.len() <= new * 4096 + 9 * wanted.len());
+            prop_assert_eq!(delta::decode(&delta, &basis), Some(target));
+        }
+    }
+
     #[test]
     fn edits_cost_about_their_own_size(edits in prop::collection::vec((0..30_000usize, 0..200usize, 0..200usize), 0..8), is_page: bool) {
         let basis = noise(1, 32 << 10);

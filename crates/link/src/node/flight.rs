@@ -8,6 +8,7 @@ use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use format::{Chunk, Fingerprint};
 use parking_lot::Mutex;
 use tokio::sync::{OwnedSemaphorePermit, watch};
@@ -151,6 +152,20 @@ impl Flight {
             found,
             arrived: Arc::default(),
         })
+    }
+
+    /// Looks for chunks here that resemble the wanted ones, and returns what to tell the source.
+    pub async fn compare(&mut self, disk: Disk) -> Vec<(u16, Bytes)> {
+        let sought = Vec::from_iter(self.wants.iter().map(|want| (want.id, want.item)));
+        let found = self.node.kin.find(&site_for(&self.node.site, self.class), disk, &sought).await;
+        for (want, against) in self.wants.iter_mut().zip(found) {
+            against.into_iter().for_each(|against| want.against = against);
+        }
+        let held = (0..).zip(&self.wants).filter_map(|(position, want)| match &want.against {
+            Against::Chunks { hashes, .. } => Some((position, hashes.clone())),
+            _ => None,
+        });
+        held.collect()
     }
 
     /// The request's items. From here on they count as asked for, and other claims are let go.

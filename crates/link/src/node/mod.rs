@@ -27,6 +27,7 @@ pub use self::job::StatsRecord;
 use self::pairing::Pairing;
 use crate::calls::*;
 use crate::crew::{Crew, Ping};
+use crate::kin::Kin;
 use crate::maps::Pages;
 use crate::metrics::{CALL_OVERHEAD_BYTES, Traffic};
 use crate::pace::{Borrow, Enlarge, Settle};
@@ -45,6 +46,7 @@ pub struct LinkNode {
     crew: Crew,
     wan: Endpoint,
     pages: Pages,
+    kin: Kin,
     traffic: Arc<Traffic>,
     pairings: watch::Sender<BTreeMap<Name, Arc<Pairing>>>,
     jobs: Mutex<HashMap<String, Arc<Job>>>,
@@ -67,6 +69,7 @@ pub fn start(
     let node = Arc::new(LinkNode {
         me,
         crew: Crew::new(site.clone()),
+        kin: Kin::new(site.clone(), pages.clone()),
         site,
         wan,
         pages,

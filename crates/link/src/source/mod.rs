@@ -8,6 +8,7 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use catalog::Role;
 use format::CHUNK_BYTES_MAX;
 use futures::future::OptionFuture;
@@ -19,7 +20,7 @@ use tree::{ChunkSource, ReadError};
 
 use self::stream::Streams;
 use crate::code::effort::{Effort, Step};
-use crate::code::{Encoder, Input};
+use crate::code::{Basis, Encoder, Input};
 use crate::maps::{self, Against, Pages};
 use crate::metrics::{CALL_OVERHEAD_BYTES, METRICS, Traffic};
 use crate::wire::*;
@@ -61,7 +62,10 @@ impl Source {
             clock: (rand::random(), Instant::now()),
         });
         crate::handle(wan_router, &source, |source, call, ask| async move {
-            source.answer(call, ask).await
+            source.answer(call, ask, Vec::new()).await
+        });
+        crate::handle(wan_router, &source, |source, call, AskBeside { ask, held }| async move {
+            source.answer(call, ask, held).await
         });
         crate::handle(
             wan_router,
@@ -85,7 +89,7 @@ impl Source {
         source
     }
 
-    async fn answer(&self, call: Call, ask: Ask) -> Result<Piece, String> {
+    async fn answer(&self, call: Call, ask: Ask, held: Vec<(u16, Bytes)>) -> Result<Piece, String> {
         let at_source = |error| format!("at the source, {error}");
         let piece = match ask.turn {
             None => {
@@ -102,8 +106,13 @@ impl Source {
                     .place(&call, turn, ask.disk)
                     .await
                     .ok_or("the connection has closed")?;
-                let inputs =
+                let mut inputs =
                     self.read(ask.class, place.disk, &ask.items).await.map_err(at_source)?;
+                for (position, hashes) in held {
+                    if let Some((_, basis)) = inputs.get_mut(usize::from(position)) {
+                        *basis = Some(Basis::Hashes(hashes));
+                    }
+                }
                 let encoder = OptionFuture::from(place.before).await.and_then(Result::ok);
                 let (encoder, piece) = self.code(&ask, encoder, inputs).await;
                 _ = place.after.send(encoder);
@@ -211,8 +220,8 @@ impl Source {
         let chunks =
             if ids.iter().all(|id| id.is_page()) { self.pages.get(&ids) } else { site.get(&ids) };
         let (chunks, bases) = tokio::join!(chunks, tokio::time::timeout(BASIS_TIME_MAX, bases));
-        let bases = bases.unwrap_or_default().into_iter().chain(std::iter::repeat(None));
-        Ok(chunks?.into_iter().zip(bases).collect())
+        let bases = bases.unwrap_or_default().into_iter().map(|basis| basis.map(Basis::Bytes));
+        Ok(chunks?.into_iter().zip(bases.chain(std::iter::repeat_with(|| None))).collect())
     }
 }
 

@@ -8,8 +8,9 @@
 use std::collections::{BTreeSet, HashMap, HashSet};
 
 use format::{Extent, Name, Root};
-use futures::future::join_all;
-use site::Pin;
+use futures::future::{join_all, ready};
+use futures::{StreamExt, stream};
+use site::{Pin, Site};
 use tree::{ChunkSource, ReadError};
 
 use super::spread;
@@ -21,6 +22,7 @@ const SAMPLED_LEAVES: usize = 24;
 const SAMPLED_BRANCHES: usize = 4;
 /// Of each size. With more, the search may miss the best.
 const CANDIDATES_MAX: usize = 128;
+const CANDIDATES_AT_ONCE: usize = 8;
 /// A candidate must share one part in this many of the sampled blocks.
 const SHARE_MIN: u64 = 50;
 
@@ -34,32 +36,36 @@ pub async fn infer(crew: &Crew, from: &Name, source: &dyn ChunkSource, disks: &m
     let sizes = orphans.iter().map(|disk| disk.root.size).collect();
     let (candidates, pages) = (candidates(crew, from, sizes).await, Pages::new(crew.site.bulk()));
     let searches = orphans.iter_mut().map(|disk| async {
-        let alike = Vec::from_iter(
-            candidates
-                .iter()
-                .copied()
-                .filter(|root| root.size == disk.root.size && *root != disk.root),
-        );
-        disk.basis = best(source, &pages, disk.root, &alike).await;
+        disk.basis = best(source, &pages, disk.root, &alike(&candidates, disk.root)).await;
     });
     join_all(Vec::from_iter(searches)).await;
 }
 
-/// Complete roots of these sizes that are pinned here and that the source has too.
-async fn candidates(crew: &Crew, from: &Name, sizes: BTreeSet<u64>) -> Vec<Root> {
-    let pins = crew.site.catalog().list::<Pin>("").await.unwrap_or_default();
+/// The complete roots that are pinned here, by size and then the likeliest base first.
+pub async fn pinned(site: &Site) -> Vec<Root> {
+    let pins = site.catalog().list::<Pin>("").await.unwrap_or_default();
     let mut pinned: HashMap<Root, usize> = HashMap::new();
-    for root in
-        pins.into_iter().filter(|(_, pin)| pin.covered_by.is_none()).flat_map(|(_, pin)| pin.roots)
-    {
-        if root.top.is_some() && sizes.contains(&root.size) {
-            *pinned.entry(root).or_default() += 1;
-        }
+    let complete = pins.into_iter().filter(|(_, pin)| pin.covered_by.is_none());
+    for root in complete.flat_map(|(_, pin)| pin.roots).filter(|root| root.top.is_some()) {
+        *pinned.entry(root).or_default() += 1;
     }
     // A base tends to be pinned often, and to hold less than its clones.
     let mut roots = Vec::from_iter(pinned.keys().copied());
     roots
         .sort_by_key(|root| (root.size, std::cmp::Reverse(pinned[root]), root.data_bytes(), *root));
+    roots
+}
+
+/// Those of `roots` that `root` may be a clone of.
+pub fn alike(roots: &[Root], root: Root) -> Vec<Root> {
+    let alike = roots.iter().filter(|other| other.size == root.size && **other != root);
+    alike.take(CANDIDATES_MAX).copied().collect()
+}
+
+/// Complete roots of these sizes that are pinned here and that the source has too.
+async fn candidates(crew: &Crew, from: &Name, sizes: BTreeSet<u64>) -> Vec<Root> {
+    let mut roots = pinned(&crew.site).await;
+    roots.retain(|root| sizes.contains(&root.size));
     let shared = roots.chunk_by(|a, b| a.size == b.size).map(|alike| async move {
         let alike = &alike[..alike.len().min(CANDIDATES_MAX)];
         let tops = alike.iter().filter_map(|root| Some(root.top?.page)).collect();
@@ -76,23 +82,26 @@ async fn best(
     candidates: &[Root],
 ) -> Option<Root> {
     candidates.first()?;
-    let sample = sample(source, root).await.ok()?;
-    let spans = &Vec::from_iter(sample.iter().map(|(span, _)| maps::span_range(*span)));
-    let places: HashSet<_> = sample.iter().map(|(span, extent)| place(*span, extent)).collect();
-    let mut best =
-        (sample.iter().map(|(_, extent)| u64::from(extent.blocks)).sum::<u64>() / SHARE_MIN, None);
-    for candidate in candidates {
-        let leaves = tree::leaves(pages, *candidate, spans).await.unwrap_or_default();
+    closest(pages, &sample(source, root).await.ok()?, candidates).await
+}
+
+/// The candidate that has the most of the sampled extents in the same place, and the first of equals.
+pub async fn closest(pages: &Pages, sample: &[(u64, Extent)], candidates: &[Root]) -> Option<Root> {
+    let spans: BTreeSet<_> = sample.iter().map(|(span, _)| *span).collect();
+    let spans = &Vec::from_iter(spans.into_iter().map(maps::span_range));
+    let places: &HashSet<_> = &sample.iter().map(|(span, extent)| place(*span, extent)).collect();
+    let share = |candidate: Root| async move {
+        let leaves = tree::leaves(pages, candidate, spans).await.unwrap_or_default();
         let extents = leaves
             .iter()
             .flat_map(|(span, leaf)| leaf.extents.iter().map(move |extent| (*span, extent)));
         let shared = extents.filter(|(span, extent)| places.contains(&place(*span, extent)));
-        let blocks = shared.map(|(_, extent)| u64::from(extent.blocks)).sum();
-        if blocks > best.0 {
-            best = (blocks, Some(*candidate));
-        }
-    }
-    best.1
+        (shared.map(|(_, extent)| u64::from(extent.blocks)).sum::<u64>(), Some(candidate))
+    };
+    let least = sample.iter().map(|(_, extent)| u64::from(extent.blocks)).sum::<u64>() / SHARE_MIN;
+    let shares = stream::iter(Vec::from_iter(candidates.iter().copied().map(share)));
+    let better = |best: (u64, _), next: (u64, _)| ready(if next.0 > best.0 { next } else { best });
+    shares.buffered(CANDIDATES_AT_ONCE).fold((least, None), better).await.1
 }
 
 /// Equal for two slices of one chunk that lies at one place.
