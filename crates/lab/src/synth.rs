@@ -11,6 +11,7 @@ use std::time::{Duration, SystemTime};
 use anyhow::{Context, bail};
 use bytes::Bytes;
 use bytesize::ByteSize;
+use format::SPAN_BYTES;
 use image::{Begun, Import, Upload, Uploaded};
 use serde_json::{Value, json};
 
@@ -92,7 +93,39 @@ enum Command {
     /// Write what changed since the night before
     Write(Disk),
     /// Read and check every byte
-    Check(Disk),
+    Check {
+        #[command(flatten)]
+        disk: Disk,
+        #[command(flatten)]
+        share: Share,
+    },
+    /// Import one slice of every base, as a flock of its own
+    ///
+    /// Machines that upload clones of a base that the site lacks would each send all of it.
+    Bases {
+        site: String,
+        #[command(flatten)]
+        share: Share,
+    },
+}
+
+/// One of several equal parts, for work that machines share.
+#[derive(Debug, Clone, Copy, clap::Args)]
+struct Share {
+    /// Which part to take, counted from 0
+    #[arg(long, default_value_t = 0)]
+    part: u64,
+    #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u64).range(1..))]
+    parts: u64,
+}
+
+impl Share {
+    /// This part of `0..length`. Parts meet where spans do, so each is cut as the whole would be.
+    fn of(self, length: u64) -> Range<u64> {
+        let spans = length.div_ceil(SPAN_BYTES);
+        let edge = |part| length.min(spans * part / self.parts * SPAN_BYTES);
+        edge(self.part)..edge(self.part + 1)
+    }
 }
 
 /// The arguments that a host gives its start hook.
@@ -126,7 +159,7 @@ fn unix_seconds(ago: Duration) -> f64 {
 }
 
 impl Synth {
-    /// Only `import` needs the client's configuration.
+    /// Only the imports need the client's configuration.
     pub async fn run(self, config: anyhow::Result<api::Config>) -> anyhow::Result<()> {
         let (world, night) = (self.world.world(), self.night);
         let started = unix_seconds(Duration::ZERO);
@@ -165,10 +198,28 @@ impl Synth {
                 disk.on(world, night)?.write_changes(&earlier, disk.uris()).await?;
                 json!({ "flock": disk.flock, "vm": disk.vm })
             }
-            Command::Check(disk) => {
+            Command::Check { disk, share } => {
                 let flock = disk.on(world, night)?;
-                flock.check(disk.uris()).await?;
-                json!({ "flock": disk.flock, "vm": disk.vm, "checked_bytes": flock.images[0].size() })
+                // Data and free space are shared out apart, since zeros take no time.
+                let (data, size) = (flock.images[0].data_bytes(), flock.images[0].size());
+                let (used, free) = (share.of(data), share.of(size - data));
+                let mut bytes = 0;
+                for range in [used, data + free.start..data + free.end] {
+                    flock.check_range(disk.uris(), |_| range.clone()).await?;
+                    bytes += range.end - range.start;
+                }
+                json!({ "flock": disk.flock, "vm": disk.vm, "checked_bytes": bytes })
+            }
+            Command::Bases { site, share } => {
+                let name = format!("bases{}-{}", world.seed, share.part);
+                let flock = Flock { name, ..world.base_flock() };
+                let import = begin(&config?.client(&site)?, &flock).await?;
+                let slices = flock.images.iter().map(|image| Slice {
+                    image: image.clone(),
+                    data: share.of(image.data_bytes()),
+                });
+                let uploaded = import.upload_all(slices.map(Slice::upload).collect()).await?;
+                commit(&import, &flock, uploaded.into_iter().enumerate().collect()).await?
             }
         };
         report["started_at"] = started.into();
@@ -197,8 +248,8 @@ async fn upload(
     parts: usize,
 ) -> anyhow::Result<Receipts> {
     let vms = (part..flock.images.len()).step_by(parts);
-    let source = |vm: usize| Arc::new(Image::clone(&flock.images[vm]));
-    let uploads = vms.clone().map(|vm| Upload { source: source(vm), disk: None }).collect();
+    let whole = |image: &Arc<Image>| Slice { image: image.clone(), data: 0..image.data_bytes() };
+    let uploads = vms.clone().map(|vm| whole(&flock.images[vm]).upload()).collect();
     Ok(vms.zip(import.upload_all(uploads).await?).collect())
 }
 
@@ -225,20 +276,32 @@ async fn commit(import: &Import, flock: &Flock, receipts: Receipts) -> anyhow::R
     Ok(json!(import.commit(flock::Description { vms }, &uploaded).await?))
 }
 
-impl image::Source for Image {
+/// An image with holes outside `data`, whose edges are those of spans or of the image's data.
+struct Slice {
+    image: Arc<Image>,
+    data: Range<u64>,
+}
+
+impl Slice {
+    fn upload(self) -> Upload {
+        Upload { source: Arc::new(self), disk: None }
+    }
+}
+
+impl image::Source for Slice {
     fn name(&self) -> String {
         "a synthetic image".into()
     }
 
     fn size(&self) -> u64 {
-        self.size()
+        self.image.size()
     }
 
     fn next_data(&self, offset: u64) -> io::Result<Option<Range<u64>>> {
-        Ok(Some(offset..self.data_bytes()).filter(|data| !data.is_empty()))
+        Ok(Some(offset.max(self.data.start)..self.data.end).filter(|data| !data.is_empty()))
     }
 
     fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
-        Ok(self.read(range).into())
+        Ok(self.image.read(range).into())
     }
 }

@@ -11,6 +11,7 @@ mod folder;
 mod found;
 mod run;
 mod settings;
+mod usage;
 
 pub use data::mount_point;
 pub use enrol::join;

@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::certificate::{Presented, Renewal};
 use crate::settings::bind_address;
-use crate::{Folder, Settings, data, enrol};
+use crate::{Folder, Settings, data, enrol, usage};
 
 /// Runs until a signal asks the node to stop, or one of its roles fails.
 pub(crate) async fn run(folder: Folder) -> anyhow::Result<()> {
@@ -158,7 +158,10 @@ impl Node {
 
     fn start_metrics(&mut self, address: SocketAddr) -> anyhow::Result<()> {
         const FORMAT: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
-        let page = async || ([("content-type", FORMAT)], rpc::metrics::encode());
+        let page = async || match usage::refresh() {
+            Ok(()) => Ok(([("content-type", FORMAT)], rpc::metrics::encode())),
+            Err(error) => Err((axum::http::StatusCode::INTERNAL_SERVER_ERROR, error.to_string())),
+        };
         let routes = axum::Router::new().route("/metrics", axum::routing::get(page));
         let listener = tokio::net::TcpListener::from_std(bind(address)?)?;
         self.vital.spawn(async move { Ok(axum::serve(listener, routes).await?) });

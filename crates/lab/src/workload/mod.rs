@@ -72,7 +72,15 @@ impl Flock {
 
     /// Reads every byte of the disks served at `uris`, and fails at the first wrong one.
     pub async fn check(&self, uris: &[String]) -> anyhow::Result<()> {
-        self.each_piece(uris, Image::size, async |disk, vm, range| {
+        self.check_range(uris, |image| 0..image.size()).await
+    }
+
+    pub async fn check_range(
+        &self,
+        uris: &[String],
+        range: impl Fn(&Image) -> Range<u64>,
+    ) -> anyhow::Result<()> {
+        self.each_piece(uris, range, async |disk, vm, range| {
             let image = self.images[vm].clone();
             let found = disk.read(range.start, (range.end - range.start) as usize).await?;
             let offset = range.start;
@@ -85,7 +93,8 @@ impl Flock {
 
     /// Writes to disks that hold `earlier` the blocks in which this flock differs, and flushes.
     pub async fn write_changes(&self, earlier: &Flock, uris: &[String]) -> anyhow::Result<()> {
-        self.each_piece(uris, Image::data_bytes, async |disk, vm, range| {
+        let data = |image: &Image| 0..image.data_bytes();
+        self.each_piece(uris, data, async |disk, vm, range| {
             let (old, new) = (earlier.images[vm].clone(), self.images[vm].clone());
             let runs = spawn_blocking(move || changed_runs(&old, &new, range)).await?;
             let writes = runs.into_iter().map(|(at, bytes)| disk.write(at, bytes.into(), false));
@@ -100,14 +109,16 @@ impl Flock {
     async fn each_piece(
         &self,
         uris: &[String],
-        length: fn(&Image) -> u64,
+        range: impl Fn(&Image) -> Range<u64>,
         visit: impl AsyncFn(&nbd::Client, usize, Range<u64>) -> anyhow::Result<()>,
     ) -> anyhow::Result<()> {
         ensure!(uris.len() == self.images.len(), "{} has another number of disks", self.name);
         let disks = uris.iter().zip(&self.images).enumerate().map(async |(vm, (uri, image))| {
             let disk = nbd::Client::connect(uri).await.with_context(|| format!("at {uri}"))?;
             ensure!(disk.size() == image.size(), "{} vm{vm} has the wrong size", self.name);
-            let visits = pieces(length(image)).map(|range| visit(&disk, vm, range));
+            let Range { start, end } = range(image);
+            let visits =
+                pieces(end - start).map(|at| visit(&disk, vm, start + at.start..start + at.end));
             stream::iter(visits).buffer_unordered(PIECES_IN_FLIGHT).try_collect::<()>().await
         });
         try_join_all(disks).await.map(drop)
