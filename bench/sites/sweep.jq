@@ -8,15 +8,15 @@ def west_storage: map(select((.node | startswith("west")) and (.role | contains(
 . as [$formed, $idle, $before, $moved, $after]
 | ($idle | map(select(.role | contains("storage")))) as $idle_storage
 | $times + [
-    ($idle | 100 * (growth($formed; .cpu_seconds) | add) / (growth($formed; .time) | add)),
-    ($idle_storage | map(.VmRSS_kib / 1024) | median),
+    ($idle | 100 * (growth($formed; .process_cpu_seconds_total) | add) / (growth($formed; .time) | add)),
+    ($idle_storage | map(.process_resident_bytes / 1048576) | median),
     ($moved | growth($before; .catalog_commit_seconds_count) | add),
     ($moved | growth($before; .catalog_reads_total) | add),
     ($after | plain_storage | map(.rpc_connections) | median),
     ($after | link_nodes | map(.rpc_connections) | max),
-    ($after | plain_storage | map(.VmHWM_kib / 1024) | median),
-    ($after | link_nodes | map(.VmHWM_kib / 1024) | max),
-    ($moved | growth($before; .cpu_seconds) | add),
+    ($after | plain_storage | map(.process_peak_bytes / 1048576) | median),
+    ($after | link_nodes | map(.process_peak_bytes / 1048576) | max),
+    ($moved | growth($before; .process_cpu_seconds_total) | add),
     ($after | west_storage | growth($moved | west_storage; .site_served_bytes_total) | max * length / add)
   ]
 | map(if . then . * 100 | round / 100 else . end)

@@ -22,10 +22,7 @@ on_disks() {
 # COUNT START: the seconds from START to the last boot read, if all COUNT boots succeeded.
 running_after() { jq -es "select(length == $1) | (map(.running_at) | max) - $2"; }
 sample() {
-  "$binary" dev status --dir "$dir" | jq -r '.nodes[] | "\(.name) \(.roles | join("+")) \(.pid) \(.metrics | sub(":"; " "))"' |
-    xargs -P8 -L1 sh -c "$here/sample.sh \$2 \$3 \$4 | sed \"s/^/\$0 \$1 /\" >$dir/\$0/$1"
-  cat "$dir"/*/"$1" | jq -Rn '[inputs | split(" ") | {node: .[0], role: .[1], name: .[2], value: (.[3] | tonumber?)}]
-    | group_by(.node) | map({node: .[0].node, role: .[0].role} + (map({key: (.name | ltrimstr("flockshift_")), value}) | from_entries))' >"$dir/$1.json"
+  "$binary" dev status --dir "$dir" | jq -r '.nodes[] | "\(.name) \(.roles | join("+")) \(.metrics)"' | "$here/sample.sh" >"$dir/$1.json"
 }
 
 measure() (

@@ -52,12 +52,15 @@ pub struct WorldOptions {
     /// The reads in each VM's boot
     #[arg(long, default_value_t = 200)]
     boot_reads: usize,
+    /// Each step makes the data compress about twice as well, so that a larger flock fits
+    #[arg(long, default_value_t = 0, value_parser = clap::value_parser!(u8).range(..=5))]
+    squeeze: u8,
 }
 
 impl WorldOptions {
     pub fn world(&self) -> World {
-        let Self { seed, data, bases, packages, own, change, boot_reads } = *self;
-        World { seed, data_bytes: data.0, bases, packages, own, change, boot_reads }
+        let Self { seed, data, bases, packages, own, change, boot_reads, squeeze } = *self;
+        World { seed, data_bytes: data.0, bases, packages, own, change, boot_reads, squeeze }
     }
 }
 

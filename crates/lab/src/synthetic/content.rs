@@ -20,7 +20,15 @@ static BOILERPLATE: LazyLock<Vec<u8>> = LazyLock::new(|| {
 });
 
 /// Writes block `index` of `file`. Version 0 is the original, and any other changes half the records.
-pub fn fill(block: &mut [u8], file: u64, index: u64, version: u64) {
+///
+/// The block is `repeats` copies of its first part.
+pub fn fill(block: &mut [u8], file: u64, index: u64, version: u64, repeats: usize) {
+    let (first, rest) = block.split_at_mut(block.len() / repeats);
+    records(first, file, index, version);
+    rest.chunks_exact_mut(first.len()).for_each(|copy| copy.copy_from_slice(first));
+}
+
+fn records(block: &mut [u8], file: u64, index: u64, version: u64) {
     let kind = mix(&[file]) as usize;
     let noise_words = NOISE_WORDS[kind % NOISE_WORDS.len()];
     let templates = &BOILERPLATE.as_chunks::<RECORD_BYTES>().0

@@ -90,7 +90,8 @@ impl Image {
             let own =
                 blocks.start.max(file.first_block)..blocks.end.min(file.first_block + file.blocks);
             for (block, slot) in own.zip(&mut slots) {
-                content::fill(slot, file.id, block - file.first_block, self.version(file, block));
+                let (index, version) = (block - file.first_block, self.version(file, block));
+                content::fill(slot, file.id, index, version, 1 << self.world.squeeze);
             }
         }
         bytes.drain(..(range.start % BLOCK) as usize);

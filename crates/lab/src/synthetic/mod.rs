@@ -31,12 +31,23 @@ pub struct World {
     pub change: f64,
     /// The reads in one boot.
     pub boot_reads: usize,
+    /// Each step, up to 5, makes the data compress about twice as well.
+    pub squeeze: u8,
 }
 
 impl World {
     /// Proportions close to those of a flock of real Debian VMs.
     pub fn new(seed: u64, data_bytes: u64) -> Self {
-        Self { seed, data_bytes, bases: 3, packages: 0.2, own: 0.12, change: 0.03, boot_reads: 200 }
+        Self {
+            seed,
+            data_bytes,
+            bases: 3,
+            packages: 0.2,
+            own: 0.12,
+            change: 0.03,
+            boot_reads: 200,
+            squeeze: 0,
+        }
     }
 
     /// The disk of VM number `vm` of flock number `flock`, on night 1, 2 and so on.
