@@ -102,7 +102,11 @@ storm() {
 }
 
 case $1 in
-collect) exec socat -u "TCP-LISTEN:${COLLECTOR#*/},bind=${COLLECTOR%/*},fork,reuseaddr,backlog=2048" 'SYSTEM:cat >part.$$ && mv part.$$ "$(mktemp reports/XXXXXXXX)"' ;;
+collect)
+  # shellcheck disable=SC2016
+  exec socat -u "TCP-LISTEN:${COLLECTOR#*/},bind=${COLLECTOR%/*},fork,reuseaddr,backlog=2048" \
+    'SYSTEM:cat >part.$$ && mv part.$$ "$(mktemp reports/XXXXXXXX)"'
+  ;;
 idle)
   begin
   sleep "$2"
@@ -129,7 +133,7 @@ local)
   boots local
   ;;
 check)
-  snapshot=$(flockshift show "west:$2" --json | jq -r '.snapshots[-1].name')
+  snapshot=$(flockshift show "west:$2" --json | jq -r 'last(.snapshots[].name | select(startswith("move-")))')
   begin
   for part in $(seq 0 $(($3 - 1))); do
     flockshift launch "west:$2@$snapshot" --as "check${part}of$3-$2" --disks-only >/dev/null

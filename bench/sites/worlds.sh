@@ -5,7 +5,7 @@
 
 # NUMBER: prints the options of `flockshift synth`.
 world() {
-  local small=${SMALL_DISK:-1GB} large=${LARGE_DISK:-60GB}
-  echo "--seed $(($1 / 100)) --data $(if (($1 < 1000)); then echo "$large"; else echo "$small"; fi)" \
-    "--bases ${BASES:-3} --own ${OWN:-0.033} --packages 0.03 --boot-reads ${BOOT_READS:-1700} --squeeze ${SQUEEZE:-0}"
+  local size="--data ${LARGE_DISK:-60GB} --boot-reads ${LARGE_BOOT:-1700} --squeeze ${SQUEEZE:-0}"
+  if (($1 >= 1000)); then size="--data ${SMALL_DISK:-1GB} --boot-reads ${SMALL_BOOT:-1700}"; fi
+  echo "--seed $(($1 / 100)) --bases ${BASES:-3} --own 0.033 --packages ${PACKAGES:-0.03} $size"
 }
