@@ -83,6 +83,19 @@ impl Crew {
         }
     }
 
+    /// Calls the first node that answers, which is the one that acts for the whole site. Two may
+    /// do so for a moment, which only lengthens a queue.
+    pub async fn call_first<M: Method>(&self, request: &M) -> Result<(Peer, M::Reply), LinkError> {
+        let mut tries = 0;
+        loop {
+            let first = self.nodes().await?.swap_remove(0);
+            match self.call(&first, request).await {
+                Err(_) if tries < 2 => tries += 1,
+                reply => return Ok((first, reply?)),
+            }
+        }
+    }
+
     /// The replies of those nodes that give one promptly.
     pub async fn call_all<M: Method>(&self, request: &M) -> Vec<M::Reply> {
         let nodes = self.nodes().await.unwrap_or_default();

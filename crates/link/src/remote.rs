@@ -7,13 +7,16 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use bytes::Bytes;
 use parking_lot::Mutex;
 use rpc::{Connection, Endpoint, Method, Peer, RpcError};
 use tokio_util::sync::CancellationToken;
 
 use crate::LANE;
 use crate::metrics::METRICS;
-use crate::wire::{Probe, Stamp};
+use crate::pace::Flow;
+use crate::pace::gate::{GateId, Paced, Steer};
+use crate::wire::{Ask, Probe, Stamp};
 
 /// Silence is counted in ticks, so that a pause of this process is not taken for the peer's.
 const TICK: Duration = Duration::from_millis(500);
@@ -21,13 +24,13 @@ const SILENT_TICKS_MAX: u32 = 6;
 /// One connection can die alone, as when a firewall forgets it.
 const LONE_SILENT_TICKS_MAX: u32 = 60;
 const PROBE_TIME_MAX: Duration = Duration::from_secs(3);
-const UPGRADE_CHECK_EVERY: Duration = Duration::from_secs(3600);
 
 struct Health {
     heard: Instant,
     round_trip: Option<Duration>,
     down: bool,
-    refused_hashes: Option<Instant>,
+    /// It runs release 0.1.0, which has no gates and takes no hashes.
+    gateless: bool,
     /// Cancelled when the peer goes down, which retires every connection made before that.
     era: CancellationToken,
 }
@@ -35,20 +38,27 @@ struct Health {
 pub struct Remote {
     pub peer: Peer,
     wan: Endpoint,
+    gate: GateId,
     health: Mutex<Health>,
     probing: AtomicBool,
 }
 
 impl Remote {
-    fn new(peer: Peer, wan: Endpoint) -> Arc<Remote> {
+    fn new(peer: Peer, wan: Endpoint, gate: GateId) -> Arc<Remote> {
         let health = Health {
             heard: Instant::now(),
             round_trip: None,
             down: false,
-            refused_hashes: None,
+            gateless: false,
             era: CancellationToken::new(),
         };
-        Arc::new(Remote { peer, wan, health: Mutex::new(health), probing: AtomicBool::new(false) })
+        Arc::new(Remote {
+            peer,
+            wan,
+            gate,
+            health: Mutex::new(health),
+            probing: AtomicBool::new(false),
+        })
     }
 
     pub fn is_down(&self) -> bool {
@@ -56,11 +66,7 @@ impl Remote {
     }
 
     pub fn takes_hashes(&self) -> bool {
-        self.health.lock().refused_hashes.is_none_or(|at| at.elapsed() > UPGRADE_CHECK_EVERY)
-    }
-
-    pub fn refuse_hashes(&self) {
-        self.health.lock().refused_hashes = Some(Instant::now());
+        !self.health.lock().gateless
     }
 
     pub fn round_trip(&self) -> Option<Duration> {
@@ -73,7 +79,7 @@ impl Remote {
             tracing::warn!(peer = %self.peer.name, %why, "passing over a link node of the other site");
             METRICS.peer_failures.inc();
         }
-        health.round_trip = None;
+        (health.round_trip, health.gateless) = (None, false);
     }
 
     /// The warm connection that demand reads, probes and control calls share.
@@ -99,25 +105,79 @@ impl Remote {
         self.watch(Some(&connection), connection.call(request)).await
     }
 
+    /// Asks for a piece over one of this peer's connections.
+    pub async fn ask(
+        self: &Arc<Self>,
+        connection: &Connection,
+        ask: Ask,
+        held: Vec<(u16, Bytes)>,
+    ) -> Result<<Ask as Method>::Reply, RpcError> {
+        let paced = Paced { gate: self.gate, ask, held };
+        let call = async {
+            match self.call_gated(connection, &paced).await? {
+                Some(reply) => Ok(reply),
+                None => connection.call(&paced.ask).await,
+            }
+        };
+        self.watch(Some(connection), call).await
+    }
+
+    /// `None` if the peer has no gates.
+    async fn call_gated<M: Method>(
+        &self,
+        connection: &Connection,
+        request: &M,
+    ) -> Result<Option<M::Reply>, RpcError> {
+        if self.health.lock().gateless {
+            return Ok(None);
+        }
+        let reply = connection.call(request).await;
+        if let Err(RpcError::Refused(_)) = reply {
+            self.health.lock().gateless = true;
+            return Ok(None);
+        }
+        reply.map(Some)
+    }
+
+    /// Sets the rate of this site's gate. Returns the peer's clock, the gate's state and the round trip.
+    pub async fn steer(&self, bytes_per_s: u64) -> Option<(Stamp, Option<Flow>, Duration)> {
+        let steer = &Steer { gate: self.gate, bytes_per_s };
+        let exchange = |connection: Connection| async move {
+            match self.call_gated(&connection, steer).await? {
+                Some(reply) => Ok(reply),
+                None => Ok((connection.call(&Probe).await?, None)),
+            }
+        };
+        self.time(exchange).await.map(|((stamp, flow), round_trip)| (stamp, flow, round_trip))
+    }
+
     /// The peer's clock, and the round trip.
     pub async fn probe(&self) -> Option<(Stamp, Duration)> {
+        self.time(|connection| async move { connection.call(&Probe).await }).await
+    }
+
+    async fn time<T, F: Future<Output = Result<T, RpcError>>>(
+        &self,
+        exchange: impl FnOnce(Connection) -> F,
+    ) -> Option<(T, Duration)> {
         let connection = tokio::time::timeout(PROBE_TIME_MAX, self.wan.pooled(LANE, &self.peer))
             .await
             .ok()?
             .ok()?;
         let sent = Instant::now();
-        let Ok(reply) = tokio::time::timeout(PROBE_TIME_MAX, connection.call(&Probe)).await else {
+        let Ok(reply) = tokio::time::timeout(PROBE_TIME_MAX, exchange(connection.clone())).await
+        else {
             // After a cut, a new connection works sooner than TCP's back-off would.
             if self.is_down() && connection.idle_for() >= PROBE_TIME_MAX {
                 connection.close();
             }
             return None;
         };
-        let stamp = reply.ok()?;
+        let reply = reply.ok()?;
         let mut health = self.health.lock();
         (health.heard, health.round_trip, health.down) =
             (Instant::now(), Some(sent.elapsed()), false);
-        Some((stamp, sent.elapsed()))
+        Some((reply, sent.elapsed()))
     }
 
     pub fn probe_soon(self: &Arc<Self>) {
@@ -184,12 +244,12 @@ struct List {
 
 impl Remotes {
     /// Shares `peers` out among this site's `count` link nodes, of which this is number `index`.
-    pub fn set(&self, wan: &Endpoint, peers: &[Peer], index: usize, count: usize) {
+    pub fn set(&self, wan: &Endpoint, gate: GateId, peers: &[Peer], index: usize, count: usize) {
         let mut list = self.list.lock();
         let known = |peer: &Peer| list.remotes.iter().find(|remote| remote.peer == *peer).cloned();
         let mut remotes: Vec<_> = peers
             .iter()
-            .map(|peer| known(peer).unwrap_or_else(|| Remote::new(peer.clone(), wan.clone())))
+            .map(|peer| known(peer).unwrap_or_else(|| Remote::new(peer.clone(), wan.clone(), gate)))
             .collect();
         let partners = peers.len().div_ceil(count.max(1));
         remotes.rotate_left(index * partners % peers.len().max(1));

@@ -71,19 +71,6 @@ impl Method for Ask {
     type Reply = Result<Piece, String>;
 }
 
-/// An [`Ask`] that says what the destination holds in place of some items' bases.
-#[derive(Debug, Serialize, Deserialize)]
-pub struct AskBeside {
-    pub ask: Ask,
-    /// An item's position, and a hash of each block of the bytes to code it against.
-    pub held: Vec<(u16, Bytes)>,
-}
-
-impl Method for AskBeside {
-    const NAME: &str = "link.wan.ask-beside.v1";
-    type Reply = Result<Piece, String>;
-}
-
 /// Shows that the other end lives, and how long the queue towards us is.
 #[derive(Serialize, Deserialize)]
 pub struct Probe;

@@ -120,7 +120,15 @@ impl Node {
             bail!("a link node needs `api_address` and `wan_address` in node.toml")
         };
         let (me, wan_router) = (&settings.name, Router::new());
-        link::start(me.clone(), site.clone(), router, wan.clone(), &wan_router, stop.clone());
+        link::start(
+            &settings.site,
+            me.clone(),
+            site.clone(),
+            router,
+            wan.clone(),
+            &wan_router,
+            stop.clone(),
+        );
         let flocks = flock::start(
             settings.site.clone(),
             me.clone(),

@@ -51,22 +51,15 @@ impl Drop for Credit {
     }
 }
 
-/// Asks the first link node that answers. Two may pace for a moment, which only lengthens a queue.
 pub async fn borrow(node: &Arc<LinkNode>, borrow: Borrow) -> Result<Vec<Credit>, LinkError> {
-    let mut tries = 0;
-    loop {
-        let lender = node.crew.nodes().await?.swap_remove(0);
-        let credit = |Grant { id, bytes }| Credit {
-            node: node.clone(),
-            lender: lender.clone(),
-            from: borrow.from.clone(),
-            grant: id,
-            bytes,
-            used_bytes: 0,
-        };
-        match node.crew.call(&lender, &borrow).await {
-            Err(_) if tries < 2 => tries += 1,
-            reply => return Ok(reply??.into_iter().map(credit).collect()),
-        }
-    }
+    let (lender, grants) = node.crew.call_first(&borrow).await?;
+    let credit = |Grant { id, bytes }| Credit {
+        node: node.clone(),
+        lender: lender.clone(),
+        from: borrow.from.clone(),
+        grant: id,
+        bytes,
+        used_bytes: 0,
+    };
+    Ok(grants?.into_iter().map(credit).collect())
 }

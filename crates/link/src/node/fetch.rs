@@ -163,11 +163,11 @@ impl LinkNode {
                 disk: None,
                 items: flight.depart(),
             };
-            let reply = remote.watch(Some(&connection), connection.call(&ask)).await;
+            let asked = postcard::to_stdvec(&ask).map_or(0, |bytes| bytes.len());
+            let reply = remote.ask(&connection, ask, Vec::new()).await;
             let piece = reply
                 .map_err(|error| job.pairing.unreachable(error))?
                 .map_err(LinkError::Unavailable)?;
-            let asked = postcard::to_stdvec(&ask).map_or(0, |bytes| bytes.len());
             flight.count_bytes(
                 piece.bytes.len() as u64 + CALL_OVERHEAD_BYTES,
                 asked as u64 + CALL_OVERHEAD_BYTES,

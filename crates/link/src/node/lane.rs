@@ -6,9 +6,8 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
 use parking_lot::Mutex;
-use rpc::{Connection, RpcError, Traffic};
+use rpc::{Connection, Traffic};
 use tokio::sync::oneshot;
 
 use super::Pairing;
@@ -18,7 +17,7 @@ use crate::LinkError;
 use crate::code::Decoder;
 use crate::metrics::CALL_OVERHEAD_BYTES;
 use crate::remote::Remote;
-use crate::wire::{Ask, AskBeside, Disk, Piece, Turn};
+use crate::wire::{Ask, Disk, Turn};
 
 const DECODER_IDLE_MAX: Duration = Duration::from_secs(5);
 /// Lanes send no keep-alives, so they are closed before a firewall would forget them.
@@ -69,23 +68,6 @@ impl Lane {
         idle < CONNECTION_IDLE_MAX
     }
 
-    async fn ask(
-        &self,
-        ask: Ask,
-        held: Vec<(u16, Bytes)>,
-    ) -> Result<Result<Piece, String>, RpcError> {
-        if held.is_empty() {
-            return self.connection.call(&ask).await;
-        }
-        let reply = self.connection.call(&AskBeside { ask, held }).await;
-        if let Err(RpcError::Refused(_)) = reply {
-            // Release 0.1.0 has no such method, and would wait for this turn for ever.
-            self.remote.refuse_hashes();
-            self.connection.close();
-        }
-        reply
-    }
-
     /// Asks for the flight's chunks and receives them. `on_reply` hears at once how many bytes
     /// crossed. Not cancel safe: the pieces behind this one would wait for its turn.
     pub async fn carry(
@@ -114,7 +96,7 @@ impl Lane {
             disk,
             items: flight.depart(),
         };
-        let reply = self.remote.watch(Some(&self.connection), self.ask(ask, held)).await;
+        let reply = self.remote.ask(&self.connection, ask, held).await;
         {
             let mut state = self.state.lock();
             let counted = std::mem::replace(&mut state.counted, self.connection.bytes());

@@ -30,6 +30,7 @@ use crate::crew::{Crew, Ping};
 use crate::kin::Kin;
 use crate::maps::Pages;
 use crate::metrics::{CALL_OVERHEAD_BYTES, Traffic};
+use crate::pace::gate::{GateId, Gates};
 use crate::pace::{Borrow, Enlarge, Settle};
 use crate::source::Source;
 use crate::{Class, LinkError, handle};
@@ -45,6 +46,7 @@ pub struct LinkNode {
     site: Site,
     crew: Crew,
     wan: Endpoint,
+    gate: GateId,
     pages: Pages,
     kin: Kin,
     traffic: Arc<Traffic>,
@@ -57,6 +59,7 @@ pub struct LinkNode {
 
 /// Starts the link role. `router` serves this site; `wan` and `wan_router` face the paired ones.
 pub fn start(
+    site_name: &Name,
     me: Name,
     site: Site,
     router: &Router,
@@ -72,6 +75,7 @@ pub fn start(
         kin: Kin::new(site.clone(), pages.clone()),
         site,
         wan,
+        gate: GateId::of(site_name),
         pages,
         traffic,
         pairings: watch::Sender::default(),
@@ -81,6 +85,7 @@ pub fn start(
         stop,
     });
     serve(router, &node);
+    node.spawn(Gates::serve(node.crew.clone(), source.clone(), router, wan_router).run());
     node.spawn(node.clone().follow_pairings());
     node.spawn(node.clone().record_stats());
     let upkeep = node.clone();

@@ -89,7 +89,7 @@ impl LinkNode {
                     let pairing = pairings
                         .entry(site.name.clone())
                         .or_insert_with(|| self.pair(site.name.clone()));
-                    pairing.remotes.set(&self.wan, &site.link_nodes, index, crew.len());
+                    pairing.remotes.set(&self.wan, self.gate, &site.link_nodes, index, crew.len());
                     pairing.pacer.set_cap(site.cap_bits_per_s);
                 }
             });

@@ -4,11 +4,9 @@ use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
 
-use super::window::Window;
+use super::rate::Rate;
 use crate::Class;
 
-/// Timers are coarse, so credit that fell due this long ago can still be had.
-const BURST_S: f64 = 0.004;
 /// Credit held this long stops counting, so that a paused link node does not shrink the window.
 const LEASE_S: f64 = 4.0;
 /// Boot sets ignore the cap, and bulk makes up for at most this much of them.
@@ -28,12 +26,11 @@ struct Lent {
 
 #[derive(Default)]
 pub struct Credits {
-    pub window: Window,
+    pub rate: Rate,
     pub cap_bytes_per_s: Option<f64>,
     lent: BTreeMap<u64, Lent>,
     lent_bytes: u64,
     next_id: u64,
-    spaced_until: f64,
     capped_until: f64,
     active_at: f64,
 }
@@ -60,27 +57,21 @@ impl Credits {
             return Err(self.capped_until);
         }
         if let Some((_, oldest)) = self.lent.first_key_value()
-            && self.lent_bytes >= self.window.bytes()
+            && self.lent_bytes >= self.rate.window_bytes()
         {
-            self.window.note_limited();
+            self.rate.note_window_full();
             return Err(oldest.at + LEASE_S);
         }
-        if now < self.spaced_until {
-            self.window.note_limited();
-            return Err(self.spaced_until);
-        }
         if self.lent.is_empty() && !self.is_active(now) {
-            self.window.resume(now);
+            self.rate.resume(now, now - self.active_at);
         }
-        let mut bytes = self.window.piece_bytes().min(wanted_bytes);
+        let mut bytes = self.rate.piece_bytes().min(wanted_bytes);
         if let Some(cap) = self.cap_bytes_per_s {
             if class == Class::Bulk {
                 bytes = bytes.min(((cap / 50.0) as u64).max(8 * 1024));
             }
             self.charge_cap(now, bytes as f64 / cap);
         }
-        self.spaced_until =
-            self.spaced_until.max(now - BURST_S) + bytes as f64 / self.window.spacing_rate();
         self.active_at = now;
         self.next_id += 1;
         self.lent.insert(self.next_id, Lent { bytes, at: now });
@@ -93,7 +84,6 @@ impl Credits {
         let Some(lent) = self.lent.get_mut(&id) else { return };
         lent.bytes += extra_bytes;
         self.lent_bytes += extra_bytes;
-        self.spaced_until += extra_bytes as f64 / self.window.spacing_rate();
         if let Some(cap) = self.cap_bytes_per_s {
             self.charge_cap(now, extra_bytes as f64 / cap);
         }
@@ -107,11 +97,7 @@ impl Credits {
         if let Some(cap) = self.cap_bytes_per_s {
             self.charge_cap(now, (used_bytes as f64 - lent.bytes as f64) / cap);
         }
-        if used_bytes > 0 {
-            self.window.on_delivered(now, used_bytes, now - lent.at);
-        } else {
-            self.spaced_until -= lent.bytes as f64 / self.window.spacing_rate();
-        }
+        self.rate.on_delivered(used_bytes);
     }
 
     fn charge_cap(&mut self, now: f64, seconds: f64) {

@@ -1,10 +1,13 @@
-//! Shares one window of credit among all of a site's link nodes.
+//! Keeps the link full and its queue short, for all of a site's link nodes together.
 //!
-//! The first link node that is up paces for all. It handles a few hundred grants a second whatever
-//! the link's speed, and keeps nothing that its successor cannot learn again in a second.
+//! The destination's first link node that is up lends credit, which bounds what is asked for, and
+//! sets the rate at which the source's [`gate`] lets the replies go. It handles a few hundred grants
+//! a second, and keeps nothing that its successor cannot learn again in a second.
 
 mod credits;
-mod window;
+pub mod gate;
+mod rate;
+mod turnstile;
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -18,11 +21,13 @@ use tokio::sync::{Notify, oneshot};
 
 use self::credits::Credits;
 pub use self::credits::Grant;
+use self::rate::Reading;
+pub use self::turnstile::Flow;
 use crate::metrics::METRICS;
 use crate::remote::Remotes;
 use crate::{Class, LinkError};
 
-const PROBE_EVERY: Duration = Duration::from_millis(25);
+const PROBE_EVERY: Duration = Duration::from_millis(20);
 
 /// Waits for credit for one to `pieces` pieces.
 #[derive(Serialize, Deserialize)]
@@ -140,7 +145,7 @@ impl Pacer {
     /// The bytes a second that bulk can expect, if that is known.
     pub fn rate(&self) -> Option<f64> {
         let credits = &self.state.lock().credits;
-        let seen = Some(credits.window.peak_rate()).filter(|rate| *rate > 0.0);
+        let seen = Some(credits.rate.peak()).filter(|rate| *rate > 0.0);
         seen.into_iter().chain(credits.cap_bytes_per_s).reduce(f64::min)
     }
 
@@ -164,21 +169,23 @@ impl Pacer {
             if let Some(late_by) =
                 wake_at.map(|at| self.now() - at).filter(|late_by| *late_by >= 0.0)
             {
-                self.state.lock().credits.window.on_woken(late_by);
+                self.state.lock().credits.rate.on_woken(late_by);
             }
         }
     }
 
     async fn probe(self: Arc<Self>, remotes: Arc<Remotes>) {
         let Some(remote) = remotes.pick(0).filter(|remote| !remote.is_down()) else { return };
-        let Some((stamp, round_trip)) = remote.probe().await else { return };
+        let bytes_per_s = self.state.lock().credits.rate.sending() as u64;
+        let Some((stamp, flow, round_trip)) = remote.steer(bytes_per_s).await else { return };
         let (now, mut state) = (self.now(), self.state.lock());
         if state.remote_clock.replace(stamp.clock) != Some(stamp.clock) {
-            state.credits.window.forget_delays();
+            state.credits.rate.forget_delays();
         }
-        let window = &mut state.credits.window;
-        window.on_probe(now, now - stamp.micros as f64 / 1e6, round_trip.as_secs_f64());
-        METRICS.window.set(window.bytes() as i64);
-        METRICS.queue.set(window.queue_s());
+        let (rate, one_way) = (&mut state.credits.rate, now - stamp.micros as f64 / 1e6);
+        rate.on_probe(now, Reading { one_way, round_trip: round_trip.as_secs_f64(), flow });
+        METRICS.window.set(rate.window_bytes() as i64);
+        METRICS.queue.set(rate.queue_s());
+        self.changed.notify_one();
     }
 }

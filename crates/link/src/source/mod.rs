@@ -64,17 +64,12 @@ impl Source {
         crate::handle(wan_router, &source, |source, call, ask| async move {
             source.answer(call, ask, Vec::new()).await
         });
-        crate::handle(wan_router, &source, |source, call, AskBeside { ask, held }| async move {
-            source.answer(call, ask, held).await
-        });
         crate::handle(
             wan_router,
             &source,
             |source, _, weigh| async move { source.weigh(weigh).await },
         );
-        crate::handle(wan_router, &source, |source, _, Probe| async move {
-            Stamp { clock: source.clock.0, micros: source.clock.1.elapsed().as_micros() as u64 }
-        });
+        crate::handle(wan_router, &source, |source, _, Probe| async move { source.stamp() });
         crate::handle(wan_router, &source, |source, _, Roster| async move {
             let members = source.site.catalog().members().borrow().clone();
             let peer = |node: &catalog::Node| {
@@ -89,7 +84,16 @@ impl Source {
         source
     }
 
-    async fn answer(&self, call: Call, ask: Ask, held: Vec<(u16, Bytes)>) -> Result<Piece, String> {
+    pub fn stamp(&self) -> Stamp {
+        Stamp { clock: self.clock.0, micros: self.clock.1.elapsed().as_micros() as u64 }
+    }
+
+    pub async fn answer(
+        &self,
+        call: Call,
+        ask: Ask,
+        held: Vec<(u16, Bytes)>,
+    ) -> Result<Piece, String> {
         let at_source = |error| format!("at the source, {error}");
         let piece = match ask.turn {
             None => {

@@ -211,6 +211,7 @@ impl Side {
             catalog.put(&name, &record).await.unwrap();
             let site = Site::connect(catalog.clone(), endpoint);
             crate::start(
+                &site_name,
                 name.clone(),
                 site.clone(),
                 &router,

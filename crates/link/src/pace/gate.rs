@@ -1,0 +1,156 @@
+//! The source's half of pacing. A coded piece waits at the site's gate for its turn on the link.
+//!
+//! The first link node that is up keeps one gate for each destination, whose pacer sets its rate.
+//! Only sizes go to that node, and a piece whose gate does not answer goes without a turn.
+
+use std::collections::HashMap;
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use bytes::Bytes;
+use format::{Fingerprint, Name};
+use parking_lot::Mutex;
+use rpc::{Method, Router};
+use serde::{Deserialize, Serialize};
+use tokio::sync::{Notify, oneshot};
+
+use super::turnstile::{Flow, Turnstile};
+use crate::crew::Crew;
+use crate::metrics::CALL_OVERHEAD_BYTES;
+use crate::source::Source;
+use crate::wire::{Ask, Stamp};
+use crate::{Class, handle};
+
+/// Names a destination at its source's gates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct GateId([u8; 4]);
+
+impl GateId {
+    pub fn of(destination: &Name) -> GateId {
+        GateId((Fingerprint::of_data(destination.as_bytes()).prefix() as u32).to_le_bytes())
+    }
+}
+
+/// An [`Ask`] whose reply passes a gate.
+#[derive(Serialize, Deserialize)]
+pub struct Paced {
+    pub gate: GateId,
+    pub ask: Ask,
+    /// What the destination holds in place of some items' bases: an item's position, and a hash of
+    /// each block of the bytes to code it against.
+    pub held: Vec<(u16, Bytes)>,
+}
+
+impl Method for Paced {
+    const NAME: &str = "link.wan.paced.v1";
+    type Reply = <Ask as Method>::Reply;
+}
+
+/// A probe that also sets a gate's rate.
+#[derive(Serialize, Deserialize)]
+pub struct Steer {
+    pub gate: GateId,
+    pub bytes_per_s: u64,
+}
+
+impl Method for Steer {
+    const NAME: &str = "link.wan.steer.v1";
+    type Reply = (Stamp, Option<Flow>);
+}
+
+#[derive(Serialize, Deserialize)]
+struct SetRate(Steer);
+
+impl Method for SetRate {
+    const NAME: &str = "link.gate.rate.v1";
+    type Reply = Flow;
+}
+
+/// Returns when a reply of this size may leave.
+#[derive(Serialize, Deserialize)]
+struct Pass {
+    gate: GateId,
+    class: Class,
+    bytes: u32,
+}
+
+impl Method for Pass {
+    const NAME: &str = "link.gate.pass.v1";
+    type Reply = ();
+}
+
+pub struct Gates {
+    turnstiles: Mutex<HashMap<GateId, Turnstile<oneshot::Sender<()>>>>,
+    changed: Notify,
+    origin: Instant,
+    crew: Crew,
+    source: Arc<Source>,
+}
+
+impl Gates {
+    pub fn serve(crew: Crew, source: Arc<Source>, router: &Router, wan: &Router) -> Arc<Gates> {
+        let (turnstiles, changed) = Default::default();
+        let gates = Arc::new(Gates { turnstiles, changed, origin: Instant::now(), crew, source });
+        handle(router, &gates, |gates, _, SetRate(steer)| async move { gates.set_rate(steer) });
+        handle(router, &gates, |gates, _, pass| async move { gates.pass(pass).await });
+        handle(wan, &gates, |gates, _, steer| async move {
+            let flow = gates.call_keeper(&SetRate(steer)).await;
+            (gates.source.stamp(), flow)
+        });
+        handle(wan, &gates, |gates, call, Paced { gate, ask, held }| async move {
+            let class = ask.class;
+            let piece = gates.source.answer(call, ask, held).await?;
+            let bytes = (piece.bytes.len() as u64 + CALL_OVERHEAD_BYTES) as u32;
+            let turn = async move { _ = gates.call_keeper(&Pass { gate, class, bytes }).await };
+            match class {
+                Class::Demand => drop(tokio::spawn(turn)),
+                Class::Boot | Class::Bulk => turn.await,
+            }
+            Ok(piece)
+        });
+        gates
+    }
+
+    /// Opens the gates on time. Never returns.
+    pub async fn run(self: Arc<Self>) {
+        loop {
+            let (now, mut wait) = (self.now(), Duration::MAX);
+            self.turnstiles.lock().retain(|_, turnstile| {
+                loop {
+                    match turnstile.next(now) {
+                        Ok(turn) => _ = turn.send(()),
+                        Err(None) => return !turnstile.is_idle(now),
+                        Err(Some(at)) => {
+                            wait = wait.min(Duration::from_secs_f64(at - now));
+                            return true;
+                        }
+                    }
+                }
+            });
+            _ = tokio::time::timeout(wait, self.changed.notified()).await;
+        }
+    }
+
+    fn now(&self) -> f64 {
+        self.origin.elapsed().as_secs_f64()
+    }
+
+    async fn call_keeper<M: Method>(&self, request: &M) -> Option<M::Reply> {
+        self.crew.call_first(request).await.ok().map(|(_, reply)| reply)
+    }
+
+    fn set_rate(&self, Steer { gate, bytes_per_s }: Steer) -> Flow {
+        let mut turnstiles = self.turnstiles.lock();
+        let turnstile = turnstiles.entry(gate).or_default();
+        turnstile.set_rate(self.now(), bytes_per_s as f64);
+        self.changed.notify_one();
+        turnstile.flow
+    }
+
+    async fn pass(&self, Pass { gate, class, bytes }: Pass) {
+        let (turn, came) = oneshot::channel();
+        self.turnstiles.lock().entry(gate).or_default().join(class, bytes, turn);
+        self.changed.notify_one();
+        _ = came.await;
+    }
+}

@@ -1,0 +1,291 @@
+//! How fast to send on a link whose speed nobody has told us, and how much to ask for meanwhile.
+//!
+//! The rate follows the queue at the bottleneck, which probes measure as one-way delay above the
+//! least seen lately. It holds that queue at a few milliseconds, so the link stays full, a demand
+//! read waits behind little, and other people's traffic gets what it asks for. The window is a
+//! round trip at that rate, plus the slack that keeps a few pieces waiting at the source's gate.
+//! Times are seconds on any steady clock, and rates are bytes a second.
+
+use std::collections::VecDeque;
+
+use super::turnstile::Flow;
+
+const RATE_START: f64 = 2.5e6;
+const RATE_MIN: f64 = 32e3;
+const RATE_MAX: f64 = 12.5e9;
+/// The rate is never raised past this many times what the link has been seen to carry.
+const GAIN: f64 = 2.5;
+/// A piece takes the same time on a link of any speed.
+const PIECE_S: f64 = 0.004;
+const PIECE_BYTES: (f64, f64) = (6.0 * 1024.0, 2.0 * 1024.0 * 1024.0);
+/// About one coded chunk, which is never divided.
+const CHUNK_BYTES: f64 = 16.0 * 1024.0;
+const SLACK_S: (f64, f64) = (0.02, 0.6);
+const SLACK_START_S: f64 = 0.06;
+/// What should be waiting at the gate. It is claimed already, so a guest cannot hurry it.
+const BACKLOG_S: f64 = 0.02;
+/// The queue is the least of this many probes, since any one may have waited for a CPU.
+const PROBES_FILTERED: usize = 3;
+/// From a probe's stamp to the gate's answer to it, over and above the round trip.
+const REACTION_S: f64 = 0.05;
+/// The least delay is forgotten after one to two of these, so that a new route is accepted.
+const BASE_MEMORY_S: f64 = 30.0;
+/// The queue is let drain this often, or the least delay would come to include it.
+const DRAIN_EVERY_S: f64 = 10.0;
+const PEAK_HALF_LIFE_S: f64 = 10.0;
+const TIMER_TICK_S: f64 = 0.0015;
+
+/// What one probe found.
+#[derive(Clone, Copy)]
+pub struct Reading {
+    /// The reply's time on the link, plus any fixed offset between the two clocks.
+    pub one_way: f64,
+    pub round_trip: f64,
+    /// `None` from a source that has no gate. The window alone then paces it.
+    pub flow: Option<Flow>,
+}
+
+#[derive(Clone, Copy)]
+struct Sample {
+    at: f64,
+    queue: f64,
+    /// Since the sample before.
+    carried_bytes: f64,
+    /// Whether more would have been sent at a higher rate. If not, it says little of the link.
+    limited: bool,
+}
+
+/// The least value of the last minute or so.
+struct Least {
+    buckets: [f64; 2],
+    turned: f64,
+}
+
+impl Least {
+    const NONE: Least = Least { buckets: [f64::INFINITY; 2], turned: 0.0 };
+
+    fn add(&mut self, now: f64, value: f64) -> f64 {
+        if now - self.turned > BASE_MEMORY_S {
+            // After a long pause the older bucket is stale too: the two clocks have drifted.
+            let stale = now - self.turned > 2.0 * BASE_MEMORY_S;
+            self.buckets = [value, if stale { value } else { self.buckets[0] }];
+            self.turned = now;
+        }
+        self.buckets[0] = self.buckets[0].min(value);
+        self.buckets[0].min(self.buckets[1])
+    }
+}
+
+pub struct Rate {
+    /// What the link has room for, as far as is known.
+    share: f64,
+    /// The share, less what drains the queue.
+    sending: f64,
+    /// The most that the link has carried of late.
+    peak: f64,
+    slack: f64,
+    samples: VecDeque<Sample>,
+    least_delay: Least,
+    least_round_trip: Least,
+    round_trip: f64,
+    queue: f64,
+    /// How late this process has been woken of late.
+    lateness: f64,
+    /// Until the link first fills, the rate stays [`GAIN`] times ahead of what is carried.
+    starting: bool,
+    /// For how long the link has had room to spare, and for how long it has been jammed.
+    calm_s: f64,
+    jammed_s: f64,
+    drain_at: f64,
+    has_gate: bool,
+    passed_bytes: Option<u32>,
+    /// Since the last probe.
+    delivered_bytes: f64,
+    window_was_full: bool,
+}
+
+impl Default for Rate {
+    fn default() -> Self {
+        Rate {
+            share: RATE_START,
+            sending: RATE_START,
+            peak: 0.0,
+            slack: SLACK_START_S,
+            samples: VecDeque::new(),
+            least_delay: Least::NONE,
+            least_round_trip: Least::NONE,
+            round_trip: 0.08,
+            queue: 0.0,
+            lateness: 0.0,
+            starting: true,
+            calm_s: 0.0,
+            jammed_s: 0.0,
+            drain_at: 0.0,
+            has_gate: true,
+            passed_bytes: None,
+            delivered_bytes: 0.0,
+            window_was_full: false,
+        }
+    }
+}
+
+impl Rate {
+    pub fn sending(&self) -> f64 {
+        self.sending
+    }
+
+    pub fn window_bytes(&self) -> u64 {
+        let bytes = match self.has_gate {
+            true => self.share * (self.round_trip + self.queue.min(self.round_trip) + self.slack),
+            false => self.sending * (self.round_trip + SLACK_S.0),
+        };
+        (bytes + CHUNK_BYTES) as u64
+    }
+
+    pub fn piece_bytes(&self) -> u64 {
+        (self.share * PIECE_S).clamp(PIECE_BYTES.0, PIECE_BYTES.1) as u64
+    }
+
+    /// Zero before the first transfer.
+    pub fn peak(&self) -> f64 {
+        self.peak
+    }
+
+    pub fn queue_s(&self) -> f64 {
+        self.queue
+    }
+
+    pub fn note_window_full(&mut self) {
+        self.window_was_full = true;
+    }
+
+    pub fn on_delivered(&mut self, bytes: u64) {
+        self.delivered_bytes += bytes as f64;
+    }
+
+    /// Call when work begins after a pause. The longer it was, the less the old rate is trusted.
+    pub fn resume(&mut self, now: f64, paused_s: f64) {
+        self.samples.clear();
+        (self.passed_bytes, self.drain_at) = (None, now + DRAIN_EVERY_S);
+        if paused_s > 1.0 {
+            self.share = (self.share / paused_s.min(GAIN * GAIN)).max(self.share.min(RATE_START));
+            (self.sending, self.queue, self.starting) = (self.share, 0.0, true);
+        }
+    }
+
+    /// Call when probes start to be stamped by another clock.
+    pub fn forget_delays(&mut self) {
+        self.least_delay = Least::NONE;
+    }
+
+    /// On a busy machine probes wait for the CPU as well, which is no reason to back off.
+    pub fn on_woken(&mut self, late_by: f64) {
+        self.lateness += 0.05 * ((late_by - TIMER_TICK_S).clamp(0.0, 0.05) - self.lateness);
+    }
+
+    pub fn on_probe(&mut self, now: f64, reading: Reading) {
+        self.round_trip = self.least_round_trip.add(now, reading.round_trip);
+        let step_s = self.samples.back().map_or(0.0, |last| (now - last.at).min(0.1));
+        let sample = self.sample(now, reading, step_s);
+        self.samples.push_back(sample);
+        while self.samples.len() > PROBES_FILTERED + 1 && now - self.samples[1].at > REACTION_S {
+            self.samples.pop_front();
+        }
+        if self.samples.len() > PROBES_FILTERED {
+            self.adjust(now, step_s);
+        }
+    }
+
+    fn sample(&mut self, now: f64, reading: Reading, step_s: f64) -> Sample {
+        let window_was_full = std::mem::take(&mut self.window_was_full);
+        let mut sample = Sample {
+            at: now,
+            queue: reading.one_way - self.least_delay.add(now, reading.one_way),
+            carried_bytes: std::mem::take(&mut self.delivered_bytes),
+            limited: window_was_full,
+        };
+        self.has_gate = reading.flow.is_some();
+        let Some(flow) = reading.flow else { return sample };
+        let before = self.passed_bytes.replace(flow.passed_bytes);
+        let passed = before.map_or(0.0, |before| f64::from(flow.passed_bytes.wrapping_sub(before)));
+        // A count that leaps is a new gate's.
+        if passed < self.share * 4.0 {
+            sample.carried_bytes = passed;
+        }
+        // Behind a long queue it is the link that holds the window, and not a slow source.
+        let is_queued = self.queue > self.round_trip / 4.0 + self.target();
+        sample.limited = flow.waiting_bytes > 0 || (window_was_full && is_queued);
+        let backlog = (f64::from(flow.waiting_bytes) - CHUNK_BYTES) / self.share;
+        if backlog > BACKLOG_S {
+            self.slack -= step_s * 0.03 * (backlog / BACKLOG_S).min(4.0);
+        } else if window_was_full && !sample.limited {
+            self.slack += step_s * 0.25;
+        }
+        self.slack = self.slack.clamp(SLACK_S.0, SLACK_S.1);
+        sample
+    }
+
+    fn adjust(&mut self, now: f64, step_s: f64) {
+        let recent = || self.samples.iter().skip(1);
+        let span_s = (now - self.samples[0].at).max(REACTION_S);
+        let carried = recent().map(|sample| sample.carried_bytes).sum::<f64>() / span_s;
+        let (ever_limited, always_limited) =
+            (recent().any(|sample| sample.limited), recent().all(|sample| sample.limited));
+        let filtered = self.samples.iter().rev().take(PROBES_FILTERED);
+        self.queue = filtered.map(|sample| sample.queue).fold(f64::INFINITY, f64::min);
+
+        // Everything below is per `loop_s`, the time in which a change of rate shows.
+        let loop_s = self.round_trip + REACTION_S;
+        let (turns, target) = (step_s / loop_s, self.target());
+        let excess = (self.queue - target) / loop_s;
+        let is_full = self.queue > 3.0 * target;
+        self.peak = carried.max(self.peak * 0.5f64.powf(step_s / PEAK_HALF_LIFE_S));
+        self.calm_s = match self.queue < target / 2.0 {
+            true if ever_limited => self.calm_s + step_s,
+            true => self.calm_s,
+            false if excess < 0.0 => (self.calm_s - 2.0 * step_s).max(0.0),
+            false => 0.0,
+        };
+        if self.starting && is_full && self.peak > 0.0 {
+            self.starting = false;
+            self.share = self.share.min(carried.max(self.share / GAIN / GAIN));
+        } else if self.starting {
+            self.share = self.share.max(if ever_limited { GAIN * carried } else { 0.0 });
+        } else if is_full && always_limited && self.has_gate {
+            // While its queue stands, what the link carries is what it has room for.
+            self.share += (carried - self.share) * turns.min(1.0);
+        } else if excess > 0.0 {
+            self.share *= (-0.15 * excess.min(1.0) * turns).exp();
+        } else if ever_limited && self.share < GAIN * carried {
+            let haste = ((self.calm_s / loop_s).powi(2) / 400.0).min(0.7);
+            self.share *= ((haste - 0.15 * excess) * turns).exp();
+        }
+
+        // A long queue comes of a link that has shrunk, or of traffic that never yields. What the
+        // link carries a moment later is its new size in the one case, and our due in the other.
+        let was_jammed_s = self.jammed_s;
+        self.jammed_s = if excess > 0.25 { self.jammed_s + step_s } else { 0.0 };
+        if (was_jammed_s..self.jammed_s).contains(&(2.0 * loop_s)) {
+            self.peak = self.peak.min(2.0 * carried);
+        }
+        let floor = (self.peak / 8.0).clamp(RATE_MIN, RATE_MAX);
+        self.share = self.share.clamp(floor, RATE_MAX);
+        self.sending = (self.share * (-0.5 * excess).exp()).max(floor).max(self.share / 4.0);
+        if now >= self.drain_at {
+            self.sending /= 2.0;
+            if now >= self.drain_at + 4.0 * target {
+                self.drain_at = now + DRAIN_EVERY_S;
+            }
+        }
+        tracing::debug!(self.share, carried, self.queue, target, self.slack, ever_limited, "paced");
+    }
+
+    /// The queue that should remain even at its emptiest.
+    fn target(&self) -> f64 {
+        // With no gate pieces come in clumps, and a short queue would often run dry.
+        let share_of_trip = if self.has_gate { 30.0 } else { 8.0 };
+        (self.round_trip / share_of_trip).max(0.0025)
+            + CHUNK_BYTES / self.share / 4.0
+            + self.lateness
+    }
+}

@@ -1,0 +1,105 @@
+//! Lets coded pieces onto the link at a set rate. Times are seconds on any steady clock.
+//!
+//! The queue that keeps the link full is here, where a reply to a guest can pass it.
+
+use std::collections::VecDeque;
+
+use serde::{Deserialize, Serialize};
+
+use crate::Class;
+
+/// Timers are coarse, so a turn that fell due this long ago can still be had.
+const BURST_S: f64 = 0.003;
+/// Replies to guests do not wait, and the rest make up for at most this much of them.
+const DEBT_S_MAX: f64 = 0.25;
+/// A rate that has not been renewed for this long has lost its author, and holds nothing back.
+const RATE_LIFE_S: f64 = 1.0;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Flow {
+    /// In all, of every class. It wraps around.
+    pub passed_bytes: u32,
+    pub waiting_bytes: u32,
+}
+
+pub struct Turnstile<T> {
+    bytes_per_s: f64,
+    expires: f64,
+    free_at: f64,
+    /// In the order of [`Class::ALL`]. The destination's credit bounds them.
+    waiting: [VecDeque<(u32, T)>; 3],
+    pub flow: Flow,
+}
+
+impl<T> Default for Turnstile<T> {
+    fn default() -> Self {
+        let (waiting, flow) = Default::default();
+        Turnstile { bytes_per_s: 1.0, expires: 0.0, free_at: 0.0, waiting, flow }
+    }
+}
+
+impl<T> Turnstile<T> {
+    pub fn set_rate(&mut self, now: f64, bytes_per_s: f64) {
+        let bytes_per_s = bytes_per_s.max(1.0);
+        if self.is_idle(now) {
+            self.free_at = now;
+        } else if self.free_at > now {
+            self.free_at = now + (self.free_at - now) * self.bytes_per_s / bytes_per_s;
+        }
+        (self.bytes_per_s, self.expires) = (bytes_per_s, now + RATE_LIFE_S);
+    }
+
+    pub fn is_idle(&self, now: f64) -> bool {
+        now >= self.expires
+    }
+
+    pub fn join(&mut self, class: Class, bytes: u32, ticket: T) {
+        self.flow.waiting_bytes = self.flow.waiting_bytes.wrapping_add(bytes);
+        self.waiting[class as usize].push_back((bytes, ticket));
+    }
+
+    /// The next that may go, or when to ask again if any is waiting.
+    pub fn next(&mut self, now: f64) -> Result<T, Option<f64>> {
+        let class = self.waiting.iter().position(|line| !line.is_empty()).ok_or(None)?;
+        let is_demand = class == Class::Demand as usize;
+        if !is_demand && now < self.free_at && !self.is_idle(now) {
+            return Err(Some(self.free_at.min(self.expires)));
+        }
+        let (bytes, ticket) = self.waiting[class].pop_front().expect("not empty");
+        let begins = self.free_at.max(now - BURST_S).min(now + DEBT_S_MAX);
+        self.free_at = begins + f64::from(bytes) / self.bytes_per_s;
+        self.flow.waiting_bytes = self.flow.waiting_bytes.wrapping_sub(bytes);
+        self.flow.passed_bytes = self.flow.passed_bytes.wrapping_add(bytes);
+        Ok(ticket)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_guest_passes_the_queue_and_boot_sets_lead_it() {
+        let mut turnstile = Turnstile::default();
+        turnstile.set_rate(10.0, 1000.0);
+        for class in [Class::Bulk, Class::Bulk, Class::Boot] {
+            turnstile.join(class, 125, class);
+        }
+        assert_eq!(turnstile.next(10.0), Ok(Class::Boot));
+        assert_eq!(turnstile.next(10.0), Err(Some(10.125)));
+        turnstile.join(Class::Demand, 125, Class::Demand);
+        assert_eq!(turnstile.next(10.0), Ok(Class::Demand));
+        assert_eq!(turnstile.next(10.125), Err(Some(10.25)));
+        assert_eq!(turnstile.next(10.25), Ok(Class::Bulk));
+        assert_eq!(turnstile.flow, Flow { passed_bytes: 375, waiting_bytes: 125 });
+    }
+
+    #[test]
+    fn a_rate_that_nobody_renews_holds_nothing_back() {
+        let mut turnstile = Turnstile::default();
+        turnstile.set_rate(10.0, 1.0);
+        (0..3).for_each(|number| turnstile.join(Class::Bulk, 1000, number));
+        assert_eq!([10.0, 10.5].map(|now| turnstile.next(now)), [Ok(0), Err(Some(11.0))]);
+        assert_eq!([11.0; 3].map(|now| turnstile.next(now)), [Ok(1), Ok(2), Err(None)]);
+    }
+}
