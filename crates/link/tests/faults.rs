@@ -230,7 +230,7 @@ async fn a_cap_holds_back_bulk_and_not_a_guest() {
 struct AnyAsk;
 
 impl rpc::Method for AnyAsk {
-    const NAME: &str = "link.wan.ask.v1";
+    const NAME: &str = "link.wan.paced.v1";
     /// Whether a frame starts, the count of chunks, and the coded bytes.
     type Reply = Result<(bool, u32, Bytes), String>;
 }
