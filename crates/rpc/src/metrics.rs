@@ -4,6 +4,7 @@ use std::sync::LazyLock;
 
 use parking_lot::Mutex;
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::{Metric, Registry};
 
@@ -27,6 +28,7 @@ pub fn encode() -> String {
 pub(crate) struct Wire {
     pub connections: Gauge,
     pub requests: Counter,
+    pub answered: Family<[(&'static str, &'static str); 1], Counter>,
     pub sent: Counter,
     pub received: Counter,
 }
@@ -34,6 +36,7 @@ pub(crate) struct Wire {
 pub(crate) static WIRE: LazyLock<Wire> = LazyLock::new(|| Wire {
     connections: register("rpc_connections", "Open connections to other nodes", Gauge::default()),
     requests: register("rpc_requests", "Requests received from other nodes", Counter::default()),
+    answered: register("rpc_answered", "Requests answered, by method", Family::default()),
     sent: register("rpc_sent_bytes", "Bytes sent to other nodes", Counter::default()),
     received: register("rpc_received_bytes", "Bytes received from other nodes", Counter::default()),
 });

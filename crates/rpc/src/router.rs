@@ -12,6 +12,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::Method;
 use crate::frame::{self, Header};
+use crate::metrics::WIRE;
 
 /// Where a request came from.
 #[derive(Debug, Clone)]
@@ -44,7 +45,9 @@ impl Router {
         M: Method,
         F: Future<Output = M::Reply> + Send + 'static,
     {
+        let answered = WIRE.answered.get_or_create(&[("method", M::NAME)]).clone();
         let erased: Handler = Arc::new(move |call, number, payload| {
+            answered.inc();
             let reply = postcard::from_bytes(&payload).map(|request| handler(call, request));
             Box::pin(async move {
                 let Ok(reply) = reply else { return frame::refusal(number, frame::MALFORMED) };

@@ -3,10 +3,12 @@
 use std::sync::LazyLock;
 
 use prometheus_client::metrics::counter::Counter;
+use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use rpc::metrics::register;
 
 pub(crate) struct Metrics {
+    pub questions: Family<[(&'static str, &'static str); 1], Counter>,
     pub hedged: Counter,
     pub bad_copies: Counter,
     pub shed: Counter,
@@ -25,6 +27,11 @@ pub(crate) static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
     let counter = |name, help| register(name, help, Counter::default());
     let gauge = |name, help| register(name, help, Gauge::default());
     Metrics {
+        questions: register(
+            "site_questions",
+            "Questions about chunks that this node was asked, by kind",
+            Family::default(),
+        ),
         hedged: counter("site_hedged_reads", "Chunks whose first copy was too slow to wait for"),
         bad_copies: counter("site_bad_copies", "Copies received that failed their hash check"),
         shed: counter(

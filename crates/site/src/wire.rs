@@ -43,6 +43,19 @@ pub(crate) enum Question {
     Sealed(u64),
 }
 
+impl Question {
+    pub fn kind(&self) -> &'static str {
+        match self {
+            Self::Read => "read",
+            Self::Check => "check",
+            Self::Put(..) => "put",
+            Self::Have(_) => "have",
+            Self::Seal(_) => "seal",
+            Self::Sealed(_) => "sealed",
+        }
+    }
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub(crate) enum Answer {
     Bytes(Packed),

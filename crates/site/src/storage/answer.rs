@@ -41,6 +41,9 @@ impl Service {
     pub(super) async fn answer(self: Arc<Self>, _: Call, ask: Ask) -> (Version, Vec<Answer>) {
         let Ask { version, urgent, questions } = ask;
         self.raise(version);
+        for run in questions.chunk_by(|a, b| a.1.kind() == b.1.kind()) {
+            METRICS.questions.get_or_create(&[("kind", run[0].1.kind())]).inc_by(run.len() as u64);
+        }
         let reads = questions
             .iter()
             .filter(|(_, question)| matches!(question, Question::Read | Question::Check))
