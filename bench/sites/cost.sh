@@ -57,7 +57,7 @@ measure() {
   "step_$1"
   echo "done after $(jq -n "$(now) - $start") s"
   # Offers between owners trail the writes.
-  sleep "${SETTLE:-8}"
+  sleep "${SETTLE:-11}"
   { segments; sample; } >"$dir/after"
   awk '{ sub("flockshift_", "", $2); sum[$1 " " $2] += FILENAME ~ /after$/ ? $3 : -$3 }
     END { for (key in sum) if (sum[key] >= (key ~ /cpu/ ? 0.5 : 1000)) printf "%s %.0f\n", key, sum[key] }' \

@@ -2,14 +2,13 @@
 //!
 //! The destination drives everything. Whoever runs a job walks its maps (`walk`) and hands the parts
 //! that no seal covers to the site's link nodes (`node`). Those take credit (`pace`), claim the
-//! chunks (`claims`) and ask the other site's link nodes (`source`), which code them (`code`).
+//! chunks ([`site::Claims`]) and ask the other site's link nodes (`source`), which code them (`code`).
 //!
 //! - Every chunk is checked against its fingerprint before anyone sees it.
 //! - A chunk that the destination has confirmed is never asked for again.
 //! - Seals are the only record of progress, so any node may die at any point.
 
 mod calls;
-mod claims;
 mod client;
 mod code;
 mod crew;
@@ -29,7 +28,6 @@ mod wire;
 
 use std::sync::Arc;
 
-pub use claims::serve_claims;
 pub use client::{Link, LinkSource};
 pub use node::start;
 use rpc::{Call, Method, Router};

@@ -101,7 +101,6 @@ impl Node {
         let options =
             store::Options { capacity_bytes: settings.capacity_bytes, ..Default::default() };
         let store = tokio::task::block_in_place(|| Store::open(dir.join("store"), options))?;
-        link::serve_claims(router);
         disk::journal::serve(&dir.join("journal"), me.clone(), site.clone(), router, stop.clone())?;
         let storage = site::serve(site, me.clone(), store, dir, router, stop.clone())?;
         collect::start(site, storage, router, collect::Options::default(), stop.clone());

@@ -77,6 +77,12 @@ impl Row {
         self.0.into_iter().filter(|&slot| slot != Self::VACANT).map(usize::from)
     }
 
+    /// In an order that is the same for every client, and spreads first places over the members.
+    pub fn in_order_for(self, id: Fingerprint) -> impl Iterator<Item = usize> {
+        let first = id.prefix() as usize % self.len().max(1);
+        self.iter().skip(first).chain(self.iter().take(first))
+    }
+
     pub fn len(self) -> usize {
         self.iter().count()
     }

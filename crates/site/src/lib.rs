@@ -20,12 +20,13 @@ mod tests;
 mod wire;
 
 pub use admin::AdminError;
-pub use client::{Site, StorageNode, Writer};
+pub use client::{Bid, Claims, Site, StorageNode, Verdict, Writer};
 pub use health::{Health, NodeHealth, State};
 pub use layout::{COPIES, Layout, Member, PARTITIONS, Partition};
 pub use plan::Settings;
 pub use records::{Generation, Hold, HoldError, HoldRecord, Pin};
 pub use storage::{Standing, Storage, serve, serve_with};
+pub use wire::Holder;
 
 /// Runs disk or CPU work off the async threads. It starts at once and cannot be cancelled.
 fn blocking<T: Send + 'static>(

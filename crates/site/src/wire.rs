@@ -1,6 +1,8 @@
 //! What clients and storage nodes say to each other.
 
-use format::{Fingerprint, Packed};
+use std::time::Duration;
+
+use format::{Fingerprint, Name, Packed};
 use rpc::Method;
 use serde::{Deserialize, Serialize};
 use store::{Digest, Entry};
@@ -31,6 +33,16 @@ pub(crate) const READS_MAX: usize = 128;
 /// The most index entries in one request or reply.
 pub(crate) const ENTRIES_MAX: usize = 4096;
 
+/// The longest that anyone waits for the answer to a claim.
+pub(crate) const CLAIM_WAIT_MAX: Duration = Duration::from_secs(2);
+
+/// The fetch that holds a claim. Whoever else wants the chunk asks that link node for it.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct Holder {
+    pub node: Name,
+    pub flight: u64,
+}
+
 /// A question about one fingerprint. The numbers are floors.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) enum Question {
@@ -41,6 +53,16 @@ pub(crate) enum Question {
     Have(u64),
     Seal(u64),
     Sealed(u64),
+    /// This and the next travel only in [`AskClaiming`].
+    Claim {
+        flight: u64,
+        passed_over: Option<Holder>,
+    },
+    /// `abandoned` if the chunk was asked for and not confirmed.
+    Release {
+        flight: u64,
+        abandoned: bool,
+    },
 }
 
 impl Question {
@@ -52,11 +74,17 @@ impl Question {
             Self::Have(_) => "have",
             Self::Seal(_) => "seal",
             Self::Sealed(_) => "sealed",
+            Self::Claim { .. } => "claim",
+            Self::Release { .. } => "release",
         }
+    }
+
+    pub fn is_about_claims(&self) -> bool {
+        matches!(self, Self::Claim { .. } | Self::Release { .. })
     }
 }
 
-#[derive(Debug, Serialize, Deserialize)]
+#[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Answer {
     Bytes(Packed),
     Yes,
@@ -66,6 +94,13 @@ pub(crate) enum Answer {
     Unsure,
     Full,
     Failed(String),
+    /// `again` if an earlier holder may have had the chunk sent and never confirmed it, and
+    /// `contested` if there has been any holder within [`CLAIM_WAIT_MAX`].
+    Granted {
+        again: bool,
+        contested: bool,
+    },
+    Held(Holder),
 }
 
 /// The whole data path: a batch of questions from any number of callers.
@@ -79,6 +114,15 @@ pub(crate) struct Ask {
 
 impl Method for Ask {
     const NAME: &str = "site.ask.v1";
+    type Reply = (Version, Vec<Answer>);
+}
+
+/// A batch with claims or releases in it, which release 0.1.0 does not know.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct AskClaiming(pub Ask);
+
+impl Method for AskClaiming {
+    const NAME: &str = "site.ask.v2";
     type Reply = (Version, Vec<Answer>);
 }
 

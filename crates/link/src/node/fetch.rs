@@ -6,12 +6,12 @@ use std::time::Instant;
 
 use format::{Chunk, Fingerprint};
 use futures::future::join_all;
+use site::Holder;
 
 use super::flight::{Flight, Want};
 use super::queue::Tier;
 use super::{Job, LinkNode};
 use crate::calls::Join;
-use crate::claims::Holder;
 use crate::code::Decoder;
 use crate::metrics::{CALL_OVERHEAD_BYTES, METRICS};
 use crate::wire::{Ask, Disk};

@@ -11,11 +11,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use format::{Chunk, Fingerprint};
 use parking_lot::Mutex;
+use site::{Claims, Holder, Verdict};
 use tokio::sync::{OwnedSemaphorePermit, watch};
 
 use super::{Job, LinkNode};
 use crate::calls::Join;
-use crate::claims::{Claims, Holder, Verdict};
 use crate::code::Decoder;
 use crate::maps::{self, Against};
 use crate::metrics::METRICS;
@@ -25,9 +25,6 @@ use crate::{Class, LinkError, blocking, site_for};
 
 /// A guest waits this long for a slower class to bring a chunk, and then has it sent again.
 const PROMOTED_WAIT_MAX: Duration = Duration::from_secs(1);
-/// How long a storage node gets to answer a claim, for a guest and for anyone else.
-const DEMAND_CLAIM_WAIT_MAX: Duration = Duration::from_millis(500);
-const CLAIM_WAIT_MAX: Duration = Duration::from_secs(2);
 
 /// A chunk that this site lacks.
 #[derive(Clone, Debug)]
@@ -117,8 +114,12 @@ impl Flight {
         node.flights.0.lock().insert(listing.number, (class, receiver));
 
         let bids = wants.iter().map(|want| (want.id, want.holder.clone())).collect();
-        let patience = if class == Class::Demand { DEMAND_CLAIM_WAIT_MAX } else { CLAIM_WAIT_MAX };
-        let (claims, verdicts) = Claims::take(&node.site, listing.number, bids, patience).await;
+        let (claims, verdicts) = match class {
+            Class::Demand => node.site.claim(listing.number, bids).await,
+            _ => {
+                site_for(&node.site, class).claim_lacking(listing.number, bids, job.floor()).await?
+            }
+        };
         let (mut granted, mut later, mut again) = (Vec::new(), Vec::new(), HashSet::new());
         for (want, verdict) in wants.into_iter().zip(verdicts) {
             match verdict {
@@ -127,19 +128,17 @@ impl Flight {
                     again.extend(repeat.then_some(want.id));
                     granted.push(want);
                 }
+                Verdict::Stored => {}
             }
         }
 
-        let ids: Vec<_> = granted.iter().map(|want| want.id).collect();
-        let (held, found) = if class == Class::Demand {
+        let (mut wants, mut found) = (granted, Vec::new());
+        if class == Class::Demand {
             // A guest needs readable bytes, not an index entry: this is how a lost chunk returns.
-            let found = node.site.find(&ids).await.unwrap_or_else(|_| vec![None; ids.len()]);
-            (found.iter().map(Option::is_some).collect(), found.into_iter().flatten().collect())
-        } else {
-            (node.site.have(&ids, job.floor()).await?, Vec::new())
-        };
-        let wants =
-            granted.into_iter().zip(held).filter(|(_, held)| !held).map(|(want, _)| want).collect();
+            let ids: Vec<_> = wants.iter().map(|want| want.id).collect();
+            found.extend(node.site.find(&ids).await.unwrap_or_default().into_iter().flatten());
+            wants.retain(|want| !found.iter().any(|chunk| chunk.id() == want.id));
+        }
         Ok(Flight {
             node: node.clone(),
             job: job.clone(),
@@ -171,7 +170,7 @@ impl Flight {
     /// The request's items. From here on they count as asked for, and other claims are let go.
     pub fn depart(&mut self) -> Vec<Item> {
         self.claims.unconfirmed = self.wants.iter().map(|want| want.id).collect();
-        drop(self.claims.split_off_idle());
+        self.claims.split_off_idle().release_at_leisure();
         self.wants.iter().map(|want| want.item).collect()
     }
 
@@ -266,12 +265,15 @@ impl Flight {
     /// Makes what arrived durable, and only then releases the claims. Returns [`Flight::later`].
     pub async fn land(mut self) -> Result<Vec<Want>, LinkError> {
         if !self.arrived.is_empty() {
-            site_for(&self.node.site, self.class)
-                .put(self.arrived.to_vec(), self.job.floor())
-                .await?;
+            // A task cannot go on until its pages are here, but has plenty of data in flight.
+            let site = match self.class {
+                Class::Bulk if !self.arrived[0].id().is_page() => self.node.site.unhurried(),
+                class => site_for(&self.node.site, class),
+            };
+            site.put(self.arrived.to_vec(), self.job.floor()).await?;
         }
         self.arrived.iter().for_each(|chunk| _ = self.claims.unconfirmed.remove(&chunk.id()));
-        self.claims.release().await;
+        self.claims.release_at_leisure();
         Ok(self.later)
     }
 }

@@ -38,7 +38,7 @@ pub struct LinkNode {
 pub struct Options {
     pub storage_nodes: usize,
     pub link_nodes: usize,
-    /// For each site's storage nodes and catalog. Its hook need not serve claims.
+    /// For each site's storage nodes and catalog.
     pub site: site::testing::Options,
     /// Adds services to a link node. It runs in the node's runtime at every start.
     pub hook: Arc<dyn Fn(&LinkNode) + Send + Sync>,
@@ -120,13 +120,7 @@ impl Drop for Running {
 
 impl Side {
     async fn start(name: &str, options: Options, wire: &Wire) -> Side {
-        let own_hook = options.site.hook.clone();
-        let hook = Arc::new(move |node: &site::testing::Node| {
-            crate::serve_claims(&node.router);
-            own_hook(node);
-        });
-        let site_options =
-            site::testing::Options { site: name.into(), hook, ..options.site.clone() };
+        let site_options = site::testing::Options { site: name.into(), ..options.site.clone() };
         let cluster = Cluster::with_options(options.storage_nodes, site_options).await;
         let link = Link::connect(cluster.site());
         let mut side =

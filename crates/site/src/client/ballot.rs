@@ -3,6 +3,8 @@
 //! Every vote on a ballot was given at one version. Time enters only as [`Vote::Late`], which
 //! decides whom to ask and how long to wait, and never makes a quorum.
 
+use format::Fingerprint;
+
 use crate::layout::{COPIES, Layout, Partition, Row};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -15,6 +17,9 @@ pub(super) enum Goal {
     Store,
     /// Have a quorum stamp or seal what it has stored.
     Confirm,
+    /// As `Confirm` for a chunk that is expected to be absent, asking only a quorum of its owners.
+    /// Anything but agreement is [`Verdict::Short`].
+    Glance,
     /// Learn whether a quorum has a seal. A wrong "no" only makes a walk longer.
     Probe,
 }
@@ -69,9 +74,10 @@ impl Ballot {
     pub fn new(
         goal: Goal,
         layout: &Layout,
-        partition: Partition,
+        id: Fingerprint,
         mut avoid: impl FnMut(usize) -> bool,
     ) -> Self {
+        let partition = Partition::of(id);
         let (owners, next) = (layout.owners(partition), layout.next_owners(partition));
         let mut ballot = Self { owners, next, votes: [(0, Vote::Unasked); 2 * COPIES], holders: 0 };
         for member in layout.holder_positions(partition) {
@@ -79,6 +85,15 @@ impl Ballot {
             let vote = if still_receiving || avoid(member) { Vote::Avoided } else { Vote::Unasked };
             ballot.votes[ballot.holders] = (member as u16, vote);
             ballot.holders += 1;
+        }
+        if goal == Goal::Glance {
+            // The first keeps the chunk's claim, so one call serves for both.
+            let willing = ballot.clone();
+            let asked = |&owner: &usize| willing.voters(Vote::Unasked).any(|other| other == owner);
+            ballot.votes.iter_mut().for_each(|slot| slot.1 = Vote::Avoided);
+            for owner in owners.in_order_for(id).filter(asked).take(owners.quorum()) {
+                ballot.set(owner, Vote::Unasked);
+            }
         }
         ballot
     }
@@ -112,10 +127,15 @@ impl Ballot {
         match goal {
             Goal::Read if any(Yes) => Step::Done(Verdict::Yes),
             Goal::Read if patient => Step::Wait,
-            Goal::Store | Goal::Confirm | Goal::Probe if self.quorum(|vote| vote == Yes) => {
+            Goal::Store | Goal::Confirm | Goal::Glance | Goal::Probe
+                if self.quorum(|vote| vote == Yes) =>
+            {
                 Step::Done(Verdict::Yes)
             }
             _ if any(Unasked) => ask(Unasked),
+            Goal::Glance if patient => Step::Wait,
+            Goal::Glance if self.absent() && !any(Yes) => Step::Done(Verdict::No),
+            Goal::Glance => Step::Done(Verdict::Short),
             Goal::Count if patient || any(Late) => Step::Wait,
             Goal::Count => Step::Done(Verdict::Counted(self.voters(Yes).count().min(COPIES) as u8)),
             _ if any(Full) && !self.quorum(|vote| vote != Full) => Step::Done(Verdict::Full),

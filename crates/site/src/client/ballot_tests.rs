@@ -29,11 +29,11 @@ fn no_combination_of_votes_gives_an_unfounded_verdict_or_a_dead_end() {
             let absent = count(old, No) >= holders.min(2)
                 || count(&votes, No) + count(&votes, Unsure) == holders;
 
-            for goal in [Goal::Read, Goal::Store, Goal::Confirm, Goal::Probe] {
+            for goal in [Goal::Read, Goal::Store, Goal::Confirm, Goal::Glance, Goal::Probe] {
                 match (goal, ballot(&votes).step(goal)) {
                     (Goal::Read, Step::Done(Verdict::Yes)) => assert!(votes.contains(&Yes)),
                     (_, Step::Done(Verdict::Yes)) => assert!(confirmed, "{goal:?} {votes:?}"),
-                    (Goal::Read | Goal::Confirm, Step::Done(Verdict::No)) => {
+                    (Goal::Read | Goal::Confirm | Goal::Glance, Step::Done(Verdict::No)) => {
                         assert!(absent && !votes.contains(&Yes), "{goal:?} {votes:?}");
                     }
                     (_, Step::AskAll(vote) | Step::AskOne(vote)) => assert!(votes.contains(&vote)),

@@ -108,7 +108,7 @@ impl Site {
         Writer { site: self.clone(), floor: hold.floor }
     }
 
-    async fn ask(
+    pub(super) async fn ask(
         &self,
         goal: Goal,
         ids: &[Fingerprint],
@@ -120,7 +120,7 @@ impl Site {
     }
 
     async fn settle_in_windows(&self, goal: Goal, items: &mut [Item]) -> Result<(), WriteError> {
-        let window = if matches!(goal, Goal::Confirm | Goal::Probe) {
+        let window = if matches!(goal, Goal::Confirm | Goal::Glance | Goal::Probe) {
             WINDOW_FINGERPRINTS
         } else {
             WINDOW_CHUNKS

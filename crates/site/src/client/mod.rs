@@ -2,6 +2,8 @@
 
 mod ballot;
 mod chunks;
+mod claims;
+mod lobby;
 mod remote;
 mod round;
 
@@ -9,25 +11,34 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::{Catalog, CatalogError, Members, NodeState, Role};
-use format::{Fingerprint, Name};
+use format::Name;
 use rpc::{Endpoint, Peer};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
 use tree::ReadError;
 
 pub use self::chunks::Writer;
+pub use self::claims::{Bid, Claims, Verdict};
 use self::remote::{Dialer, Remote};
 use crate::layout::{Layout, Partition};
 use crate::records::Hold;
 use crate::wire::Version;
 
 const PATIENCE: Duration = Duration::from_secs(20);
+/// How long a busy process's bulk questions wait for company, for each storage node: the more nodes
+/// there are, the longer a batch for one takes to gather.
+const LINGER_PER_NODE: Duration = Duration::from_micros(100);
+const UNHURRIED_LINGER_PER_NODE: Duration = Duration::from_micros(500);
+/// Timers are no finer than this.
+const LINGER_MIN: Duration = Duration::from_millis(2);
+const LINGER_NODES_MAX: usize = 500;
 
 /// A client of one site. Clones share their queues, so make one for each process.
 #[derive(Clone)]
 pub struct Site {
     shared: Arc<Shared>,
     urgent: bool,
+    linger_per_node: Duration,
     patience: Duration,
 }
 
@@ -70,13 +81,20 @@ impl Site {
         Self {
             shared: Arc::new(Shared { catalog, dialer, views }),
             urgent: true,
+            linger_per_node: Duration::ZERO,
             patience: PATIENCE,
         }
     }
 
     /// A handle for work that no guest is waiting on. It has queues and connections of its own.
     pub fn bulk(&self) -> Self {
-        Self { urgent: false, ..self.clone() }
+        Self { urgent: false, linger_per_node: LINGER_PER_NODE, ..self.clone() }
+    }
+
+    /// As [`Site::bulk`], for a caller with so much in flight that a call may take a quarter of a
+    /// second longer. Its questions mostly ride in calls that others cause.
+    pub fn unhurried(&self) -> Self {
+        Self { linger_per_node: UNHURRIED_LINGER_PER_NODE, ..self.bulk() }
     }
 
     /// A handle whose calls fail after this long without progress, instead of 20 seconds.
@@ -122,27 +140,6 @@ impl Site {
         layout.holders(partition).filter_map(|name| Some(members.get(name)?.peer())).collect()
     }
 
-    /// The chunk's first live owner, in an order that is the same for every client and spreads the load.
-    pub async fn home(&self, id: Fingerprint) -> Result<Peer, ReadError> {
-        let view = self.any_view().await?;
-        let mut owners: Vec<&Remote> = view
-            .layout
-            .owners(Partition::of(id))
-            .iter()
-            .map(|member| &*view.remotes[member])
-            .collect();
-        let first = id.prefix() as usize % owners.len().max(1);
-        owners.rotate_left(first);
-        let home = owners
-            .iter()
-            .find(|owner| owner.is_up())
-            .or(owners.first())
-            .and_then(|owner| owner.peer());
-        home.ok_or_else(|| {
-            ReadError::Unavailable(format!("the nodes that kept chunk {id} have been removed"))
-        })
-    }
-
     /// In order of name. Empty until the catalog has answered once.
     pub fn storage_nodes(&self) -> Vec<StorageNode> {
         let members = self.members();
@@ -162,6 +159,13 @@ impl Site {
     /// Changes with the layout and with the members.
     pub(crate) fn views(&self) -> watch::Receiver<Option<Arc<View>>> {
         self.shared.views.clone()
+    }
+
+    /// How long a question that is asked now may wait for others to the same node.
+    fn linger(&self) -> Duration {
+        let nodes = self.shared.views.borrow().as_ref().map_or(0, |view| view.remotes.len());
+        let linger = self.linger_per_node * nodes.min(LINGER_NODES_MAX) as u32;
+        if linger >= LINGER_MIN && self.shared.dialer.is_busy() { linger } else { Duration::ZERO }
     }
 
     fn version(&self) -> Version {

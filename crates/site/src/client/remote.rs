@@ -1,7 +1,7 @@
 //! One storage node as a client sees it: a queue for each kind of traffic, sent in batches.
 //!
-//! No timer is involved in batching. A queue has a few calls in flight, and whatever any caller
-//! adds meanwhile goes out together in the next.
+//! A queue has a few calls in flight, and whatever any caller adds meanwhile goes out together in
+//! the next. Questions that can wait do so first in a [`Lobby`].
 
 use std::collections::VecDeque;
 use std::sync::Arc;
@@ -9,13 +9,14 @@ use std::time::Duration;
 
 use format::{Chunk, Fingerprint, Name, Packed};
 use parking_lot::Mutex;
-use rpc::{Endpoint, Peer};
+use rpc::{Endpoint, Peer, RpcError};
 use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
 
 use super::ballot::Vote;
+use super::lobby::{Admitted, Bustle, Lobby};
 use crate::metrics::METRICS;
-use crate::wire::{Answer, Ask, Question, Version};
+use crate::wire::{Answer, Ask, AskClaiming, Question, Version};
 
 /// The cost (see [`cost`]) at which a batch is closed.
 pub(super) const BATCH_BYTES: usize = 2 << 20;
@@ -24,6 +25,8 @@ const QUEUE_BYTES_MAX: usize = 16 << 20;
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a node is avoided after a failed call or a bad copy.
 const DISTRUST: Duration = Duration::from_secs(1);
+/// How long a node that has refused claims is sent none. It is starting, or of an earlier release.
+const CLAIMLESS: Duration = Duration::from_secs(10);
 /// Below this many bytes, handing work to another thread costs more than doing it.
 const INLINE_BYTES_MAX: usize = 128 << 10;
 
@@ -47,6 +50,11 @@ impl Traffic {
         self.kind as usize * 2 + usize::from(self.urgent)
     }
 
+    /// Reads cannot share a call with changes, and urgent questions never wait behind bulk.
+    fn lobby(self) -> usize {
+        2 * usize::from(self.kind == Kind::Read) + usize::from(self.urgent)
+    }
+
     /// Chunks going out get connections of their own, so that no question waits behind them.
     fn lane(self) -> u8 {
         10 + 2 * u8::from(self.kind == Kind::Write) + u8::from(self.urgent)
@@ -67,6 +75,7 @@ pub(super) fn cost(question: &Question) -> usize {
         Question::Put(_, packed) => packed.bytes().len() + (1 << 10),
         Question::Read | Question::Check => 32 << 10,
         Question::Have(_) | Question::Seal(_) | Question::Sealed(_) => 1 << 10,
+        Question::Claim { .. } | Question::Release { .. } => 1 << 9,
     }
 }
 
@@ -75,6 +84,7 @@ pub(crate) struct Dialer {
     pub endpoint: Endpoint,
     version: Mutex<Version>,
     latency: [Mutex<Latency>; Traffic::COUNT],
+    bustle: Mutex<Bustle>,
     /// One permit a core, for bulk and for urgent work.
     cores: [Semaphore; 2],
 }
@@ -86,6 +96,7 @@ impl Dialer {
             endpoint,
             version: Mutex::default(),
             latency: Default::default(),
+            bustle: Mutex::default(),
             cores: [cores; 2].map(Semaphore::new),
         }
     }
@@ -109,6 +120,10 @@ impl Dialer {
         let mut known = self.version.lock();
         *known = known.merge(version);
         *known
+    }
+
+    pub(super) fn is_busy(&self) -> bool {
+        self.bustle.lock().is_busy(Instant::now())
     }
 
     /// How long an answer may take before another node is tried.
@@ -142,6 +157,7 @@ impl Latency {
 pub(super) enum Outcome {
     Found(Chunk, Packed),
     Voted(Vote),
+    Claimed(Answer),
     Failed(String),
 }
 
@@ -171,18 +187,21 @@ struct Status {
     peer: Option<Peer>,
     up: bool,
     failed: Option<Instant>,
+    refused_claims: Option<Instant>,
 }
 
 pub(crate) struct Remote {
     pub name: Name,
     dialer: Arc<Dialer>,
     status: Mutex<Status>,
+    lobbies: [Mutex<Lobby>; 4],
     queues: [Mutex<Queue>; Traffic::COUNT],
 }
 
 impl Remote {
     pub fn new(name: Name, dialer: Arc<Dialer>) -> Self {
-        Self { name, dialer, status: Mutex::default(), queues: Default::default() }
+        let (status, lobbies, queues) = Default::default();
+        Self { name, dialer, status, lobbies, queues }
     }
 
     pub fn update(&self, peer: Option<Peer>, up: bool) {
@@ -196,6 +215,10 @@ impl Remote {
 
     pub fn is_up(&self) -> bool {
         self.status.lock().up
+    }
+
+    pub(super) fn keeps_claims(&self) -> bool {
+        self.status.lock().refused_claims.is_none_or(|refused| refused.elapsed() > CLAIMLESS)
     }
 
     pub(super) fn is_distrusted(&self, now: Instant) -> bool {
@@ -213,11 +236,34 @@ impl Remote {
         self.queues[traffic.index()].lock().cost
     }
 
-    pub(super) fn submit(self: &Arc<Self>, traffic: Traffic, job: Job) {
-        let mut queue = self.queues[traffic.index()].lock();
-        queue.heard.get_or_insert(job.queued);
-        queue.cost += job.cost;
-        queue.jobs.push_back(job);
+    /// Sends the job within `linger`, with all that is waiting in its lobby.
+    pub(super) fn submit(self: &Arc<Self>, traffic: Traffic, linger: Duration, job: Job) {
+        // Held until the jobs are queued, so that a release does not overtake its claim.
+        let mut lobby = self.lobbies[traffic.lobby()].lock();
+        match lobby.admit(job, linger) {
+            Admitted::Leaving(jobs) => self.enqueue(traffic, jobs),
+            Admitted::Until(due) => {
+                let remote = Arc::clone(self);
+                tokio::spawn(async move {
+                    tokio::time::sleep_until(due).await;
+                    let mut lobby = remote.lobbies[traffic.lobby()].lock();
+                    remote.enqueue(traffic, lobby.take_due(due));
+                });
+            }
+            Admitted::Waiting => {}
+        }
+    }
+
+    fn enqueue(self: &Arc<Self>, traffic: Traffic, jobs: Vec<Job>) {
+        if jobs.is_empty() {
+            return;
+        }
+        let (mut queue, now) = (self.queues[traffic.index()].lock(), Instant::now());
+        queue.heard.get_or_insert(now);
+        for job in jobs {
+            queue.cost += job.cost;
+            queue.jobs.push_back(Job { queued: now, ..job });
+        }
         if queue.cost > QUEUE_BYTES_MAX {
             let before = queue.jobs.len();
             queue.jobs.retain(|job| !job.replies.is_closed());
@@ -268,7 +314,13 @@ impl Remote {
         {
             queue.cost -= job.cost;
             // A write still makes a third copy after its caller has gone. A read is of no use then.
-            if traffic.kind != Kind::Read || !job.replies.is_closed() {
+            let is_wanted = match job.questions[0].1 {
+                Question::Read | Question::Check | Question::Claim { .. } => {
+                    !job.replies.is_closed()
+                }
+                _ => true,
+            };
+            if is_wanted {
                 cost += job.cost;
                 batch.push(job);
             }
@@ -289,7 +341,20 @@ impl Remote {
             urgent: traffic.urgent,
             questions,
         };
-        let reply = self.dialer.endpoint.call_on(traffic.lane(), &peer, &ask, CALL_TIMEOUT).await;
+        if !traffic.urgent {
+            self.dialer.bustle.lock().note_call(Instant::now());
+        }
+        let (endpoint, lane) = (&self.dialer.endpoint, traffic.lane());
+        let (reply, ask) = if ask.questions.iter().any(|(_, asked)| asked.is_about_claims()) {
+            let claiming = AskClaiming(ask);
+            let reply = endpoint.call_on(lane, &peer, &claiming, CALL_TIMEOUT).await;
+            if let Err(RpcError::Refused(_)) = reply {
+                self.status.lock().refused_claims = Some(Instant::now());
+            }
+            (reply, claiming.0)
+        } else {
+            (endpoint.call_on(lane, &peer, &ask, CALL_TIMEOUT).await, ask)
+        };
         let (version, answers) = reply.map_err(|error| error.to_string())?;
         self.queues[traffic.index()].lock().heard = Some(Instant::now());
         self.dialer.learn(version);
@@ -340,6 +405,7 @@ fn verify(ask: Ask, answers: Vec<Answer>) -> (Vec<Outcome>, Vec<Fingerprint>) {
         (Question::Read, Answer::Yes) | (_, Answer::Bytes(_)) => {
             Outcome::Failed("it answered another question".into())
         }
+        (_, answer @ (Answer::Granted { .. } | Answer::Held(_))) => Outcome::Claimed(answer),
         (_, Answer::Yes) => Outcome::Voted(Vote::Yes),
         (_, Answer::No) => Outcome::Voted(Vote::No),
         (_, Answer::Unsure) => Outcome::Voted(Vote::Unsure),

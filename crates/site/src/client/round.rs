@@ -11,7 +11,6 @@ use tree::WriteError;
 use super::ballot::{Ballot, Goal, Step, Verdict, Vote};
 use super::remote::{BATCH_BYTES, Job, Kind, Outcome, Replied, Traffic, cost};
 use super::{Site, View};
-use crate::layout::Partition;
 use crate::metrics::METRICS;
 use crate::wire::{Question, Version};
 
@@ -31,7 +30,7 @@ pub(super) async fn settle(site: &Site, goal: Goal, items: &mut [Item]) -> Resul
     let kind = match goal {
         Goal::Read | Goal::Count => Kind::Read,
         Goal::Store => Kind::Write,
-        Goal::Confirm | Goal::Probe => Kind::Index,
+        Goal::Confirm | Goal::Glance | Goal::Probe => Kind::Index,
     };
     let traffic = Traffic { kind, urgent: site.urgent };
     let mut deadline = Instant::now() + site.patience;
@@ -80,6 +79,7 @@ struct Round<'a> {
     items: &'a mut [Item],
     deadline: &'a mut Instant,
     hedge_after: Duration,
+    linger: Duration,
     ballots: Vec<Ballot>,
     open: usize,
     /// Items whose ballots have changed.
@@ -106,15 +106,13 @@ impl<'a> Round<'a> {
             let remote = &view.remotes[member];
             *avoided[member].get_or_insert_with(|| match goal {
                 Goal::Count => !remote.is_up(),
-                Goal::Read => {
+                Goal::Read | Goal::Glance => {
                     remote.is_distrusted(now) || remote.is_silent(traffic, now, hedge_after)
                 }
                 Goal::Store | Goal::Confirm | Goal::Probe => remote.is_distrusted(now),
             })
         };
-        let ballots = items
-            .iter()
-            .map(|item| Ballot::new(goal, &view.layout, Partition::of(item.id), &mut avoid));
+        let ballots = items.iter().map(|item| Ballot::new(goal, &view.layout, item.id, &mut avoid));
         let changed: Vec<usize> =
             (0..items.len()).filter(|&item| items[item].verdict.is_none()).collect();
         Self {
@@ -132,6 +130,7 @@ impl<'a> Round<'a> {
             items,
             deadline,
             hedge_after,
+            linger: site.linger(),
         }
     }
 
@@ -220,13 +219,10 @@ impl<'a> Round<'a> {
         if silent {
             self.vote(member, &items, Vote::Late);
         }
-        let mut items = items.into_iter().peekable();
+        let (mut items, late) =
+            (items.into_iter().peekable(), now + self.linger + self.hedge_after);
         while items.peek().is_some() {
-            let mut ticket = Ticket {
-                member,
-                items: Vec::new(),
-                alarm: (!silent).then_some(now + self.hedge_after),
-            };
+            let mut ticket = Ticket { member, items: Vec::new(), alarm: (!silent).then_some(late) };
             let mut job = Job {
                 questions: Vec::new(),
                 cost: 0,
@@ -241,9 +237,9 @@ impl<'a> Round<'a> {
                 ticket.items.push(item);
             }
             self.tickets.push(ticket);
-            remote.submit(self.traffic, job);
+            remote.submit(self.traffic, self.linger, job);
         }
-        self.next_alarm = self.next_alarm.min(now + self.hedge_after);
+        self.next_alarm = self.next_alarm.min(late);
     }
 
     fn vote(&mut self, member: usize, items: &[usize], vote: Vote) {
@@ -265,7 +261,7 @@ impl<'a> Round<'a> {
         };
         let current = match self.goal {
             Goal::Read | Goal::Count => version.layout == self.version.layout,
-            Goal::Store | Goal::Confirm | Goal::Probe => version == self.version,
+            Goal::Store | Goal::Confirm | Goal::Glance | Goal::Probe => version == self.version,
         };
         let (mut failed, mut unsure, mut cause) = (Vec::new(), Vec::new(), String::new());
         for (item, outcome) in items.into_iter().zip(outcomes) {
@@ -277,6 +273,7 @@ impl<'a> Round<'a> {
                 _ if !current => return false,
                 Outcome::Voted(Vote::Unsure) => unsure.push(item),
                 Outcome::Voted(vote) => self.vote(member, &[item], vote),
+                Outcome::Claimed(_) => failed.push(item),
                 Outcome::Failed(why) => {
                     failed.push(item);
                     cause = why;

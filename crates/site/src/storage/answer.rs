@@ -1,7 +1,7 @@
 //! Answers clients.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use format::{Fingerprint, Packed};
 use rpc::Call;
@@ -11,7 +11,9 @@ use tokio::sync::Semaphore;
 use super::Service;
 use crate::layout::Partition;
 use crate::metrics::METRICS;
-use crate::wire::{Answer, Ask, ENTRIES_MAX, Inspect, Question, READS_MAX, Report, Version};
+use crate::wire::{
+    Answer, Ask, AskClaiming, ENTRIES_MAX, Holder, Inspect, Question, READS_MAX, Report, Version,
+};
 
 /// Reads that one thread does in turn. A batch is split up so that a cold disk gets several at once.
 const READS_PER_THREAD: usize = 16;
@@ -38,21 +40,61 @@ impl Default for Turns {
 }
 
 impl Service {
+    /// Settles the claims at once and in order, and then answers the rest as usual.
+    pub(super) async fn answer_claiming(
+        self: Arc<Self>,
+        call: Call,
+        AskClaiming(mut ask): AskClaiming,
+    ) -> (Version, Vec<Answer>) {
+        let settled = self.settle_claims(&call, &ask.questions);
+        count(&Vec::from_iter(ask.questions.extract_if(.., |(_, asked)| asked.is_about_claims())));
+        let (version, rest) = self.answer(call, ask).await;
+        let mut rest = rest.into_iter();
+        (version, settled.into_iter().filter_map(|answer| answer.or_else(|| rest.next())).collect())
+    }
+
+    /// None for each question that is not about claims.
+    fn settle_claims(
+        self: &Arc<Self>,
+        call: &Call,
+        questions: &[(Fingerprint, Question)],
+    ) -> Vec<Option<Answer>> {
+        let (mut table, now) = (self.claims.lock(), Instant::now());
+        if table.connections.insert(call.connection) {
+            let (service, call) = (Arc::clone(self), call.clone());
+            self.spawn(async move {
+                call.closed.cancelled().await;
+                service.claims.lock().disconnect(Instant::now(), call.connection);
+            });
+        }
+        let holder = |flight| Holder { node: call.caller.clone(), flight };
+        let settle = |&(id, ref question): &(Fingerprint, Question)| match *question {
+            Question::Claim { flight, ref passed_over } => {
+                Some(table.claim(id, holder(flight), call.connection, passed_over.as_ref()))
+            }
+            Question::Release { flight, abandoned } => {
+                table.release(now, id, &holder(flight), abandoned);
+                Some(Answer::Yes)
+            }
+            _ => None,
+        };
+        questions.iter().map(settle).collect()
+    }
+
     pub(super) async fn answer(self: Arc<Self>, _: Call, ask: Ask) -> (Version, Vec<Answer>) {
         let Ask { version, urgent, questions } = ask;
         self.raise(version);
-        for run in questions.chunk_by(|a, b| a.1.kind() == b.1.kind()) {
-            METRICS.questions.get_or_create(&[("kind", run[0].1.kind())]).inc_by(run.len() as u64);
-        }
+        count(&questions);
         let reads = questions
             .iter()
             .filter(|(_, question)| matches!(question, Question::Read | Question::Check))
             .count();
-        if questions.len() > ENTRIES_MAX
+        if !(1..=ENTRIES_MAX).contains(&questions.len())
+            || questions.iter().any(|(_, question)| question.is_about_claims())
             || reads > READS_MAX
             || (reads != 0 && reads != questions.len())
         {
-            // No client sends such a batch, and one that did would take this for a failure.
+            // No client sends such a batch, unless empty, and one that did would take this for a failure.
             return (self.version(), Vec::new());
         }
         // Whether "no" counts is judged before the look-up too, or a catch-up could finish in between.
@@ -152,9 +194,7 @@ impl Service {
                 Question::Have(stamp) => raises.push(at, Entry { id, stamp, seal: None }),
                 Question::Seal(stamp) => raises.push(at, Entry { id, stamp, seal: Some(stamp) }),
                 Question::Sealed(floor) => probes.push(at, (id, floor)),
-                Question::Read | Question::Check => {
-                    unreachable!("reads come in batches of their own")
-                }
+                _ => unreachable!("reads and claims are answered apart"),
             }
         }
         METRICS
@@ -166,7 +206,8 @@ impl Service {
         let stored = puts.apply(&mut answers, |chunks| {
             self.store.adopt(chunks).map(|()| vec![true; chunks.len()])
         });
-        let raised = raises.apply(&mut answers, |entries| self.store.merge(entries));
+        let mut raised = Vec::new();
+        raises.apply(&mut answers, |entries| self.raise_stamps(entries, &mut raised));
         probes.apply(&mut answers, |probes| {
             let entries =
                 self.store.entries(&probes.iter().map(|&(id, _)| id).collect::<Vec<_>>())?;
@@ -186,6 +227,25 @@ impl Service {
             chores.wrote(stored.into_iter().map(|(entry, _)| entry).chain(raised));
         }
         answers
+    }
+
+    /// Says which chunks are here with these stamps and seals. Only those that had to be raised are
+    /// added to `raised`: the other holders were offered the rest when it was written.
+    fn raise_stamps(&self, wanted: &[Entry], raised: &mut Vec<Entry>) -> store::Result<Vec<bool>> {
+        let found = self.store.entries(&Vec::from_iter(wanted.iter().map(|entry| entry.id)))?;
+        let is_low = |&at: &usize| {
+            found[at].is_some_and(|has| has.stamp < wanted[at].stamp || has.seal < wanted[at].seal)
+        };
+        let low: Vec<usize> = (0..wanted.len()).filter(is_low).collect();
+        let mut present: Vec<bool> = found.iter().map(Option::is_some).collect();
+        if !low.is_empty() {
+            let merged = self.store.merge(&Vec::from_iter(low.iter().map(|&at| wanted[at])))?;
+            for (at, still_here) in low.into_iter().zip(merged) {
+                present[at] = still_here;
+                raised.extend(still_here.then_some(wanted[at]));
+            }
+        }
+        Ok(present)
     }
 
     pub(super) async fn inspect(self: Arc<Self>, _: Call, request: Inspect) -> Report {
@@ -261,6 +321,12 @@ impl<T> Group<T> {
                 Vec::new()
             }
         }
+    }
+}
+
+fn count(questions: &[(Fingerprint, Question)]) {
+    for run in questions.chunk_by(|a, b| a.1.kind() == b.1.kind()) {
+        METRICS.questions.get_or_create(&[("kind", run[0].1.kind())]).inc_by(run.len() as u64);
     }
 }
 

@@ -15,6 +15,11 @@ use crate::wire::{ENTRIES_MAX, Work};
 
 /// Entries listed for all peers together, about 15 MiB. Past it the longest list becomes an invitation.
 const OWED_MAX: usize = 1 << 18;
+/// Offers are a call to each peer, however short. A site's nodes gather writes for a tick for every
+/// so many of them, up to a limit, unless that many writes have gathered sooner.
+const NODES_PER_TICK: usize = 16;
+const GATHER_TICKS_MAX: usize = 5;
+const GATHER_WRITES_MAX: usize = 1 << 14;
 /// Lost copies that are tracked one by one. Past it the node compares everything.
 const LOST_MAX: usize = 1 << 16;
 /// Partitions that are compared with a peer as one task.
@@ -221,6 +226,13 @@ impl Chores {
     /// Makes the next [`Chores::adopt`] compare everything, as after a restart.
     fn start_over(&mut self) {
         self.layout = None;
+    }
+
+    /// Whether to call [`Chores::tick`], having passed over this many chances, this one included.
+    pub fn is_worth_listing(&self, ticks: usize) -> bool {
+        let nodes = self.layout.as_ref().map_or(0, |layout| layout.members.len());
+        ticks >= (nodes / NODES_PER_TICK).min(GATHER_TICKS_MAX)
+            || self.young.len() >= GATHER_WRITES_MAX
     }
 
     /// Lists the ripe writes for the other holders. Returns a serial that covers all that are listed.

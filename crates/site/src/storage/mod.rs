@@ -2,6 +2,7 @@
 
 mod answer;
 mod chores;
+mod claims;
 mod copy;
 mod hand_over;
 mod planner;
@@ -60,6 +61,7 @@ struct Service {
     chores: Mutex<Chores>,
     chores_added: Notify,
     chores_done: watch::Sender<()>,
+    claims: Mutex<claims::Table>,
     copier: Copier,
     turns: Turns,
     last_error: Mutex<Option<String>>,
@@ -103,11 +105,13 @@ pub fn serve_with(
         deleting: RwLock::new(()),
         chores_added: Notify::new(),
         chores_done: watch::Sender::new(()),
+        claims: Mutex::default(),
         copier: Copier::default(),
         turns: Turns::default(),
         last_error: Mutex::new(None),
     });
     service.route(router, Service::answer);
+    service.route(router, Service::answer_claiming);
     service.route(router, Service::inspect);
     service.route(router, Service::compare);
     service.route(router, Service::list);

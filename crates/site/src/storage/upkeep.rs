@@ -1,6 +1,6 @@
 //! Works through a node's chores. With none to do, it sets no timer and sends nothing.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -16,7 +16,7 @@ use crate::layout::{Layout, Partition};
 use crate::metrics::METRICS;
 use crate::wire::{READS_MAX, Version, Work};
 
-/// A write is offered to the other holders one to two ticks after it is made.
+/// How often a node with work to do takes stock.
 const TICK: Duration = Duration::from_secs(1);
 const RETRY_MIN: Duration = Duration::from_millis(50);
 const RETRY_MAX: Duration = Duration::from_secs(2);
@@ -53,7 +53,7 @@ pub(super) async fn run(service: Arc<Service>) {
     let (mut views, mut losses) = (service.site.views(), service.store.losses());
     let mut lines = HashMap::<Line, Attempts>::new();
     let mut workers = JoinSet::new();
-    let mut next_tick = Instant::now();
+    let (mut next_tick, mut ticks_unlisted) = (Instant::now(), 0);
     loop {
         let now = Instant::now();
         if let Some(view) = views.borrow_and_update().clone() {
@@ -61,7 +61,11 @@ pub(super) async fn run(service: Arc<Service>) {
         }
         service.collect_damage();
         if next_tick <= now {
-            service.list_writes();
+            ticks_unlisted += 1;
+            if service.chores.lock().is_worth_listing(ticks_unlisted) {
+                service.list_writes();
+                ticks_unlisted = 0;
+            }
             service.publish_progress();
             next_tick = now + TICK;
         }
@@ -86,17 +90,19 @@ pub(super) async fn run(service: Arc<Service>) {
 
         tokio::select! {
             Some(ended) = workers.join_next() => {
-                let Ok((result, line)) = ended else { panic!("a repair worker failed: {ended:?}") };
-                let attempts = lines.entry(line.clone()).or_default();
-                attempts.running = false;
-                // Strays that are still listed after a pass are waiting for something, so they pause too.
-                if result.is_err() || line == Line::Strays {
-                    attempts.pause = (attempts.pause * 2).clamp(RETRY_MIN, RETRY_MAX);
-                    attempts.not_before = Some(Instant::now() + attempts.pause);
-                }
-                if let Err(error) = result {
-                    tracing::debug!(?line, %error, "repair will try again");
-                    *service.last_error.lock() = Some(error);
+                for ended in [ended].into_iter().chain(std::iter::from_fn(|| workers.try_join_next())) {
+                    let Ok((result, line)) = ended else { panic!("a repair worker failed: {ended:?}") };
+                    let attempts = lines.entry(line.clone()).or_default();
+                    attempts.running = false;
+                    // Strays that are still listed after a pass are waiting for something, so they pause too.
+                    if result.is_err() || line == Line::Strays {
+                        attempts.pause = (attempts.pause * 2).clamp(RETRY_MIN, RETRY_MAX);
+                        attempts.not_before = Some(Instant::now() + attempts.pause);
+                    }
+                    if let Err(error) = result {
+                        tracing::debug!(?line, %error, "repair will try again");
+                        *service.last_error.lock() = Some(error);
+                    }
                 }
             }
             // A peer that has come back, or a new layout, is worth trying at once.
@@ -129,10 +135,10 @@ impl Service {
     }
 
     /// The lines that have chores and may get somewhere.
-    fn due(&self, members: &Members) -> Vec<Line> {
+    fn due(&self, members: &Members) -> HashSet<Line> {
         let mut chores = self.chores.lock();
         if chores.layout().is_none() {
-            return Vec::new();
+            return HashSet::new();
         }
         if chores.blank && chores.is_caught_up() {
             // Not synced: losing the file only makes the next start more careful.
@@ -141,7 +147,7 @@ impl Service {
                 tracing::warn!(%error, path = %self.caught_up_file.display(), "cannot note that the node has caught up");
             }
         }
-        let mut due = Vec::new();
+        let mut due = HashSet::new();
         for peer in chores.busy_peers().filter(|peer| members.is_up(peer)) {
             let (pulls, pushes) = chores.pending(peer);
             due.extend(pulls.then(|| Line::Pull(peer.clone())));

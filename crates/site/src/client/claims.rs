@@ -1,0 +1,230 @@
+//! Lets one link node at a time fetch a chunk.
+//!
+//! A claim is kept by the chunk's first live owner. It only saves bytes: no promise but "a chunk
+//! crosses once" rests on it, so a fetch goes ahead without one when that node does not answer.
+//!
+//! Whoever is granted a claim must know that no earlier holder stored the chunk. A look-up that is
+//! sent together with the claim shows that, unless a holder came and went in between. The table
+//! remembers such holders, and only then is a second look-up made.
+
+use std::collections::{BTreeMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use format::Fingerprint;
+use tokio::sync::mpsc;
+use tokio::time::{Instant, timeout_at};
+use tree::WriteError;
+
+use super::Site;
+use super::ballot::{self, Goal};
+use super::remote::{Job, Kind, Outcome, Remote, Replied, Traffic, cost};
+use crate::layout::Partition;
+use crate::wire::{Answer, CLAIM_WAIT_MAX, Holder, Question};
+
+/// How long a guest's fetch waits for an answer to its claims.
+const GUEST_WAIT_MAX: Duration = Duration::from_millis(500);
+/// A claim waits at least this long for the look-up that it travels with.
+const COMPANY_WAIT: Duration = Duration::from_millis(2);
+/// The release of a stored chunk waits this long for a call to ride in. It keeps nobody waiting.
+const RELEASE_WAIT: Duration = Duration::from_millis(300);
+
+/// A chunk, and a holder that was found to be gone or stalled and may be passed over.
+pub type Bid = (Fingerprint, Option<Holder>);
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Verdict {
+    /// `again` if an earlier holder may have had the chunk sent, and never confirmed it.
+    Granted {
+        again: bool,
+    },
+    Held(Holder),
+    /// The site has the chunk, as [`Site::have`] means it.
+    Stored,
+}
+
+/// One fetch's claims. Dropping them releases them.
+pub struct Claims {
+    flight: u64,
+    traffic: Traffic,
+    homes: Vec<(Arc<Remote>, Vec<Fingerprint>)>,
+    /// Chunks that have been asked for and are not yet durable.
+    pub unconfirmed: HashSet<Fingerprint>,
+}
+
+type Replies = mpsc::UnboundedReceiver<(usize, Replied)>;
+
+/// Claims that have been sent.
+struct Bidding {
+    claims: Claims,
+    /// For each home, where its chunks stand among the bids.
+    places: Vec<Vec<usize>>,
+    replies: Replies,
+    deadline: Instant,
+    /// Each verdict, and whether a look-up that was sent with its claim may be out of date.
+    verdicts: Vec<(Verdict, bool)>,
+}
+
+impl Site {
+    /// Claims distinct chunks for a guest, ahead of all other look-ups. The caller then looks for
+    /// those that are granted.
+    pub async fn claim(&self, flight: u64, bids: Vec<Bid>) -> (Claims, Vec<Verdict>) {
+        let traffic = Traffic { kind: Kind::Read, urgent: true };
+        let bidding = self.bid(flight, &bids, traffic, Duration::ZERO, GUEST_WAIT_MAX);
+        let (claims, verdicts) = bidding.answers().await;
+        (claims, verdicts.into_iter().map(|(verdict, _)| verdict).collect())
+    }
+
+    /// Claims distinct chunks, and grants only those that the site does not have at `floor`.
+    pub async fn claim_lacking(
+        &self,
+        flight: u64,
+        bids: Vec<Bid>,
+        floor: u64,
+    ) -> Result<(Claims, Vec<Verdict>), WriteError> {
+        let traffic = Traffic { kind: Kind::Index, urgent: self.urgent };
+        let ids: Vec<_> = bids.iter().map(|(id, _)| *id).collect();
+        let linger = self.linger() + COMPANY_WAIT;
+        let bidding = self.bid(flight, &bids, traffic, linger, CLAIM_WAIT_MAX);
+        let ((claims, answers), glances) =
+            tokio::join!(bidding.answers(), self.ask(Goal::Glance, &ids, Question::Have(floor)));
+
+        let (mut verdicts, mut doubted) = (Vec::new(), Vec::new());
+        for ((verdict, contested), glance) in answers.into_iter().zip(glances?) {
+            let stored = glance.verdict == Some(ballot::Verdict::Yes);
+            let absent = glance.verdict == Some(ballot::Verdict::No) && !contested;
+            if !stored && !absent && matches!(verdict, Verdict::Granted { .. }) {
+                doubted.push(verdicts.len());
+            }
+            verdicts.push(if stored { Verdict::Stored } else { verdict });
+        }
+        let held = self.have(&Vec::from_iter(doubted.iter().map(|&at| ids[at])), floor).await?;
+        for (at, _) in doubted.into_iter().zip(held).filter(|(_, held)| *held) {
+            verdicts[at] = Verdict::Stored;
+        }
+        Ok((claims, verdicts))
+    }
+
+    fn bid(
+        &self,
+        flight: u64,
+        bids: &[Bid],
+        traffic: Traffic,
+        linger: Duration,
+        patience: Duration,
+    ) -> Bidding {
+        let (deadline, mut by_home) = (Instant::now() + patience, BTreeMap::<_, Vec<_>>::new());
+        let (mut homes, (sender, replies)) = (Vec::new(), mpsc::unbounded_channel());
+        if let Some(view) = self.shared.views.borrow().clone() {
+            for (at, (id, _)) in bids.iter().enumerate() {
+                let mut owners = view.layout.owners(Partition::of(*id)).in_order_for(*id);
+                if let Some(home) = owners.find(|&owner| view.remotes[owner].is_up()) {
+                    by_home.entry(home).or_default().push(at);
+                }
+            }
+            by_home.retain(|&home, _| view.remotes[home].keeps_claims());
+            for (ticket, (&home, places)) in by_home.iter().enumerate() {
+                let claim = |&at: &usize| {
+                    let (id, passed_over) = bids[at].clone();
+                    (id, Question::Claim { flight, passed_over })
+                };
+                let job = job(places.iter().map(claim).collect(), ticket, &sender);
+                view.remotes[home].submit(traffic, linger, job);
+                homes.push((
+                    Arc::clone(&view.remotes[home]),
+                    places.iter().map(|&at| bids[at].0).collect(),
+                ));
+            }
+        }
+        Bidding {
+            claims: Claims { flight, traffic, homes, unconfirmed: HashSet::new() },
+            places: by_home.into_values().collect(),
+            replies,
+            deadline,
+            verdicts: vec![(Verdict::Granted { again: false }, true); bids.len()],
+        }
+    }
+}
+
+impl Bidding {
+    async fn answers(mut self) -> (Claims, Vec<(Verdict, bool)>) {
+        while let Ok(Some((home, replied))) = timeout_at(self.deadline, self.replies.recv()).await {
+            let Ok((_, outcomes)) = replied else { continue };
+            // A process that was paused finds replies that are older than the table's memory.
+            let late = Instant::now() > self.deadline;
+            for (&at, outcome) in self.places[home].iter().zip(outcomes) {
+                match outcome {
+                    Outcome::Claimed(Answer::Held(holder)) => {
+                        self.verdicts[at].0 = Verdict::Held(holder);
+                    }
+                    Outcome::Claimed(Answer::Granted { again, contested }) => {
+                        self.verdicts[at] = (Verdict::Granted { again }, contested || late);
+                    }
+                    _ => {}
+                }
+            }
+        }
+        (self.claims, self.verdicts)
+    }
+}
+
+impl Claims {
+    /// Splits off the claims on chunks that are not on their way.
+    pub fn split_off_idle(&mut self) -> Claims {
+        let idle = |(home, ids): &mut (Arc<Remote>, Vec<Fingerprint>)| {
+            let ids: Vec<_> = ids.extract_if(.., |id| !self.unconfirmed.contains(id)).collect();
+            (!ids.is_empty()).then(|| (Arc::clone(home), ids))
+        };
+        let homes = self.homes.iter_mut().filter_map(idle).collect();
+        self.homes.retain(|(_, ids)| !ids.is_empty());
+        Claims { homes, unconfirmed: HashSet::new(), ..*self }
+    }
+
+    /// As dropping them, but returns once the storage nodes know.
+    pub async fn release(mut self) {
+        let (deadline, mut replies) =
+            (Instant::now() + CLAIM_WAIT_MAX, self.send_releases(Duration::ZERO));
+        while let Ok(Some(_)) = timeout_at(deadline, replies.recv()).await {}
+    }
+
+    /// For chunks that are stored, or were never granted. Whoever meets such a claim finds that its
+    /// fetch has ended and then finds the chunk, so the releases can wait for other calls.
+    pub fn release_at_leisure(mut self) {
+        let linger = if self.unconfirmed.is_empty() { RELEASE_WAIT } else { Duration::ZERO };
+        self.send_releases(linger);
+    }
+
+    /// A claim that outlives its fetch is passed over by the next to want the chunk.
+    fn send_releases(&mut self, linger: Duration) -> Replies {
+        let (sender, replies) = mpsc::unbounded_channel();
+        for (home, ids) in std::mem::take(&mut self.homes) {
+            let release = |id| {
+                let abandoned = self.unconfirmed.contains(&id);
+                (id, Question::Release { flight: self.flight, abandoned })
+            };
+            if home.keeps_claims() {
+                home.submit(
+                    self.traffic,
+                    linger,
+                    job(ids.into_iter().map(release).collect(), 0, &sender),
+                );
+            }
+        }
+        replies
+    }
+}
+
+impl Drop for Claims {
+    fn drop(&mut self) {
+        self.send_releases(Duration::ZERO);
+    }
+}
+
+fn job(
+    questions: Vec<(Fingerprint, Question)>,
+    ticket: usize,
+    replies: &mpsc::UnboundedSender<(usize, Replied)>,
+) -> Job {
+    let cost = questions.iter().map(|(_, question)| cost(question)).sum();
+    Job { questions, cost, queued: Instant::now(), ticket, replies: replies.clone() }
+}
