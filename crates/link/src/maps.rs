@@ -11,7 +11,7 @@ use quick_cache::{Weighter, sync::Cache};
 use site::Site;
 use tree::{ChunkSource, ReadError};
 
-const CACHE_BYTES: u64 = 16 << 20;
+const CACHE_BYTES: u64 = 64 << 20;
 
 #[derive(Clone)]
 struct ByLength;
@@ -113,6 +113,24 @@ pub async fn pages_at(
         }
     }
     Ok(frontier)
+}
+
+/// The pages that `basis` has where `like` lie, with their positions, if they are sealed at `floor`.
+/// What they name needs no look-up. That only saves work, so no failure here is an error.
+pub async fn sealed_at(
+    site: &Site,
+    pages: &Pages,
+    basis: Root,
+    level: u8,
+    like: &[Placed],
+    floor: u64,
+) -> Vec<(u64, Chunk)> {
+    let positions = like.iter().map(|(position, _)| *position).collect();
+    let placed = pages_at(pages, basis, level, &positions).await.unwrap_or_default();
+    let ids = ids(&placed);
+    let (sealed, read) = tokio::join!(site.sealed(&ids, floor), pages.get(&ids));
+    let each = placed.into_iter().zip(read.unwrap_or_default()).zip(sealed.unwrap_or_default());
+    each.filter(|(_, sealed)| *sealed).map(|(((position, _), page), _)| (position, page)).collect()
 }
 
 pub fn span_range(span: u64) -> Range<u64> {

@@ -90,6 +90,24 @@ fn scribble(bytes: &[u8]) -> Vec<u8> {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn clones_of_a_missing_base_are_coded_against_the_first_of_their_kind() {
+    let Pair { east, west, wire } = Pair::start().await;
+    let bases = [noise(1, 9 * MIB), noise(2, 9 * MIB)];
+    let disks = [bases[0].clone(), bases[1].clone(), scribble(&bases[1]), scribble(&bases[0])];
+    let mut all = Vec::new();
+    for bytes in &disks {
+        all.push(wanted(store(&east, bytes).await));
+    }
+    let (transfer, before) = (west.transfer_from(&east, "job").await, wire.bytes());
+    pull(&west, &transfer, &all).await;
+    for (wanted, bytes) in all.iter().zip(&disks) {
+        assert_holds(&west, wanted.root, bytes).await;
+    }
+    // Most chunks of each clone differ from its base's, so whole they would take 30 MiB.
+    assert!(wire.bytes() - before < 19 * MIB as u64, "{}", wire.bytes() - before);
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_clone_is_coded_against_its_base_without_being_told() {
     let Pair { east, west, wire } = Pair::start().await;
     let (base, decoy) = (noise(1, 16 * MIB), noise(2, 16 * MIB));

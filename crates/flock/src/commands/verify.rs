@@ -1,13 +1,16 @@
 //! `verify`: every copy of every chunk is read and hashed on the node that stores it.
 //!
 //! The node that was asked walks the maps from the top and deals pages out to all link nodes. No
-//! data crosses the network, and that node remembers only one fingerprint for each 4 MiB.
+//! data crosses the network, and that node remembers only two fingerprints for each 4 MiB.
+//!
+//! The pages that all disks have at one place go out together, so a chunk that clones share is read
+//! once and not once for each.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::time::Duration;
 
 use catalog::Role;
-use format::{BLOCK_BYTES, Fingerprint, Name, Page, Root};
+use format::{BLOCK_BYTES, FANOUT, Fingerprint, Name, Page, Root};
 use futures::{StreamExt, stream};
 use rpc::{Method, Router};
 use serde::{Deserialize, Serialize};
@@ -17,8 +20,9 @@ use crate::flocks::heir;
 use crate::records::Key;
 use crate::{Export, Flocks, Result, Verified};
 
-/// Up to 64 MiB of data, in all its copies.
-const PAGES_PER_CALL: usize = 16;
+/// Up to 64 MiB of data for one disk, and 256 MiB for many that share nothing, in all its copies.
+const PLACES_PER_CALL: usize = 16;
+const PAGES_PER_CALL: usize = 64;
 const CALLS_PER_NODE: usize = 4;
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 const RENEW_PERIOD: Duration = Duration::from_secs(600);
@@ -88,6 +92,27 @@ async fn check(site: &Site, ids: &[Fingerprint]) -> Result<Checked> {
     Ok(checked)
 }
 
+/// Cuts pages that are in order of place into calls, between places where it can.
+fn calls(level: &[(u64, Fingerprint)]) -> Vec<Check> {
+    let (mut calls, mut places) = (Vec::<Check>::new(), 0);
+    for alike in level.chunk_by(|a, b| a.0 == b.0).flat_map(|place| place.chunks(PAGES_PER_CALL)) {
+        let pages = alike.iter().map(|(_, page)| *page);
+        match calls.last_mut() {
+            Some(call)
+                if places < PLACES_PER_CALL && call.pages.len() + alike.len() <= PAGES_PER_CALL =>
+            {
+                call.pages.extend(pages);
+                places += 1;
+            }
+            _ => {
+                calls.push(Check { pages: pages.collect() });
+                places = 1;
+            }
+        }
+    }
+    calls
+}
+
 impl Flocks {
     /// Damage is reported in the reply (`ok` is false), not as an error.
     pub async fn verify(
@@ -118,7 +143,6 @@ impl Flocks {
             snapshot: export.snapshot.clone(),
             ..Default::default()
         };
-        let mut leaves = HashMap::new();
         let mut roots: Vec<(String, Root)> = Vec::new();
         for (vm, disk, image) in export.description.images() {
             roots.push((format!("{vm}/{disk}"), image.root));
@@ -134,11 +158,10 @@ impl Flocks {
                 named.filter_map(|(name, root)| Some((format!("{}/{name}", spec.name), root?))),
             );
         }
-        for (name, root) in roots {
-            if !self.verify_root(root, &mut leaves, &mut report).await? {
-                report.damaged.push(name);
-            }
-        }
+        let tops = roots.iter().filter_map(|(_, root)| Some(root.top?.page)).collect();
+        let damaged = self.damaged_pages(tops, &mut report).await?;
+        roots.retain(|(_, root)| root.top.is_some_and(|top| damaged.contains(&top.page)));
+        report.damaged = roots.into_iter().map(|(name, _)| name).collect();
         report.chunks = report.copies.iter().sum();
         report.missing = report.copies.first().copied().unwrap_or(0);
         report.copies_min = report.copies.iter().position(|count| *count > 0).unwrap_or(0) as u8;
@@ -146,25 +169,23 @@ impl Flocks {
         Ok(report)
     }
 
-    /// Whether the root is whole. `leaves` says that of each leaf that has been checked.
-    async fn verify_root(
+    /// The pages that are damaged or have damage below them, among `tops` and their descendants.
+    async fn damaged_pages(
         &self,
-        root: Root,
-        leaves: &mut HashMap<Fingerprint, bool>,
+        tops: Vec<Fingerprint>,
         report: &mut Verified,
-    ) -> Result<bool> {
-        let mut whole = true;
-        let mut level: Vec<_> = root.top.map(|top| top.page).into_iter().collect();
+    ) -> Result<HashSet<Fingerprint>> {
+        let (mut damaged, mut branches) = (HashSet::new(), Vec::new());
+        // A place counts the pages before it and not the holes, which is near enough among clones.
+        let mut places = HashMap::new();
+        let mut level: Vec<(u64, Fingerprint)> = tops.into_iter().map(|top| (0, top)).collect();
         while !level.is_empty() {
+            level.retain(|&(place, page)| *places.entry(page).or_insert(place) == place);
             level.sort_unstable();
             level.dedup();
-            level.retain(|page| leaves.get(page).inspect(|good| whole &= **good).is_none());
-            let calls: Vec<_> =
-                level.chunks(PAGES_PER_CALL).map(|pages| Check { pages: pages.to_vec() }).collect();
             let in_flight = self.members().up_with_role(Role::Link).count().max(1) * CALLS_PER_NODE;
-            let mut replies =
-                stream::iter(calls).map(|call| self.deal(call)).buffer_unordered(in_flight);
-            level.clear();
+            let calls = stream::iter(calls(&std::mem::take(&mut level)));
+            let mut replies = calls.map(|call| self.deal(call)).buffer_unordered(in_flight);
             while let Some((call, checked)) = replies.next().await.transpose()? {
                 report.bytes += checked.bytes;
                 for (copies, count) in checked.copies {
@@ -173,15 +194,28 @@ impl Flocks {
                 }
                 for (page, found) in call.pages.into_iter().zip(checked.pages) {
                     match found {
-                        Found::Branch(children) => level.extend(children),
-                        leaf => {
-                            whole &= *leaves.entry(page).or_insert(matches!(leaf, Found::Whole))
+                        Found::Branch(children) => {
+                            level.extend((places[&page] * FANOUT..).zip(children.iter().copied()));
+                            branches.push((page, children));
                         }
+                        Found::Damaged => _ = damaged.insert(page),
+                        Found::Whole => {}
                     }
                 }
             }
+            level.retain(|(_, page)| !places.contains_key(page));
         }
-        Ok(whole)
+        // Maps differ in depth, so a branch may have been found after its parent or before it.
+        loop {
+            let above = |(_, children): &mut (_, Vec<_>)| {
+                children.iter().any(|child| damaged.contains(child))
+            };
+            let above: Vec<_> = branches.extract_if(.., above).map(|(page, _)| page).collect();
+            if above.is_empty() {
+                return Ok(damaged);
+            }
+            damaged.extend(above);
+        }
     }
 
     /// Has some link node do the check, or this one if that node does not answer.

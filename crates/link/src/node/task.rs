@@ -1,11 +1,11 @@
 //! Turns a part of a disk into the chunks that this site lacks, and fetches them.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
-use format::{BLOCK_BYTES, Chunk, Extent, FANOUT, Fingerprint, SPAN_BYTES};
+use format::{BLOCK_BYTES, Chunk, Extent, FANOUT, Leaf, SPAN_BYTES};
 use tokio_util::sync::CancellationToken;
 use tree::{ChunkSource, ReadError};
 
@@ -148,19 +148,12 @@ impl LinkNode {
         maps::pages_at(&self.pages, basis, level, &positions).await.unwrap_or_default()
     }
 
-    /// Chunks that need no look-up, because a leaf of the basis that is sealed at the transfer's
-    /// floor has them. After a small change that is nearly all of a leaf's chunks.
-    async fn vouched_for(
-        &self,
-        errand: &Errand,
-        leaves: &[Placed],
-    ) -> Result<HashSet<Fingerprint>, LinkError> {
-        let mut like = maps::ids(&self.basis_pages(errand, 0, leaves).await);
-        let mut sealed =
-            site_for(&self.site, errand.class).sealed(&like, errand.job.floor()).await?.into_iter();
-        like.retain(|_| sealed.next() == Some(true));
-        let pages = self.pages.get(&like).await.unwrap_or_default();
-        Ok(pages.iter().flat_map(maps::extents).flatten().map(|extent| extent.chunk).collect())
+    /// The basis's leaves where these lie, by span, if they are sealed at the transfer's floor. Their
+    /// chunks need no look-up, and after a small change those are nearly all of a leaf's.
+    async fn vouchers(&self, errand: &Errand, leaves: &[Placed]) -> HashMap<u64, Chunk> {
+        let Some(basis) = errand.disk.and_then(|disk| disk.basis) else { return HashMap::new() };
+        let (site, floor) = (site_for(&self.site, errand.class), errand.job.floor());
+        maps::sealed_at(&site, &self.pages, basis, 0, leaves, floor).await.into_iter().collect()
     }
 
     async fn unsealed(
@@ -223,17 +216,19 @@ impl LinkNode {
     ) -> Result<u64, LinkError> {
         let data_bytes: u64 = leaves.iter().map(|(_, leaf)| leaf.blocks * BLOCK).sum();
         let leaves = self.unsealed(errand, leaves).await?;
+        let vouchers = self.vouchers(errand, &leaves).await;
         let mut wants = Vec::new();
         for (page, (span, _)) in self.bring_pages(errand, 0, &leaves).await?.iter().zip(&leaves) {
-            wants.extend(
-                maps::extents(page)?
-                    .iter()
-                    .enumerate()
-                    .map(|(index, extent)| want(errand, *span, index, extent)),
-            );
+            let voucher = vouchers.get(span).and_then(|page| maps::extents(page).ok());
+            let voucher = Leaf { extents: voucher.unwrap_or_default() };
+            for (index, extent) in maps::extents(page)?.iter().enumerate() {
+                let beneath = voucher.overlapping(extent.block_range());
+                if beneath.iter().all(|old| old.chunk != extent.chunk) {
+                    wants.push(want(errand, *span, index, extent));
+                }
+            }
         }
-        let vouched = self.vouched_for(errand, &leaves).await?;
-        wants.retain(|want| !vouched.contains(&want.id));
+        drop(vouchers);
         let wants = self.lacking(errand, wants).await?;
         let (lacking_bytes, mut ahead) = (total_bytes(&wants), Ahead(&errand.job, 0));
         ahead.add(data_bytes.saturating_sub(lacking_bytes));

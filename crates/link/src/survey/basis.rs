@@ -82,7 +82,7 @@ async fn best(
     candidates: &[Root],
 ) -> Option<Root> {
     candidates.first()?;
-    closest(pages, &sample(source, root).await.ok()?, candidates).await
+    closest(pages, &sample(source, root, SAMPLED_LEAVES).await.ok()?, candidates).await
 }
 
 /// The candidate that has the most of the sampled extents in the same place, and the first of equals.
@@ -105,12 +105,16 @@ pub async fn closest(pages: &Pages, sample: &[(u64, Extent)], candidates: &[Root
 }
 
 /// Equal for two slices of one chunk that lies at one place.
-fn place(span: u64, extent: &Extent) -> (u64, u64) {
+pub fn place(span: u64, extent: &Extent) -> (u64, u64) {
     (maps::basis_range(span, extent).start, extent.chunk.prefix())
 }
 
 /// The extents of some leaves spread over the disk's data, with their spans.
-async fn sample(source: &dyn ChunkSource, root: Root) -> Result<Vec<(u64, Extent)>, ReadError> {
+pub async fn sample(
+    source: &dyn ChunkSource,
+    root: Root,
+    count: usize,
+) -> Result<Vec<(u64, Extent)>, ReadError> {
     let mut frontier: Vec<Placed> = Vec::from_iter(root.top.map(|top| (0, top)));
     for level in (1..=root.level()).rev() {
         let branches = spread(&std::mem::take(&mut frontier), SAMPLED_BRANCHES);
@@ -118,7 +122,7 @@ async fn sample(source: &dyn ChunkSource, root: Root) -> Result<Vec<(u64, Extent
             frontier.extend(maps::children(page, level, position)?);
         }
     }
-    let (leaves, mut extents) = (spread(&frontier, SAMPLED_LEAVES), Vec::new());
+    let (leaves, mut extents) = (spread(&frontier, count), Vec::new());
     for (page, (span, _)) in source.get(&maps::ids(&leaves)).await?.iter().zip(leaves) {
         extents.extend(maps::extents(page)?.into_iter().map(|extent| (span, extent)));
     }

@@ -1,5 +1,6 @@
 //! Drives a transfer from whichever node runs its job.
 
+mod families;
 mod profile;
 mod sweep;
 mod team;

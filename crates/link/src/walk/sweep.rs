@@ -7,22 +7,25 @@ use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use format::{BLOCK_BYTES, Fingerprint};
-use futures::{StreamExt, TryStreamExt, future::try_join_all, stream};
+use format::{BLOCK_BYTES, Fingerprint, Root};
+use futures::{TryStreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tree::ChunkSource;
 
+use super::families::{self, Family};
 use super::team::Team;
 use crate::calls::Part;
 use crate::client::LinkSource;
-use crate::maps::{self, Placed};
+use crate::maps::{self, Pages, Placed};
 use crate::wire::Disk;
 use crate::{Class, LinkError};
 
 /// A task is sized to lack about this much, going by the tasks before it.
 const TASK_LACKING_BYTES: f64 = (64 << 20) as f64;
+/// A link node holds a task's leaves in memory, and those of their basis.
+const TASK_LEAVES_MAX: usize = 256;
 const TASKS_PER_NODE: usize = 24;
 /// These two bound the walk's memory: it holds the children of this many lowest branches.
 const BRANCHES_PER_BATCH: usize = 16;
@@ -35,6 +38,13 @@ pub struct Sweep<'a> {
     /// Of the data in recent tasks: how much the site lacked, and how much there was.
     recent: Mutex<(f64, f64)>,
     slots: Semaphore,
+    batches: Semaphore,
+    /// The branches of the disks' bases, which clones share.
+    basis_pages: Pages,
+    /// The lowest branches that some disk's walk has taken on.
+    seen: Mutex<HashSet<Fingerprint>>,
+    /// The higher branches by level, which are sealed last.
+    upper: Mutex<BTreeMap<u8, Vec<Fingerprint>>>,
     /// Leaves that are being completed, so that clones of one base leave them to the first.
     taken: Mutex<HashMap<Fingerprint, CancellationToken>>,
 }
@@ -50,6 +60,10 @@ impl<'a> Sweep<'a> {
             left_bytes: AtomicU64::new(logical_bytes),
             recent: Mutex::new((1.0, 1.0)),
             slots: Semaphore::new(0),
+            batches: Semaphore::new(BATCHES_MAX),
+            basis_pages: Pages::new(team.site.clone()),
+            seen: Mutex::default(),
+            upper: Mutex::default(),
             taken: Mutex::default(),
         }
     }
@@ -67,35 +81,62 @@ impl<'a> Sweep<'a> {
         self.slots.add_permits(
             TASKS_PER_NODE * self.team.persist(|| self.team.crew.nodes()).await?.len(),
         );
-        let (mut upper, mut batches, mut seen) =
-            (BTreeMap::<u8, Vec<Fingerprint>>::new(), Vec::new(), HashSet::new());
-        let descents =
-            try_join_all(Vec::from_iter(disks.iter().map(|disk| self.descend(*disk)))).await?;
-        for (disk, levels) in disks.iter().zip(descents) {
-            for (level, mut pages) in levels {
-                if level > 1 {
-                    upper.entry(level).or_default().extend(maps::ids(&pages));
-                    continue;
-                }
-                let repeats: Vec<_> =
-                    pages.extract_if(.., |(_, page)| !seen.insert(page.page)).collect();
-                self.pass(data_bytes(&repeats));
-                batches.extend(
-                    pages.chunks(BRANCHES_PER_BATCH).map(|batch| (*disk, level, batch.to_vec())),
-                );
-            }
-        }
-        stream::iter(batches)
-            .map(Ok)
-            .try_for_each_concurrent(BATCHES_MAX, |(disk, level, pages)| {
-                self.batch(disk, level, pages)
-            })
-            .await?;
+        let (groups, others) = families::by_size(disks);
+        tokio::try_join!(
+            try_join_all(Vec::from_iter(groups.iter().map(|roots| self.walk_alike(roots)))),
+            try_join_all(Vec::from_iter(others.into_iter().map(|disk| self.walk(disk)))),
+        )?;
         // Lowest first: a crash must never leave a seal above a page that has none.
+        let upper = std::mem::take(&mut *self.upper.lock());
         for pages in upper.values() {
             self.seal(pages).await?;
         }
         Ok(())
+    }
+
+    /// Walks disks of one size that have no basis. The first need not wait to learn its family.
+    async fn walk_alike(&self, roots: &[Root]) -> Result<(), LinkError> {
+        let first_done = &CancellationToken::new();
+        let first = async {
+            self.walk(Disk { root: roots[0], basis: None }).await.map(|()| first_done.cancel())
+        };
+        let family = |Family { elder, younger }| async move {
+            if elder == roots[0] {
+                first_done.cancelled().await;
+            } else {
+                self.walk(Disk { root: elder, basis: None }).await?;
+            }
+            let walks =
+                younger.into_iter().map(|root| self.walk(Disk { root, basis: Some(elder) }));
+            try_join_all(Vec::from_iter(walks)).await
+        };
+        let rest = async {
+            let families = families::find(&self.source(Class::Bulk), roots).await;
+            try_join_all(Vec::from_iter(families.into_iter().map(family))).await
+        };
+        tokio::try_join!(first, rest).map(drop)
+    }
+
+    /// Seals the disk's leaves and lowest branches, apart from those that another disk's walk has
+    /// taken on.
+    async fn walk(&self, disk: Disk) -> Result<(), LinkError> {
+        let mut levels = self.descend(disk).await?;
+        let (lowest, mut pages) = levels.pop().expect("the top is a level");
+        for (level, pages) in levels {
+            self.upper.lock().entry(level).or_default().extend(maps::ids(&pages));
+        }
+        let repeats: Vec<_> =
+            pages.extract_if(.., |(_, page)| !self.seen.lock().insert(page.page)).collect();
+        self.pass(data_bytes(&repeats));
+        let batches = pages.chunks(BRANCHES_PER_BATCH).map(|batch| async move {
+            let _room = self.batches.acquire().await;
+            self.batch(disk, lowest, batch).await
+        });
+        try_join_all(Vec::from_iter(batches)).await.map(drop)
+    }
+
+    fn source(&self, class: Class) -> LinkSource {
+        LinkSource::new(self.team.crew.clone(), self.team.order.transfer.clone(), class)
     }
 
     /// The unsealed pages of each level, from the top down to the branches just above the leaves.
@@ -109,20 +150,30 @@ impl<'a> Sweep<'a> {
         Ok(levels)
     }
 
-    async fn batch(&self, disk: Disk, level: u8, pages: Vec<Placed>) -> Result<(), LinkError> {
+    /// The link nodes look the leaves up, so this node's calls do not grow with their number.
+    async fn batch(&self, disk: Disk, level: u8, pages: &[Placed]) -> Result<(), LinkError> {
         if level == 0 {
-            return self.complete(disk, pages).await;
+            return self.complete(disk, pages.to_vec()).await;
         }
-        let mut branches = Vec::new();
-        for (leaves, (_, branch)) in
-            self.children(disk, level, &pages).await?.into_iter().zip(pages)
-        {
-            branches.push(async move {
-                self.complete(disk, self.unsealed(leaves).await?).await?;
-                self.seal(&[branch.page]).await
-            });
-        }
-        try_join_all(branches).await.map(drop)
+        let (leaves, vouched) =
+            tokio::join!(self.children(disk, level, pages), self.vouched_for(disk, pages));
+        let (held, leaves): (Vec<_>, _) = leaves?
+            .into_iter()
+            .flatten()
+            .partition(|(position, leaf)| vouched.get(position) == Some(&leaf.page));
+        drop(vouched);
+        self.pass(data_bytes(&held));
+        self.complete(disk, leaves).await?;
+        self.seal(&maps::ids(pages)).await
+    }
+
+    /// The leaves, by position, of the basis's branches that lie where these do and are sealed.
+    async fn vouched_for(&self, disk: Disk, branches: &[Placed]) -> HashMap<u64, Fingerprint> {
+        let Some(basis) = disk.basis else { return HashMap::new() };
+        let (site, floor) = (&self.team.site, self.team.floor());
+        let sealed = maps::sealed_at(site, &self.basis_pages, basis, 1, branches, floor).await;
+        let leaves = sealed.iter().flat_map(|(position, page)| maps::children(page, 1, *position));
+        leaves.flatten().map(|(position, leaf)| (position, leaf.page)).collect()
     }
 
     /// Makes the branches durable here, and reads them.
@@ -136,11 +187,7 @@ impl<'a> Sweep<'a> {
             return Ok(Vec::new());
         }
         self.team.run(Part::Pages(disk, level, branches.to_vec())).await?;
-        let source = LinkSource::new(
-            self.team.crew.clone(),
-            self.team.order.transfer.clone(),
-            Class::Demand,
-        );
+        let source = self.source(Class::Demand);
         let ids = maps::ids(branches);
         let pages = self.team.persist(|| source.get(&ids)).await?;
         pages
@@ -170,7 +217,7 @@ impl<'a> Sweep<'a> {
             rest.first()?;
             let slot = self.slots.acquire().await;
             let mut room = TASK_LACKING_BYTES / self.lacking_share();
-            let fitting = rest.iter().take_while(|leaf| {
+            let fitting = rest.iter().take(TASK_LEAVES_MAX).take_while(|leaf| {
                 let fits = room > 0.0;
                 room -= data_bytes(&[**leaf]) as f64;
                 fits

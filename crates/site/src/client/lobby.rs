@@ -70,3 +70,39 @@ impl Bustle {
         self.calm_at.is_some_and(|at| at > now + FREE_CALL_EVERY * FREE_CALLS)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MS: Duration = Duration::from_millis(1);
+
+    fn job(queued: Instant, cost: usize) -> Job {
+        let replies = tokio::sync::mpsc::unbounded_channel().0;
+        Job { questions: Vec::new(), cost, queued, ticket: 0, replies }
+    }
+
+    #[test]
+    fn jobs_leave_at_the_earliest_time_or_with_one_that_cannot_wait_or_when_there_are_enough() {
+        let (mut lobby, now) = (Lobby::default(), Instant::now());
+        assert!(matches!(lobby.admit(job(now, 1), 150 * MS), Admitted::Until(_)));
+        assert!(matches!(lobby.admit(job(now, 1), 30 * MS), Admitted::Until(_)));
+        assert!(matches!(lobby.admit(job(now, 1), 40 * MS), Admitted::Waiting));
+        assert_eq!([29, 30, 150].map(|ms| lobby.take_due(now + ms * MS).len()), [0, 3, 0]);
+
+        for (cost, linger) in [(1, Duration::ZERO), (WORTH_A_CALL - 1, 150 * MS)] {
+            assert!(matches!(lobby.admit(job(now, 1), 150 * MS), Admitted::Until(_)));
+            let left = lobby.admit(job(now, cost), linger);
+            assert!(matches!(left, Admitted::Leaving(jobs) if jobs.len() == 2));
+        }
+    }
+
+    #[test]
+    fn only_a_long_burst_makes_a_process_busy_and_a_pause_ends_that() {
+        let (mut bustle, now) = (Bustle::default(), Instant::now());
+        (0..FREE_CALLS).for_each(|_| bustle.note_call(now));
+        assert!(!bustle.is_busy(now));
+        (0..1_000_000).for_each(|_| bustle.note_call(now));
+        assert!(bustle.is_busy(now) && !bustle.is_busy(now + 1000 * MS));
+    }
+}

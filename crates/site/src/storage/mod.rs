@@ -157,6 +157,14 @@ impl Storage {
     ) -> (Version, Vec<crate::wire::Answer>) {
         self.0.answer(call, ask).await
     }
+
+    pub(crate) async fn answer_claiming(
+        self,
+        call: Call,
+        ask: crate::wire::Ask,
+    ) -> (Version, Vec<crate::wire::Answer>) {
+        self.0.answer_claiming(call, crate::wire::AskClaiming(ask)).await
+    }
 }
 
 impl Service {

@@ -1,5 +1,6 @@
 //! Tests of whole sites. They look into the nodes' stores to count copies, rather than trust the site's word.
 
+mod claims;
 mod data_path;
 mod faults;
 mod formats;
