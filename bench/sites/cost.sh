@@ -1,11 +1,10 @@
 #!/usr/bin/env bash
 # Prints what each step of a flock's life costs on a local cluster: processor seconds, calls by
-# method and questions by kind for each site and role, and the TCP segments of the whole machine.
+# method and questions by kind for each site and role.
 #   cost.sh BINARY NODES-PER-SITE [STEP...]
 # The steps after the import are `move`, `again` (an import of the next night), `verify`, `gc` and
 # `repair`. Set TMPDIR to a tmpfs.
 set -euo pipefail
-here=$(dirname "$(realpath "$0")")
 binary=$(realpath "$1") nodes=$2
 shift 2
 vms=${VMS:-20} link=${LINK:-10gbit}
@@ -18,12 +17,17 @@ now() { date +%s.%N; }
 synth() { "$binary" synth "${world[@]}" "$@"; }
 disks() { jq -r '.flock as $flock | .vms[] | "\($flock) \(.name) \(.disks[0].nbd_uri)"'; }
 on_disks() { TOKIO_WORKER_THREADS=1 RAYON_NUM_THREADS=1 xargs -P0 -L1 "$binary" synth "${world[@]}" "$@" >/dev/null; }
-segments() { awk '/^Tcp: [0-9]/ { print "machine tcp_segments", $12 }' /proc/net/snmp; }
 # Prints `SITE-ROLE NAME VALUE` for each node.
 sample() {
+  local group pid metrics ticks
+  ticks=$(getconf CLK_TCK)
   "$binary" dev status --dir "$dir" |
-    jq -r '.nodes[] | select(.pid) | "\(.name | split("-")[0])-\(.roles | last) \(.pid) \(.metrics | sub(":"; " "))"' |
-    xargs -P8 -L1 sh -c "$here/sample.sh \$1 \$2 \$3 | grep -E '^cpu|answered|questions|link_chunks' | sed -u \"s/^/\$0 /\""
+    jq -r '.nodes[] | select(.pid) | "\(.name | split("-")[0])-\(if any(.roles[]; . == "link") then "link" elif any(.roles[]; . == "host") then "host" else "storage" end) \(.pid) \(.metrics)"' |
+    while read -r group pid metrics; do
+      curl -fsS "http://$metrics/metrics" | awk -v group="$group" -v ticks="$ticks" '
+        FILENAME != "-" { print group, "cpu_seconds", ($14 + $15) / ticks }
+        /^flockshift_(rpc_answered|site_questions|link_chunks|link_received)/ { print group, $0 }' "/proc/$pid/stat" -
+    done
 }
 
 step_import() { synth import east flock0 --vms "$vms" >/dev/null; }
@@ -51,14 +55,14 @@ step_repair() {
 
 measure() {
   echo "== $1"
-  { sample; segments; } >"$dir/before"
+  sample >"$dir/before"
   local start
   start=$(now)
   "step_$1"
   echo "done after $(jq -n "$(now) - $start") s"
   # Offers between owners trail the writes.
   sleep "${SETTLE:-11}"
-  { segments; sample; } >"$dir/after"
+  sample >"$dir/after"
   awk '{ sub("flockshift_", "", $2); sum[$1 " " $2] += FILENAME ~ /after$/ ? $3 : -$3 }
     END { for (key in sum) if (sum[key] >= (key ~ /cpu/ ? 0.5 : 1000)) printf "%s %.0f\n", key, sum[key] }' \
     "$dir/before" "$dir/after" | sort
