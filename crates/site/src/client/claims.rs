@@ -70,7 +70,7 @@ impl Site {
     /// those that are granted.
     pub async fn claim(&self, flight: u64, bids: Vec<Bid>) -> (Claims, Vec<Verdict>) {
         let traffic = Traffic { kind: Kind::Read, urgent: true };
-        let bidding = self.bid(flight, &bids, traffic, Duration::ZERO, GUEST_WAIT_MAX);
+        let bidding = self.bid(flight, &bids, traffic, Duration::ZERO, GUEST_WAIT_MAX).await;
         let (claims, verdicts) = bidding.answers().await;
         (claims, verdicts.into_iter().map(|(verdict, _)| verdict).collect())
     }
@@ -85,7 +85,7 @@ impl Site {
         let traffic = Traffic { kind: Kind::Index, urgent: self.urgent };
         let ids: Vec<_> = bids.iter().map(|(id, _)| *id).collect();
         let linger = self.linger() + COMPANY_WAIT;
-        let bidding = self.bid(flight, &bids, traffic, linger, CLAIM_WAIT_MAX);
+        let bidding = self.bid(flight, &bids, traffic, linger, CLAIM_WAIT_MAX).await;
         let ((claims, answers), glances) =
             tokio::join!(bidding.answers(), self.ask(Goal::Glance, &ids, Question::Have(floor)));
 
@@ -105,7 +105,7 @@ impl Site {
         Ok((claims, verdicts))
     }
 
-    fn bid(
+    async fn bid(
         &self,
         flight: u64,
         bids: &[Bid],
@@ -115,7 +115,7 @@ impl Site {
     ) -> Bidding {
         let (deadline, mut by_home) = (Instant::now() + patience, BTreeMap::<_, Vec<_>>::new());
         let (mut homes, (sender, replies)) = (Vec::new(), mpsc::unbounded_channel());
-        if let Some(view) = self.shared.views.borrow().clone() {
+        if let Ok(view) = self.view(0, deadline).await {
             for (at, (id, _)) in bids.iter().enumerate() {
                 let mut owners = view.layout.owners(Partition::of(*id)).in_order_for(*id);
                 if let Some(home) = owners.find(|&owner| view.remotes[owner].is_up()) {
