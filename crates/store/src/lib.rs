@@ -7,6 +7,7 @@
 //!
 //! Every method blocks on the disk. Ranges are ranges of [`Fingerprint::prefix`].
 
+mod disks;
 mod edit;
 mod error;
 mod index;
@@ -28,8 +29,10 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use format::{Fingerprint, Packed};
+use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 
+use crate::disks::Disks;
 use crate::edit::Edit;
 pub use crate::error::{Error, Result};
 pub use crate::ledger::{DIGEST_BITS, Digest};
@@ -38,7 +41,6 @@ pub use crate::node::Lost;
 use crate::node::Node;
 pub use crate::space::Usage;
 pub use crate::sweep::Freed;
-use crate::upkeep::Upkeep;
 
 #[derive(Clone, Debug)]
 pub struct Options {
@@ -77,42 +79,51 @@ impl Entry {
 /// A handle to the store. The folder stays locked until the last clone is dropped.
 #[derive(Clone)]
 pub struct Store {
-    node: Arc<Node>,
-    _upkeep: Arc<Upkeep>,
+    disks: Arc<Disks>,
 }
 
 impl Store {
     /// Opens or creates the store in `dir`, recovering from any crash.
     pub fn open(dir: impl AsRef<Path>, options: Options) -> Result<Self> {
-        let node = Arc::new(recover::open(dir.as_ref(), options)?);
-        Ok(Self { _upkeep: Arc::new(Upkeep::start(node.clone())?), node })
+        Self::open_across(&[dir], options)
+    }
+
+    /// Shares the chunks equally among `dirs`. A folder must keep its place in the list, and the
+    /// list its length, for as long as any of them holds chunks.
+    pub fn open_across(dirs: &[impl AsRef<Path>], options: Options) -> Result<Self> {
+        Ok(Self { disks: Arc::new(Disks::open(dirs, options)?) })
+    }
+
+    fn commit<'a>(&self, edits: impl Iterator<Item = Edit<'a>>) -> Result<Vec<bool>> {
+        let commit = |node: &Node, edits: &[Edit<'a>]| node.commit(edits.iter().copied());
+        self.disks.spread(&edits.collect_vec(), |edit| edit.id().prefix(), commit)
     }
 
     /// Stores chunks stamped at least `floor`. The caller has checked them against their names.
     pub fn put(&self, chunks: &[(Fingerprint, Packed)], floor: u64) -> Result<()> {
         let add = chunks.iter().map(|(id, packed)| (Entry::unsealed(*id, floor), packed));
-        self.node.commit(add.map(|(entry, packed)| Edit::Add(entry, packed.bytes()))).map(drop)
+        self.commit(add.map(|(entry, packed)| Edit::Add(entry, packed.bytes()))).map(drop)
     }
 
     /// Stores copies from another node, keeping their stamps and seals.
     pub fn adopt(&self, chunks: &[(Entry, Packed)]) -> Result<()> {
         let edits = chunks.iter().map(|(entry, packed)| Edit::Add(*entry, packed.bytes()));
-        self.node.commit(edits).map(drop)
+        self.commit(edits).map(drop)
     }
 
     /// Says which chunks are here, having durably raised their stamps to `floor`.
     pub fn have(&self, ids: &[Fingerprint], floor: u64) -> Result<Vec<bool>> {
-        self.node.commit(ids.iter().map(|&id| Edit::Raise(Entry::unsealed(id, floor))))
+        self.commit(ids.iter().map(|&id| Edit::Raise(Entry::unsealed(id, floor))))
     }
 
     /// Seals pages at `floor`, raising their stamps too. `false` means that the page is not here.
     pub fn seal(&self, pages: &[Fingerprint], floor: u64) -> Result<Vec<bool>> {
-        self.node.commit(pages.iter().map(|&id| Edit::Raise(Entry::sealed(id, floor))))
+        self.commit(pages.iter().map(|&id| Edit::Raise(Entry::sealed(id, floor))))
     }
 
     /// Raises stamps and seals to another node's. `false` means that the chunk is not here.
     pub fn merge(&self, entries: &[Entry]) -> Result<Vec<bool>> {
-        self.node.commit(entries.iter().copied().map(Edit::Raise))
+        self.commit(entries.iter().copied().map(Edit::Raise))
     }
 
     /// Says which pages are durably sealed at `floor` or later.
@@ -125,27 +136,34 @@ impl Store {
     ///
     /// No open hold has a floor under a sweep's bound, until a catalog backup brings one back.
     pub fn expire_seals(&self, below: u64) -> Result<()> {
-        let mut ledger = self.node.ledger.lock();
-        ledger.seals_expired_below = ledger.seals_expired_below.max(below);
-        drop(ledger);
-        self.node.checkpoint_if(|_| true)
+        let expire = |node: &Node| {
+            let mut ledger = node.ledger.lock();
+            ledger.seals_expired_below = ledger.seals_expired_below.max(below);
+            drop(ledger);
+            node.checkpoint_if(|_| true)
+        };
+        self.disks.each(expire).map(drop)
     }
 
     /// Looks chunks up without raising them. What it reports is durable.
     pub fn entries(&self, ids: &[Fingerprint]) -> Result<Vec<Option<Entry>>> {
-        let expired_below = self.node.ledger.lock().seals_expired_below;
+        let expired = self.disks.all.iter().map(|node| node.ledger.lock().seals_expired_below);
+        let expired_below = expired.fold(0, u64::max);
         let current =
             |entry: Entry| Entry { seal: entry.seal.filter(|&s| s >= expired_below), ..entry };
-        let entries =
-            ids.iter().map(|&id| Ok(self.node.index.get(id)?.map(|slot| current(slot.entry(id)))));
+        let entries = ids.iter().map(|&id| {
+            let slot = self.disks.of(id.prefix()).index.get(id)?;
+            Ok(slot.map(|slot| current(slot.entry(id))))
+        });
         let entries = entries.collect::<Result<_>>()?;
-        self.node.log.sync()?;
+        self.disks.all.iter().try_for_each(|node| node.log.sync())?;
         Ok(entries)
     }
 
     /// Reads chunks. A copy that fails its checksum is dropped, reported lost, and read as `None`.
     pub fn get(&self, ids: &[Fingerprint]) -> Result<Vec<Option<Packed>>> {
-        ids.iter().map(|&id| Ok(self.node.read(id)?.map(Packed::from_bytes))).collect()
+        let read = |&id: &Fingerprint| self.disks.of(id.prefix()).read(id);
+        ids.iter().map(|id| Ok(read(id)?.map(Packed::from_bytes))).collect()
     }
 
     /// Lists up to `limit` durable entries of a range in order, starting past `after`.
@@ -155,9 +173,12 @@ impl Store {
         after: Option<Fingerprint>,
         limit: usize,
     ) -> Result<Vec<Entry>> {
-        let slots = self.node.index.list(&range, after, limit)?;
-        self.node.log.sync()?;
-        Ok(slots.into_iter().map(|(id, slot)| slot.entry(id)).collect())
+        let lists = self.disks.each(|node| {
+            let slots = node.index.list(&range, after, limit)?;
+            node.log.sync().map(|()| slots)
+        })?;
+        let slots = lists.into_iter().kmerge_by(|(a, _), (b, _)| a < b).take(limit);
+        Ok(slots.map(|(id, slot)| slot.entry(id)).collect())
     }
 
     /// Sums a range up, for comparison with another node's.
@@ -165,21 +186,27 @@ impl Store {
     /// A range aligned to the top [`DIGEST_BITS`] bits is answered from memory. Ragged ends are
     /// read from the index.
     pub fn digest(&self, range: RangeInclusive<u64>) -> Result<Digest> {
-        self.node.digest(range)
+        let mut sum = Digest::default();
+        for node in &self.disks.all {
+            sum += node.digest(range.clone())?;
+        }
+        Ok(sum)
     }
 
     /// Deletes a range that other nodes now own. The packs shrink in the background.
     pub fn drop_range(&self, range: RangeInclusive<u64>) -> Result<Freed> {
-        let freed = self.node.delete_where(&range, u64::MAX, |_| Ok(true))?;
-        self.node.wake.signal();
-        Ok(freed)
+        let freed = self.disks.each(|node| {
+            node.delete_where(&range, u64::MAX, |_| Ok(true)).inspect(|_| node.wake.signal())
+        })?;
+        Ok(freed.into_iter().sum())
     }
 
     /// Drops copies that the caller found to be wrong, and reports them lost.
     pub fn discard(&self, ids: &[Fingerprint]) -> Result<()> {
         for &id in ids {
-            if let Some(slot) = self.node.index.get(id)? {
-                self.node.lose(id, slot.place)?;
+            let node = self.disks.of(id.prefix());
+            if let Some(slot) = node.index.get(id)? {
+                node.lose(id, slot.place)?;
             }
         }
         Ok(())
@@ -187,28 +214,34 @@ impl Store {
 
     /// Takes the copies that were found damaged since the last call, for repair.
     pub fn take_lost(&self) -> Lost {
-        std::mem::take(&mut self.node.lost.lock())
+        let mut all = Lost::default();
+        for node in &self.disks.all {
+            let lost = std::mem::take(&mut *node.lost.lock());
+            all.ids.extend(lost.ids);
+            all.overflowed |= lost.overflowed;
+        }
+        all
     }
 
     /// Counts the copies found damaged since the store was opened.
     pub fn losses(&self) -> tokio::sync::watch::Receiver<u64> {
-        self.node.losses.subscribe()
+        self.disks.all[0].losses.subscribe()
     }
 
     pub fn usage(&self) -> Usage {
-        self.node.usage()
+        Usage::across(self.disks.all.iter().map(|node| node.usage()))
     }
 
     /// The highest stamp that this store has ever been given.
     pub fn highest_stamp(&self) -> u64 {
-        self.node.ledger.lock().highest_stamp
+        self.disks.all.iter().map(|node| node.ledger.lock().highest_stamp).fold(0, u64::max)
     }
 
     /// Checks every pack now, and returns the number of copies that were lost.
     pub fn scrub(&self) -> Result<u64> {
-        let before = *self.node.losses.borrow();
-        self.node.packs.numbers().into_iter().try_for_each(|pack| self.node.scrub(pack))?;
-        Ok(*self.node.losses.borrow() - before)
+        let before = *self.losses().borrow();
+        self.disks.each(|node| node.packs.numbers().into_iter().try_for_each(|n| node.scrub(n)))?;
+        Ok(*self.losses().borrow() - before)
     }
 
     /// Starts gathering a cycle's marks, and forgets those of earlier cycles that are not in `keep`.
@@ -222,18 +255,18 @@ impl Store {
     /// swept. A chunk whose stamp is raised meanwhile either stays, or is reported absent to the
     /// raiser.
     pub fn sweep(&self, below: u64, cycles: &[u64]) -> Result<Freed> {
-        self.node.sweep(below, cycles)
+        Ok(self.disks.each(|node| node.sweep(below, cycles))?.into_iter().sum())
     }
 
     /// The bound of the last sweep, or 0.
     pub fn swept_below(&self) -> u64 {
-        self.node.ledger.lock().swept_below
+        self.disks.all.iter().map(|node| node.ledger.lock().swept_below).fold(0, u64::max)
     }
 
     /// Says which of another node's entries the last sweep here would have deleted.
     ///
     /// Repair skips these, or it would copy garbage back from a node that has yet to sweep.
     pub fn doomed(&self, entries: &[Entry]) -> Result<Vec<bool>> {
-        self.node.doomed(entries)
+        self.disks.spread(entries, |entry| entry.id.prefix(), Node::doomed)
     }
 }

@@ -10,13 +10,16 @@ use std::io::{Read, Write};
 use std::iter::Peekable;
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use format::Fingerprint;
 use itertools::Itertools;
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64;
 
+use crate::disks::together;
 use crate::edit::Edit;
+use crate::node::Node;
 use crate::runs::{Run, Sorter};
 use crate::{Entry, Error, Result, Store};
 
@@ -57,8 +60,8 @@ impl Missing {
 pub struct Marking {
     store: Store,
     cycle: u64,
-    prefixes: Sorter<8>,
-    pages: Sorter<32>,
+    /// One for each of the store's disks.
+    shares: Vec<Share>,
     /// Once a mark is lost, the cycle cannot be finished here.
     health: Result<()>,
 }
@@ -66,8 +69,15 @@ pub struct Marking {
 /// Marks that are durable.
 pub struct Marked {
     store: Store,
-    pages: Sorter<32>,
+    pages: Vec<Sorter<32>>,
     pub missing: Missing,
+}
+
+/// The marks for one disk's chunks.
+struct Share {
+    node: Arc<Node>,
+    prefixes: Sorter<8>,
+    pages: Sorter<32>,
 }
 
 fn folder(store_dir: &Path) -> PathBuf {
@@ -76,10 +86,42 @@ fn folder(store_dir: &Path) -> PathBuf {
 
 impl Marking {
     pub(crate) fn start(store: Store, cycle: u64, keep: &[u64]) -> Result<Self> {
-        store.node.adjust_ballast();
-        let dir = folder(&store.node.dir);
+        let shares = store.disks.all.iter().map(|node| Share::start(node.clone(), cycle, keep));
+        Ok(Self { shares: shares.try_collect()?, store, cycle, health: Ok(()) })
+    }
+
+    /// Marks data chunks by prefix, and pages by fingerprint.
+    pub fn add(&mut self, data: &[u64], pages: &[Fingerprint]) -> Result<()> {
+        self.health.clone()?;
+        self.health = self.shares.iter_mut().enumerate().try_for_each(|(position, share)| {
+            let here = |prefix: u64| self.store.disks.position(prefix) == position;
+            let prefixes = data.iter().copied().chain(pages.iter().map(|page| page.prefix()));
+            share.prefixes.extend(prefixes.filter(|&prefix| here(prefix)).map(u64::to_be_bytes))?;
+            let pages = pages.iter().filter(|page| here(page.prefix()));
+            share.pages.extend(pages.map(|page| *page.as_bytes()))
+        });
+        self.health.clone()
+    }
+
+    /// Saves the marks as complete for `ranges`, and finds the marked chunks that are not here.
+    pub fn finish(self, ranges: &[RangeInclusive<u64>]) -> Result<Marked> {
+        self.health?;
+        let finished = together(self.shares, |share| share.finish(self.cycle, ranges))?;
+        let (pages, lists): (_, Vec<Missing>) = finished.into_iter().unzip();
+        // A list that was cut short is this long too, so the merged one ends no later than it.
+        let count = lists.iter().map(|list| list.count).sum();
+        let prefixes = lists.into_iter().map(|list| list.prefixes).kmerge();
+        let missing = Missing { prefixes: prefixes.take(MISSING_PREFIXES_MAX).collect(), count };
+        Ok(Marked { store: self.store, pages, missing })
+    }
+}
+
+impl Share {
+    fn start(node: Arc<Node>, cycle: u64, keep: &[u64]) -> Result<Self> {
+        node.adjust_ballast();
+        let dir = folder(&node.dir);
         fs::create_dir_all(&dir)?;
-        let last_swept = store.node.ledger.lock().swept_cycles.clone();
+        let last_swept = node.ledger.lock().swept_cycles.clone();
         for file in fs::read_dir(&dir)? {
             let file = file?;
             let number = file.file_name().to_str().and_then(|name| name.parse::<u64>().ok());
@@ -88,28 +130,15 @@ impl Marking {
                 fs::remove_file(file.path())?;
             }
         }
-        Ok(Self {
-            store,
-            cycle,
-            prefixes: Sorter::new(&dir),
-            pages: Sorter::new(&dir),
-            health: Ok(()),
-        })
+        Ok(Self { node, prefixes: Sorter::new(&dir), pages: Sorter::new(&dir) })
     }
 
-    /// Marks data chunks by prefix, and pages by fingerprint.
-    pub fn add(&mut self, data: &[u64], pages: &[Fingerprint]) -> Result<()> {
-        self.health.clone()?;
-        let prefixes = data.iter().copied().chain(pages.iter().map(|page| page.prefix()));
-        self.health = (self.prefixes.extend(prefixes.map(u64::to_be_bytes)))
-            .and_then(|()| self.pages.extend(pages.iter().map(|page| *page.as_bytes())));
-        self.health.clone()
-    }
-
-    /// Saves the marks as complete for `ranges`, and finds the marked chunks that are not here.
-    pub fn finish(mut self, ranges: &[RangeInclusive<u64>]) -> Result<Marked> {
-        self.health?;
-        let dir = folder(&self.store.node.dir);
+    fn finish(
+        mut self,
+        cycle: u64,
+        ranges: &[RangeInclusive<u64>],
+    ) -> Result<(Sorter<32>, Missing)> {
+        let dir = folder(&self.node.dir);
         let mut header = [MAGIC, (ranges.len() as u32).to_le_bytes()].concat();
         header
             .extend(ranges.iter().flat_map(|r| [r.start(), r.end()]).flat_map(|p| p.to_le_bytes()));
@@ -120,12 +149,12 @@ impl Marking {
         drop(self.prefixes);
         // A crash before the rename leaves no marks, and so no sweep.
         file.as_file().sync_data()?;
-        let file = file.persist(dir.join(self.cycle.to_string())).map_err(|e| e.error)?;
+        let file = file.persist(dir.join(cycle.to_string())).map_err(|e| e.error)?;
         File::open(&dir)?.sync_all()?;
 
         let run = Run::at(file, header.len() as u64);
         let (mut marks, mut missing) = (Cursor::new(run.keys()), Missing::default());
-        self.store.node.index.scan(&(0..=u64::MAX), |batch| {
+        self.node.index.scan(&(0..=u64::MAX), |batch| {
             for (id, _) in batch {
                 if marks.seek(id.prefix(), |skipped| missing.note(skipped))? {
                     marks.keys.next();
@@ -137,22 +166,23 @@ impl Marking {
             missing.note(u64::from_be_bytes(key?));
         }
         // What was counted as present must be durable too.
-        self.store.node.log.sync()?;
-        Ok(Marked { store: self.store, pages: self.pages, missing })
+        self.node.log.sync()?;
+        Ok((self.pages, missing))
     }
 }
 
 impl Marked {
     /// Seals every marked page that is here. Sound only once the cycle's marks are durable on all
     /// the nodes that take part, and every marked chunk is known to exist.
-    pub fn reseal(mut self, stamp: u64) -> Result<()> {
-        for batch in &self.pages.keys().chunks(RESEAL_PAGES) {
-            let pages: Vec<_> = batch.map_ok(Fingerprint::from_bytes).try_collect()?;
-            self.store
-                .node
-                .write(pages.into_iter().map(|id| Edit::Raise(Entry::sealed(id, stamp))))?;
+    pub fn reseal(self, stamp: u64) -> Result<()> {
+        for (node, mut pages) in self.store.disks.all.iter().zip(self.pages) {
+            for batch in &pages.keys().chunks(RESEAL_PAGES) {
+                let pages: Vec<_> = batch.map_ok(Fingerprint::from_bytes).try_collect()?;
+                node.write(pages.into_iter().map(|id| Edit::Raise(Entry::sealed(id, stamp))))?;
+            }
+            node.log.sync()?;
         }
-        self.store.node.log.sync()
+        Ok(())
     }
 }
 

@@ -6,6 +6,8 @@ use std::path::Path;
 
 use format::Fingerprint;
 
+use tokio::sync::watch::Sender;
+
 use crate::edit::Slot;
 use crate::index::Index;
 use crate::ledger::Ledger;
@@ -29,14 +31,15 @@ impl Drop for FolderLock {
     }
 }
 
-pub fn open(dir: &Path, options: Options) -> Result<Node> {
-    match open_once(dir, options.clone()) {
-        Err(_) if Index::is_damaged(&dir.join("index")) => open_once(dir, options),
+/// `losses` is counted over all the disks of a store.
+pub fn open(dir: &Path, options: &Options, losses: &Sender<u64>) -> Result<Node> {
+    match open_once(dir, options, losses) {
+        Err(_) if Index::is_damaged(&dir.join("index")) => open_once(dir, options, losses),
         other => other,
     }
 }
 
-fn open_once(dir: &Path, options: Options) -> Result<Node> {
+fn open_once(dir: &Path, options: &Options, losses: &Sender<u64>) -> Result<Node> {
     let folder_lock = claim(dir)?;
     let packs = Packs::open(&dir.join("packs"))?;
     let (index, ledger) = Index::open(&dir.join("index"))?;
@@ -45,7 +48,7 @@ fn open_once(dir: &Path, options: Options) -> Result<Node> {
     let node = Node {
         dir: dir.into(),
         space: Space::new(dir, options.capacity_bytes)?,
-        options,
+        options: options.clone(),
         log: Log::after(ledger.replay_from.pack.max(packs.numbers().pop().unwrap_or(0))),
         packs,
         index,
@@ -55,7 +58,7 @@ fn open_once(dir: &Path, options: Options) -> Result<Node> {
         checkpointing: Default::default(),
         compacting: Default::default(),
         lost: Default::default(),
-        losses: Default::default(),
+        losses: losses.clone(),
         wake: Default::default(),
         _folder_lock: folder_lock,
     };

@@ -31,6 +31,24 @@ pub struct Usage {
     pub full: bool,
 }
 
+impl Usage {
+    /// Disks take equal shares, so the one with the least room bounds them all.
+    pub(crate) fn across(disks: impl Iterator<Item = Self>) -> Self {
+        let disks = disks.collect_vec();
+        let sum = |field: fn(&Self) -> u64| disks.iter().map(field).sum();
+        let least = |field: fn(&Self) -> u64| disks.iter().map(field).min().unwrap_or(0);
+        Self {
+            chunks: sum(|disk| disk.chunks),
+            live_bytes: sum(|disk| disk.live_bytes),
+            disk_bytes: sum(|disk| disk.disk_bytes),
+            index_bytes: sum(|disk| disk.index_bytes),
+            capacity_bytes: least(|disk| disk.capacity_bytes) * disks.len() as u64,
+            free_bytes: least(|disk| disk.free_bytes) * disks.len() as u64,
+            full: disks.iter().any(|disk| disk.full),
+        }
+    }
+}
+
 pub struct Space {
     capacity_bytes: u64,
     /// A pack is closed at this length: small enough to compact inside the slack.

@@ -24,6 +24,14 @@ impl AddAssign for Freed {
     }
 }
 
+impl std::iter::Sum for Freed {
+    fn sum<I: Iterator<Item = Self>>(parts: I) -> Self {
+        let mut sum = Self::default();
+        parts.for_each(|part| sum += part);
+        sum
+    }
+}
+
 /// The marks of some cycles, and the ascending ranges for which all of them are complete.
 #[derive(Default)]
 struct Evidence {

@@ -1,5 +1,6 @@
 mod collection;
 mod damage;
+mod disks;
 mod golden;
 mod model;
 mod recovery;
@@ -37,6 +38,13 @@ fn open(dir: impl AsRef<Path>) -> Store {
 /// A capacity this small also makes for many packs.
 fn open_small(dir: impl AsRef<Path>) -> Store {
     Store::open(dir, Options { capacity_bytes: Some(8 << 20), ..Options::default() }).unwrap()
+}
+
+/// Small disks, in the folders `0`, `1` and so on of `dir`.
+fn open_disks(dir: impl AsRef<Path>, disks: u64) -> Store {
+    let dirs: Vec<_> = (0..disks).map(|disk| dir.as_ref().join(disk.to_string())).collect();
+    let options = Options { capacity_bytes: Some(disks * (8 << 20)), ..Options::default() };
+    Store::open_across(&dirs, options).unwrap()
 }
 
 fn files(dir: impl AsRef<Path>) -> Vec<PathBuf> {

@@ -66,12 +66,12 @@ fn compare(store: &Store, model: &Model, split: u64) {
 }
 
 proptest! {
-    #![proptest_config(ProptestConfig::with_cases(24))]
+    #![proptest_config(ProptestConfig::with_cases(48))]
 
     #[test]
-    fn the_store_behaves_like_a_map(steps in prop::collection::vec(step(), 1..30), split in 0..u64::MAX) {
+    fn the_store_behaves_like_a_map(steps in prop::collection::vec(step(), 1..30), split in 0..u64::MAX, disks in 1..4u64) {
         let dir = tempfile::tempdir().unwrap();
-        let (mut store, mut model) = (open_small(&dir), Model::new());
+        let (mut store, mut model) = (open_disks(&dir, disks), Model::new());
         for (cycle, step) in (1..).zip(steps) {
             match step {
                 Step::Put(numbers, stamp) => {
@@ -103,7 +103,7 @@ proptest! {
                 }
                 Step::Restart => {
                     drop(store);
-                    store = open_small(&dir);
+                    store = open_disks(&dir, disks);
                 }
             }
             compare(&store, &model, split);
