@@ -16,8 +16,29 @@ Later catalog nodes become voters by the same code that replaces a dead one. Cho
 
 For the authority's key, keeping it on the operator's machine is safer, but then no join or renewal
 works unattended. It is a catalog record instead. Any node can already read and overwrite every
-record and chunk, so this gives a node little that it lacked. The cost is that removing a node
-revokes nothing.
+record and chunk, so this gives a node little that it lacked. The cost is that an intruder on any
+node can issue certificates for good.
+
+## Refusing a removed node
+
+At first removal revoked nothing, so a retired machine could still call every node of both sites.
+
+**Admit only enrolled keys.** This would stop even someone who kept the authority's key. But a voter must
+answer before there is a catalog to ask, so it would go by a saved list. One that was away while its peers
+were replaced would then refuse the very nodes that need its vote. Rejected unbuilt.
+
+**Refuse revoked keys.** A stale list errs towards admitting, which is what the last release always did.
+Chosen. It names keys, since names are used again and serial numbers change at each renewal. A revocation
+is never lifted, for the same reason as above: a stale list must not shut out a member. A node that joins
+again makes a new key instead.
+
+The first plan was to revoke in the transaction that removes the node. That wedges a catalog of two
+voters, or of three with one down, because the removed voter must vote on its own departure. So link nodes
+revoke afterwards, once the node has no seat. That also covers nodes that were removed under 0.1.0.
+
+The check is made on each request rather than in the TLS handshake. It reaches connections that are open
+already, and the caller gets a cause: in TLS 1.3 a client learns that its certificate was refused only as
+a broken connection.
 
 ## A data folder that is not mounted
 

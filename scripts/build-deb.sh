@@ -14,6 +14,9 @@ put() { install -D -m "$1" "$2" "$root/$3"; }
 
 install -D -s "$binary" "$root/usr/bin/flockshift"
 put 644 packaging/flockshift.service lib/systemd/system/flockshift.service
+put 755 packaging/libvirt-start.sh usr/share/flockshift/libvirt-start
+put 755 packaging/libvirt-stop.sh usr/share/flockshift/libvirt-stop
+put 644 packaging/alerts.yml usr/share/flockshift/alerts.yml
 put 755 packaging/postinst.sh DEBIAN/postinst
 put 755 packaging/prerm.sh DEBIAN/prerm
 "$binary" completions bash | put 644 /dev/stdin usr/share/bash-completion/completions/flockshift

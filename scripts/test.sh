@@ -8,5 +8,5 @@ cargo nextest run --locked --workspace --all-features "$@"
 if (($#)); then exit; fi
 
 binary=target/debug/flockshift
-scripts/check-manual.sh "$binary" docs/{lab,installing,night}.md
+scripts/check-manual.sh "$binary"
 checker/run.sh "$binary" --seed 1

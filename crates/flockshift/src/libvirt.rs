@@ -17,10 +17,13 @@ const RECONNECT_DELAY_S: u32 = 86_400;
 /// Print libvirt disk XML for a flock that was launched with --disks-only
 #[derive(clap::Args)]
 pub struct Libvirt {
-    #[arg(value_name = "SITE:FLOCK", value_parser = args::flock)]
-    target: Target,
+    #[arg(value_name = "SITE:FLOCK", value_parser = args::flock, required_unless_present = "disks")]
+    target: Option<Target>,
     /// [default: every VM]
     vm: Option<Name>,
+    /// One VM's disks, as a hook is given them. No site is asked, so no credential is needed
+    #[arg(long, value_name = "URI", num_args = 1.., conflicts_with = "target")]
+    disks: Vec<String>,
     /// Leave out `<reconnect>`, which libvirt before 9.2 rejects. A restart of the host agent then
     /// pauses the guest for good
     #[arg(long)]
@@ -29,7 +32,10 @@ pub struct Libvirt {
 
 impl Libvirt {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
-        let target = &self.target;
+        let Some(target) = &self.target else {
+            let xml = elements(self.disks.iter().map(String::as_str), !self.no_reconnect)?;
+            return session.print(&json!({ "xml": xml }), xml);
+        };
         let mut vms = crate::flocks::view(session, target).await?.vms;
         vms.retain(|vm| self.vm.as_ref().is_none_or(|name| vm.name == **name));
         ensure!(!vms.is_empty(), "{target} has no VM of that name; `show {target}` lists them");
@@ -49,16 +55,24 @@ fn disks(vm: &VmView, reconnect: bool) -> Option<String> {
     let title = format!("{} on host {}", vm.name, vm.host.as_ref()?)
         .replace("--", "- -")
         .replace("--", "- -");
-    let mut xml = format!("<!-- {title} -->\n");
+    let uris: Option<Vec<_>> = vm.disks.iter().map(|disk| disk.nbd_uri.as_deref()).collect();
+    Some(format!("<!-- {title} -->\n{}", elements(uris?.into_iter(), reconnect).ok()?))
+}
+
+fn elements<'a>(uris: impl Iterator<Item = &'a str>, reconnect: bool) -> anyhow::Result<String> {
+    let mut xml = String::new();
     let element = format!("\n    <reconnect delay='{RECONNECT_DELAY_S}'/>");
     let reconnect = if reconnect { element.as_str() } else { "" };
-    let guest_disks = vm.disks.iter().filter(|disk| disk.name != image::FIRMWARE_VARS);
-    for (disk, letter) in guest_disks.zip('a'..='z') {
-        let uri: Uri = disk.nbd_uri.as_ref()?.parse().ok()?;
+    let parse = |uri: &str| uri.parse().ok().with_context(|| format!("{uri:?} is not an NBD URI"));
+    let uris: Vec<Uri> = uris.map(parse).collect::<anyhow::Result<_>>()?;
+    let guest_disks = uris.iter().filter(|uri| uri.export != image::FIRMWARE_VARS);
+    for (uri, letter) in guest_disks.zip('a'..='z') {
         let host = match &uri.address {
-            Address::Unix(path) => format!("transport='unix' socket='{}'", escape(path.to_str()?)),
+            Address::Unix(path) => {
+                format!("transport='unix' socket='{}'", escape(&path.to_string_lossy()))
+            }
             Address::Tcp(address) => {
-                let (host, port) = address.rsplit_once(':')?;
+                let (host, port) = address.rsplit_once(':').context("an address has no port")?;
                 format!("name='{}' port='{port}'", escape(host.trim_matches(['[', ']'])))
             }
         };
@@ -75,7 +89,7 @@ fn disks(vm: &VmView, reconnect: bool) -> Option<String> {
 "
         );
     }
-    Some(xml)
+    Ok(xml)
 }
 
 fn escape(text: &str) -> String {

@@ -73,7 +73,11 @@ impl Session {
         if self.json() && !self.printed.get() {
             let _ = self.print(&code.because(message), "");
         }
-        ExitCode::from(if error.is::<Usage>() { 2 } else { 1 })
+        ExitCode::from(match () {
+            () if error.is::<Usage>() => 2,
+            () if error.is::<node::Removed>() => 3,
+            () => 1,
+        })
     }
 }
 

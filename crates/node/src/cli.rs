@@ -58,6 +58,8 @@ impl Join {
 }
 
 /// Run this machine's node until it is stopped. With --json, it logs one JSON object a line
+///
+/// A node that was removed from its site exits with status 3.
 #[derive(Debug, clap::Args)]
 pub struct Run {
     /// The folder that `site init` or `node join` wrote

@@ -1,14 +1,67 @@
-//! The checks that a data folder passes before anything is stored in it.
+//! The checks that a node's data folders pass before anything is stored in them.
 
+use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use serde::{Deserialize, Serialize};
 
 use crate::{Settings, folder};
 
-/// Names the node that the folder belongs to.
+/// Names the node that the folder belongs to and, if it has several, which of them this is.
 const OWNER: &str = "owner";
+
+#[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct DataFolder {
+    pub data_dir: PathBuf,
+    /// The mount point that `data_dir` was on when the node joined.
+    pub data_mount: PathBuf,
+}
+
+impl DataFolder {
+    pub(crate) fn find(path: &Path) -> anyhow::Result<Self> {
+        let data_dir = std::path::absolute(path)?;
+        Ok(Self { data_mount: mount_point(&data_dir)?, data_dir })
+    }
+
+    /// An unmounted disk looks like an empty one, and the node would refill it onto the disk beneath.
+    pub(crate) fn check_mounted(&self) -> anyhow::Result<()> {
+        let found = mount_point(&self.data_dir)?;
+        ensure!(
+            found == self.data_mount,
+            "the data folder {} belongs on a file system mounted at {}, but is on the one at {}; \
+             mount its disk, or correct `data_mount` in node.toml",
+            self.data_dir.display(),
+            self.data_mount.display(),
+            found.display()
+        );
+        Ok(())
+    }
+
+    /// False for a folder that nobody has claimed, and an error for one with another label.
+    fn bears(&self, label: &str) -> anyhow::Result<bool> {
+        let found = folder::read(&self.data_dir.join(OWNER))?.unwrap_or_default();
+        let (shown, node) = (self.data_dir.display(), |label: &str| {
+            label.split([',', '\n']).next().map(str::to_owned)
+        });
+        ensure!(
+            found.is_empty() || node(&found) == node(label),
+            "the data folder {shown} belongs to node {}; mount this node's own disk, or an empty one",
+            found.trim()
+        );
+        ensure!(
+            found.is_empty() || found == label,
+            "the data folder {shown} is labelled `{}` but is given as `{}`; give each folder once, \
+             in the order that the node joined with. To change their number, drain and remove the \
+             node, empty them and join again",
+            found.trim(),
+            label.trim()
+        );
+        Ok(!found.is_empty())
+    }
+}
 
 pub(crate) fn catalog_dir(settings: &Settings) -> PathBuf {
     settings.data_dir.join("catalog")
@@ -16,6 +69,10 @@ pub(crate) fn catalog_dir(settings: &Settings) -> PathBuf {
 
 pub(crate) fn host_dir(settings: &Settings) -> PathBuf {
     settings.data_dir.join("host")
+}
+
+pub(crate) fn store_dirs(settings: &Settings) -> Vec<PathBuf> {
+    settings.data_folders().iter().map(|folder| folder.data_dir.join("store")).collect()
 }
 
 /// Where the file system that holds `path`, or would hold it, is mounted.
@@ -27,33 +84,37 @@ pub fn mount_point(path: &Path) -> anyhow::Result<PathBuf> {
     Ok(existing.ancestors().take_while(same_device).last().unwrap_or(&existing).to_owned())
 }
 
-/// An unmounted disk looks like an empty one, and the node would refill it onto the disk beneath.
-pub(crate) fn check_mounted(settings: &Settings) -> anyhow::Result<()> {
-    let found = mount_point(&settings.data_dir)?;
-    ensure!(
-        found == settings.data_mount,
-        "the data folder {} belongs on a file system mounted at {}, but is on the one at {}; \
-         mount its disk, or correct `data_mount` in node.toml",
-        settings.data_dir.display(),
-        settings.data_mount.display(),
-        found.display()
-    );
+/// Makes empty folders this node's. It refuses another node's, and its own in another order,
+/// where the store would look for each chunk on the wrong disk.
+pub(crate) fn claim(settings: &Settings) -> anyhow::Result<()> {
+    let (folders, me) = (settings.data_folders(), format!("{}:{}", settings.site, settings.name));
+    let label = |number: usize| match folders.len() {
+        1 => format!("{me}\n"),
+        count => format!("{me}, folder {number} of {count}\n"),
+    };
+    let mut empty = Vec::new();
+    for (folder, number) in folders.iter().zip(1..) {
+        folder.check_mounted()?;
+        if !folder.bears(&label(number))? {
+            empty.push((folder, label(number)));
+        }
+    }
+    for (folder, label) in empty {
+        // First, so that no crash leaves an empty disk that passes for one in use.
+        forget_having_caught_up(settings)?;
+        // Two paths may lead to one folder.
+        folder.bears(&label)?;
+        folder::write(&folder.data_dir.join(OWNER), &label)?;
+    }
     Ok(())
 }
 
-/// Makes an empty folder this node's, and refuses another node's.
-pub(crate) fn claim(settings: &Settings) -> anyhow::Result<()> {
-    check_mounted(settings)?;
-    let path = settings.data_dir.join(OWNER);
-    let me = format!("{}:{}\n", settings.site, settings.name);
-    let Some(owner) = folder::read(&path)?.filter(|owner| !owner.is_empty()) else {
-        return folder::write(&path, &me);
-    };
-    ensure!(
-        owner == me,
-        "the data folder {} belongs to node {}; mount this node's own disk, or an empty one",
-        settings.data_dir.display(),
-        owner.trim()
-    );
-    Ok(())
+fn forget_having_caught_up(settings: &Settings) -> anyhow::Result<()> {
+    let path = settings.data_dir.join(site::CAUGHT_UP_FILE);
+    let removed = std::fs::remove_file(&path)
+        .and_then(|()| std::fs::File::open(&settings.data_dir)?.sync_all());
+    match removed {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(()),
+        other => other.with_context(|| format!("cannot remove {}", path.display())),
+    }
 }

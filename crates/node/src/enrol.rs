@@ -2,12 +2,17 @@
 
 use api::{Access, Code, Problem};
 use catalog::{Catalog, CatalogError, Node, Record, Role};
-use rpc::Peer;
+use rpc::{KeyId, NodeKey, Peer};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 
 use crate::certificate::SiteAuthority;
+use crate::revoke::Revoked;
 use crate::{Folder, Options, Settings, data};
+
+/// A joining node that is told this makes a new key by itself, unless its release is too old to.
+const KEY_REVOKED: &str =
+    "this node's key was revoked when it was removed; delete key.pem in its folder and join again";
 
 /// The key that a node's name is bound to for as long as the node is in the site.
 #[derive(Serialize, Deserialize)]
@@ -36,8 +41,16 @@ pub async fn join(access: &Access, options: Options) -> anyhow::Result<Settings>
     let folder = Folder::new(&options.dir);
     let (settings, node) = options.resolve(access.site.parse()?, folder.settings()?.as_ref())?;
     data::claim(&settings)?;
-    let request = serde_json::to_value(Request { node, public_pem: folder.key()?.public_pem })?;
-    let welcome: Welcome = access.client()?.enrol(&request).await?;
+    let client = access.client()?;
+    let request = |key: NodeKey| {
+        serde_json::to_value(Request { node: node.clone(), public_pem: key.public_pem })
+    };
+    let welcome: Welcome = match client.enrol(&request(folder.key()?)?).await {
+        Err(error) if error.to_string().contains(KEY_REVOKED) => {
+            client.enrol(&request(folder.new_key()?)?).await?
+        }
+        welcome => welcome?,
+    };
     folder.save(&settings, &welcome.cert_pem, &access.ca_pem, &welcome.seeds)?;
     Ok(settings)
 }
@@ -48,10 +61,13 @@ pub(crate) async fn admit(catalog: Catalog, request: Value) -> Result<Value, Pro
         .map_err(|error| Code::Invalid.because(error.to_string()))?;
     let unavailable = |error: anyhow::Error| Code::Unavailable.because(format!("{error:#}"));
     let authority = SiteAuthority::load(&catalog).await.map_err(unavailable)?;
-    let cert_pem = authority
-        .issue(&node, &public_pem)
-        .map_err(|error| Code::Invalid.because(error.to_string()))?;
-    match record(&catalog, &node, &public_pem).await.map_err(|error| unavailable(error.into()))? {
+    let invalid = |error: rpc::CertificateError| Code::Invalid.because(error.to_string());
+    let cert_pem = authority.issue(&node, &public_pem).map_err(invalid)?;
+    let key = KeyId::of_pem(&public_pem).map_err(invalid)?;
+    match record(&catalog, &node, &public_pem, &key)
+        .await
+        .map_err(|error| unavailable(error.into()))?
+    {
         Ok(()) => {}
         Err(refusal) => return Err(Code::Conflict.because(refusal)),
     }
@@ -66,12 +82,16 @@ async fn record(
     catalog: &Catalog,
     node: &Node,
     public_pem: &str,
+    key: &KeyId,
 ) -> Result<Result<(), String>, CatalogError> {
     let name = &node.name;
     catalog
         .transact(|tx| async move {
             let (known, enrolment) =
                 tokio::try_join!(tx.get::<Node>(name), tx.get::<Enrolment>(name))?;
+            if Revoked::includes(&tx, key).await? {
+                return Ok(Err(KEY_REVOKED.into()));
+            }
             let mut node = node.clone();
             if let Some(known) = known {
                 if enrolment.is_none_or(|enrolment| enrolment.public_pem != public_pem) {
@@ -88,6 +108,8 @@ async fn record(
                 if node == known {
                     return Ok(Ok(()));
                 }
+            } else if let Some(old) = enrolment.filter(|old| old.public_pem != public_pem) {
+                Revoked::record(&tx, &old);
             }
             tx.put(name, &node);
             tx.put(name, &Enrolment { public_pem: public_pem.to_owned() });

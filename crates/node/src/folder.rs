@@ -9,11 +9,13 @@ use anyhow::Context;
 use rpc::{Identity, NodeKey, Peer};
 
 use crate::Settings;
+use crate::revoke::Refused;
 
 const SETTINGS: &str = "node.toml";
 const KEY: &str = "key.pem";
 const CERTIFICATE: &str = "cert.pem";
 const AUTHORITY: &str = "ca.pem";
+const REFUSED: &str = "revoked-keys.json";
 const SEEDS: &str = "catalog-nodes.json";
 
 #[derive(Debug, Clone)]
@@ -51,6 +53,10 @@ impl Folder {
         if let Some(pem) = self.read(KEY)? {
             return NodeKey::from_pem(&pem).with_context(|| self.invalid(KEY));
         }
+        self.new_key()
+    }
+
+    pub(crate) fn new_key(&self) -> anyhow::Result<NodeKey> {
         let key = NodeKey::generate()?;
         write(&self.0.join(KEY), &key.key_pem)?;
         Ok(key)
@@ -63,6 +69,15 @@ impl Folder {
 
     pub(crate) fn save_seeds(&self, seeds: &[Peer]) -> anyhow::Result<()> {
         write(&self.0.join(SEEDS), &serde_json::to_string_pretty(seeds)?)
+    }
+
+    pub(crate) fn refused(&self) -> anyhow::Result<Refused> {
+        let Some(text) = self.read(REFUSED)? else { return Ok(Refused::default()) };
+        serde_json::from_str(&text).with_context(|| self.invalid(REFUSED))
+    }
+
+    pub(crate) fn save_refused(&self, refused: &Refused) -> anyhow::Result<()> {
+        write(&self.0.join(REFUSED), &serde_json::to_string_pretty(refused)?)
     }
 
     pub(crate) fn save_certificate(&self, cert_pem: &str) -> anyhow::Result<()> {

@@ -1,7 +1,7 @@
 //! A node's identity, enrolment and roles.
 //!
-//! A node has two folders. Its own folder holds what it is: settings, key and certificate. Its data
-//! folder holds what it stores, and may come back old or empty at any start.
+//! A node's own folder holds what it is: settings, key and certificate. Its data folders hold what
+//! it stores, and any of them may come back old or empty at any start.
 
 mod certificate;
 pub mod cli;
@@ -9,12 +9,14 @@ mod data;
 mod enrol;
 mod folder;
 mod found;
+mod revoke;
 mod run;
 mod settings;
 mod usage;
 
-pub use data::mount_point;
+pub use data::{DataFolder, mount_point};
 pub use enrol::join;
 pub use folder::Folder;
 pub use found::{init, restore};
+pub use run::Removed;
 pub use settings::{Options, Settings};

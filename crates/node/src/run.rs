@@ -18,7 +18,21 @@ use tokio_util::sync::CancellationToken;
 
 use crate::certificate::{Presented, Renewal};
 use crate::settings::bind_address;
-use crate::{Folder, Settings, data, enrol, usage};
+use crate::{Folder, Settings, data, enrol, revoke, usage};
+
+/// Why a node stops, and is not worth starting again.
+#[derive(Debug)]
+pub struct Removed;
+
+impl std::fmt::Display for Removed {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(
+            "this node was removed from its site; run `node join` to make it a member again",
+        )
+    }
+}
+
+impl std::error::Error for Removed {}
 
 /// Runs until a signal asks the node to stop, or one of its roles fails.
 pub(crate) async fn run(folder: Folder) -> anyhow::Result<()> {
@@ -26,11 +40,13 @@ pub(crate) async fn run(folder: Folder) -> anyhow::Result<()> {
     let _running = folder.lock()?;
     data::claim(&settings)?;
 
+    let endpoint = Endpoint::new(folder.identity(&settings)?)?;
     let mut terminate = signal(SignalKind::terminate())?;
     tokio::select! {
         _ = terminate.recv() => Ok(()),
         interrupt = tokio::signal::ctrl_c() => Ok(interrupt?),
-        failed = serve(folder, settings) => failed,
+        () = endpoint.revoked() => Err(Removed.into()),
+        failed = serve(folder, settings, endpoint.clone()) => failed,
     }
 }
 
@@ -44,9 +60,10 @@ struct Node {
     vital: JoinSet<anyhow::Result<()>>,
 }
 
-async fn serve(folder: Folder, settings: Settings) -> anyhow::Result<()> {
-    let (identity, seeds) = (folder.identity(&settings)?, folder.seeds()?);
-    let (endpoint, router) = (Endpoint::new(identity.clone())?, Router::new());
+async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow::Result<()> {
+    let (identity, seeds, refused) = (endpoint.identity(), folder.seeds()?, folder.refused()?);
+    let router = Router::new();
+    endpoint.set_revoked(refused.here);
     let stop = CancellationToken::new();
     let mut vital = JoinSet::new();
     listen(&endpoint, bind_address(&settings.address)?, &router).await?;
@@ -74,6 +91,7 @@ async fn serve(folder: Folder, settings: Settings) -> anyhow::Result<()> {
     let link = Link::connect(node.site.clone());
     if node.settings.has(Role::Link) {
         let wan = Endpoint::new(identity)?;
+        wan.set_revoked(refused.anywhere);
         endpoints.push(wan.clone());
         node.start_link(link.clone(), wan, presented.clone()).await?;
     }
@@ -85,8 +103,10 @@ async fn serve(folder: Folder, settings: Settings) -> anyhow::Result<()> {
     }
     // Last, so that nobody is sent here before every role answers.
     catalog.heartbeat(node.settings.name.clone(), node.stop.clone());
+    tokio::spawn(revoke::follow(folder.clone(), catalog.clone(), endpoints.get(1).cloned()));
     tokio::spawn(Renewal { folder, catalog, endpoints, presented }.run());
-    tracing::info!(site = %node.settings.site, node = %node.settings.name, "started");
+    let release = env!("CARGO_PKG_VERSION");
+    tracing::info!(site = %node.settings.site, node = %node.settings.name, release, "started");
 
     match node.vital.join_next().await {
         Some(ended) => ended?,
@@ -100,7 +120,9 @@ impl Node {
         let (dir, me) = (&settings.data_dir, &settings.name);
         let options =
             store::Options { capacity_bytes: settings.capacity_bytes, ..Default::default() };
-        let store = tokio::task::block_in_place(|| Store::open(dir.join("store"), options))?;
+        let store = tokio::task::block_in_place(|| {
+            Store::open_across(&data::store_dirs(settings), options)
+        })?;
         disk::journal::serve(&dir.join("journal"), me.clone(), site.clone(), router, stop.clone())?;
         let storage = site::serve(site, me.clone(), store, dir, router, stop.clone())?;
         collect::start(site, storage, router, collect::Options::default(), stop.clone());
@@ -137,6 +159,7 @@ impl Node {
             &wan_router,
             stop.clone(),
         );
+        revoke::start(site.catalog(), wan.clone(), &wan_router);
         listen(&wan, settings.wan_listen.unwrap_or(bind_address(wan_address)?), &wan_router)
             .await?;
 

@@ -11,7 +11,7 @@ use format::Name;
 use rpc::Peer;
 use serde::{Deserialize, Serialize};
 
-use crate::data;
+use crate::data::{self, DataFolder};
 
 pub(crate) const DEFAULT_DIR: &str = "/var/lib/flockshift";
 
@@ -29,16 +29,16 @@ pub struct Options {
     /// The folder for the node's settings and key
     #[arg(long, default_value = DEFAULT_DIR)]
     pub dir: PathBuf,
-    /// The folder for the node's data. Mount its disk first
-    #[arg(long, value_name = "DIR")]
-    pub data: PathBuf,
+    /// A folder for the node's data. Mount its disk first. Repeat it for each disk of a storage node
+    #[arg(long, required = true, value_name = "DIR")]
+    pub data: Vec<PathBuf>,
     /// Copies of a chunk are spread over racks
     #[arg(long, default_value = "")]
     pub rack: String,
     /// This node's share of the site's data, relative to the others'
     #[arg(long, default_value_t = 1, value_parser = clap::value_parser!(u32).range(1..))]
     pub weight: u32,
-    /// The most space that chunks may take [default: the whole disk]
+    /// The most space that chunks may take [default: the whole of each disk]
     #[arg(long)]
     pub capacity: Option<ByteSize>,
     /// Where clients reach a link node's API [default: the port after --address]
@@ -86,6 +86,9 @@ pub struct Settings {
     /// The mount point that `data_dir` was on when the node joined.
     pub data_mount: PathBuf,
     pub capacity_bytes: Option<u64>,
+    /// Further folders, which hold only chunks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub more_data: Vec<DataFolder>,
     #[serde(default)]
     pub host: host::Config,
 }
@@ -108,7 +111,13 @@ impl Options {
         let (api_address, wan_address) =
             (for_link(self.api_address, 1)?, for_link(self.wan_address, 2)?);
 
-        let data_dir = std::path::absolute(&self.data)?;
+        let mut folders = self.data.iter().map(|path| DataFolder::find(path));
+        let DataFolder { data_dir, data_mount } = folders.next().context("give --data")??;
+        let more_data: Vec<_> = folders.collect::<anyhow::Result<_>>()?;
+        ensure!(
+            more_data.is_empty() || roles.contains(&Role::Storage),
+            "only a storage node uses several data folders; give --data once"
+        );
         let mut host = earlier.map(|settings| settings.host.clone()).unwrap_or_default();
         host.cache_bytes = self.cache.map_or(host.cache_bytes, |cache| cache.0);
         let absolute = |path: Option<PathBuf>| path.map(std::path::absolute).transpose();
@@ -124,7 +133,8 @@ impl Options {
             wan_address,
             wan_listen: self.wan_listen,
             metrics_listen: self.metrics_listen,
-            data_mount: data::mount_point(&data_dir)?,
+            data_mount,
+            more_data,
             data_dir,
             capacity_bytes: self.capacity.map(|capacity| capacity.0),
             host,
@@ -137,9 +147,14 @@ impl Options {
                 earlier.name,
                 earlier.site
             );
-            if earlier.data_dir == settings.data_dir {
-                data::check_mounted(earlier)?;
-            }
+            let folders = settings.data_folders();
+            let is_kept =
+                |old: &&DataFolder| folders.iter().any(|new| new.data_dir == old.data_dir);
+            earlier
+                .data_folders()
+                .iter()
+                .filter(is_kept)
+                .try_for_each(DataFolder::check_mounted)?;
         }
         let node = Node {
             wan_address: settings.wan_address.clone(),
@@ -160,6 +175,11 @@ impl Settings {
     /// Ends the guests of a stopped host, which outlive its agent, and removes their sockets.
     pub async fn kill_guests(&self) -> std::io::Result<()> {
         host::kill_guests(&self.host, &data::host_dir(self)).await
+    }
+
+    pub(crate) fn data_folders(&self) -> Vec<DataFolder> {
+        let (data_dir, data_mount) = (self.data_dir.clone(), self.data_mount.clone());
+        [DataFolder { data_dir, data_mount }].into_iter().chain(self.more_data.clone()).collect()
     }
 
     pub(crate) fn has(&self, role: Role) -> bool {

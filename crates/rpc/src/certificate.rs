@@ -5,6 +5,8 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PublicKeyData, SubjectPublicKeyInfo,
 };
+use rustls::pki_types::SubjectPublicKeyInfoDer;
+use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 use time::{Duration, OffsetDateTime};
 
@@ -56,6 +58,20 @@ impl NodeKey {
 
     fn of(key: &KeyPair) -> Self {
         Self { key_pem: key.serialize_pem(), public_pem: key.public_key_pem() }
+    }
+}
+
+/// The BLAKE3 hash of a public key, in hex. Renewing a certificate does not change it.
+#[derive(Debug, Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+pub struct KeyId(pub String);
+
+impl KeyId {
+    pub fn of_pem(public_pem: &str) -> Result<Self, CertificateError> {
+        Ok(Self::of(&SubjectPublicKeyInfoDer::from_pem_slice(public_pem.as_bytes())?))
+    }
+
+    fn of(key: &SubjectPublicKeyInfoDer<'_>) -> Self {
+        Self(blake3::hash(key).to_string())
     }
 }
 
@@ -130,8 +146,12 @@ pub(crate) fn tls_name(name: &Name) -> String {
     format!("{name}{NODE_SUFFIX}")
 }
 
-/// The node that a verified certificate was issued to.
-pub(crate) fn holder(cert: &rustls::pki_types::CertificateDer<'_>) -> Option<Name> {
-    let cert = webpki::EndEntityCert::try_from(cert).ok()?;
-    Name::new(cert.valid_dns_names().next()?.strip_suffix(NODE_SUFFIX)?).ok()
+/// The node at the other end of a finished handshake, and its key.
+pub(crate) fn holder(session: &rustls::CommonState) -> std::io::Result<(Name, KeyId)> {
+    let read = || {
+        let cert = webpki::EndEntityCert::try_from(session.peer_certificates()?.first()?).ok()?;
+        let name = Name::new(cert.valid_dns_names().next()?.strip_suffix(NODE_SUFFIX)?).ok()?;
+        Some((name, KeyId::of(&cert.subject_public_key_info())))
+    };
+    read().ok_or_else(|| std::io::Error::other("the certificate names no node"))
 }

@@ -31,11 +31,18 @@ struct Inner {
     next_call: AtomicU32,
     meter: Arc<Meter>,
     closed: CancellationToken,
+    /// Cancelled when the peer says that this node's key is revoked.
+    shut_out: CancellationToken,
     _close_on_drop: DropGuard,
 }
 
 impl Connection {
-    pub(crate) fn spawn(peer: Name, stream: TlsStream<Metered>, closed: CancellationToken) -> Self {
+    pub(crate) fn spawn(
+        peer: Name,
+        stream: TlsStream<Metered>,
+        closed: CancellationToken,
+        shut_out: CancellationToken,
+    ) -> Self {
         let meter = stream.get_ref().0.meter.clone();
         let (reader, writer) = tokio::io::split(stream);
         let (outbox, drain) = Outbox::new(writer);
@@ -61,6 +68,7 @@ impl Connection {
             meter,
             _close_on_drop: closed.clone().drop_guard(),
             closed,
+            shut_out,
         }))
     }
 
@@ -102,6 +110,10 @@ impl Connection {
             frame::ANSWERED => Ok(payload),
             frame::UNKNOWN_METHOD => {
                 Err(refused("the node is still starting, lacks that role or runs another release"))
+            }
+            frame::REVOKED => {
+                self.0.shut_out.cancel();
+                Err(refused("this node was removed from its site"))
             }
             frame::MALFORMED => Err(refused("the request is malformed")),
             frame::TOO_LARGE => Err(refused("the reply is too large")),

@@ -1,6 +1,6 @@
 //! A node's identity on one network, and its pool of connections.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
@@ -15,10 +15,10 @@ use tokio::time::{Instant, timeout, timeout_at};
 use tokio_util::sync::CancellationToken;
 
 use crate::server::{self, HANDSHAKE_TIME_MAX};
-use crate::tls::Tls;
+use crate::tls::{Revoked, Tls};
 use crate::wire::Metered;
 use crate::{
-    CertificateError, Connection, Identity, Method, Network, Peer, Router, RpcError, Tcp,
+    CertificateError, Connection, Identity, KeyId, Method, Network, Peer, Router, RpcError, Tcp,
     certificate,
 };
 
@@ -36,6 +36,8 @@ struct Inner {
     tls: Arc<ArcSwap<Tls>>,
     /// Held while `tls` is rebuilt, or a renewal could undo a change of trust made meanwhile.
     rebuilding: Mutex<()>,
+    revoked: Revoked,
+    shut_out: CancellationToken,
     network: Arc<dyn Network>,
     pool: Mutex<HashMap<(Peer, u8), Dial>>,
     closed: CancellationToken,
@@ -52,6 +54,8 @@ impl Endpoint {
             name: identity.name.clone(),
             tls: Arc::new(ArcSwap::from_pointee(Tls::new(identity, Vec::new())?)),
             rebuilding: Mutex::default(),
+            revoked: Revoked::default(),
+            shut_out: CancellationToken::new(),
             network,
             pool: Mutex::default(),
             closed: CancellationToken::new(),
@@ -81,11 +85,28 @@ impl Endpoint {
         Ok(())
     }
 
+    /// From now on, no call is taken from the holders of these keys and none of them is dialled.
+    pub fn set_revoked(&self, keys: BTreeSet<KeyId>) {
+        self.0.revoked.set(keys);
+    }
+
+    /// Returns once a peer has refused a call because this endpoint's own key is revoked.
+    pub async fn revoked(&self) {
+        self.0.shut_out.cancelled().await;
+    }
+
     /// Answers calls at `address` until [`Self::close`]. Returns the address that was bound.
     pub async fn listen(&self, address: &str, router: Router) -> io::Result<String> {
         let listener = self.0.network.listen(address).await?;
         let bound = listener.address()?.to_string();
-        tokio::spawn(server::accept(listener, self.0.tls.clone(), router, self.0.closed.clone()));
+        let Inner { tls, revoked, closed, .. } = &*self.0;
+        tokio::spawn(server::accept(
+            listener,
+            tls.clone(),
+            revoked.clone(),
+            router,
+            closed.clone(),
+        ));
         Ok(bound)
     }
 
@@ -155,6 +176,7 @@ impl Endpoint {
     fn dial(&self, peer: Peer) -> impl Future<Output = Result<Connection, RpcError>> + use<> {
         let (network, tls) = (self.0.network.clone(), self.0.tls.load_full());
         let closed = self.0.closed.child_token();
+        let (revoked, shut_out) = (self.0.revoked.clone(), self.0.shut_out.clone());
         async move {
             let handshake = async {
                 if closed.is_cancelled() {
@@ -163,10 +185,14 @@ impl Endpoint {
                 let name = ServerName::try_from(certificate::tls_name(&peer.name))
                     .map_err(io::Error::other)?;
                 let stream = Metered::new(network.connect(&peer.address).await?);
-                tls.connector.connect(name, stream).await
+                let stream = tls.connector.connect(name, stream).await?;
+                match revoked.includes(&certificate::holder(stream.get_ref().1)?.1) {
+                    true => Err(io::Error::other("it was removed from its site")),
+                    false => Ok(stream),
+                }
             };
             match timeout(HANDSHAKE_TIME_MAX, handshake).await {
-                Ok(Ok(stream)) => Ok(Connection::spawn(peer.name, stream, closed)),
+                Ok(Ok(stream)) => Ok(Connection::spawn(peer.name, stream, closed, shut_out)),
                 Ok(Err(error)) => Err(unreachable(&peer, error)),
                 Err(_) => Err(unreachable(&peer, "no answer")),
             }

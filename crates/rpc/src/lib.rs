@@ -17,7 +17,7 @@ pub mod sim;
 mod tls;
 mod wire;
 
-pub use certificate::{Authority, CertificateError, Identity, NodeKey};
+pub use certificate::{Authority, CertificateError, Identity, KeyId, NodeKey};
 pub use connection::Connection;
 pub use endpoint::Endpoint;
 use format::Name;

@@ -11,9 +11,9 @@ use tokio::sync::Semaphore;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
-use crate::frame::{Header, PAYLOAD_BYTES_MAX};
+use crate::frame::{self, Header, PAYLOAD_BYTES_MAX};
 use crate::metrics::WIRE;
-use crate::tls::Tls;
+use crate::tls::{Revoked, Tls};
 use crate::wire::{Metered, Outbox};
 use crate::{Call, Listener, Router, Stream, certificate};
 
@@ -28,6 +28,7 @@ const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 pub(crate) async fn accept(
     listener: Box<dyn Listener>,
     tls: Arc<ArcSwap<Tls>>,
+    revoked: Revoked,
     router: Router,
     stop: CancellationToken,
 ) {
@@ -35,8 +36,9 @@ pub(crate) async fn accept(
         match accepted {
             Ok(stream) => {
                 let (tls, router, closed) = (tls.load_full(), router.clone(), stop.child_token());
+                let revoked = revoked.clone();
                 tokio::spawn(async move {
-                    let served = serve(stream, tls, router, closed.clone());
+                    let served = serve(stream, tls, revoked, router, closed.clone());
                     if let Some(Err(error)) = closed.run_until_cancelled(served).await {
                         tracing::debug!(%error, "a caller's connection ended");
                     }
@@ -54,22 +56,21 @@ pub(crate) async fn accept(
 async fn serve(
     stream: Box<dyn Stream>,
     tls: Arc<Tls>,
+    revoked: Revoked,
     router: Router,
     closed: CancellationToken,
 ) -> io::Result<()> {
     static CONNECTIONS: AtomicU64 = AtomicU64::new(0);
 
     let stream = timeout(HANDSHAKE_TIME_MAX, tls.acceptor.accept(Metered::new(stream))).await??;
-    let certificates = stream.get_ref().1.peer_certificates().unwrap_or_default();
-    let caller = certificates.first().and_then(certificate::holder);
-    let caller = caller.ok_or_else(|| io::Error::other("the certificate names no node"))?;
+    let (caller, key) = certificate::holder(stream.get_ref().1)?;
     let call = Call { caller, connection: CONNECTIONS.fetch_add(1, Relaxed), closed };
     let (reader, writer) = tokio::io::split(stream);
     let (outbox, drain) = Outbox::new(writer);
     tokio::select! {
         biased;
         ended = drain => ended,
-        ended = dispatch(reader, outbox, router, call) => ended,
+        ended = dispatch(reader, outbox, router, call, || revoked.includes(&key)) => ended,
     }
 }
 
@@ -78,6 +79,7 @@ async fn dispatch(
     outbox: Outbox,
     router: Router,
     call: Call,
+    is_revoked: impl Fn() -> bool,
 ) -> io::Result<()> {
     let room = Arc::new(Semaphore::new(UNANSWERED_BYTES_MAX));
     loop {
@@ -85,6 +87,11 @@ async fn dispatch(
         let cost = (header.length + REQUEST_OVERHEAD_BYTES) as u32;
         let room = room.clone().acquire_many_owned(cost).await.expect("never closed");
         let payload = header.payload(&mut reader).await?;
+        // For each request, so that it reaches open connections and the caller learns the cause.
+        if is_revoked() {
+            outbox.send(frame::refusal(header.call, frame::REVOKED)).await;
+            continue;
+        }
         WIRE.requests.inc();
         let (outbox, router, call) = (outbox.clone(), router.clone(), call.clone());
         tokio::spawn(async move {

@@ -1,7 +1,9 @@
 //! Both sides' TLS settings for one identity and one set of trusted authorities.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
+use arc_swap::ArcSwap;
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
@@ -9,10 +11,24 @@ use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig, version};
 use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::{CertificateError, Identity};
+use crate::{CertificateError, Identity, KeyId};
 
 /// The version of the framing. Nodes that share none fail the handshake.
 const PROTOCOL: &[u8] = b"flockshift/1";
+
+/// Keys that are refused although their certificates are good.
+#[derive(Clone, Default)]
+pub(crate) struct Revoked(Arc<ArcSwap<BTreeSet<KeyId>>>);
+
+impl Revoked {
+    pub fn set(&self, keys: BTreeSet<KeyId>) {
+        self.0.store(Arc::new(keys));
+    }
+
+    pub fn includes(&self, key: &KeyId) -> bool {
+        self.0.load().contains(key)
+    }
+}
 
 pub(crate) struct Tls {
     pub identity: Identity,

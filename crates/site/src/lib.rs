@@ -25,7 +25,7 @@ pub use health::{Health, NodeHealth, State};
 pub use layout::{COPIES, Layout, Member, PARTITIONS, Partition};
 pub use plan::Settings;
 pub use records::{Generation, Hold, HoldError, HoldRecord, Pin};
-pub use storage::{Standing, Storage, serve, serve_with};
+pub use storage::{CAUGHT_UP_FILE, Standing, Storage, serve, serve_with};
 pub use wire::Holder;
 
 /// Runs disk or CPU work off the async threads. It starts at once and cannot be cancelled.

@@ -1,5 +1,6 @@
 //! One launch of one VM on this host, from attaching its disks to letting them go.
 
+use std::os::unix::fs::PermissionsExt;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -171,7 +172,10 @@ impl Vm {
 
     fn listen(&self, disks: &Disks) -> std::io::Result<()> {
         paths::create_private(&self.dir.0)?;
-        let public = crate::bind(&self.host.run_dir.socket(&self.assignment.id()))?;
+        let path = self.host.run_dir.socket(&self.assignment.id());
+        let public = crate::bind(&path)?;
+        // Another user's hypervisor gets in if the operator opens the run folder to its group.
+        std::fs::set_permissions(path, PermissionsExt::from_mode(0o660))?;
         let doors = match self.assignment.mode {
             Mode::DisksOnly => vec![(public, Access::Through(self.gate.clone()))],
             Mode::Qemu { .. } => {

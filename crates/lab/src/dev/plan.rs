@@ -121,7 +121,7 @@ impl Plan {
             address: member.address.to_string(),
             roles: member.roles.clone(),
             dir: member.node_dir(),
-            data: member.data_dir(),
+            data: vec![member.data_dir()],
             rack: String::new(),
             weight: 1,
             capacity: self.size.capacity_bytes.map(ByteSize),

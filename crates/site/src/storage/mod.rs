@@ -30,7 +30,7 @@ use crate::plan::Settings;
 use crate::wire::Version;
 
 /// An empty file, made when a node first catches up. Without it the disk may be a wiped one.
-const CAUGHT_UP_FILE: &str = "caught-up";
+pub const CAUGHT_UP_FILE: &str = "caught-up";
 /// Repair keeps off the clients' connections.
 const REPAIR_LANE: u8 = 14;
 const REPAIR_TIMEOUT: Duration = Duration::from_secs(60);

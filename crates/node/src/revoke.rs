@@ -1,0 +1,188 @@
+//! Refusing the key of a node that was removed, here and at paired sites.
+//!
+//! The list names keys that are refused rather than keys that are let in. A voter that was away
+//! must admit nodes that it has never heard of, or the catalog might never meet again.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use catalog::{Catalog, CatalogError, Node, Record, Txn};
+use futures::future::join_all;
+use link::PairedSite;
+use rpc::{Endpoint, KeyId, Method, Router};
+use serde::{Deserialize, Serialize};
+use tokio::time::{sleep, timeout};
+
+use crate::Folder;
+use crate::enrol::Enrolment;
+
+/// Long enough for a heartbeat to bring news of the voters.
+const SETTLE: Duration = Duration::from_secs(2);
+const RETRY: Duration = Duration::from_secs(20);
+/// Makes up for news that was missed, or lost when a site was restored from a backup.
+const REPEAT: Duration = Duration::from_hours(1);
+
+/// Keyed by the [`KeyId`], and never deleted.
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Revoked {
+    /// A paired site's word counts only at the port that faces paired sites.
+    by_this_site: bool,
+}
+
+impl Record for Revoked {
+    const TABLE: &'static str = "revoked";
+}
+
+impl Revoked {
+    pub fn record(tx: &Txn, enrolment: &Enrolment) {
+        if let Ok(key) = KeyId::of_pem(&enrolment.public_pem) {
+            tx.put(&key.0, &Self { by_this_site: true });
+        }
+    }
+
+    pub async fn includes(tx: &Txn, key: &KeyId) -> Result<bool, CatalogError> {
+        Ok(tx.get::<Self>(&key.0).await?.is_some_and(|revoked| revoked.by_this_site))
+    }
+}
+
+/// What a node keeps in its own folder, since it answers calls before it has reached the catalog.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub(crate) struct Refused {
+    pub here: BTreeSet<KeyId>,
+    pub anywhere: BTreeSet<KeyId>,
+}
+
+impl Refused {
+    fn of<'a>(records: impl Iterator<Item = (&'a String, &'a Revoked)> + Clone) -> Self {
+        let key = |(key, _): (&String, _)| KeyId(key.clone());
+        let here = records.clone().filter(|(_, revoked)| revoked.by_this_site).map(key).collect();
+        Self { here, anywhere: records.map(key).collect() }
+    }
+}
+
+/// Keeps a node's endpoints and its folder in step with the catalog.
+pub(crate) async fn follow(folder: Folder, catalog: Catalog, wan: Option<Endpoint>) {
+    let mut records = catalog.mirror::<Revoked>("").await;
+    loop {
+        let refused = Refused::of(records.borrow_and_update().iter());
+        catalog.endpoint().set_revoked(refused.here.clone());
+        wan.iter().for_each(|wan| wan.set_revoked(refused.anywhere.clone()));
+        let stale = folder.refused().ok().as_ref() != Some(&refused);
+        if stale && let Err(error) = folder.save_refused(&refused) {
+            tracing::warn!("cannot record the keys of removed nodes: {error:#}");
+        }
+        if records.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+/// A link node's part: it revokes keys, and exchanges them with paired sites.
+pub(crate) fn start(catalog: &Catalog, wan: Endpoint, wan_router: &Router) {
+    tokio::spawn(revoke_removed(catalog.clone()));
+    tokio::spawn(tell_paired_sites(catalog.clone(), wan));
+    let catalog = catalog.clone();
+    wan_router.handle(move |_, Revocations(keys)| hear(catalog.clone(), keys));
+}
+
+/// This follows a removal instead of being part of it, because a removed voter must go on voting
+/// until the others have agreed to do without it.
+async fn revoke_removed(catalog: Catalog) {
+    let (mut members, mut voters) = (catalog.members_loaded().await, catalog.voters());
+    loop {
+        let known = Vec::from_iter(members.borrow().nodes().map(|node| node.name.clone()));
+        voters.mark_unchanged();
+        sleep(SETTLE).await;
+        if revoke_departed(&catalog).await.is_err() {
+            continue;
+        }
+        let changed = members.wait_for(|now| !now.nodes().map(|node| &node.name).eq(&known));
+        tokio::select! {
+            _ = async { changed.await.map(drop) } => {}
+            _ = voters.changed() => {}
+            () = sleep(REPEAT) => {}
+        }
+    }
+}
+
+async fn revoke_departed(catalog: &Catalog) -> Result<(), CatalogError> {
+    let (nodes, enrolments) = catalog.snapshot2::<Node, Enrolment>().await?;
+    let mut staying = BTreeSet::from_iter(nodes.into_iter().map(|(name, _)| name));
+    staying.extend(catalog.voters().borrow().iter().map(|voter| voter.name.to_string()));
+    for (name, _) in enrolments.iter().filter(|(name, _)| !staying.contains(name)) {
+        let revoke = |tx: Txn| async move {
+            if let (None, Some(enrolment)) =
+                tokio::try_join!(tx.get::<Node>(name), tx.get::<Enrolment>(name))?
+            {
+                Revoked::record(&tx, &enrolment);
+                tx.delete::<Enrolment>(name);
+            }
+            Ok::<_, CatalogError>(())
+        };
+        catalog.transact(revoke).await?;
+    }
+    Ok(())
+}
+
+/// The keys that the calling site has revoked. The reply says whether they were recorded.
+#[derive(Serialize, Deserialize)]
+struct Revocations(BTreeSet<KeyId>);
+
+impl Method for Revocations {
+    const NAME: &'static str = "node.revocations.v1";
+    type Reply = bool;
+}
+
+async fn tell_paired_sites(catalog: Catalog, wan: Endpoint) {
+    let (mut records, mut pairs) =
+        tokio::join!(catalog.mirror::<Revoked>(""), catalog.mirror::<PairedSite>(""));
+    loop {
+        let news = Revocations(Refused::of(records.borrow_and_update().iter()).here);
+        let sites = pairs.borrow_and_update().clone();
+        let tell = async |site: &PairedSite| {
+            for peer in &site.link_nodes {
+                let call = async { wan.connect(peer).await?.call(&news).await };
+                if timeout(RETRY, call).await == Ok(Ok(true)) {
+                    return true;
+                }
+            }
+            false
+        };
+        let told = news.0.is_empty() || !join_all(sites.values().map(tell)).await.contains(&false);
+        tokio::select! {
+            Ok(()) = records.changed() => {}
+            Ok(()) = pairs.changed() => {}
+            () = sleep(if told { REPEAT } else { RETRY }) => {}
+        }
+    }
+}
+
+async fn hear(catalog: Catalog, keys: BTreeSet<KeyId>) -> bool {
+    let keys = &keys;
+    let record = |tx: Txn| async move {
+        let known = Refused::of(tx.list::<Revoked>("").await?.iter().map(|(key, r)| (key, r)));
+        for key in keys.difference(&known.anywhere) {
+            tx.put(&key.0, &Revoked { by_this_site: false });
+        }
+        Ok::<_, CatalogError>(())
+    };
+    catalog.transact(record).await.is_ok()
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn stored_revocations_keep_their_meaning() {
+        let public_pem = "-----BEGIN PUBLIC KEY-----\nYWJj\n-----END PUBLIC KEY-----\n";
+        // The published BLAKE3 hash of "abc".
+        let own = "6437b3ac38465133ffb63b75273a8db548c558465d79db03fd359c6cd5bd9d85";
+        assert_eq!(KeyId::of_pem(public_pem).unwrap().0, own);
+
+        let table = format!(r#"{{"{own}":{{"by_this_site":true}},"ff":{{"by_this_site":false}}}}"#);
+        let table: std::collections::BTreeMap<_, _> = serde_json::from_str(&table).unwrap();
+        let file = format!(r#"{{"here":["{own}"],"anywhere":["{own}","ff"]}}"#);
+        assert!(Refused::of(table.iter()) == serde_json::from_str(&file).unwrap());
+    }
+}

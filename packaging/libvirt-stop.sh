@@ -1,0 +1,15 @@
+#!/bin/sh
+# A stop hook: shuts down the domain that the start hook made. Arguments: PROJECT/FLOCK VM NBD-URI...
+set -eu
+export LIBVIRT_DEFAULT_URI="${LIBVIRT_DEFAULT_URI:-qemu:///system}"
+name=$(echo "$1/$2" | tr / :)
+
+# A guest that is still booting misses the power button, and one may be off already. The agent
+# ends this loop at its --timeout.
+while :; do
+  running=$(virsh list --name)
+  echo "$running" | grep -qxF "$name" || exit 0
+  [ $((${round:=0} % 25)) -ne 0 ] || virsh shutdown "$name" || true
+  round=$((round + 1))
+  sleep 0.2
+done

@@ -1,0 +1,152 @@
+#!/usr/bin/env bash
+# Upgrades two local sites from one binary to another, node by node as the manual says, under load.
+#   check-upgrade.sh OLD NEW
+#
+# At each site a guest writes and reads throughout. Meanwhile another flock goes round: it is
+# imported, written, moved, moved back, exported and compared, by each binary's command line in
+# turn. A whole round must pass after every restart, so each mix of releases carries moves both
+# ways. Any failed command or wrong byte fails the check, which then keeps its folder.
+set -euo pipefail
+old=$(realpath "$1")
+new=$(realpath "$2")
+work=$(mktemp -d)
+cd "$work"
+export FLOCKSHIFT_CONFIG=$work/lab/config.toml
+patience=300
+
+finish() {
+  status=$?
+  touch stop
+  "$new" dev down --dir lab >/dev/null
+  jobs -p | xargs -r kill 2>/dev/null || true
+  if ((status)); then
+    tail -n 12 rounds.log guest-*.log
+    echo "the upgrade failed; the logs are in $work"
+  else
+    rm -rf "$work"
+  fi
+}
+trap finish EXIT
+
+await() {
+  local deadline=$((SECONDS + patience))
+  until "$@" >said 2>&1; do
+    if [[ -e failed ]] || ((SECONDS > deadline)); then
+      cat said
+      echo "gave up waiting for: $*"
+      return 1
+    fi
+    sleep 0.5
+  done
+}
+
+# Writes NAME.toml, for a flock of one VM whose disk is NAME.raw.
+describe() {
+  printf 'name = "%s"\n[[vm]]\nname = "vm"\ndisks = [{ name = "root", image = "%s.raw" }]\n' "$1" "$1" >"$1.toml"
+}
+
+# Runs qemu-io on a flock's disk. Like a guest, it waits for a host agent that is restarting.
+on_disk() {
+  local uri
+  uri=$("$new" show "$1" --json | jq -er '.vms[0].disks[0].nbd_uri')
+  shift
+  qemu-io --image-opts "$@" \
+    "driver=nbd,server.type=unix,server.path=${uri#*socket=},export=root,open-timeout=$patience,reconnect-delay=$patience"
+}
+
+# Each write is followed by a read of the one made 255 writes before.
+guest_requests() {
+  local n=0
+  until [[ -e stop ]]; do
+    echo "write -q -f -P $((n % 251)) $((n % 256 * 64))k 64k"
+    ((++n < 256)) || echo "read -q -P $(((n - 256) % 251)) $((n % 256 * 64))k 64k"
+    sleep 0.03
+  done
+  echo "$n" >"writes-$1"
+}
+
+round() (
+  set -x
+  flockshift=$1 name=round$2 from=$3 to=$4
+  { cat base.raw && head -c 4M /dev/urandom; } >"$name.raw"
+  describe "$name"
+  "$flockshift" import "$name.toml" "$from"
+  "$flockshift" launch "$from:$name" --disks-only
+  for leg in "$from $to 1M" "$to $from 9M"; do
+    read -r here there offset <<<"$leg"
+    head -c 1M /dev/urandom >fresh
+    on_disk "$here:$name" -c "write -q -s fresh $offset 1M" -c flush
+    qemu-io -f raw -c "write -q -s fresh $offset 1M" "$name.raw"
+    "$flockshift" snapshot "$here:$name"
+    # A move refuses a flock whose last client was cut off, until that client has had time to return.
+    job=$("$flockshift" move "$here:$name" "$there" --disks-only --force --json | jq -er .job)
+    on_disk "$there:$name" -c 'read -q 0 12M'
+    "$flockshift" job wait "$job" --timeout "$patience"
+  done
+  "$flockshift" stop "$from:$name" --force
+  "$flockshift" export "$from:$name" "$name"
+  cmp "$name/vm/root.raw" "$name.raw"
+  rm -r "$name" "$name".*
+  for site in east west; do "$flockshift" rm "$site:$name" --yes; done
+)
+
+rounds() {
+  local n=0 binaries=("$old" "$new") sites=(east west)
+  until [[ -e stop ]]; do
+    round "${binaries[n % 2]}" $n "${sites[n / 2 % 2]}" "${sites[1 - n / 2 % 2]}"
+    echo $((++n)) >count && mv count rounds
+  done
+}
+
+has_done() { (($(<rounds) >= $1)); }
+is_healthy() { "$new" status "$1" --json | jq -e '.healthy'; }
+is_gone() { [[ $("$new" dev status --dir lab --json | jq ".nodes[] | select(.name == \"$1\").pid") == null ]]; }
+
+"$old" dev up --dir lab --nodes 4 --hosts 1 --rtt 20ms >/dev/null
+head -c 8M /dev/urandom >base.raw
+load=()
+for site in east west; do
+  truncate -s 16M "guest-$site.raw"
+  describe "guest-$site"
+  "$old" import "guest-$site.toml" $site >/dev/null
+  "$old" launch "$site:guest-$site" --disks-only >/dev/null
+  (
+    trap '(($? == 0)) || touch failed' EXIT
+    guest_requests $site | on_disk "$site:guest-$site"
+  ) >"guest-$site.log" 2>&1 &
+  load+=($!)
+done
+echo 0 >rounds
+(
+  trap '(($? == 0)) || touch failed' EXIT
+  rounds
+) >rounds.log 2>&1 &
+load+=($!)
+
+for site in east west; do
+  for node in $("$old" node ls $site --json | jq -r '.nodes[].name'); do
+    await "$new" node ok-to-stop $site "$node"
+    "$new" node maintenance $site "$node" on >/dev/null
+    kill "$(<"lab/$node/pid")"
+    await is_gone "$node"
+    "$new" dev start --dir lab "$node" >/dev/null
+    "$new" node maintenance $site "$node" off >/dev/null
+    await is_healthy $site
+    await has_done $(($(<rounds) + 2))
+    await "$new" gc $site
+    echo "$node is upgraded, after $(<rounds) rounds"
+  done
+  if [[ $site == east ]]; then await has_done $(($(<rounds) + 4)); fi
+done
+
+touch stop
+for pid in "${load[@]}"; do wait "$pid"; done
+for site in east west; do
+  writes=$(<"writes-$site")
+  for ((n = writes - 256; n < writes; n++)); do
+    echo "read -q -P $((n % 251)) $((n % 256 * 64))k 64k"
+  done | on_disk "$site:guest-$site" >>"guest-$site.log"
+  "$new" snapshot "$site:guest-$site@last" >/dev/null
+  "$new" verify "$site:guest-$site@last" >/dev/null
+done
+echo "$("$old" --version) to $("$new" --version): $(<rounds) rounds and $(($(<writes-east) + $(<writes-west))) guest writes, all correct"
