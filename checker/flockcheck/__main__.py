@@ -21,6 +21,7 @@ from . import races, rules
 from .client import Client, World
 from .cluster import Cluster, delete
 from .history import Call, Crossing, History
+from .load import FULL, LIGHT
 from .machines import Machines
 from .processes import Processes
 from .record import Options, record
@@ -76,7 +77,8 @@ def _enter_own_network() -> None:
 def run(args: argparse.Namespace, seed: int) -> Verdict:
     """One seed, in a process of its own."""
     folder = Path(tempfile.mkdtemp(prefix=f"flockcheck-{seed}-", dir=args.dir)).resolve()
-    world = World(args.binary.resolve(), args.config or folder / "lab/config.toml", folder, seed)
+    config, load = args.config or folder / "lab/config.toml", LIGHT if args.machines else FULL
+    world = World(args.binary.resolve(), config, folder, seed, load)
     print(f"seed {seed}: recording in {folder}", flush=True)
     cluster: Cluster | None = None
     trouble = []

@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from .history import Call, History, Json, now
+from .load import Load
 from .nbd import Dial
 
 # A command that ends with any other code has not said whether it acted.
@@ -22,6 +23,7 @@ class World:
     config: Path
     folder: Path
     seed: int
+    load: Load
     history: History = field(default_factory=History)
     # Set when the faults have stopped and the actors should wind up.
     calm: asyncio.Event = field(default_factory=asyncio.Event)
@@ -97,10 +99,13 @@ class Client:
             await asyncio.sleep(0.5)
         return call.reply
 
+    async def nap(self, seconds: float) -> None:
+        await asyncio.sleep(seconds * self.world.load.slowness)
+
     async def healthy(self, site: str, purpose: str = "") -> Json:
         while not (status := await self.succeed("status", site, purpose=purpose))["healthy"]:
             self.last_error = f"{site} is not healthy: {status['problems']}"
-            await asyncio.sleep(0.3)
+            await self.nap(0.3)
         return status
 
     async def job(self, job: str, until_launched: bool = False) -> Json:
@@ -113,4 +118,4 @@ class Client:
             if until_launched and view["launched"]:
                 return view
             self.last_error = f"job {job} is {view['state']}: {view['step']}: {view['error']}"
-            await asyncio.sleep(0.1)
+            await self.nap(0.1)

@@ -90,7 +90,7 @@ class Lane:
         finally:
             io.end = now()
         if not io.ok:
-            await asyncio.sleep(0.05)
+            await self.guest.client.nap(0.05)
         return io.ok
 
 
@@ -124,7 +124,7 @@ class Guest:
         """The writers go on for a moment on their old sockets, as a forgotten guest would."""
         self.client.world.history.add(Fenced(self.id, now()))
         if self._tasks:
-            await asyncio.sleep(_STALE_WRITE_SECONDS)
+            await self.client.nap(_STALE_WRITE_SECONDS)
         await self.close()
 
     async def work(self, writes: int) -> None:

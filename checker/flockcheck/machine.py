@@ -1,6 +1,7 @@
 """One emulated machine: its own kernel, clock, page cache and disks, and a shell into it."""
 
 import asyncio
+import os
 from pathlib import Path
 
 from .cluster import Node, shell
@@ -9,8 +10,10 @@ from .history import SITES
 _RELAY_PORT = 7500
 _MTU = 9000
 # Each way, and for each link node.
-_WAN = "delay 40ms rate 20mbit limit 10000"
+_WAN = "delay 40ms rate 3mbit limit 10000"
 _BOOT_SECONDS = 180
+# Nodes inherit these, as they would on this machine.
+_VARIABLES = ("FLOCKSHIFT_LOG", "MUTANT")
 
 
 def network(site: str, wan: bool) -> int:
@@ -95,7 +98,8 @@ class Machine:
         return await self._answer()
 
     async def start_node(self) -> None:
-        run = "NO_COLOR=1 flockshift node run --dir /system/node; echo NODE EXITED"
+        passed = (f"{name}={os.environ[name]}" for name in _VARIABLES if name in os.environ)
+        run = f"NO_COLOR=1 {' '.join(passed)} flockshift node run --dir /system/node; echo NODE EXITED"
         await self.run(f"setsid sh -c '{run}' > /dev/console 2>&1 & node=$!")
 
     async def crash_node(self) -> None:

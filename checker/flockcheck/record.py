@@ -14,8 +14,6 @@ from .history import SITES, VERSION, Dropped, Saved, Start, Stuck, now
 from .machines import Machines
 
 Work = Callable[[Client], Coroutine[None, None, None]]
-# Each tenant's first site, and its writers' mean rest in seconds.
-_TENANTS = (("east", 0.01), ("west", 0.03), ("east", 0.1))
 # A slow machine gets this much longer for the intended races to happen.
 _OVERTIME_SECONDS = 420
 
@@ -99,7 +97,9 @@ async def _phases(world: World, cluster: Cluster | None, options: Options) -> No
 
 
 async def _trials(actors: Actors, cluster: Cluster, options: Options) -> bool:
-    for trial in (trials.once, trials.resume, trials.rot):
+    # Machines are slow, and only one of the trials has anything to gain from them.
+    others = () if isinstance(cluster, Machines) else (trials.once, trials.rot)
+    for trial in (*others, trials.resume):
         actors.start(f"trial {trial.__name__}", partial(trial, cluster=cluster))
         if not await actors.finish(options.patience):
             return False
@@ -109,8 +109,8 @@ async def _trials(actors: Actors, cluster: Cluster, options: Options) -> bool:
 async def _load(actors: Actors, cluster: Cluster | None, options: Options) -> bool:
     """Runs load and faults until the time is up. False if the run should end here."""
     world = actors.world
-    shared = world.numbers(3000)
-    for number, (home, rest) in enumerate(_TENANTS):
+    shared = world.numbers(15 * world.load.run_blocks[1])
+    for number, (home, rest) in enumerate(world.load.tenants):
         actors.start(
             f"tenant {number}", partial(workload.tenant, site=home, shared=shared, rest=rest)
         )

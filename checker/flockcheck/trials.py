@@ -50,7 +50,7 @@ async def once(client: Client, cluster: Cluster) -> None:
 async def resume(client: Client, cluster: Cluster) -> None:
     """Past half way, the link is cut and both whole sites restart."""
     site = client.random.choice(SITES)
-    data = list(client.world.numbers(8192))
+    data = list(client.world.numbers(client.world.load.resumed_blocks))
     total = len(data) * BLOCK
     flock = Flock(client, site, "resume")
     snapshot = await flock.load({"a/root": data})
@@ -61,7 +61,7 @@ async def resume(client: Client, cluster: Cluster) -> None:
         await asyncio.sleep(0.02)
     await cluster.cut_link()
     # The job's own figure says what the destination has confirmed. It lags, which is only lenient.
-    await asyncio.sleep(1.5)
+    await client.nap(1.5)
     needed = (await client.succeed("job", "show", job))["bytes_remaining"]
     async with cluster.fault("restart both sites", ""):
         async with cluster.killed(cluster.nodes()):

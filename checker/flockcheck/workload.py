@@ -10,19 +10,19 @@ from .guest import Guest
 from .history import SITES, now
 
 _SNAPSHOTS_KEPT = 3
-# In blocks. The first disk spans several leaves of its map and ends inside one.
-_SHAPE = {"db/root": 2300, "db/log": 300, "web/root": 1100}
 
 
 def make_disks(client: Client, shared: range) -> Disks:
     """Runs of new data, of zeros, and of data that other flocks have or had at other offsets."""
     disks: Disks = {}
-    for disk, size in _SHAPE.items():
+    load = client.world.load
+    for disk, size in load.shape.items():
         values: list[int] = []
         while len(values) < size:
-            count = client.random.randint(20, 200)
+            count = client.random.randint(*load.run_blocks)
             start = client.random.randrange(len(shared) - count)
-            kinds = (client.world.numbers(count), shared[start : start + count], [ZERO] * count)
+            zeros = [ZERO] * count * load.sparseness
+            kinds = (client.world.numbers(count), shared[start : start + count], zeros)
             values += client.random.choice(kinds)
         disks[disk] = values[:size]
     return disks
@@ -47,7 +47,8 @@ class Tenant:
             while not client.world.calm.is_set():
                 for action in client.random.sample(actions, len(actions)):
                     if not client.world.calm.is_set():
-                        await self.guest.work(client.random.randint(10, 150))
+                        writes = client.random.randint(*client.world.load.writes_between_actions)
+                        await self.guest.work(writes)
                         await action()
                         await self._thin()
             await self._audit()
@@ -106,7 +107,7 @@ class Tenant:
             return
         arrival = asyncio.create_task(flock.arrive(job))
         while not (clone := await flock.clone(there, snapshot)) and not arrival.done():
-            await asyncio.sleep(0.05)
+            await self.client.nap(0.05)
         if clone:
             guest = await clone.launch(job)
             guest.start(self.rest)
@@ -165,7 +166,7 @@ class Tenant:
         known = await flock.listed(home)
         await self.client.succeed("promote", flock.at(other(home), snapshot), "--force")
         while not (kept := {n for n in await flock.listed(home) - known if n.startswith("fenced")}):
-            await asyncio.sleep(0.2)
+            await self.client.nap(0.2)
         await self.guest.fenced()
         flock.note_cut(min(kept), now())
         flock.note_saved(home, min(kept))
@@ -213,17 +214,18 @@ async def churn(client: Client, shared: range) -> None:
         purpose = "already held" if disks is private else "held but for profiles"
         await client.succeed("job", "show", job, purpose=purpose)
         await first.destroy()
-        await asyncio.sleep(client.random.uniform(0, 2))
+        await client.nap(client.random.uniform(0, 2))
         for place in SITES:
             await twin.export(place, twin_snapshot)
         await twin.destroy()
-        await asyncio.sleep(client.random.uniform(0, 1))
+        await client.nap(client.random.uniform(0, 1))
 
 
 async def collect(client: Client, site: str) -> None:
     while True:
         if not (await client.once("gc", site)).reply.get("bytes_freed"):
             await asyncio.sleep(0.05)
+        await asyncio.sleep(client.world.load.gc_rest_seconds)
 
 
 async def tenant(client: Client, site: str, shared: range, rest: float) -> None:

@@ -4,7 +4,7 @@
 # serves them all.
 set -euo pipefail
 cd "$(dirname "$0")/../.."
-[ $# -gt 0 ] || set -- P1 P2 P3 P4 P4-holds P5 P6 P7
+[ $# -gt 0 ] || set -- P1 P2 P3 P4 P4-holds P5 P6 P7 sync-journal sync-packs sync-catalog
 work=$PWD/.cache/mutants
 rm -rf "$work/source"
 mkdir -p "$work/source"
@@ -17,10 +17,13 @@ cargo build -p flockshift --manifest-path "$work/source/Cargo.toml" --target-dir
 status=0
 for mutant; do
     log=$work/$mutant.log
+    flags=(--patience 60)
+    # Only a power cut shows a missing sync.
+    [[ $mutant != sync-* ]] || flags=(--machines)
     MUTANT=$mutant checker/run.sh "$work/target/debug/flockshift" --dir "$work" \
-        --seconds 300 --patience 60 --stop-early > "$log" || true
+        --seconds 300 --stop-early "${flags[@]}" > "$log" || true
     promise=$(sed -n 's/^Breaks: //p' "checker/mutants/$mutant.patch")
-    if ! grep -m1 "^BROKEN $promise " "$log"; then
+    if ! grep -Em1 "^BROKEN ($promise) " "$log"; then
         echo "MISSED $mutant: see $log"
         status=1
     fi

@@ -1,0 +1,42 @@
+"""How hard the clients press."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Load:
+    # In blocks. The first disk spans several leaves of its map and ends inside one.
+    shape: dict[str, int]
+    # The least and most blocks in a run of an image's data, and how much longer one of zeros is.
+    run_blocks: tuple[int, int]
+    sparseness: int
+    # Each tenant's first site, and its writers' mean rest in seconds.
+    tenants: tuple[tuple[str, float], ...]
+    writes_between_actions: tuple[int, int]
+    gc_rest_seconds: float
+    # How many times longer a client waits between two looks at a job or a site.
+    slowness: int
+    resumed_blocks: int
+
+
+FULL = Load(
+    shape={"db/root": 2300, "db/log": 300, "web/root": 1100},
+    run_blocks=(20, 200),
+    sparseness=1,
+    tenants=(("east", 0.01), ("west", 0.03), ("east", 0.1)),
+    writes_between_actions=(10, 150),
+    gc_rest_seconds=0,
+    slowness=1,
+    resumed_blocks=8192,
+)
+# An emulated core stores about 4 MB a second, and spends 60 ms on a command. This suits six cores.
+LIGHT = Load(
+    shape={"db/root": 1100, "db/log": 60, "web/root": 130},
+    run_blocks=(8, 50),
+    sparseness=8,
+    tenants=(("east", 0.25), ("west", 0.35), ("east", 0.8)),
+    writes_between_actions=(3, 25),
+    gc_rest_seconds=5,
+    slowness=6,
+    resumed_blocks=2048,
+)
