@@ -93,7 +93,7 @@ def run(args: argparse.Namespace, seed: int) -> Verdict:
         trouble = [traceback.format_exc()]
     finally:
         world.history.save(folder / "record.jsonl")
-        for pattern in ("lab/*/data", "lab/*/system", "*-old-data", "initrd.img", "vmlinuz"):
+        for pattern in ("lab/*/data", "lab/*/system", "*-old-data", "initrd.img", "template"):
             for path in folder.glob(pattern) if not args.keep else ():
                 delete(path)
     verdict = Verdict(lines=trouble) if trouble else check(folder / "record.jsonl", args.outages)

@@ -4,6 +4,7 @@ import asyncio
 import json
 import random
 import secrets
+from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
 
@@ -28,6 +29,7 @@ class World:
     # Set when the faults have stopped and the actors should wind up.
     calm: asyncio.Event = field(default_factory=asyncio.Event)
     transfers: set[str] = field(default_factory=set)
+    actions_done: int = 0
     # Keeps names and data apart from those of other runs on the same sites.
     salt: int = field(default_factory=lambda: secrets.randbits(20))
     # Connects to a host's Unix socket.
@@ -52,6 +54,11 @@ class Client:
         self.random = random.Random(f"{world.seed}/{name}")
         self.doing = ""
         self.last_error = ""
+
+    def deal(self, cards: list[str]) -> Iterator[str]:
+        """Without end, and all of them before any comes again."""
+        while True:
+            yield from self.random.sample(cards, len(cards))
 
     async def once(self, *args: str, purpose: str = "", request: str = "") -> Call:
         self.doing = " ".join(args)

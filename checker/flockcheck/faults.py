@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import itertools
-from collections.abc import Iterator
 
 from .client import Client
 from .cluster import Cluster, Node, delete, shell
@@ -11,12 +10,13 @@ from .history import SITES, Fault
 from .machines import Machines
 
 LINK_FAULTS = ("cut both ways", "cut one way")
-_FAULTS = (
-    *("kill", "pause", "wipe", "roll back", "damage", "kill host", "pause host"),
-    *("restart site", "restart storage", "restart both sites", "drain", "lose"),
+_COMMON_FAULTS = (
+    *("kill", "roll back", "kill host", "restart site in a drain"),
+    *("restart site", "restart storage", "restart both sites"),
 )
+# These would be no harsher on machines, where time is short.
+_PROCESS_FAULTS = ("pause", "pause host", "wipe", "damage", "drain", "lose")
 _MACHINE_FAULTS = ("isolate", "deafen", "split", "jump clocks", "crash and restart site")
-_SLOW_FAULTS = ("outlast a voter",)
 # The manual gives a silent voter's seat away after 60 s.
 _VOTER_SILENCE_SECONDS = 70
 # Past each of the manual's periods but the week for which request ids are kept.
@@ -25,8 +25,10 @@ _FAULTS_PER_OLD_COPY = 6
 
 
 def kinds(machines: bool, seconds: float) -> list[str]:
-    slow = _SLOW_FAULTS if seconds >= 4 * _VOTER_SILENCE_SECONDS else ()
-    return [*_FAULTS, *(_MACHINE_FAULTS if machines else ()), *slow]
+    if machines:
+        return [*_COMMON_FAULTS, *_MACHINE_FAULTS]
+    slow = ["outlast a voter"] if seconds >= 4 * _VOTER_SILENCE_SECONDS else []
+    return [*_COMMON_FAULTS, *_PROCESS_FAULTS, *slow]
 
 
 def damage(files: str, start: float, share: float) -> str:
@@ -50,12 +52,18 @@ async def _await_transfer(client: Client) -> None:
             await _rest(client, 0.05, 0.05)
 
 
+async def _await_actions(client: Client) -> None:
+    world = client.world
+    goal = world.actions_done + world.load.actions_between_faults
+    while world.actions_done < goal and not world.calm.is_set():
+        await asyncio.sleep(0.1)
+
+
 class Deck:
     """Both sites draw from it, so every kind of fault is dealt before any comes again."""
 
     def __init__(self, client: Client, kinds: list[str]) -> None:
-        rounds = (client.random.sample(kinds, len(kinds)) for _ in itertools.count())
-        self.cards: Iterator[str] = itertools.chain.from_iterable(rounds)
+        self.cards = client.deal(kinds)
         self.busy = {site: asyncio.Lock() for site in SITES}
 
 
@@ -79,7 +87,8 @@ class Saboteur:
                 stale = dealt % _FAULTS_PER_OLD_COPY == 0 and kind != "roll back"
                 if stale or not self._old_copy.exists() or self._copied.gone:
                     await self._copy_a_disk()
-                await _rest(self.client, 0.5, 2)
+                await _await_actions(self.client)
+                await _rest(self.client, 0.5, 2 * self.client.world.load.slowness)
                 await _await_transfer(self.client)
                 if self.client.world.calm.is_set():
                     return
@@ -93,7 +102,7 @@ class Saboteur:
         if kind in _MACHINE_FAULTS:
             assert isinstance(cluster, Machines)
             await self._inject_in_machines(cluster, fault)
-        elif kind in ("drain", "lose", "outlast a voter"):
+        elif kind in ("drain", "lose", "outlast a voter", "restart site in a drain"):
             await self._replace_a_node(fault)
         elif kind.startswith("restart"):
             role = "storage" if kind == "restart storage" else ""
@@ -136,6 +145,10 @@ class Saboteur:
             async with cluster.killed([self._choose(fault, "link")]):
                 await _rest(self.client, _VOTER_SILENCE_SECONDS, _VOTER_SILENCE_SECONDS)
             await self.client.healthy(site)
+        if fault.kind == "restart site in a drain":
+            await self.client.succeed("node", "drain", site, leaver.name)
+            await _rest(self.client, 0, 3)
+            await self._restart_site()
         if fault.kind == "lose":
             await cluster.kill([leaver])
             await self._remove(leaver, "--force")
@@ -144,6 +157,11 @@ class Saboteur:
             await self._remove(leaver)
             await cluster.kill([leaver])
         delete(leaver.data)
+
+    async def _restart_site(self) -> None:
+        async with self.cluster.fault("restart site", self.site) as restart:
+            await self._inject(restart)
+            await self.client.healthy(self.site)
 
     async def _remove(self, node: Node, *flags: str) -> None:
         node.gone = True
@@ -166,9 +184,7 @@ class Saboteur:
             await asyncio.gather(*map(cluster.crash, nodes))
             await self.client.healthy(self.site)
             await _rest(self.client, 0, 3)
-            async with cluster.fault("restart site", self.site) as cut:
-                await self._inject(cut)
-                await self.client.healthy(self.site)
+            await self._restart_site()
         else:
             few = self.random.sample(nodes, len(nodes) // 2)
             if fault.kind != "split":
@@ -202,6 +218,7 @@ async def break_nodes(client: Client, cluster: Cluster, site: str, deck: Deck) -
 async def break_link(client: Client, cluster: Cluster) -> None:
     while True:
         for deaf in client.random.sample(("", "", *SITES), 4):
+            await _await_actions(client)
             await _rest(client, 6, 14)
             await _await_transfer(client)
             if client.world.calm.is_set():

@@ -13,6 +13,10 @@ class Load:
     # Each tenant's first site, and its writers' mean rest in seconds.
     tenants: tuple[tuple[str, float], ...]
     writes_between_actions: tuple[int, int]
+    # Beside seven actions of other kinds.
+    moves: int
+    # A site's next fault waits for this many, so that faults cannot starve the work.
+    actions_between_faults: int
     gc_rest_seconds: float
     # How many times longer a client waits between two looks at a job or a site.
     slowness: int
@@ -25,6 +29,8 @@ FULL = Load(
     sparseness=1,
     tenants=(("east", 0.01), ("west", 0.03), ("east", 0.1)),
     writes_between_actions=(10, 150),
+    moves=3,
+    actions_between_faults=0,
     gc_rest_seconds=0,
     slowness=1,
     resumed_blocks=8192,
@@ -36,6 +42,8 @@ LIGHT = Load(
     sparseness=8,
     tenants=(("east", 0.25), ("west", 0.35), ("east", 0.8)),
     writes_between_actions=(3, 25),
+    moves=6,
+    actions_between_faults=2,
     gc_rest_seconds=5,
     slowness=6,
     resumed_blocks=2048,

@@ -2,6 +2,8 @@
 
 import asyncio
 import os
+import secrets
+import time
 from pathlib import Path
 
 from .cluster import Node, shell
@@ -11,7 +13,11 @@ _RELAY_PORT = 7500
 _MTU = 9000
 # Each way, and for each link node.
 _WAN = "delay 40ms rate 3mbit limit 10000"
-_BOOT_SECONDS = 180
+# No periodic commit, and no flush after a rename: only the node's own syncs save its writes.
+_MOUNT = "mount -t ext4 -o commit=600,noauto_da_alloc,noatime"
+# RNDRESEEDCRNG. Without it, every machine would go on with the template's random numbers.
+_RESEED = "socat -u /dev/null OPEN:/dev/urandom,ioctl-void=0x5207"
+_KERNEL_OPTIONS = "console=ttyS0 quiet panic=-1 no_timer_check tsc=reliable mitigations=off"
 # Nodes inherit these, as they would on this machine.
 _VARIABLES = ("FLOCKSHIFT_LOG", "MUTANT")
 
@@ -49,27 +55,28 @@ class Machine:
                 f"ip link set {tap} mtu {_MTU} address 02:00:00:00:00:01 up"
             )
 
+    async def save_template(self) -> None:
+        """Boots a kernel and saves its memory, so that later boots take a tenth of the time."""
+        monitor = self._images / "monitor"
+        await self._power_on("-monitor", f"unix:{monitor},server,nowait")
+        await self._answer()
+        _, writer = await asyncio.open_unix_connection(monitor)
+        writer.write(b"migrate_set_parameter max-bandwidth 10G\n")
+        writer.write(f'migrate "exec:cat > {self._images}/template"\nquit\n'.encode())
+        await self.process.wait()
+        writer.close()
+
     async def boot(self, writeback_seconds: int) -> None:
         """The kernel saves by itself only what has been unsynced for that long."""
-        command = ["qemu-system-x86_64", "-accel", "tcg,tb-size=128", "-cpu", "Westmere"]
-        command += ["-m", "640", "-nodefaults", "-display", "none", "-no-reboot"]
-        command += ["-kernel", f"{self._images}/vmlinuz", "-initrd", f"{self._images}/initrd.img"]
-        command += ["-append", "console=ttyS0 quiet no_timer_check mitigations=off panic=-1"]
-        command[-1] += " tsc=reliable cryptomgr.notests init_on_alloc=0"
-        command += ["-chardev", f"file,id=log,append=on,path={self.node.log}"]
-        command += ["-serial", "chardev:log", "-serial", "stdio"]
-        for disk in (self._system, self.node.data):
-            command += ["-drive", f"file={disk},format=raw,if=virtio"]
-        for tap in self.taps:
-            command += ["-netdev", f"tap,id={tap},ifname={tap},script=no,downscript=no"]
-            command += ["-device", f"virtio-net-pci,netdev={tap},romfile="]
-        pipe = asyncio.subprocess.PIPE
-        self.process = await asyncio.create_subprocess_exec(
-            *command, stdin=pipe, stdout=pipe, start_new_session=True
-        )
-        await asyncio.wait_for(self._answer(), _BOOT_SECONDS)
+        await self._power_on("-incoming", f"exec:cat {self._images}/template")
+        # What the serial port takes in before its state is loaded is lost.
+        assert self.process.stdin
+        self.process.stdin.write(b"\n" * 64)
         centiseconds = writeback_seconds * 100
         await self.run(
+            f"date -s @{time.time():.0f} && echo 3 > /proc/sys/vm/drop_caches &&"
+            f"echo {secrets.token_hex()} > /dev/urandom && {_RESEED} &&"
+            f"{_MOUNT} /dev/vda /system && {_MOUNT} /dev/vdb /data &&"
             f"ip link set eth0 mtu {_MTU} up && ip address add {self.lan}.2/24 dev eth0 &&"
             f"ip link set eth1 mtu {_MTU} up && ip address add {self.wan}.2/24 dev eth1 &&"
             f"ip route add default via {self.lan}.1 &&"
@@ -99,8 +106,8 @@ class Machine:
 
     async def start_node(self) -> None:
         passed = (f"{name}={os.environ[name]}" for name in _VARIABLES if name in os.environ)
-        run = f"NO_COLOR=1 {' '.join(passed)} flockshift node run --dir /system/node; echo NODE EXITED"
-        await self.run(f"setsid sh -c '{run}' > /dev/console 2>&1 & node=$!")
+        run = f"{' '.join(passed)} flockshift node run --dir /system/node; echo NODE EXITED"
+        await self.run(f"setsid sh -c '{run}' > /run/log 2>&1 & node=$!")
 
     async def crash_node(self) -> None:
         """Kills the node and not the machine, so its unsynced writes stay in the page cache."""
@@ -113,6 +120,23 @@ class Machine:
         self._relayed = [writer, *(w for w in self._relayed if not w.is_closing())]
         writer.write(f"{path}\n".encode())
         return reader, writer
+
+    async def _power_on(self, *options: str) -> None:
+        command = ["qemu-system-x86_64", "-accel", "tcg,tb-size=256", "-cpu", "Westmere,+rdrand"]
+        command += ["-m", "640", "-nodefaults", "-display", "none", "-no-reboot", *options]
+        command += ["-kernel", f"{self._images}/vmlinuz", "-initrd", f"{self._images}/initrd.img"]
+        command += ["-append", f"{_KERNEL_OPTIONS} init_on_alloc=0"]
+        command += ["-chardev", f"file,id=log,append=on,path={self.node.log}"]
+        command += ["-serial", "chardev:log", "-serial", "stdio"]
+        for disk in (self._system, self.node.data):
+            command += ["-drive", f"file={disk},format=raw,if=virtio"]
+        for card, tap in enumerate(self.taps):
+            command += ["-netdev", f"tap,id=net{card},ifname={tap},script=no,downscript=no"]
+            command += ["-device", f"virtio-net-pci,netdev=net{card},romfile="]
+        pipe = asyncio.subprocess.PIPE
+        self.process = await asyncio.create_subprocess_exec(
+            *command, stdin=pipe, stdout=pipe, start_new_session=True
+        )
 
     async def _answer(self) -> tuple[int, str]:
         assert self.process.stdout

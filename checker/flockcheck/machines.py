@@ -39,7 +39,10 @@ class Machines(Cluster):
         for site in SITES:
             for roles in _ROLES:
                 self._add(site, roles)
-        await asyncio.gather(*map(self._first_boot, self.members))
+        machines = self._machines.values()
+        await asyncio.gather(*(machine.build() for machine in machines))
+        await next(iter(machines)).save_template()
+        await asyncio.gather(*(machine.boot(_WRITEBACK_SECONDS[0]) for machine in machines))
         self.client.world.config.write_text("".join([await self._found(site) for site in SITES]))
         await asyncio.gather(*(self._enrol(n) for site in SITES for n in self.nodes(site)[1:]))
         for site in SITES:
@@ -57,7 +60,8 @@ class Machines(Cluster):
     async def join(self, site: str) -> Node:
         node = self._add(site, "storage,catalog")
         node.gone = True
-        await self._first_boot(node)
+        await self._machines[node].build()
+        await self._machines[node].boot(_WRITEBACK_SECONDS[0])
         await self._enrol(node)
         node.gone = False
         return node
@@ -118,10 +122,6 @@ class Machines(Cluster):
         self.members.append(node)
         self._machines[node] = Machine(node, number, self.client.world.folder)
         return node
-
-    async def _first_boot(self, node: Node) -> None:
-        await self._machines[node].build()
-        await self._machines[node].boot(_WRITEBACK_SECONDS[0])
 
     def _options(self, node: Node) -> str:
         machine = self._machines[node]

@@ -110,10 +110,10 @@ async def _load(actors: Actors, cluster: Cluster | None, options: Options) -> bo
     """Runs load and faults until the time is up. False if the run should end here."""
     world = actors.world
     shared = world.numbers(15 * world.load.run_blocks[1])
+    actions = workload.deal_actions(Client(world, "actions"))
     for number, (home, rest) in enumerate(world.load.tenants):
-        actors.start(
-            f"tenant {number}", partial(workload.tenant, site=home, shared=shared, rest=rest)
-        )
+        tenant = partial(workload.tenant, site=home, shared=shared, rest=rest, actions=actions)
+        actors.start(f"tenant {number}", tenant)
     actors.start("churn", partial(workload.churn, shared=shared))
     end = now() + options.seconds
     if cluster:

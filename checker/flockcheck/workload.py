@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from collections.abc import Iterator
 
 from .client import Client
 from .content import ZERO
@@ -37,20 +38,18 @@ class Tenant:
         self.client, self.shared, self.rest = client, shared, rest
         self.flock = Flock(client, site, "tenant")
 
-    async def run(self) -> None:
+    async def run(self, actions: Iterator[str]) -> None:
         flock, client = self.flock, self.client
         await flock.load(make_disks(client, self.shared))
         await self._launch()
-        actions = [self._move] * 3 + [self._snapshots] * 2
-        actions += [self._copy, self._restore, self._update, self._restart, self._promote]
         try:
             while not client.world.calm.is_set():
-                for action in client.random.sample(actions, len(actions)):
-                    if not client.world.calm.is_set():
-                        writes = client.random.randint(*client.world.load.writes_between_actions)
-                        await self.guest.work(writes)
-                        await action()
-                        await self._thin()
+                action = getattr(self, f"_{next(actions)}")
+                writes = client.random.randint(*client.world.load.writes_between_actions)
+                await self.guest.work(writes)
+                await action()
+                await self._thin()
+                client.world.actions_done += 1
             await self._audit()
         finally:
             await self.guest.close()
@@ -228,5 +227,13 @@ async def collect(client: Client, site: str) -> None:
         await asyncio.sleep(client.world.load.gc_rest_seconds)
 
 
-async def tenant(client: Client, site: str, shared: range, rest: float) -> None:
-    await Tenant(client, site, shared, rest).run()
+def deal_actions(client: Client) -> Iterator[str]:
+    """The tenants share these, so that every kind comes early even in a slow run."""
+    others = ["snapshots", "snapshots", "copy", "restore", "update", "restart", "promote"]
+    return client.deal(["move"] * client.world.load.moves + others)
+
+
+async def tenant(
+    client: Client, site: str, shared: range, rest: float, actions: Iterator[str]
+) -> None:
+    await Tenant(client, site, shared, rest).run(actions)
