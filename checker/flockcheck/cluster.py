@@ -12,8 +12,6 @@ from pathlib import Path
 from .client import Client
 from .history import Crash, Fault, now
 
-_CRASH_WORDS = ("panicked at", "NODE EXITED")
-
 
 @dataclass(eq=False)
 class Node:
@@ -103,7 +101,8 @@ class Cluster(ABC):
         for node in self.members:
             lines = node.log.read_text(errors="replace").splitlines()
             for number, line in enumerate(lines):
-                if any(words in line for words in _CRASH_WORDS):
+                # A node that has been removed exits by itself.
+                if "panicked at" in line or ("NODE EXITED" in line and not node.gone):
                     self.history.add(Crash(node.name, " ".join(lines[number - 1 : number + 2])))
                     break
 

@@ -91,7 +91,7 @@ class Processes(Cluster):
     def signal(self, node: Node, number: signal.Signals) -> None:
         if _alive(self._pids[node.name]):
             os.kill(self._pids[node.name], number)
-        else:
+        elif not node.gone:
             self.history.add(Crash(node.name, "it exited by itself"))
 
     async def wipe(self, node: Node) -> None:
