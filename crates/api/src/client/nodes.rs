@@ -78,7 +78,8 @@ impl Nodes {
     pub async fn choose(&self, spread: bool) -> Option<Chosen<'_>> {
         let mut usable = self.all.iter().filter(|node| !node.shunned());
         let known = if spread {
-            usable.min_by_key(|node| node.in_flight.load(Relaxed))
+            // At random among equals, or many small clients would all load the first few.
+            usable.min_by_key(|node| (node.in_flight.load(Relaxed), rand::random::<u16>()))
         } else {
             usable.find(|node| node.seen.lock().heard.is_some())
         };
