@@ -29,7 +29,7 @@ pub enum State {
 
 #[derive(Clone, Debug, Serialize, Deserialize, utoipa::ToSchema)]
 pub struct Health {
-    /// Every node is up, and every chunk stored before the question has its full count of copies.
+    /// Every node is up, and every chunk and journal entry stored before the question has its full count of copies.
     pub healthy: bool,
     pub state: State,
     /// What is wrong, and what to do about it.

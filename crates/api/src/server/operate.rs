@@ -85,8 +85,12 @@ async fn site_status(
 
 pub async fn status(api: &Api) -> Result<Status, Problem> {
     let pairs = api.site.catalog().list::<PairedSite>("");
-    let (health, pairs, usage, collection) =
-        tokio::join!(api.site.health(), pairs, api.link.usage(), collect::status(&api.site));
+    let (health, pairs, usage, collection) = tokio::join!(
+        disk::journal::health(&api.site),
+        pairs,
+        api.link.usage(),
+        collect::status(&api.site)
+    );
     let pair =
         |(site, pair): (String, PairedSite)| Pair { site, cap_bits_per_s: pair.cap_bits_per_s };
     let class = |(index, class): (usize, Class)| ClassUse {
@@ -240,5 +244,5 @@ async fn ok_to_stop(
     Path(node): Path<Name>,
 ) -> Reply<Empty> {
     caller.whole_site(Role::ReadOnly)?;
-    reply(api.site.ok_to_stop(&node).await.map(|()| Empty {}))
+    reply(disk::journal::ok_to_stop(&api.site, &node).await.map(|()| Empty {}))
 }

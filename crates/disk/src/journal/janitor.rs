@@ -9,7 +9,6 @@ use std::time::{Duration, Instant};
 
 use catalog::NodeState;
 use format::Name;
-use futures::future::join_all;
 use site::Site;
 
 use super::chain::{Chain, Segment};
@@ -17,7 +16,6 @@ use super::file::{Label, SegmentFile};
 use super::nodes::Nodes;
 use super::recover::recover;
 use super::service::Shelf;
-use super::wire::Probe;
 use crate::DiskError;
 use crate::record::DiskRecord;
 
@@ -79,7 +77,7 @@ async fn tend(
     let record = nodes.catalog().get::<DiskRecord>(disk).await?;
     let Some(record) = record.filter(|record| !record.journal.disowns(id, *ticket)) else {
         let shelf = shelf.clone();
-        if let Ok(Err(error)) = tokio::task::spawn_blocking(move || shelf.delete(id)).await {
+        if let Ok(Err(error)) = rpc::spawn_blocking(move || shelf.delete(id)).await {
             tracing::warn!(disk, %error, "cannot delete an orphaned journal segment");
         }
         return Ok(None);
@@ -97,18 +95,11 @@ async fn tend(
     Ok(listed)
 }
 
-/// Whether a new segment would have more copies. One that its node cannot vouch for may be an old
-/// one, so it does not count.
+/// Whether a new segment would have more copies.
 async fn is_short(nodes: &Nodes, segment: &Segment) -> bool {
-    let (members, probe) = (&nodes.members().await, &Probe { segment: segment.id });
-    let mut probes = Vec::new();
-    for node in segment.nodes.iter().filter_map(|name| members.get(name)) {
-        if members.is_up(&node.name) && node.state != NodeState::Draining {
-            probes.push(async move { nodes.call(&node.peer(), probe).await });
-        }
-    }
-    let sound = join_all(probes).await.iter().filter(|vouched| matches!(vouched, Ok(true))).count();
-    sound < nodes.strength().await
+    let vouchers = nodes.vouchers(segment).await;
+    let staying = vouchers.iter().filter(|node| node.state != NodeState::Draining).count();
+    staying < nodes.strength().await
 }
 
 /// Copies the whole chain into one new segment. The attachment is untouched: a writer that is

@@ -8,12 +8,13 @@ use bytes::Bytes;
 use catalog::{Catalog, Members, Node, NodeState, Role};
 use format::Name;
 use futures::StreamExt;
+use futures::future::join_all;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rand::seq::SliceRandom;
-use rpc::{Method, Peer};
+use rpc::{Method, Peer, RpcError};
 use site::Site;
-use tokio::time::{Instant, timeout_at};
+use tokio::time::{Instant, timeout, timeout_at};
 
 use super::chain::Segment;
 use super::file::Label;
@@ -21,15 +22,18 @@ use super::wire::{Append, BATCH_BYTES, Create, Delete, Probe, Refusal, Sync};
 use crate::DiskError;
 use crate::entry::Entry;
 
-const COPIES: usize = 3;
+pub(super) const COPIES: usize = 3;
 /// Any one node may be lost, so a segment never starts on fewer, unless the site has only one.
-const COPIES_MIN: usize = 2;
+pub(super) const COPIES_MIN: usize = 2;
 const LANE: u8 = 50;
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// Once enough nodes have answered, the rest get this long, or twice what those took if longer.
 const LAG_MIN: Duration = Duration::from_secs(1);
 /// A node that failed is chosen only as a last resort for this long.
 const SUSPICION: Duration = Duration::from_secs(20);
+/// The same for one that hung up. Trying it costs a writer no wait, and it may be back already.
+const BRIEF_SUSPICION: Duration = Duration::from_secs(1);
+const PROBE_TIMEOUT: Duration = Duration::from_secs(4);
 const PLACEMENT_ROUNDS_MAX: usize = 4;
 
 #[derive(Clone, Debug, thiserror::Error)]
@@ -38,11 +42,14 @@ pub(super) enum Fault {
     Refused(#[from] Refusal),
     #[error("{0}")]
     Silent(String),
+    #[error("{0}")]
+    Absent(String),
 }
 
 /// Shared by all of a host's disks, so that one disk's discovery spares the others.
 pub(crate) struct Nodes {
     site: Site,
+    /// Until when each is suspected.
     suspects: Mutex<HashMap<Name, Instant>>,
 }
 
@@ -64,7 +71,26 @@ impl Nodes {
         M: Method<Reply = Result<T, Refusal>>,
     {
         let reply = self.site.endpoint().call_on(LANE, node, request, CALL_TIMEOUT).await;
-        Ok(reply.map_err(|error| Fault::Silent(error.to_string()))??)
+        let fault = |error: RpcError| match error {
+            RpcError::Unreachable(_) | RpcError::Lost(_) => Fault::Absent(error.to_string()),
+            _ => Fault::Silent(error.to_string()),
+        };
+        Ok(reply.map_err(fault)??)
+    }
+
+    /// The segment's nodes that are up and vouch for their copy. Any other copy may be an old one.
+    pub(super) async fn vouchers(&self, segment: &Segment) -> Vec<Node> {
+        let (members, probe) = (self.members().await, &Probe { segment: segment.id });
+        let mut probes = Vec::new();
+        for node in segment.nodes.iter().filter_map(|name| members.get(name)) {
+            if members.is_up(&node.name) {
+                probes.push(async move {
+                    let answer = timeout(PROBE_TIMEOUT, self.call(&node.peer(), probe)).await;
+                    matches!(answer, Ok(Ok(true))).then(|| node.clone())
+                });
+            }
+        }
+        join_all(probes).await.into_iter().flatten().collect()
     }
 
     /// Succeeds only if every node does, in good time.
@@ -85,9 +111,10 @@ impl Nodes {
             losses.push(async move {
                 tokio::select! {
                     () = self.disconnection(segment, node) => {}
-                    () = self.going_down(&node.name) => {}
+                    () = self.ceasing(|members| members.is_up(&node.name)) => {}
+                    () = self.ceasing(|members| is_staying(members, &node.name)) => {}
                 }
-                format!("{} has restarted or is down", node.name)
+                format!("{} has restarted, is down or is leaving", node.name)
             });
         }
         losses.next().await.expect("a segment has nodes")
@@ -102,11 +129,11 @@ impl Nodes {
         }
     }
 
-    /// A node that was chosen although it seemed down must first be seen up.
-    async fn going_down(&self, node: &Name) {
+    /// Waits until `holds` has been true and then false: a node may have been a last resort.
+    async fn ceasing(&self, holds: impl Fn(&Members) -> bool) {
         let mut members = self.catalog().members();
-        _ = members.wait_for(|members| members.is_up(node)).await;
-        if members.wait_for(|members| !members.is_up(node)).await.is_err() {
+        _ = members.wait_for(|members| holds(members)).await;
+        if members.wait_for(|members| !holds(members)).await.is_err() {
             std::future::pending().await
         }
     }
@@ -140,10 +167,14 @@ impl Nodes {
             match outcome.unwrap_or_else(|| Err(Fault::Silent("it lags the others".into()))) {
                 Ok(()) => done.push(node),
                 Err(fault) => {
-                    // A node that merely restarted, or fenced the segment, is fit for a new one.
-                    if !matches!(fault, Fault::Refused(Refusal::Unknown | Refusal::Closed)) {
-                        self.suspects.lock().insert(node.name.clone(), Instant::now());
-                    }
+                    let suspicion = match fault {
+                        // A node that merely restarted, or fenced the segment, is fit for a new one.
+                        Fault::Refused(Refusal::Unknown | Refusal::Closed) => None,
+                        Fault::Absent(_) => Some(BRIEF_SUSPICION),
+                        _ => Some(SUSPICION),
+                    };
+                    let until = suspicion.map(|time| (node.name.clone(), Instant::now() + time));
+                    self.suspects.lock().extend(until);
                     faults.push((node.name.clone(), fault));
                 }
             }
@@ -154,7 +185,7 @@ impl Nodes {
     /// Storage nodes in order of preference, and how many of the first are believed fit.
     fn candidates(&self, members: &Members) -> (Vec<Peer>, usize) {
         let mut suspects = self.suspects.lock();
-        suspects.retain(|_, since| since.elapsed() < SUSPICION);
+        suspects.retain(|_, until| *until > Instant::now());
         let doubts = |node: &Node| {
             2 * u8::from(!members.is_up(&node.name))
                 + u8::from(node.state != NodeState::Active || suspects.contains_key(&node.name))
@@ -248,6 +279,10 @@ impl Nodes {
             }
         }
     }
+}
+
+fn is_staying(members: &Members, node: &Name) -> bool {
+    members.get(node).is_some_and(|node| node.state != NodeState::Draining)
 }
 
 /// How many of these entries one append carries.

@@ -14,11 +14,11 @@ use futures::stream::FuturesOrdered;
 use parking_lot::Mutex;
 use rpc::Peer;
 use tokio::sync::{Notify, watch};
-use tokio::time::{Instant, timeout};
+use tokio::time::timeout;
 
 use super::chain::Chain;
 use super::file::Label;
-use super::nodes::{Nodes, batch_length, encode};
+use super::nodes::{COPIES, Nodes, batch_length, encode};
 use super::wire::{Append, Sync};
 use crate::DiskError;
 use crate::entry::Entry;
@@ -35,7 +35,7 @@ const OVERLAP_BYTES_MIN: u64 = 128 << 10;
 /// A disk that is idle this long, with everything folded, gives up its segment.
 const IDLE: Duration = Duration::from_secs(60);
 /// How often a segment that is short of copies looks for more.
-const REVIEW: Duration = Duration::from_secs(30);
+const REVIEW: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(crate) enum Durability {
@@ -181,12 +181,27 @@ impl Writer {
             ending = self.keep_appending(id, start, &nodes) => ending,
             Err(cause) = self.keep_syncing(id, &nodes) => Ending::Failed(cause),
             cause = self.nodes.first_loss(id, &nodes) => Ending::Failed(cause),
+            () = self.more_copies_possible(nodes.len()) => {
+                Ending::Failed("it is short of copies, and more nodes are fit now".into())
+            }
         };
         if let Ending::Failed(cause) = ending {
             tracing::info!(disk = self.lease.disk, cause, "moving the journal to a new segment");
             self.weakened.notify_one();
         }
         Ok(())
+    }
+
+    async fn more_copies_possible(&self, copies: usize) {
+        if copies == COPIES {
+            return std::future::pending().await;
+        }
+        loop {
+            tokio::time::sleep(REVIEW).await;
+            if self.nodes.strength().await > copies {
+                return;
+            }
+        }
     }
 
     async fn open(&self, ticket: &mut u64) -> Result<(u64, u64, Vec<Peer>), DiskError> {
@@ -232,7 +247,6 @@ impl Writer {
     }
 
     async fn keep_appending(&self, segment: u64, start: u64, nodes: &[Peer]) -> Ending {
-        let mut review = Instant::now() + REVIEW;
         let (mut sent, mut in_flight) = (self.progress.borrow().received, FuturesOrdered::new());
         loop {
             while let Some(batch) = self.next_batch(sent, in_flight.len()) {
@@ -260,12 +274,6 @@ impl Writer {
             self.to_sync.notify_one();
             if end - start >= SEGMENT_BYTES_MAX {
                 return Ending::Replace;
-            }
-            if Instant::now() >= review {
-                review = Instant::now() + REVIEW;
-                if self.nodes.strength().await > nodes.len() {
-                    return Ending::Replace;
-                }
             }
         }
     }

@@ -2,6 +2,7 @@
 
 mod arriving;
 mod boots;
+mod copies;
 mod cuts;
 mod faults;
 mod random;

@@ -1,0 +1,122 @@
+//! How many copies of each journal are within reach, for `status` and `ok-to-stop`.
+
+use catalog::{CatalogError, NodeState, Role};
+use format::Name;
+use futures::{StreamExt, stream};
+use site::{AdminError, Health, Site, State};
+
+use super::nodes::{COPIES, COPIES_MIN, Nodes};
+use crate::DiskId;
+use crate::record::DiskRecord;
+
+const DISKS_AT_ONCE: usize = 64;
+/// A busy journal replaces its segments, and one that has gone must not be taken for a lost one.
+const LOOKS_MAX: usize = 3;
+const NAMED_DISKS_MAX: usize = 3;
+
+/// One listed segment.
+struct Copies {
+    disk: DiskId,
+    listed: Vec<Name>,
+    sound: Vec<Name>,
+}
+
+/// As [`Site::health`], with the journals of live disks counted too.
+pub async fn health(site: &Site) -> Result<Health, CatalogError> {
+    let nodes = Nodes::new(site.clone());
+    let (mut health, members) = (site.health().await?, nodes.members().await);
+    let takers = members.with_role(Role::Storage).filter(|node| node.state == NodeState::Active);
+    let full_count = takers.count().min(COPIES);
+    let is_short = |copies: &Copies| copies.sound.len() < full_count;
+    let is_leaving =
+        |name: &Name| members.get(name).is_some_and(|node| node.state == NodeState::Draining);
+    let is_moving = |copies: &Copies| copies.sound.iter().any(is_leaving);
+    let mut short = find(&nodes, |copies| is_short(copies) || is_moving(copies)).await?;
+    health.rebalancing |= short.iter().any(is_moving);
+    short.retain(is_short);
+    let Some(fewest) = short.iter().map(|copies| copies.sound.len()).min() else {
+        return Ok(health);
+    };
+    health.healthy = false;
+    health.problems.push(format!(
+        "recent writes to {} have fewer than {full_count} copies; repair runs by itself, \
+         unless `stop` says that they are gone",
+        name_disks(&short)
+    ));
+    health.state = match health.state {
+        State::Ok | State::Degraded if fewest >= full_count.min(COPIES_MIN) => State::Degraded,
+        _ => State::AtRisk,
+    };
+    Ok(health)
+}
+
+/// As [`Site::ok_to_stop`], if every journal would be left with two copies too.
+pub async fn ok_to_stop(site: &Site, node: &Name) -> Result<(), AdminError> {
+    site.ok_to_stop(node).await?;
+    let nodes = Nodes::new(site.clone());
+    if !nodes.members().await.is_up(node) {
+        return Ok(());
+    }
+    let needs_it = |copies: &Copies| {
+        let others = copies.sound.iter().filter(|other| *other != node);
+        copies.listed.contains(node) && others.count() < COPIES_MIN
+    };
+    match &find(&nodes, needs_it).await?[..] {
+        [] => Ok(()),
+        short => Err(AdminError::Refused(format!(
+            "it is not safe to stop {node}: recent writes to {} would have fewer than \
+             {COPIES_MIN} copies; wait until `status` is healthy",
+            name_disks(short)
+        ))),
+    }
+}
+
+/// A segment that `is_short`, for each disk that has one.
+async fn find(
+    nodes: &Nodes,
+    is_short: impl Fn(&Copies) -> bool + Sync,
+) -> Result<Vec<Copies>, CatalogError> {
+    let mut looks = Vec::new();
+    for (disk, record) in nodes.catalog().list::<DiskRecord>("").await? {
+        if !record.journal.segments.is_empty() {
+            looks.push(look(nodes, disk, record, &is_short));
+        }
+    }
+    let found: Vec<_> = stream::iter(looks).buffered(DISKS_AT_ONCE).collect().await;
+    found.into_iter().filter_map(Result::transpose).collect()
+}
+
+async fn look(
+    nodes: &Nodes,
+    disk: DiskId,
+    mut record: DiskRecord,
+    is_short: &impl Fn(&Copies) -> bool,
+) -> Result<Option<Copies>, CatalogError> {
+    let mut looks = 0;
+    loop {
+        looks += 1;
+        let mut short = None;
+        for segment in &record.journal.segments {
+            let sound = nodes.vouchers(segment).await.into_iter().map(|node| node.name).collect();
+            let copies = Copies { disk: disk.clone(), listed: segment.nodes.clone(), sound };
+            if is_short(&copies) {
+                short = Some((segment.id, copies));
+                break;
+            }
+        }
+        let Some((id, copies)) = short else { return Ok(None) };
+        let Some(now) = nodes.catalog().get::<DiskRecord>(&disk).await? else { return Ok(None) };
+        if now.journal.lists(id) || looks == LOOKS_MAX {
+            return Ok(Some(copies));
+        }
+        record = now;
+    }
+}
+
+fn name_disks(short: &[Copies]) -> String {
+    let named: Vec<_> = short.iter().take(NAMED_DISKS_MAX).map(|one| one.disk.as_str()).collect();
+    match short.len() - named.len() {
+        0 => format!("disk {}", named.join(", ")),
+        more => format!("disk {} and {more} more", named.join(", ")),
+    }
+}

@@ -1,0 +1,67 @@
+//! `healthy` and `ok-to-stop` count the copies of journals.
+
+use disk::{journal, testing};
+use site::State;
+
+use crate::{eventually, holders, noise, segments};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_site_is_not_healthy_while_a_journal_lacks_copies() {
+    let cluster = testing::cluster(3).await;
+    let site = cluster.site();
+    testing::create(&site, "d", vec![0; 4096]).await;
+    let disk = testing::host(&cluster, "host").attach("d").await.unwrap();
+    disk.write(0, noise(1, 4096), true).await.unwrap();
+    cluster.settled().await;
+    assert!(journal::health(&site).await.unwrap().healthy);
+    drop(disk);
+
+    // With the files unnamed under them, no node vouches for its copy.
+    let files: Vec<_> = (0..3).flat_map(|node| segments(&cluster, node)).collect();
+    files.iter().for_each(|file| std::fs::remove_file(file).unwrap());
+    let (health, node) = (journal::health(&site).await.unwrap(), cluster.name(0));
+    let refusal = journal::ok_to_stop(&site, &node).await;
+    // The janitors need five quiet seconds to notice, but a slow machine may have given them those.
+    if (0..3).all(|node| segments(&cluster, node).is_empty()) {
+        assert_eq!((health.healthy, health.state), (false, State::AtRisk));
+        assert!(health.problems[0].contains("recent writes to disk d "), "{health:?}");
+        assert!(refusal.unwrap_err().to_string().contains("recent writes to disk d "));
+    }
+    eventually("repair", async || journal::health(&site).await.unwrap().healthy).await;
+    assert!((0..3).all(|node| !segments(&cluster, node).is_empty()));
+    eventually("leave to stop", async || journal::ok_to_stop(&site, &node).await.is_ok()).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_that_returns_has_a_live_journal_by_the_time_the_site_is_healthy() {
+    let mut cluster = testing::cluster(3).await;
+    let site = cluster.site();
+    testing::create(&site, "d", vec![0; 4096]).await;
+    let disk = testing::host(&cluster, "host").attach("d").await.unwrap();
+    cluster.stop(2).await;
+    disk.write(0, noise(1, 4096), true).await.unwrap();
+    cluster.restart(2).await;
+    eventually("health", async || {
+        // Writing keeps the journal from being folded away, and from the janitors.
+        disk.write(0, noise(2, 4096), true).await.unwrap();
+        journal::health(&site).await.unwrap().healthy
+    })
+    .await;
+    assert!(!segments(&cluster, 2).is_empty());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drain_takes_a_busy_journal_off_its_node() {
+    let cluster = testing::cluster(4).await;
+    let site = cluster.site();
+    testing::create(&site, "d", vec![0; 4096]).await;
+    let disk = testing::host(&cluster, "host").attach("d").await.unwrap();
+    disk.write(0, noise(1, 4096), true).await.unwrap();
+    let leaving = holders(&cluster)[0];
+    site.drain(&cluster.name(leaving)).await.unwrap();
+    eventually("the journal's move", async || {
+        disk.write(0, noise(2, 4096), true).await.unwrap();
+        !journal::health(&site).await.unwrap().rebalancing && segments(&cluster, leaving).is_empty()
+    })
+    .await;
+}
