@@ -49,6 +49,14 @@ pub async fn fence(
     }
 }
 
+/// The first half of a [`fence`] that is under way: once this returns `true`, the disk's writer can
+/// acknowledge nothing more. It needs no link, and changes nothing while the disk has a holder.
+pub async fn is_silenced(site: &Site, link: &Link, id: &str) -> Result<bool, DiskError> {
+    let record = site.catalog().get::<DiskRecord>(id).await?;
+    let Some(record) = record.filter(|record| record.holder.is_none()) else { return Ok(false) };
+    Shared::new(site.clone(), link.clone(), CACHE_BYTES).recover(id, &record).await.map(|_| true)
+}
+
 /// Stops the writer from changing the record. Returns a hold if it left a journal.
 async fn revoke(
     site: &Site,

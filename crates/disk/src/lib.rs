@@ -31,7 +31,7 @@ pub use borrow::borrow_profiles;
 pub use cut::{Cut, CutRoot, Held};
 pub use disks::Disks;
 pub use error::DiskError;
-pub use fence::fence;
+pub use fence::{fence, is_silenced};
 pub use live::LiveDisk;
 pub use read::Run;
 pub use record::{DiskState, after_restore, create, feed, remove, state};

@@ -24,6 +24,10 @@ pub struct Launched {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct Stopped {
     pub flock: String,
+    /// The job that has yet to store the last writes, because that takes data which has not arrived.
+    /// They are safe, and nothing writes any more. The flock shows as running until the job ends.
+    #[serde(default)]
+    pub finishing_job: Option<String>,
 }
 
 /// A flock that has been set to a snapshot, by `restore` or `promote`.

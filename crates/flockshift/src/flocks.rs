@@ -144,7 +144,10 @@ impl Command {
                 let (force, timeout_s) = (shutdown.force, shutdown.timeout_s());
                 let request = StopRequest { force, timeout_s, request_id };
                 let done: Stopped = act(session, &target, "stop", &request).await?;
-                session.print(&done, format!("Stopped {target}."))
+                let rest = done.finishing_job.as_ref().map_or(String::new(), |job| {
+                    format!(" Its last writes are safe, and job {job} stores them once it can reach the source.")
+                });
+                session.print(&done, format!("Stopped {target}.{rest}"))
             }
             Self::Restore { target } => {
                 let request =

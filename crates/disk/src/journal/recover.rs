@@ -75,7 +75,7 @@ async fn recover_segment(
             let nodes: Vec<&str> = segment.nodes.iter().map(Name::as_str).collect();
             Err(DiskError::Damaged(format!(
                 "recent writes to disk {disk} are gone from all of {}; bring back one of their \
-                 data folders, or launch a snapshot of the flock with --as",
+                 data folders, or `stop --force` the flock and `restore` a snapshot",
                 nodes.join(", ")
             )))
         }

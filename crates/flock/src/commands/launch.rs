@@ -5,6 +5,7 @@ use format::Name;
 use futures::future::try_join_all;
 use host::Mode;
 
+use crate::commands::stop;
 use crate::flocks::{Once, optional_name};
 use crate::handover::Standing;
 use crate::records::{Flock, Job, Key, Outcome, Placed, SnapshotRef, Task, random_id};
@@ -43,6 +44,11 @@ impl Flocks {
                 return Err(host::HostError::NoHosts.into());
             }
             let mut job = Job::new(&self.name, &flock, Task::Launch { disks_only, network });
+            // An attachment reads the journal back, so a launch need not wait for the link.
+            if stop::is_folding(&tx, &flock).await? {
+                job.seize(&mut flock);
+                flock.set_mode(None);
+            }
             if job.try_lock(&mut flock) {
                 choose_mode(&mut flock, disks_only, network)?;
                 flock.save(&tx);

@@ -1,12 +1,14 @@
 //! `snapshot` and `restore`.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use catalog::Txn;
+use disk::{DiskError, DiskId};
 use format::Name;
 
 use crate::flocks::{Once, optional_name};
-use crate::records::{Flock, Job, Key, Outcome, Task};
+use crate::records::{Disks, Flock, Job, Key, Outcome, Task};
 use crate::runner::Runner;
 use crate::transfer::incoming;
 use crate::{Committed, Flocks, RestoreRequest, Restored, Result, SnapshotRequest, vms};
@@ -35,13 +37,22 @@ impl Flocks {
     ) -> Result<Restored> {
         let (key, name) = (&Key::new(project, flock), &Name::new(&request.snapshot)?);
         let once = Once::new("restore", key, &request, request.request_id.as_ref())?;
+        let lost = &self.lost_journals(key).await?;
         self.once(&once, |tx| async move {
             let mut flock = Flock::load(&tx, key).await?;
-            flock.live()?;
+            let disks = flock.live()?;
+            let is_salvage = !lost.is_empty()
+                && host::assignments(&tx, &key.path()).await?.is_empty()
+                && unsettled(&tx, disks).await? == *lost;
+            if is_salvage {
+                flock.set_mode(None);
+            }
             flock.require_idle()?;
             let entry = flock.entry(name)?.clone();
             let description = flock.contents_to_boot(&tx, &entry).await?;
-            let saved_as = flock.save_disks(&tx, "before-restore").await?;
+            // Disks that lost their last writes are not one cut, and the name must not suggest it.
+            let purpose = if is_salvage { "salvaged" } else { "before-restore" };
+            let saved_as = flock.save_disks(&tx, purpose).await?;
             incoming::depend(&tx, entry.arriving.as_ref(), key).await?;
             flock.set_disks(&tx, &description, entry.arriving).await?;
             flock.save(&tx);
@@ -54,6 +65,29 @@ impl Flocks {
             })
         })
         .await
+    }
+
+    /// The disks, with their attachments, that kept a `stop` from finishing because their journals
+    /// are gone. Each is tried once more, and the flock's other disks are folded.
+    async fn lost_journals(&self, key: &Key) -> Result<BTreeMap<DiskId, u64>> {
+        let read = |tx: Txn| async move {
+            let flock = Flock::load(&tx, key).await?;
+            let is_left = flock.mode().is_some() && flock.busy.is_none() && flock.moving.is_none();
+            match &flock.disks {
+                Some(disks) if is_left && host::assignments(&tx, &key.path()).await?.is_empty() => {
+                    unsettled(&tx, disks).await
+                }
+                _ => Ok(BTreeMap::new()),
+            }
+        };
+        let mut lost = BTreeMap::new();
+        for (id, attachment) in self.transact(read).await? {
+            match disk::fence(&self.site, &self.link, &id, Some(attachment)).await {
+                Err(DiskError::Damaged(_)) => _ = lost.insert(id, attachment),
+                settled => _ = settled?,
+            }
+        }
+        Ok(lost)
     }
 
     /// A snapshot of the flock's present state if it is running, for a command that needs one cut.
@@ -80,6 +114,12 @@ impl Flocks {
         let job = self.completed(&self.once(once, begin).await?).await?;
         Ok(job.snapshot.expect("a snapshot job that is done names its snapshot"))
     }
+}
+
+/// The disks whose roots may lack writes, with their attachments.
+async fn unsettled(tx: &Txn, disks: &Disks) -> Result<BTreeMap<DiskId, u64>> {
+    let open = disks.states(tx).await?.into_iter().filter(|(_, state)| state.journal_open);
+    Ok(open.map(|(id, state)| (id, state.attachment)).collect())
 }
 
 pub async fn run(runner: &Runner, name: Option<&Name>) -> Result<()> {

@@ -1,12 +1,17 @@
 //! `stop`.
 
+use std::time::Duration;
+
 use catalog::Txn;
 use format::Name;
 
 use crate::flocks::Once;
 use crate::records::{Flock, Halt, Job, Key, Outcome, Task};
 use crate::runner::Runner;
-use crate::{Flocks, Result, StopRequest, Stopped, vms};
+use crate::{Error, Flocks, Result, StopRequest, Stopped, vms};
+
+/// How long `stop` waits for an arriving flock's folds before it leaves them to its job.
+const FOLD_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Flocks {
     /// Stops the VMs and keeps their writes. With `force` it overrides any job that has the flock.
@@ -29,9 +34,47 @@ impl Flocks {
             }
             Ok(self.enqueue(&tx, &job, None))
         };
-        self.completed(&self.once(&once, begin).await?).await?;
-        Ok(Stopped { flock: flock.to_string() })
+        let id = self.once(&once, begin).await?;
+        let finishing_job = tokio::select! {
+            job = self.completed(&id) => job.map(|_| None)?,
+            () = self.only_folds_are_left(key, &id) => Some(id),
+        };
+        Ok(Stopped { flock: flock.to_string(), finishing_job })
     }
+
+    /// Returns once job `id` has stopped a flock that is still arriving, but is slow to fold it.
+    /// A fold may need pages from the other site, and the link may stay cut for long.
+    async fn only_folds_are_left(&self, key: &Key, id: &str) {
+        let check = async || {
+            let read = |tx: Txn| async move {
+                let flock = Flock::load(&tx, key).await?;
+                let is_due = flock.busy.as_deref() == Some(id) && is_folding(&tx, &flock).await?;
+                Ok(flock.disks.filter(|_| is_due))
+            };
+            let Some(disks) = self.transact(read).await? else { return Ok(false) };
+            for id in disks.vms.iter().flat_map(|vm| disks.ids(vm)) {
+                if !disk::is_silenced(&self.site, &self.link, &id).await? {
+                    return Ok(false);
+                }
+            }
+            Ok::<_, Error>(true)
+        };
+        loop {
+            tokio::time::sleep(FOLD_PATIENCE).await;
+            if let Ok(true) = check().await {
+                return;
+            }
+        }
+    }
+}
+
+/// Whether a `stop` has the arriving flock, has taken its VMs away, and has only disks left to fold.
+pub async fn is_folding(tx: &Txn, flock: &Flock) -> Result<bool> {
+    let (Some(id), Some(_), Some(_)) = (&flock.busy, flock.arriving(), flock.mode()) else {
+        return Ok(false);
+    };
+    Ok(matches!(Job::<Task>::load(tx, id).await?.task, Task::Stop(_))
+        && host::assignments(tx, &flock.key.path()).await?.is_empty())
 }
 
 pub async fn run(runner: &Runner, halt: Halt) -> Result<()> {
