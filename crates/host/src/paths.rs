@@ -61,6 +61,10 @@ impl RunDir {
         LaunchDir(self.0.join("launches").join(name))
     }
 
+    pub fn clients(&self) -> PathBuf {
+        self.0.join("clients")
+    }
+
     pub fn launches(&self) -> io::Result<Vec<LaunchDir>> {
         self.0.join("launches").read_dir()?.map(|entry| Ok(LaunchDir(entry?.path()))).collect()
     }

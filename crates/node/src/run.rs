@@ -65,6 +65,8 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
     let router = Router::new();
     endpoint.set_revoked(refused.here);
     let stop = CancellationToken::new();
+    // The host agent must not take the connections that an exit drops for clients that have left.
+    let _stopping = stop.clone().drop_guard();
     let mut vital = JoinSet::new();
     listen(&endpoint, bind_address(&settings.address)?, &router).await?;
 

@@ -1,5 +1,6 @@
 //! A VM's disks behind its sockets.
 
+use std::collections::hash_map::{Entry, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -7,11 +8,14 @@ use bytes::Bytes;
 use disk::{DiskError, LiveDisk};
 use format::Name;
 use nbd::{Errno, Extent, Piece};
+use parking_lot::Mutex;
 use tokio::net::UnixListener;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
+use super::clients::{Clients, Process, Ticket};
 use crate::paths::{LaunchDir, Mark};
+use crate::record::VmId;
 
 /// Further connections to one socket are closed at once.
 const CONNECTIONS_MAX: usize = 256;
@@ -96,8 +100,10 @@ pub enum Access {
 
 #[derive(Clone)]
 pub struct Door {
+    pub vm: VmId,
     pub disks: Arc<[(Name, Arc<LiveDisk>)]>,
     pub access: Access,
+    pub clients: Arc<Clients>,
     /// The launch is over.
     pub ended: CancellationToken,
     /// The agent is stopping.
@@ -113,10 +119,11 @@ impl Door {
             match accepted {
                 Ok(_) if Arc::strong_count(&door) > CONNECTIONS_MAX => {}
                 Ok((stream, _)) => {
-                    let door = door.clone();
+                    let process = Process::behind(&stream);
+                    let caller = Caller { door: door.clone(), process, tickets: Mutex::default() };
                     tokio::spawn(async move {
                         let served =
-                            door.stop.run_until_cancelled(nbd::serve(stream, &*door)).await;
+                            caller.door.stop.run_until_cancelled(nbd::serve(stream, &caller)).await;
                         if let Some(Err(error)) = served {
                             tracing::debug!(%error, "an NBD connection broke");
                         }
@@ -131,40 +138,75 @@ impl Door {
     }
 }
 
-impl nbd::Exports for Door {
-    type Export = Export;
+/// One connection to a door.
+struct Caller {
+    door: Arc<Door>,
+    process: Option<Process>,
+    /// Kept until the client hangs up, since it may ask about a disk before it opens it.
+    tickets: Mutex<HashMap<String, Ticket>>,
+}
 
-    fn names(&self) -> Vec<String> {
-        self.disks.iter().map(|(name, _)| name.to_string()).collect()
-    }
-
-    fn open(&self, name: &str) -> Result<Export, String> {
-        let found = self.disks.iter().find(|(disk, _)| disk.as_str() == name);
-        let (_, disk) =
-            found.ok_or_else(|| format!("this VM's disks are {}", self.names().join(", ")))?;
-        let pass = match &self.access {
-            Access::Through(gate) => {
-                Some(gate.enter(&self.stop).ok_or("this VM is being stopped")?)
-            }
-            Access::Guest | Access::ReadOnly => None,
-        };
-        Ok(Export {
-            disk: disk.clone(),
-            read_only: matches!(self.access, Access::ReadOnly),
-            _pass: pass,
+impl Caller {
+    fn is_stale(&self, disk: &str) -> std::io::Result<bool> {
+        let Door { vm, access, clients, .. } = &*self.door;
+        let process = self.process.as_ref().filter(|_| !matches!(access, Access::Guest));
+        let Some(process) = process else { return Ok(false) };
+        Ok(match self.tickets.lock().entry(disk.to_owned()) {
+            Entry::Occupied(ticket) => ticket.get().is_stale,
+            Entry::Vacant(place) => place.insert(clients.admit(process, vm, disk)?).is_stale,
         })
     }
 }
 
-pub struct Export {
-    disk: Arc<LiveDisk>,
+impl nbd::Exports for Caller {
+    type Export = Export;
+
+    fn names(&self) -> Vec<String> {
+        self.door.disks.iter().map(|(name, _)| name.to_string()).collect()
+    }
+
+    fn open(&self, name: &str) -> Result<Export, String> {
+        let Door { vm, disks, access, stop, .. } = &*self.door;
+        let found = disks.iter().find(|(disk, _)| disk.as_str() == name);
+        let (_, disk) =
+            found.ok_or_else(|| format!("this VM's disks are {}", self.names().join(", ")))?;
+        let pass = match access {
+            Access::Through(gate) => Some(gate.enter(stop).ok_or("this VM is being stopped")?),
+            Access::Guest | Access::ReadOnly => None,
+        };
+        // After the gate: a refusal must not use up a ticket.
+        let is_stale =
+            self.is_stale(name).map_err(|error| format!("cannot write to the run_dir: {error}"))?;
+        if is_stale {
+            tracing::warn!(vm = %vm.vm, "a client of an earlier launch came back, and gets only errors");
+        }
+        Ok(Export {
+            size: disk.size(),
+            disk: (!is_stale).then(|| disk.clone()),
+            // A hypervisor that found its disk read-only would hang up, and dial again.
+            read_only: matches!(access, Access::ReadOnly) && !is_stale,
+            _pass: pass.filter(|_| !is_stale),
+        })
+    }
+}
+
+struct Export {
+    size: u64,
+    /// `None` for a client of an earlier launch.
+    disk: Option<Arc<LiveDisk>>,
     read_only: bool,
     _pass: Option<Pass>,
 }
 
+impl Export {
+    fn disk(&self) -> Result<&LiveDisk, Errno> {
+        self.disk.as_deref().ok_or(Errno::IO)
+    }
+}
+
 impl nbd::Export for Export {
     fn size(&self) -> u64 {
-        self.disk.size()
+        self.size
     }
 
     fn read_only(&self) -> bool {
@@ -172,24 +214,24 @@ impl nbd::Export for Export {
     }
 
     async fn read(&self, offset: u64, len: u32) -> Result<Vec<Piece>, Errno> {
-        let parts = self.disk.read(offset, len.into()).await.map_err(errno)?;
+        let parts = self.disk()?.read(offset, len.into()).await.map_err(errno)?;
         Ok(parts.into_iter().map(Piece::Data).collect())
     }
 
     async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), Errno> {
-        self.disk.write(offset, data, fua).await.map_err(errno)
+        self.disk()?.write(offset, data, fua).await.map_err(errno)
     }
 
     async fn zero(&self, offset: u64, len: u32, fua: bool) -> Result<(), Errno> {
-        self.disk.zero(offset, len.into(), fua).await.map_err(errno)
+        self.disk()?.zero(offset, len.into(), fua).await.map_err(errno)
     }
 
     async fn flush(&self) -> Result<(), Errno> {
-        self.disk.flush().await.map_err(errno)
+        self.disk()?.flush().await.map_err(errno)
     }
 
     async fn block_status(&self, offset: u64, len: u32) -> Result<Vec<Extent>, Errno> {
-        let runs = self.disk.block_status(offset, len.into()).await.map_err(errno)?;
+        let runs = self.disk()?.block_status(offset, len.into()).await.map_err(errno)?;
         Ok(runs.into_iter().map(|run| Extent { len: run.len as u32, zero: run.zero }).collect())
     }
 }

@@ -1,6 +1,7 @@
 //! The agent: keeps this host's launches in step with the catalog, and answers [`crate::Hosts`].
 
 mod boot_files;
+mod clients;
 mod console;
 mod export;
 mod hook;
@@ -26,12 +27,14 @@ use tokio::sync::{SetOnce, watch};
 use tokio_util::sync::CancellationToken;
 
 use self::boot_files::BootFiles;
+use self::clients::Clients;
 use self::vm::Vm;
 use crate::paths::{self, RunDir};
 use crate::record::{HostFacts, Load, VmId};
 use crate::{Assignment, Config, HostError, qemu};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
+const SWEEP_CONSOLES_EVERY: Duration = Duration::from_secs(300);
 const SERVE_WAIT: Duration = Duration::from_secs(3);
 
 /// Runs the agent of host `me` until `stop`. Guests outlive it, and the next agent adopts them.
@@ -59,9 +62,11 @@ pub async fn start(
             probe.send_replace(Some(works));
         });
     }
+    let run_dir = RunDir::create(&config, &data_dir)?;
     let host = Host {
         disks: Disks::new(site.clone(), link.clone(), me.clone(), config.cache_bytes),
-        run_dir: RunDir::create(&config, &data_dir)?,
+        clients: Clients::open(&run_dir.clients(), stop.clone())?,
+        run_dir,
         boot_files: BootFiles::new(data_dir.join("boot"))?,
         consoles,
         kvm,
@@ -79,6 +84,12 @@ pub async fn start(
         while let Err(error) = recovering.recover().await {
             tracing::warn!(%error, "cannot learn what this host should serve");
             tokio::time::sleep(RETRY_PAUSE).await;
+        }
+        loop {
+            if let Err(error) = recovering.sweep_consoles().await {
+                tracing::warn!(error, "cannot remove the consoles of deleted VMs");
+            }
+            tokio::time::sleep(SWEEP_CONSOLES_EVERY).await;
         }
     }));
     let _goes_on_regardless = tokio::time::timeout(SERVE_WAIT, agent.serving()).await;
@@ -101,6 +112,7 @@ struct Host {
     link: Link,
     disks: Disks,
     run_dir: RunDir,
+    clients: Arc<Clients>,
     consoles: PathBuf,
     boot_files: BootFiles,
     /// `None` while the probe runs.
@@ -168,6 +180,33 @@ impl Agent {
         }
         let _set_only_here = self.loads.set(loads);
         join_all(flocks.values().map(|flock| self.resume(flock))).await;
+        Ok(())
+    }
+
+    /// Removes the console of each VM whose disks the site no longer has.
+    async fn sweep_consoles(&self) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
+        let Host { consoles, site, .. } = &*self.host;
+        let is_in_use = |vms: &BTreeMap<VmId, _>, console: &Path| {
+            vms.keys().any(|id| paths::console(consoles, id) == console)
+        };
+        for (console, disk) in console::list(consoles)? {
+            if is_in_use(&self.vms.lock(), &console) {
+                continue;
+            }
+            let disk = &disk;
+            if site
+                .catalog()
+                .transact(|tx| async move { disk::state(&tx, disk).await })
+                .await?
+                .is_none()
+            {
+                // Held, so that no launch begins to use the file meanwhile.
+                let vms = self.vms.lock();
+                if !is_in_use(&vms, &console) {
+                    console::remove(&console, disk);
+                }
+            }
+        }
         Ok(())
     }
 

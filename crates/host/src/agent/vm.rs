@@ -186,8 +186,15 @@ impl Vm {
             }
         };
         for (listener, access) in doors {
-            let (ended, stop) = (self.ended.clone(), self.host.stop.clone());
-            tokio::spawn(Door { disks: disks.clone(), access, ended, stop }.serve(listener));
+            let door = Door {
+                vm: self.assignment.id(),
+                disks: disks.clone(),
+                access,
+                clients: self.host.clients.clone(),
+                ended: self.ended.clone(),
+                stop: self.host.stop.clone(),
+            };
+            tokio::spawn(door.serve(listener));
         }
         Ok(())
     }
@@ -250,7 +257,8 @@ impl Vm {
                     console: &paths::console(&self.host.consoles, &self.assignment.id()),
                     dir: &self.dir,
                 };
-                console::begin_afresh(machine.console);
+                let first_disk = self.assignment.disks.first().map_or("", String::as_str);
+                console::begin_afresh(machine.console, first_disk);
                 let spawned = Guest::spawn(&self.host.config.qemu, &machine).await;
                 let guest = Arc::new(spawned.map_err(|error| self.did_not_start(error))?);
                 self.guest.lock().insert(guest).clone()
@@ -393,6 +401,9 @@ impl Vm {
         self.ended.cancel();
         let _turn = self.busy.lock().await;
         self.guest.lock().take();
+        if let Err(error) = self.host.clients.note_end(&self.assignment.id()) {
+            tracing::warn!(%error, "cannot note which clients have outstayed a launch");
+        }
         qemu::kill(&self.dir).await;
         let _never_made = std::fs::remove_dir_all(&self.dir.0);
         let Some(disks) = self.disks() else { return false };

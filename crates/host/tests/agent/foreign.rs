@@ -2,9 +2,11 @@
 
 use std::collections::BTreeMap;
 use std::os::unix::fs::PermissionsExt;
+use std::process::Stdio;
 
 use host::{Config, HostError};
 use nbd::{Client, ClientError};
+use tokio::io::AsyncWriteExt;
 
 use super::*;
 
@@ -47,6 +49,66 @@ async fn a_connected_client_blocks_a_shut_down_but_not_force() {
     assert!(Client::connect(uri(&started[0])).await.is_err());
     hosts.start(&again).await.unwrap();
     assert_eq!(connect(&started[0]).await.read(5, 4).await.unwrap(), "kept");
+}
+
+#[tokio::test]
+async fn a_forgotten_hypervisor_stays_out_of_a_later_launch_when_the_agent_restarts() {
+    let mut cluster = Cluster::start(4, Config::default()).await;
+    let hosts = cluster.hosts();
+    let vms = [blank(&cluster, 0, spec("vm", SIZE)).await];
+    let started = hosts.start(&vms).await.unwrap().remove(0);
+    let forgotten = connect(&started).await;
+    forgotten.write(0, "first".into(), false).await.unwrap();
+    hosts.release(&vms).await.unwrap();
+    let again = [assign(&cluster, 0, spec("vm", SIZE), Mode::DisksOnly, None).await];
+    hosts.start(&again).await.unwrap();
+
+    let mut redialled = Vec::new();
+    for _ in 0..2 {
+        cluster.wipe(0).await;
+        cluster.restart(0).await;
+        let client = connect(&started).await;
+        assert!(matches!(
+            client.write(0, "stale".into(), true).await,
+            Err(ClientError::Refused(_))
+        ));
+        assert!(matches!(client.read(0, 5).await, Err(ClientError::Refused(_))));
+        redialled.push(client);
+    }
+    // It has all its old connections back, so a further one is meant for the new launch.
+    assert_eq!(connect(&started).await.read(0, 5).await.unwrap(), "first");
+    hosts.shut_down(&again, DEADLINE).await.unwrap();
+}
+
+#[tokio::test]
+async fn a_qemu_that_was_dialling_a_dead_agent_stays_out_of_a_later_launch() {
+    let mut cluster = Cluster::start(4, Config::default()).await;
+    let hosts = cluster.hosts();
+    let vms = [blank(&cluster, 0, spec("vm", SIZE)).await];
+    let started = hosts.start(&vms).await.unwrap().remove(0);
+    let socket = uri(&started).split_once("socket=").unwrap().1;
+    let disk =
+        format!("driver=nbd,export=root,reconnect-delay=600,server.type=unix,server.path={socket}");
+    let mut qemu = tokio::process::Command::new("qemu-io");
+    qemu.args(["--image-opts", &disk]).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut qemu = qemu.kill_on_drop(true).spawn().unwrap();
+    let mut commands = qemu.stdin.take().unwrap();
+    commands.write_all(b"write -P 1 0 512\n").await.unwrap();
+    let onlooker = connect(&started).await;
+    eventually("a write", async || (onlooker.read(0, 1).await.unwrap()[0] == 1).then_some(()))
+        .await;
+    onlooker.flush().await.unwrap();
+
+    cluster.stop(0).await;
+    commands.write_all(b"write -P 2 0 512\n").await.unwrap();
+    drop(commands);
+    hosts.release(&vms).await.unwrap();
+    assign(&cluster, 0, spec("vm", SIZE), Mode::DisksOnly, None).await;
+    cluster.restart(0).await;
+    let printed = String::from_utf8(qemu.wait_with_output().await.unwrap().stdout).unwrap();
+    assert!(printed.contains("write failed"), "{printed}");
+    // This process was hung up on too, but it dials on purpose.
+    assert_eq!(connect(&started).await.read(0, 1).await.unwrap()[0], 1);
 }
 
 #[tokio::test]

@@ -143,3 +143,20 @@ async fn what_the_firmware_writes_to_its_variables_is_kept() {
         |vars: &[u8]| vars.windows(boot_order.len()).any(|name| name == boot_order);
     assert!(!has_boot_order(&blank) && has_boot_order(&contents(&cluster, &vms[0]).await));
 }
+
+#[tokio::test]
+async fn a_console_outlives_its_guest_but_not_its_disks() {
+    let mut cluster = Cluster::start(3, Config::default()).await;
+    let vms = [tiny(&cluster, "deleted", "").await, tiny(&cluster, "stopped", "").await];
+    let started = cluster.hosts().start(&vms).await.unwrap();
+    let [deleted, stopped] = [0, 1].map(|vm| started[vm].console.clone().unwrap());
+    let (deleted, stopped) = (std::path::Path::new(&deleted), std::path::Path::new(&stopped));
+    assert!(deleted.exists());
+    cluster.hosts().release(&vms).await.unwrap();
+    let remove = |tx: Txn| async move { disk::remove(&tx, "deleted").await };
+    cluster.site().catalog().transact(remove).await.unwrap();
+
+    cluster.restart(0).await;
+    eventually("the sweep", async || (!deleted.exists()).then_some(())).await;
+    assert!(stopped.exists());
+}
