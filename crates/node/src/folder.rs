@@ -134,7 +134,12 @@ pub(crate) fn write(path: &Path, text: &str) -> anyhow::Result<()> {
     let replace = || {
         let path = std::path::absolute(path)?;
         let parent = path.parent().context("it has no folder")?;
+        let new_folders = parent.ancestors().take_while(|folder| !folder.exists()).count();
         fs::DirBuilder::new().recursive(true).mode(0o700).create(parent)?;
+        // A power cut that took a folder's name would take all that was synced inside it.
+        for folder in parent.ancestors().skip(1).take(new_folders) {
+            File::open(folder)?.sync_all()?;
+        }
         let mut file = tempfile::NamedTempFile::new_in(parent)?;
         file.write_all(text.as_bytes())?;
         file.as_file().sync_all()?;
