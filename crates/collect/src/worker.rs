@@ -58,9 +58,7 @@ pub fn serve(site: Site, storage: Storage, router: &Router) {
 async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, Fault> + Send + 'static,
 ) -> Result<T, Fault> {
-    tokio::task::spawn_blocking(work)
-        .await
-        .map_err(|error| Fault::Unreachable(error.to_string()))?
+    rpc::spawn_blocking(work).await.map_err(|error| Fault::Unreachable(error.to_string()))?
 }
 
 impl Worker {

@@ -179,7 +179,7 @@ impl Fold {
             }
             (leaf, chunks)
         };
-        tokio::task::spawn_blocking(cut).await.map_err(stopped)
+        rpc::spawn_blocking(cut).await.map_err(stopped)
     }
 }
 

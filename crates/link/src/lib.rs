@@ -12,6 +12,8 @@ mod calls;
 mod client;
 mod code;
 mod crew;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod kin;
 mod maps;
 mod metrics;
@@ -66,7 +68,7 @@ async fn unsealed(
 }
 
 async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match tokio::task::spawn_blocking(work).await {
+    match rpc::spawn_blocking(work).await {
         Ok(result) => result,
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         // The runtime is shutting down, and is about to drop this task.

@@ -8,6 +8,8 @@ mod certificate;
 mod connection;
 mod endpoint;
 mod frame;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 pub mod metrics;
 mod network;
 mod router;
@@ -58,4 +60,16 @@ pub enum RpcError {
     /// The method is not served there, or a message was malformed or too large.
     #[error("{0}")]
     Refused(String),
+}
+
+/// As [`tokio::task::spawn_blocking`]. A simulation must decide the order of everything, so there
+/// the work is an ordinary task.
+pub fn spawn_blocking<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> tokio::task::JoinHandle<T> {
+    #[cfg(feature = "sim")]
+    if turmoil::in_simulation() {
+        return tokio::spawn(async { work() });
+    }
+    tokio::task::spawn_blocking(work)
 }

@@ -74,7 +74,7 @@ async fn serve(
     }
 }
 
-async fn dispatch(
+pub(crate) async fn dispatch(
     mut reader: impl AsyncRead + Unpin,
     outbox: Outbox,
     router: Router,

@@ -32,7 +32,7 @@ pub use wire::Holder;
 fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> impl Future<Output = T> {
-    let task = tokio::task::spawn_blocking(work);
+    let task = rpc::spawn_blocking(work);
     async {
         match task.await.map_err(tokio::task::JoinError::try_into_panic) {
             Ok(value) => value,

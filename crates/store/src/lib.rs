@@ -48,11 +48,13 @@ pub struct Options {
     pub capacity_bytes: Option<u64>,
     /// The wait before the first scrubbing pass. Later passes are a hundred times as far apart.
     pub scrub_delay: Duration,
+    /// Off only in a simulation, which has one thread. Sweeps still compact the packs.
+    pub upkeep_thread: bool,
 }
 
 impl Default for Options {
     fn default() -> Self {
-        Self { capacity_bytes: None, scrub_delay: Duration::from_secs(30) }
+        Self { capacity_bytes: None, scrub_delay: Duration::from_secs(30), upkeep_thread: true }
     }
 }
 

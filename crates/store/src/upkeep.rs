@@ -56,9 +56,8 @@ pub struct Upkeep {
 impl Upkeep {
     pub fn start(node: Arc<Node>) -> Result<Self> {
         let shared = node.clone();
-        let thread =
-            std::thread::Builder::new().name("store".into()).spawn(move || run(&shared))?;
-        Ok(Self { node, thread: Some(thread) })
+        let spawn = || std::thread::Builder::new().name("store".into()).spawn(move || run(&shared));
+        Ok(Self { thread: node.options.upkeep_thread.then(spawn).transpose()?, node })
     }
 }
 

@@ -297,5 +297,5 @@ async fn blocking<T: Send + 'static>(
     inline: bool,
     work: impl FnOnce() -> T + Send + 'static,
 ) -> io::Result<T> {
-    if inline { Ok(work()) } else { Ok(tokio::task::spawn_blocking(work).await?) }
+    if inline { Ok(work()) } else { Ok(rpc::spawn_blocking(work).await?) }
 }

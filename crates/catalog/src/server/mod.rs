@@ -131,7 +131,7 @@ pub async fn start_with(
     stop: CancellationToken,
 ) -> Result<Server, StartError> {
     let (dir, reserve_bytes, stopping) = (data_dir.to_owned(), options.reserve_bytes, stop.clone());
-    let opening = tokio::task::spawn_blocking(move || folder::open(&dir, reserve_bytes, stopping));
+    let opening = rpc::spawn_blocking(move || folder::open(&dir, reserve_bytes, stopping));
     let (database, contents, reserve) =
         opening.await.map_err(|error| storage_error(data_dir, error))??;
     let storage = Storage { database, contents, reserve: Some(reserve) };

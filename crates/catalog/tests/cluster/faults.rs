@@ -129,9 +129,8 @@ async fn a_client_outlives_all_of_its_seeds() {
     assert_eq!(increment(&restarted, "n").await, Ok(5));
 }
 
-/// Needs a small file system of its own; docs/catalog.md has the command.
 #[tokio::test(flavor = "multi_thread")]
-#[ignore = "fills the temporary folder's file system"]
+#[ignore = "fills the temporary folder's file system; scripts/test-full-disk.sh runs it"]
 async fn a_full_disk_still_takes_deletions_and_recovers() {
     let disk = rustix::fs::statvfs(std::env::temp_dir()).unwrap();
     assert!(

@@ -181,7 +181,7 @@ impl SegmentFile {
     }
 }
 
-fn parse_header(head: &[u8]) -> Option<(Label, u64)> {
+pub(super) fn parse_header(head: &[u8]) -> Option<(Label, u64)> {
     let (length, rest) = head.strip_prefix(MAGIC)?.split_first_chunk()?;
     let (label, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
     let (sum, rest) = rest.split_first_chunk()?;

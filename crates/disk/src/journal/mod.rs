@@ -5,7 +5,10 @@
 //! writer does not wait for it: it continues in a new segment on other nodes.
 
 mod chain;
+mod copies;
 mod file;
+#[cfg(feature = "fuzzing")]
+pub mod fuzzing;
 mod janitor;
 #[cfg(test)]
 mod model;
@@ -18,6 +21,7 @@ mod wire;
 mod writer;
 
 pub(crate) use chain::Chain;
+pub use copies::{health, ok_to_stop};
 pub(crate) use nodes::Nodes;
 pub(crate) use recover::recover;
 pub use service::serve;

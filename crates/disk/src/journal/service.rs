@@ -71,7 +71,7 @@ where
 async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, Refusal> + Send + 'static,
 ) -> Result<T, Refusal> {
-    let done = tokio::task::spawn_blocking(work).await;
+    let done = rpc::spawn_blocking(work).await;
     done.unwrap_or_else(|error| Err(Refusal::Failed(error.to_string())))
 }
 

@@ -157,9 +157,8 @@ fn reads_are_right_while_compaction_moves_their_chunks() {
     assert!(files(dir.path().join("packs")).len() <= 2);
 }
 
-/// Run with `STORE_SMALL_FS` naming an empty file system of about 64 MiB, such as a tmpfs.
 #[test]
-#[ignore = "needs a file system of its own"]
+#[ignore = "needs a file system of its own; scripts/test-full-disk.sh runs it"]
 fn a_file_system_that_something_else_filled_still_serves_and_collects() {
     let dir = tempfile::tempdir_in(std::env::var("STORE_SMALL_FS").unwrap()).unwrap();
     let fill = || {
