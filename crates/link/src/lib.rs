@@ -55,7 +55,11 @@ fn handle<S, M, F>(
 
 /// Bulk keeps to its own queues inside the site too.
 fn site_for(site: &Site, class: Class) -> Site {
-    if class == Class::Bulk { site.bulk() } else { site.clone() }
+    match class {
+        Class::Demand => site.clone(),
+        Class::Boot => site.gathering(),
+        Class::Bulk => site.bulk(),
+    }
 }
 
 async fn unsealed(

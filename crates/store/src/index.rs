@@ -9,12 +9,15 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use format::Fingerprint;
+use itertools::{EitherOrBoth, Itertools};
 use lsm_tree::compaction::Leveled;
-use lsm_tree::config::PinningPolicy;
+use lsm_tree::config::{PinningPolicy, RestartIntervalPolicy};
 use lsm_tree::{AbstractTree, AnyTree, Cache, Config, Guard, SeqNo, SequenceNumberCounter};
+use parking_lot::Mutex;
 
 use crate::edit::Slot;
 use crate::ledger::Ledger;
+use crate::recent::Recent;
 use crate::{Error, Result};
 
 /// Sorts before every fingerprint, so the large value has a block to itself.
@@ -30,6 +33,9 @@ const SCAN_ENTRIES: usize = 16_384;
 
 pub struct Index {
     dir: PathBuf,
+    recent: Recent,
+    /// The ledger that goes with the frozen part of `recent`.
+    frozen_ledger: Mutex<Option<Vec<u8>>>,
     tree: AnyTree,
     seqno: SequenceNumberCounter,
 }
@@ -46,10 +52,18 @@ impl Index {
             .use_cache(Arc::new(Cache::with_capacity_bytes(CACHE_BYTES)))
             .filter_block_partitioning_policy(PinningPolicy::all(true))
             .index_block_partitioning_policy(PinningPolicy::all(true))
+            // Random keys share almost no prefix, so long runs between full keys only slow a search.
+            .data_block_restart_interval_policy(RestartIntervalPolicy::all(4))
             .open()
             .map_err(|error| failure(dir, error))?;
         seqno.set(tree.get_highest_seqno().map_or(1, |highest| highest + 1));
-        let index = Self { dir: dir.into(), tree, seqno };
+        let index = Self {
+            dir: dir.into(),
+            recent: Recent::default(),
+            frozen_ledger: Mutex::default(),
+            tree,
+            seqno,
+        };
         let ledger = match index.check(index.tree.get(LEDGER_KEY, SeqNo::MAX))?.as_deref() {
             None if index.tree.table_count() == 0 => None,
             Some([VERSION, ledger @ ..]) => Some(index.decode(ledger)?),
@@ -71,11 +85,18 @@ impl Index {
     }
 
     pub fn get(&self, id: Fingerprint) -> Result<Option<Slot>> {
+        if let Some(slot) = self.recent.get(id) {
+            return Ok(slot);
+        }
         let value = self.check(self.tree.get(id.as_bytes(), SeqNo::MAX))?;
         value.map(|value| self.decode(&value)).transpose()
     }
 
     pub fn set(&self, id: Fingerprint, slot: Option<Slot>) {
+        self.recent.set(id, slot);
+    }
+
+    fn insert(&self, id: Fingerprint, slot: Option<Slot>) {
         let key = &id.as_bytes()[..];
         match slot {
             Some(slot) => {
@@ -101,14 +122,36 @@ impl Index {
             Some(after) if after >= first => Bound::Excluded(after),
             _ => Bound::Included(first),
         };
-        let pairs = self.tree.range((start, Bound::Included(last)), SeqNo::MAX, None).take(limit);
-        pairs
-            .map(|pair| {
+        let (Bound::Included(from) | Bound::Excluded(from)) = start else { unreachable!() };
+        let mut listed = Vec::new();
+        for shard in from[0]..=last[0] {
+            let prefix = u64::from(shard) << 56;
+            let keys = (
+                if shard == from[0] { start } else { Bound::Included(key(prefix, 0)) },
+                Bound::Included(last.min(key(prefix | u64::MAX >> 8, 0xff))),
+            );
+            // Read first, or a checkpoint could move an entry to where the tree's iterator is not looking.
+            let recent = self.recent.list(shard, &keys);
+            let saved = self.tree.range(keys, SeqNo::MAX, None).map(|pair| {
                 let (key, value) = self.check(pair.into_inner())?;
                 let id = (*key).try_into().map_err(|error| damaged(&self.dir, error))?;
-                Ok((Fingerprint::from_bytes(id), self.decode(&value)?))
-            })
-            .collect()
+                Ok::<_, Error>((Fingerprint::from_bytes(id), self.decode(&value)?))
+            });
+            saved.process_results(|saved| {
+                let merged = saved.merge_join_by(recent, |a, b| a.0.cmp(&b.0));
+                let current = merged.filter_map(|pair| match pair {
+                    EitherOrBoth::Left(saved) => Some(saved),
+                    EitherOrBoth::Both(_, (id, slot)) | EitherOrBoth::Right((id, slot)) => {
+                        Some((id, slot?))
+                    }
+                });
+                listed.extend(current.take(limit - listed.len()));
+            })?;
+            if listed.len() == limit {
+                break;
+            }
+        }
+        Ok(listed)
     }
 
     /// Visits a range in order, a batch at a time. No snapshot is held between batches, so a long
@@ -132,11 +175,17 @@ impl Index {
     /// Sets the entries so far aside for [`Self::flush`]. The caller holds the writers' lock.
     pub fn freeze(&self, ledger: &Ledger) {
         let value = postcard::to_extend(ledger, vec![VERSION]).expect("a ledger is plain data");
-        self.tree.insert(LEDGER_KEY, value, self.seqno.next());
-        self.tree.rotate_memtable();
+        *self.frozen_ledger.lock() = Some(value);
+        self.recent.freeze();
     }
 
+    /// Saves what was frozen. The caller lets one checkpoint run at a time.
     pub fn flush(&self) -> Result<()> {
+        if let Some(ledger) = self.frozen_ledger.lock().take() {
+            self.tree.insert(LEDGER_KEY, ledger, self.seqno.next());
+            self.recent.hand_over(|(id, slot)| self.insert(id, slot));
+            self.tree.rotate_memtable();
+        }
         self.check(self.tree.flush(&self.tree.get_flush_lock(), SeqNo::MAX)).map(drop)
     }
 

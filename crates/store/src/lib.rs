@@ -16,6 +16,7 @@ mod log;
 mod marks;
 mod node;
 mod pack;
+mod recent;
 mod record;
 mod recover;
 mod runs;

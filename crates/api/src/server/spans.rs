@@ -182,7 +182,7 @@ impl Intake {
 
     async fn lacking(&self, ids: HashSet<Fingerprint>) -> Result<HashSet<Fingerprint>, Problem> {
         let ids = Vec::from_iter(ids);
-        let held = self.site.have(&ids, self.floor).await?;
+        let held = self.site.have_confirmed(&ids, self.floor).await?;
         Ok(ids.into_iter().zip(held).filter(|(_, held)| !held).map(|(id, _)| id).collect())
     }
 

@@ -110,7 +110,8 @@ impl LinkNode {
     ) -> Result<Vec<Want>, LinkError> {
         let wants = distinct(wants);
         let ids: Vec<_> = wants.iter().map(|want| want.id).collect();
-        let held = site_for(&self.site, errand.class).have(&ids, errand.job.floor()).await?;
+        let held =
+            site_for(&self.site, errand.class).have_confirmed(&ids, errand.job.floor()).await?;
         Ok(wants.into_iter().zip(held).filter(|(_, held)| !held).map(|(want, _)| want).collect())
     }
 

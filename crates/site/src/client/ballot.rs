@@ -17,7 +17,7 @@ pub(super) enum Goal {
     Store,
     /// Have a quorum stamp or seal what it has stored.
     Confirm,
-    /// As `Confirm` for a chunk that is expected to be absent, asking only a quorum of its owners.
+    /// As `Confirm`, asking only a quorum of its owners.
     /// Anything but agreement is [`Verdict::Short`].
     Glance,
     /// Learn whether a quorum has a seal. A wrong "no" only makes a walk longer.

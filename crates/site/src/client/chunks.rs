@@ -63,6 +63,24 @@ impl Site {
         self.confirm(ids, Question::Have(floor), floor).await
     }
 
+    /// As [`Site::have`], but asks a third owner only where two disagree. So it may miss a chunk that
+    /// has one copy because its writer failed before it was confirmed.
+    pub async fn have_confirmed(
+        &self,
+        ids: &[Fingerprint],
+        floor: u64,
+    ) -> Result<Vec<bool>, WriteError> {
+        let glances = self.ask(Goal::Glance, ids, Question::Have(floor)).await?;
+        let doubted = glances.iter().filter(|item| item.verdict == Some(Verdict::Short));
+        let mut settled =
+            self.have(&Vec::from_iter(doubted.map(|item| item.id)), floor).await?.into_iter();
+        let held = |item: &Item| match item.verdict {
+            Some(Verdict::Short) => settled.next() == Some(true),
+            verdict => verdict == Some(Verdict::Yes),
+        };
+        Ok(glances.iter().map(held).collect())
+    }
+
     /// Records on two copies that everything below these stored pages is stamped `floor` or later.
     pub async fn seal(&self, pages: &[Fingerprint], floor: u64) -> Result<(), WriteError> {
         let sealed = self.confirm(pages, Question::Seal(floor), floor).await?;

@@ -12,7 +12,7 @@ use super::remote::Job;
 
 /// At this cost a call's overhead is small beside its work.
 const WORTH_A_CALL: usize = 160 << 10;
-/// A process makes this many bulk calls at once, and so many a second, before any lingers.
+/// A process makes this many calls at once, and so many a second, before any lingers.
 const FREE_CALLS: u32 = 2000;
 const FREE_CALL_EVERY: Duration = Duration::from_millis(4);
 

@@ -91,6 +91,12 @@ impl Site {
         Self { urgent: false, linger_per_node: LINGER_PER_NODE, ..self.clone() }
     }
 
+    /// A handle for a flood of questions that a launch waits for. They go ahead of bulk, and are
+    /// gathered into calls as bulk is.
+    pub fn gathering(&self) -> Self {
+        Self { urgent: true, ..self.bulk() }
+    }
+
     /// As [`Site::bulk`], for a caller with so much in flight that a call may take a quarter of a
     /// second longer. Its questions mostly ride in calls that others cause.
     pub fn unhurried(&self) -> Self {

@@ -341,9 +341,7 @@ impl Remote {
             urgent: traffic.urgent,
             questions,
         };
-        if !traffic.urgent {
-            self.dialer.bustle.lock().note_call(Instant::now());
-        }
+        self.dialer.bustle.lock().note_call(Instant::now());
         let (endpoint, lane) = (&self.dialer.endpoint, traffic.lane());
         let (reply, ask) = if ask.questions.iter().any(|(_, asked)| asked.is_about_claims()) {
             let claiming = AskClaiming(ask);
