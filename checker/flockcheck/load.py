@@ -21,6 +21,8 @@ class Load:
     # How many times longer a client waits between two looks at a job or a site.
     slowness: int
     resumed_blocks: int
+    # A slow machine gets this much longer for the intended races to happen.
+    overtime_seconds: float
 
 
 FULL = Load(
@@ -34,6 +36,7 @@ FULL = Load(
     gc_rest_seconds=0,
     slowness=1,
     resumed_blocks=8192,
+    overtime_seconds=420,
 )
 # An emulated core stores about 4 MB a second, and spends 60 ms on a command. This suits six cores.
 LIGHT = Load(
@@ -43,8 +46,9 @@ LIGHT = Load(
     tenants=(("east", 0.25), ("west", 0.35), ("east", 0.8)),
     writes_between_actions=(3, 25),
     moves=6,
-    actions_between_faults=2,
+    actions_between_faults=1,
     gc_rest_seconds=5,
     slowness=6,
     resumed_blocks=2048,
+    overtime_seconds=1200,
 )

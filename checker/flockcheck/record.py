@@ -14,8 +14,6 @@ from .history import SITES, VERSION, Dropped, Saved, Start, Stuck, now
 from .machines import Machines
 
 Work = Callable[[Client], Coroutine[None, None, None]]
-# A slow machine gets this much longer for the intended races to happen.
-_OVERTIME_SECONDS = 420
 
 
 @dataclass
@@ -124,7 +122,8 @@ async def _load(actors: Actors, cluster: Cluster | None, options: Options) -> bo
             actors.start(f"faults at {site}", work)
     else:
         print(f"load has begun; end your faults by {time.time() + options.seconds:.0f}", flush=True)
-    while now() < end or (now() < end + _OVERTIME_SECONDS and races.missing(world.history)):
+    latest = end + world.load.overtime_seconds
+    while now() < end or (now() < latest and races.missing(world.history)):
         await asyncio.sleep(5)
         for task in actors.tasks:
             if task.done():
