@@ -29,7 +29,7 @@ pub fn requests(bytes: &[u8]) {
         runtime.block_on(async {
             let (outbox, drain) = Outbox::new(tokio::io::sink());
             tokio::spawn(drain);
-            assert!(server::dispatch(input, outbox, router.clone(), call).await.is_err());
+            assert!(server::dispatch(input, outbox, router.clone(), call, || false).await.is_err());
             tokio::task::yield_now().await;
         });
     }
