@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use xxhash_rust::xxh3::xxh3_64;
+use twox_hash::XxHash3_64;
 
 use crate::{BLOCK_BYTES, CHUNK_BLOCKS_MAX};
 
@@ -25,7 +25,7 @@ pub fn cut_points(bytes: &[u8]) -> Vec<Range<usize>> {
         if is_zero(block) {
             runs.push(start..index);
         } else if length == CHUNK_BLOCKS_MAX
-            || (length >= CHUNK_BLOCKS_MIN && xxh3_64(block).is_multiple_of(CUT_ODDS))
+            || (length >= CHUNK_BLOCKS_MIN && XxHash3_64::oneshot(block).is_multiple_of(CUT_ODDS))
         {
             runs.push(start..index + 1);
         } else {

@@ -21,6 +21,8 @@ use crate::{Error, Progress, Source, blocking, cores, spawn};
 
 /// Batches of spans in memory at once, beyond one for each core: they cover the site's latency.
 const BATCHES_SPARE: usize = 6;
+/// Threads beyond one for each core, which cover the latency of reads.
+const THREADS_SPARE: usize = 2;
 const BATCHES_MAX: usize = 24;
 /// How far batches may finish ahead of a slow one.
 const BATCHES_AHEAD_MAX: usize = 1024;
@@ -28,6 +30,8 @@ const BATCHES_AHEAD_MAX: usize = 1024;
 const LEAVES_PENDING_MAX: usize = 2048;
 /// How many confirmed chunks are remembered: about 16 GB of data, in 50 MB.
 const VOUCHERS_MAX: usize = 1 << 19;
+/// How many stored leaves are remembered: about 256 GB of data, in 10 MB.
+const RECEIPTS_MAX: usize = 1 << 16;
 const REQUESTS_IN_FLIGHT: usize = 16;
 /// An offer, the chunks, and once more for each thing that can change at the site in between.
 const ROUNDS_MAX: usize = 6;
@@ -45,6 +49,10 @@ pub struct Import {
     id: String,
     progress: Arc<Progress>,
     vouchers: Arc<Cache<Fingerprint, Mac>>,
+    /// A span that equals one of these needs no request.
+    receipts: Arc<Cache<Fingerprint, Receipt>>,
+    /// More threads than this would only push each other's spans out of the processor's cache.
+    threads: Arc<Semaphore>,
 }
 
 /// A disk or a file to upload.
@@ -92,6 +100,8 @@ impl Import {
             id,
             progress: Arc::default(),
             vouchers: Arc::new(Cache::new(VOUCHERS_MAX)),
+            receipts: Arc::new(Cache::new(RECEIPTS_MAX)),
+            threads: Arc::new(Semaphore::new(cores() + THREADS_SPARE)),
         }
     }
 
@@ -167,13 +177,23 @@ impl Import {
         format!("/v1/imports/{}/{step}", self.id)
     }
 
+    async fn compute<T: Send + 'static>(&self, work: impl FnOnce() -> T + Send + 'static) -> T {
+        let _thread = self.threads.acquire().await;
+        blocking(work).await
+    }
+
     async fn send(&self, Batch { upload, spans, .. }: Batch) -> Result<Level, Error> {
         let cuts = spans.into_iter().map(|number| {
             let (source, progress) = (upload.source.clone(), self.progress.clone());
-            blocking(move || cut(&*source, number, &progress))
+            self.compute(move || cut(&*source, number, &progress))
         });
         let mut pending: Vec<_> = try_join_all(cuts).await?.into_iter().flatten().collect();
         let mut stored = Level::new();
+        pending.retain(|cut: &Cut| {
+            let known = self.receipts.get(&cut.span.leaf.0);
+            stored.extend(known.map(|receipt| (cut.span.number, receipt)));
+            known.is_none()
+        });
         for _ in 0..ROUNDS_MAX {
             if pending.is_empty() {
                 stored.sort_unstable_by_key(|(span, _)| *span);
@@ -191,10 +211,13 @@ impl Import {
                     }
                 }
                 match outcome {
-                    Outcome::Stored(receipt) => stored.push((cut.span.number, receipt)),
+                    Outcome::Stored(receipt) => {
+                        self.receipts.insert(receipt.page.page, receipt);
+                        stored.push((cut.span.number, receipt));
+                    }
                     Outcome::Needs(extents) => {
                         let progress = self.progress.clone();
-                        packing.push(blocking(move || cut.with_chunks(&extents, &progress)));
+                        packing.push(self.compute(move || cut.with_chunks(&extents, &progress)));
                     }
                 }
             }

@@ -1,42 +1,27 @@
 //! Walks a snapshot's maps and writes their data, checking every hash from the roots down.
 //!
-//! Holes are never visited. A chunk that this export has written before is copied from there.
+//! Holes are never visited. Disks are written side by side, the same span of each at once, so what
+//! clones share with their base is fetched and checked once for all of them.
 
-use std::collections::HashMap;
-use std::fs::File;
-use std::io;
-use std::num::NonZeroU64;
-use std::os::unix::fs::FileExt;
-use std::path::PathBuf;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use api::Client;
 use api::wire::{ExportBegun, GRANTS_MAX, Grant, Granted};
-use format::{BLOCK_BYTES, Chunk, FANOUT, Fingerprint, Leaf, Page, Root, SPAN_BYTES};
+use format::{BLOCK_BYTES, Chunk, FANOUT, Fingerprint, Leaf, Page, SPAN_BYTES};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
-use parking_lot::Mutex;
-use quick_cache::sync::Cache;
-use tokio::sync::mpsc;
+use tokio::sync::{Semaphore, mpsc};
 
+use super::output::Output;
 use crate::{Error, Progress, blocking, cores, spawn};
 
-/// Spans in memory at once, beyond one for each core: they cover the site's latency.
-const SPANS_SPARE: usize = 12;
-const SPANS_MAX: usize = 40;
-/// Files written at once. A file takes one write at a time, but neighbours in a flock tend to be
-/// alike, and a chunk that two lanes want at the same moment is fetched twice.
-const LANES_MAX: usize = 3;
-/// How many written chunks are remembered: about 16 GB of data, in 40 MB.
-const WRITTEN_MAX: usize = 1 << 19;
-
-pub struct Output {
-    pub file: File,
-    pub path: PathBuf,
-    pub root: Root,
-    /// Writers sleep here, since they would spin on the kernel's lock.
-    pub writing: Mutex<()>,
-}
+const DISKS_AT_ONCE: usize = 32;
+/// Memory for chunks and for spans on their way to the files: enough for any one row.
+const BLOCKS_HELD_MAX: usize = (256 << 20) / BLOCK_BYTES;
+/// Rows in progress, beyond one for each core: they cover the latency of the site and the files.
+const ROWS_SPARE: usize = 12;
+const WRITES_AT_ONCE: usize = 16;
 
 #[derive(Clone)]
 pub struct Fetch(Arc<Shared>);
@@ -45,15 +30,8 @@ struct Shared {
     client: Client,
     path: String,
     tops: HashMap<Fingerprint, Grant>,
-    /// Where whole chunks have been written.
-    written: Cache<Fingerprint, Place>,
+    writes: Semaphore,
     progress: Arc<Progress>,
-}
-
-#[derive(Clone)]
-struct Place {
-    output: Arc<Output>,
-    offset: u64,
 }
 
 struct Span {
@@ -64,16 +42,25 @@ struct Span {
     grants: Vec<Grant>,
 }
 
-/// Neighbouring extents that one system call writes.
-struct Run {
-    offset: u64,
-    length: u64,
-    from: Origin,
+/// The spans that some disks have at one place.
+struct Row {
+    spans: Vec<Span>,
+    /// Each of their chunks once.
+    grants: Vec<Grant>,
+    blocks: usize,
 }
 
-enum Origin {
-    Bytes(Vec<u8>),
-    Written(Place),
+impl Row {
+    fn new(spans: Vec<Span>) -> Self {
+        let (mut seen, mut grants, mut blocks) = (HashSet::new(), Vec::new(), 0);
+        for (extent, grant) in spans.iter().flat_map(|s| s.leaf.extents.iter().zip(&s.grants)) {
+            if seen.insert(grant.id) {
+                grants.push(*grant);
+                blocks += usize::from(extent.chunk_blocks);
+            }
+        }
+        Self { spans, grants, blocks }
+    }
 }
 
 impl Fetch {
@@ -82,33 +69,66 @@ impl Fetch {
             client: client.clone(),
             path: format!("/v1/exports/{}/read", begun.id),
             tops: begun.grants.iter().map(|grant| (grant.id, *grant)).collect(),
-            written: Cache::new(WRITTEN_MAX),
+            writes: Semaphore::new(WRITES_AT_ONCE),
             progress,
         }))
     }
 
     /// Fills files that are all holes and already have their full length.
-    pub async fn write_all(self, outputs: Vec<Arc<Output>>) -> Result<(), Error> {
+    pub async fn write_all(self, mut outputs: Vec<Arc<Output>>) -> Result<(), Error> {
         self.0.progress.total.add(outputs.iter().map(|output| output.root.data_bytes()).sum());
-        let (spans, mut found) = mpsc::channel(1);
-        let per_lane = outputs.len().div_ceil(LANES_MAX.min(cores().div_ceil(2))).max(1);
-        let walks: Vec<_> =
-            outputs.chunks(per_lane).map(|lane| self.walk(lane, spans.clone())).collect();
-        drop(spans);
+        // Clones have the same size.
+        outputs.sort_by_key(|output| output.root.size);
+        let (rows, mut found) = mpsc::channel(1);
+        let walk = async {
+            let rows = rows;
+            for outputs in outputs.chunks(DISKS_AT_ONCE) {
+                self.walk_together(outputs, &rows).await?;
+            }
+            Ok(())
+        };
+        let memory = &Arc::new(Semaphore::new(BLOCKS_HELD_MAX));
         let write = stream::poll_fn(move |context| found.poll_recv(context))
-            .map(|span| spawn(self.clone().write(span)))
-            .buffer_unordered(SPANS_MAX.min(cores() + SPANS_SPARE))
+            .then(|row: Row| async move {
+                let blocks = row.blocks.min(BLOCKS_HELD_MAX) as u32;
+                (memory.clone().acquire_many_owned(blocks).await, row)
+            })
+            .map(|(held, row)| {
+                let fetch = self.clone();
+                spawn(async move { fetch.write(row).await.map(|()| drop(held)) })
+            })
+            .buffer_unordered(cores() + ROWS_SPARE)
             .try_collect::<()>();
-        tokio::try_join!(try_join_all(walks), write).map(drop)
+        tokio::try_join!(walk, write).map(drop)
     }
 
-    async fn walk(&self, outputs: &[Arc<Output>], spans: mpsc::Sender<Span>) -> Result<(), Error> {
-        for output in outputs {
-            let Some(top) = output.root.top else { continue };
+    async fn walk_together(
+        &self,
+        outputs: &[Arc<Output>],
+        rows: &mpsc::Sender<Row>,
+    ) -> Result<(), Error> {
+        let (senders, mut disks): (Vec<_>, Vec<_>) =
+            outputs.iter().map(|_| mpsc::channel::<Span>(1)).unzip();
+        let walks = outputs.iter().zip(senders).map(|(output, spans)| async move {
+            let Some(top) = output.root.top else { return Ok(()) };
             let grant = self.0.tops.get(&top.page).ok_or_else(|| damaged("a root is missing"))?;
-            self.descend(output, output.root.level(), vec![(0, *grant)], &spans).await?;
-        }
-        Ok(())
+            self.descend(output, output.root.level(), vec![(0, *grant)], &spans).await
+        });
+        let merge = async {
+            let mut next: Vec<Option<Span>> = disks.iter().map(|_| None).collect();
+            loop {
+                for (next, disk) in next.iter_mut().zip(&mut disks).filter(|(n, _)| n.is_none()) {
+                    *next = disk.recv().await;
+                }
+                let Some(first) = next.iter().flatten().map(|span| span.number).min() else {
+                    return Ok(());
+                };
+                let row = next.iter_mut().filter_map(|next| next.take_if(|s| s.number == first));
+                // The receiver goes away only with an error of its own.
+                let _ = rows.send(Row::new(row.collect())).await;
+            }
+        };
+        tokio::try_join!(try_join_all(Vec::from_iter(walks)), merge).map(drop)
     }
 
     /// `pages` are of one `level`, each with its position in that level.
@@ -161,120 +181,43 @@ impl Fetch {
         Ok(granted)
     }
 
-    async fn write(self, span: Span) -> Result<(), Error> {
-        let mut places = HashMap::new();
-        let mut wanted = Vec::new();
-        for grant in &span.grants {
-            places.entry(grant.id).or_insert_with(|| {
-                let place = self.0.written.get(&grant.id);
-                wanted.extend(place.is_none().then_some(*grant));
-                place
-            });
-        }
-        let mut granted = Vec::new();
-        for grants in wanted.chunks(GRANTS_MAX) {
-            granted.extend(self.read(grants).await?);
-        }
-        blocking(move || {
-            let opened = wanted.iter().zip(granted).map(|(grant, granted)| {
-                Ok((grant.id, granted.packed.open(grant.id).map_err(damaged)?))
-            });
-            let runs = span.runs(&opened.collect::<Result<_, Error>>()?, &places)?;
-            let Output { file, path, root, writing } = &*span.output;
-            let turn = writing.lock();
-            runs.into_iter()
-                .try_for_each(|run| run.write(file))
-                .map_err(Error::writing(path.display()))?;
-            drop(turn);
-            // Starts writing to the disk now, so that the final sync finds little left to do.
-            let length = NonZeroU64::new(SPAN_BYTES);
-            let _ = rustix::fs::fadvise(file, span.offset(0), length, rustix::fs::Advice::DontNeed);
-
-            for extent in &span.leaf.extents {
-                let blocks = extent.block_range();
-                if extent.blocks == extent.chunk_blocks
-                    && span.offset(blocks.end) <= root.size
-                    && places[&extent.chunk].is_none()
-                {
-                    let (output, offset) = (span.output.clone(), span.offset(blocks.start));
-                    self.0.written.insert(extent.chunk, Place { output, offset });
-                }
-            }
-            self.0.progress.done.add(span.leaf.blocks() * BLOCK_BYTES as u64);
+    async fn write(self, Row { spans, grants, .. }: Row) -> Result<(), Error> {
+        let reads = grants.chunks(GRANTS_MAX).map(|grants| async {
+            let granted = grants.to_vec().into_iter().zip(self.read(grants).await?);
+            let open = |(grant, granted): (Grant, Granted)| granted.packed.open(grant.id);
+            blocking(move || granted.map(open).collect::<Result<Vec<_>, _>>().map_err(damaged))
+                .await
+        });
+        let chunks = try_join_all(Vec::from_iter(reads)).await?.into_iter().flatten();
+        let chunks = &Arc::new(HashMap::from_iter(chunks.map(|chunk| (chunk.id(), chunk))));
+        let shared = &self.0;
+        let writes = spans.into_iter().map(|span| async move {
+            let (output, chunks) = (span.output.clone(), chunks.clone());
+            let _turns = (output.turn().await, shared.writes.acquire().await);
+            let bytes = span.leaf.blocks() * BLOCK_BYTES as u64;
+            blocking(move || span.write(&chunks)).await?;
+            shared.progress.done.add(bytes);
             Ok(())
-        })
-        .await
+        });
+        try_join_all(Vec::from_iter(writes)).await.map(drop)
     }
 }
 
 impl Span {
-    fn offset(&self, block: usize) -> u64 {
-        self.number * SPAN_BYTES + (block * BLOCK_BYTES) as u64
-    }
-
-    fn runs(
-        &self,
-        chunks: &HashMap<Fingerprint, Chunk>,
-        places: &HashMap<Fingerprint, Option<Place>>,
-    ) -> Result<Vec<Run>, Error> {
-        let mut runs: Vec<Run> = Vec::new();
-        for extent in &self.leaf.extents {
-            let offset = self.offset(extent.block.into());
-            let end = self.offset(extent.block_range().end).min(self.output.root.size);
-            let Some(length) = end.checked_sub(offset) else { break };
-            let within = usize::from(extent.chunk_block) * BLOCK_BYTES;
-            let last = runs.last_mut().filter(|last| last.offset + last.length == offset);
-            let from = match &places[&extent.chunk] {
-                Some(place) => {
-                    let place = Place { offset: place.offset + within as u64, ..place.clone() };
-                    if let Some(Run { from: Origin::Written(first), length: so_far, .. }) = last
-                        && Arc::ptr_eq(&first.output, &place.output)
-                        && first.offset + *so_far == place.offset
-                    {
-                        *so_far += length;
-                        continue;
-                    }
-                    Origin::Written(place)
+    fn write(&self, chunks: &HashMap<Fingerprint, Chunk>) -> Result<(), Error> {
+        let adjoin =
+            |a: &format::Extent, b: &format::Extent| a.block_range().end == b.block_range().start;
+        for run in self.leaf.extents.chunk_by(adjoin) {
+            let slices = run.iter().map(|extent| {
+                let chunk = chunks[&extent.chunk].bytes();
+                if chunk.len() != usize::from(extent.chunk_blocks) * BLOCK_BYTES {
+                    return Err(damaged("a chunk is not the length that its page says"));
                 }
-                None => {
-                    let chunk = chunks[&extent.chunk].bytes();
-                    if chunk.len() != usize::from(extent.chunk_blocks) * BLOCK_BYTES {
-                        return Err(damaged("a chunk is not the length that its page says"));
-                    }
-                    let bytes = &chunk[within..within + length as usize];
-                    if let Some(Run { from: Origin::Bytes(first), length: so_far, .. }) = last {
-                        first.extend_from_slice(bytes);
-                        *so_far += length;
-                        continue;
-                    }
-                    Origin::Bytes(bytes.to_vec())
-                }
-            };
-            runs.push(Run { offset, length, from });
-        }
-        Ok(runs)
-    }
-}
-
-impl Run {
-    fn write(self, file: &File) -> io::Result<()> {
-        let Place { output, offset: mut from } = match self.from {
-            Origin::Bytes(bytes) => return file.write_all_at(&bytes, self.offset),
-            Origin::Written(place) => place,
-        };
-        let (mut to, end) = (self.offset, self.offset + self.length);
-        while to < end {
-            let left = (end - to) as usize;
-            if rustix::fs::copy_file_range(
-                &output.file,
-                Some(&mut from),
-                file,
-                Some(&mut to),
-                left,
-            )? == 0
-            {
-                return Err(io::ErrorKind::UnexpectedEof.into());
-            }
+                let within = usize::from(extent.chunk_block) * BLOCK_BYTES;
+                Ok(&chunk[within..][..usize::from(extent.blocks) * BLOCK_BYTES])
+            });
+            let offset = self.number * SPAN_BYTES + u64::from(run[0].block) * BLOCK_BYTES as u64;
+            self.output.write(offset, &slices.collect::<Result<Vec<_>, _>>()?)?;
         }
         Ok(())
     }

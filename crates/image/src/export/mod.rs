@@ -3,6 +3,7 @@
 //! Files get their names only once they are whole and synced, and the flock file comes last.
 
 mod fetch;
+mod output;
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
@@ -17,7 +18,8 @@ use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tempfile::TempPath;
 
-use self::fetch::{Fetch, Output};
+use self::fetch::Fetch;
+use self::output::Output;
 use crate::source::qemu_img;
 use crate::{DiskEntry, Error, FlockFile, Format, Memory, NicEntry, Progress, VmEntry, blocking};
 
@@ -99,13 +101,7 @@ async fn write(
     let (mut outputs, mut partials) = (Vec::new(), Vec::new());
     for (path, planned) in paths.iter().zip(&planned) {
         let (file, partial) = create_beside(path)?;
-        file.set_len(planned.root.size).map_err(Error::writing(path.display()))?;
-        outputs.push(Arc::new(Output {
-            file,
-            path: path.clone(),
-            root: planned.root,
-            writing: Default::default(),
-        }));
+        outputs.push(Arc::new(Output::new(file, &partial, path, planned.root)?));
         partials.push(partial);
     }
     fetch.write_all(outputs).await?;

@@ -24,6 +24,7 @@ use crate::wire::{PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX};
 
 /// Both ends keep this much of each stream, as a power of two.
 const WINDOW_LOG: u32 = 23;
+const SHORT_WINDOW_LOG: u32 = 21;
 /// The most that a piece can unpack to. A peer that sends more is refused.
 const PLAIN_BYTES_MAX: usize = PIECE_RAW_BYTES_MAX + CHUNK_BYTES_MAX + 4 * PIECE_CHUNKS_MAX;
 /// A piece ends early when the CPU is slower than its level assumed.
@@ -38,6 +39,17 @@ pub enum Basis {
     Hashes(Bytes),
 }
 
+/// How far back a frame looks, which is what its memory buys.
+#[derive(Clone, Copy)]
+pub enum Reach {
+    /// The frame ends with its first piece, of about this many bytes.
+    Piece(usize),
+    /// About 4 MiB at the source.
+    Short,
+    /// About 20 MiB.
+    Long,
+}
+
 pub struct Encoder {
     zstd: raw::Encoder<'static>,
     pub step: Step,
@@ -46,22 +58,24 @@ pub struct Encoder {
 }
 
 impl Encoder {
-    /// `total_bytes` is about how much the frame will hold, if it ends with its first piece.
-    pub fn new(step: Step, total_bytes: Option<usize>) -> Encoder {
-        let window_log = total_bytes
-            .map_or(WINDOW_LOG, |bytes| bytes.next_power_of_two().ilog2().clamp(12, WINDOW_LOG));
+    pub fn new(step: Step, reach: Reach) -> Encoder {
+        let tables = |hash, chain| [CParameter::HashLog(hash), CParameter::ChainLog(chain)];
+        let window_log = match reach {
+            Reach::Piece(bytes) => bytes.next_power_of_two().ilog2().clamp(12, WINDOW_LOG),
+            Reach::Short => SHORT_WINDOW_LOG,
+            Reach::Long => WINDOW_LOG,
+        };
         let mut parameters = vec![CParameter::WindowLog(window_log)];
-        if total_bytes.is_some() {
-            parameters.extend([
-                CParameter::HashLog(window_log.min(17)),
-                CParameter::ChainLog(window_log.min(16)),
-            ]);
-        } else if (Step::QUICK..Step::USUAL).contains(&step) {
+        match reach {
+            Reach::Piece(_) => parameters.extend(tables(window_log.min(17), window_log.min(16))),
+            Reach::Short => parameters.extend(tables(18, 17)),
             // The tables of these levels forget most of the window.
-            parameters.push(CParameter::EnableLongDistanceMatching(true));
-        } else if step > Step::USUAL {
-            // Left alone, these levels take up to 80 MiB of tables for each of dozens of streams.
-            parameters.extend([CParameter::HashLog(21), CParameter::ChainLog(22)]);
+            Reach::Long if (Step::QUICK..Step::USUAL).contains(&step) => {
+                parameters.push(CParameter::EnableLongDistanceMatching(true));
+            }
+            // Left alone, these levels take up to 80 MiB of tables.
+            Reach::Long if step > Step::USUAL => parameters.extend(tables(21, 22)),
+            Reach::Long => {}
         }
         let mut zstd = raw::Encoder::new(step.level()).expect("the level exists");
         for parameter in parameters {

@@ -28,7 +28,7 @@ fn round_trip(
 
 #[test]
 fn a_piece_is_coded_against_the_pieces_before_it() {
-    let (mut encoder, mut decoder) = (Encoder::new(Step::USUAL, None), Decoder::default());
+    let (mut encoder, mut decoder) = (Encoder::new(Step::USUAL, Reach::Long), Decoder::default());
     let bytes = noise(1, 64 << 10);
     let first = round_trip(&mut encoder, &mut decoder, &[plain(bytes.clone())], usize::MAX);
     let second =
@@ -39,8 +39,12 @@ fn a_piece_is_coded_against_the_pieces_before_it() {
 #[test]
 fn a_piece_ends_soon_after_its_budget() {
     let inputs: Vec<_> = (0..64).map(|seed| plain(noise(seed, 32 << 10))).collect();
-    let (count, bytes) =
-        round_trip(&mut Encoder::new(Step::QUICK, None), &mut Decoder::default(), &inputs, 200_000);
+    let (count, bytes) = round_trip(
+        &mut Encoder::new(Step::QUICK, Reach::Long),
+        &mut Decoder::default(),
+        &inputs,
+        200_000,
+    );
     assert!(count >= 1 && bytes < 200_000 + 2 * CHUNK_BYTES_MAX, "{count} chunks in {bytes}");
 }
 

@@ -18,9 +18,9 @@ use site::Site;
 use tokio::sync::Semaphore;
 use tree::{ChunkSource, ReadError};
 
-use self::stream::Streams;
+use self::stream::{Stream, Streams};
 use crate::code::effort::{Effort, Step};
-use crate::code::{Basis, Encoder, Input};
+use crate::code::{Basis, Encoder, Input, Reach};
 use crate::maps::{self, Against, Pages};
 use crate::metrics::{CALL_OVERHEAD_BYTES, METRICS, Traffic};
 use crate::wire::*;
@@ -30,6 +30,8 @@ use crate::{Class, blocking};
 const BASIS_TIME_MAX: Duration = Duration::from_secs(2);
 /// Changing level starts a new frame, so a small change waits until this much has been coded.
 const FRAME_BYTES_MIN: usize = 32 << 20;
+const LONG_STREAMS_MIN: usize = 6;
+const LONG_STREAMS_MAX: usize = 16;
 
 pub struct Source {
     site: Site,
@@ -40,6 +42,8 @@ pub struct Source {
     cores: usize,
     /// Bulk is coded on one thread a core at most, so that it cannot crowd out a demand reply.
     coding: Semaphore,
+    /// One for each stream of long reach. The others look less far back, in a fifth of the memory.
+    long_streams: Arc<Semaphore>,
     clock: (u16, Instant),
 }
 
@@ -59,6 +63,7 @@ impl Source {
             effort: Mutex::default(),
             cores,
             coding: Semaphore::new(cores),
+            long_streams: Arc::new(Semaphore::new(cores.clamp(LONG_STREAMS_MIN, LONG_STREAMS_MAX))),
             clock: (rand::random(), Instant::now()),
         });
         crate::handle(wan_router, &source, |source, call, ask| async move {
@@ -99,7 +104,8 @@ impl Source {
             None => {
                 let inputs = self.read(ask.class, ask.disk, &ask.items).await.map_err(at_source)?;
                 let (count, bytes) = blocking(move || {
-                    Encoder::new(Step::QUICK, Some(raw_bytes(&inputs))).piece(&inputs, usize::MAX)
+                    Encoder::new(Step::QUICK, Reach::Piece(raw_bytes(&inputs)))
+                        .piece(&inputs, usize::MAX)
                 })
                 .await;
                 Piece { starts_frame: true, count: count as u32, bytes }
@@ -117,9 +123,9 @@ impl Source {
                         *basis = Some(Basis::Hashes(hashes));
                     }
                 }
-                let encoder = OptionFuture::from(place.before).await.and_then(Result::ok);
-                let (encoder, piece) = self.code(&ask, encoder, inputs).await;
-                _ = place.after.send(encoder);
+                let stream = OptionFuture::from(place.before).await.and_then(Result::ok);
+                let (stream, piece) = self.code(&ask, stream, inputs).await;
+                _ = place.after.send(stream);
                 piece
             }
         };
@@ -127,24 +133,25 @@ impl Source {
         Ok(piece)
     }
 
-    /// Codes the next piece of a stream, in a new frame if the level should change.
-    async fn code(
-        &self,
-        ask: &Ask,
-        encoder: Option<Encoder>,
-        inputs: Vec<Input>,
-    ) -> (Encoder, Piece) {
+    /// Codes the next piece of a stream, in a new frame if its level or its reach should change.
+    async fn code(&self, ask: &Ask, stream: Option<Stream>, inputs: Vec<Input>) -> (Stream, Piece) {
         let now = || self.clock.1.elapsed().as_secs_f64();
         let step = self.effort.lock().choose(now(), self.cores);
         let step = if ask.class == Class::Bulk { step } else { step.min(Step::USUAL) };
-        let encoder = encoder.filter(|old| {
-            old.step == step || (old.history_bytes < FRAME_BYTES_MIN && !old.step.must_become(step))
+        let (mut encoder, mut long) = stream.map_or((None, None), |s| (Some(s.encoder), s.long));
+        encoder.take_if(|old| {
+            old.step != step && (old.history_bytes >= FRAME_BYTES_MIN || old.step.must_become(step))
         });
+        if long.is_none() {
+            long = self.long_streams.clone().try_acquire_owned().ok();
+            encoder.take_if(|_| long.is_some());
+        }
+        let reach = if long.is_some() { Reach::Long } else { Reach::Short };
         let (starts_frame, budget_bytes) = (encoder.is_none(), ask.budget_bytes as usize);
         let _core = if ask.class == Class::Bulk { self.coding.acquire().await.ok() } else { None };
         let began = now();
         let (encoder, (count, bytes), raw_bytes) = blocking(move || {
-            let mut encoder = encoder.unwrap_or_else(|| Encoder::new(step, None));
+            let mut encoder = encoder.unwrap_or_else(|| Encoder::new(step, reach));
             let coded = encoder.piece(&inputs, budget_bytes);
             let raw_bytes = raw_bytes(&inputs[..coded.0]);
             (encoder, coded, raw_bytes)
@@ -155,7 +162,7 @@ impl Source {
             self.effort.lock().record(now(), encoder.step, raw_bytes, now() - began);
         }
         METRICS.level.set(encoder.step.level().into());
-        (encoder, Piece { starts_frame, count: count as u32, bytes })
+        (Stream { encoder, long }, Piece { starts_frame, count: count as u32, bytes })
     }
 
     async fn weigh(&self, weigh: Weigh) -> Result<Weight, String> {
@@ -163,8 +170,9 @@ impl Source {
             .read(Class::Bulk, Some(weigh.disk), &weigh.items)
             .await
             .map_err(|error| error.to_string())?;
+        let _core = self.coding.acquire().await;
         let coding = blocking(move || {
-            let (count, bytes) = Encoder::new(Step::USUAL, None).piece(&inputs, usize::MAX);
+            let (count, bytes) = Encoder::new(Step::USUAL, Reach::Long).piece(&inputs, usize::MAX);
             Weight {
                 raw_bytes: raw_bytes(&inputs[..count]) as u64,
                 coded_bytes: bytes.len() as u64,

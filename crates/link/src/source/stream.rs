@@ -9,26 +9,32 @@ use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
 use rpc::Call;
-use tokio::sync::{oneshot, watch};
+use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
 
 use crate::code::Encoder;
 use crate::wire::{Disk, Turn};
 
-/// An encoder takes about 20 MiB, and is dropped after this long unused.
+/// An encoder is dropped after this long unused.
 const ENCODER_IDLE_MAX: Duration = Duration::from_secs(5);
+
+pub struct Stream {
+    pub encoder: Encoder,
+    /// Held by an encoder of long reach.
+    pub long: Option<OwnedSemaphorePermit>,
+}
 
 #[derive(Default)]
 struct Session {
     next_turn: watch::Sender<u32>,
     disk: Option<Disk>,
-    encoder: Option<(oneshot::Receiver<Encoder>, Instant)>,
+    encoder: Option<(oneshot::Receiver<Stream>, Instant)>,
 }
 
 /// One piece's place in its stream.
 pub struct Place {
     pub disk: Option<Disk>,
-    pub before: Option<oneshot::Receiver<Encoder>>,
-    pub after: oneshot::Sender<Encoder>,
+    pub before: Option<oneshot::Receiver<Stream>>,
+    pub after: oneshot::Sender<Stream>,
 }
 
 #[derive(Clone, Default)]
