@@ -59,7 +59,7 @@ def check(path: Path, outages: Path | None) -> Verdict:
     for promise, found in sorted(broken.items()):
         for evidence in found[:_SHOWN_PER_PROMISE]:
             lines += [f"BROKEN {promise} (1 of {len(found)}): {evidence}"]
-    if missing := races.missing(history):
+    if (missing := races.missing(history)) and not broken:
         lines += [f"NEVER HAPPENED: {'; '.join(missing)}"]
     return Verdict(not broken and not missing, counts, lines)
 

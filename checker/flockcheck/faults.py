@@ -11,7 +11,7 @@ from .machines import Machines
 
 LINK_FAULTS = ("cut both ways", "cut one way")
 _COMMON_FAULTS = (
-    *("kill", "roll back", "kill host", "restart site in a drain"),
+    *("kill", "kill two", "roll back", "kill host", "restart site in a drain"),
     *("restart site", "restart storage", "restart both sites"),
 )
 # These would be no harsher on machines, where time is short.
@@ -107,6 +107,11 @@ class Saboteur:
         elif kind.startswith("restart"):
             role = "storage" if kind == "restart storage" else ""
             async with cluster.killed(cluster.nodes(fault.site, role)):
+                await _rest(self.client, 0, 3)
+        elif kind == "kill two":
+            two = self.random.sample(cluster.nodes(self.site, "storage"), 2)
+            fault.node = " ".join(node.name for node in two)
+            async with cluster.killed(two):
                 await _rest(self.client, 0, 3)
         elif kind.startswith("pause"):
             with cluster.paused(self._choose(fault, "host" if "host" in kind else "storage")):

@@ -120,9 +120,12 @@ class Guest:
             with contextlib.suppress(asyncio.CancelledError):
                 await self._tasks.pop()
 
+    def note_fenced(self) -> None:
+        self.client.world.history.add(Fenced(self.id, now()))
+
     async def fenced(self) -> None:
         """The writers go on for a moment on their old sockets, as a forgotten guest would."""
-        self.client.world.history.add(Fenced(self.id, now()))
+        self.note_fenced()
         if self._tasks:
             await self.client.nap(_STALE_WRITE_SECONDS)
         await self.close()

@@ -96,8 +96,8 @@ async def _phases(world: World, cluster: Cluster | None, options: Options) -> No
 
 async def _trials(actors: Actors, cluster: Cluster, options: Options) -> bool:
     # Machines are slow, and only one of the trials has anything to gain from them.
-    others = () if isinstance(cluster, Machines) else (trials.once, trials.rot)
-    for trial in (*others, trials.resume):
+    every = (trials.once, trials.resume, trials.rot, trials.frozen_host, trials.lost_catalog)
+    for trial in (trials.resume,) if isinstance(cluster, Machines) else every:
         actors.start(f"trial {trial.__name__}", partial(trial, cluster=cluster))
         if not await actors.finish(options.patience):
             return False

@@ -35,7 +35,7 @@ _EMPTY_SITE_BYTES = 1 << 20
 # From some node, that is. It may be the one that runs a `verify`.
 _HIDE_SEVERAL_NODES = {
     *("restart site", "restart storage", "restart both sites", "crash and restart site"),
-    *("isolate", "deafen", "split"),
+    *("kill two", "isolate", "deafen", "split"),
 }
 
 

@@ -7,7 +7,7 @@ from .cluster import Cluster
 from .content import BLOCK
 from .faults import damage
 from .flock import Flock, other
-from .history import SITES, Crossing
+from .history import SITES, Crossing, Json
 
 
 async def once(client: Client, cluster: Cluster) -> None:
@@ -94,3 +94,59 @@ async def rot(client: Client, cluster: Cluster) -> None:
         await client.healthy(site)
         await client.succeed("verify", flock.at(site, snapshot), purpose="repaired")
     await flock.destroy()
+
+
+async def frozen_host(client: Client, cluster: Cluster) -> None:
+    """A host freezes under its writers, its VMs start on another, and then it wakes."""
+    site = client.random.choice(SITES)
+    flock = Flock(client, site, "frozen")
+    await flock.load({"a/root": list(client.world.numbers(300))})
+    old = await flock.launch()
+    old.start(0.01)
+    await old.work(50)
+    name = (await flock.show())["vms"][0]["host"]
+    with cluster.paused(next(node for node in cluster.nodes(site) if node.name == name)):
+        await client.succeed("stop", flock.at(), "--force")
+        old.note_fenced()
+        # Until then, a launch would go back to the frozen host.
+        while any(n["up"] for n in await _members(client, site) if n["name"] == name):
+            await client.nap(0.2)
+        new = await flock.launch()
+        new.start(0.01)
+        await new.work(50)
+    await client.healthy(site)
+    await new.work(200)
+    await old.close()
+    await new.scan()
+    if snapshot := await flock.snapshot():
+        await flock.export(site, snapshot)
+    await new.close()
+    await flock.destroy()
+
+
+async def _members(client: Client, site: str) -> list[Json]:
+    return list((await client.succeed("node", "ls", site))["nodes"])
+
+
+async def lost_catalog(client: Client, cluster: Cluster) -> None:
+    """Every voter loses its catalog. The backup's snapshots survive, and the later ones go."""
+    site, backup = client.random.choice(SITES), client.world.folder / "backup.json"
+    kept, later = Flock(client, site, "kept"), Flock(client, site, "later")
+    data = list(client.world.numbers(1500))
+    snapshot = await kept.load({"a/root": data[:1000]})
+    await client.succeed("site", "backup", site, str(backup))
+    await later.load({"a/root": data[500:]})
+    voters = cluster.nodes(site, "catalog")
+    async with cluster.fault("lose the catalog", site):
+        async with cluster.killed(voters):
+            for node in voters:
+                (node.data / "catalog/catalog.redb").unlink()
+            folder = voters[0].data.with_name("node")
+            await client.succeed("site", "restore", str(backup), "--dir", str(folder))
+        await client.healthy(site)
+    for _ in range(3):
+        await client.succeed("gc", site)
+    await kept.show()
+    await kept.export(site, snapshot)
+    await (await kept.launch()).scan()
+    await kept.destroy()
