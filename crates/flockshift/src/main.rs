@@ -14,7 +14,6 @@ mod text;
 use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::Duration;
 
 use clap::{Parser, Subcommand};
 use format::Name;
@@ -22,10 +21,16 @@ use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 
 use crate::session::Session;
 
-const TRIM_PERIOD: Duration = Duration::from_secs(5);
-
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
+
+/// Few arenas keep memory from growing with the threads, and the thread returns an idle node's.
+/// Large buffers are kept like any other, since requests reuse them. Huge pages would cost an idle
+/// node tens of megabytes.
+#[expect(unsafe_code, reason = "the allocator reads its options from the symbol of this name")]
+#[unsafe(export_name = "malloc_conf")]
+static ALLOCATOR_OPTIONS: &[u8; 109] =
+    b"narenas:8,background_thread:true,max_background_threads:1,dirty_decay_ms:4000,oversize_threshold:0,thp:never\0";
 
 /// Snapshots, moves and launches groups of VMs between datacenters
 ///
@@ -113,18 +118,8 @@ fn refuse(error: &clap::Error) -> ! {
     error.exit()
 }
 
-/// The allocator returns freed memory only while it is being used, so a node that has gone idle
-/// would stay as large as it ever was.
-fn keep_trimming_memory() {
-    loop {
-        std::thread::sleep(TRIM_PERIOD);
-        mimalloc::collect(true);
-    }
-}
-
 fn main() -> ExitCode {
     let Cli { command, globals } = Cli::try_parse().unwrap_or_else(|error| refuse(&error));
-    std::thread::spawn(keep_trimming_memory);
     let session = Session::new(globals);
     // A node keeps a connection to each peer, and an import or an export a file for each disk.
     let files = getrlimit(Resource::Nofile).maximum;

@@ -23,7 +23,7 @@ const CHUNK_BLOCKS: u8 = 8;
 const POOL_CHUNKS: u64 = 1 << 20;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 /// Stores and seals the base, with `share` of its chunks changed.
 async fn store_disk(side: &Side, pool: &[Fingerprint], share: f64, seed: u64) -> Root {

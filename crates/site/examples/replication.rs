@@ -14,7 +14,7 @@ use tokio::runtime::{Builder, Handle};
 use tree::ChunkSource;
 
 #[global_allocator]
-static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+static ALLOCATOR: tikv_jemallocator::Jemalloc = tikv_jemallocator::Jemalloc;
 
 const CHUNK_BYTES: usize = 32 << 10;
 /// Callers at once, each with one megabyte, as when a link node stores the bundles in flight.
