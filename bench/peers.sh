@@ -5,7 +5,8 @@
 #
 # IMAGES holds base.raw, and its clone on two nights as web1.n1.raw and web1.n2.raw. The boot is a
 # trace of that night's, as dependent reads; Flockshift has seen only the other night's. Each result
-# is compared with its source. CASES picks among: base-missing base-held repeat.
+# is compared with its source. CASES picks among: base-missing base-held repeat. With SYNTH set, IMAGES
+# is a scratch folder, and peers/synthetic.sh says what is moved.
 set -euo pipefail
 here=$(dirname "$(realpath "$0")")
 # shellcheck source=bench/guests.sh
@@ -20,6 +21,12 @@ boot() {
         qemu-io -r -f raw "$2" > "$west/boot.log"
     ! grep -q failed "$west/boot.log" || fail "a boot read failed"
 }
+
+if [ -v SYNTH ]; then
+    [ "$tool" != flockshift ] || fail "use \`flockshift bench\` for its own figures"
+    # shellcheck source=bench/peers/synthetic.sh
+    source "$here/peers/synthetic.sh"
+fi
 
 # Serves $image at east, and sets $remote to its address as seen from west.
 serve() {
