@@ -67,6 +67,29 @@ impl Method for Task {
     type Reply = Result<u64, LinkError>;
 }
 
+/// As [`Part::Leaves`], but only for as many of the first leaves as it takes to lack `lacking_bytes_max`.
+/// Nobody knows what a leaf lacks until it is here, and one node must not be left with gigabytes.
+#[derive(Serialize, Deserialize)]
+pub struct Complete {
+    pub order: Order,
+    pub disk: Disk,
+    /// In order of position.
+    pub leaves: Vec<Placed>,
+    pub lacking_bytes_max: u64,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Completed {
+    /// At least one.
+    pub leaves: usize,
+    pub lacking_bytes: u64,
+}
+
+impl Method for Complete {
+    const NAME: &str = "link.complete.v1";
+    type Reply = Result<Completed, LinkError>;
+}
+
 /// Asks how a transfer stands at one link node.
 #[derive(Serialize, Deserialize)]
 pub struct Poll {

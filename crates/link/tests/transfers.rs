@@ -107,6 +107,20 @@ async fn clones_of_a_missing_base_are_coded_against_the_first_of_their_kind() {
     assert!(wire.bytes() - before < 19 * MIB as u64, "{}", wire.bytes() - before);
 }
 
+/// A basis makes the walk expect little, so its first task is 256 MiB.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_task_that_lacks_far_more_than_expected_is_still_done_whole() {
+    let Pair { east, west, .. } = Pair::start().await;
+    let blocks = (1..=(150 * MIB / 4096) as u64).flat_map(|n| n.to_le_bytes().repeat(512));
+    let mut bytes = Vec::from_iter(blocks);
+    // The leaves that are handed back share chunks with those that are not.
+    bytes.extend_from_within(MIB..9 * MIB);
+    let (root, basis) = (store(&east, &bytes).await, Some(store(&west, &noise(1, MIB)).await));
+    pull(&west, &west.transfer_from(&east, "job").await, &[Wanted { root, basis, profile: None }])
+        .await;
+    assert_holds(&west, root, &bytes).await;
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_clone_is_coded_against_its_base_without_being_told() {
     let Pair { east, west, wire } = Pair::start().await;

@@ -87,6 +87,8 @@ pub fn start(
     serve(router, &node);
     node.spawn(Gates::serve(node.crew.clone(), source.clone(), router, wan_router).run());
     node.spawn(node.clone().follow_pairings());
+    let site = node.site.clone();
+    node.spawn(async move { site.keep_connected().await });
     node.spawn(node.clone().record_stats());
     let upkeep = node.clone();
     node.spawn(async move {
@@ -107,6 +109,10 @@ fn serve(router: &Router, node: &Arc<LinkNode>) {
     handle(router, node, |node, _, fault| node.fault(fault));
     handle(router, node, |node, call, task: Task| async move {
         let done = call.closed.run_until_cancelled(node.run(task)).await;
+        done.unwrap_or_else(|| Err(LinkError::Unavailable("the caller has gone".into())))
+    });
+    handle(router, node, |node, call, request| async move {
+        let done = call.closed.run_until_cancelled(node.complete(request)).await;
         done.unwrap_or_else(|| Err(LinkError::Unavailable("the caller has gone".into())))
     });
     handle(router, node, |node, _, poll: Poll| async move {

@@ -13,7 +13,7 @@ use super::fetch::Errand;
 use super::flight::Want;
 use super::queue::Tier;
 use super::{Job, LinkNode};
-use crate::calls::{Fault, Part, Task};
+use crate::calls::{Complete, Completed, Fault, Order, Part, Task};
 use crate::maps::{self, Against, Placed};
 use crate::wire::{Disk, Item};
 use crate::{Class, LinkError, site_for};
@@ -43,12 +43,17 @@ impl Drop for Ahead<'_> {
 }
 
 impl LinkNode {
+    async fn take_on(&self, order: &Order) -> Result<Arc<Job>, LinkError> {
+        let job = self.job(&order.transfer).await?;
+        job.pairing.lanes(order.class).warm(self, &job.pairing, self.crew.nodes().await?.len());
+        Ok(job)
+    }
+
     pub(super) async fn run(
         self: &Arc<Self>,
         Task { order, part }: Task,
     ) -> Result<u64, LinkError> {
-        let job = self.job(&order.transfer).await?;
-        job.pairing.lanes(order.class).warm(self, &job.pairing, self.crew.nodes().await?.len());
+        let job = self.take_on(&order).await?;
         let errand = |tier, disk: Option<Disk>| {
             job.bases.lock().extend(disk.map(|disk| (disk.root, disk.basis)));
             Errand { job: job.clone(), class: order.class, tier, disk }
@@ -67,7 +72,8 @@ impl LinkNode {
                 self.bring(&errand, wants.into_iter().map(|(_, want)| want).collect()).await
             }
             Part::Leaves(disk, leaves) => {
-                self.complete(&errand(Tier::Sweep, Some(disk)), leaves).await
+                let all = Complete { order, disk, leaves, lacking_bytes_max: u64::MAX };
+                Ok(self.complete(all).await?.lacking_bytes)
             }
         }
     }
@@ -208,14 +214,15 @@ impl LinkNode {
         Ok(wants)
     }
 
-    /// Seals the leaves, once every chunk below them is durable at the transfer's floor.
-    async fn complete(
+    /// Seals leaves, once every chunk below them is durable at the transfer's floor.
+    pub(super) async fn complete(
         self: &Arc<Self>,
-        errand: &Errand,
-        leaves: Vec<Placed>,
-    ) -> Result<u64, LinkError> {
-        let data_bytes: u64 = leaves.iter().map(|(_, leaf)| leaf.blocks * BLOCK).sum();
-        let leaves = self.unsealed(errand, leaves).await?;
+        Complete { order, disk, leaves: mut taken, lacking_bytes_max }: Complete,
+    ) -> Result<Completed, LinkError> {
+        let job = self.take_on(&order).await?;
+        job.bases.lock().insert(disk.root, disk.basis);
+        let errand = &Errand { job, class: order.class, tier: Tier::Sweep, disk: Some(disk) };
+        let mut leaves = self.unsealed(errand, taken.clone()).await?;
         let vouchers = self.vouchers(errand, &leaves).await;
         let mut wants = Vec::new();
         for (page, (span, _)) in self.bring_pages(errand, 0, &leaves).await?.iter().zip(&leaves) {
@@ -229,13 +236,33 @@ impl LinkNode {
             }
         }
         drop(vouchers);
-        let wants = self.lacking(errand, wants).await?;
+        let mut wants = self.lacking(errand, wants).await?;
+        // A chunk is wanted where it first appears, so the leaves that stay keep all of theirs.
+        if let Some(last) = span_reaching(&wants, lacking_bytes_max) {
+            wants.retain(|want| span_of(want) <= Some(last));
+            leaves.retain(|(span, _)| *span <= last);
+            taken.retain(|(span, _)| *span <= last);
+        }
+        let data_bytes: u64 = taken.iter().map(|(_, leaf)| leaf.blocks * BLOCK).sum();
         let (lacking_bytes, mut ahead) = (total_bytes(&wants), Ahead(&errand.job, 0));
         ahead.add(data_bytes.saturating_sub(lacking_bytes));
         self.fetch(errand, wants, |bytes| ahead.add(bytes.min(data_bytes - ahead.1))).await?;
         site_for(&self.site, errand.class).seal(&maps::ids(&leaves), errand.job.floor()).await?;
-        Ok(lacking_bytes)
+        Ok(Completed { leaves: taken.len(), lacking_bytes })
     }
+}
+
+fn span_of(want: &Want) -> Option<u64> {
+    if let Item::At { span, .. } = want.item { Some(span) } else { None }
+}
+
+/// The span in which the wants, which are in order of span, come to add up to `bytes`.
+fn span_reaching(wants: &[Want], bytes: u64) -> Option<u64> {
+    let mut sum = 0;
+    span_of(wants.iter().find(|want| {
+        sum += want.bytes as u64;
+        sum >= bytes
+    })?)
 }
 
 /// Names a chunk by its place, if the source is known to hold the disk.

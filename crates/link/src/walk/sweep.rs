@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use format::{BLOCK_BYTES, Fingerprint, Root};
+use futures::future::BoxFuture;
 use futures::{TryStreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
@@ -24,6 +25,8 @@ use crate::{Class, LinkError};
 
 /// A task is sized to lack about this much, going by the tasks before it.
 const TASK_LACKING_BYTES: f64 = (64 << 20) as f64;
+/// A link node hands back the rest of a task that turns out to lack more than this.
+const TASK_LACKING_BYTES_MAX: u64 = 128 << 20;
 /// A link node holds a task's leaves in memory, and those of their basis.
 const TASK_LEAVES_MAX: usize = 256;
 const TASKS_PER_NODE: usize = 24;
@@ -212,12 +215,28 @@ impl<'a> Sweep<'a> {
                 }
             }
         }
+        self.share_out(disk, &own, TASK_LEAVES_MAX).await?;
+        own.iter().for_each(|(_, leaf)| _ = self.taken.lock().remove(&leaf.page));
+        done.cancel();
+        for other in others {
+            other.cancelled().await;
+        }
+        Ok(())
+    }
+
+    /// Cuts the leaves into tasks of at most `leaves_max`, and returns when all are done.
+    fn share_out<'f>(
+        &'f self,
+        disk: Disk,
+        leaves: &'f [Placed],
+        leaves_max: usize,
+    ) -> BoxFuture<'f, Result<(), LinkError>> {
         // Each task is cut only when there is a slot for it, and so by the latest experience.
-        let tasks = stream::unfold(&own[..], |rest| async move {
+        let tasks = stream::unfold(leaves, move |rest| async move {
             rest.first()?;
             let slot = self.slots.acquire().await;
             let mut room = TASK_LACKING_BYTES / self.lacking_share();
-            let fitting = rest.iter().take(TASK_LEAVES_MAX).take_while(|leaf| {
+            let fitting = rest.iter().take(leaves_max).take_while(|leaf| {
                 let fits = room > 0.0;
                 room -= data_bytes(&[**leaf]) as f64;
                 fits
@@ -225,26 +244,22 @@ impl<'a> Sweep<'a> {
             let (task, rest) = rest.split_at(fitting.count());
             Some((Ok((slot, task)), rest))
         });
-        tasks
-            .try_for_each_concurrent(None, |(slot, leaves)| async move {
-                let lacking = self.team.run(Part::Leaves(disk, leaves.to_vec())).await?;
-                self.pass(data_bytes(leaves));
+        Box::pin(tasks.try_for_each_concurrent(None, move |(slot, leaves)| async move {
+            let done = self.team.complete(disk, leaves, TASK_LACKING_BYTES_MAX).await?;
+            let (sealed, rest) = leaves.split_at(done.leaves.min(leaves.len()));
+            self.pass(data_bytes(sealed));
+            {
                 let mut recent = self.recent.lock();
                 // The block added keeps a run of held leaves from making the share zero.
                 *recent = (
-                    recent.0 * 0.9 + (lacking + BLOCK_BYTES as u64) as f64,
-                    recent.1 * 0.9 + data_bytes(leaves) as f64,
+                    recent.0 * 0.9 + (done.lacking_bytes + BLOCK_BYTES as u64) as f64,
+                    recent.1 * 0.9 + data_bytes(sealed) as f64,
                 );
-                drop(slot);
-                Ok::<(), LinkError>(())
-            })
-            .await?;
-        own.iter().for_each(|(_, leaf)| _ = self.taken.lock().remove(&leaf.page));
-        done.cancel();
-        for other in others {
-            other.cancelled().await;
-        }
-        Ok(())
+            }
+            drop(slot);
+            // What follows leaves that lacked much probably does too.
+            self.share_out(disk, rest, (sealed.len() / 2).max(1)).await
+        }))
     }
 
     async fn unsealed(&self, pages: Vec<Placed>) -> Result<Vec<Placed>, LinkError> {

@@ -8,11 +8,13 @@ use std::time::{Duration, Instant};
 
 use format::Name;
 use parking_lot::Mutex;
-use rpc::{Connection, Peer};
+use rpc::{Connection, Method, Peer, RpcError};
 use site::Site;
 
-use crate::calls::{Order, Part, Task};
+use crate::calls::{Complete, Completed, Order, Part, Task};
 use crate::crew::Crew;
+use crate::maps::Placed;
+use crate::wire::Disk;
 use crate::{Class, LinkError, Transfer, site_for};
 
 const RETRY_WAIT_MIN: Duration = Duration::from_millis(25);
@@ -62,7 +64,33 @@ impl Team {
 
     pub async fn run(&self, part: Part) -> Result<u64, LinkError> {
         let task = Task { order: self.order.clone(), part };
-        self.persist(|| self.run_once(&task)).await
+        self.persist(|| async { self.assign(&task).await?? }).await
+    }
+
+    /// Has the first of the leaves sealed, and more until they have lacked `lacking_bytes_max`.
+    pub async fn complete(
+        &self,
+        disk: Disk,
+        leaves: &[Placed],
+        lacking_bytes_max: u64,
+    ) -> Result<Completed, LinkError> {
+        let request = Complete {
+            order: self.order.clone(),
+            disk,
+            leaves: leaves.to_vec(),
+            lacking_bytes_max,
+        };
+        self.persist(|| async {
+            match self.assign(&request).await? {
+                // The node is of release 0.1.0.
+                Err(RpcError::Refused(_)) => {
+                    let lacking_bytes = self.run(Part::Leaves(disk, leaves.to_vec())).await?;
+                    Ok(Completed { leaves: leaves.len(), lacking_bytes })
+                }
+                reply => reply?,
+            }
+        })
+        .await
     }
 
     /// Repeats a step while it fails in a way that may pass.
@@ -91,7 +119,7 @@ impl Team {
         }
     }
 
-    async fn run_once(&self, task: &Task) -> Result<u64, LinkError> {
+    async fn assign<M: Method>(&self, task: &M) -> Result<Result<M::Reply, RpcError>, LinkError> {
         let mut nodes = self.crew.nodes().await?;
         // Walks start from different nodes, or every small one would fall on the first.
         let start = rand::random_range(0..nodes.len());
@@ -118,6 +146,6 @@ impl Team {
                 None => kept.insert(self.crew.open(&assigned.1).await?).clone(),
             }
         };
-        self.crew.call_over(&assigned.1, &connection, task).await?
+        Ok(self.crew.call_over(&assigned.1, &connection, task).await)
     }
 }

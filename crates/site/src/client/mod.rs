@@ -12,6 +12,7 @@ use std::time::Duration;
 
 use catalog::{Catalog, CatalogError, Members, NodeState, Role};
 use format::Name;
+use futures::{StreamExt, stream};
 use rpc::{Endpoint, Peer};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout_at};
@@ -32,6 +33,8 @@ const UNHURRIED_LINGER_PER_NODE: Duration = Duration::from_micros(500);
 /// Timers are no finer than this.
 const LINGER_MIN: Duration = Duration::from_millis(2);
 const LINGER_NODES_MAX: usize = 500;
+const LINGER_STRETCH_MAX: u32 = 5;
+const WARMING_AT_ONCE: usize = 4;
 
 /// A client of one site. Clones share their queues, so make one for each process.
 #[derive(Clone)]
@@ -140,6 +143,22 @@ impl Site {
         self.catalog().get::<Layout>(Layout::KEY).await
     }
 
+    /// Keeps connections open to every live storage node, for a process whose first burst of calls
+    /// would otherwise wait for a thousand handshakes. Runs until it is dropped.
+    pub async fn keep_connected(&self) {
+        let mut views = self.views();
+        loop {
+            let view = views.borrow_and_update().clone();
+            let remotes = view.iter().flat_map(|view| &view.remotes).filter(|node| node.is_up());
+            stream::iter(Vec::from_iter(remotes))
+                .for_each_concurrent(WARMING_AT_ONCE, |remote| remote.connect())
+                .await;
+            if views.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+
     /// The addresses of a partition's owners and of the nodes that it is moving to, up or not.
     pub fn holders(&self, layout: &Layout, partition: Partition) -> Vec<Peer> {
         let members = self.members();
@@ -171,7 +190,12 @@ impl Site {
     fn linger(&self) -> Duration {
         let nodes = self.shared.views.borrow().as_ref().map_or(0, |view| view.remotes.len());
         let linger = self.linger_per_node * nodes.min(LINGER_NODES_MAX) as u32;
-        if linger >= LINGER_MIN && self.shared.dialer.is_busy() { linger } else { Duration::ZERO }
+        if linger < LINGER_MIN || !self.shared.dialer.is_busy() {
+            return Duration::ZERO;
+        }
+        // Calls that are slow because processors are short get fewer, which relieves them.
+        let slow = LINGER_PER_NODE * LINGER_STRETCH_MAX * nodes.min(LINGER_NODES_MAX) as u32;
+        linger.max(self.shared.dialer.look_up_time(self.urgent).min(slow))
     }
 
     fn version(&self) -> Version {

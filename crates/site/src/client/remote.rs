@@ -126,6 +126,10 @@ impl Dialer {
         self.bustle.lock().is_busy(Instant::now())
     }
 
+    pub(super) fn look_up_time(&self, urgent: bool) -> Duration {
+        self.latency[Traffic { kind: Kind::Index, urgent }.index()].lock().mean
+    }
+
     /// How long an answer may take before another node is tried.
     pub(super) fn hedge_after(&self, traffic: Traffic) -> Duration {
         self.latency[traffic.index()].lock().limit(traffic)
@@ -215,6 +219,18 @@ impl Remote {
 
     pub fn is_up(&self) -> bool {
         self.status.lock().up
+    }
+
+    /// Opens the connections that are not open. A call would try again, so a failure is no matter.
+    pub(super) async fn connect(&self) {
+        let Some(peer) = self.peer() else { return };
+        for (kind, urgent) in
+            [Kind::Read, Kind::Write].into_iter().flat_map(|kind| [(kind, true), (kind, false)])
+        {
+            if self.dialer.endpoint.pooled(Traffic { kind, urgent }.lane(), &peer).await.is_err() {
+                return;
+            }
+        }
     }
 
     pub(super) fn keeps_claims(&self) -> bool {
