@@ -8,6 +8,7 @@ use std::fs::DirBuilder;
 use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
+use std::sync::LazyLock;
 
 use format::Name;
 use serde::{Deserialize, Serialize};
@@ -17,6 +18,10 @@ use crate::record::VmId;
 
 const SOCKET_PATH_BYTES_MAX: usize = 107;
 const HASH_DIGITS: usize = 20;
+
+/// A run folder may outlive a reboot, and what its marks say of processes does not.
+static BOOT_ID: LazyLock<Vec<u8>> =
+    LazyLock::new(|| std::fs::read("/proc/sys/kernel/random/boot_id").unwrap_or_default());
 
 /// A host's run folder. Only its owner can enter it.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -94,12 +99,15 @@ impl LaunchDir {
     }
 
     pub fn has(&self, mark: Mark) -> bool {
-        self.0.join(mark.file_name()).exists()
+        let Ok(boot) = std::fs::read(self.0.join(mark.file_name())) else { return false };
+        // Release 0.1.0 left marks empty.
+        matches!(mark, Mark::Off) || boot.is_empty() || boot == *BOOT_ID
     }
 
     pub fn set(&self, mark: Mark, present: bool) {
         let path = self.0.join(mark.file_name());
-        let result = if present { std::fs::write(&path, "") } else { std::fs::remove_file(&path) };
+        let result =
+            if present { std::fs::write(&path, &*BOOT_ID) } else { std::fs::remove_file(&path) };
         if let Err(error) = result
             && error.kind() != io::ErrorKind::NotFound
         {
@@ -160,4 +168,23 @@ pub fn create_private(dir: &Path) -> io::Result<()> {
         )));
     }
     Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_the_wish_to_stay_off_outlives_a_reboot() {
+        let folder = tempfile::tempdir().unwrap();
+        let dir = LaunchDir(folder.path().into());
+        for (mark, outlives) in
+            [(Mark::Off, true), (Mark::Started, false), (Mark::Connected, false)]
+        {
+            dir.set(mark, true);
+            assert!(dir.has(mark));
+            std::fs::write(dir.0.join(mark.file_name()), "an earlier boot").unwrap();
+            assert_eq!(dir.has(mark), outlives);
+        }
+    }
 }
