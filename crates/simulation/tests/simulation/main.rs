@@ -1,0 +1,103 @@
+//! Whole sites on turmoil's network and clock, under seeded faults. Every role runs the code that
+//! ships, on real files, and guests speak NBD to the hosts' sockets.
+//!
+//! `SEEDS=7..8 RUST_LOG=info cargo test -p flockshift-simulation journal -- --nocapture` replays a
+//! seed. Each run has a process of its own, since libraries count in global variables.
+
+mod faults;
+mod guest;
+mod node;
+mod scenarios;
+mod system;
+mod world;
+
+use std::collections::BTreeMap;
+use std::process::{Command, Stdio};
+
+use anyhow::Result;
+use tracing_subscriber::EnvFilter;
+use tracing_subscriber::fmt::format::Writer;
+
+use crate::world::{Side, Stage};
+
+/// Set in the process that runs one seed.
+const CHILD_SEED: &str = "SIMULATION_CHILD_SEED";
+const OUTCOME: &str = "outcome: ";
+
+type Tally = BTreeMap<String, u64>;
+
+#[test]
+fn replication() {
+    let races = ["crashes", "partitions", "wipes", "collections"];
+    simulate("replication", &["east"], scenarios::replication, &races);
+}
+
+#[test]
+fn journal() {
+    let races = ["crashes", "host crashes", "partitions", "wipes", "failed writes"];
+    simulate("journal", &["east"], scenarios::journal, &races);
+}
+
+#[test]
+fn hand_over() {
+    let races = ["crashes", "moves", "early launches"];
+    simulate("hand_over", &["east", "west"], scenarios::hand_over, &races);
+}
+
+/// Runs each seed, and the first of them again to see that it leaves the same trace.
+fn simulate(
+    test: &str,
+    sites: &'static [&str],
+    scenario: impl AsyncFnOnce(&Stage, &[Side]) -> Result<()> + Send + 'static,
+    races: &[&str],
+) {
+    if let Ok(seed) = std::env::var(CHILD_SEED) {
+        return run_here(seed.parse().unwrap(), sites, scenario);
+    }
+    let chosen = std::env::var("SEEDS").ok();
+    let (first, end) = chosen.as_deref().unwrap_or("0..2").split_once("..").expect("FIRST..END");
+    let (first, end): (u64, u64) = (first.parse().unwrap(), end.parse().unwrap());
+    let tallies: Vec<_> = (first..end).map(|seed| run_apart(test, seed)).collect();
+    assert_eq!(run_apart(test, first), tallies[0], "seed {first} did not replay");
+    assert!(tallies[1..].iter().all(|other| other["trace"] != tallies[0]["trace"]));
+    for race in races.iter().filter(|_| chosen.is_none()) {
+        assert!(tallies.iter().any(|tally| tally.contains_key(*race)), "no run had any {race}");
+    }
+}
+
+fn run_apart(test: &str, seed: u64) -> Tally {
+    let mut child = Command::new(std::env::current_exe().unwrap());
+    child.args(["--exact", test, "--nocapture"]).env(CHILD_SEED, seed.to_string());
+    let printed =
+        String::from_utf8(child.stderr(Stdio::inherit()).output().unwrap().stdout).unwrap();
+    let Some(outcome) = printed.lines().find_map(|line| Some(line.split_once(OUTCOME)?.1)) else {
+        panic!(
+            "replay: SEEDS={seed}..{} RUST_LOG=info cargo test -p flockshift-simulation {test} -- --nocapture",
+            seed + 1
+        );
+    };
+    println!("{test}, seed {seed}: {outcome}");
+    let count =
+        |pair: &str| pair.split_once('=').map(|(what, n)| (what.into(), n.parse().unwrap()));
+    outcome.split(", ").filter_map(count).collect()
+}
+
+fn run_here(
+    seed: u64,
+    sites: &'static [&str],
+    scenario: impl AsyncFnOnce(&Stage, &[Side]) -> Result<()> + Send + 'static,
+) {
+    let time: fn(&mut Writer) -> std::fmt::Result = |out| write!(out, "{:8.3?}", system::elapsed());
+    let filter = EnvFilter::try_from_default_env().unwrap_or_else(|_| "off".into());
+    let log = tracing_subscriber::fmt().with_env_filter(filter).with_timer(time);
+    log.with_ansi(false).with_writer(std::io::stderr).init();
+    let dir = tempfile::tempdir().unwrap();
+    let root = dir.path().to_owned();
+    let thread = std::thread::Builder::new().stack_size(64 << 20).spawn(move || {
+        system::take_over(seed);
+        world::run(seed, sites, &root, scenario)
+    });
+    let tally = thread.unwrap().join().unwrap().unwrap();
+    let counts: Vec<_> = tally.iter().map(|(what, count)| format!("{what}={count}")).collect();
+    println!("{OUTCOME}{}", counts.join(", "));
+}

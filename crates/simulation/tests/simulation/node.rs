@@ -1,0 +1,165 @@
+//! The sites' nodes, wired as the real ones are but on the simulated network.
+
+use std::cell::RefCell;
+use std::path::{Path, PathBuf};
+use std::sync::Arc;
+
+use anyhow::Result;
+use catalog::{Catalog, Dump, Node, Role};
+use flock::Flocks;
+use format::Name;
+use link::{Link, PairedSite};
+use rpc::{Authority, Endpoint, Peer, Router};
+use site::Site;
+use store::Store;
+use tokio_util::sync::CancellationToken;
+
+const MACHINES: [(&str, &[Role]); 6] = [
+    ("store0", &[Role::Storage, Role::Catalog, Role::Link]),
+    ("store1", &[Role::Storage, Role::Catalog, Role::Link]),
+    ("store2", &[Role::Storage, Role::Catalog]),
+    ("store3", &[Role::Storage]),
+    ("host0", &[Role::Host]),
+    ("host1", &[Role::Host]),
+];
+
+pub struct Plan {
+    pub name: Name,
+    pub nodes: Vec<Node>,
+    authority: Authority,
+    root: PathBuf,
+    /// The voters as last seen. A real node keeps them outside its data folder.
+    seeds: RefCell<Vec<Peer>>,
+}
+
+/// Ends what the death of a process would, so that its store's folder is unlocked.
+#[derive(Default)]
+struct Process {
+    stop: CancellationToken,
+    router: Router,
+    wan_router: Router,
+}
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        self.stop.cancel();
+        self.router.clear();
+        self.wan_router.clear();
+    }
+}
+
+impl Plan {
+    pub fn new(site: &str, root: &Path) -> Result<Self> {
+        let node = |(machine, roles): (&str, &[Role])| {
+            let name = Name::new(format!("{site}-{machine}"))?;
+            let wan_address = roles.contains(&Role::Link).then(|| format!("{name}:2"));
+            let peer = Peer { address: format!("{name}:1"), name };
+            Ok(Node { wan_address, ..Node::new(peer, roles.iter().copied()) })
+        };
+        let nodes: Vec<Node> = MACHINES.into_iter().map(node).collect::<Result<_>>()?;
+        let (name, seeds) = (Name::new(site)?, vec![nodes[0].peer()].into());
+        Ok(Self { authority: Authority::generate(&name)?, name, nodes, root: root.into(), seeds })
+    }
+
+    pub fn data_dir(&self, node: &Name) -> PathBuf {
+        self.root.join(node.as_str())
+    }
+
+    /// Creates the site's catalog, paired with `others`.
+    pub fn found<'a>(&self, others: impl Iterator<Item = &'a Self>) -> Result<()> {
+        let mut records = Dump::new();
+        self.nodes.iter().for_each(|node| records.put(&node.name, node));
+        for other in others {
+            let front = |node: &Node| {
+                Some(Peer { name: node.name.clone(), address: node.wan_address.clone()? })
+            };
+            let paired = PairedSite {
+                name: other.name.clone(),
+                ca_pem: other.authority.cert_pem.clone(),
+                link_nodes: other.nodes.iter().filter_map(front).collect(),
+                cap_bits_per_s: None,
+            };
+            records.put(&other.name, &paired);
+        }
+        let first = self.nodes[0].peer();
+        Ok(catalog::bootstrap(&self.data_dir(&first.name).join("catalog"), first, records)?)
+    }
+
+    fn endpoint(&self, name: &Name) -> Result<Endpoint> {
+        Ok(Endpoint::on(Arc::new(rpc::sim::Simulated), self.authority.identity(name, &[])?)?)
+    }
+
+    /// What the API serves, on a machine that is never made to fail.
+    pub fn client(&self) -> Result<(Site, Flocks)> {
+        let name = Name::new("client")?;
+        let endpoint = self.endpoint(&name)?;
+        let catalog = Catalog::connect(endpoint.clone(), self.seeds.borrow().clone());
+        let (site, unserved) = (Site::connect(catalog, endpoint), &Router::new());
+        let (link, stop) = (Link::connect(site.clone()), CancellationToken::new());
+        Ok((
+            site.clone(),
+            flock::start(self.name.clone(), name, site, link, unserved, unserved, stop),
+        ))
+    }
+
+    pub async fn run(&self, node: &Node) -> Result<()> {
+        let process = Process::default();
+        let (Process { stop, router, wan_router }, me) = (&process, &node.name);
+        let (dir, endpoint) = (self.data_dir(me), self.endpoint(me)?);
+        let seeds = self.seeds.borrow().clone();
+        endpoint.listen("0.0.0.0:1", router.clone()).await?;
+        if node.has(Role::Catalog) {
+            let (dir, seeds, endpoint) = (dir.join("catalog"), seeds.clone(), endpoint.clone());
+            catalog::start(&dir, node.peer(), seeds, endpoint, router, stop.clone()).await?;
+        }
+        let catalog = Catalog::connect(endpoint.clone(), seeds);
+        let site = Site::connect(catalog.clone(), endpoint);
+        if node.has(Role::Storage) {
+            let options = store::Options { upkeep_thread: false, ..Default::default() };
+            let store = Store::open(dir.join("store"), options)?;
+            disk::journal::serve(
+                &dir.join("journal"),
+                me.clone(),
+                site.clone(),
+                router,
+                stop.clone(),
+            )?;
+            let storage = site::serve(&site, me.clone(), store, &dir, router, stop.clone())?;
+            collect::start(&site, storage, router, collect::Options::default(), stop.clone());
+        }
+        let link = Link::connect(site.clone());
+        if node.has(Role::Link) {
+            let (name, wan) = (self.name.clone(), self.endpoint(me)?);
+            link::start(
+                &name,
+                me.clone(),
+                site.clone(),
+                router,
+                wan.clone(),
+                wan_router,
+                stop.clone(),
+            );
+            flock::start(
+                name,
+                me.clone(),
+                site.clone(),
+                link.clone(),
+                router,
+                wan_router,
+                stop.clone(),
+            );
+            wan.listen("0.0.0.0:2", wan_router.clone()).await?;
+        }
+        if node.has(Role::Host) {
+            let run_dir = Some(dir.with_extension("run"));
+            let config = host::Config { run_dir, kvm: Some(false), ..Default::default() };
+            host::start(config, &dir, me.clone(), site, link, router, stop.clone()).await?;
+        }
+        catalog.heartbeat(me.clone(), stop.clone());
+        let mut voters = catalog.voters();
+        loop {
+            voters.changed().await?;
+            self.seeds.replace(voters.borrow().clone());
+        }
+    }
+}

@@ -1,0 +1,238 @@
+//! What the client does while the faults go on, and what it checks.
+
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail, ensure};
+use flock::{
+    Begun, Description, Image, ImportRequest, JobState, JobView, LaunchRequest, MoveRequest,
+    RemoveRequest, StopRequest, Until, Vm, VmView, When,
+};
+use format::Name;
+use futures::future::join_all;
+use host::{DiskSpec, VmSpec};
+use tokio::time::sleep;
+use tokio_util::sync::CancellationToken;
+
+use crate::faults::{self, pause};
+use crate::guest::{Contents, Guest};
+use crate::world::{Side, Stage};
+
+const PATIENCE: Duration = Duration::from_secs(300);
+
+fn name(text: &str) -> Name {
+    text.parse().expect("the scenarios' names are valid")
+}
+
+fn request_id() -> Option<String> {
+    Some(format!("{:016x}", rand::random::<u64>()))
+}
+
+/// Repeats a command, as a user would after an error, until it succeeds.
+async fn persist<T>(doing: &str, attempt: impl AsyncFn() -> Result<T>) -> Result<T> {
+    let began = tokio::time::Instant::now();
+    loop {
+        match attempt().await {
+            Err(error) if began.elapsed() < PATIENCE => tracing::info!(doing, %error, "failed"),
+            done => return done.context(doing.to_owned()),
+        }
+        sleep(Duration::from_millis(300)).await;
+    }
+}
+
+/// Runs `work` on healthy sites while their nodes fail and collection runs. Then deletes everything,
+/// and checks that the space comes back.
+async fn under_faults(
+    stage: &Stage,
+    sides: &[Side],
+    work: impl Future<Output = Result<()>>,
+) -> Result<()> {
+    join_all(sides.iter().map(faults::healthy)).await;
+    let calm = &CancellationToken::new();
+    let trouble = |side| async move {
+        tokio::join!(faults::fail_nodes(stage, side, calm), faults::collect(stage, side, calm))
+    };
+    let trouble = async { Ok(join_all(sides.iter().map(trouble)).await) };
+    tokio::try_join!(trouble, async { work.await.map(|()| calm.cancel()) })?;
+
+    for side in sides {
+        let clear = async || {
+            for flock in side.flocks.list(&name("p")).await?.flocks {
+                let flock = &name(&flock.name);
+                let force = StopRequest { force: true, ..Default::default() };
+                let _only_a_copy = side.flocks.stop(&name("p"), flock, force).await;
+                side.flocks.remove(&name("p"), flock, RemoveRequest::default()).await?;
+            }
+            collect::run_cycle(&side.site).await?;
+            let left = side.site.health().await?.stored_bytes;
+            ensure!(left == 0, "{} still keeps {left} bytes", side.plan.name);
+            Ok(())
+        };
+        persist("freeing the space", clear).await?;
+    }
+    Ok(())
+}
+
+async fn import(side: &Side, flock: &str, contents: &Contents) -> Result<()> {
+    let request = ImportRequest { request_id: request_id(), ..Default::default() };
+    let attempt = async || {
+        let begun = side.flocks.import_begin(&name("p"), &name(flock), request.clone()).await?;
+        let Begun::Open(import) = begun else { return Ok(()) };
+        let root = tree::write_blob(&side.site.writer(&import.hold), contents.bytes()).await?;
+        let spec = VmSpec::new(name("vm"), vec![DiskSpec { name: name("root"), size: root.size }]);
+        let vms = vec![Vm { spec, disks: vec![Image { root, profile: None }] }];
+        side.flocks.import_commit(&name("p"), &import.id, Description { vms }).await?;
+        Ok(())
+    };
+    persist("importing", attempt).await
+}
+
+/// Reads a flock's present state from the site, and not through a host.
+async fn check_stored(side: &Side, flock: &str, contents: &Contents) -> Result<()> {
+    let read = async || {
+        let view = side.flocks.export_begin(&name("p"), &name(flock), None).await?;
+        let bytes = tree::read_blob(&side.site, view.description.vms[0].disks[0].root).await;
+        side.flocks.export_end(&name("p"), &view.id).await?;
+        Ok(bytes?)
+    };
+    contents.check(0, &persist("exporting", read).await?)
+}
+
+fn uri(vms: &[VmView]) -> Result<String> {
+    vms.first().and_then(|vm| vm.disks[0].nbd_uri.clone()).context("the disk is not served")
+}
+
+async fn launch(side: &Side) -> Result<String> {
+    let request = LaunchRequest { disks_only: true, ..Default::default() };
+    let attempt =
+        async || uri(&side.flocks.launch(&name("p"), &name("f"), request.clone()).await?.vms);
+    persist("launching", attempt).await
+}
+
+/// Imports overlap, and the older ones are deleted, so new flocks lean on chunks that are doomed.
+pub async fn replication(stage: &Stage, sides: &[Side]) -> Result<()> {
+    let side = &sides[0];
+    let work = async {
+        let mut kept = Vec::new();
+        for number in 0..40 {
+            let (flock, first) = (format!("f{number}"), rand::random_range(1..1500));
+            let contents = Contents::numbered(first, rand::random_range(1..300));
+            import(side, &flock, &contents).await?;
+            stage.note("imports", first);
+            kept.push((flock, contents));
+            pause(4000).await;
+            let (flock, contents) = &kept[rand::random_range(0..kept.len())];
+            check_stored(side, flock, contents).await?;
+            if kept.len() > 3 {
+                let (flock, contents) = kept.swap_remove(rand::random_range(0..kept.len()));
+                check_stored(side, &flock, &contents).await?;
+                let request = RemoveRequest { snapshot: None, request_id: request_id() };
+                let (project, flock) = (name("p"), name(&flock));
+                let remove =
+                    async || Ok(side.flocks.remove(&project, &flock, request.clone()).await?);
+                persist("deleting", remove).await?;
+            }
+        }
+        Ok(())
+    };
+    under_faults(stage, sides, work).await
+}
+
+/// A guest writes without rest, and is snapshotted and stopped by force.
+pub async fn journal(stage: &Stage, sides: &[Side]) -> Result<()> {
+    let side = &sides[0];
+    let work = async {
+        let contents = Contents::numbered(1, 256);
+        import(side, "f", &contents).await?;
+        let mut guest = Guest::new(stage, contents, launch(side).await?);
+        for _ in 0..6 {
+            guest.work(150).await?;
+            if rand::random() {
+                check_stored(side, "f", &guest.contents).await?;
+                continue;
+            }
+            let force = StopRequest { force: true, ..Default::default() };
+            let stop = async || Ok(side.flocks.stop(&name("p"), &name("f"), force.clone()).await?);
+            tokio::select! {
+                stopped = persist("stopping", stop) => stopped?,
+                Err(error) = guest.work_until_fenced() => return Err(error),
+            };
+            guest.follow(launch(side).await?).await?;
+            guest.read_all().await?;
+        }
+        guest.read_all().await
+    };
+    under_faults(stage, sides, work).await
+}
+
+/// A flock is moved back and forth under its guest, and the link is cut in each move.
+pub async fn hand_over(stage: &Stage, sides: &[Side]) -> Result<()> {
+    let work = async {
+        let contents = Contents::numbered(1, 2200);
+        import(&sides[0], "f", &contents).await?;
+        let mut guest = Guest::new(stage, contents, launch(&sides[0]).await?);
+        let (mut from, mut to) = (&sides[0], &sides[1]);
+        for _ in 0..4 {
+            guest.work(40).await?;
+            let cut = async {
+                pause(3000).await;
+                faults::cut_link(stage, from, to).await;
+                Ok(())
+            };
+            if tokio::try_join!(move_once(stage, &mut guest, from, to), cut)?.0 {
+                (from, to) = (to, from);
+            }
+        }
+        guest.read_all().await?;
+        check_stored(from, "f", &guest.contents).await
+    };
+    under_faults(stage, sides, work).await
+}
+
+/// Returns whether the flock moved. Either way, it lives at exactly one site.
+async fn move_once(stage: &Stage, guest: &mut Guest<'_>, from: &Side, to: &Side) -> Result<bool> {
+    let (project, flock) = (&name("p"), &name("f"));
+    let request = MoveRequest {
+        to: to.plan.name.to_string(),
+        when: if rand::random_ratio(1, 4) { When::Complete } else { When::Ready },
+        disks_only: true,
+        force: true,
+        detach: true,
+        request_id: request_id(),
+        ..Default::default()
+    };
+    let begin = async || Ok(from.flocks.move_to(project, flock, request.clone()).await?);
+    let id = &persist("starting a move", begin).await?.job;
+    let job = tokio::select! {
+        job = wait(from, id, Until::Launched) => job?,
+        Err(error) = guest.work_until_fenced() => return Err(error),
+    };
+    let (home, other) = if job.launched { (to, from) } else { (from, to) };
+    stage.note(if job.launched { "moves" } else { "failed moves" }, id);
+    if job.launched {
+        guest.follow(launch(to).await?).await?;
+        if job.depends_on_source {
+            stage.note("early launches", ());
+        }
+        guest.work(10).await?;
+        let ended = wait(from, id, Until::Ended).await?;
+        ensure!(ended.state == JobState::Done, "a launched move ended as {ended:?}");
+    } else {
+        tracing::info!(?job, "the move failed");
+        guest.hang_up(launch(from).await?);
+    }
+    let request = LaunchRequest { disks_only: true, ..Default::default() };
+    if other.flocks.launch(project, flock, request).await.is_ok() {
+        bail!("the flock runs at both {} and {}", home.plan.name, other.plan.name);
+    }
+    guest.read_all().await?;
+    Ok(job.launched)
+}
+
+async fn wait(side: &Side, id: &str, until: Until) -> Result<JobView> {
+    let attempt = async || {
+        let job = side.flocks.job_wait(None, id, until, Duration::from_secs(10)).await?;
+        ensure!(job.state.has_ended() || until == Until::Launched && job.launched, "{job:?}");
+        Ok(job)
+    };
+    persist("waiting for a move", attempt).await
+}
