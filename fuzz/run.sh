@@ -21,6 +21,6 @@ for target; do
   mkdir -p "corpus/$target"
   if [[ $target == page ]]; then cp ../crates/format/tests/golden/*.v1 corpus/page; fi
   # Sanitizers need a nightly compiler, and the parsers have no unsafe code. Overflow checks are on.
-  cargo fuzz run --fuzz-dir . --sanitizer none --debug-assertions "$target" -- \
-    -max_total_time="$seconds" -timeout=10 -rss_limit_mb=1024 -use_value_profile=1
+  cargo fuzz run --fuzz-dir . --sanitizer none --codegen-units 16 --debug-assertions "$target" -- \
+    -max_total_time="$seconds" -timeout=10 -rss_limit_mb=1024 -use_value_profile=1 -len_control=0
 done

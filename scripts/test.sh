@@ -7,6 +7,7 @@ scripts/install-test-tools.sh
 cargo nextest run --locked --workspace --all-features "$@"
 if (($#)); then exit; fi
 
+scripts/test-full-disk.sh
 binary=target/debug/flockshift
 scripts/check-manual.sh "$binary"
 checker/run.sh "$binary" --seed 1
