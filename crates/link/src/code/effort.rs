@@ -1,12 +1,18 @@
 //! Chooses the zstd level from the link's speed and the CPU that the node has to spare.
 //!
-//! Pieces are asked for at the link's pace, so the rate of coding shows how fast the link is.
+//! While pieces wait for the link, the rate of coding shows how fast it is. While they do not,
+//! the coder itself may be what holds them back.
 
 /// Each level worth using, with the bytes a second that one idle core codes at it.
 const LEVELS: [(i32, f64); 6] =
     [(1, 600e6), (3, 300e6), (6, 120e6), (9, 80e6), (16, 8e6), (19, 3e6)];
 /// The node has other work, and must be able to catch up.
 const CORES_SHARE_MAX: f64 = 0.75;
+/// While the link has room. Streams are spread unevenly, so coding is the limit well before
+/// every core is busy.
+const CORES_SHARE_WITH_ROOM: f64 = 0.2;
+/// A piece whose turn took longer than this was held back by the link.
+const TURN_S_MAX: f64 = 0.008;
 /// A burst of a few seconds keeps its level: it would save little time by sending more bytes.
 const MEMORY_S: f64 = 4.0;
 /// Above the usual level, one stream alone must outrun the link by this much. The last run of a
@@ -41,6 +47,8 @@ pub struct Effort {
     busy_s: f64,
     took_s: f64,
     idle_core_s: f64,
+    turns: f64,
+    free_turns: f64,
 }
 
 impl Effort {
@@ -49,10 +57,17 @@ impl Effort {
         let kept = (-(now - self.at) / MEMORY_S).exp();
         self.busy_s = self.busy_s * kept + (now - self.at).min(0.25);
         self.at = now;
+        (self.turns, self.free_turns) = (self.turns * kept, self.free_turns * kept);
         self.bytes = self.bytes * kept + bytes as f64;
         self.took_s = self.took_s * kept + took_s;
         // Every piece costs something however small it is.
         self.idle_core_s = self.idle_core_s * kept + bytes as f64 / LEVELS[step.0].1 + 0.0005;
+    }
+
+    /// Notes how long a coded piece waited for its turn on the link.
+    pub fn record_turn(&mut self, waited_s: f64) {
+        self.turns += 1.0;
+        self.free_turns += f64::from(waited_s <= TURN_S_MAX);
     }
 
     pub fn choose(&self, now: f64, cores: usize) -> Step {
@@ -60,7 +75,10 @@ impl Effort {
             return Step::USUAL;
         }
         let slowdown = self.took_s / self.idle_core_s;
-        let for_cores = slowdown * self.bytes / MEMORY_S / (cores as f64 * CORES_SHARE_MAX);
+        // A full link lets a few pieces pass at once too.
+        let room = (self.free_turns / (self.turns + 1.0) * 2.0).min(1.0);
+        let share = CORES_SHARE_MAX + (CORES_SHARE_WITH_ROOM - CORES_SHARE_MAX) * room;
+        let for_cores = slowdown * self.bytes / MEMORY_S / (cores as f64 * share);
         let for_one_stream = slowdown * self.bytes / self.busy_s * LONE_STREAM_MARGIN;
         let fits = |step: &Step| {
             LEVELS[step.0].1
@@ -89,6 +107,20 @@ mod tests {
             );
         }
         effort.choose(20.0, cores).level()
+    }
+
+    #[test]
+    fn a_coder_that_leaves_the_link_idle_speeds_up() {
+        let (mut effort, link_bytes_per_s, mut rate) = (Effort::default(), 400e6, 0.0);
+        for i in 0..3000 {
+            let now = f64::from(i) / 150.0;
+            let step = effort.choose(now, 4);
+            // Two of the four cores have streams to code.
+            rate = f64::min(2.0 * LEVELS[step.0].1, link_bytes_per_s);
+            effort.record(now, step, (rate / 150.0) as usize, rate / 150.0 / LEVELS[step.0].1);
+            effort.record_turn(if rate < link_bytes_per_s { 0.001 } else { 0.02 });
+        }
+        assert_eq!(rate, link_bytes_per_s);
     }
 
     #[test]

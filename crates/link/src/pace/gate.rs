@@ -99,12 +99,13 @@ impl Gates {
         });
         handle(wan, &gates, |gates, call, Paced { gate, ask, held }| async move {
             let class = ask.class;
-            let piece = gates.source.answer(call, ask, held).await?;
+            let source = gates.source.clone();
+            let piece = source.answer(call, ask, held).await?;
             let bytes = (piece.bytes.len() as u64 + CALL_OVERHEAD_BYTES) as u32;
             let turn = async move { _ = gates.call_keeper(&Pass { gate, class, bytes }).await };
             match class {
                 Class::Demand => drop(tokio::spawn(turn)),
-                Class::Boot | Class::Bulk => turn.await,
+                Class::Boot | Class::Bulk => source.await_turn(turn).await,
             }
             Ok(piece)
         });

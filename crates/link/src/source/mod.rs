@@ -93,6 +93,13 @@ impl Source {
         Stamp { clock: self.clock.0, micros: self.clock.1.elapsed().as_micros() as u64 }
     }
 
+    /// How long turns take tells the coder whether the link has room.
+    pub async fn await_turn(&self, turn: impl Future<Output = ()>) {
+        let began = Instant::now();
+        turn.await;
+        self.effort.lock().record_turn(began.elapsed().as_secs_f64());
+    }
+
     pub async fn answer(
         &self,
         call: Call,
