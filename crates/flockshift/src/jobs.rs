@@ -137,11 +137,12 @@ impl Sending {
                 spin("estimating", source.post(&target.route("estimate"), &request)).await?;
             return session.print(&estimate, describe_estimate(&estimate));
         }
-        let job: JobView = source.change(&target.route(action), request).await?;
-        let id = job.job;
+        let queued: JobView = source.change(&target.route(action), request).await?;
+        let id = queued.job.clone();
         let sites = Sites([source].into_iter().chain(session.client(&self.to).ok()).collect());
         let job = if self.detach {
-            sites.follow(&id, Until::Offered, Some(OFFER_PATIENCE)).await
+            // The job will run, so a script must not be told that the command failed.
+            Ok(sites.follow(&id, Until::Offered, Some(OFFER_PATIENCE)).await.unwrap_or(queued))
         } else {
             sites.follow(&id, until, None).await
         };
