@@ -124,7 +124,8 @@ impl Profile {
         };
         let profile: Self = postcard::from_bytes(body).map_err(|_| ProfileError::Malformed)?;
         let runs = || profile.boot.iter().chain(&profile.service);
-        let sound = runs().all(|run| run.blocks > 0 && run.block < u64::MAX / BLOCK / 2)
+        let is_in_reach = |run: &Run| run.block < u64::MAX / BLOCK / 2 - u64::from(run.blocks);
+        let sound = runs().all(|run| run.blocks > 0 && is_in_reach(run))
             && runs().map(|run| u64::from(run.blocks)).sum::<u64>() <= BLOCKS_MAX;
         if sound { Ok(profile) } else { Err(ProfileError::Malformed) }
     }

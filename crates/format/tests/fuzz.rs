@@ -44,3 +44,10 @@ fn a_frame_that_unpacks_past_the_limit_is_refused() {
     let packed = [&[1], &zstd::bulk::compress(&large, 1).unwrap()[..]].concat();
     assert!(Packed::from_bytes(packed.into()).open(Fingerprint::of_data(&large)).is_err());
 }
+
+/// A merge would split the run, and store a profile that could not be read again.
+#[test]
+fn a_profile_that_runs_past_the_last_block_is_refused() {
+    let found = b"\x01\x01\xfe\xf9\xfd\xff\xff\xff\xff\x03\xff\xff\x04\x12\x00\xab\x00\x13";
+    assert!(format::Profile::decode(found).is_err());
+}
