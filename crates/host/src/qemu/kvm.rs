@@ -21,7 +21,14 @@ pub async fn kvm_works(qemu: &Path) -> io::Result<bool> {
     // it reboots.
     let boot = std::fs::read("/proc/sys/kernel/random/boot_id")?;
     let hangs = user_dir()?.join(format!("kvm-hangs-{}", crate::paths::hash(&boot)));
+    let warn = || {
+        tracing::warn!(
+            "a test guest did not boot under KVM in time, so guests are emulated until the next \
+             reboot; if the machine was only busy, set `kvm = true` under [host] in node.toml"
+        );
+    };
     if hangs.exists() {
+        warn();
         return Ok(false);
     }
     let mut disk = tempfile::NamedTempFile::new_in(user_dir()?)?;
@@ -35,6 +42,7 @@ pub async fn kvm_works(qemu: &Path) -> io::Result<bool> {
     let status =
         command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(Stdio::null()).status().await?;
     if status.code() == Some(TIMED_OUT) {
+        warn();
         std::fs::write(hangs, "")?;
     }
     Ok(status.code() == Some(BOOTED))
