@@ -2,8 +2,9 @@
 # Installs the Debian packages and the test runner that the tests need, if any is missing.
 set -euo pipefail
 
-packages=(busybox-static chromium cpio curl e2fsprogs fio jq libnbd-bin libvirt-clients libxml2-utils
-  ovmf prometheus python3-venv qemu-system-x86 qemu-utils shellcheck xz-utils)
+packages=(build-essential busybox-static ca-certificates chromium cpio curl e2fsprogs fio git jq
+  libnbd-bin libvirt-clients libxml2-utils ovmf prometheus python3-venv qemu-system-x86 qemu-utils
+  shellcheck xz-utils)
 
 as_root() { if ((EUID == 0)); then "$@"; else sudo "$@"; fi; }
 installed() { [[ $(dpkg-query -W -f '${db:Status-Status}' "$1" 2>/dev/null) == installed ]]; }
@@ -18,4 +19,5 @@ if ((${#missing[@]})); then
     --allow-downgrades "${missing[@]}" "qemu-system-x86=$qemu" "qemu-utils=$qemu"
 fi
 
-cargo nextest --version >/dev/null 2>&1 || cargo install --locked cargo-nextest
+# A later one may need a later Rust.
+cargo nextest --version >/dev/null 2>&1 || cargo install --locked cargo-nextest@0.9.143

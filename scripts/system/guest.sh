@@ -2,9 +2,9 @@
 # What an operator does on a new machine, following docs/installing.md and docs/libvirt.md. run.sh
 # runs this at each of two boots. The machine is both sites: the package's unit runs east, and a
 # copy of the unit runs west.
-set -euxo pipefail
-trap 'journalctl --no-pager -n 25 -u flockshift -u west -u libvirtd; dmesg | grep DENIED | tail -n 5' ERR
-export FLOCKSHIFT_CONFIG=/var/lib/flockshift/admin.toml HOME=/root
+set -Eeuxo pipefail
+trap 'journalctl --no-pager -n 25 -u flockshift -u west -u libvirtd; dmesg | grep DENIED | tail -n 5; tail $console' ERR
+export FLOCKSHIFT_CONFIG=/var/lib/flockshift/admin.toml HOME=/root DEBIAN_FRONTEND=noninteractive
 console=/var/log/libvirt/qemu/tiny.console
 
 await() {
@@ -21,6 +21,7 @@ has_written() { (($(last_write) >= $1)); }
 logged() { journalctl -b -u flockshift --grep "$1"; }
 
 install_and_found() {
+  echo "127.0.1.1 $HOSTNAME" >>/etc/hosts
   apt-get install -y -qq /mnt/flockshift.deb
   man -w flockshift-move
   systemd-analyze verify flockshift.service
