@@ -54,7 +54,7 @@ install_and_found() {
 move_a_domain() {
   install -m 644 /mnt/tiny/{vmlinuz,initrd.img} /var/lib/libvirt/boot
   install -D -m 644 /dev/stdin /etc/flockshift/domains/default/tiny/tiny.xml <<END
-<domain type='qemu'>
+<domain type='kvm'>
   <name>@NAME@</name>
   <memory unit='MiB'>128</memory>
   <os>

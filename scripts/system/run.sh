@@ -40,6 +40,7 @@ After=multi-user.target
 ExecStart=/bin/sh -c "mount /dev/vdb /mnt && /mnt/guest.sh; systemctl poweroff"
 StandardOutput=tty
 TTYPath=/dev/ttyS1'
+# `-cpu max` gives the machine KVM for its own guest, even when it is itself emulated.
 timeout 3600 qemu-system-x86_64 -accel "${ACCEL:-tcg}" -cpu max -smp 2 -m 4G -nic none -display none \
   "${drives[@]}" -kernel "$system/vmlinuz" -initrd "$system/initrd.img" \
   -append "root=/dev/vda rw console=ttyS0 systemd.wants=check.service \

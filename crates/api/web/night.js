@@ -4,7 +4,7 @@
 const CLASSES = ["demand", "boot", "bulk"];
 const DAY_S = 86400;
 const SVG_TAGS = new Set(["svg", "rect", "line", "text", "title"]);
-const CELL_CLASSES = { "#": "arrived", ".": "awaited" };
+const CELL_CLASSES = { "#": "arrived", "+": "begun", ".": "awaited" };
 
 function make(tag, attributes, ...children) {
   const space = SVG_TAGS.has(tag) ? "2000/svg" : "1999/xhtml";
@@ -136,7 +136,7 @@ function drawJobs(jobs) {
 const flockName = (job) => (job.project === "default" ? job.flock : `${job.project}/${job.flock}`);
 
 function diskMap({ vm, disk, size, cells }) {
-  const runs = [...cells.matchAll(/#+|\.+/g)].map((run) =>
+  const runs = [...cells.matchAll(/#+|\++|\.+/g)].map((run) =>
     make("rect", { class: CELL_CLASSES[run[0][0]], x: run.index, width: run[0].length, height: 1 }));
   return make("div", { class: "disk", title: `${vm}/${disk}, ${bytes(size)}` },
     make("span", {}, `${vm}/${disk}`),

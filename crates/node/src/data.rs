@@ -1,5 +1,6 @@
 //! The checks that a node's data folders pass before anything is stored in them.
 
+use std::collections::BTreeSet;
 use std::io::ErrorKind;
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
@@ -53,7 +54,7 @@ impl DataFolder {
         );
         ensure!(
             found.is_empty() || found == label,
-            "the data folder {shown} is labelled `{}` but is given as `{}`; give each folder once, \
+            "the data folder {shown} is labelled `{}` but is given as `{}`; give the folders \
              in the order that the node joined with. To change their number, drain and remove the \
              node, empty them and join again",
             found.trim(),
@@ -84,27 +85,36 @@ pub fn mount_point(path: &Path) -> anyhow::Result<PathBuf> {
     Ok(existing.ancestors().take_while(same_device).last().unwrap_or(&existing).to_owned())
 }
 
-/// Makes empty folders this node's. It refuses another node's, and its own in another order,
-/// where the store would look for each chunk on the wrong disk.
-pub(crate) fn claim(settings: &Settings) -> anyhow::Result<()> {
+/// Refuses another node's folder, and this node's own in another order, where the store would look
+/// for each chunk on the wrong disk. Returns the folders that are nobody's, each with its label.
+pub(crate) fn check(settings: &Settings) -> anyhow::Result<Vec<(PathBuf, String)>> {
     let (folders, me) = (settings.data_folders(), format!("{}:{}", settings.site, settings.name));
-    let label = |number: usize| match folders.len() {
-        1 => format!("{me}\n"),
-        count => format!("{me}, folder {number} of {count}\n"),
-    };
-    let mut empty = Vec::new();
+    let (mut unclaimed, mut seen) = (Vec::new(), BTreeSet::new());
     for (folder, number) in folders.iter().zip(1..) {
         folder.check_mounted()?;
-        if !folder.bears(&label(number))? {
-            empty.push((folder, label(number)));
+        let (dir, shown) = (&folder.data_dir, folder.data_dir.display());
+        let label = match folders.len() {
+            1 => format!("{me}\n"),
+            count => format!("{me}, folder {number} of {count}\n"),
+        };
+        if !folder.bears(&label)? {
+            // An empty label claims nothing.
+            folder::write(&dir.join(OWNER), "").with_context(|| {
+                format!("this user must be able to write in the data folder {shown}")
+            })?;
+            unclaimed.push((dir.clone(), label));
         }
+        ensure!(seen.insert(dir.canonicalize()?), "{shown} is given twice; give each folder once");
     }
-    for (folder, label) in empty {
+    Ok(unclaimed)
+}
+
+/// Makes empty folders this node's, if all pass [`check`].
+pub(crate) fn claim(settings: &Settings) -> anyhow::Result<()> {
+    for (dir, label) in check(settings)? {
         // First, so that no crash leaves an empty disk that passes for one in use.
         forget_having_caught_up(settings)?;
-        // Two paths may lead to one folder.
-        folder.bears(&label)?;
-        folder::write(&folder.data_dir.join(OWNER), &label)?;
+        folder::write(&dir.join(OWNER), &label)?;
     }
     Ok(())
 }

@@ -40,7 +40,7 @@ struct Welcome {
 pub async fn join(access: &Access, options: Options) -> anyhow::Result<Settings> {
     let folder = Folder::new(&options.dir);
     let (settings, node) = options.resolve(access.site.parse()?, folder.settings()?.as_ref())?;
-    data::claim(&settings)?;
+    data::check(&settings)?;
     let client = access.client()?;
     let request = |key: NodeKey| {
         serde_json::to_value(Request { node: node.clone(), public_pem: key.public_pem })
@@ -51,6 +51,8 @@ pub async fn join(access: &Access, options: Options) -> anyhow::Result<Settings>
         }
         welcome => welcome?,
     };
+    // Only now, so that a join that was refused can be tried under another name.
+    data::claim(&settings)?;
     folder.save(&settings, &welcome.cert_pem, &access.ca_pem, &welcome.seeds)?;
     Ok(settings)
 }

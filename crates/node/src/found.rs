@@ -33,7 +33,7 @@ pub fn init(site: Name, options: Options, config: &Path) -> anyhow::Result<bool>
         settings.has(Role::Catalog) && settings.has(Role::Link),
         "a site's first node needs the catalog and link roles; add them to --roles"
     );
-    data::claim(&settings)?;
+    data::check(&settings)?;
 
     let (key, token) = (folder.key()?, Token::generate());
     let authority = SiteAuthority(Authority::generate(&settings.site)?);
@@ -45,6 +45,7 @@ pub fn init(site: Name, options: Options, config: &Path) -> anyhow::Result<bool>
     records.put(&token.key, &Credential::first_admin());
 
     let clients = with_site(config, &settings, token.secret)?;
+    data::claim(&settings)?;
     catalog::bootstrap(&data::catalog_dir(&settings), settings.peer(), records)?;
     folder::write(&config.with_file_name(ca_file(&settings)), &authority.0.cert_pem)?;
     folder::write(config, &clients.to_toml()?)?;

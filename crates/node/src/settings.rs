@@ -1,7 +1,9 @@
 //! What an operator says about a node, and the `node.toml` that keeps it.
 
 use std::collections::BTreeSet;
+use std::fs::Metadata;
 use std::net::SocketAddr;
+use std::os::unix::fs::MetadataExt;
 use std::path::PathBuf;
 
 use anyhow::{Context, ensure};
@@ -101,11 +103,18 @@ impl Options {
         site: Name,
         earlier: Option<&Settings>,
     ) -> anyhow::Result<(Settings, Node)> {
-        let (host, port) = split(&self.address)?;
+        let (host, port) = advertised(&self.address)?;
+        let stranger = |found: Metadata| found.uid() != rustix::process::geteuid().as_raw();
+        ensure!(
+            !self.dir.metadata().is_ok_and(stranger),
+            "{} belongs to another user, who could not read what this writes; run it as that user, \
+             as in `sudo -u flockshift`",
+            self.dir.display()
+        );
         let roles = BTreeSet::from_iter(self.roles);
         let for_link = |given: Option<String>, step: u16| {
             let address = given.unwrap_or_else(|| format!("{host}:{}", port.saturating_add(step)));
-            split(&address)?;
+            advertised(&address)?;
             anyhow::Ok(roles.contains(&Role::Link).then_some(address))
         };
         let (api_address, wan_address) =
@@ -192,6 +201,14 @@ fn split(address: &str) -> anyhow::Result<(&str, u16)> {
     parts
         .filter(|(host, _)| !host.is_empty())
         .with_context(|| format!("{address:?} is not an address; write it as HOST:PORT"))
+}
+
+fn advertised(address: &str) -> anyhow::Result<(&str, u16)> {
+    ensure!(
+        !address.parse().is_ok_and(|address: SocketAddr| address.ip().is_unspecified()),
+        "other machines cannot reach {address}; give this machine's own name or address"
+    );
+    split(address)
 }
 
 /// What to bind for an advertised address. A machine's own name often resolves to loopback there,

@@ -9,7 +9,7 @@ use crate::layout::{COPIES, Layout};
 
 #[derive(Debug, thiserror::Error)]
 pub enum AdminError {
-    #[error("the site has no node called {0}; `status` lists them")]
+    #[error("the site has no node called {0}; `node ls` lists them")]
     NoSuchNode(Name),
     /// The text gives the reason and the next step.
     #[error("{0}")]

@@ -4,7 +4,7 @@
 
 use std::ops::Range;
 
-use format::{FANOUT, Page, PageRef, Root};
+use format::{FANOUT, Fingerprint, Page, PageRef, Root};
 use site::Site;
 
 use crate::Problem;
@@ -13,6 +13,10 @@ const CELLS_MAX: u64 = 128;
 const ZEROS: char = ' ';
 const ARRIVED: char = '#';
 const AWAITED: char = '.';
+const BEGUN: char = '+';
+/// Leaves are sealed many at a time, so a small disk would show nothing until its end. This many
+/// of the first unsealed ones, which is where a transfer works, are looked into.
+const PROBES_MAX: usize = 16;
 
 struct Cells {
     cells: Vec<char>,
@@ -37,13 +41,17 @@ pub async fn map(site: &Site, root: Root, floor: u64) -> Result<String, Problem>
     let spans = root.spans().max(1);
     let mut cells = Cells { cells: vec![ZEROS; spans.min(CELLS_MAX) as usize], spans };
     let mut pages: Vec<(u64, PageRef)> = root.top.map(|top| (0, top)).into_iter().collect();
+    let mut unsealed_leaves = Vec::new();
     for level in (0..=root.level()).rev() {
         pages.dedup_by_key(|(position, _)| cells.under(level, *position).start);
         let ids =
             |pages: &[(u64, PageRef)]| Vec::from_iter(pages.iter().map(|(_, page)| page.page));
         let mut sealed = site.sealed(&ids(&pages), floor).await?.into_iter();
-        pages.retain(|(position, _)| {
+        pages.retain(|(position, page)| {
             let is_sealed = sealed.next() == Some(true);
+            if !is_sealed && level == 0 && unsealed_leaves.len() < PROBES_MAX {
+                unsealed_leaves.push((*position, page.page));
+            }
             if is_sealed || level == 0 {
                 cells.paint(level, *position, if is_sealed { ARRIVED } else { AWAITED });
             }
@@ -60,7 +68,24 @@ pub async fn map(site: &Site, root: Root, floor: u64) -> Result<String, Problem>
             }
         }
     }
+    for position in begun(site, unsealed_leaves).await? {
+        let under = cells.under(0, position);
+        cells.cells[under].fill(BEGUN);
+    }
     Ok(cells.cells.into_iter().collect())
+}
+
+/// The positions of the leaves whose middle chunk is here.
+async fn begun(site: &Site, leaves: Vec<(u64, Fingerprint)>) -> Result<Vec<u64>, Problem> {
+    let found = site.find(&Vec::from_iter(leaves.iter().map(|(_, leaf)| *leaf))).await?;
+    let middles = leaves.iter().zip(found).filter_map(|((position, _), chunk)| {
+        let Ok(Page::Leaf(leaf)) = Page::decode(&chunk?) else { return None };
+        Some((*position, leaf.extents.get(leaf.extents.len() / 2)?.chunk))
+    });
+    let (positions, chunks): (Vec<_>, Vec<_>) = middles.unzip();
+    // No stamp is under zero, so looking raises none.
+    let here = site.have(&chunks, 0).await?;
+    Ok(positions.into_iter().zip(here).filter_map(|(at, here)| here.then_some(at)).collect())
 }
 
 #[cfg(test)]

@@ -59,7 +59,8 @@ struct DiskMap {
     vm: String,
     disk: String,
     size: u64,
-    /// Up to 128 equal parts of the disk: `#` has arrived, `.` has not, and a space is zeros.
+    /// Up to 128 equal parts of the disk: `#` has arrived, `+` is arriving, `.` is awaited, and a
+    /// space is zeros.
     cells: String,
 }
 
