@@ -71,7 +71,12 @@ asked once || dd if="/dev/input/$button" of=/dev/null bs=24 count=1 2> /dev/null
 kill -9 -1 2> /dev/null
 wait
 cd /
-umount /mnt || fail umount
+# A killed sync keeps the file system busy until its writes are done.
+tries=0
+until umount /mnt 2> /dev/null; do
+  [ $((tries += 1)) -lt 300 ] || fail umount
+  sleep 0.1
+done
 echo FLOCK-OFF
 poweroff -f
 INIT

@@ -2,8 +2,8 @@
 # What an operator does on a new machine, following docs/installing.md and docs/libvirt.md. run.sh
 # runs this at each of two boots. The machine is both sites: the package's unit runs east, and a
 # copy of the unit runs west.
-set -Eeuxo pipefail
-trap 'journalctl --no-pager -n 25 -u flockshift -u west -u libvirtd; dmesg | grep DENIED | tail -n 5; tail $console' ERR
+set -euxo pipefail
+trap '(($? == 0)) || { tail $console; journalctl --no-pager -n 25 -u flockshift -u west -u libvirtd; }' EXIT
 export FLOCKSHIFT_CONFIG=/var/lib/flockshift/admin.toml HOME=/root DEBIAN_FRONTEND=noninteractive
 console=/var/log/libvirt/qemu/tiny.console
 
@@ -18,6 +18,7 @@ await() {
 is_healthy() { flockshift status "$1" --json | jq -e .healthy; }
 last_write() { grep -a '^FLOCK-WROTE' $console | tail -n 2 | head -n 1 | tr -dc 0-9; }
 has_written() { (($(last_write) >= $1)); }
+has_booted() { grep -a "FLOCK-READY boot $1" $console; }
 logged() { journalctl -b -u flockshift --grep "$1"; }
 
 install_and_found() {
@@ -81,7 +82,7 @@ END
   job=$(flockshift move east:tiny west --disks-only --timeout 10m --json | jq -er .job)
   grep -a FLOCK-OFF $console
   before=$(last_write)
-  await grep -a 'FLOCK-READY boot 2' $console
+  await has_booted 2
   await has_written $((before + 10))
   after=$(sed -n '/boot 2/,$p' $console | grep -a -m 1 FLOCK-WROTE | tr -dc 0-9)
   ((after > before))
@@ -92,8 +93,22 @@ END
   virsh destroy default:tiny:tiny
   flockshift stop west:tiny
   flockshift move west:tiny east --when complete --disks-only
-  flockshift stop east:tiny --timeout 10m
+  await has_booted 3
   flockshift snapshot east:tiny@kept
+}
+
+# With no --disks-only, the node runs QEMU itself, and that outlives a restart of the unit.
+run_a_guest() {
+  flockshift launch east:tiny
+  console=$(flockshift show east:tiny --json | jq -er '.vms[0].console')
+  await has_booted 5
+  qemu=$(cat /run/flockshift/launches/*/qemu.pid)
+  grep -a kvm "/proc/$qemu/cmdline" >/dev/null
+  systemctl restart flockshift
+  await is_healthy east
+  kill -0 "$qemu"
+  flockshift stop east:tiny --timeout 10m
+  grep -a FLOCK-OFF "$console"
 }
 
 refuse_an_unmounted_disk() {
@@ -112,11 +127,16 @@ if [[ ! -e /root/rebooted ]]; then
   install_and_found
   move_a_domain
   touch /root/rebooted
+  trap - EXIT
   systemctl reboot
   sleep infinity
 fi
-await is_healthy east
+# The domain kept its disk for long enough to shut down, and is started again.
+(($(grep -a -c FLOCK-OFF $console) == 2))
+await has_booted 4
+flockshift stop east:tiny --timeout 10m
 flockshift verify east:tiny@kept
+run_a_guest
 refuse_an_unmounted_disk
 
 systemctl stop west
