@@ -3,7 +3,7 @@
 # runs this at each of two boots. The machine is both sites: the package's unit runs east, and a
 # copy of the unit runs west.
 set -euxo pipefail
-trap '(($? == 0)) || { tail $console; journalctl --no-pager -n 25 -u flockshift -u west -u libvirtd; }' EXIT
+trap '(($? == 0)) || { tail $console; journalctl --no-pager -n 25 -u flockshift -u west -u libvirt-guests; }' EXIT
 export FLOCKSHIFT_CONFIG=/var/lib/flockshift/admin.toml HOME=/root DEBIAN_FRONTEND=noninteractive
 console=/var/log/libvirt/qemu/tiny.console
 
@@ -43,6 +43,9 @@ install_and_found() {
     --dir /srv/west/node --data /srv/west/data --run-dir /run/flockshift-west
   sed -e 's|node run|& --dir /srv/west/node|' -e 's/^RuntimeDirectory=.*/RuntimeDirectory=flockshift-west/' \
     /lib/systemd/system/flockshift.service >/etc/systemd/system/west.service
+
+  # An emulated machine can be too slow for the node's own trial of KVM.
+  echo 'kvm = true' >>/var/lib/flockshift/node.toml
 
   # The manual's own lines that give libvirt and Flockshift access to each other.
   sed -n 's/^\$ //p' /mnt/libvirt.md | bash -eux
@@ -94,6 +97,7 @@ END
   flockshift stop west:tiny
   flockshift move west:tiny east --when complete --disks-only
   await has_booted 3
+  await has_written $(($(last_write) + 10))
   flockshift snapshot east:tiny@kept
 }
 
@@ -132,7 +136,7 @@ if [[ ! -e /root/rebooted ]]; then
   sleep infinity
 fi
 # The domain kept its disk for long enough to shut down, and is started again.
-(($(grep -a -c FLOCK-OFF $console) == 2))
+journalctl -b -1 -u libvirt-guests --no-pager --grep 'Shutdown of guest .* complete'
 await has_booted 4
 flockshift stop east:tiny --timeout 10m
 flockshift verify east:tiny@kept

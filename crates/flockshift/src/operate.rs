@@ -197,7 +197,10 @@ impl NodeCommand {
     async fn run(self, session: &Session) -> anyhow::Result<()> {
         match self {
             Self::Join(command) => command.run(session.json()).await,
-            Self::Run(command) => command.run(session.json()).await,
+            Self::Run(command) => {
+                session.keep_to_json_lines();
+                command.run(session.json()).await
+            }
             Self::Token { site, valid_for } => {
                 crate::credentials::join_token(session, &site, valid_for).await
             }

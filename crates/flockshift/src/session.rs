@@ -17,6 +17,7 @@ const TICK: Duration = Duration::from_millis(100);
 pub struct Session {
     globals: Globals,
     printed: Cell<bool>,
+    json_lines: Cell<bool>,
 }
 
 /// A mistake in the command line that its parser cannot see.
@@ -33,11 +34,16 @@ impl std::error::Error for Usage {}
 
 impl Session {
     pub fn new(globals: Globals) -> Self {
-        Self { globals, printed: Cell::new(false) }
+        Self { globals, printed: Cell::new(false), json_lines: Cell::new(false) }
     }
 
     pub fn json(&self) -> bool {
         self.globals.json
+    }
+
+    /// For a command whose output is a log: with `--json`, even a failure is one object a line.
+    pub fn keep_to_json_lines(&self) {
+        self.json_lines.set(self.json());
     }
 
     pub fn config(&self) -> anyhow::Result<Config> {
@@ -63,14 +69,18 @@ impl Session {
 
     pub fn fail(&self, error: &anyhow::Error) -> ExitCode {
         let message = format!("{error:#}");
-        let _ = writeln!(std::io::stderr(), "error: {message}");
+        if !self.json_lines.get() {
+            let _ = writeln!(std::io::stderr(), "error: {message}");
+        }
         let code = match (error.downcast_ref::<ClientError>(), error.downcast_ref()) {
             (Some(error), _) | (_, Some(image::Error::Site(error))) => error.code(),
             (_, Some(image::Error::Invalid(_))) => Code::Invalid,
             _ if error.is::<Usage>() => Code::Invalid,
             _ => Code::Failed,
         };
-        if self.json() && !self.printed.get() {
+        if self.json_lines.get() {
+            let _ = writeln!(std::io::stdout(), "{}", serde_json::json!(code.because(message)));
+        } else if self.json() && !self.printed.get() {
             let _ = self.print(&code.because(message), "");
         }
         ExitCode::from(match () {

@@ -82,7 +82,11 @@ impl Run {
         } else {
             logs.init();
         }
-        crate::run::run(Folder::new(self.dir)).await
+        let ended = crate::run::run(Folder::new(self.dir)).await;
+        if json && let Err(error) = &ended {
+            tracing::error!("{error:#}");
+        }
+        ended
     }
 }
 

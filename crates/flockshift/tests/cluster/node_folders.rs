@@ -32,7 +32,11 @@ async fn a_join_can_be_repeated_but_a_name_cannot_be_taken_over() -> Result<()> 
     assert!(dropped.contains("cannot drop a role"), "{dropped}");
     let taken = join(&lab, &token, &second, "host").await.unwrap_err().to_string();
     assert!(taken.contains("another machine is node extra"), "{taken}");
-    assert_eq!(fs::read(second.join("data/owner"))?, b"", "the folder is still free for another name");
+    assert_eq!(
+        fs::read(second.join("data/owner"))?,
+        b"",
+        "the folder is still free for another name"
+    );
 
     run(&lab, "node remove east extra --force").await?;
     assert_eq!(join(&lab, &token, &second, "host").await?["changed"], true);
