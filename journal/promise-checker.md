@@ -54,6 +54,69 @@ millisecond, so a short run may miss it.
 For the last, the rule was first loosened by a snapshot for each reader that a fault had met. That
 would have hidden any leak of that size, so it was taken back and the system was fixed.
 
-No run lost a write, read a wrong byte, tore a cut or had two writers. All runs were on one machine,
-where a kill drops no unsynced write. The mode for separate machines ran once, on a local cluster with
-no faults.
+No run lost a write, read a wrong byte, tore a cut or had two writers.
+
+## Power cuts on one machine
+
+A killed process keeps its unsynced writes, so the runs above tested no sync, and rented machines could
+not be counted on. A library preloaded into the node could have dropped writes, but it would have been
+a model of a file system written by us. A guest kernel is the real thing, and it also brings its own
+clock and TCP. KVM hangs on the machine at hand, so the guests are emulated.
+
+- **Make the kernel lazy.** ext4 commits every 5 s and flushes after a rename, which would hide most
+  missing syncs. The guests mount with `commit=600,noauto_da_alloc`, and three boots in four never write back.
+- **Route, do not bridge.** Each card has a tap and a subnet of its own, so a partition is one
+  `ip rule … blackhole` per direction. The outer kernel has no netem, so the delay is on each guest's second card.
+- **Hosts are machines too.** socat relays their Unix sockets. Cutting a host's power also aborts the
+  checker's connections to it, as its guests would die with it.
+- **A crash before the cut.** A restarted process finds its unsynced writes in the page cache, and might
+  vouch for them. One fault restarts every process of a site and only then cuts its power.
+
+### Making it fast enough
+
+The first guess was that emulated AES and hashing cost the most, and that a newer QEMU, which uses the
+real processor's AES, would be several times faster. It was not. One run each, of a one-node site on one
+core of a machine with a load over 100; rows of one group ran at the same time:
+
+| Group | Emulator and processor | Import of 16 MiB | Export |
+|---|---|--:|--:|
+| 1 | QEMU 7.2, Westmere | 5.5 s | 2.8 s |
+| 1 | 7.2, `max` | 6.6 s | 5.3 s |
+| 1 | 7.2, `qemu64` (no AES) | 12.9 s | 11.1 s |
+| 2 | 7.2, Westmere | 3.6 s | 2.6 s |
+| 2 | 10.0, Westmere | 3.7 s | 2.6 s |
+| 2 | 10.0, Sandy Bridge | 3.3 s | 1.9 s |
+
+Tuning malloc or huge pages in the guest changed nothing. So the load had to shrink, and it took four tries
+on six cores to fit it. None of the first three broke a promise, and none tested enough to pass.
+
+| Try | What happened |
+|---|---|
+| The processes' load | The first trial had not ended after 100 s. `gc` without rest and polling took the cores |
+| Flocks of 1 MB, a fault as soon as the site was healthy | Not one move finished in eight minutes. Booting seven kernels starved both sites |
+| Start from a saved kernel, and a fault after every two actions | Five moves, but only 8 kinds of fault of 12 when the time ran out |
+| A fault after every action, and up to 20 minutes for all kinds | In use |
+
+Tying faults to finished work sizes the run to any machine, which a fixed rest cannot. A saved kernel has one
+trap: every machine would go on with the same random numbers, and so the same keys. Debian's cloud kernel
+has no `vmgenid` driver, so each start reseeds it by `ioctl`.
+
+### Syncs removed
+
+One run each, at seed 1, of a development build.
+
+| Patch | What it breaks | Verdict | After |
+|---|---|---|--:|
+| sync-journal | A journal node answers a flush without syncing | P1: a block lacked a saved write | 290 s |
+| sync-packs | The store confirms chunks without syncing | progress: the site reported lost chunks and never became healthy | 218 s |
+| sync-catalog | A voter never syncs | progress: an acknowledged job was gone | 206 s |
+
+The last two fell at the first power cut, and 180 s of their time is the patience running out.
+
+## On separate machines
+
+Only the faults' author knows when a site lost power, and an unflushed write may then be lost. So `--config`
+is told the outages, and excuses nothing else. Its first run on rented machines found a wrong answer that no
+run on one machine had met: both sites lost power just after `move --detach` had queued its job, the command
+said `failed`, and the move went on. The client believed it, and waited for a flock that had left. The command
+was fixed.
