@@ -142,12 +142,15 @@ impl Sending {
         let sites = Sites([source].into_iter().chain(session.client(&self.to).ok()).collect());
         let job = if self.detach {
             // The job will run, so a script must not be told that the command failed.
-            Ok(sites.follow(&id, Until::Offered, Some(OFFER_PATIENCE)).await.unwrap_or(queued))
+            sites.follow(&id, Until::Offered, Some(OFFER_PATIENCE)).await.unwrap_or(queued)
         } else {
-            sites.follow(&id, until, None).await
+            // Not `failed`, which would say that the flock has stayed where it was.
+            sites.follow(&id, until, None).await.map_err(|error| {
+                let lost = format!("{error}. The job goes on: follow it with `job wait {id}`");
+                ClientError::from(Code::Unavailable.because(lost))
+            })?
         };
-        let lost = |error| anyhow!("{error}. The job goes on: follow it with `job wait {id}`");
-        report(session, &job.map_err(lost)?)
+        report(session, &job)
     }
 }
 
