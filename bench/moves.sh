@@ -1,12 +1,15 @@
 #!/bin/bash
-# Runs one set of `flockshift bench` cases side by side, and prints a line for each.
+# Runs one set of `flockshift bench` cases, each on its own cluster, and prints a line for each.
 #
-#   bench/moves.sh FLOCKSHIFT single|few|many|night|memory [BENCH OPTION...]
+#   bench/moves.sh FLOCKSHIFT main|many|night|long|large|order|memory [BENCH OPTION...]
 #
-# Columns: seconds to launch and to running and of downtime (median/worst), of a local boot, and to complete; link
-# bytes over the minimum; link fill (moves+other traffic); reads that missed during the boot and after
-# it (count, then median/p99 in round trips); chunks sent again; the busiest storage node over the
-# mean; and the peak MB of any storage node and of any host.
+# The clusters are set up together. Their moves then begin one at a time, each once the last one's VMs
+# are running, and bytes are checked when all have ended. ONLY='a b' runs just those cases.
+#
+# Columns: seconds to launch, to running and of downtime (median/worst over flocks), of a local boot,
+# and to the end; link bytes over the minimum; link fill (moves+other traffic); reads that missed
+# during the boot and after it (count@median/p99 in round trips); chunks sent again; the busiest
+# storage node over the mean; and the peak MB of any storage node and of any host.
 set -euo pipefail
 flockshift=$1 set=$2
 shift 2
@@ -16,24 +19,23 @@ trap 'rm -r "$work"' EXIT
 names=()
 
 start() {
+    [[ -z ${ONLY:-} || " $ONLY " == *" $1 "* ]] || return 0
     names+=("$1")
     "$flockshift" bench --json --together "$work" "${@:2}" "${options[@]}" \
         > "$work/$1.json" 2> "$work/$1.log" &
 }
 
 case $set in
-single)
-    for case in base-held repeat base-missing never-booted; do start "$case" --case "$case"; done
+main)
+    for case in base-held base-shared repeat base-missing never-booted; do
+        start "$case" --case "$case"
+    done
     for trouble in kill-storage kill-link kill-leader collection; do
         start "$trouble" --trouble "$trouble"
     done
-    start slowed --case repeat --change 0.06 --trouble traffic
-    ;;
-few)
-    start base-missing
-    start base-shared --case base-shared
     start fast-link --case base-shared --link 1gbit
     start traffic --data 128MB --trouble traffic
+    start slowed --case repeat --change 0.06 --trouble traffic
     ;;
 many)
     start twenty --flocks 20 --data 32MB --boot-reads 60 --link 200mbit --hosts 4
@@ -41,6 +43,15 @@ many)
     ;;
 night)
     start night --case night --flocks 200 --data 4MB --boot-reads 20 --hosts 8
+    ;;
+long)
+    start long --vms 4 --data 2560MB --own 0.7 --packages 0.1 --link 100mbit
+    ;;
+large)
+    start large --vms 3 --data 8GB --squeeze 3 --boot-reads 1700 --link 1gbit
+    ;;
+order)
+    start order --case night --flocks 30 --vms 3 --data 32MB --boot-reads 20 --link 50mbit
     ;;
 memory)
     start small --data 128MB --link 1gbit
@@ -54,9 +65,10 @@ esac
 wait
 
 status=0
+echo "case launch run down local end bytes fill boot-miss later-miss again hot MB"
 for name in "${names[@]}"; do
     if [ ! -s "$work/$name.json" ]; then
-        echo "$name FAILED: $(tail -n 2 "$work/$name.log" | cut -c 1-250)"
+        echo "$name FAILED: $(tail -n 1 "$work/$name.log" | cut -c 1-120)"
         status=1
         continue
     fi
@@ -65,12 +77,15 @@ for name in "${names[@]}"; do
         def both: if .count == 1 then .worst | r else "\(.median | r)/\(.worst | r)" end;
         def misses: "\(.count)@\(.median | r)/\(.p99 | r)";
         def percent: . * 100 | round;
-        "\($name) launch \(.time_to_launch_s | both) run \(.time_to_running_s | both)" +
-        " down \(.downtime_s | both) local \(.local_boot_s | r) all \(.time_to_complete_s | round)" +
-        " bytes \(.link_bytes / .minimum_bytes * 1000 | round / 1000)" +
-        " fill \(.link_fill | percent)+\(.other_fill | percent)" +
-        " miss \(.boot_misses | misses) \(.later_misses | misses) again \(.chunks_sent_again)" +
-        " hot \(.busiest_node_ratio // 0 | r)" +
-        " MB \(.node_peak_bytes / 1e6 | round)/\(.host_peak_bytes / 1e6 | round)"' "$work/$name.json"
+        [
+            $name, (.time_to_launch_s, .time_to_running_s, .downtime_s | both), (.local_boot_s | r),
+            (.time_to_complete_s | round), (.link_bytes / .minimum_bytes * 1000 | round / 1000),
+            "\(.link_fill | percent)+\(.other_fill | percent)", (.boot_misses, .later_misses | misses),
+            .chunks_sent_again, (.busiest_node_ratio // 0 | r),
+            "\(.node_peak_bytes / 1e6 | round)/\(.host_peak_bytes / 1e6 | round)",
+            (.late_misses | select(.count > 0) | "fifth-minute \(misses)"),
+            (.job_s | select(.count > 1) | "jobs-median/mean/worst \(.median | r)/\(.mean | r)/\(.worst | r)"),
+            (.written_bytes | select(. > 0) | "written-MB \(. / 1e6 | r)")
+        ] | join(" ")' "$work/$name.json"
 done
 exit $status

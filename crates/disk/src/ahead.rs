@@ -1,6 +1,6 @@
 //! Guessing a guest's next reads from its last ones: around a fault, and along a scan.
 //!
-//! A guess is dropped when the host is busy prefetching, and is never retried.
+//! A guess is dropped when the host has many under way, and is never retried.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -10,10 +10,6 @@ use futures::future::join_all;
 use crate::boot::BATCH_CHUNKS;
 use crate::live::Attached;
 
-/// What a fault that crosses the link brings into the cache, ahead of bulk. More would slow a guest
-/// on a slow link. The link itself sends a wider window to the site, as bulk.
-const AROUND_BEFORE_BYTES: u64 = 256 << 10;
-const AROUND_AFTER_BYTES: u64 = 512 << 10;
 /// A scan is followed as far ahead as it has come, within these bounds.
 const LEAD_BYTES: Range<u64> = 512 << 10..8 << 20;
 /// Requests in flight together may be served in any order, so a scan may skip this many.
@@ -50,7 +46,7 @@ impl Attached {
     pub fn read_ahead(self: &Arc<Self>, read: &Range<u64>) {
         let next = self.streak.lock().follow(read);
         if let Some(next) = next {
-            self.guess(vec![next]);
+            self.guess(next);
         }
     }
 
@@ -59,15 +55,20 @@ impl Attached {
         if self.is_expected(fault) {
             return;
         }
-        let before = fault.start.saturating_sub(AROUND_BEFORE_BYTES)..fault.start;
-        self.guess(vec![fault.end..fault.end.saturating_add(AROUND_AFTER_BYTES), before]);
+        let (Some(arriving), fault) = (self.state.lock().arriving.clone(), fault.clone()) else {
+            return;
+        };
+        self.spawn(|disk| async move {
+            let Ok(_slot) = disk.shared.guesses.try_acquire() else { return };
+            _ = disk.shared.link.bring_beside(&arriving.transfer, arriving.root, fault).await;
+        });
     }
 
-    fn guess(self: &Arc<Self>, ranges: Vec<Range<u64>>) {
+    fn guess(self: &Arc<Self>, range: Range<u64>) {
         self.spawn(|disk| async move {
-            let Ok(_slot) = disk.shared.prefetches.try_acquire() else { return };
+            let Ok(_slot) = disk.shared.guesses.try_acquire() else { return };
             let (reader, root) = disk.ahead();
-            let Ok(extents) = tree::extents(&reader, root, &ranges).await else { return };
+            let Ok(extents) = tree::extents(&reader, root, &[range]).await else { return };
             let ids: Vec<_> = extents.iter().map(|extent| extent.chunk).collect();
             let batches: Vec<_> = ids.chunks(BATCH_CHUNKS).map(|ids| reader.warm(ids)).collect();
             join_all(batches).await;

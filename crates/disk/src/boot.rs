@@ -20,7 +20,7 @@ use crate::cache::Reader;
 use crate::disks::{Need, Shared};
 use crate::error::Backoff;
 use crate::live::Attached;
-use crate::record::DiskRecord;
+use crate::record::{Arriving, DiskRecord};
 use crate::upkeep::Goal;
 use crate::{DiskError, borrow};
 
@@ -131,8 +131,12 @@ impl Attached {
         let ranges: Vec<_> = profile.ranges().collect();
         let mut backoff = Backoff::default();
         loop {
-            let (reader, root) = self.ahead();
-            match prefetch(&self.shared, &reader, root, &ranges, progress.clone()).await {
+            let (arriving, root) = {
+                let state = self.state.lock();
+                (state.arriving.clone(), state.root)
+            };
+            match prefetch(&self.shared, arriving.as_deref(), root, &ranges, progress.clone()).await
+            {
                 Ok(()) => return std::future::pending().await,
                 Err(error) => backoff.after(&self.lease.disk, "prefetching", &error.into()).await,
             }
@@ -202,26 +206,28 @@ fn lead_bytes(shared: &Shared) -> u64 {
 
 pub(crate) async fn prewarm(
     shared: &Shared,
-    reader: &Reader,
+    arriving: Option<&Arriving>,
     root: Root,
     profile: Root,
 ) -> Result<(), DiskError> {
-    let ranges: Vec<_> = load(reader, profile).await?.boot_ranges().collect();
+    let reader = shared.reader(arriving, Need::Ahead);
+    let ranges: Vec<_> = load(&reader, profile).await?.boot_ranges().collect();
     // With no guest to follow, it ends at the lead.
     let (_, progress) = watch::channel(0);
-    Ok(prefetch(shared, reader, root, &ranges, progress).await?)
+    Ok(prefetch(shared, arriving, root, &ranges, progress).await?)
 }
 
 async fn prefetch(
     shared: &Shared,
-    reader: &Reader,
+    arriving: Option<&Arriving>,
     root: Root,
     ranges: &[Range<u64>],
     mut progress: watch::Receiver<u64>,
 ) -> Result<(), ReadError> {
     let (mut seen, mut bytes) = (HashSet::new(), 0);
     let mut batches: Vec<(u64, Vec<Fingerprint>)> = Vec::new();
-    for extent in tree::extents(reader, root, ranges).await? {
+    let reader = |bytes| shared.reader(arriving, Need::Profile(bytes));
+    for extent in tree::extents(&reader(0), root, ranges).await? {
         if seen.insert(extent.chunk) {
             match batches.last_mut() {
                 Some((_, batch)) if batch.len() < BATCH_CHUNKS => batch.push(extent.chunk),
@@ -235,11 +241,11 @@ async fn prefetch(
     let due = stream::unfold((batches.into_iter(), &mut progress), |(mut rest, progress)| async {
         let (preceded_by, batch) = rest.next()?;
         progress.wait_for(|read| preceded_by <= read + lead).await.ok()?;
-        Some((Ok(batch), (rest, progress)))
+        Some((Ok((preceded_by, batch)), (rest, progress)))
     });
-    let fetch = |batch: Vec<Fingerprint>| async move {
+    let fetch = |(preceded_by, batch): (u64, Vec<Fingerprint>)| async move {
         let _slot = shared.prefetches.acquire().await;
-        reader.warm(&batch).await
+        reader(preceded_by).warm(&batch).await
     };
     due.boxed().try_for_each_concurrent(BATCHES_IN_FLIGHT, fetch).await
 }

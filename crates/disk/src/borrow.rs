@@ -20,6 +20,8 @@ const SAMPLE_CHUNKS: usize = 16;
 const DONORS_MAX: usize = 3;
 /// A donor must share at least this many chunks of its sample.
 const SHARED_MIN: usize = 3;
+/// A guess comes this share of a boot later than a read that matched.
+const GUESS_DELAY: f64 = 0.5;
 const SCAN_SPANS: usize = 256;
 const DISKS_IN_FLIGHT: usize = 8;
 
@@ -89,23 +91,26 @@ async fn borrow(
         // Where the disks differ, as in file system metadata, the best donor's layout is the
         // best guess: its read is moved by as much as the last read that did match.
         let mut shift = 0;
-        for read in reads {
+        for (index, read) in reads.iter().enumerate() {
+            let when = index as f64 / reads.len() as f64;
             match places.get(&read.chunk) {
                 Some(place) => {
                     let chunk_start = place.offset.wrapping_sub(place.chunk_offset as u64);
                     let start = chunk_start.wrapping_add(read.chunk_offset as u64);
                     shift = start.wrapping_sub(read.offset);
-                    ranges.push(span_of(start, read, root));
+                    ranges.push((when, span_of(start, read, root)));
                 }
                 None if rank == 0 => {
-                    ranges.push(span_of(read.offset.wrapping_add(shift), read, root));
-                    ranges.push(span_of(read.offset, read, root));
+                    let starts = [read.offset.wrapping_add(shift), read.offset];
+                    ranges.extend(starts.map(|at| (when + GUESS_DELAY, span_of(at, read, root))));
                 }
                 None => {}
             }
         }
     }
-    Ok(Profile::from_ranges(ranges))
+    // The donors' boots are laid side by side, since the guest reads early what any of them did.
+    ranges.sort_by(|a, b| a.0.total_cmp(&b.0));
+    Ok(Profile::from_ranges(ranges.into_iter().map(|(_, range)| range)))
 }
 
 fn span_of(start: u64, read: &Mapped, root: Root) -> Range<u64> {

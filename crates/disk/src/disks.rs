@@ -17,6 +17,8 @@ use crate::{DiskError, LiveDisk, boot};
 
 /// Prefetch requests that a host keeps in flight, about a megabyte each.
 const PREFETCHES_MAX: usize = 48;
+/// The same for guesses, which must not wait for those.
+const GUESSES_MAX: usize = 64;
 
 /// One per host.
 #[derive(Clone)]
@@ -31,6 +33,7 @@ pub(crate) struct Shared {
     pub nodes: Arc<Nodes>,
     pub cache: Arc<Cache>,
     pub prefetches: Semaphore,
+    pub guesses: Semaphore,
     from_site: Reader,
 }
 
@@ -40,6 +43,8 @@ pub(crate) enum Need {
     /// A guest, at this offset.
     Fault(u64),
     Ahead,
+    /// Nobody yet: it is this many bytes along a boot profile.
+    Profile(u64),
 }
 
 impl Shared {
@@ -48,7 +53,15 @@ impl Shared {
         let origin = Arc::new(site.clone());
         let from_site = Reader { cache: cache.clone(), route: Route::Site, origin };
         let (nodes, prefetches) = (Nodes::new(site.clone()), Semaphore::new(PREFETCHES_MAX));
-        Arc::new(Self { site, link, nodes, cache, prefetches, from_site })
+        Arc::new(Self {
+            site,
+            link,
+            nodes,
+            cache,
+            prefetches,
+            guesses: Semaphore::new(GUESSES_MAX),
+            from_site,
+        })
     }
 
     pub fn reader(&self, arriving: Option<&Arriving>, need: Need) -> Reader {
@@ -56,6 +69,7 @@ impl Shared {
         let source = match need {
             Need::Fault(offset) => self.link.source(transfer, Class::Demand).near(*root, offset),
             Need::Ahead => self.link.source(transfer, Class::Boot),
+            Need::Profile(bytes) => self.link.source(transfer, Class::Boot).along_profile(bytes),
         };
         let urgent = matches!(need, Need::Fault(_));
         let route = Route::Link { transfer: transfer.id.as_str().into(), urgent };
@@ -115,8 +129,7 @@ impl Disks {
         arriving: Option<&Transfer>,
     ) -> Result<(), DiskError> {
         let arriving = arriving.map(|transfer| Arriving { transfer: transfer.clone(), root });
-        let reader = self.shared.reader(arriving.as_ref(), Need::Ahead);
-        boot::prewarm(&self.shared, &reader, root, profile).boxed().await
+        boot::prewarm(&self.shared, arriving.as_ref(), root, profile).boxed().await
     }
 }
 

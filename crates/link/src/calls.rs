@@ -30,6 +30,9 @@ impl Method for Demand {
     type Reply = Result<Vec<Packed>, LinkError>;
 }
 
+/// Faults this close together count as one.
+pub const FAULT_CELL_BYTES: u64 = 1 << 20;
+
 /// Says where a guest has just missed, so that the data around it comes next.
 #[derive(Serialize, Deserialize)]
 pub struct Fault {
@@ -59,6 +62,12 @@ pub enum Part {
     Ranges(Disk, Vec<Range<u64>>),
     /// These leaves and all their chunks. The leaves are then sealed.
     Leaves(Disk, Vec<Placed>),
+    /// Every branch, and every leaf too if the site lacks at most this many.
+    Map(Disk, u32),
+    /// As [`Part::Chunks`], for a guest that has this many bytes of its profile to read first.
+    Ahead(Vec<Fingerprint>, u64),
+    /// What lies around a read that a guest's profile did not foresee.
+    Beside(Root, Range<u64>),
 }
 
 impl Method for Task {
@@ -110,6 +119,16 @@ pub struct Standing {
 impl Method for Poll {
     const NAME: &str = "link.poll.v1";
     type Reply = Standing;
+}
+
+/// Asks how much of a transfer's boot set one link node has yet to ask for.
+#[derive(Serialize, Deserialize)]
+pub struct Unasked(pub String);
+
+impl Method for Unasked {
+    const NAME: &str = "link.unasked.v1";
+    /// `None` while the node is finding out.
+    type Reply = Option<u64>;
 }
 
 /// Waits on another fetch's claims.

@@ -1,17 +1,19 @@
 //! Any node's way to the link.
 
 use std::collections::HashMap;
+use std::ops::Range;
 use std::time::Duration;
 
 use catalog::CatalogError;
-use format::{Chunk, Fingerprint, Name, Root, SPAN_BYTES};
+use format::{Chunk, Fingerprint, Name, Root};
 use futures::future::try_join_all;
 use rpc::{Method, RpcError};
 use site::Site;
 use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
 use tree::{ChunkSource, ReadError};
 
-use crate::calls::{Demand, Fault, GetUsage, Order, Part, Poll, Relay, Task};
+use crate::calls::{Demand, FAULT_CELL_BYTES, Fault, GetUsage, Order, Part, Poll, Relay, Task};
 use crate::crew::Crew;
 use crate::node::StatsRecord;
 use crate::{Class, Estimate, LinkError, Progress, Stats, Transfer, Usage, Wanted, maps, walk};
@@ -35,9 +37,42 @@ impl Link {
     }
 
     /// Returns when the boot sets are in this site: each profile, and the pages and chunks that it
-    /// names. Of a root with no profile it brings the top page. Fails if the link stays cut.
+    /// names. It also brings each map's branches, and all of a small map. Fails if the link stays cut.
     pub async fn stage(&self, transfer: &Transfer, wanted: &[Wanted]) -> Result<(), LinkError> {
-        walk::stage(&self.crew, transfer, wanted).await
+        self.stage_with_notice(transfer, wanted, Duration::ZERO, &CancellationToken::new()).await
+    }
+
+    /// As [`Link::stage`], and cancels `notice` when no more than about `lead` is left to go.
+    pub async fn stage_with_notice(
+        &self,
+        transfer: &Transfer,
+        wanted: &[Wanted],
+        lead: Duration,
+        notice: &CancellationToken,
+    ) -> Result<(), LinkError> {
+        walk::stage(&self.crew, transfer, wanted, lead, notice).await
+    }
+
+    /// Brings the maps whole, so that no later miss has to fetch a page before its chunk.
+    pub async fn bring_maps(
+        &self,
+        transfer: &Transfer,
+        wanted: &[Wanted],
+    ) -> Result<(), LinkError> {
+        walk::maps(&self.crew, transfer, wanted).await
+    }
+
+    /// Brings what lies around a read that a guest's profile did not foresee. `root` is the disk's
+    /// root as it arrived.
+    pub async fn bring_beside(
+        &self,
+        transfer: &Transfer,
+        root: Root,
+        read: Range<u64>,
+    ) -> Result<(), LinkError> {
+        let (key, order) =
+            (cell_key(root, read.start), Order { transfer: transfer.clone(), class: Class::Boot });
+        self.crew.call_any(key, &Task { order, part: Part::Beside(root, read) }).await?.map(drop)
     }
 
     /// Returns when every root and profile is sealed at the transfer's floor. Drop it to stop, and
@@ -145,23 +180,34 @@ impl Crew {
     }
 }
 
+/// Sends faults in one cell to one link node, which acts on the first.
+fn cell_key(root: Root, offset: u64) -> u64 {
+    root.top.map_or(0, |top| top.page.prefix()).wrapping_add(offset / FAULT_CELL_BYTES)
+}
+
 /// Reads from this site, and then from the transfer's source.
 #[derive(Clone)]
 pub struct LinkSource {
     crew: Crew,
     order: Order,
     near: Option<(Root, u64)>,
+    along_profile: Option<u64>,
 }
 
 impl LinkSource {
     pub(crate) fn new(crew: Crew, transfer: Transfer, class: Class) -> LinkSource {
-        LinkSource { crew, order: Order { transfer, class }, near: None }
+        LinkSource { crew, order: Order { transfer, class }, near: None, along_profile: None }
     }
 
     /// Says where the guest is reading, so that a miss also brings the data around it.
     /// `root` is the disk's root as it arrived.
     pub fn near(&self, root: Root, offset: u64) -> LinkSource {
         LinkSource { near: Some((root, offset)), ..self.clone() }
+    }
+
+    /// Says how far along a boot profile the reads are, so that they take their turn in its staging.
+    pub fn along_profile(&self, bytes: u64) -> LinkSource {
+        LinkSource { along_profile: Some(bytes), ..self.clone() }
     }
 
     /// A site that cannot answer is no reason not to ask the source.
@@ -182,10 +228,9 @@ impl LinkSource {
         Ok(chunks)
     }
 
-    /// Faults in one span go to one link node, which acts on the first.
     fn report_fault(&self) {
         if let Some((root, offset)) = self.near {
-            let key = root.top.map_or(0, |top| top.page.prefix()).wrapping_add(offset / SPAN_BYTES);
+            let key = cell_key(root, offset);
             let (crew, fault) =
                 (self.crew.clone(), Fault { transfer: self.order.transfer.clone(), root, offset });
             tokio::spawn(async move { crew.call_any(key, &fault).await });
@@ -200,7 +245,11 @@ impl ChunkSource for LinkSource {
         let mut found = self.find(ids).await;
         let mut absent = maps::absent(ids, &found);
         if self.order.class != Class::Demand && !absent.is_empty() {
-            let task = Task { order: self.order.clone(), part: Part::Chunks(absent.clone()) };
+            let part = match self.along_profile {
+                Some(bytes) => Part::Ahead(absent.clone(), bytes),
+                None => Part::Chunks(absent.clone()),
+            };
+            let task = Task { order: self.order.clone(), part };
             self.crew.call_any(absent[0].prefix(), &task).await.flatten().map_err(unavailable)?;
             let mut brought = self.find(&absent).await.into_iter();
             found

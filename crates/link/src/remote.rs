@@ -109,10 +109,11 @@ impl Remote {
     pub async fn ask(
         self: &Arc<Self>,
         connection: &Connection,
+        leads: bool,
         ask: Ask,
         held: Vec<(u16, Bytes)>,
     ) -> Result<<Ask as Method>::Reply, RpcError> {
-        let paced = Paced { gate: self.gate, ask, held };
+        let paced = Paced { gate: self.gate, leads, ask, held };
         let call = async {
             match self.call_gated(connection, &paced).await? {
                 Some(reply) => Ok(reply),

@@ -11,6 +11,7 @@ use jiff::Timestamp;
 use link::Transfer;
 use site::Pin;
 use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
 
 use super::prepare::{prepare, prewarm};
 use crate::handover::{Arrival, Ask};
@@ -24,6 +25,9 @@ pub const IN_USE: &str =
 pub const REPORT_PERIOD: Duration = Duration::from_millis(400);
 /// Figures are not worth holding a commit up for.
 const STATS_TIMEOUT: Duration = Duration::from_secs(1);
+
+/// The walk begins this long before the boot set ends. Any sooner it would only compete for CPUs.
+const WALK_LEAD: Duration = Duration::from_millis(300);
 
 type Received = Job<Incoming>;
 
@@ -94,10 +98,21 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
     let link = &runner.flocks.link;
     runner.take_turn().await;
     let (sender, pulled) = watch::channel(link::Progress::default());
+    let nearly_staged = CancellationToken::new();
+    let is_in_use = job.task.arrival == Some(Arrival::Taken);
+    // If any of this fails, the walk brings the same data.
+    let hurrying = async {
+        if is_in_use {
+            let wanted = &cargo.wanted;
+            _ = Box::pin(link.stage_with_notice(transfer, wanted, WALK_LEAD, &nearly_staged)).await;
+            nearly_staged.cancel();
+            _ = Box::pin(link.bring_maps(transfer, wanted)).await;
+        }
+        std::future::pending().await
+    };
     let fetching = async {
-        if job.task.arrival == Some(Arrival::Taken) {
-            // The walk would only compete with the boot. If this fails, it brings the same data.
-            let _ = Box::pin(link.stage(transfer, &cargo.wanted)).await;
+        if is_in_use {
+            nearly_staged.cancelled().await;
         }
         Box::pin(link.pull(transfer, &cargo.wanted, sender)).await
     };
@@ -116,6 +131,7 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
     };
     tokio::select! {
         pulled = fetching => pulled?,
+        never = hurrying => never,
         never = reporting => never,
     }
     if job.task.arrival == Some(Arrival::Expected) {

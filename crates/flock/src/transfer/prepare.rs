@@ -1,15 +1,22 @@
 //! What the destination of a move does while the guests still run at the source.
 
+use std::time::Duration;
+
 use bytesize::ByteSize;
 use catalog::Txn;
 use futures::future::try_join_all;
 use host::Warm;
 use link::{Class, Transfer};
+use tokio_util::sync::CancellationToken;
 
 use super::incoming::{REPORT_PERIOD, report};
 use crate::records::{Cargo, Incoming, Job, Reached};
 use crate::runner::Runner;
 use crate::{Error, Flocks, Result};
+
+/// The guests are stopped when about this much of the boot set's time remains. Their shutdown, the
+/// hand-over and the first of their boots then overlap it.
+const STOP_LEAD: Duration = Duration::from_millis(1500);
 
 type Received = Job<Incoming>;
 
@@ -30,15 +37,6 @@ pub async fn prepare(
             Ok(())
         })
     };
-    let checked = async {
-        Box::pin(require_room(&runner.flocks, transfer, cargo)).await?;
-        // A repeat move lacks little of its boot set, so waiting for it would mostly add round trips.
-        let is_repeat =
-            cargo.wanted.iter().all(|wanted| wanted.profile.is_none() || wanted.basis.is_some())
-                && cargo.wanted.iter().any(|wanted| wanted.basis.is_some());
-        reach(if is_repeat { Reached::Staged } else { Reached::Checked }).await
-    };
-    let staged = async { Ok(Box::pin(link.stage(transfer, &cargo.wanted)).await?) };
     let mut blobs: Vec<_> = cargo.description.specs().flat_map(|spec| spec.boot_blobs()).collect();
     blobs.retain(|_| !job.task.disks_only);
     blobs.sort_unstable_by_key(|root| root.top.map(|top| top.page));
@@ -47,6 +45,23 @@ pub async fn prepare(
     let kernels = try_join_all(blobs.into_iter().map(|root| async move {
         tree::read_blob(source, root).await.map(drop).map_err(Error::from)
     }));
+    let nearly_staged = &CancellationToken::new();
+    let checked = async {
+        Box::pin(require_room(&runner.flocks, transfer, cargo)).await?;
+        // A repeat move lacks little of its boot set, so waiting for it would mostly add round trips.
+        let is_repeat =
+            cargo.wanted.iter().all(|wanted| wanted.profile.is_none() || wanted.basis.is_some())
+                && cargo.wanted.iter().any(|wanted| wanted.basis.is_some());
+        reach(if is_repeat { Reached::Staged } else { Reached::Checked }).await?;
+        // No guest can start without its kernel.
+        kernels.await?;
+        nearly_staged.cancelled().await;
+        reach(Reached::Staged).await
+    };
+    let staged = async {
+        Ok(Box::pin(link.stage_with_notice(transfer, &cargo.wanted, STOP_LEAD, nearly_staged))
+            .await?)
+    };
     let warmed = async {
         prewarm(runner, job, transfer, cargo).await;
         Ok(())
@@ -58,10 +73,10 @@ pub async fn prepare(
         }
     };
     tokio::select! {
-        done = async { tokio::try_join!(checked, staged, kernels, warmed) } => done?,
+        done = async { tokio::try_join!(checked, staged, warmed) } => done?,
         never = reporting => never,
     };
-    reach(Reached::Staged).await
+    Ok(())
 }
 
 /// Refuses a flock that would not fit. Once it runs here, running out of room stalls its guests.

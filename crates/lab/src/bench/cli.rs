@@ -9,6 +9,7 @@ use clap::value_parser;
 use serde_json::json;
 use tokio::task::block_in_place;
 
+use super::figures::Figures;
 use super::gauges;
 use super::moves::Trial;
 use super::stage::{Case, Stage};
@@ -57,7 +58,7 @@ pub struct Bench {
     #[arg(long, value_name = "FILE")]
     binary: Option<PathBuf>,
     /// Keep in step with other benchmarks that name this folder, so that none sets up or checks
-    /// while another's VMs boot
+    /// while another is timed, and their moves begin one at a time
     #[arg(long, value_name = "DIR")]
     together: Option<PathBuf>,
 }
@@ -68,13 +69,14 @@ impl Bench {
     }
 
     async fn measure(self, json: bool) -> anyhow::Result<()> {
-        let (staged, running) = (self.meeting("staged")?, self.meeting("running")?);
+        let (staged, complete) = (self.meeting("staged")?, self.meeting("complete")?);
         let began = Instant::now();
         let rate = self.link.parse().map_err(anyhow::Error::msg)?;
         let (nodes, hosts) = (self.nodes.to_string(), self.hosts.to_string());
         let options =
             ["--nodes", &nodes, "--hosts", &hosts, "--rtt", &self.rtt, "--link", STAGING_RATE];
-        let lab = Lab::up(self.binary.map_or_else(std::env::current_exe, Ok)?, &options).await?;
+        let lab =
+            Lab::up(self.binary.clone().map_or_else(std::env::current_exe, Ok)?, &options).await?;
         lab.json(&["job", "limits", "east", "--moves", &self.at_once.to_string()]).await?;
         let stage = Stage::set(&lab, self.world.world(), self.case, self.flocks, self.vms).await?;
         let trial = Trial::new(stage);
@@ -82,19 +84,26 @@ impl Bench {
         eprintln!("set up in {:.0?}", began.elapsed());
 
         staged.wait()?;
+        let turn = self.file("turn")?;
+        block_in_place(|| turn.iter().try_for_each(File::lock))?;
+        let local_boot_s = block_in_place(|| trial.time_locally(&lab))?.as_secs_f64();
         let shape = Shape { rate, ..lab.plan().shape };
         let (figures, booted) = tokio::select! {
-            timed = trial.time(&lab, shape, self.trouble, || running.arrive()) => timed?,
+            timed = trial.time(&lab, shape, self.trouble, || drop(turn)) => timed?,
             Err(error) = gauges::print_timeline(&lab), if self.timeline => return Err(error),
         };
-        running.wait()?;
-        let figures = trial.finish(&lab, figures, booted).await?;
+        complete.wait()?;
+        let figures = trial.finish(&lab, Figures { local_boot_s, ..figures }, booted).await?;
         println!("{}", if json { json!(figures).to_string() } else { figures.to_string() });
         Ok(())
     }
 
+    fn file(&self, name: &str) -> io::Result<Option<File>> {
+        self.together.as_ref().map(|dir| File::create(dir.join(name))).transpose()
+    }
+
     fn meeting(&self, name: &str) -> io::Result<Meeting> {
-        let file = self.together.as_ref().map(|dir| File::create(dir.join(name))).transpose()?;
+        let file = self.file(name)?;
         file.iter().try_for_each(File::lock_shared)?;
         Ok(Meeting(file))
     }
@@ -104,12 +113,8 @@ impl Bench {
 struct Meeting(Option<File>);
 
 impl Meeting {
-    fn arrive(&self) {
-        self.0.iter().for_each(|file| drop(file.unlock()));
-    }
-
     fn wait(self) -> io::Result<()> {
-        self.arrive();
+        self.0.iter().try_for_each(File::unlock)?;
         block_in_place(|| self.0.iter().try_for_each(File::lock))
     }
 }

@@ -36,6 +36,7 @@ impl Demo {
         let stage = Stage::set(&lab, world, Case::BaseMissing, 1, VMS).await?;
         eprintln!("Moving them to west, booting them there, and checking every byte");
         let (flock, trial) = (stage.moving[0].clone(), Trial::new(stage));
+        let local_boot_s = trial.time_locally(&lab)?.as_secs_f64();
         let (figures, booted) = trial.time(&lab, lab.plan().shape, None, || ()).await?;
         let moved = trial.finish(&lab, figures, booted).await?;
         eprintln!("Copying the same disks plainly over the same link");
@@ -59,7 +60,7 @@ impl Demo {
         );
         let running = moved.time_to_running_s.worst;
         row("flockshift", running, moved.time_to_complete_s, moved.link_bytes);
-        row("plain copy", copy_s + moved.local_boot_s, copy_s, copy_bytes);
+        row("plain copy", copy_s + local_boot_s, copy_s, copy_bytes);
         println!("\nEvery byte of the {VMS} disks read back right at west, with the link cut.");
         Ok(())
     }

@@ -8,6 +8,7 @@ use serde::Serialize;
 #[derive(Debug, Clone, Copy, Default, Serialize)]
 pub struct Spread {
     pub count: usize,
+    pub mean: f64,
     pub median: f64,
     pub p99: f64,
     pub worst: f64,
@@ -20,7 +21,8 @@ impl FromIterator<f64> for Spread {
         let count = values.len();
         let at = |percent: usize| values.get(count * percent / 100).or(values.last()).copied();
         let [median, p99, worst] = [50, 99, 100].map(|percent| at(percent).unwrap_or(0.0));
-        Self { count, median, p99, worst }
+        let mean = values.iter().sum::<f64>() / count.max(1) as f64;
+        Self { count, mean, median, p99, worst }
     }
 }
 
@@ -44,11 +46,17 @@ pub struct Figures {
     /// The same boots from plain local files.
     pub local_boot_s: f64,
     pub time_to_complete_s: f64,
+    /// From the request to the end of each job.
+    pub job_s: Spread,
     /// Boot reads that crossed the link, in round trips.
     pub boot_misses: Spread,
     /// Random reads that crossed the link between the boot and the copy's end, in round trips.
     pub later_misses: Spread,
+    /// Those of them in the fifth minute after the boot, or later.
+    pub late_misses: Spread,
     pub data_bytes: u64,
+    /// What guests wrote at east after the requests.
+    pub written_bytes: u64,
     /// Every byte in both directions, from the requests until the copies were complete.
     pub link_bytes: u64,
     pub minimum_bytes: u64,
@@ -65,7 +73,7 @@ pub struct Figures {
 
 impl fmt::Display for Spread {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
-        let Self { count, median, p99, worst } = self;
+        let Self { count, median, p99, worst, .. } = self;
         write!(f, "median {median:.2}, p99 {p99:.2}, worst {worst:.2}, of {count}")
     }
 }
@@ -81,6 +89,7 @@ impl fmt::Display for Figures {
         writeln!(f, "seconds of downtime   {}", self.downtime_s)?;
         writeln!(f, "seconds, local boot   {:.2}", self.local_boot_s)?;
         writeln!(f, "seconds to complete   {:.2}", self.time_to_complete_s)?;
+        writeln!(f, "seconds for each job  {}", self.job_s)?;
         writeln!(f, "boot misses, trips    {}", self.boot_misses)?;
         writeln!(f, "later misses, trips   {}", self.later_misses)?;
         writeln!(f, "link bytes            {bytes:.1} MB, {:.3} of the minimum", bytes / minimum)?;

@@ -4,6 +4,7 @@ mod cli;
 mod demo;
 mod figures;
 mod gauges;
+mod guests;
 mod moves;
 mod stage;
 mod trouble;

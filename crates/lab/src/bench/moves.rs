@@ -6,13 +6,16 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use catalog::Role;
 use format::BLOCK_BYTES;
-use futures::future::try_join_all;
+use futures::future::{OptionFuture, try_join_all};
+use jiff::Timestamp;
 use rand::RngExt;
 use serde_json::Value;
+use tokio::sync::Notify;
 use tokio::time::sleep;
 
 use super::figures::{Figures, Spread};
 use super::gauges;
+use super::guests::{Guests, Logs};
 use super::stage::Stage;
 use super::trouble::Trouble;
 use crate::emulator::{Carried, Request, Shape};
@@ -21,6 +24,8 @@ use crate::synthetic::rng;
 use crate::workload::{Boot, Flock, Replayed};
 
 const PROBE_PAUSE: Duration = Duration::from_millis(50);
+const PROBERS: usize = 4;
+const LATE: Duration = Duration::from_secs(240);
 /// More boots than this are not replayed locally: they do not run at once at west either.
 const LOCAL_FLOCKS_MAX: usize = 50;
 
@@ -38,6 +43,8 @@ pub struct Booted {
     uris: Vec<String>,
     launched: Instant,
     replayed: Replayed,
+    /// What its guests wrote at east while they waited.
+    logs: Option<Logs>,
 }
 
 impl Trial {
@@ -45,6 +52,12 @@ impl Trial {
         let boots = stage.moving.iter().map(|flock| flock.boot(1)).collect();
         let clones = stage.storm.iter().flat_map(|(flock, n)| (1..=*n).map(|n| flock.boot(n)));
         Self { boots, clone_boots: clones.collect(), stage }
+    }
+
+    /// How long the same boots take from plain local files.
+    pub fn time_locally(&self, lab: &Lab) -> anyhow::Result<Duration> {
+        let boots = if self.clone_boots.is_empty() { &self.boots } else { &self.clone_boots };
+        Boot::replay_all_locally(&boots[..boots.len().min(LOCAL_FLOCKS_MAX)], lab.dir())
     }
 
     /// Requests all the moves at once. `all_running` is called after the last boot read.
@@ -73,11 +86,18 @@ impl Trial {
         other_bytes: &AtomicU64,
         all_running: impl FnOnce(),
     ) -> anyhow::Result<(Figures, Vec<Booted>)> {
+        let mut guests = Vec::new();
+        for (seed, uris) in (0..).zip(&self.stage.writing) {
+            guests.push(
+                OptionFuture::from(uris.as_ref().map(|uris| Guests::connect(seed, uris)))
+                    .await
+                    .transpose()?,
+            );
+        }
         let before = carried(lab).await?;
         let requested = Instant::now();
-        let moves = self.stage.moving.iter().zip(&self.boots).map(async |(flock, boot)| {
-            launch(lab, &["move", &flock.at("east"), "west"], flock, boot).await
-        });
+        let moves = self.stage.moving.iter().zip(&self.boots).zip(guests);
+        let moves = moves.map(|((flock, boot), guests)| move_one(lab, flock, boot, guests));
         let (moved, (copy, mut clones)) = tokio::try_join!(try_join_all(moves), self.storm(lab))?;
         all_running();
         let busiest_node_ratio = gauges::busiest_node_ratio(lab).await?;
@@ -86,11 +106,13 @@ impl Trial {
         let waits = try_join_all(replies.map(async |reply| {
             lab.json(&["job", "wait", reply["job"].as_str().context("no job")?]).await
         }));
-        let mut probes = Vec::new();
+        let mut probes = vec![Vec::new(); PROBERS];
+        let probers = (0..).zip(&mut probes).map(|(seed, probes)| probe(&moved[0], seed, probes));
         let jobs = tokio::select! {
             jobs = waits => jobs?,
-            Err(error) = probe(&moved[0], &mut probes) => return Err(error),
+            Err(error) = try_join_all(probers) => return Err(error),
         };
+        let probes = probes.concat();
         let time_to_complete_s = requested.elapsed().as_secs_f64();
         let (after, other) = (carried(lab).await?, other_bytes.load(Relaxed));
 
@@ -107,7 +129,13 @@ impl Trial {
             downtime_s: downtimes.collect(),
             time_to_complete_s,
             boot_misses: Spread::of_misses(timed.iter().flat_map(|b| &b.replayed.latencies), rtt),
-            later_misses: Spread::of_misses(&probes, rtt),
+            later_misses: Spread::of_misses(probes.iter().map(|probe| &probe.1), rtt),
+            late_misses: Spread::of_misses(
+                probes.iter().filter(|probe| probe.0 >= LATE).map(|probe| &probe.1),
+                rtt,
+            ),
+            job_s: jobs.iter().filter_map(job_seconds).collect(),
+            written_bytes: moved.iter().flat_map(|booted| &booted.logs).map(Logs::bytes).sum(),
             link_bytes: after.total() - before.total() - other,
             chunks_sent_again: jobs.iter().filter_map(|j| j["chunks_sent_again"].as_u64()).sum(),
             link_fill: fill(after.to_west - before.to_west - other),
@@ -127,7 +155,8 @@ impl Trial {
         let copy = lab.json(&["copy", &flock.at("east"), "west", "--detach"]).await?;
         let clones = self.clone_boots.iter().enumerate().map(async |(number, boot)| {
             let name = format!("clone{number}");
-            launch(lab, &["launch", &flock.at("west"), "--as", &name], flock, boot).await
+            let command = ["launch", &flock.at("west"), "--as", &name, "--disks-only"];
+            replay(lab.json(&command).await?, flock, boot).await
         });
         Ok((Some(copy), try_join_all(clones).await?))
     }
@@ -141,44 +170,73 @@ impl Trial {
     ) -> anyhow::Result<Figures> {
         // With the link cut, the check also shows that west no longer needs east.
         lab.cut().await?;
-        for Booted { flock, uris, .. } in &booted {
+        for Booted { flock, uris, logs, .. } in &booted {
+            if let Some(logs) = logs {
+                logs.check_and_erase(uris).await?;
+            }
             flock.check(uris).await?;
         }
         lab.heal().await?;
-        let boots = if self.clone_boots.is_empty() { &self.boots } else { &self.clone_boots };
-        let boots = &boots[..boots.len().min(LOCAL_FLOCKS_MAX)];
         let flocks = Vec::from_iter(booted.into_iter().map(|booted| booted.flock));
         Ok(Figures {
-            local_boot_s: Boot::replay_all_locally(boots, lab.dir())?.as_secs_f64(),
-            minimum_bytes: self.stage.at_west.minimum_bytes(&flocks)?,
+            minimum_bytes: self.stage.at_west.minimum_bytes(&flocks)? + figures.written_bytes,
             data_bytes: flocks.iter().map(Flock::data_bytes).sum(),
             ..figures
         })
     }
 }
 
+fn job_seconds(job: &Value) -> Option<f64> {
+    let time = |field: &str| job[field].as_str()?.parse::<Timestamp>().ok();
+    Some(time("ended")?.duration_since(time("created")?).as_secs_f64())
+}
+
 async fn carried(lab: &Lab) -> anyhow::Result<Carried> {
     lab.plan().control.ask(Request::Carried).await
 }
 
-async fn launch(lab: &Lab, command: &[&str], flock: &Flock, boot: &Boot) -> anyhow::Result<Booted> {
-    let reply = lab.json(&[command, &["--disks-only"]].concat()).await?;
-    let (launched, uris) = (Instant::now(), nbd_uris(&reply)?);
-    let replayed = boot.replay(&uris).await?;
-    Ok(Booted { flock: flock.clone(), reply, uris, launched, replayed })
+async fn move_one(
+    lab: &Lab,
+    flock: &Flock,
+    boot: &Boot,
+    guests: Option<Guests>,
+) -> anyhow::Result<Booted> {
+    // Nothing asks these guests to shut down, so their disks are fenced.
+    let force: &[&str] = if guests.is_some() { &["--force"] } else { &[] };
+    let left = Notify::new();
+    let moving = async {
+        let command = ["move", &flock.at("east"), "west", "--disks-only"];
+        let reply = lab.json(&[&command, force].concat()).await;
+        left.notify_one();
+        replay(reply?, flock, boot).await
+    };
+    let writing = OptionFuture::from(guests.map(|guests| guests.run(left.notified())));
+    let (booted, logs) = tokio::join!(moving, writing);
+    Ok(Booted { logs, ..booted? })
 }
 
-/// Reads random blocks of a flock one at a time, until dropped.
-async fn probe(booted: &Booted, latencies: &mut Vec<Duration>) -> anyhow::Result<()> {
+async fn replay(reply: Value, flock: &Flock, boot: &Boot) -> anyhow::Result<Booted> {
+    let (launched, uris) = (Instant::now(), nbd_uris(&reply)?);
+    let replayed = boot.replay(&uris).await?;
+    Ok(Booted { flock: flock.clone(), reply, uris, launched, replayed, logs: None })
+}
+
+/// Reads random blocks of a flock one at a time, until dropped. Notes how long after the boot each
+/// read began, and how long it took.
+async fn probe(
+    booted: &Booted,
+    seed: u64,
+    probes: &mut Vec<(Duration, Duration)>,
+) -> anyhow::Result<()> {
     let disks = try_join_all(booted.uris.iter().map(|uri| nbd::Client::connect(uri))).await?;
-    let (mut rng, block) = (rng(&[disks.len() as u64]), BLOCK_BYTES as u64);
+    let (mut rng, block) = (rng(&[disks.len() as u64, seed]), BLOCK_BYTES as u64);
     loop {
         let vm = rng.random_range(0..disks.len());
         let image = &booted.flock.images[vm];
         let offset = rng.random_range(0..image.data_bytes() / block) * block;
         let asked = Instant::now();
         let found = disks[vm].read(offset, BLOCK_BYTES).await?;
-        latencies.push(asked.elapsed());
+        probes.push((asked - booted.replayed.ended, asked.elapsed()));
         ensure!(found == image.read(offset..offset + block), "vm{vm} is wrong at {offset}");
         sleep(PROBE_PAUSE).await;
     }

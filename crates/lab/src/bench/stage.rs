@@ -26,13 +26,16 @@ pub enum Case {
     NeverBooted,
     /// Clones of one flock boot at west as its copy begins, beside a move of unrelated data
     Storm,
-    /// Flocks of one to three times `--vms`, of uneven customers; nine in ten are repeat moves
+    /// Flocks of one to three times `--vms`, of uneven customers; nine in ten are repeat moves,
+    /// and guests write until they are stopped
     Night,
 }
 
 /// Flocks at east, and what west holds.
 pub struct Stage {
     pub moving: Vec<Flock>,
+    /// For each of those whose guests go on writing, where its disks are served.
+    pub writing: Vec<Option<Vec<String>>>,
     /// A flock to copy, and how many clones of it to launch at west.
     pub storm: Option<(Flock, u64)>,
     pub at_west: Known,
@@ -46,6 +49,14 @@ struct Part {
     case: Case,
 }
 
+struct Prepared {
+    /// As it now is.
+    flock: Flock,
+    /// The copy of it that west holds.
+    copied: Option<Flock>,
+    uris: Vec<String>,
+}
+
 impl Stage {
     pub async fn set(
         lab: &Lab,
@@ -54,7 +65,12 @@ impl Stage {
         flocks: u64,
         vms: u64,
     ) -> anyhow::Result<Self> {
-        let mut stage = Self { moving: Vec::new(), storm: None, at_west: Known::default() };
+        let mut stage = Self {
+            moving: Vec::new(),
+            writing: Vec::new(),
+            storm: None,
+            at_west: Known::default(),
+        };
         let mut parts = Vec::from_iter((0..flocks).map(|number| Part { world, number, vms, case }));
         match case {
             Case::BaseMissing | Case::Repeat => {}
@@ -80,7 +96,8 @@ impl Stage {
         }
         let prepared = stream::iter(&parts).map(|part| part.prepare(lab));
         let prepared: Vec<_> = prepared.buffered(FLOCKS_AT_ONCE).try_collect().await?;
-        for (flock, copied) in prepared {
+        for Prepared { flock, copied, uris } in prepared {
+            stage.writing.push(Some(uris).filter(|_| case == Case::Night));
             copied.iter().for_each(|copied| stage.at_west.add(copied));
             stage.moving.push(flock);
         }
@@ -99,19 +116,19 @@ impl Part {
         }
     }
 
-    /// Returns the flock as it now is, and the copy of it that west holds.
-    async fn prepare(&self, lab: &Lab) -> anyhow::Result<(Flock, Option<Flock>)> {
+    async fn prepare(&self, lab: &Lab) -> anyhow::Result<Prepared> {
         let flock = self.world.flock(self.number, self.vms, 1);
         flock.import(lab, "east", &[]).await?;
         match self.case {
-            Case::NeverBooted => Ok((flock, None)),
+            Case::NeverBooted => Ok(Prepared { flock, copied: None, uris: Vec::new() }),
             Case::Repeat => {
                 lab.json(&["copy", &flock.at("east"), "west"]).await?;
                 let tonight = self.world.flock(self.number, self.vms, 2);
-                tonight.write_changes(&flock, &boot(lab, &flock).await?).await?;
-                Ok((tonight, Some(flock)))
+                let uris = boot(lab, &flock).await?;
+                tonight.write_changes(&flock, &uris).await?;
+                Ok(Prepared { flock: tonight, copied: Some(flock), uris })
             }
-            _ => boot(lab, &flock).await.map(|_| (flock, None)),
+            _ => boot(lab, &flock).await.map(|uris| Prepared { flock, copied: None, uris }),
         }
     }
 }

@@ -165,7 +165,7 @@ impl LinkNode {
                 items: flight.depart(),
             };
             let asked = postcard::to_stdvec(&ask).map_or(0, |bytes| bytes.len());
-            let reply = remote.ask(&connection, ask, Vec::new()).await;
+            let reply = remote.ask(&connection, true, ask, Vec::new()).await;
             let piece = reply
                 .map_err(|error| job.pairing.unreachable(error))?
                 .map_err(LinkError::Unavailable)?;

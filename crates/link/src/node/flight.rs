@@ -34,6 +34,8 @@ pub struct Want {
     pub against: Against,
     /// Its length, or a guess at it.
     pub bytes: usize,
+    /// About how many bytes a guest will read before it needs this one.
+    pub due: u64,
     /// Who held its claim at the last try.
     pub holder: Option<Holder>,
 }
@@ -41,7 +43,7 @@ pub struct Want {
 impl Want {
     pub fn by_id(id: Fingerprint) -> Want {
         let bytes = if id.is_page() { 8 << 10 } else { 32 << 10 };
-        Want { id, item: Item::Id(id), against: Against::Nothing, bytes, holder: None }
+        Want { id, item: Item::Id(id), against: Against::Nothing, bytes, due: 0, holder: None }
     }
 }
 

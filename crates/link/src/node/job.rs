@@ -14,7 +14,7 @@ use tokio_util::sync::DropGuard;
 
 use super::{LinkNode, Pairing};
 use crate::calls::Standing;
-use crate::{LinkError, Stats, Transfer};
+use crate::{Class, LinkError, Stats, Transfer};
 
 /// A node that dies takes this much of its counts with it.
 const RECORD_EVERY: Duration = Duration::from_secs(2);
@@ -38,16 +38,23 @@ pub struct Job {
     pub number: u64,
     pub remaining_bytes: AtomicU64,
     pub ahead_bytes: AtomicU64,
+    /// Cloned by each task that has yet to learn what its part of the boot set lacks.
+    pub surveys: Arc<()>,
     pub stats: Mutex<Stats>,
     /// The basis of each root that a task has named.
     pub bases: Mutex<HashMap<Root, Option<Root>>>,
-    /// The latest faults by root and span, newest last. Dropping one ends the fetch around it.
+    /// The latest faults by root and cell, newest last. Dropping one ends the fetch around it.
     pub faults: Mutex<VecDeque<(Root, u64, DropGuard)>>,
 }
 
 impl Job {
     pub fn floor(&self) -> u64 {
         self.transfer.hold.floor
+    }
+
+    pub fn unasked_boot_bytes(&self) -> Option<u64> {
+        let queued = || self.pairing.lanes(Class::Boot).profile_bytes(self.number);
+        (Arc::strong_count(&self.surveys) == 1).then(queued)
     }
 
     pub fn poll(&self, remaining_bytes: Option<u64>) -> Standing {
@@ -80,6 +87,7 @@ impl LinkNode {
             // Until its walk says otherwise a job counts as short, which most are.
             remaining_bytes: AtomicU64::new(0),
             ahead_bytes: AtomicU64::new(0),
+            surveys: Arc::default(),
             stats: Mutex::default(),
             bases: Mutex::default(),
             faults: Mutex::default(),

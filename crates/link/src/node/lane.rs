@@ -17,7 +17,7 @@ use crate::LinkError;
 use crate::code::Decoder;
 use crate::metrics::CALL_OVERHEAD_BYTES;
 use crate::remote::Remote;
-use crate::wire::{Ask, Disk, Turn};
+use crate::wire::{Ask, Disk, Probe, Turn};
 
 const DECODER_IDLE_MAX: Duration = Duration::from_secs(5);
 /// Lanes send no keep-alives, so they are closed before a firewall would forget them.
@@ -60,6 +60,16 @@ impl Lane {
         Arc::ptr_eq(&self.remote, remote) && !self.connection.is_closed()
     }
 
+    pub async fn keep_alive(&self) {
+        _ = self.remote.watch(Some(&self.connection), self.connection.call(&Probe)).await;
+        // None of this is any transfer's cost.
+        let mut state = self.state.lock();
+        if state.used.elapsed() > DECODER_IDLE_MAX || state.next_turn == 0 {
+            (state.decoder, state.counted) = (None, self.connection.bytes());
+            state.used = Instant::now();
+        }
+    }
+
     /// Frees the decoder if it is idle, and says whether to keep the lane.
     pub fn shed(&self) -> bool {
         let mut state = self.state.lock();
@@ -96,7 +106,7 @@ impl Lane {
             disk,
             items: flight.depart(),
         };
-        let reply = self.remote.ask(&self.connection, ask, held).await;
+        let reply = self.remote.ask(&self.connection, errand.tier.leads(), ask, held).await;
         {
             let mut state = self.state.lock();
             let counted = std::mem::replace(&mut state.counted, self.connection.bytes());

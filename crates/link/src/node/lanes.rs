@@ -15,7 +15,7 @@ use super::credit::{Credit, borrow};
 use super::fetch::Errand;
 use super::flight::{Flight, Want};
 use super::lane::Lane;
-use super::queue::{Owner, Piece, Queue, Tier};
+use super::queue::{LEAD_LANE, Owner, Piece, Queue, Queued, Tier};
 use super::{LinkNode, Pairing};
 use crate::pace::Borrow;
 use crate::wire::{PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX};
@@ -24,9 +24,9 @@ use crate::{Class, LinkError};
 /// Each lane in use costs the source about 20 MiB, and carries what one core codes.
 const BOOT_LANES: usize = 16;
 const BULK_LANES: usize = 32;
-/// Opened across the site, and one a node at least, while a class's first pages are on their way.
-/// The rest open when they are needed, since each handshake costs about 5 kB.
-const WARM_LANES: usize = 8;
+/// Opened for data across the site, and one a node at least, while a class's first pages are on
+/// their way. The rest open when they are needed, since each handshake costs about 5 kB.
+const WARM_LANES: usize = 6;
 const GRANTS_AT_ONCE_MAX: usize = 8;
 /// A run this long is cut in two if its stream cannot keep up. Each cut costs bytes, and saves time.
 const BOOT_SPLIT_CHUNKS_MIN: usize = 256;
@@ -81,6 +81,16 @@ impl Owner for Sender {
     }
 }
 
+impl Queued for Want {
+    fn bytes(&self) -> usize {
+        self.bytes
+    }
+
+    fn due(&self) -> u64 {
+        self.due
+    }
+}
+
 struct Slot {
     /// Locked while it is being opened.
     lane: tokio::sync::Mutex<Option<Arc<Lane>>>,
@@ -121,12 +131,26 @@ impl Lanes {
 
     /// Opens this node's share of the warm lanes.
     pub fn warm(self: &Arc<Self>, node: &LinkNode, pairing: &Arc<Pairing>, link_nodes: usize) {
-        for index in 0..WARM_LANES.div_ceil(link_nodes) {
+        for index in 0..=WARM_LANES.div_ceil(link_nodes) {
             if self.slots[index].lane.try_lock().is_ok_and(|lane| lane.is_none()) {
                 let (lanes, pairing) = (self.clone(), pairing.clone());
                 node.spawn(async move { _ = lanes.lane(&pairing, index).await });
             }
         }
+    }
+
+    /// Keeps the lead lane open, which saves a move its handshake.
+    pub async fn keep_ready(&self, pairing: &Pairing) {
+        if let Ok(lane) = self.lane(pairing, LEAD_LANE).await {
+            lane.keep_alive().await;
+        }
+    }
+
+    /// What is queued of the profiles that a job's walk has named.
+    pub fn profile_bytes(&self, job: u64) -> u64 {
+        self.queue.lock().queued_bytes(|Sender { errand, .. }| {
+            errand.job.number == job && errand.tier == Tier::Profile && errand.disk.is_some()
+        })
     }
 
     pub fn shed_idle(&self) {
@@ -191,7 +215,7 @@ impl Lanes {
             });
             fitting.count()
         };
-        let picked = self.queue.lock().pick(fits, |want| want.bytes);
+        let picked = self.queue.lock().pick(fits);
         if let Some(piece) = picked {
             let raw_bytes: usize = piece.items.iter().map(|want| want.bytes).sum();
             credit.expect((raw_bytes as f64 / *self.slots[piece.lane].ratio.lock()) as u64);

@@ -1,5 +1,6 @@
 //! The link role at the destination: fetches what this site's nodes ask for.
 
+mod around;
 mod credit;
 mod fetch;
 mod flight;
@@ -39,6 +40,8 @@ use crate::{Class, LinkError, handle};
 const UNSTORED_BYTES_MAX: usize = 96 << 20;
 /// A request may be quicker than this node's view of a pairing that was just recorded.
 const PAIRING_WAIT_MAX: Duration = Duration::from_secs(2);
+/// A hand-over restarts the job that is staging. Its tasks keep the link busy until it is back.
+const BOOT_LINGER: Duration = Duration::from_millis(300);
 const UPKEEP_EVERY: Duration = Duration::from_secs(1);
 
 pub struct LinkNode {
@@ -108,8 +111,15 @@ fn serve(router: &Router, node: &Arc<LinkNode>) {
     });
     handle(router, node, |node, _, fault| node.fault(fault));
     handle(router, node, |node, call, task: Task| async move {
-        let done = call.closed.run_until_cancelled(node.run(task)).await;
-        done.unwrap_or_else(|| Err(LinkError::Unavailable("the caller has gone".into())))
+        let linger = if task.order.class == Class::Boot { BOOT_LINGER } else { Duration::ZERO };
+        let abandoned = async {
+            call.closed.cancelled().await;
+            tokio::time::sleep(linger).await;
+        };
+        tokio::select! {
+            done = node.run(task) => done,
+            () = abandoned => Err(LinkError::Unavailable("the caller has gone".into())),
+        }
     });
     handle(router, node, |node, call, request| async move {
         let done = call.closed.run_until_cancelled(node.complete(request)).await;
@@ -118,6 +128,10 @@ fn serve(router: &Router, node: &Arc<LinkNode>) {
     handle(router, node, |node, _, poll: Poll| async move {
         let job = node.jobs.lock().get(&poll.transfer).cloned();
         job.map(|job| job.poll(poll.remaining_bytes)).unwrap_or_default()
+    });
+    handle(router, node, |node, _, Unasked(transfer)| async move {
+        let job = node.jobs.lock().get(&transfer).cloned();
+        job.map_or(Some(0), |job| job.unasked_boot_bytes())
     });
     handle(router, node, |node, _, join| async move { node.flights.join(join).await });
     handle(router, node, |node, _, relay| async move { node.relay(relay).await });

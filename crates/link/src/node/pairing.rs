@@ -140,6 +140,7 @@ impl LinkNode {
             remote.mark_down(&"it does not answer probes");
             return None;
         }
+        pairing.boot.keep_ready(pairing).await;
         if self.crew.nodes().await.ok()?[0].name != self.me {
             return Some(());
         }

@@ -2,13 +2,18 @@
 //!
 //! A run is a list of neighbouring chunks. It stays on one lane, so that each piece is coded
 //! against the ones before it. Only a long one is cut in two, when its lane cannot keep up.
+//! One lane is kept for pages, so that those of like disks follow each other closely, and for what
+//! a guest is about to read, so that it waits for no other piece to be decoded.
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
 /// One pick in this many goes to the job that has waited longest, whatever its size.
 const ELDER_TURN: u64 = 8;
+pub const LEAD_LANE: usize = 0;
+/// A lane takes this many runs before the next is used, since each lane costs a handshake and memory.
+const RUNS_USUAL: usize = 4;
 /// Past this, another run is started if there is one.
-const LOAD_USUAL: Load = Load { pieces: 4, bytes: 6 << 20 };
+const LOAD_USUAL: Load = Load { pieces: 12, bytes: 6 << 20 };
 /// Past this, pieces would only queue at the source, with their chunks claimed.
 const LOAD_MAX: Load = Load { pieces: 32, bytes: 10 << 20 };
 
@@ -35,9 +40,22 @@ pub enum Tier {
     Express,
     /// Pages, since nothing below them can be asked for until they are here.
     Pages,
+    /// What directly follows a read that no profile foresaw.
+    Next,
     Profile,
+    /// What lies further from such a read.
+    Beside,
     NearFault,
+    /// The leaves of a large disk that is in use.
+    Map,
     Sweep,
+}
+
+impl Tier {
+    /// Whether it has the lead lane, and goes first at the source's gate.
+    pub fn leads(self) -> bool {
+        matches!(self, Tier::Pages | Tier::Next | Tier::Map)
+    }
 }
 
 /// What the queue needs to know of whoever submitted a run.
@@ -46,6 +64,13 @@ pub trait Owner: Clone {
     fn tier(&self) -> Tier;
     fn job_remaining_bytes(&self) -> u64;
     fn is_gone(&self) -> bool;
+}
+
+/// What the queue needs to know of a chunk.
+pub trait Queued {
+    fn bytes(&self) -> usize;
+    /// Of a job's runs in one tier, the one whose next chunk has the least goes first.
+    fn due(&self) -> u64;
 }
 
 struct Run<O, T> {
@@ -73,7 +98,7 @@ pub struct Queue<O, T> {
     last_pick: HashMap<u64, u64>,
 }
 
-impl<O: Owner, T> Queue<O, T> {
+impl<O: Owner, T: Queued> Queue<O, T> {
     pub fn new(lanes: usize, split_items_min: usize) -> Self {
         let loads = vec![Load::default(); lanes];
         Queue {
@@ -88,7 +113,8 @@ impl<O: Owner, T> Queue<O, T> {
 
     pub fn submit(&mut self, owner: O, items: VecDeque<T>) {
         self.runs_made += 1;
-        self.runs.push(Run { owner, items, number: self.runs_made, lane: None });
+        let lane = owner.tier().leads().then_some(LEAD_LANE);
+        self.runs.push(Run { owner, items, number: self.runs_made, lane });
     }
 
     /// About how many pieces could be picked now. Zero only if none could.
@@ -100,7 +126,8 @@ impl<O: Owner, T> Queue<O, T> {
         if self.loads.iter().map(|load| load.bytes).sum::<usize>() >= IN_FLIGHT_BYTES_MAX {
             return 0;
         }
-        let spare = self.loads.iter().map(|load| load.room(LOAD_USUAL)).max().unwrap_or(0);
+        let spare =
+            self.loads[LEAD_LANE + 1..].iter().map(|load| load.room(LOAD_USUAL)).max().unwrap_or(0);
         let room = |run: &Run<O, T>| {
             let own = run.lane.map_or(0, |lane| self.loads[lane].room(LOAD_MAX));
             let movable = run.lane.is_none() || run.items.len() >= self.split_items_min;
@@ -113,16 +140,17 @@ impl<O: Owner, T> Queue<O, T> {
         self.runs.iter().flat_map(|run| &run.items)
     }
 
+    pub fn queued_bytes(&self, counts: impl Fn(&O) -> bool) -> u64 {
+        let runs = self.runs.iter().filter(|run| counts(&run.owner));
+        runs.flat_map(|run| &run.items).map(|item| item.bytes() as u64).sum()
+    }
+
     pub fn drain(&mut self) -> Vec<O> {
         self.runs.drain(..).map(|run| run.owner).collect()
     }
 
     /// The next piece. `take` is given the lane and the run, and says how many items to take.
-    pub fn pick(
-        &mut self,
-        take: impl FnOnce(usize, &VecDeque<T>) -> usize,
-        bytes: impl Fn(&T) -> usize,
-    ) -> Option<Piece<O, T>> {
+    pub fn pick(&mut self, take: impl FnOnce(usize, &VecDeque<T>) -> usize) -> Option<Piece<O, T>> {
         if self.pickable() == 0 {
             return None;
         }
@@ -139,7 +167,7 @@ impl<O: Owner, T> Queue<O, T> {
         let lane = run.lane.expect("just placed");
         let count = take(lane, &run.items).clamp(1, run.items.len());
         let items: Vec<_> = run.items.drain(..count).collect();
-        let bytes = items.iter().map(bytes).sum();
+        let bytes = items.iter().map(T::bytes).sum();
         self.loads[lane].pieces += 1;
         self.loads[lane].bytes += bytes;
         self.last_pick.insert(run.owner.job(), self.picks);
@@ -151,10 +179,7 @@ impl<O: Owner, T> Queue<O, T> {
         let in_group =
             |i: &usize| self.runs[*i].owner.job() == job && self.runs[*i].owner.tier() == tier;
         let mut group: Vec<usize> = (0..self.runs.len()).filter(in_group).collect();
-        if tier == Tier::NearFault {
-            // The newest fault is where the guest is now.
-            group.reverse();
-        }
+        group.sort_by_key(|i| self.runs[*i].items[0].due());
         let room =
             |i: usize, limit| self.runs[i].lane.map_or(0, |lane| self.loads[lane].room(limit));
         let spare = self.spare_lane();
@@ -184,9 +209,9 @@ impl<O: Owner, T> Queue<O, T> {
     fn spare_lane(&self) -> Option<usize> {
         let mut runs = vec![0; self.loads.len()];
         self.runs.iter().filter_map(|run| run.lane).for_each(|lane| runs[lane] += 1);
-        (0..runs.len())
+        (LEAD_LANE + 1..runs.len())
             .filter(|lane| self.loads[*lane].room(LOAD_USUAL) > 0)
-            .min_by_key(|lane| runs[*lane])
+            .min_by_key(|lane| runs[*lane] / RUNS_USUAL)
     }
 
     /// Any items still in the piece go back to the front of their run.
@@ -204,67 +229,5 @@ impl<O: Owner, T> Queue<O, T> {
 }
 
 #[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[derive(Clone)]
-    struct Fixed(u64, Tier);
-
-    impl Owner for Fixed {
-        fn job(&self) -> u64 {
-            self.0
-        }
-        fn tier(&self) -> Tier {
-            self.1
-        }
-        fn job_remaining_bytes(&self) -> u64 {
-            self.0
-        }
-        fn is_gone(&self) -> bool {
-            false
-        }
-    }
-
-    fn next(queue: &mut Queue<Fixed, u32>) -> u32 {
-        let mut piece = queue.pick(|_, _| 1, |_| 1).unwrap();
-        let item = piece.items.remove(0);
-        queue.finish(piece);
-        item
-    }
-
-    #[test]
-    fn the_short_job_goes_first_and_the_long_one_still_moves() {
-        let mut queue = Queue::new(4, 100);
-        queue.submit(Fixed(1000, Tier::Sweep), (1000..2000).collect());
-        queue.submit(Fixed(100, Tier::Sweep), (0..100).collect());
-        let long = (0..80).filter(|_| next(&mut queue) >= 1000).count();
-        assert_eq!(long, 10);
-    }
-
-    #[test]
-    fn profiles_go_before_the_newest_fault_and_then_the_sweep() {
-        let mut queue = Queue::new(4, 100);
-        for (item, tier) in
-            [(4, Tier::Sweep), (3, Tier::NearFault), (2, Tier::NearFault), (1, Tier::Profile)]
-        {
-            queue.submit(Fixed(1, tier), [item].into());
-        }
-        assert_eq!([(); 4].map(|()| next(&mut queue)), [1, 2, 3, 4]);
-    }
-
-    #[test]
-    fn only_a_long_run_is_cut_and_each_half_keeps_its_lane() {
-        let mut queue = Queue::new(3, 100);
-        queue.submit(Fixed(1, Tier::Sweep), (0..104).collect());
-        let pieces = Vec::from_iter(std::iter::from_fn(|| queue.pick(|_, _| 1, |_| 1)));
-        let on = |lane| {
-            Vec::from_iter(
-                pieces.iter().filter(|piece| piece.lane == lane).map(|piece| piece.items[0]),
-            )
-        };
-        assert_eq!([on(0), on(1), on(2)], [(0..32).collect(), (54..86).collect(), vec![]]);
-        assert_eq!(queue.pickable(), 0);
-        queue.finish(pieces.into_iter().next().unwrap());
-        assert_eq!(next(&mut queue), 0);
-    }
-}
+#[path = "queue_tests.rs"]
+mod tests;

@@ -6,25 +6,24 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use format::{BLOCK_BYTES, Chunk, Extent, FANOUT, Leaf, SPAN_BYTES};
-use tokio_util::sync::CancellationToken;
 use tree::{ChunkSource, ReadError};
 
 use super::fetch::Errand;
 use super::flight::Want;
 use super::queue::Tier;
 use super::{Job, LinkNode};
-use crate::calls::{Complete, Completed, Fault, Order, Part, Task};
+use crate::calls::{Complete, Completed, Order, Part, Task};
 use crate::maps::{self, Against, Placed};
 use crate::wire::{Disk, Item};
 use crate::{Class, LinkError, site_for};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 const EXPRESS_PAGES_MAX: usize = 4;
-/// For each job, fetching goes on around this many of the latest faults.
-const FAULTS_MAX: usize = 16;
-/// Guests read forwards more than backwards, so distance behind a fault counts this many times.
-const BEHIND_WEIGHT: u64 = 4;
-const AHEAD_BYTES: u64 = 2 * SPAN_BYTES;
+/// A map this small comes with the boot set. A larger one waits for the guests' nearer needs.
+const SMALL_MAP_LEAVES_MAX: usize = crate::walk::STAGED_LEAVES_MAX as usize;
+/// A host's prefetch stays this far behind staging, which names chunks by place and so costs less.
+const BEHIND_STAGING_BYTES: u64 = 3 << 20;
+const MAP_LEAVES_AT_ONCE: usize = 4096;
 
 /// Counts towards its job's progress for as long as its task is unfinished.
 struct Ahead<'a>(&'a Job, u64);
@@ -63,13 +62,27 @@ impl LinkNode {
                 self.bring(&errand(Tier::Profile, None), ids.into_iter().map(Want::by_id).collect())
                     .await
             }
+            Part::Ahead(ids, read_first) => {
+                let due = read_first.saturating_add(BEHIND_STAGING_BYTES);
+                let wants = ids.into_iter().map(|id| Want { due, ..Want::by_id(id) });
+                self.bring(&errand(Tier::Profile, None), wants.collect()).await
+            }
+            Part::Beside(root, read) => self.beside(job.clone(), root, read).await.map(|()| 0),
+            Part::Map(disk, leaves_max) => {
+                self.map(&errand(Tier::Pages, Some(disk)), disk, leaves_max).await.map(|()| 0)
+            }
             Part::Pages(disk, level, pages) => {
                 self.bring_pages(&errand(Tier::Pages, Some(disk)), level, &pages).await.map(|_| 0)
             }
             Part::Ranges(disk, ranges) => {
                 let errand = errand(Tier::Profile, Some(disk));
+                let survey = (order.class == Class::Boot).then(|| job.surveys.clone());
                 let wants = self.wants_in(&errand, disk, &ranges).await?;
-                self.bring(&errand, wants.into_iter().map(|(_, want)| want).collect()).await
+                let wants = in_turn(wants.into_iter().map(|(_, want)| want));
+                let wants = self.lacking(&errand, wants).await?;
+                drop(survey);
+                let bytes = total_bytes(&wants);
+                self.fetch(&errand, wants, |_| ()).await.map(|()| bytes)
             }
             Part::Leaves(disk, leaves) => {
                 let all = Complete { order, disk, leaves, lacking_bytes_max: u64::MAX };
@@ -78,51 +91,42 @@ impl LinkNode {
         }
     }
 
-    pub(super) async fn fault(self: Arc<Self>, Fault { transfer, root, offset }: Fault) {
-        let Ok(job) = self.job(&transfer).await else { return };
-        let (span, superseded) = (offset / SPAN_BYTES, CancellationToken::new());
-        {
-            let mut faults = job.faults.lock();
-            if faults.iter().any(|fault| (fault.0, fault.1) == (root, span)) {
-                return;
-            }
-            if faults.len() == FAULTS_MAX {
-                faults.pop_front();
-            }
-            faults.push_back((root, span, superseded.clone().drop_guard()));
-        }
-        let known = job.bases.lock().get(&root).map(|basis| Disk { root, basis: *basis });
-        let errand = Errand { job, class: Class::Bulk, tier: Tier::NearFault, disk: known };
-        self.clone().spawn(async move {
-            let around = offset.saturating_sub(AHEAD_BYTES / BEHIND_WEIGHT)
-                ..offset.saturating_add(AHEAD_BYTES);
-            let fetch = async {
-                let mut wants =
-                    self.wants_in(&errand, Disk { root, basis: None }, &[around]).await?;
-                wants.sort_by_key(|(at, _)| {
-                    at.checked_sub(offset).unwrap_or_else(|| (offset - at) * BEHIND_WEIGHT)
-                });
-                self.bring(&errand, wants.into_iter().map(|(_, want)| want).collect()).await
-            };
-            // The walk will bring these chunks anyway.
-            _ = superseded.run_until_cancelled(fetch).await;
-        });
-    }
-
     /// Returns how many bytes were lacking.
-    async fn bring(self: &Arc<Self>, errand: &Errand, wants: Vec<Want>) -> Result<u64, LinkError> {
+    pub(super) async fn bring(
+        self: &Arc<Self>,
+        errand: &Errand,
+        wants: Vec<Want>,
+    ) -> Result<u64, LinkError> {
         let wants = self.lacking(errand, wants).await?;
         let bytes = total_bytes(&wants);
         self.fetch(errand, wants, |_| ()).await.map(|()| bytes)
     }
 
-    /// Makes pages of one level durable, each coded against the basis's page at its position.
-    async fn bring_pages(
+    /// With its leaf here, a guest's miss costs one round trip and not two.
+    async fn map(
         self: &Arc<Self>,
         errand: &Errand,
+        disk: Disk,
+        leaves_max: u32,
+    ) -> Result<(), LinkError> {
+        let leaves = self.leaves_in(errand, disk, |_| true).await?;
+        if leaves.len() <= leaves_max as usize {
+            let tier = if leaves.len() <= SMALL_MAP_LEAVES_MAX { Tier::Pages } else { Tier::Map };
+            for leaves in leaves.chunks(MAP_LEAVES_AT_ONCE) {
+                self.store_pages(errand, tier, 0, leaves).await?;
+            }
+        }
+        Ok(())
+    }
+
+    /// Makes pages of one level durable, each coded against the basis's page at its position.
+    async fn store_pages(
+        self: &Arc<Self>,
+        errand: &Errand,
+        tier: Tier,
         level: u8,
         pages: &[Placed],
-    ) -> Result<Vec<Chunk>, LinkError> {
+    ) -> Result<(), LinkError> {
         let like: HashMap<_, _> =
             self.basis_pages(errand, level, pages).await.into_iter().collect();
         let want = |&(position, page): &Placed| match like.get(&position) {
@@ -133,13 +137,20 @@ impl LinkNode {
             },
             None => Want::by_id(page.page),
         };
+        let wants = pages.iter().map(want).collect();
+        self.bring(&Errand { tier, disk: None, ..errand.clone() }, wants).await.map(drop)
+    }
+
+    /// Makes pages of one level durable, and reads them.
+    async fn bring_pages(
+        self: &Arc<Self>,
+        errand: &Errand,
+        level: u8,
+        pages: &[Placed],
+    ) -> Result<Vec<Chunk>, LinkError> {
         let express = errand.class == Class::Boot && level > 0 && pages.len() <= EXPRESS_PAGES_MAX;
         let tier = if express { Tier::Express } else { Tier::Pages };
-        self.bring(
-            &Errand { tier, disk: None, ..errand.clone() },
-            pages.iter().map(want).collect(),
-        )
-        .await?;
+        self.store_pages(errand, tier, level, pages).await?;
         let ids = maps::ids(pages);
         match self.pages.get(&ids).await {
             Err(ReadError::Missing(_)) => self.demand(&errand.job, &ids).await,
@@ -170,17 +181,13 @@ impl LinkNode {
         crate::unsealed(&site_for(&self.site, errand.class), pages, errand.job.floor()).await
     }
 
-    /// The chunks in `ranges` that no seal covers, in that order and each with its offset.
-    async fn wants_in(
+    /// The leaves that no seal covers, below the pages whose spans are wanted. Brings their branches.
+    async fn leaves_in(
         self: &Arc<Self>,
         errand: &Errand,
         disk: Disk,
-        ranges: &[Range<u64>],
-    ) -> Result<Vec<(u64, Want)>, LinkError> {
-        let spans_of = |range: &Range<u64>| {
-            range.start / SPAN_BYTES..range.end.min(disk.root.size).div_ceil(SPAN_BYTES)
-        };
-        let spans: BTreeSet<u64> = ranges.iter().flat_map(spans_of).collect();
+        is_wanted: impl Fn(Range<u64>) -> bool,
+    ) -> Result<Vec<Placed>, LinkError> {
         let mut frontier =
             self.unsealed(errand, Vec::from_iter(disk.root.top.map(|top| (0, top)))).await?;
         for level in (1..=disk.root.level()).rev() {
@@ -190,11 +197,25 @@ impl LinkNode {
             {
                 below.extend(maps::children(page, level, position)?);
             }
-            below.retain(|(position, _)| {
-                spans.range(position * width..(position + 1) * width).next().is_some()
-            });
+            below.retain(|(position, _)| is_wanted(position * width..(position + 1) * width));
             frontier = self.unsealed(errand, below).await?;
         }
+        Ok(frontier)
+    }
+
+    /// The chunks in `ranges` that no seal covers, in that order and each with its offset.
+    pub(super) async fn wants_in(
+        self: &Arc<Self>,
+        errand: &Errand,
+        disk: Disk,
+        ranges: &[Range<u64>],
+    ) -> Result<Vec<(u64, Want)>, LinkError> {
+        let spans_of = |range: &Range<u64>| {
+            range.start / SPAN_BYTES..range.end.min(disk.root.size).div_ceil(SPAN_BYTES)
+        };
+        let spans: BTreeSet<u64> = ranges.iter().flat_map(spans_of).collect();
+        let frontier =
+            self.leaves_in(errand, disk, |below| spans.range(below).next().is_some()).await?;
         let mut leaves = HashMap::new();
         for (page, (span, _)) in self.bring_pages(errand, 0, &frontier).await?.iter().zip(frontier)
         {
@@ -273,6 +294,17 @@ fn want(errand: &Errand, span: u64, index: usize, extent: &Extent) -> Want {
     let against =
         disk.basis.map_or(Against::Nothing, |_| Against::Range(maps::basis_range(span, extent)));
     Want { item: Item::At { span, extent: index as u16 }, against, ..want }
+}
+
+/// Marks chunks as being read in this order.
+fn in_turn(wants: impl Iterator<Item = Want>) -> Vec<Want> {
+    let mut read = 0;
+    let mark = |want: Want| {
+        let due = read;
+        read += want.bytes as u64;
+        Want { due, ..want }
+    };
+    wants.map(mark).collect()
 }
 
 fn total_bytes(wants: &[Want]) -> u64 {

@@ -6,7 +6,7 @@ use rand::{RngExt, SeedableRng, rngs::StdRng};
 
 use super::*;
 use crate::pace::rate::Reading;
-use crate::pace::turnstile::Turnstile;
+use crate::pace::turnstile::{Rank, Turnstile};
 
 const STEP_S: f64 = 0.0002;
 /// When other traffic begins, or the link changes.
@@ -69,7 +69,12 @@ fn simulate(path: Path) -> Outcome {
         free_at = free_at.max(now - STEP_S + path.foreign_queue) + path.others * STEP_S;
         for (_, grant) in at_source.extract_if(.., |(ready, _)| *ready <= now) {
             let bytes = (grant.bytes as f64 * rng.random_range(0.6..1.3)) as u32;
-            gate.join(Class::Bulk, bytes, (grant.id, u64::from(bytes)));
+            gate.join(
+                now,
+                Rank { class: Class::Bulk, leads: false },
+                bytes,
+                (grant.id, u64::from(bytes)),
+            );
         }
         // The gate's timer has a tick of a millisecond.
         while let Some(Ok((id, bytes))) = (step % 5 == 0).then(|| gate.next(now)) {

@@ -14,7 +14,7 @@ use rpc::{Method, Router};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
 
-use super::turnstile::{Flow, Turnstile};
+use super::turnstile::{Flow, Rank, Turnstile};
 use crate::crew::Crew;
 use crate::metrics::CALL_OVERHEAD_BYTES;
 use crate::source::Source;
@@ -35,6 +35,8 @@ impl GateId {
 #[derive(Serialize, Deserialize)]
 pub struct Paced {
     pub gate: GateId,
+    /// Whether it goes ahead of the rest of its class.
+    pub leads: bool,
     pub ask: Ask,
     /// What the destination holds in place of some items' bases: an item's position, and a hash of
     /// each block of the bytes to code it against.
@@ -70,7 +72,7 @@ impl Method for SetRate {
 #[derive(Serialize, Deserialize)]
 struct Pass {
     gate: GateId,
-    class: Class,
+    rank: Rank,
     bytes: u32,
 }
 
@@ -97,13 +99,12 @@ impl Gates {
             let flow = gates.call_keeper(&SetRate(steer)).await;
             (gates.source.stamp(), flow)
         });
-        handle(wan, &gates, |gates, call, Paced { gate, ask, held }| async move {
-            let class = ask.class;
-            let source = gates.source.clone();
+        handle(wan, &gates, |gates, call, Paced { gate, leads, ask, held }| async move {
+            let (rank, source) = (Rank { class: ask.class, leads }, gates.source.clone());
             let piece = source.answer(call, ask, held).await?;
             let bytes = (piece.bytes.len() as u64 + CALL_OVERHEAD_BYTES) as u32;
-            let turn = async move { _ = gates.call_keeper(&Pass { gate, class, bytes }).await };
-            match class {
+            let turn = async move { _ = gates.call_keeper(&Pass { gate, rank, bytes }).await };
+            match rank.class {
                 Class::Demand => drop(tokio::spawn(turn)),
                 Class::Boot | Class::Bulk => source.await_turn(turn).await,
             }
@@ -148,9 +149,9 @@ impl Gates {
         turnstile.flow
     }
 
-    async fn pass(&self, Pass { gate, class, bytes }: Pass) {
+    async fn pass(&self, Pass { gate, rank, bytes }: Pass) {
         let (turn, came) = oneshot::channel();
-        self.turnstiles.lock().entry(gate).or_default().join(class, bytes, turn);
+        self.turnstiles.lock().entry(gate).or_default().join(self.now(), rank, bytes, turn);
         self.changed.notify_one();
         _ = came.await;
     }

@@ -10,7 +10,7 @@ use std::collections::VecDeque;
 
 use super::turnstile::Flow;
 
-const RATE_START: f64 = 2.5e6;
+const RATE_START: f64 = 3e6;
 const RATE_MIN: f64 = 32e3;
 const RATE_MAX: f64 = 12.5e9;
 /// The rate is never raised past this many times what the link has been seen to carry.
@@ -20,10 +20,10 @@ const PIECE_S: f64 = 0.004;
 const PIECE_BYTES: (f64, f64) = (6.0 * 1024.0, 2.0 * 1024.0 * 1024.0);
 /// About one coded chunk, which is never divided.
 const CHUNK_BYTES: f64 = 16.0 * 1024.0;
-const SLACK_S: (f64, f64) = (0.02, 0.6);
-const SLACK_START_S: f64 = 0.06;
+const SLACK_S: (f64, f64) = (0.05, 0.6);
+const SLACK_START_S: f64 = 0.08;
 /// What should be waiting at the gate. It is claimed already, so a guest cannot hurry it.
-const BACKLOG_S: f64 = 0.02;
+const BACKLOG_S: f64 = 0.04;
 /// The queue is the least of this many probes, since any one may have waited for a CPU.
 const PROBES_FILTERED: usize = 3;
 /// From a probe's stamp to the gate's answer to it, over and above the round trip.
@@ -98,7 +98,7 @@ pub struct Rate {
     jammed_s: f64,
     drain_at: f64,
     has_gate: bool,
-    passed_bytes: Option<u32>,
+    demand_bytes: Option<u32>,
     /// Since the last probe.
     delivered_bytes: f64,
     window_was_full: bool,
@@ -122,7 +122,7 @@ impl Default for Rate {
             jammed_s: 0.0,
             drain_at: 0.0,
             has_gate: true,
-            passed_bytes: None,
+            demand_bytes: None,
             delivered_bytes: 0.0,
             window_was_full: false,
         }
@@ -137,7 +137,7 @@ impl Rate {
     pub fn window_bytes(&self) -> u64 {
         let bytes = match self.has_gate {
             true => self.share * (self.round_trip + self.queue.min(self.round_trip) + self.slack),
-            false => self.sending * (self.round_trip + SLACK_S.0),
+            false => self.sending * (self.round_trip + BACKLOG_S / 2.0),
         };
         (bytes + CHUNK_BYTES) as u64
     }
@@ -163,12 +163,13 @@ impl Rate {
         self.delivered_bytes += bytes as f64;
     }
 
-    /// Call when work begins after a pause. The longer it was, the less the old rate is trusted.
+    /// Call when work begins after a pause. The link may have changed, so after a long one the
+    /// rate starts two steps below the old one.
     pub fn resume(&mut self, now: f64, paused_s: f64) {
         self.samples.clear();
-        (self.passed_bytes, self.drain_at) = (None, now + DRAIN_EVERY_S);
+        (self.demand_bytes, self.drain_at) = (None, now + DRAIN_EVERY_S);
         if paused_s > 1.0 {
-            self.share = (self.share / paused_s.min(GAIN * GAIN)).max(self.share.min(RATE_START));
+            self.share = (self.share.min(self.peak) / GAIN / GAIN).max(self.share.min(RATE_START));
             (self.sending, self.queue, self.starting) = (self.share, 0.0, true);
         }
     }
@@ -206,20 +207,21 @@ impl Rate {
         };
         self.has_gate = reading.flow.is_some();
         let Some(flow) = reading.flow else { return sample };
-        let before = self.passed_bytes.replace(flow.passed_bytes);
-        let passed = before.map_or(0.0, |before| f64::from(flow.passed_bytes.wrapping_sub(before)));
+        let before = self.demand_bytes.replace(flow.demand_bytes);
+        let demanded =
+            before.map_or(0.0, |before| f64::from(flow.demand_bytes.wrapping_sub(before)));
         // A count that leaps is a new gate's.
-        if passed < self.share * 4.0 {
-            sample.carried_bytes = passed;
+        if demanded < self.share {
+            sample.carried_bytes += demanded;
         }
         // Behind a long queue it is the link that holds the window, and not a slow source.
         let is_queued = self.queue > self.round_trip / 4.0 + self.target();
         sample.limited = flow.waiting_bytes > 0 || (window_was_full && is_queued);
         let backlog = (f64::from(flow.waiting_bytes) - CHUNK_BYTES) / self.share;
         if backlog > BACKLOG_S {
-            self.slack -= step_s * 0.03 * (backlog / BACKLOG_S).min(4.0);
+            self.slack -= (backlog - BACKLOG_S) * step_s / (3.0 * self.round_trip + REACTION_S);
         } else if window_was_full && !sample.limited {
-            self.slack += step_s * 0.25;
+            self.slack += step_s * 0.3;
         }
         self.slack = self.slack.clamp(SLACK_S.0, SLACK_S.1);
         sample
@@ -231,6 +233,7 @@ impl Rate {
         let carried = recent().map(|sample| sample.carried_bytes).sum::<f64>() / span_s;
         let (ever_limited, always_limited) =
             (recent().any(|sample| sample.limited), recent().all(|sample| sample.limited));
+        let is_draining = recent().all(|sample| sample.queue < self.samples[0].queue);
         let filtered = self.samples.iter().rev().take(PROBES_FILTERED);
         self.queue = filtered.map(|sample| sample.queue).fold(f64::INFINITY, f64::min);
 
@@ -240,7 +243,7 @@ impl Rate {
         let excess = (self.queue - target) / loop_s;
         let is_full = self.queue > 3.0 * target;
         self.peak = carried.max(self.peak * 0.5f64.powf(step_s / PEAK_HALF_LIFE_S));
-        self.calm_s = match self.queue < target / 2.0 {
+        self.calm_s = match self.queue < target * 0.6 {
             true if ever_limited => self.calm_s + step_s,
             true => self.calm_s,
             false if excess < 0.0 => (self.calm_s - 2.0 * step_s).max(0.0),
@@ -252,12 +255,15 @@ impl Rate {
         } else if self.starting {
             self.share = self.share.max(if ever_limited { GAIN * carried } else { 0.0 });
         } else if is_full && always_limited && self.has_gate {
-            // While its queue stands, what the link carries is what it has room for.
-            self.share += (carried - self.share) * turns.min(1.0);
+            // While its queue stands, what the link carries is what it has room for. While it
+            // drains, that is more: the rest of the room goes to other people's backlog.
+            if !is_draining || carried > self.share {
+                self.share += (carried - self.share) * turns.min(1.0);
+            }
         } else if excess > 0.0 {
             self.share *= (-0.15 * excess.min(1.0) * turns).exp();
         } else if ever_limited && self.share < GAIN * carried {
-            let haste = ((self.calm_s / loop_s).powi(2) / 400.0).min(0.7);
+            let haste = ((self.calm_s / loop_s).powi(2) / 300.0).min(0.7);
             self.share *= ((haste - 0.15 * excess) * turns).exp();
         }
 
@@ -283,8 +289,8 @@ impl Rate {
     /// The queue that should remain even at its emptiest.
     fn target(&self) -> f64 {
         // With no gate pieces come in clumps, and a short queue would often run dry.
-        let share_of_trip = if self.has_gate { 30.0 } else { 8.0 };
-        (self.round_trip / share_of_trip).max(0.0025)
+        let share_of_trip = if self.has_gate { 20.0 } else { 8.0 };
+        (self.round_trip / share_of_trip).max(0.004)
             + CHUNK_BYTES / self.share / 4.0
             + self.lateness
     }

@@ -12,22 +12,46 @@ use crate::Class;
 const BURST_S: f64 = 0.003;
 /// Replies to guests do not wait, and the rest make up for at most this much of them.
 const DEBT_S_MAX: f64 = 0.25;
+/// A piece goes ahead of those in the next line that came up to this much earlier. No more, since
+/// its chunks are claimed and a guest may have come to wait for them.
+const HEAD_START_S: f64 = 0.04;
 /// A rate that has not been renewed for this long has lost its author, and holds nothing back.
 const RATE_LIFE_S: f64 = 1.0;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Flow {
-    /// In all, of every class. It wraps around.
-    pub passed_bytes: u32,
+    /// All that has been sent to guests, which no credit counts. It wraps around.
+    pub demand_bytes: u32,
     pub waiting_bytes: u32,
+}
+
+/// A piece's place in the queue.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rank {
+    pub class: Class,
+    /// Ahead of the rest of its class.
+    pub leads: bool,
+}
+
+const LINES: usize = 4;
+
+impl Rank {
+    fn line(self) -> usize {
+        match (self.class, self.leads) {
+            (Class::Demand, _) => 0,
+            (Class::Boot, true) => 1,
+            (Class::Boot, false) | (Class::Bulk, true) => 2,
+            (Class::Bulk, false) => 3,
+        }
+    }
 }
 
 pub struct Turnstile<T> {
     bytes_per_s: f64,
     expires: f64,
     free_at: f64,
-    /// In the order of [`Class::ALL`]. The destination's credit bounds them.
-    waiting: [VecDeque<(u32, T)>; 3],
+    /// By [`Rank`]. The destination's credit bounds them.
+    waiting: [VecDeque<(f64, u32, T)>; LINES],
     pub flow: Flow,
 }
 
@@ -53,23 +77,27 @@ impl<T> Turnstile<T> {
         now >= self.expires
     }
 
-    pub fn join(&mut self, class: Class, bytes: u32, ticket: T) {
+    pub fn join(&mut self, now: f64, rank: Rank, bytes: u32, ticket: T) {
         self.flow.waiting_bytes = self.flow.waiting_bytes.wrapping_add(bytes);
-        self.waiting[class as usize].push_back((bytes, ticket));
+        let due = if rank.line() == 0 { 0.0 } else { now + HEAD_START_S * rank.line() as f64 };
+        self.waiting[rank.line()].push_back((due, bytes, ticket));
     }
 
     /// The next that may go, or when to ask again if any is waiting.
     pub fn next(&mut self, now: f64) -> Result<T, Option<f64>> {
-        let class = self.waiting.iter().position(|line| !line.is_empty()).ok_or(None)?;
-        let is_demand = class == Class::Demand as usize;
+        let fronts = (0..LINES).filter_map(|line| Some((self.waiting[line].front()?.0, line)));
+        let (_, line) = fronts.min_by(|a, b| a.0.total_cmp(&b.0)).ok_or(None)?;
+        let is_demand = line == 0;
         if !is_demand && now < self.free_at && !self.is_idle(now) {
             return Err(Some(self.free_at.min(self.expires)));
         }
-        let (bytes, ticket) = self.waiting[class].pop_front().expect("not empty");
+        let (_, bytes, ticket) = self.waiting[line].pop_front().expect("not empty");
         let begins = self.free_at.max(now - BURST_S).min(now + DEBT_S_MAX);
         self.free_at = begins + f64::from(bytes) / self.bytes_per_s;
         self.flow.waiting_bytes = self.flow.waiting_bytes.wrapping_sub(bytes);
-        self.flow.passed_bytes = self.flow.passed_bytes.wrapping_add(bytes);
+        if is_demand {
+            self.flow.demand_bytes = self.flow.demand_bytes.wrapping_add(bytes);
+        }
         Ok(ticket)
     }
 }
@@ -78,27 +106,41 @@ impl<T> Turnstile<T> {
 mod tests {
     use super::*;
 
+    fn plain(class: Class) -> Rank {
+        Rank { class, leads: false }
+    }
+
     #[test]
     fn a_guest_passes_the_queue_and_boot_sets_lead_it() {
         let mut turnstile = Turnstile::default();
         turnstile.set_rate(10.0, 1000.0);
         for class in [Class::Bulk, Class::Bulk, Class::Boot] {
-            turnstile.join(class, 125, class);
+            turnstile.join(10.0, plain(class), 125, class);
         }
         assert_eq!(turnstile.next(10.0), Ok(Class::Boot));
         assert_eq!(turnstile.next(10.0), Err(Some(10.125)));
-        turnstile.join(Class::Demand, 125, Class::Demand);
+        turnstile.join(10.0, plain(Class::Demand), 125, Class::Demand);
         assert_eq!(turnstile.next(10.0), Ok(Class::Demand));
         assert_eq!(turnstile.next(10.125), Err(Some(10.25)));
         assert_eq!(turnstile.next(10.25), Ok(Class::Bulk));
-        assert_eq!(turnstile.flow, Flow { passed_bytes: 375, waiting_bytes: 125 });
+        assert_eq!(turnstile.flow, Flow { demand_bytes: 125, waiting_bytes: 125 });
+    }
+
+    #[test]
+    fn bulk_does_not_wait_for_ever_behind_boot_sets() {
+        let mut turnstile = Turnstile::default();
+        turnstile.join(10.0, plain(Class::Bulk), 1, "bulk");
+        turnstile.join(10.01, plain(Class::Boot), 1, "soon after");
+        turnstile.join(10.1, plain(Class::Boot), 1, "long after");
+        let order = [(); 3].map(|()| turnstile.next(11.0).unwrap());
+        assert_eq!(order, ["soon after", "bulk", "long after"]);
     }
 
     #[test]
     fn a_rate_that_nobody_renews_holds_nothing_back() {
         let mut turnstile = Turnstile::default();
         turnstile.set_rate(10.0, 1.0);
-        (0..3).for_each(|number| turnstile.join(Class::Bulk, 1000, number));
+        (0..3).for_each(|number| turnstile.join(10.0, plain(Class::Bulk), 1000, number));
         assert_eq!([10.0, 10.5].map(|now| turnstile.next(now)), [Ok(0), Err(Some(11.0))]);
         assert_eq!([11.0; 3].map(|now| turnstile.next(now)), [Ok(1), Ok(2), Err(None)]);
     }

@@ -10,11 +10,14 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use format::Root;
+use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
 
+pub use self::profile::STAGED_LEAVES_MAX;
 use self::sweep::Sweep;
 use self::team::Team;
-use crate::calls::Poll;
+use crate::calls::{Part, Poll};
 use crate::client::LinkSource;
 use crate::crew::Crew;
 use crate::survey::basis;
@@ -23,6 +26,7 @@ use crate::{Class, LinkError, Progress, Transfer, Wanted};
 
 /// Staging gives up on a step that has kept failing for this long.
 const STAGE_PATIENCE: Duration = Duration::from_secs(5);
+const MAPS_AT_ONCE: usize = 32;
 const POLL_EVERY: Duration = Duration::from_millis(250);
 /// A failure is reported once nothing has arrived for this many polls after it.
 const QUIET_POLLS_BEFORE_STALLED: u32 = 4;
@@ -30,9 +34,26 @@ const QUIET_POLLS_BEFORE_STALLED: u32 = 4;
 /// A disk or blob, and its profile.
 type Entry = (Disk, Option<Root>);
 
-pub async fn stage(crew: &Crew, transfer: &Transfer, wanted: &[Wanted]) -> Result<(), LinkError> {
+pub async fn stage(
+    crew: &Crew,
+    transfer: &Transfer,
+    wanted: &[Wanted],
+    lead: Duration,
+    notice: &CancellationToken,
+) -> Result<(), LinkError> {
     let team = Team::new(crew, transfer, Class::Boot, Some(STAGE_PATIENCE));
-    profile::bring(&team, &unsealed(&team, wanted.iter().map(entry).collect()).await?).await
+    let entries = unsealed(&team, wanted.iter().map(entry).collect()).await?;
+    profile::stage(&team, &entries, lead, notice).await
+}
+
+pub async fn maps(crew: &Crew, transfer: &Transfer, wanted: &[Wanted]) -> Result<(), LinkError> {
+    let team = &Team::new(crew, transfer, Class::Bulk, Some(STAGE_PATIENCE));
+    let entries = unsealed(team, wanted.iter().map(entry).collect()).await?;
+    let maps = Vec::from_iter(entries.iter().map(|(disk, _)| team.run(Part::Map(*disk, u32::MAX))));
+    stream::iter(maps)
+        .buffer_unordered(MAPS_AT_ONCE)
+        .try_for_each(|_| std::future::ready(Ok(())))
+        .await
 }
 
 pub async fn pull(

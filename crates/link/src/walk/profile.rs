@@ -1,48 +1,100 @@
 //! Brings what boots read, in the order that they read it.
 
 use std::ops::Range;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use format::Root;
 use format::profile::Profile;
-use futures::{TryStreamExt, future::try_join_all, stream};
+use futures::future::try_join_all;
 use tokio::sync::Semaphore;
+use tokio_util::sync::CancellationToken;
 
+use super::Entry;
 use super::team::Team;
-use crate::calls::Part;
+use crate::calls::{Part, Unasked};
 use crate::client::LinkSource;
-use crate::wire::Disk;
 use crate::{Class, LinkError};
 
-/// A task costs several round trips however little it lacks, so they are few and large.
-const TASK_BYTES: u64 = 48 << 20;
+/// A disk that lacks no more leaves than this has them all staged: about a megabyte at most.
+pub const STAGED_LEAVES_MAX: u32 = 256;
+/// A whole boot, which one link node then orders.
+const TASK_BYTES: u64 = 256 << 20;
 const TASKS_PER_NODE_MAX: usize = 128;
 /// A blob larger than this is no profile.
 const PROFILE_BYTES_MAX: u64 = 16 << 20;
+const FORECAST_EVERY: Duration = Duration::from_millis(40);
 
-/// For [`Class::Boot`], the ranges that a launch waits for; for bulk, all of each profile.
-pub async fn bring(team: &Team, disks: &[(Disk, Option<Root>)]) -> Result<(), LinkError> {
+/// Brings the ranges that a launch waits for, and cancels `notice` about `lead` before the end.
+pub async fn stage(
+    team: &Team,
+    disks: &[Entry],
+    lead: Duration,
+    notice: &CancellationToken,
+) -> Result<(), LinkError> {
+    let unassigned = AtomicUsize::new(disks.len());
+    let forecast = async {
+        if !lead.is_zero() {
+            nears_end(team, &unassigned, lead).await;
+            notice.cancel();
+        }
+        std::future::pending().await
+    };
+    tokio::select! {
+        done = each(team, disks, &unassigned) => done.inspect(|()| notice.cancel()),
+        never = forecast => never,
+    }
+}
+
+/// Brings all of each profile.
+pub async fn bring(team: &Team, disks: &[Entry]) -> Result<(), LinkError> {
+    each(team, disks, &AtomicUsize::new(disks.len())).await
+}
+
+/// Counts `unassigned` down as each disk's ranges go to a link node.
+async fn each(team: &Team, disks: &[Entry], unassigned: &AtomicUsize) -> Result<(), LinkError> {
     let slots =
         &Semaphore::new(TASKS_PER_NODE_MAX * team.persist(|| team.crew.nodes()).await?.len());
-    let mut each = Vec::new();
-    for &(disk, profile) in disks {
-        each.push(async move {
-            // The top page is on its way while the profile is read.
-            let top = async {
-                let top = disk.root.top.filter(|_| team.order.class == Class::Boot);
-                let Some(top) = top else { return Ok(0) };
-                team.run(Part::Pages(disk, disk.root.level(), vec![(0, top)])).await
-            };
-            let (_, ranges) = tokio::try_join!(top, read(team, profile))?;
-            let tasks = stream::iter(split(ranges).into_iter().map(Ok));
-            tasks
-                .try_for_each_concurrent(None, |ranges| async move {
-                    let _slot = slots.acquire().await;
-                    team.run(Part::Ranges(disk, ranges)).await.map(drop)
-                })
-                .await
-        });
+    let one = |&(disk, profile): &Entry| async move {
+        // The map is on its way while the profile is read.
+        let map = async {
+            match team.order.class {
+                Class::Boot => team.run(Part::Map(disk, STAGED_LEAVES_MAX)).await,
+                _ => Ok(0),
+            }
+        };
+        let (_, ranges) = tokio::try_join!(map, read(team, profile))?;
+        let _slot = slots.acquire().await;
+        unassigned.fetch_sub(1, Relaxed);
+        for ranges in split(ranges) {
+            team.run(Part::Ranges(disk, ranges)).await?;
+        }
+        Ok(())
+    };
+    try_join_all(Vec::from_iter(disks.iter().map(one))).await.map(drop)
+}
+
+/// Returns when the link nodes' queues, at the pace that they have kept, will be empty within `lead`.
+async fn nears_end(team: &Team, unassigned: &AtomicUsize, lead: Duration) {
+    let (unasked, mut first) = (Unasked(team.order.transfer.id.clone()), None);
+    loop {
+        let is_assigned = unassigned.load(Relaxed) == 0;
+        tokio::time::sleep(FORECAST_EVERY).await;
+        if !is_assigned {
+            continue;
+        }
+        let answers = team.crew.call_all(&unasked).await;
+        let is_known = !answers.is_empty();
+        let Some(left) = answers.into_iter().sum::<Option<u64>>().filter(|_| is_known) else {
+            first = None;
+            continue;
+        };
+        let (since, before) = *first.get_or_insert((Instant::now(), left));
+        let per_s = before.saturating_sub(left) as f64 / since.elapsed().as_secs_f64().max(0.1);
+        if left as f64 <= per_s * lead.as_secs_f64() {
+            return;
+        }
     }
-    try_join_all(each).await.map(drop)
 }
 
 async fn read(team: &Team, profile: Option<Root>) -> Result<Vec<Range<u64>>, LinkError> {
