@@ -123,7 +123,11 @@ impl Method for Poll {
 
 /// Asks how much of a transfer's boot set one link node has yet to ask for.
 #[derive(Serialize, Deserialize)]
-pub struct Unasked(pub String);
+pub struct Unasked {
+    pub transfer: String,
+    /// What all the link nodes answered last time, which orders this boot set among others.
+    pub total_bytes: Option<u64>,
+}
 
 impl Method for Unasked {
     const NAME: &str = "link.unasked.v1";

@@ -98,7 +98,7 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
     let link = &runner.flocks.link;
     runner.take_turn().await;
     let (sender, pulled) = watch::channel(link::Progress::default());
-    let nearly_staged = CancellationToken::new();
+    let (nearly_staged, staged) = (CancellationToken::new(), CancellationToken::new());
     let is_in_use = job.task.arrival == Some(Arrival::Taken);
     // If any of this fails, the walk brings the same data.
     let hurrying = async {
@@ -106,6 +106,7 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
             let wanted = &cargo.wanted;
             _ = Box::pin(link.stage_with_notice(transfer, wanted, WALK_LEAD, &nearly_staged)).await;
             nearly_staged.cancel();
+            staged.cancel();
             _ = Box::pin(link.bring_maps(transfer, wanted)).await;
         }
         std::future::pending().await
@@ -120,8 +121,9 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
         loop {
             tokio::time::sleep(REPORT_PERIOD).await;
             let now = pulled.borrow().clone();
-            let left =
-                (now.logical_bytes > 0).then_some(now.bytes_remaining.min(job.logical_bytes));
+            // A move shows no progress before its boot set is durable, so any means that it is.
+            let is_known = now.logical_bytes > 0 && (staged.is_cancelled() || !is_in_use);
+            let left = is_known.then_some(now.bytes_remaining.min(job.logical_bytes));
             report(runner, |progress| {
                 progress.stalled = now.stalled;
                 progress.bytes_remaining = left.or(progress.bytes_remaining);

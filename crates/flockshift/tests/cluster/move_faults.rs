@@ -211,11 +211,17 @@ async fn the_source_may_delete_and_collect_a_flock_that_runs_lazily_elsewhere() 
 async fn a_destination_that_restarts_with_the_link_cut_serves_what_has_arrived() -> Result<()> {
     let lab = &cluster(&["--link", "2mbit"]).await?;
     let flock = World { boot_reads: 8, ..World::new(1, 32 << 20) }.flock(1, 2, 1);
-    // A first move waits until its boot set is durable. A guest's read is answered sooner than that.
+    // A move shows progress once its boot set is durable. A guest's read is answered sooner than that.
     let boot = flock.boot(0);
     boot.replay(&serve_at_east(lab, &flock).await?).await?;
     let moved = run(lab, "move east:flock1 west --disks-only").await?;
     let uris = nbd_uris(&moved)?;
+    lab::wait::until("the boot set", lab::harness::PATIENCE, async || {
+        let job = run(lab, format!("job show {}", field(&moved, "job"))).await?;
+        anyhow::ensure!(number(&job, "bytes_remaining") < number(&job, "logical_bytes"), "{job}");
+        Ok(())
+    })
+    .await?;
 
     lab.cut().await?;
     let west: Vec<_> =

@@ -18,6 +18,8 @@ use crate::{Class, LinkError, Stats, Transfer};
 
 /// A node that dies takes this much of its counts with it.
 const RECORD_EVERY: Duration = Duration::from_secs(2);
+/// A boot set of unknown size waits behind those that are nearly through, whose guests have stopped.
+const UNKNOWN_BOOT_BYTES: u64 = 64 << 20;
 const IDLE_JOB_LIFE: Duration = Duration::from_secs(600);
 
 /// One link node's count for one transfer, under `TRANSFER/COUNT`.
@@ -37,6 +39,7 @@ pub struct Job {
     /// Unique, and the name of this node's count.
     pub number: u64,
     pub remaining_bytes: AtomicU64,
+    pub boot_remaining_bytes: AtomicU64,
     pub ahead_bytes: AtomicU64,
     /// Cloned by each task that has yet to learn what its part of the boot set lacks.
     pub surveys: Arc<()>,
@@ -52,7 +55,8 @@ impl Job {
         self.transfer.hold.floor
     }
 
-    pub fn unasked_boot_bytes(&self) -> Option<u64> {
+    pub fn unasked_boot_bytes(&self, total_bytes: Option<u64>) -> Option<u64> {
+        total_bytes.inspect(|bytes| self.boot_remaining_bytes.store(*bytes, Relaxed));
         let queued = || self.pairing.lanes(Class::Boot).profile_bytes(self.number);
         (Arc::strong_count(&self.surveys) == 1).then(queued)
     }
@@ -86,6 +90,7 @@ impl LinkNode {
             number: rand::random::<u64>() >> 12,
             // Until its walk says otherwise a job counts as short, which most are.
             remaining_bytes: AtomicU64::new(0),
+            boot_remaining_bytes: AtomicU64::new(UNKNOWN_BOOT_BYTES),
             ahead_bytes: AtomicU64::new(0),
             surveys: Arc::default(),
             stats: Mutex::default(),

@@ -73,7 +73,9 @@ impl Owner for Sender {
     }
 
     fn job_remaining_bytes(&self) -> u64 {
-        self.errand.job.remaining_bytes.load(Relaxed)
+        let Errand { job, class, .. } = &self.errand;
+        let is_bulk = *class == Class::Bulk;
+        if is_bulk { &job.remaining_bytes } else { &job.boot_remaining_bytes }.load(Relaxed)
     }
 
     fn is_gone(&self) -> bool {

@@ -129,9 +129,9 @@ fn serve(router: &Router, node: &Arc<LinkNode>) {
         let job = node.jobs.lock().get(&poll.transfer).cloned();
         job.map(|job| job.poll(poll.remaining_bytes)).unwrap_or_default()
     });
-    handle(router, node, |node, _, Unasked(transfer)| async move {
+    handle(router, node, |node, _, Unasked { transfer, total_bytes }| async move {
         let job = node.jobs.lock().get(&transfer).cloned();
-        job.map_or(Some(0), |job| job.unasked_boot_bytes())
+        job.map_or(Some(0), |job| job.unasked_boot_bytes(total_bytes))
     });
     handle(router, node, |node, _, join| async move { node.flights.join(join).await });
     handle(router, node, |node, _, relay| async move { node.relay(relay).await });

@@ -1,5 +1,7 @@
 //! Brings what boots read, in the order that they read it.
 
+use std::collections::VecDeque;
+use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -24,6 +26,10 @@ const TASKS_PER_NODE_MAX: usize = 128;
 /// A blob larger than this is no profile.
 const PROFILE_BYTES_MAX: u64 = 16 << 20;
 const FORECAST_EVERY: Duration = Duration::from_millis(40);
+const FORECAST_EVERY_PER_NODE: Duration = Duration::from_millis(3);
+const FORECAST_SAMPLES: usize = 10;
+/// Credit comes in bursts, so a shorter look would overrate the pace.
+const FORECAST_SPAN_MIN: Duration = Duration::from_millis(150);
 
 /// Brings the ranges that a launch waits for, and cancels `notice` about `lead` before the end.
 pub async fn stage(
@@ -33,16 +39,9 @@ pub async fn stage(
     notice: &CancellationToken,
 ) -> Result<(), LinkError> {
     let unassigned = AtomicUsize::new(disks.len());
-    let forecast = async {
-        if !lead.is_zero() {
-            nears_end(team, &unassigned, lead).await;
-            notice.cancel();
-        }
-        std::future::pending().await
-    };
     tokio::select! {
         done = each(team, disks, &unassigned) => done.inspect(|()| notice.cancel()),
-        never = forecast => never,
+        never = forecast(team, &unassigned, lead, notice) => match never {},
     }
 }
 
@@ -74,25 +73,35 @@ async fn each(team: &Team, disks: &[Entry], unassigned: &AtomicUsize) -> Result<
     try_join_all(Vec::from_iter(disks.iter().map(one))).await.map(drop)
 }
 
-/// Returns when the link nodes' queues, at the pace that they have kept, will be empty within `lead`.
-async fn nears_end(team: &Team, unassigned: &AtomicUsize, lead: Duration) {
-    let (unasked, mut first) = (Unasked(team.order.transfer.id.clone()), None);
+/// Cancels `notice` when the link nodes' queues, at the pace that they have lately kept, will be
+/// empty within `lead`. It also tells each node the total, so that all put jobs in the same order.
+async fn forecast(
+    team: &Team,
+    unassigned: &AtomicUsize,
+    lead: Duration,
+    notice: &CancellationToken,
+) -> Infallible {
+    let mut unasked = Unasked { transfer: team.order.transfer.id.clone(), total_bytes: None };
+    let (mut history, mut nodes) = (VecDeque::new(), 0);
     loop {
         let is_assigned = unassigned.load(Relaxed) == 0;
-        tokio::time::sleep(FORECAST_EVERY).await;
+        tokio::time::sleep(FORECAST_EVERY + FORECAST_EVERY_PER_NODE * nodes).await;
         if !is_assigned {
             continue;
         }
         let answers = team.crew.call_all(&unasked).await;
-        let is_known = !answers.is_empty();
-        let Some(left) = answers.into_iter().sum::<Option<u64>>().filter(|_| is_known) else {
-            first = None;
-            continue;
-        };
-        let (since, before) = *first.get_or_insert((Instant::now(), left));
-        let per_s = before.saturating_sub(left) as f64 / since.elapsed().as_secs_f64().max(0.1);
+        nodes = answers.len() as u32;
+        unasked.total_bytes = answers.into_iter().sum::<Option<u64>>().filter(|_| nodes > 0);
+        let Some(left) = unasked.total_bytes else { continue };
+        history.push_back((Instant::now(), left));
+        if history.len() > FORECAST_SAMPLES {
+            history.pop_front();
+        }
+        let (since, before) = history[0];
+        let per_s = before.saturating_sub(left) as f64
+            / since.elapsed().max(FORECAST_SPAN_MIN).as_secs_f64();
         if left as f64 <= per_s * lead.as_secs_f64() {
-            return;
+            notice.cancel();
         }
     }
 }
