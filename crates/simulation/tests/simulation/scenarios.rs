@@ -164,7 +164,7 @@ pub async fn journal(stage: &Stage, sides: &[Side]) -> Result<()> {
     under_faults(stage, sides, work).await
 }
 
-/// A flock is moved back and forth under its guest, and the link is cut in each move.
+/// A flock is moved back and forth under its guest, the link is cut in each move, and some are cancelled.
 pub async fn hand_over(stage: &Stage, sides: &[Side]) -> Result<()> {
     let work = async {
         let contents = Contents::numbered(1, 2200);
@@ -202,8 +202,16 @@ async fn move_once(stage: &Stage, guest: &mut Guest<'_>, from: &Side, to: &Side)
     };
     let begin = async || Ok(from.flocks.move_to(project, flock, request.clone()).await?);
     let id = &persist("starting a move", begin).await?.job;
+    let second_thoughts = async {
+        if rand::random_ratio(1, 3) {
+            pause(2000).await;
+            stage.note("cancellations", from.flocks.job_cancel(None, id).await.is_ok());
+        }
+        std::future::pending().await
+    };
     let job = tokio::select! {
         job = wait(from, id, Until::Launched) => job?,
+        () = second_thoughts => unreachable!(),
         Err(error) = guest.work_until_fenced() => return Err(error),
     };
     let (home, other) = if job.launched { (to, from) } else { (from, to) };
