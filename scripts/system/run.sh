@@ -42,7 +42,7 @@ StandardOutput=tty
 TTYPath=/dev/ttyS1'
 # `-cpu max` gives the machine KVM for its own guest, even when it is itself emulated.
 timeout 3600 qemu-system-x86_64 -accel "${ACCEL:-tcg}" -cpu max -smp 2 -m 4G -nic none -display none \
-  "${drives[@]}" -kernel "$system/vmlinuz" -initrd "$system/initrd.img" \
+  -device pvpanic "${drives[@]}" -kernel "$system/vmlinuz" -initrd "$system/initrd.img" \
   -append "root=/dev/vda rw console=ttyS0 systemd.wants=check.service \
     systemd.set_credential_binary=systemd.extra-unit.check.service:$(base64 -w0 <<<"$unit")" \
   -serial "file:$work/console" -serial stdio </dev/null | tee "$work/log"

@@ -3,7 +3,9 @@
 use crate::flock_support::*;
 use anyhow::Result;
 use futures::future::try_join_all;
-use lab::harness::nbd_uris;
+use lab::harness::{PATIENCE, nbd_uris};
+use lab::wait::until;
+use serde_json::Value;
 
 #[tokio::test]
 async fn a_cancelled_job_leaves_the_flock_running_and_nothing_half_made() -> Result<()> {
@@ -108,4 +110,40 @@ async fn twenty_moves_begin_at_once() -> Result<()> {
         flock.check(&nbd_uris(&finish(lab, job).await?)?).await?;
     }
     Ok(())
+}
+
+#[tokio::test]
+async fn a_move_that_outlives_both_sites_is_never_reported_as_failed() -> Result<()> {
+    let lab = &cluster(&["--hosts", "1"]).await?;
+    let flocks = [sample(1, 1, 1), sample(2, 1, 1)];
+    for flock in &flocks {
+        flock.import(lab, "east", &[]).await?;
+    }
+    lab.cut().await?;
+    let outage = async {
+        until("both jobs", PATIENCE, async || {
+            let listed = run(lab, "job ls east").await?;
+            anyhow::ensure!(listed["jobs"].as_array().is_some_and(|jobs| jobs.len() == 2));
+            Ok(())
+        })
+        .await?;
+        lab.dev(&["down"]).await
+    };
+    let (detached, followed, _) = tokio::try_join!(
+        lab.output(&["move", "east:flock1", "west", "--disks-only", "--json", "--detach"]),
+        lab.output(&["move", "east:flock2", "west", "--disks-only", "--json"]),
+        outage,
+    )?;
+    let followed: Value = serde_json::from_slice(&followed.stdout)?;
+    assert_eq!(followed["code"], "unavailable", "{followed}");
+    // The outage may also have taken the reply that the job was queued.
+    let said: Value = serde_json::from_slice(&detached.stdout)?;
+    let unsure = said["code"] == "unavailable" && said.to_string().contains("--request-id");
+    assert!(detached.status.success() || unsure, "{said}");
+
+    lab.dev(&["up"]).await?;
+    until("the detached move", PATIENCE, async || {
+        flocks[0].check(&served(lab, "show west:flock1").await?).await
+    })
+    .await
 }
