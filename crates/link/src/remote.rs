@@ -23,6 +23,9 @@ const TICK: Duration = Duration::from_millis(500);
 const SILENT_TICKS_MAX: u32 = 6;
 /// One connection can die alone, as when a firewall forgets it.
 const LONE_SILENT_TICKS_MAX: u32 = 60;
+/// The pacer's probes have a connection to themselves. Behind a reply that TCP is slow to send,
+/// they would report a queue that the link does not have.
+const STEER_LANE: u8 = LANE + 1;
 const PROBE_TIME_MAX: Duration = Duration::from_secs(3);
 
 struct Health {
@@ -149,19 +152,27 @@ impl Remote {
                 None => Ok((connection.call(&Probe).await?, None)),
             }
         };
-        self.time(exchange).await.map(|((stamp, flow), round_trip)| (stamp, flow, round_trip))
+        self.time(STEER_LANE, exchange)
+            .await
+            .map(|((stamp, flow), round_trip)| (stamp, flow, round_trip))
     }
 
     /// The peer's clock, and the round trip.
     pub async fn probe(&self) -> Option<(Stamp, Duration)> {
-        self.time(|connection| async move { connection.call(&Probe).await }).await
+        self.time(LANE, |connection| async move { connection.call(&Probe).await }).await
+    }
+
+    /// Keeps the connection for [`Remote::steer`] open.
+    pub async fn keep_steering_ready(&self) {
+        self.time(STEER_LANE, |connection| async move { connection.call(&Probe).await }).await;
     }
 
     async fn time<T, F: Future<Output = Result<T, RpcError>>>(
         &self,
+        lane: u8,
         exchange: impl FnOnce(Connection) -> F,
     ) -> Option<(T, Duration)> {
-        let connection = tokio::time::timeout(PROBE_TIME_MAX, self.wan.pooled(LANE, &self.peer))
+        let connection = tokio::time::timeout(PROBE_TIME_MAX, self.wan.pooled(lane, &self.peer))
             .await
             .ok()?
             .ok()?;
@@ -169,7 +180,7 @@ impl Remote {
         let Ok(reply) = tokio::time::timeout(PROBE_TIME_MAX, exchange(connection.clone())).await
         else {
             // After a cut, a new connection works sooner than TCP's back-off would.
-            if self.is_down() && connection.idle_for() >= PROBE_TIME_MAX {
+            if (self.is_down() || lane == STEER_LANE) && connection.idle_for() >= PROBE_TIME_MAX {
                 connection.close();
             }
             return None;

@@ -144,6 +144,7 @@ impl LinkNode {
         if self.crew.nodes().await.ok()?[0].name != self.me {
             return Some(());
         }
+        remote.keep_steering_ready().await;
         let roster = &remote.call(&Roster).await.ok().filter(|roster| !roster.is_empty())?;
         let record = self.site.catalog().transact(|tx| async move {
             let stale = tx

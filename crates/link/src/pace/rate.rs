@@ -26,6 +26,7 @@ const SLACK_START_S: f64 = 0.08;
 const BACKLOG_S: f64 = 0.04;
 /// The queue is the least of this many probes, since any one may have waited for a CPU.
 const PROBES_FILTERED: usize = 3;
+const BUNCH_S: f64 = 0.002;
 /// From a probe's stamp to the gate's answer to it, over and above the round trip.
 const REACTION_S: f64 = 0.05;
 /// The least delay is forgotten after one to two of these, so that a new route is accepted.
@@ -192,7 +193,8 @@ impl Rate {
         while self.samples.len() > PROBES_FILTERED + 1 && now - self.samples[1].at > REACTION_S {
             self.samples.pop_front();
         }
-        if self.samples.len() > PROBES_FILTERED {
+        // Probes that come in a bunch were held up together, by a lost packet or a busy CPU.
+        if self.samples.len() > PROBES_FILTERED && step_s > BUNCH_S {
             self.adjust(now, step_s);
         }
     }
