@@ -2,8 +2,8 @@
 # Prints what each step of a flock's life costs on a local cluster: processor seconds, calls by
 # method and questions by kind for each site and role.
 #   cost.sh BINARY NODES-PER-SITE [STEP...]
-# The steps after the import are `move`, `again` (an import of the next night), `verify`, `gc` and
-# `repair`. Set TMPDIR to a tmpfs.
+# The steps after the import are `move`, `again` (an import of the next night), `verify`, `gc`,
+# `wipe` (a node returns empty) and `lose` (a node is removed). Set TMPDIR to a tmpfs.
 set -euo pipefail
 binary=$(realpath "$1") nodes=$2
 shift 2
@@ -29,6 +29,10 @@ sample() {
         /^flockshift_(rpc_answered|site_questions|link_chunks|link_received)/ { print group, $0 }' "/proc/$pid/stat" -
     done
 }
+last_node() {
+  "$binary" dev status --dir "$dir" |
+    jq -r 'last(.nodes[] | select(.pid and .roles == ["storage"] and (.name | startswith("east")))) | "\(.name) \(.pid) \(.data_dir)"'
+}
 
 step_import() { synth import east flock0 --vms "$vms" >/dev/null; }
 step_again() { synth --night 2 import east flock1 --vms "$vms" >/dev/null; }
@@ -42,10 +46,16 @@ step_move() {
 }
 step_verify() { "$binary" verify "$snapshot" >/dev/null; }
 step_gc() { "$binary" gc east >/dev/null; }
-step_repair() {
+step_lose() {
   local name pid data
-  read -r name pid data < <("$binary" dev status --dir "$dir" |
-    jq -r 'last(.nodes[] | select(.roles == ["storage"] and (.name | startswith("east")))) | "\(.name) \(.pid) \(.data_dir)"')
+  read -r name pid data < <(last_node)
+  kill -9 "$pid"
+  until "$binary" node remove east "$name" --force >/dev/null 2>&1; do sleep 1; done
+  until "$binary" status east --json | jq -e '.healthy and (.rebalancing | not)' >/dev/null; do sleep 1; done
+}
+step_wipe() {
+  local name pid data
+  read -r name pid data < <(last_node)
   kill -9 "$pid"
   sleep 0.2
   rm -r "$data"
