@@ -85,6 +85,8 @@ pub struct Complete {
     /// In order of position.
     pub leaves: Vec<Placed>,
     pub lacking_bytes_max: u64,
+    /// The basis is another clone, and so has data of its own where this disk has.
+    pub basis_is_sibling: bool,
 }
 
 #[derive(Serialize, Deserialize)]

@@ -85,7 +85,13 @@ impl LinkNode {
                 self.fetch(&errand, wants, |_| ()).await.map(|()| bytes)
             }
             Part::Leaves(disk, leaves) => {
-                let all = Complete { order, disk, leaves, lacking_bytes_max: u64::MAX };
+                let all = Complete {
+                    order,
+                    disk,
+                    leaves,
+                    lacking_bytes_max: u64::MAX,
+                    basis_is_sibling: false,
+                };
                 Ok(self.complete(all).await?.lacking_bytes)
             }
         }
@@ -238,14 +244,14 @@ impl LinkNode {
     /// Seals leaves, once every chunk below them is durable at the transfer's floor.
     pub(super) async fn complete(
         self: &Arc<Self>,
-        Complete { order, disk, leaves: mut taken, lacking_bytes_max }: Complete,
+        Complete { order, disk, leaves: mut taken, lacking_bytes_max, basis_is_sibling }: Complete,
     ) -> Result<Completed, LinkError> {
         let job = self.take_on(&order).await?;
         job.bases.lock().insert(disk.root, disk.basis);
-        let errand = &Errand { job, class: order.class, tier: Tier::Sweep, disk: Some(disk) };
+        let errand = &mut Errand { job, class: order.class, tier: Tier::Sweep, disk: Some(disk) };
         let mut leaves = self.unsealed(errand, taken.clone()).await?;
         let vouchers = self.vouchers(errand, &leaves).await;
-        let mut wants = Vec::new();
+        let (mut wants, mut alike) = (Vec::new(), BTreeSet::new());
         for (page, (span, _)) in self.bring_pages(errand, 0, &leaves).await?.iter().zip(&leaves) {
             let voucher = vouchers.get(span).and_then(|page| maps::extents(page).ok());
             let voucher = Leaf { extents: voucher.unwrap_or_default() };
@@ -253,6 +259,8 @@ impl LinkNode {
                 let beneath = voucher.overlapping(extent.block_range());
                 if beneath.iter().all(|old| old.chunk != extent.chunk) {
                     wants.push(want(errand, *span, index, extent));
+                } else {
+                    alike.insert(*span);
                 }
             }
         }
@@ -263,6 +271,11 @@ impl LinkNode {
             wants.retain(|want| span_of(want) <= Some(last));
             leaves.retain(|(span, _)| *span <= last);
             taken.retain(|(span, _)| *span <= last);
+        }
+        // The source would read an unrelated chunk for each of these, and gain nothing.
+        if basis_is_sibling && leaves.iter().all(|(span, _)| !alike.contains(span)) {
+            errand.disk = Some(Disk { basis: None, ..disk });
+            wants.iter_mut().for_each(|want| want.against = Against::Nothing);
         }
         let data_bytes: u64 = taken.iter().map(|(_, leaf)| leaf.blocks * BLOCK).sum();
         let (lacking_bytes, mut ahead) = (total_bytes(&wants), Ahead(&errand.job, 0));

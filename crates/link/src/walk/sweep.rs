@@ -44,6 +44,8 @@ pub struct Sweep<'a> {
     batches: Semaphore,
     /// The branches of the disks' bases, which clones share.
     basis_pages: Pages,
+    /// The disks whose basis is an elder.
+    younger: Mutex<HashSet<Root>>,
     /// The lowest branches that some disk's walk has taken on.
     seen: Mutex<HashSet<Fingerprint>>,
     /// The higher branches by level, which are sealed last.
@@ -65,6 +67,7 @@ impl<'a> Sweep<'a> {
             slots: Semaphore::new(0),
             batches: Semaphore::new(BATCHES_MAX),
             basis_pages: Pages::new(team.site.clone()),
+            younger: Mutex::default(),
             seen: Mutex::default(),
             upper: Mutex::default(),
             taken: Mutex::default(),
@@ -109,6 +112,7 @@ impl<'a> Sweep<'a> {
             } else {
                 self.walk(Disk { root: elder, basis: None }).await?;
             }
+            self.younger.lock().extend(&younger);
             let walks =
                 younger.into_iter().map(|root| self.walk(Disk { root, basis: Some(elder) }));
             try_join_all(Vec::from_iter(walks)).await
@@ -245,7 +249,8 @@ impl<'a> Sweep<'a> {
             Some((Ok((slot, task)), rest))
         });
         Box::pin(tasks.try_for_each_concurrent(None, move |(slot, leaves)| async move {
-            let done = self.team.complete(disk, leaves, TASK_LACKING_BYTES_MAX).await?;
+            let sibling = self.younger.lock().contains(&disk.root);
+            let done = self.team.complete(disk, leaves, TASK_LACKING_BYTES_MAX, sibling).await?;
             let (sealed, rest) = leaves.split_at(done.leaves.min(leaves.len()));
             self.pass(data_bytes(sealed));
             {

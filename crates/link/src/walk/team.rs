@@ -73,12 +73,14 @@ impl Team {
         disk: Disk,
         leaves: &[Placed],
         lacking_bytes_max: u64,
+        basis_is_sibling: bool,
     ) -> Result<Completed, LinkError> {
         let request = Complete {
             order: self.order.clone(),
             disk,
             leaves: leaves.to_vec(),
             lacking_bytes_max,
+            basis_is_sibling,
         };
         self.persist(|| async {
             match self.assign(&request).await? {
