@@ -15,7 +15,8 @@ not enough: for a round trip and a write, the chunk is on its way and nobody can
 | Look first, no claims | 3.85 |
 | Claims | 1.006 |
 
-The price is two small calls to each storage node that a piece touches.
+The price was two small calls to each storage node that a piece touches. Claims have since
+[moved into the calls](hundreds-of-nodes.md#one-call-for-many-steps) that are made anyway.
 
 ## The design
 
