@@ -5,6 +5,9 @@ use site::State;
 
 use crate::{eventually, holders, noise, segments};
 
+/// The name of a node that is up. The janitors would look after the journal of any other host.
+const LIVE_HOST: &str = "node0";
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_site_is_not_healthy_while_a_journal_lacks_copies() {
     let cluster = testing::cluster(3).await;
@@ -37,7 +40,7 @@ async fn a_node_that_returns_has_a_live_journal_by_the_time_the_site_is_healthy(
     let mut cluster = testing::cluster(3).await;
     let site = cluster.site();
     testing::create(&site, "d", vec![0; 4096]).await;
-    let disk = testing::host(&cluster, "host").attach("d").await.unwrap();
+    let disk = testing::host(&cluster, LIVE_HOST).attach("d").await.unwrap();
     cluster.stop(2).await;
     disk.write(0, noise(1, 4096), true).await.unwrap();
     cluster.restart(2).await;
@@ -55,7 +58,7 @@ async fn a_drain_takes_a_busy_journal_off_its_node() {
     let cluster = testing::cluster(4).await;
     let site = cluster.site();
     testing::create(&site, "d", vec![0; 4096]).await;
-    let disk = testing::host(&cluster, "host").attach("d").await.unwrap();
+    let disk = testing::host(&cluster, LIVE_HOST).attach("d").await.unwrap();
     disk.write(0, noise(1, 4096), true).await.unwrap();
     let leaving = holders(&cluster)[0];
     site.drain(&cluster.name(leaving)).await.unwrap();
