@@ -88,3 +88,19 @@ as a long stream. The limit was having one append in flight, with the host and t
 These were release builds with their data in memory, on a machine under a load of 60 to 100, and
 other parts of the system changed between the two. What is left of the last row is the round trip
 itself. Only answering from the host, the first two options above, would remove it.
+
+## Counting journals in `healthy`
+
+`healthy` counted chunks only, so an operator who restarted nodes one by one on its word could take a journal's last
+vouched copies. Counting them exposed a second fault: a writer that had started a segment on two nodes looked for a third
+only every 30 s, and shunned a restarted node for 20 s, so an honest `healthy` would have been that late after every
+restart. It now looks every second, and shuns a node that hung up for one second, since a refused connection costs a writer
+no wait. A node that was slow is still shunned for 20 s. The first tests of this passed without the change: their host sent
+no heartbeats, so the janitors took it for dead and repaired the journal themselves.
+
+## A reading of every sync
+
+Packs, the index's checkpoint, marks, journal segments, the catalog's file and the node's files each sync the file and then
+its folder. Two things were missing. Nothing synced the name of a new data folder or node folder in its parent. And a host's
+marks, unsynced because a power cut ends the processes that they describe, could outlive one in a `run_dir` on disk and keep
+the start hook from running. They now carry the boot's id.

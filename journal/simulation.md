@@ -25,3 +25,17 @@ on what that thread has done, so the real agent and the real NBD client run unch
 
 The first hang was the simulation's own. The pacer computes its wait in floating point, and once it was under a
 nanosecond the loop spun on a clock that stood still. The clock now creeps when it is read ten thousand times in one step.
+
+After that, 82 seeds of each scenario (246 runs, each about a simulated minute with some twenty faults) found nothing
+in the product. To see whether they could, four of the checker's broken guards were built in. Seed 0 caught each: a journal
+that forgets its last entry (P1) after 19 simulated seconds, zeros for a block that has not arrived (P3) after 46, a root
+skipped in marking (P4), and a forced stop that does not fence (P7) after 18. It did not notice `healthy` ignoring
+journals in that one seed, so that fix has tests of its own. No seed had a move that ended at its source, and
+cancellations were added for that.
+
+## Fuzzing
+
+Random bytes never pass a checksum, so the pack and journal targets compute the checksums and let the fuzzer choose the
+fields. Seven targets ran side by side on three cores for ten minutes: 108,000 inputs for `pack`, which opens a store for
+each, and 1.5 to 5.2 million for the others. The one find was a boot profile whose last run began just inside the allowed
+range and ended outside it. A merge split the run, and the result could not be decoded.
