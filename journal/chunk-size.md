@@ -7,7 +7,37 @@ ways: cut *afresh*, so that equal bytes always give equal chunks, or as *slices*
 chunks with only the changed blocks cut. Slices make a 4 KiB write cost 4 KiB, but make a map
 depend on its history.
 
-## Method
+## Built and measured
+
+[switches.patch](chunk-size/switches.patch) applies to `0edc798`. It sets the chunker's mean size, and makes
+folds and updates cut every changed span afresh. [real.sh](chunk-size/real.sh) runs the six Debian VMs through
+it, and `flockshift bench --data 64MB --seed 21 --nodes 3 --hosts 1` a synthetic flock. One run each. Sent is
+every byte on the link, and stored is one compressed copy, both in MB.
+
+| | 8 KiB | 16 KiB | **32 KiB** | 64 KiB | 32 KiB, always afresh |
+|---|--:|--:|--:|--:|--:|
+| Night 1, base held: sent | 371.9 | 367.6 | 366.3 | 373.9 | 367.0 |
+| Stored | 488.5 | 473.2 | 465.1 | 466.2 | 465.1 |
+| Night 2: sent | 40.0 | 38.5 | 38.1 | 38.4 | 38.2 |
+| Stored | 80.7 | 76.0 | 73.3 | 72.2 | 82.5 |
+| Night 2, which the destination imported by itself: sent | 9.8 | 11.6 | 13.5 | 15.5 | 0.0 |
+| Clone with 1% of blocks changed and no known parent, base only at the destination: sent | 5.1 | 4.2 | 3.0 | 2.7 | 2.8 |
+| The same clone, imported beside its base: stored | 8.8 | 13.0 | 24.4 | 36.5 | 24.4 |
+| Synthetic, over the minimum: base missing | 1.07 | 1.07 | 1.11 | 1.17 | |
+| Base only at the destination | 1.09 | 1.09 | 1.14 | 1.23 | |
+| Repeat, written by guests | 0.78 | 0.78 | 0.76 | 0.77 | 0.98 |
+
+- On real disks 32 KiB sends least on both nights, though all four sizes are within 5%. On synthetic first
+  moves 16 KiB sends 4% less, for twice the index and a new fingerprint for everything stored. 64 KiB misses
+  the target of 1.15.
+- I expected the scattered clone to favour small chunks, as it does in the study below. On the link the order is
+  reversed: [block hashes](link-coding.md#blocks-that-only-the-destination-holds) keep its unchanged blocks home
+  at any size, and what remains includes pages, of which small chunks have more. It still costs storage.
+- Cutting afresh sends as little as slices on the real night, because the link codes against the basis. It
+  stores 13% more, and sends 28% more on the synthetic repeat move, where it also doubled a host's peak memory.
+  It wins only when both sites import the same night, by 13.5 MB.
+
+## The study that came first
 
 `journal/disk-studies` (`sizes`) builds both mappings at five sizes for six Debian VMs on two
 nights, with the product's cutting rule. A cell is what would cross the link: MB in zstd-3 bundles
@@ -46,7 +76,7 @@ base's do. Imported with no known parent it is the "afresh" row; written by a gu
 - Slices lose in one case: the same bytes reach two sites by different histories. That cost 16 MB
   where cutting afresh costs nothing, against 604 MB for the flock.
 - The weak case is a clone with scattered writes that is imported with no known parent. It stores
-  12 times what changed (62 MB for 5), and only the link's coding can win that back.
+  12 times what changed (62 MB for 5), and only the link's coding wins that back.
 
 ## Chosen
 

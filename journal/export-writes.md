@@ -1,7 +1,7 @@
 # How an export writes its files
 
 The real flock is 5.5 GB of data, most of it repeated between VMs. Fetching, unpacking and hashing
-a chunk costs more than copying it, so the export remembers where it wrote each chunk and uses
+a chunk costs more than copying it, so the first export remembered where it wrote each chunk and used
 `copy_file_range` from there. A cache of the bytes would have needed gigabytes for the same reach.
 
 That argued for one file at a time, so that each finds its siblings' chunks already written
@@ -20,8 +20,25 @@ lock for each. It fetches some of the shared base more than once.
 On four cores one pair of runs went the other way (11.8 and 14.7 s), within the noise of a shared
 disk. I kept the lanes, at one for every two cores.
 
-The target of three times the fastest peer is missed. Only the best runs reach it against restic
-and casync, and the gain over borg is 1.3 at the median
-on eight cores. The shared disk took direct writes at 900 MB/s when measured, at which syncing
-5.5 GB takes 6 s whatever the client does. `O_DIRECT` would avoid clearing pages, but would turn
-each copy into a read from the disk and give up reflinks, so I did not build it.
+## Direct writes, a row at a time
+
+With the lanes, the profile's first entry was still the kernel clearing cache pages for data that nobody
+reads back. I had ruled out `O_DIRECT` because each copy would become a read from the disk. But most repeats
+are clones of one base at the same offset. So the export now takes the same span of up to 32 disks together,
+fetches their distinct chunks once, and writes each span directly. It remembers nothing, and fetches a file
+at another offset again. The lanes are in release 0.1.0.
+
+| Real flock, 5 cores, one run each | Wall | Client's system time |
+|---|--:|--:|
+| Three lanes and `copy_file_range` | 13.5 s | 10.9 s |
+| Rows, through the page cache | 15.5 s | 27.2 s |
+| **Rows, direct** | 7.0 s | 2.5 s |
+
+Later pairs were closer, 6.1 and 8.2 s against 7.7 and 9.1, so the sure gain is the CPU. The cost is that clones
+no longer share extents on a file system with reflinks. Runs under 256 KiB still go through the cache, since a
+direct write waits for the device.
+
+## The limit
+
+Three times borg would be 3.4 s. `fio` wrote to the same disk at 760 to 800 MB/s, directly or not, at which
+5.5 GB take 7 s. The export is within the noise of that, so the target needs a faster disk to be tested at all.

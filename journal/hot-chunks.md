@@ -5,11 +5,36 @@
 1,000 VMs that boot from one base all want the same 3,000 chunks. The aim is that no storage node
 serves more than twice the mean.
 
-## Method
+## Built and measured
+
+[ways.patch](hot-chunks/ways.patch) applies to `0edc798`, and builds three other ways into the product:
+no cache of data at the hosts; each chunk read through one host that its fingerprint chooses; and six more
+copies, kept in the memory of other storage nodes from the first time each is asked.
+[storm.sh](hot-chunks/storm.sh) boots 64 clones of one disk on 8 hosts and 24 storage nodes. The real disk
+replays a Debian web server's boot. The synthetic one (seed 11) makes 1,600 reads, a tenth of them different
+in each clone. One run each, of a development build on five cores, so seconds mostly measure total CPU.
+
+| Way | Disk | Seconds | From storage nodes, MB | From hosts | Busiest machine, MB | Busiest storage node / mean |
+|---|---|--:|--:|--:|--:|--:|
+| **Host caches** | real | 9.0 | 304 | 0 | 14.6 | 1.15 |
+| | synthetic | 8.3 | 586 | 0 | 27.0 | 1.11 |
+| No cache | real | 22.2 | 1,866 | 0 | 97.2 | 1.25 |
+| | synthetic | 17.0 | 3,287 | 0 | 155.6 | 1.14 |
+| Caches, and hosts serve each other | real | 11.2 | 38 | 300 | 44.1 | 1.41 |
+| | synthetic | 7.6 | 150 | 582 | 75.5 | 1.14 |
+| Caches, and nine copies | real | 11.5 | 439 | 0 | 20.7 | 1.13 |
+| | synthetic | 13.3 | 883 | 0 | 39.2 | 1.07 |
+
+Hosts that serve each other triple the busiest machine's load, as the simulation below predicted, for a time
+that is better once and worse once. More copies did worse than it predicted. It took them as already there,
+and making them during the storm costs about 45% more reads when only eight hosts want each chunk. They should
+pay only with many more hosts than copies, which was not run.
+
+## Simulated at full size
 
 `journal/disk-studies` (`hot`) **simulates** who serves what: 1,000 VMs on 100 hosts read the
 chunks of a real boot from 300 storage nodes, each read going to a random copy. It counts bytes
-before compression, and has no notion of time. Only host caches were built into the product.
+before compression, and has no notion of time.
 
 | | From storage, MB | Busiest node, MB | Busiest / mean: web | database | Java |
 |---|--:|--:|--:|--:|--:|
@@ -36,7 +61,7 @@ The MB columns are the web server's.
 
 One cache per host that merges identical misses, and reads that go to the least busy copy. With
 random copies the database's boot set just misses the aim, at 2.07 times the mean. Choosing by
-backlog should even that out, but it was not measured at this size.
+backlog should even that out, but it was not measured at that size.
 
 Prefetching needed two changes to work with a shared cache. The cache library admits new items to a
 probationary queue of 3% of its size, too short for a prefetched chunk to last until it is read, so

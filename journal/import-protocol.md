@@ -51,6 +51,14 @@ is CPU: 34 core-seconds cannot take under 8.5 s on four cores, and the target is
 go on storing three indexed copies of small chunks, where borg stores one copy of 1 MiB chunks. An
 untried step is to send chunks unasked after a run of all-new spans, which saves one look-up each.
 
+A second look, on five cores, found no large item left. Of about 28 core-seconds, zstd takes 5 (compressing at
+the client, and unpacking to verify at the site), hashes 3, copying in user space 2, and the kernel 9, on
+sockets, wake-ups and three copies' files. Three small changes went in: AVX2 for the chunker's hash, no more
+cutting threads than cores plus two, and no request for a span that the import has stored already. Together
+they changed nothing measurable: 6.6 and 7.4 s against 7.2 and 6.1. Three times borg is 4.2 s, or 21
+core-seconds, and the three copies alone keep this disk busy for 2.4 s. On a real site those copies are on other
+machines, and the client's own 10.6 core-seconds would allow 2.1 s.
+
 ## Holes
 
 Skipping spans that are all hole was not enough. A 4 TiB file with 2,000 pieces of 64 KiB cost 12.6 s

@@ -51,6 +51,38 @@ differs. So the destination compares chunks, by place, in 24 sampled leaves, aga
 of the same size that the source has too. It misses a clone that was resized, and a base that is
 outside the 128 candidates. It runs before bulk and never before a launch.
 
+## Blocks that only the destination holds
+
+First moves of synthetic flocks sent 1.15 to 1.26 times the minimum. A chunk is missing if one of its blocks
+is, and two things cause that: a clone overwrites a block of its base, and a file that another disk has at
+another offset shares its first and last chunks with other files. A basis helps with the first only if both
+sites hold it, and never with the second.
+
+| Design | Why not, or why |
+|---|---|
+| Send one clone first, as the others' basis | Does nothing for files at other offsets, or for a base that the source lacks. Boot sets cannot wait for it. Not built |
+| An index of every block at the destination | Eight times the chunk index, and a round trip for the source's hashes. Not built |
+| The destination guesses similar chunks and sends hashes of their blocks | Chosen. No round trip, and the reply is an ordinary delta |
+
+The guesses are the chunks at the same place in the pinned disk that the arriving leaves most resemble, and
+the chunks that other disks have just after the same predecessor or just before the same successor. New data
+has no such neighbours, so it pays for no hashes. Three bytes a block are enough, because a false match only
+fails the chunk's fingerprint and has it sent whole.
+
+| 20 VMs of 128 MB, seed 1: bytes over the minimum | Before | After |
+|---|--:|--:|
+| Base missing | 1.15 | 1.08 |
+| Base only at the destination | 1.25 | 1.12 |
+| Base at both sites | 1.15 | 1.11 |
+
+An earlier entry had cleared the files at other offsets of most of the blame. The last row can gain from
+nothing else, so they were at least 4 of its 15 points. Real disks gain little: 367.1 MB became 366.3.
+
+What is left: files too short to contain a whole chunk, a similar chunk that is still in flight, and pages.
+Each link node remembers only the neighbours in leaves that it fetched for, about 4 GB of distinct data, so the
+gain from siblings should shrink with many link nodes or very large flocks. The gain from a base does not
+depend on that memory.
+
 ## Naming chunks by place
 
 Night 1 asks for 56,000 chunks: 1.8 MB of fingerprints, or 0.2 MB by span and extent. On night 2 that
