@@ -75,8 +75,7 @@ fails the chunk's fingerprint and has it sent whole.
 | Base only at the destination | 1.25 | 1.12 |
 | Base at both sites | 1.15 | 1.11 |
 
-An earlier entry had cleared the files at other offsets of most of the blame. The last row can gain from
-nothing else, so they were at least 4 of its 15 points. Real disks gain little: 367.1 MB became 366.3.
+Real disks gain little: the first night's 367.1 MB became 366.3.
 
 What is left: files too short to contain a whole chunk, a similar chunk that is still in flight, and pages.
 Each link node remembers only the neighbours in leaves that it fetched for, about 4 GB of distinct data, so the

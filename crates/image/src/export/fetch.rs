@@ -183,10 +183,10 @@ impl Fetch {
 
     async fn write(self, Row { spans, grants, .. }: Row) -> Result<(), Error> {
         let reads = grants.chunks(GRANTS_MAX).map(|grants| async {
-            let granted = grants.to_vec().into_iter().zip(self.read(grants).await?);
-            let open = |(grant, granted): (Grant, Granted)| granted.packed.open(grant.id);
-            blocking(move || granted.map(open).collect::<Result<Vec<_>, _>>().map_err(damaged))
-                .await
+            let ids = grants.iter().map(|grant| grant.id);
+            let packed = Vec::from_iter(ids.zip(self.read(grants).await?));
+            let opened = packed.into_iter().map(|(id, granted)| granted.packed.open(id));
+            blocking(move || opened.collect::<Result<Vec<_>, _>>().map_err(damaged)).await
         });
         let chunks = try_join_all(Vec::from_iter(reads)).await?.into_iter().flatten();
         let chunks = &Arc::new(HashMap::from_iter(chunks.map(|chunk| (chunk.id(), chunk))));
