@@ -77,6 +77,10 @@ fails the chunk's fingerprint and has it sent whole.
 
 Real disks gain little: the first night's 367.1 MB became 366.3.
 
+A fresh seed with 256 MB disks reached 1.153 with the base only at the destination, and so just misses the
+target of 1.15. The same flock sends 1.108 when the source has the base too, and so can code pages and parts of
+blocks against it.
+
 What is left: files too short to contain a whole chunk, a similar chunk that is still in flight, and pages.
 Each link node remembers only the neighbours in leaves that it fetched for, about 4 GB of distinct data, so the
 gain from siblings should shrink with many link nodes or very large flocks. The gain from a base does not

@@ -38,4 +38,7 @@ A source can have 48 streams open to each peer, at 20 MiB each. Now one for each
 with more streams active than allowed every piece would start a new frame. The real flock's bytes did not
 change by more than 0.5%.
 
+A flock ten times larger still takes 340 MB against 250. Caches that fill with the data can explain that: 64 MiB
+of index blocks, 16 MiB of pages and 20 MB of neighbours. They were not measured one by one.
+
 [Performance](../docs/performance.md#memory) has the present figures.

@@ -59,29 +59,12 @@ machine. Gaps under about 0.4 s are noise.
 - A killed catalog leader added 0.9 and 2.7 s, all before the launch. An earlier commit measured 0.8 s. The
   slow run was the one short of CPU, and was not looked into further.
 
-## Link bytes
-
-With the base held, bytes were 1.25 times the minimum. I blamed packages, which lie at other offsets on each
-disk and so lose a chunk at each end. With `--packages 0` it was still 1.21. The larger cause is the 0.2% of
-base blocks that each clone has overwritten: each costs a whole chunk unless it is coded against the base,
-and in that case the source did not hold the base. With the base at both sites it is 1.16.
-
-When the base is missing there is likewise nothing to code against. Coding a clone against a sibling in the
-same transfer should close most of that gap, and was not built. The 20 moves have 32 MB disks and reach 1.25;
-why was not isolated.
-
 ## Fill
 
 The figure includes the first and last seconds of a job, when little is in flight. It is 87% with CPU to
 spare and under 80% without. The pacer's floor is a quarter of its best recent rate, which halves only every
 10 s. So when capacity falls tenfold it overfills the link for some time, at other traffic's cost. The floor
 is what keeps greedy traffic from starving a move, so it was left.
-
-## Memory
-
-Ten times the data raised a link node's peak by a quarter. Each zstd stream takes about 20 MiB at the source,
-and a longer transfer can open more of its 48, so that part has a bound. The peak also includes serving the
-import. The 1.1 GB of 20 moves and the 2.0 GB of the night were not broken down.
 
 ## Two mistakes in measuring
 

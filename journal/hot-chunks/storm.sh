@@ -15,7 +15,7 @@ boot() {
     if [ "$kind" = real ]; then
         awk -F, '$2 == "R" { print "read -q", $3, $4 }' "$bench/traces/web1-night1.csv" |
             qemu-io -r -f raw "$2" > "$work/boot$1.log"
-        ! grep -q failed "$work/boot$1.log"
+        ! grep -q failed "$work/boot$1.log" || fail "a boot read failed"
     else
         synth boot flock0 vm0 "$2" --number "$1"
     fi
