@@ -237,6 +237,24 @@ async fn a_fault_brings_the_data_after_it() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_map_comes_without_its_data_and_a_guess_with_what_follows_the_read() {
+    let Pair { east, west, .. } = Pair::start().await;
+    let disk = noise(1, 40 * MIB);
+    let (root, site) = (store(&east, &disk).await, west.site());
+    let transfer = west.transfer_from(&east, "job").await;
+    west.link().bring_maps(&transfer, &[wanted(root)]).await.unwrap();
+    let whole = 0..root.size;
+    let extents = tree::extents(&site, root, &[whole]).await.unwrap();
+    let ids = Vec::from_iter(extents.iter().map(|extent| extent.chunk));
+    assert!(site.find(&ids).await.unwrap().iter().all(Option::is_none));
+
+    west.link().bring_beside(&transfer, root, (16 << 20) - 4096..16 << 20).await.unwrap();
+    let next = tree::read(&site, root, 16 << 20..(16 << 20) + (256 << 10)).await.unwrap();
+    assert!(next == disk[16 * MIB..][..256 << 10]);
+    assert!(tree::read(&site, root, 20 << 20..21 << 20).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn an_estimate_stores_nothing_and_is_close() {
     let Pair { east, west, .. } = Pair::start().await;
     let half: Vec<u8> = noise(1, 24 * MIB).iter().map(|byte| byte & 0x0f).collect();

@@ -26,6 +26,9 @@ const SLACK_START_S: f64 = 0.08;
 const BACKLOG_S: f64 = 0.04;
 /// The queue is the least of this many probes, since any one may have waited for a CPU.
 const PROBES_FILTERED: usize = 3;
+/// Small changes follow the least of this many. Others' bursts and stray delays can keep the last
+/// few above the target on a link that still has room.
+const PROBES_REMEMBERED: usize = 7;
 const BUNCH_S: f64 = 0.002;
 /// From a probe's stamp to the gate's answer to it, over and above the round trip.
 const REACTION_S: f64 = 0.05;
@@ -86,6 +89,7 @@ pub struct Rate {
     peak: f64,
     slack: f64,
     samples: VecDeque<Sample>,
+    queues: [f64; PROBES_REMEMBERED],
     least_delay: Least,
     least_round_trip: Least,
     round_trip: f64,
@@ -113,6 +117,7 @@ impl Default for Rate {
             peak: 0.0,
             slack: SLACK_START_S,
             samples: VecDeque::new(),
+            queues: [0.0; PROBES_REMEMBERED],
             least_delay: Least::NONE,
             least_round_trip: Least::NONE,
             round_trip: 0.08,
@@ -172,6 +177,7 @@ impl Rate {
         if paused_s > 1.0 {
             self.share = (self.share.min(self.peak) / GAIN / GAIN).max(self.share.min(RATE_START));
             (self.sending, self.queue, self.starting) = (self.share, 0.0, true);
+            self.slack = SLACK_START_S;
         }
     }
 
@@ -190,6 +196,8 @@ impl Rate {
         let step_s = self.samples.back().map_or(0.0, |last| (now - last.at).min(0.1));
         let sample = self.sample(now, reading, step_s);
         self.samples.push_back(sample);
+        self.queues.rotate_right(1);
+        self.queues[0] = sample.queue;
         while self.samples.len() > PROBES_FILTERED + 1 && now - self.samples[1].at > REACTION_S {
             self.samples.pop_front();
         }
@@ -236,13 +244,15 @@ impl Rate {
         let (ever_limited, always_limited) =
             (recent().any(|sample| sample.limited), recent().all(|sample| sample.limited));
         let is_draining = recent().all(|sample| sample.queue < self.samples[0].queue);
-        let filtered = self.samples.iter().rev().take(PROBES_FILTERED);
-        self.queue = filtered.map(|sample| sample.queue).fold(f64::INFINITY, f64::min);
+        let least = |queues: &[f64]| queues.iter().copied().fold(f64::INFINITY, f64::min);
+        self.queue = least(&self.queues[..PROBES_FILTERED]);
+        let standing = least(&self.queues);
 
         // Everything below is per `loop_s`, the time in which a change of rate shows.
         let loop_s = self.round_trip + REACTION_S;
         let (turns, target) = (step_s / loop_s, self.target());
         let excess = (self.queue - target) / loop_s;
+        let error = ((standing - target) / loop_s).min(1.0);
         let is_full = self.queue > 3.0 * target;
         self.peak = carried.max(self.peak * 0.5f64.powf(step_s / PEAK_HALF_LIFE_S));
         self.calm_s = match self.queue < target * 0.6 {
@@ -262,11 +272,11 @@ impl Rate {
             if !is_draining || carried > self.share {
                 self.share += (carried - self.share) * turns.min(1.0);
             }
-        } else if excess > 0.0 {
-            self.share *= (-0.15 * excess.min(1.0) * turns).exp();
+        } else if error > 0.0 {
+            self.share *= (-0.15 * error * turns).exp();
         } else if ever_limited && self.share < GAIN * carried {
             let haste = ((self.calm_s / loop_s).powi(2) / 300.0).min(0.7);
-            self.share *= ((haste - 0.15 * excess) * turns).exp();
+            self.share *= ((haste - 0.15 * error) * turns).exp();
         }
 
         // A long queue comes of a link that has shrunk, or of traffic that never yields. What the
@@ -291,8 +301,8 @@ impl Rate {
     /// The queue that should remain even at its emptiest.
     fn target(&self) -> f64 {
         // With no gate pieces come in clumps, and a short queue would often run dry.
-        let share_of_trip = if self.has_gate { 20.0 } else { 8.0 };
-        (self.round_trip / share_of_trip).max(0.004)
+        let share_of_trip = if self.has_gate { 25.0 } else { 8.0 };
+        (self.round_trip / share_of_trip).max(0.003)
             + CHUNK_BYTES / self.share / 4.0
             + self.lateness
     }
