@@ -13,6 +13,8 @@ const CORES_SHARE_MAX: f64 = 0.75;
 const CORES_SHARE_WITH_ROOM: f64 = 0.2;
 /// A piece whose turn took longer than this was held back by the link.
 const TURN_S_MAX: f64 = 0.008;
+/// Less coding than this, such as a few maps, does not show that the link has room.
+const BOOT_BYTES_MIN: f64 = 12e6;
 /// A burst of a few seconds keeps its level: it would save little time by sending more bytes.
 const MEMORY_S: f64 = 4.0;
 /// Above the usual level, one stream alone must outrun the link by this much. The last run of a
@@ -68,6 +70,14 @@ impl Effort {
     pub fn record_turn(&mut self, waited_s: f64) {
         self.turns += 1.0;
         self.free_turns += f64::from(waited_s <= TURN_S_MAX);
+    }
+
+    /// A boot set is over in seconds, so it cannot wait for [`Effort::choose`] to see that the link
+    /// has room.
+    pub fn choose_for_boot(&self, now: f64, cores: usize) -> Step {
+        let is_busy = self.bytes > BOOT_BYTES_MIN && now - self.at <= 1.0;
+        let has_room = is_busy && self.free_turns > 0.6 * self.turns;
+        self.choose(now, cores).min(if has_room { Step::QUICK } else { Step::USUAL })
     }
 
     pub fn choose(&self, now: f64, cores: usize) -> Step {

@@ -7,7 +7,7 @@ use rpc::{Method, Peer};
 
 use super::LinkNode;
 use crate::LinkError;
-use crate::pace::{Borrow, Enlarge, Grant, Settle};
+use crate::pace::{Borrow, Enlarge, Grant, Settle, Shrink};
 
 /// Goes back to its lender when dropped.
 pub struct Credit {
@@ -20,14 +20,13 @@ pub struct Credit {
 }
 
 impl Credit {
-    /// Tells the lender if the piece looks much larger than the grant.
+    /// Tells the lender if the piece looks much larger or smaller than the grant.
     pub fn expect(&self, bytes: u64) {
+        let (from, grant) = (self.from.clone(), self.grant);
         if bytes > self.bytes * 3 / 2 {
-            self.tell(Enlarge {
-                from: self.from.clone(),
-                grant: self.grant,
-                extra_bytes: bytes - self.bytes,
-            });
+            self.tell(Enlarge { from, grant, extra_bytes: bytes - self.bytes });
+        } else if bytes < self.bytes * 2 / 3 {
+            self.tell(Shrink { from, grant, spare_bytes: self.bytes - bytes });
         }
     }
 

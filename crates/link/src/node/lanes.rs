@@ -219,8 +219,6 @@ impl Lanes {
         };
         let picked = self.queue.lock().pick(fits);
         if let Some(piece) = picked {
-            let raw_bytes: usize = piece.items.iter().map(|want| want.bytes).sum();
-            credit.expect((raw_bytes as f64 / *self.slots[piece.lane].ratio.lock()) as u64);
             node.spawn(self.clone().carry(node.clone(), piece, credit));
         }
     }
@@ -265,6 +263,9 @@ impl Lanes {
         let lane = self.lane(&errand.job.pairing, index).await?;
         let mut flight = Flight::board(node, &errand.job, self.class, wants).await?;
         if !flight.wants.is_empty() {
+            // Only now is the size known: clones' boot sets are mostly each other's chunks.
+            let raw_bytes: usize = flight.wants.iter().map(|want| want.bytes).sum();
+            credit.expect((raw_bytes as f64 / *self.slots[index].ratio.lock()) as u64);
             let mut coded_bytes = 1;
             lane.carry(errand, &mut flight, credit.bytes * 3 / 2, |bytes| {
                 coded_bytes = bytes;

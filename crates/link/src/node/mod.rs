@@ -32,7 +32,7 @@ use crate::kin::Kin;
 use crate::maps::Pages;
 use crate::metrics::{CALL_OVERHEAD_BYTES, Traffic};
 use crate::pace::gate::{GateId, Gates};
-use crate::pace::{Borrow, Enlarge, Settle};
+use crate::pace::{Borrow, Enlarge, Settle, Shrink};
 use crate::source::Source;
 use crate::{Class, LinkError, handle};
 
@@ -142,6 +142,11 @@ fn serve(router: &Router, node: &Arc<LinkNode>) {
     handle(router, node, |node, _, enlarge: Enlarge| async move {
         if let Ok(pairing) = node.pairing(&enlarge.from).await {
             pairing.pacer.enlarge(enlarge.grant, enlarge.extra_bytes);
+        }
+    });
+    handle(router, node, |node, _, shrink: Shrink| async move {
+        if let Ok(pairing) = node.pairing(&shrink.from).await {
+            pairing.pacer.shrink(shrink.grant, shrink.spare_bytes);
         }
     });
     handle(router, node, |node, _, settle: Settle| async move {

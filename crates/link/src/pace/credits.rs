@@ -89,6 +89,16 @@ impl Credits {
         }
     }
 
+    pub fn shrink(&mut self, now: f64, id: u64, spare_bytes: u64) {
+        let Some(lent) = self.lent.get_mut(&id) else { return };
+        let spare_bytes = spare_bytes.min(lent.bytes);
+        lent.bytes -= spare_bytes;
+        self.lent_bytes -= spare_bytes;
+        if let Some(cap) = self.cap_bytes_per_s {
+            self.charge_cap(now, -(spare_bytes as f64) / cap);
+        }
+    }
+
     /// Takes a grant back. `used_bytes` crossed the link under it, which may be more or less.
     pub fn settle(&mut self, now: f64, id: u64, used_bytes: u64) {
         let Some(lent) = self.lent.remove(&id) else { return };

@@ -185,6 +185,17 @@ fn boot_sets_pass_capped_bulk() {
 }
 
 #[test]
+fn credit_that_a_piece_will_not_need_is_lent_again() {
+    let mut credits = Credits::default();
+    let lend_all = |credits: &mut Credits| {
+        Vec::from_iter(std::iter::from_fn(|| credits.lend(1.0, Class::Boot, u64::MAX).ok()))
+    };
+    let first = lend_all(&mut credits);
+    first.iter().for_each(|grant| credits.shrink(1.0, grant.id, grant.bytes / 2));
+    assert!(lend_all(&mut credits).len().abs_diff(first.len() / 2) <= 1);
+}
+
+#[test]
 fn credit_that_never_comes_back_is_written_off() {
     let mut credits = Credits::default();
     let mut now = 1.0;

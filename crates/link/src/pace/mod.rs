@@ -69,6 +69,19 @@ impl Method for Enlarge {
     type Reply = ();
 }
 
+/// Says that a piece is expected to be smaller than its grant, as when others have claimed most of it.
+#[derive(Serialize, Deserialize)]
+pub struct Shrink {
+    pub from: Name,
+    pub grant: u64,
+    pub spare_bytes: u64,
+}
+
+impl Method for Shrink {
+    const NAME: &str = "link.shrink.v1";
+    type Reply = ();
+}
+
 type Waiter = (Borrow, oneshot::Sender<Vec<Grant>>);
 
 struct State {
@@ -135,6 +148,11 @@ impl Pacer {
 
     pub fn enlarge(&self, grant: u64, extra_bytes: u64) {
         self.state.lock().credits.enlarge(self.now(), grant, extra_bytes);
+    }
+
+    pub fn shrink(&self, grant: u64, spare_bytes: u64) {
+        self.state.lock().credits.shrink(self.now(), grant, spare_bytes);
+        self.changed.notify_one();
     }
 
     pub fn set_cap(&self, bits_per_s: Option<u64>) {

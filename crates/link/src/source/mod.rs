@@ -143,8 +143,9 @@ impl Source {
     /// Codes the next piece of a stream, in a new frame if its level or its reach should change.
     async fn code(&self, ask: &Ask, stream: Option<Stream>, inputs: Vec<Input>) -> (Stream, Piece) {
         let now = || self.clock.1.elapsed().as_secs_f64();
-        let step = self.effort.lock().choose(now(), self.cores);
-        let step = if ask.class == Class::Bulk { step } else { step.min(Step::USUAL) };
+        let choose =
+            if ask.class == Class::Bulk { Effort::choose } else { Effort::choose_for_boot };
+        let step = choose(&self.effort.lock(), now(), self.cores);
         let (mut encoder, mut long) = stream.map_or((None, None), |s| (Some(s.encoder), s.long));
         encoder.take_if(|old| {
             old.step != step && (old.history_bytes >= FRAME_BYTES_MIN || old.step.must_become(step))
