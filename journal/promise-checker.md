@@ -43,6 +43,11 @@ anything was read. A stall is now followed by `verify` of every kept snapshot. P
 that way: from outside, a transfer's lost chunk looks like any stall. P2 depends on a race of under a
 millisecond, so a short run may miss it.
 
+It did, when the patches were run again after the list of faults had doubled: the other seven were caught
+within 104 s, and P2 passed with 74 cuts. The hosts of one machine hear of a cut within less than a write's
+time of each other. A trial now stops a host for 10 to 40 ms again and again, under six writers and 30
+cuts. It caught P2 at five seeds of six, each time in one cut only, so this is still the weakest check.
+
 ## What it found
 
 | Seeds | Finding | Outcome |

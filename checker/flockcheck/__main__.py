@@ -2,7 +2,6 @@
 
 import argparse
 import asyncio
-import contextlib
 import ctypes
 import multiprocessing
 import os
@@ -89,7 +88,7 @@ def run(args: argparse.Namespace, seed: int) -> Verdict:
         if not args.config:
             cluster = (Machines if args.machines else Processes)(Client(world, "lab"))
         asyncio.run(record(world, cluster, Options(args.seconds, args.patience, args.stop_early)))
-    except (Exception, SystemExit):
+    except Exception:
         trouble = [traceback.format_exc()]
     finally:
         world.history.save(folder / "record.jsonl")
@@ -104,23 +103,23 @@ def run(args: argparse.Namespace, seed: int) -> Verdict:
     return verdict
 
 
-def _run_until_interrupted(args: argparse.Namespace, seed: int) -> Verdict:
-    try:
-        return run(args, seed)
-    except KeyboardInterrupt:
-        sys.exit(1)
+def _interrupt(*_: object) -> None:
+    """Only once, so that a second signal cannot keep a cluster from being taken down."""
+    for number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(number, lambda *_: None)
+    sys.exit("interrupted")
 
 
 def run_all(args: argparse.Namespace) -> bool:
-    # Workers inherit this, so that each takes its cluster down when CI gives up on the run.
-    signal.signal(signal.SIGINT, signal.default_int_handler)
-    signal.signal(signal.SIGTERM, lambda *_: signal.raise_signal(signal.SIGINT))
+    # The workers inherit this, and the pool passes a SIGTERM on to them.
+    for number in (signal.SIGINT, signal.SIGTERM):
+        signal.signal(number, _interrupt)
     total: Counter[str] = Counter()
     passed = 0
     seeds = range(args.seed, args.seed + args.runs)
     pool = multiprocessing.get_context("fork").Pool(args.jobs, maxtasksperchild=1)
-    with contextlib.suppress(KeyboardInterrupt), pool:
-        for verdict in pool.imap_unordered(partial(_run_until_interrupted, args), seeds):
+    with pool:
+        for verdict in pool.imap_unordered(partial(run, args), seeds):
             print(*verdict.lines, sep="\n", flush=True)
             total.update(verdict.races)
             passed += verdict.passed

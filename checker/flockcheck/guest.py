@@ -109,9 +109,12 @@ class Guest:
         client.world.history.add(Session(self.id, timeline, site, view["name"], job, now()))
 
     def start(self, rest: float) -> None:
-        for work, pause in ((self._chain, 1), (self._write, 2), (self._write, 5), (self._read, 2)):
-            choices = random.Random(self.client.random.random())
-            self._tasks.append(asyncio.create_task(self._loop(work, choices, rest * pause)))
+        self.start_chain(rest)
+        for work, pause in ((self._write, 2), (self._write, 5), (self._read, 2)):
+            self._tasks.append(asyncio.create_task(self._loop(work, rest * pause)))
+
+    def start_chain(self, rest: float) -> None:
+        self._tasks.append(asyncio.create_task(self._loop(self._chain, rest)))
 
     async def close(self) -> None:
         for task in self._tasks:
@@ -157,9 +160,9 @@ class Guest:
     async def _loop(
         self,
         work: Callable[[Lane, random.Random], Awaitable[None]],
-        choices: random.Random,
         rest: float,
     ) -> None:
+        choices = random.Random(self.client.random.random())
         with contextlib.closing(Lane(self)) as lane:
             while True:
                 await work(lane, choices)

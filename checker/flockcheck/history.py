@@ -205,7 +205,7 @@ class History:
         for line in filter(str.strip, path.read_text().splitlines()):
             site, *times = line.split()
             if site not in SITES or len(times) != 2:
-                raise SystemExit(f"{path}: expected `east|west BEGIN END`, found `{line}`")
+                raise ValueError(f"{path}: expected `east|west BEGIN END`, found `{line}`")
             self.add(Fault("outage", site, "", *(float(at) - epoch for at in times)))
 
     def save(self, path: Path) -> None:

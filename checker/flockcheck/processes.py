@@ -32,7 +32,7 @@ class Processes(Cluster):
     async def up(self) -> None:
         call = await self.client.once("dev", "up", "--dir", str(self.folder), *_LAB)
         if not call.ok:
-            raise SystemExit(f"dev up failed: {call.reply}")
+            raise OSError(f"dev up failed: {call.reply}")
         for node in (await self._dev("status"))["nodes"]:
             data, log = Path(node["data_dir"]), Path(node["log"])
             self.members.append(Node(node["name"], node["site"], node["roles"], data, log))

@@ -96,10 +96,11 @@ async def _phases(world: World, cluster: Cluster | None, options: Options) -> No
 
 async def _trials(actors: Actors, cluster: Cluster, options: Options) -> bool:
     # Machines are slow, and only one of the trials has anything to gain from them.
-    every = (trials.once, trials.resume, trials.rot, trials.frozen_host, trials.lost_catalog)
-    for trial in (trials.resume,) if isinstance(cluster, Machines) else every:
+    for trial in (trials.resume,) if isinstance(cluster, Machines) else trials.ALL:
         actors.start(f"trial {trial.__name__}", partial(trial, cluster=cluster))
         if not await actors.finish(options.patience):
+            return False
+        if options.stop_early and rules.violations(actors.world.history):
             return False
     return await _look_at_space(actors, options)
 

@@ -4,7 +4,7 @@ import asyncio
 
 from .client import Client
 from .cluster import Cluster
-from .content import BLOCK
+from .content import BLOCK, ZERO
 from .faults import damage
 from .flock import Flock, other
 from .history import SITES, Crossing, Json
@@ -96,6 +96,30 @@ async def rot(client: Client, cluster: Cluster) -> None:
     await flock.destroy()
 
 
+async def cuts(client: Client, cluster: Cluster) -> None:
+    """Hosts stutter, so that each hears of a cut at another time, with writes in between."""
+    site = client.random.choice(SITES)
+    flock = Flock(client, site, "cuts")
+    await flock.load({f"vm{number}/root": [ZERO] * 400 for number in range(4)})
+    guest = await flock.launch()
+    for _ in range(6):
+        guest.start_chain(0.02)
+
+    async def stutter() -> None:
+        while True:
+            with cluster.paused(client.random.choice(cluster.nodes(site, "host"))):
+                await asyncio.sleep(client.random.uniform(0.01, 0.04))
+            await asyncio.sleep(0.002)
+
+    stuttering = asyncio.create_task(stutter())
+    snapshots = [await flock.snapshot() for _ in range(30)]
+    stuttering.cancel()
+    await guest.close()
+    for snapshot in filter(None, snapshots):
+        await flock.export(site, snapshot)
+    await flock.destroy()
+
+
 async def frozen_host(client: Client, cluster: Cluster) -> None:
     """A host freezes under its writers, its VMs start on another, and then it wakes."""
     site = client.random.choice(SITES)
@@ -150,3 +174,6 @@ async def lost_catalog(client: Client, cluster: Cluster) -> None:
     await kept.export(site, snapshot)
     await (await kept.launch()).scan()
     await kept.destroy()
+
+
+ALL = (once, resume, cuts, rot, frozen_host, lost_catalog)
