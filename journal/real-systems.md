@@ -14,7 +14,7 @@ run the unit under.
 | A Debian 13 machine in QEMU, its domain emulated again | The domain had printed nothing after 5 minutes |
 | The same, with KVM inside on the emulated CPU's SVM | The domain boots in about half a minute. Chosen |
 
-Under QEMU 7.2 the machine's kernel panicked in one run of five, with a corrupted stack while it ran its
+Under QEMU 7.2 the machine's kernel panicked in one run of four, with a corrupted stack while it ran its
 own guest. That, and a run's length, keep it out of CI.
 
 ## What had to change
