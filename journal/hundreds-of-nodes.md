@@ -2,9 +2,9 @@
 
 ## What could be run
 
-The plan was 600 and then 1,000 machines. None could be had, so everything here is processes on one
+The plan was 600 and then 1,000 machines. None could be had at first, so everything here is processes on one
 32-core machine. `flockshift synth` can upload one flock from many machines, and was written for that
-plan. That has been tried only from two processes on one machine.
+plan.
 
 ## Forming and idling were never the problem
 
@@ -101,8 +101,12 @@ second for one storage node, and five steps of 100 ms would be spent under credi
 different pieces can share a call. So claims moved from a service of their own into the data path's message,
 and each question has a time by which it must leave. The claim's is short, and writes and releases ride with
 it. A link node's calls then follow the number of storage nodes and the clock, and no longer its chunks.
-The run above moved only 1,000 chunks a second, so 8.3 calls a chunk is the slow end. A full link was not
-measured at 300 nodes here.
+
+The runs above moved only 1,000 chunks a second, which is the slow end. With the later changes to boot sets, the same
+move took 7.5 calls a chunk, 123 and 49 processor seconds, and 33 s. Eight clones of 8 GB that compress very well
+crossed at 6,000 chunks a second and took **1.7 calls a chunk**, 0.5 of them offers: 606,000 calls for 366,000
+chunks, with 209 processor seconds on the storage nodes and 96 on the link nodes. [Scale](../docs/scale.md) has
+the runs on separate machines.
 
 A process that makes few calls never waits, or a small job would pay the wait at each of a dozen steps.
 
