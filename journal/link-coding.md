@@ -77,8 +77,8 @@ fails the chunk's fingerprint and has it sent whole.
 
 Real disks gain little: the first night's 367.1 MB became 366.3.
 
-A fresh seed with 256 MB disks reached 1.153 with the base only at the destination, and so just misses the
-target of 1.15. The same flock sends 1.108 when the source has the base too, and so can code pages and parts of
+A fresh seed with 256 MB disks reached 1.153 with the base only at the destination, just over the
+target of 1.15, and 1.131 in a later build. The same flock sends 1.108 when the source has the base too, and so can code pages and parts of
 blocks against it.
 
 What is left: files too short to contain a whole chunk, a similar chunk that is still in flight, and pages.
