@@ -31,7 +31,7 @@ in the product. To see whether they could, four of the checker's broken guards w
 that forgets its last entry (P1) after 19 simulated seconds, zeros for a block that has not arrived (P3) after 46, a root
 skipped in marking (P4), and a forced stop that does not fence (P7) after 18. It did not notice `healthy` ignoring
 journals in that one seed, so that fix has tests of its own. No seed had a move that ended at its source, and
-cancellations were added for that.
+cancellations were added for that. A further 115 runs with them passed.
 
 ## Fuzzing
 
