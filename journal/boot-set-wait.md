@@ -49,7 +49,7 @@ found. They do show the point of waiting: the one that staged first was down for
 
 Stop, then stage is beaten on both counts by starting at once. Between the other two:
 
-- A **first move** stages and then stops. Its boot set is as large as the flock's boots and the link may be
+- A **first move** stages most of its boot set and then stops. Its boot set is as large as the flock's boots and the link may be
   slow, so starting at once would put an unbounded time into the outage to gain about a second.
 - A **repeat move**, where every disk with a profile has an earlier version at the destination, goes at once.
   It gains about 0.3 s and adds about as much outage. A real guest takes longer to shut down than such a boot
@@ -60,5 +60,5 @@ The first guess was that waiting always costs little, since the boot needs those
 that staging is a chain of round trips even with nothing to send, and that the profile's misses are a second
 chain which could have run beside it.
 
-The better rule is to stop the guests when about two seconds of staging remain. That needs the link to say
-how many boot bytes are still missing, and was not built.
+A first move now stops its guests when about 1.5 s of staging remain. [Time to running](time-to-running.md)
+compares that with both ends.

@@ -36,12 +36,13 @@ are KiB before and after the fault.
 
 ## Chosen
 
-Both, at different priorities. The host fetches 256 KiB back and 512 KiB on in the boot class,
-which is the best window on a slow link. The link fetches the widest window as bulk, into the site
-and not the host's cache. Those bytes had to cross anyway, so only their order changes, and they
-get only the capacity that faults and boot sets leave. The two together were not simulated.
+Both, at different priorities. The 256 KiB after a fault go ahead of boot sets. Behind those, the boot
+class reaches as far as the link carries in 20 ms, up to 2 MiB on and 512 KiB back. The widest window is bulk,
+nearest first. Those bytes had to cross anyway, so only their order changes. The three together were not
+simulated, nor timed on a real boot with no profile. Release 0.1.0 had the host fetch 256 KiB back and 512 KiB on in the boot class, which
+[filled a slow link](time-to-running.md) when 20 VMs booted.
 
-On a local cluster with the emulated link at 20 Mbit/s, the web server's reads took 46 s after a
+With that release, on a local cluster with the emulated link at 20 Mbit/s, the web server's reads took 46 s after a
 move with no profile and nothing held, and 77 MB crossed. That is one run on a busy machine, with
 pages and bulk sharing the link. The simulation says 35 s for the host's window and 110 s for none.
 

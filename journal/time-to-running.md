@@ -3,24 +3,71 @@
 [Performance](../docs/performance.md) has the present figures. This is where the time and bytes go, and what
 was tried.
 
-## A move's timeline
+## Where the time went
 
-`flockshift bench --timeline` prints the link's bytes by class. With the base held, 20 VMs of 128 MB and
-100 Mbit/s, one move on a busy machine went like this:
+`flockshift bench --timeline` prints the link's bytes by class. With the base held, 20 VMs of 256 MB and
+100 Mbit/s, on six busy cores:
 
-| Step | Seconds | Limited by |
-|---|--:|---|
-| Offer, profiles, map pages, and the window's growth from 128 KiB | about 1.3 | round trips |
-| The boot set, 25 MB in all | 2.2 | the link |
-| Hand-over and launch | 0.5 | round trips |
-| The boots' misses, one after another in each VM | 2.5 | round trips and the link's queue |
+| | Release 0.1.0 | Now |
+|---|--:|--:|
+| First data, after the offer and two round trips | 0.4 s | 0.4 s |
+| The boot set, with its pages | 28 MB | 22 MB |
+| The link idle during the hand-over | 0.4 s | none |
+| Launched | 3.6 s | 1.3 to 2.5 s |
+| Misses, and guesses around them | 4 + 19 MB | 2 + 13 MB |
+| Running | 5.7 s | 3.9 to 4.1 s |
 
-The boot set alone takes two thirds of the 3 s allowed. At 1 Gbit/s the target is met, and what remains is
-the chains of round trips. Misses during a boot cost more than later ones for two reasons that show in the
-pacer's log: slow pieces during staging let the window grow to four times what the link holds, and it takes
-4 s to come down; and demand reads are not paced at all.
+I had taken the boots' 2 s for chains of round trips. The timeline showed a full link: each miss brought
+768 KiB of guesses, so a move sent 50 MB before it ran, and 50 MB take 4 s.
 
-## What was tried
+**The limit.** The link is now busy from the first data to the last boot read, so what remains is bytes: 37 MB
+take 3.0 s. The boot set alone ends at 2.3 s. A tenth of these boots is data that no other disk has, which is
+about 10 MB compressed, and a boot takes 14 times as long on this link as a real one on 10 Gbit/s. Three seconds would
+need nearly perfect guesses, or parts of chunks, which cannot be checked against a fingerprint.
+
+## What was changed
+
+- Pacing at the source: see [Pacing](link-pacing.md).
+- Pages have one lane on each node, always open, so siblings' leaves meet in one zstd stream.
+- A boot set brings all of a small map while its profile is read, and a launched move brings the rest of a
+  large one next. A miss then costs one trip.
+- The link node makes the guesses, by place, so they can be coded against like data. Only the next 256 KiB go
+  ahead of boot sets, and the rest widens with the link's rate.
+- Guests stop when 1.5 s of staging remain, and staging's tasks outlive the hand-over by 300 ms.
+
+`time-to-running/overlap.patch` applies to `10010e6` and has a switch for each. Base held, one run a cell
+unless it lists more. Gaps under 0.4 s are noise.
+
+| | 256 MB: launched | Running | Downtime | 128 MB: launched | Running | Downtime |
+|---|--:|--:|--:|--:|--:|--:|
+| Stop when all is staged | | | | 2.5 | 3.8 | 1.4 |
+| **Stop 1.5 s before** | 2.5, 2.3, 1.4 | 4.1, 4.1, 4.0 | 2.2, 2.1, 2.8 | 1.0 | 3.1 | 2.2 |
+| Stop 3 s before | 1.3 | 3.9 | 2.8 | | | |
+| Stop at once | 0.4 | 4.2 | 3.9 | 0.3 | 3.5 | 3.2 |
+| Guess 96 KiB, stop 1.5 s before | | | | 2.2 | 4.1 | 2.2 |
+| Guess 128 KiB, stop 3 s before | 1.7 | 3.8 | 2.3 | | | |
+| Boot sets one disk after another | 1.8 | 3.7 | 2.2 | | | |
+
+- Once the link is always busy, when to stop hardly changes the time to running, and does change the downtime.
+  The 1.5 s were kept because a real guest takes longer than that to shut down.
+- It gives something up: when `move` returns, a boot may still need the link.
+- Interleaving gained nothing here, against my expectation. It is kept for flocks that launch at once, where it was
+  not measured alone. One that never booted, with 128 MB disks, went from 8.9 to 6.9 s when borrowed profiles
+  were ordered by time and not by donor, but other changes came in the same build.
+- I first put the hosts' prefetch behind all staging, since it names chunks by fingerprint and costs more bytes.
+  Its batches then waited to the end, the caches stayed cold, and running took 5.3 s. It now follows 3 MiB behind,
+  which with two fixes to the pacer gave 4.1 s.
+
+## Not built
+
+- **A missed page and its chunks in one trip.** The destination cannot know what it lacks until it has the page,
+  so the source would send chunks that were confirmed already. Bringing maps early keeps that promise. It costs a
+  large clone its leaves' coding against a sibling: up to 0.1% of its size.
+- **The source pushing pages and a chunk list.** It would save about two trips, 0.2 s.
+- **Inferring a basis before staging.** Block hashes in each request ([Coding](link-coding.md)) gave most of
+  that with no trip.
+
+## Tuning the window, which did not help
 
 `time-to-running/switches.patch` applies to `c96bb26` and turns each idea on by an environment variable.
 20 VMs of 128 MB at 100 Mbit/s, one seed, one run each, four or five side by side on an otherwise idle
@@ -51,24 +98,18 @@ machine. Gaps under about 0.4 s are noise.
   [Pacing](link-pacing.md), and getting off it needs pacing at the source.
 - Only A was kept. It won both its comparisons and removes work, though neither gain is clear of the noise,
   and the later runs of `single` showed none.
-- Launching at once gains 0.7 to 1.6 s, and adds 1 to 3 s of downtime with no bound on a slow link. Stopping
-  the guests when about a second of staging remains should get most of the gain. It was not built.
+- Launching at once gains 0.7 to 1.6 s, and adds 1 to 3 s of downtime with no bound on a slow link.
 - A flock that never booted is launched at once, and its guests outrun the borrowed profile: about 1,000 of
   4,000 reads miss, against 250. Boot sets are sent a few disks at a time, so the last disks get theirs late.
-  Interleaving them was not tried.
 - A killed catalog leader added 0.9 and 2.7 s, all before the launch. An earlier commit measured 0.8 s. The
   slow run was the one short of CPU, and was not looked into further.
 
-## Fill
-
-The figure includes the first and last seconds of a job, when little is in flight. It is 87% with CPU to
-spare and under 80% without. The pacer's floor is a quarter of its best recent rate, which halves only every
-10 s. So when capacity falls tenfold it overfills the link for some time, at other traffic's cost. The floor
-is what keeps greedy traffic from starving a move, so it was left.
-
-## Two mistakes in measuring
+## Mistakes in measuring
 
 - rsync first took 672 s and casync 422 s. `socat`, which carried their traffic, sleeps a second whenever a
   non-blocking write would block. With that fixed they took 26 and 62 s.
 - Nine clusters side by side looked light, since each link is slow. Each link node picks its zstd level as if
   it had all the cores, and the same move takes 7.9 to 8.8 s among four clusters and 11.8 to 14.4 s among nine.
+  A set's cases now begin their moves one at a time.
+- The local boot was timed while other cases checked their bytes, which made it up to 1.5 s and flattered every
+  comparison. It is now timed in the case's own turn.
