@@ -88,11 +88,16 @@ impl Effort {
         // A full link lets a few pieces pass at once too.
         let room = (self.free_turns / (self.turns + 1.0) * 2.0).min(1.0);
         let share = CORES_SHARE_MAX + (CORES_SHARE_WITH_ROOM - CORES_SHARE_MAX) * room;
-        let for_cores = slowdown * self.bytes / MEMORY_S / (cores as f64 * share);
+        let for_share = |share: f64| slowdown * self.bytes / MEMORY_S / (cores as f64 * share);
         let for_one_stream = slowdown * self.bytes / self.busy_s * LONE_STREAM_MARGIN;
         let fits = |step: &Step| {
-            LEVELS[step.0].1
-                >= if *step > Step::USUAL { for_one_stream.max(for_cores) } else { for_cores }
+            let needed = match *step {
+                step if step > Step::USUAL => for_one_stream.max(for_share(share)),
+                step if step > Step::QUICK => for_share(share),
+                // The last step down costs the most bytes, so it waits until the cores are short.
+                _ => for_share(CORES_SHARE_MAX),
+            };
+            LEVELS[step.0].1 >= needed
         };
         (0..LEVELS.len()).map(Step).rfind(fits).unwrap_or(Step(0))
     }
