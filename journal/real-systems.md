@@ -18,6 +18,10 @@ Under QEMU 7.2 the machine's kernel panicked in one run of four, with a corrupte
 own guest. Under QEMU 10 the domain once reset in the middle of a line, and went on with no write lost.
 That, and a run's length, keep it out of CI.
 
+No run has yet reached the script's last line. The best passed every step up to the demo, whose import then
+gave up on a catalog that was silent: two whole sites ran in an emulated machine on two cores that the test
+suite was using too. With the cores to itself the demo got as far as its move, and was stopped after about ten minutes.
+
 ## What had to change
 
 From reading the old page as its user would:
@@ -45,4 +49,4 @@ system, and the page drew a disk that was 89% there as wholly missing, because l
 The promise checker was the first idea for the load during an upgrade. But it expects faults, so a command
 that fails cleanly breaks no promise, and a mix of releases that refused every move could pass.
 `scripts/check-upgrade.sh` allows no command to fail, and waits for a whole round of moves after each node.
-Each run from 0.1.0 has passed, with 25 rounds and 3,500 to 4,000 guest writes.
+Each run from 0.1.0 has passed, with 25 to 40 rounds and 3,500 to 5,500 guest writes.
