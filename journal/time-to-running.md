@@ -58,6 +58,14 @@ unless it lists more. Gaps under 0.4 s are noise.
   Its batches then waited to the end, the caches stayed cold, and running took 5.3 s. It now follows 3 MiB behind,
   which with two fixes to the pacer gave 4.1 s.
 
+## Still missed
+
+- **A killed link node** added 2.03 s. The guests were launched 0.8 s sooner than without the kill, and had 693
+  misses against 432. The forecast probably stops counting the dead node's tasks, and a new pacer starts from
+  24 Mbit/s. Neither was changed.
+- **1 Gbit/s on six cores** took 4.8 s, where 0.1.0 took 3.1 s. My guess is that bulk and wide guesses take the CPUs
+  that the guests need. Two runs to test that were swamped by other work, and showed nothing.
+
 ## Not built
 
 - **A missed page and its chunks in one trip.** The destination cannot know what it lacks until it has the page,
