@@ -84,6 +84,17 @@ pub async fn estimate(crew: &Crew, from: &Name, wanted: &[Wanted]) -> Result<Est
     })
 }
 
+/// Every disk prefers the same positions, spread evenly. Clones that were sampled in different
+/// places would not be seen to share anything.
+fn at_common_places(pages: &[Placed], count: usize) -> Vec<Placed> {
+    const GOLDEN_RATIO: u64 = 0x9e37_79b9_7f4a_7c15;
+    let mut pages = pages.to_vec();
+    pages.sort_unstable_by_key(|(position, _)| (position + 1).wrapping_mul(GOLDEN_RATIO));
+    pages.truncate(count);
+    pages.sort_unstable_by_key(|(position, _)| *position);
+    pages
+}
+
 /// One disk's missing bytes and link bytes. `seen` has what other disks have counted.
 async fn survey(
     peek: &Peek<'_>,
@@ -95,13 +106,14 @@ async fn survey(
     let (mut frontier, mut scale) = (Vec::from_iter(disk.root.top.map(|top| (0, top))), 1.0);
     let (mut chunks, mut page_bytes) = (Vec::new(), 0.0);
     for level in (0..=disk.root.level()).rev() {
-        let mut unsealed = crate::unsealed(&site, std::mem::take(&mut frontier), FLOOR).await?;
-        unsealed.retain(|(_, page)| seen.lock().insert(page.page));
-        let sample = spread(&unsealed, (PAGES_PER_LEVEL / disks).max(PAGES_PER_DISK_MIN));
+        let unsealed = crate::unsealed(&site, std::mem::take(&mut frontier), FLOOR).await?;
+        let mut sample =
+            at_common_places(&unsealed, (PAGES_PER_LEVEL / disks).max(PAGES_PER_DISK_MIN));
         let blocks = |pages: &[Placed]| {
             pages.iter().map(|(_, page)| page.blocks as f64).sum::<f64>().max(1.0)
         };
         scale *= blocks(&unsealed) / blocks(&sample);
+        sample.retain(|(_, page)| seen.lock().insert(page.page));
         for (page, (position, _)) in peek.pages(&maps::ids(&sample)).await?.iter().zip(sample) {
             page_bytes += scale * page.bytes().len() as f64;
             if level > 0 {
