@@ -46,7 +46,8 @@ millisecond, so a short run may miss it.
 It did, when the patches were run again after the list of faults had doubled: the other seven were caught
 within 104 s, and P2 passed with 74 cuts. The hosts of one machine hear of a cut within less than a write's
 time of each other. A trial now stops a host for 10 to 40 ms again and again, under six writers and 30
-cuts. It caught P2 at five seeds of six, each time in one cut only, so this is still the weakest check.
+cuts. It caught P2 at five seeds of six, each time in one cut only, and then missed it in the
+one run on the release's commit. This is still the weakest check. More cuts, or longer stops, are untried.
 
 ## What it found
 

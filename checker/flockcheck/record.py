@@ -100,8 +100,8 @@ async def _trials(actors: Actors, cluster: Cluster, options: Options) -> bool:
         actors.start(f"trial {trial.__name__}", partial(trial, cluster=cluster))
         if not await actors.finish(options.patience):
             return False
-        if options.stop_early and rules.violations(actors.world.history):
-            return False
+    if options.stop_early and rules.violations(actors.world.history):
+        return False
     return await _look_at_space(actors, options)
 
 
