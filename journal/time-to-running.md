@@ -66,6 +66,29 @@ unless it lists more. Gaps under 0.4 s are noise.
 - **1 Gbit/s on six cores** took 4.8 s, where 0.1.0 took 3.1 s. My guess is that bulk and wide guesses take the CPUs
   that the guests need. Two runs to test that were swamped by other work, and showed nothing.
 
+## At `e2870c6`, three seeds beside 0.1.0
+
+The figures above are single runs, one case at a time. The whole of `main`, on an idle machine and in turn with 0.1.0,
+changed some verdicts. [The raw lines](time-to-running/e2870c6.txt) are kept. None of the causes below was tested.
+
+- **A killed link node is met:** 0.21 to 0.24 s more in all three runs. The 2.03 s did not recur, and nothing was
+  done about it, so it may.
+- **Fill is missed in two runs of three:** 88%, 95% and 88% with the base missing, where one cluster alone with its
+  data in memory had 97%. Here twelve share the cores and one disk. Just after a tenfold fall, other traffic
+  keeps its half, but ours got 46%, 32% and 38%, where the single run had 45%.
+- **1 Gbit/s is missed by both builds,** at medians of 4.7 and 5.0 s. Launch came sooner (1.7 against 2.8 s) and the
+  boot took longer: its p99 miss was 9 to 19 round trips against 4 to 6. Beside other traffic it is worse too, 7 to 11
+  against 3 to 4. Those two are regressions.
+- **Never booted did not clearly gain:** 8.2 to 9.2 s against 7.3 to 10.8 s. The 12 to 16 s once recorded for 0.1.0
+  came from nine moves begun at once. Its repeat move was as fast as today's, too.
+- **The storm sent 119 chunks again,** where 0.1.0 sent none, so "each chunk crosses once" is now missed. Its p99 miss
+  was 1.5 s, and a guest asks again after waiting 1 s on a slower fetch.
+- **Link bytes with the base only at the destination are met** in all three runs, at 1.12 to 1.13.
+- **The night ran later:** a median of 16.6 s against 7.0 s, though it ended as soon, after 59 s against 61. Its guests now
+  write, the seed differs and the machine was loaded, so the runs do not say which is to blame.
+- **`long` says little about the link,** since it ran on four shared cores at a load over 100.
+- **Real-sized boots** (`large`) ran 10.01 s after a local boot, of which 9.3 s came after the launch.
+
 ## Not built
 
 - **A missed page and its chunks in one trip.** The destination cannot know what it lacks until it has the page,
