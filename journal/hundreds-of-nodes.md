@@ -2,9 +2,8 @@
 
 ## What could be run
 
-The plan was 600 and then 1,000 machines. None could be had at first, so everything here is processes on one
-32-core machine. `flockshift synth` can upload one flock from many machines, and was written for that
-plan.
+Everything here is processes on one 32-core machine, because no others could be had at first.
+[Separate machines](six-hundred-machines.md) came later.
 
 ## Forming and idling were never the problem
 

@@ -1,0 +1,76 @@
+# What separate machines showed
+
+[Scale](../docs/scale.md) has the figures. 600 storage machines were asked for and 525 came, with time for about
+one run of each case. Every problem below had passed all the tests on one machine.
+
+## A move that said `failed` and then moved
+
+The promise check on 15 machines cut both sites' power just after `move --detach` had queued its job. The
+command lost sight of the job and exited with `failed`, which tells a script that the flock has stayed. It had
+not. `--detach` now succeeds once the job is recorded, and a plain `move` says `unavailable`. The same seed and
+faults then passed.
+
+## The coder took its own speed for the link's
+
+With 6 link nodes at the source, bulk ran at 220 MB/s, at zstd level 6 to 9, and the link was 80% empty. The
+level was chosen so that the present rate needed at most three quarters of the cores. A coder that is itself the
+limit always meets that. It now also looks at whether pieces wait for the link. The same move ran at 400 MB/s,
+for 0.2% more bytes on synthetic data. Real disks pay more: [the link](../docs/link.md) has those figures.
+
+The first version could fall to level 1 on two busy cores, and a test of link bytes failed at 1.16 times the
+minimum. With level 3 as the floor while cores remain, six runs gave 1.08 to 1.11. That the level was the cause
+is inferred, since the failure was seen once.
+
+## A 3 TB flock was refused for lack of room
+
+A site with less room than the flock's whole size estimates what it lacks. It said 841 GiB, and the truth was
+119 GB. Each disk sampled its own positions, so clones were never seen to share their base. Small disks are read
+whole, which hid it. All disks now sample the same positions, and the move was accepted. The errors of the
+disks are therefore correlated: a region that is 3% of every disk is counted for all of them or for none. The
+new estimate's accuracy at this size was not recorded.
+
+## Fill: 39%, and two wrong guesses
+
+Link nodes were about half idle and so were storage nodes. The pacer's own rate was the limit, at 450 to 700 MB/s.
+
+| Guess | Test | Result |
+|---|---|---|
+| Its 3 ms target is lost in the noise of real network stacks | [Allow up to 12 ms](six-hundred-machines/longer-queue.patch) | No faster. Probes then saw queues of 20 to 40 ms, so the queue was real |
+| 19 link nodes on 17 give two sources double work | Kill two at west, with that patch still on | No faster: 340 to 530 MB/s |
+| The link cannot do 10 Gbit/s | Plain TCP, six connections on each of 17 pairs | 1,154 MB/s in all, but from 28 to 106 MB/s a pair |
+
+The last row is the best lead. The pacer has one rate for the site and probes one pair, so it takes that pair's
+queue for the link's. Seventeen times the slowest pair is 476 MB/s. The next design should probe every pair,
+take the least delay as the shared link's, and hold back a slow pair alone. It was not built.
+
+## Time to running: chains of misses
+
+After the launch the boots take 28 to 34 s, against 2.1 s from local files and 5.5 s once the data is in the
+site. About 170 of a boot's reads are outside its profile, in files drawn from all over 60 GB, so reading around
+them helps little. Each needs its leaf and then its chunks, and the p99 read takes over three round trips. With
+the bases held it was no faster, although most of those chunks are already there, which points at the leaves
+and at demand reads waiting behind bulk. Misses were not counted by kind.
+
+- Asking by disk and offset would fetch leaf and chunks in one trip. It would also send chunks that the
+  destination holds, which breaks a promise, so it was not built.
+- All leaves are brought after the launch. For 3 TB that is 730,000 pages, and they do not arrive in time.
+  Coding each against its base's leaf would make them a tenth of the size.
+
+## Twenty moves and a storm: 86 s
+
+Their boot sets, 4.1 GB, took a minute at about 110 MB/s, with link nodes under a quarter busy and the window at
+its largest. So each credit was held for over a second. Four hundred VMs race for the claims on three bases'
+chunks, and bulk avoids that by letting one elder go first while boot sets do not. That is a guess. The same
+load on one machine, with boots of 60 reads, does not show it.
+
+Also seen: 600,000 pings among west's link nodes in 86 s, and 123,000 polls of how much staging is left.
+
+## Chunks sent twice
+
+Between 1 and 15 chunks a run crossed again with no link failure. A guest that has waited a second for a chunk
+claimed by a slower class has it sent again, which the promise allows as a stall.
+
+## Checking 3 TB took longer than moving it
+
+A one-core host read and compared about 40 MB/s, and 250 parts were not done in eight minutes. `verify` reads each
+distinct chunk once, and took 44 s.
