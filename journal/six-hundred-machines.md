@@ -53,8 +53,8 @@ and at demand reads waiting behind bulk. Misses were not counted by kind.
 
 - Asking by disk and offset would fetch leaf and chunks in one trip. It would also send chunks that the
   destination holds, which breaks a promise, so it was not built.
-- All leaves are brought after the launch. For 3 TB that is 730,000 pages, and they do not arrive in time.
-  Coding each against its base's leaf would make them a tenth of the size.
+- All leaves are brought after the launch. For 3 TB that is 730,000 pages, or 3.4 GB uncoded, so they
+  probably come too late. They could be coded against an elder's leaves, as bulk's are.
 
 ## Twenty moves and a storm: 86 s
 
