@@ -16,11 +16,9 @@ await() {
   "$@"
 }
 is_healthy() { flockshift status "$1" --json | jq -e .healthy; }
-last_write() { grep -a '^FLOCK-WROTE' "$console" | tail -n 2 | head -n 1 | tr -dc 0-9; }
+last_write() { grep -a '^FLOCK-WROTE' $console | tail -n 2 | head -n 1 | tr -dc 0-9; }
 has_written() { (($(last_write) >= $1)); }
-last_boot() { grep -a -o 'FLOCK-READY boot [0-9]*' "$console" | tail -n 1 | tr -dc 0-9; }
-# A guest on an emulated CPU's KVM sometimes resets, so boots are counted from the last one seen.
-has_booted_since() { (($(last_boot) > $1)); }
+has_booted() { grep -a "FLOCK-READY boot $1" $console; }
 logged() { journalctl -b -u flockshift --grep "$1"; }
 
 install_and_found() {
@@ -84,13 +82,12 @@ END
   systemctl restart flockshift
   await has_written $(($(last_write) + 10))
 
-  boot=$(last_boot)
   job=$(flockshift move east:tiny west --disks-only --timeout 10m --json | jq -er .job)
-  grep -a FLOCK-OFF "$console"
+  grep -a FLOCK-OFF $console
   before=$(last_write)
-  await has_booted_since "$boot"
+  await has_booted 2
   await has_written $((before + 10))
-  after=$(sed -n '/FLOCK-OFF/,$p' "$console" | grep -a -m 1 FLOCK-WROTE | tr -dc 0-9)
+  after=$(sed -n '/boot 2/,$p' $console | grep -a -m 1 FLOCK-WROTE | tr -dc 0-9)
   ((after > before))
   virsh dumpxml default:tiny:tiny | grep /run/flockshift-west/
   flockshift job wait "$job"
@@ -98,19 +95,17 @@ END
   # A domain that is off already is no obstacle.
   virsh destroy default:tiny:tiny
   flockshift stop west:tiny
-  boot=$(last_boot)
   flockshift move west:tiny east --when complete --disks-only
-  await has_booted_since "$boot"
+  await has_booted 3
   await has_written $(($(last_write) + 10))
   flockshift snapshot east:tiny@kept
 }
 
 # With no --disks-only, the node runs QEMU itself, and that outlives a restart of the unit.
 run_a_guest() {
-  boot=$(last_boot)
   flockshift launch east:tiny
   console=$(flockshift show east:tiny --json | jq -er '.vms[0].console')
-  await has_booted_since "$boot"
+  await has_booted 5
   qemu=$(cat /run/flockshift/launches/*/qemu.pid)
   grep -a kvm "/proc/$qemu/cmdline" >/dev/null
   systemctl restart flockshift
@@ -135,14 +130,14 @@ refuse_an_unmounted_disk() {
 if [[ ! -e /root/rebooted ]]; then
   install_and_found
   move_a_domain
-  last_boot >/root/rebooted
+  touch /root/rebooted
   trap - EXIT
   systemctl reboot
   sleep infinity
 fi
 # The domain kept its disk for long enough to shut down, and is started again.
 journalctl -b -1 -u libvirt-guests --no-pager --grep 'Shutdown of guest .* complete'
-await has_booted_since "$(</root/rebooted)"
+await has_booted 4
 flockshift stop east:tiny --timeout 10m
 flockshift verify east:tiny@kept
 run_a_guest
