@@ -15,7 +15,8 @@ run the unit under.
 | The same, with KVM inside on the emulated CPU's SVM | The domain boots in about half a minute. Chosen |
 
 Under QEMU 7.2 the machine's kernel panicked in one run of four, with a corrupted stack while it ran its
-own guest. That, and a run's length, keep it out of CI.
+own guest. Under QEMU 10 the domain once reset in the middle of a line, and went on with no write lost.
+That, and a run's length, keep it out of CI.
 
 No run has yet reached the script's last line. The best passed every step up to the demo, whose import then
 gave up on a catalog that was silent: two whole sites ran in an emulated machine on two cores that the test

@@ -65,7 +65,8 @@ def count(history: History) -> dict[str, int]:
             counts[f"{kind} among writes"] = sum(
                 _between(by_site[f.site], f.begin - 1, f.end) for f in faults if f.kind == kind
             )
-        for label, kinds in (("node fault", dealt), *((k, (k,)) for k in LINK_FAULTS)):
+        abrupt = tuple(kind for kind in dealt if kind != "drain")
+        for label, kinds in (("node fault", abrupt), *((k, (k,)) for k in LINK_FAULTS)):
             counts[f"{label} in a transfer"] = sum(
                 _between(in_job, f.begin, f.end) for f in faults if f.kind in kinds
             )
