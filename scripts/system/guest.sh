@@ -16,9 +16,9 @@ await() {
   "$@"
 }
 is_healthy() { flockshift status "$1" --json | jq -e .healthy; }
-last_write() { grep -a '^FLOCK-WROTE' $console | tail -n 2 | head -n 1 | tr -dc 0-9; }
+last_write() { grep -a '^FLOCK-WROTE' "$console" | tail -n 2 | head -n 1 | tr -dc 0-9; }
 has_written() { (($(last_write) >= $1)); }
-has_booted() { grep -a "FLOCK-READY boot $1" $console; }
+has_booted() { grep -a "FLOCK-READY boot $1" "$console"; }
 logged() { journalctl -b -u flockshift --grep "$1"; }
 
 install_and_found() {
