@@ -25,17 +25,21 @@ now() { date +%s.%N; }
 sample() { "$here/sample.sh" <nodes >"$run/$1.json"; }
 roles() { jq -cs -f "$here/roles.jq" "$run/$1.json" "$run/$2.json"; }
 vms() { flockshift show "$1" --json | jq '.vms | length'; }
-reports() { find reports -type f -newer "$run/start" -exec cat {} +; }
+reports() { find reports -type f -newer "$run/start" -size +0 "$@"; }
 # COUNT: waits for that many reports, and fails if any is an error.
 await() {
-  until (($(find reports -type f -newer "$run/start" -size +0 | wc -l) >= $1)); do sleep 0.5; done
-  reports >"$run/reports.json"
+  until (($(reports | wc -l) >= $1)); do sleep 0.5; done
+  reports -exec cat {} + >"$run/reports.json"
   if grep -m3 '"error"' "$run/reports.json" >&2; then exit 1; fi
 }
 begin() {
   sample before
   touch "$run/start"
   start=$(now)
+}
+finish() {
+  sample after
+  roles before after
 }
 # PATTERN: sums up the boots of the flocks that match.
 boots() {
@@ -97,8 +101,7 @@ storm() {
   for job in $(jq -r .job "$run"/job-*.json); do flockshift job wait "$job" --json; done >"$run/ended.json"
   jq -cs --argjson start "$start" '{complete_s: (now - $start), link_bytes: (map(.link_bytes) | add),
     chunks: (map(.chunks_sent) | add), again: (map(.chunks_sent_again) | add), downtime_s: (map(.downtime_s) | max)}' "$run/ended.json"
-  sample after
-  roles before after
+  finish
 }
 
 case $1 in
@@ -110,8 +113,7 @@ collect)
 idle)
   begin
   sleep "$2"
-  sample after
-  roles before after
+  finish
   ;;
 import)
   begin
@@ -120,8 +122,7 @@ import)
     flockshift synth "${options[@]}" import east "$flock" --vms "$2" >/dev/null
   done
   jq -nc --argjson start "$start" '{import_s: (now - $start)}'
-  sample after
-  roles before after
+  finish
   ;;
 record) record "${@:2}" ;;
 move) storm none 0 "${@:2}" ;;
@@ -146,8 +147,7 @@ repair)
   flockshift node remove "$2" "$3" --force >/dev/null
   until flockshift status "$2" --json | jq -e '.healthy and (.rebalancing | not)' >/dev/null; do sleep 1; done
   jq -nc --argjson start "$start" '{repaired_s: (now - $start)}'
-  sample after
-  roles before after
+  finish
   ;;
 *) exit 2 ;;
 esac
