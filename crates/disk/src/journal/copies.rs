@@ -30,7 +30,8 @@ pub async fn health(site: &Site) -> Result<Health, CatalogError> {
     let is_short = |copies: &Copies| copies.sound.len() < full_count;
     let is_leaving =
         |name: &Name| members.get(name).is_some_and(|node| node.state == NodeState::Draining);
-    let is_moving = |copies: &Copies| copies.sound.iter().any(is_leaving);
+    // A copy that its node cannot vouch for may still be the best that there is.
+    let is_moving = |copies: &Copies| copies.listed.iter().any(is_leaving);
     let mut short = find(&nodes, |copies| is_short(copies) || is_moving(copies)).await?;
     health.rebalancing |= short.iter().any(is_moving);
     short.retain(is_short);
@@ -71,7 +72,7 @@ pub async fn ok_to_stop(site: &Site, node: &Name) -> Result<(), AdminError> {
     }
 }
 
-/// A segment that `is_short`, for each disk that has one.
+/// Every segment that `is_short`, disk by disk.
 async fn find(
     nodes: &Nodes,
     is_short: impl Fn(&Copies) -> bool + Sync,
@@ -83,7 +84,7 @@ async fn find(
         }
     }
     let found: Vec<_> = stream::iter(looks).buffered(DISKS_AT_ONCE).collect().await;
-    found.into_iter().filter_map(Result::transpose).collect()
+    Ok(found.into_iter().collect::<Result<Vec<_>, _>>()?.into_iter().flatten().collect())
 }
 
 async fn look(
@@ -91,31 +92,37 @@ async fn look(
     disk: DiskId,
     mut record: DiskRecord,
     is_short: &impl Fn(&Copies) -> bool,
-) -> Result<Option<Copies>, CatalogError> {
+) -> Result<Vec<Copies>, CatalogError> {
     let mut looks = 0;
     loop {
         looks += 1;
-        let mut short = None;
+        let (mut ids, mut short) = (Vec::new(), Vec::new());
         for segment in &record.journal.segments {
             let sound = nodes.vouchers(segment).await.into_iter().map(|node| node.name).collect();
             let copies = Copies { disk: disk.clone(), listed: segment.nodes.clone(), sound };
             if is_short(&copies) {
-                short = Some((segment.id, copies));
-                break;
+                ids.push(segment.id);
+                short.push(copies);
             }
         }
-        let Some((id, copies)) = short else { return Ok(None) };
-        let Some(now) = nodes.catalog().get::<DiskRecord>(&disk).await? else { return Ok(None) };
-        if now.journal.lists(id) || looks == LOOKS_MAX {
-            return Ok(Some(copies));
+        if short.is_empty() {
+            return Ok(short);
+        }
+        let Some(now) = nodes.catalog().get::<DiskRecord>(&disk).await? else {
+            return Ok(Vec::new());
+        };
+        if ids.iter().all(|id| now.journal.lists(*id)) || looks == LOOKS_MAX {
+            return Ok(short);
         }
         record = now;
     }
 }
 
 fn name_disks(short: &[Copies]) -> String {
-    let named: Vec<_> = short.iter().take(NAMED_DISKS_MAX).map(|one| one.disk.as_str()).collect();
-    match short.len() - named.len() {
+    let mut disks: Vec<_> = short.iter().map(|one| one.disk.as_str()).collect();
+    disks.dedup();
+    let named = &disks[..disks.len().min(NAMED_DISKS_MAX)];
+    match disks.len() - named.len() {
         0 => format!("disk {}", named.join(", ")),
         more => format!("disk {} and {more} more", named.join(", ")),
     }

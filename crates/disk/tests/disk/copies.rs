@@ -2,6 +2,7 @@
 
 use disk::{journal, testing};
 use site::State;
+use site::testing::Cluster;
 
 use crate::{eventually, holders, noise, segments};
 
@@ -67,4 +68,53 @@ async fn a_drain_takes_a_busy_journal_off_its_node() {
         !journal::health(&site).await.unwrap().rebalancing && segments(&cluster, leaving).is_empty()
     })
     .await;
+}
+
+/// A disk's record, to be changed from outside.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Raw(serde_json::Value);
+
+impl catalog::Record for Raw {
+    const TABLE: &str = "disk";
+}
+
+/// A site of four nodes, and a dead writer's journal that goes on in a segment that no node has.
+/// No janitor can repair that. Returns the nodes of the first segment.
+async fn with_a_lost_segment(on: impl Fn(&[usize]) -> Vec<usize>) -> (Cluster, Vec<usize>) {
+    let cluster = testing::cluster(4).await;
+    let site = cluster.site();
+    testing::create(&site, "d", vec![0; 4096]).await;
+    let disk = testing::host(&cluster, "host").attach("d").await.unwrap();
+    disk.write(0, noise(1, 4096), true).await.unwrap();
+    drop(disk);
+    let first = holders(&cluster);
+    let nodes: Vec<_> = on(&first).into_iter().map(|node| cluster.name(node)).collect();
+    let Raw(mut record) = site.catalog().get("d").await.unwrap().unwrap();
+    let lost = serde_json::json!({ "id": 1, "start": 1 << 20, "nodes": nodes });
+    record["journal"]["segments"].as_array_mut().unwrap().push(lost);
+    site.catalog().put("d", &Raw(record)).await.unwrap();
+    (cluster, first)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_segment_that_is_moving_does_not_hide_one_that_is_lost() {
+    let (cluster, first) = with_a_lost_segment(<[usize]>::to_vec).await;
+    let site = cluster.site();
+    site.drain(&cluster.name(first[0])).await.unwrap();
+    eventually("the drain", async || !site.health().await.unwrap().rebalancing).await;
+    cluster.settled().await;
+    let health = journal::health(&site).await.unwrap();
+    assert_eq!((health.healthy, health.state), (false, State::AtRisk));
+    assert!(health.problems[0].contains("recent writes to disk d have"), "{health:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drain_waits_for_a_copy_that_its_node_cannot_vouch_for() {
+    let spare = |first: &[usize]| (0..4).filter(|node| !first.contains(node)).collect::<Vec<_>>();
+    let (cluster, first) = with_a_lost_segment(spare).await;
+    let site = cluster.site();
+    site.drain(&cluster.name(spare(&first)[0])).await.unwrap();
+    eventually("the drain", async || !site.health().await.unwrap().rebalancing).await;
+    cluster.settled().await;
+    assert!(journal::health(&site).await.unwrap().rebalancing);
 }
