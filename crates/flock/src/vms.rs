@@ -122,6 +122,7 @@ async fn assign(runner: &Runner) -> Result<Vec<Assignment>> {
         }
         flock.hosts.extend(runner.flocks.hosts.choose(&homeless, &flock.hosts).await?);
         let launch = random_id();
+        let mut assigning = Vec::new();
         for spec in homeless {
             let vm = Assignment {
                 flock: flock.key.path(),
@@ -131,9 +132,11 @@ async fn assign(runner: &Runner) -> Result<Vec<Assignment>> {
                 spec,
                 mode,
                 arriving: disks.arriving.clone(),
+                sockets: Default::default(),
             };
-            host::assign(&tx, &vm);
+            assigning.push(host::assign(&tx, vm));
         }
+        try_join_all(assigning).await?;
         flock.save(&tx);
         Ok(read(&tx, &job).await?.2)
     };

@@ -326,7 +326,7 @@ fn describe(vm: &Assignment, report: Report, facts: &BTreeMap<Name, HostFacts>) 
     let disks = vm.spec.disks.iter().map(|disk| DiskStatus {
         name: disk.name.clone(),
         size: disk.size,
-        nbd_uri: facts.get(&vm.host).map(|facts| facts.run_dir.uri(&vm.id(), &disk.name)),
+        nbd_uri: facts.get(&vm.host).map(|facts| facts.run_dir.uri(vm, &disk.name)),
     });
     let runs_here = facts.get(&vm.host).filter(|_| vm.mode != Mode::DisksOnly);
     let console =

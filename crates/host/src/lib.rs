@@ -11,6 +11,7 @@ mod paths;
 mod placement;
 mod qemu;
 mod record;
+mod sockets;
 mod spec;
 mod status;
 #[cfg(feature = "testing")]
@@ -24,6 +25,7 @@ pub use agent::{kill_guests, start};
 pub use client::{Hosts, Warm};
 pub use config::Config;
 pub use record::{Assignment, Mode, after_restore, assign, assignments, unassign};
+pub use sockets::Sockets;
 pub use spec::{DiskSpec, Nic, VmSpec, waves};
 pub use status::{CutDisk, DiskStatus, HostError, VmState, VmStatus};
 

@@ -13,8 +13,8 @@ use std::sync::LazyLock;
 use format::Name;
 use serde::{Deserialize, Serialize};
 
-use crate::Config;
 use crate::record::VmId;
+use crate::{Assignment, Config};
 
 const SOCKET_PATH_BYTES_MAX: usize = 107;
 const HASH_DIGITS: usize = 20;
@@ -51,13 +51,21 @@ impl RunDir {
         Ok(Self(dir))
     }
 
-    /// The same for every launch of the VM.
-    pub fn socket(&self, id: &VmId) -> PathBuf {
-        self.0.join(format!("{}.sock", hash(id.key().as_bytes())))
+    pub fn socket(&self, vm: &Assignment) -> PathBuf {
+        self.socket_since(vm, vm.sockets.present())
     }
 
-    pub fn uri(&self, id: &VmId, disk: &Name) -> String {
-        nbd::Uri { address: nbd::Address::Unix(self.socket(id)), export: disk.to_string() }
+    pub fn retired_sockets(&self, vm: &Assignment) -> Vec<PathBuf> {
+        vm.sockets.retired().map(|launch| self.socket_since(vm, launch)).collect()
+    }
+
+    fn socket_since(&self, vm: &Assignment, launch: Option<&str>) -> PathBuf {
+        let suffix = launch.map(|launch| format!("\n{launch}")).unwrap_or_default();
+        self.0.join(format!("{}.sock", hash((vm.id().key() + &suffix).as_bytes())))
+    }
+
+    pub fn uri(&self, vm: &Assignment, disk: &Name) -> String {
+        nbd::Uri { address: nbd::Address::Unix(self.socket(vm)), export: disk.to_string() }
             .to_string()
     }
 
@@ -96,6 +104,19 @@ impl LaunchDir {
 
     pub fn qemu_log(&self) -> PathBuf {
         self.0.join("qemu.log")
+    }
+
+    /// When the launch was first served since the host booted, in the unit of a process's start.
+    pub fn first_served(&self) -> io::Result<u64> {
+        let path = self.0.join(format!("served-{}", hash(&BOOT_ID)));
+        if let Some(ticks) = std::fs::read_to_string(&path).ok().and_then(|text| text.parse().ok())
+        {
+            return Ok(ticks);
+        }
+        let now = rustix::time::clock_gettime(rustix::time::ClockId::Boottime);
+        let rate = rustix::param::clock_ticks_per_second();
+        let ticks = now.tv_sec as u64 * rate + now.tv_nsec as u64 * rate / 1_000_000_000;
+        std::fs::write(path, ticks.to_string()).map(|()| ticks)
     }
 
     pub fn has(&self, mark: Mark) -> bool {

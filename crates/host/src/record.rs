@@ -11,8 +11,8 @@ use format::Name;
 use link::Transfer;
 use serde::{Deserialize, Serialize};
 
-use crate::VmSpec;
 use crate::paths::RunDir;
+use crate::{Sockets, VmSpec, sockets};
 
 /// One VM that a host should be serving.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -29,6 +29,9 @@ pub struct Assignment {
     /// Where to fetch the kernel and initrd from, if the site may not hold them yet.
     #[serde(default)]
     pub arriving: Option<Transfer>,
+    /// Chosen by [`assign`].
+    #[serde(default, skip_serializing_if = "Sockets::is_first")]
+    pub sockets: Sockets,
 }
 
 /// Who runs the guest.
@@ -79,6 +82,9 @@ pub(crate) struct HostFacts {
     /// These let a VM's URIs and console be given while the host is away.
     pub run_dir: RunDir,
     pub consoles: PathBuf,
+    /// An agent of release 0.2.0 or earlier serves only each VM's first socket.
+    #[serde(default)]
+    pub retires_sockets: bool,
 }
 
 impl Record for HostFacts {
@@ -90,6 +96,11 @@ impl Assignment {
         VmId { flock: self.flock.clone(), vm: self.spec.name.clone(), launch: self.launch.clone() }
     }
 
+    pub(crate) async fn stands(&self, tx: &Txn) -> Result<bool, CatalogError> {
+        let standing = tx.get::<Self>(&self.id().key()).await?;
+        Ok(standing.is_some_and(|vm| vm.launch == self.launch))
+    }
+
     pub(crate) fn load_key(&self) -> String {
         format!("{}/{}", self.host, self.id().key())
     }
@@ -97,10 +108,12 @@ impl Assignment {
 
 /// Records that a host should serve this VM, which must have no assignment yet.
 /// Nothing runs until [`Hosts::start`](crate::Hosts::start).
-pub fn assign(tx: &Txn, vm: &Assignment) {
+pub async fn assign(tx: &Txn, mut vm: Assignment) -> Result<Assignment, CatalogError> {
+    vm.sockets = sockets::choose(tx, &vm).await?;
     let load = Load { host: vm.host.clone(), id: vm.id(), memory_bytes: vm.spec.memory_bytes };
     tx.put(&vm.load_key(), &load);
-    tx.put(&vm.id().key(), vm);
+    tx.put(&vm.id().key(), &vm);
+    Ok(vm)
 }
 
 /// Withdraws an assignment that was read in this transaction. Its host kills the guest and lets
@@ -123,5 +136,5 @@ pub fn after_restore(dump: &mut Dump) -> Result<(), CatalogError> {
         dump.delete::<Load>(&vm.load_key());
         dump.delete::<Assignment>(&key);
     }
-    Ok(())
+    sockets::after_restore(dump)
 }

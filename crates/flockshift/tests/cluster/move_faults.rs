@@ -155,6 +155,7 @@ async fn guests_that_wait_for_their_last_changes_start_again_when_the_link_is_lo
     job_when(lab, "east", &job, |job| job["step"] == "sending the last changes").await?;
     lab.cut().await?;
     job_when(lab, "east", &job, |job| job["step"] == "copying").await?;
+    let uris = served(lab, "show east:flock1").await?;
     first.check_fenced(&uris[0]).await?;
 
     let guest = Counter::start(&uris[0]).await?;

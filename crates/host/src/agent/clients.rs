@@ -1,10 +1,10 @@
 //! Which process is connected to which launch, kept in files that outlive the agent.
 //!
-//! A VM's socket is the same for every launch. A hypervisor whose launch has ended stays out of the
-//! next because its connections are left open, answering with errors. An agent that dies hangs up,
-//! though, and the hypervisor dials again. So each connection has a ticket, which only the client's
-//! own hanging up removes, and a process that dials with a ticket outstanding gets back the launch
-//! that it had.
+//! This guards a VM's first socket, which a link node of release 0.2.0 gives to every launch. A
+//! hypervisor whose launch has ended stays out of the next because its connections are left open,
+//! answering with errors. An agent that dies hangs up, though, and the hypervisor dials again. So
+//! each connection has a ticket, which only the client's own hanging up removes, and a process that
+//! dials with a ticket outstanding gets back the launch that it had.
 //!
 //! No agent can see whether a client gave up while none was running. QEMU never does, and runs one
 //! guest, so its tickets always stand. Another program may have gone on to open the next launch on
@@ -39,6 +39,14 @@ impl Process {
         let stat = String::from_utf8_lossy(&stat);
         let started = stat.rsplit_once(") ")?.1.split(' ').nth(19)?;
         Some(Self(format!("{pid}.{started}")))
+    }
+
+    /// When it started, if it is a QEMU that dials for itself alone. Those that serve disks may
+    /// have been started for a client that is much older.
+    pub fn qemu_since(&self) -> Option<u64> {
+        let name = self.name()?;
+        let is_server = name.starts_with(b"qemu-nbd") || name.starts_with(b"qemu-storage");
+        (name.starts_with(b"qemu") && !is_server).then_some(self.0.split_once('.')?.1.parse().ok()?)
     }
 
     /// The program's name, or `None` if it has exited.

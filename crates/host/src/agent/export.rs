@@ -20,6 +20,9 @@ use crate::record::VmId;
 /// Further connections to one socket are closed at once.
 const CONNECTIONS_MAX: usize = 256;
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
+const STOPPING: &str = "this VM is being stopped";
+const RETIRED: &str =
+    "this socket belongs to a launch that has ended; `show` gives the present URI";
 
 /// Counts the connections of someone else's hypervisor, and can keep new ones out.
 pub struct Gate {
@@ -31,11 +34,14 @@ pub struct Gate {
 struct GateState {
     shut: bool,
     connections: usize,
+    /// Connections so far, and how many of those are known to have ended while the launch stood.
+    entries: u64,
+    left_in_time: u64,
 }
 
 impl Gate {
     pub fn new(dir: LaunchDir) -> Self {
-        let state = GateState { shut: dir.has(Mark::Off), connections: 0 };
+        let state = GateState { shut: dir.has(Mark::Off), ..Default::default() };
         Self { state: watch::Sender::new(state), dir }
     }
 
@@ -45,6 +51,30 @@ impl Gate {
 
     pub async fn vacant(&self) {
         drop(self.state.subscribe().wait_for(|state| state.connections == 0).await);
+    }
+
+    pub fn is_shut(&self) -> bool {
+        self.state.borrow().shut
+    }
+
+    /// Waits until all who came have left, and notes it if the launch `stands` after that.
+    pub async fn witness_departure(&self, stands: impl Future<Output = bool>) -> bool {
+        let have_left =
+            |state: &GateState| state.connections == 0 && state.entries > state.left_in_time;
+        let entries =
+            self.state.subscribe().wait_for(have_left).await.map_or(0, |state| state.entries);
+        let in_time = stands.await;
+        if in_time {
+            self.state.send_modify(|state| state.left_in_time = entries);
+        }
+        in_time
+    }
+
+    /// Shuts the gate, and says whether all who came were seen to leave while the launch stood.
+    pub fn shut_for_good(&self) -> bool {
+        self.state.send_modify(|state| state.shut = true);
+        let state = self.state.borrow();
+        state.entries == state.left_in_time
     }
 
     /// Shuts the gate at a moment when nobody is inside.
@@ -62,6 +92,7 @@ impl Gate {
         let entered = self.state.send_if_modified(|state| {
             if !state.shut {
                 state.connections += 1;
+                state.entries += 1;
                 self.dir.set(Mark::Connected, true);
             }
             !state.shut
@@ -98,12 +129,25 @@ pub enum Access {
     Through(Arc<Gate>),
 }
 
+/// How a socket keeps the clients of earlier launches out.
+#[derive(Clone)]
+pub enum Guard {
+    /// None of them knows it.
+    Unneeded,
+    Tickets(Arc<Clients>),
+    /// They may all dial it. It is kept for domain XML that names it, and so admits only a QEMU
+    /// that started once this launch was being served.
+    Retired {
+        served_since: u64,
+    },
+}
+
 #[derive(Clone)]
 pub struct Door {
     pub vm: VmId,
     pub disks: Arc<[(Name, Arc<LiveDisk>)]>,
     pub access: Access,
-    pub clients: Arc<Clients>,
+    pub guard: Guard,
     /// The launch is over.
     pub ended: CancellationToken,
     /// The agent is stopping.
@@ -112,7 +156,7 @@ pub struct Door {
 
 impl Door {
     /// Accepts until the launch ends. Connections are then left open, answering with errors: a
-    /// hypervisor that was hung up on would keep dialling, and might get into a later launch.
+    /// hypervisor that was hung up on would keep dialling, and its guest would never learn why.
     pub async fn serve(self, listener: UnixListener) {
         let door = Arc::new(self);
         while let Some(accepted) = door.ended.run_until_cancelled(listener.accept()).await {
@@ -147,14 +191,23 @@ struct Caller {
 }
 
 impl Caller {
-    fn is_stale(&self, disk: &str) -> std::io::Result<bool> {
-        let Door { vm, access, clients, .. } = &*self.door;
-        let process = self.process.as_ref().filter(|_| !matches!(access, Access::Guest));
-        let Some(process) = process else { return Ok(false) };
-        Ok(match self.tickets.lock().entry(disk.to_owned()) {
-            Entry::Occupied(ticket) => ticket.get().is_stale,
-            Entry::Vacant(place) => place.insert(clients.admit(process, vm, disk)?).is_stale,
-        })
+    fn is_stale(&self, disk: &str) -> Result<bool, String> {
+        match (&self.door.guard, &self.process) {
+            (Guard::Unneeded, _) | (Guard::Tickets(_), None) => Ok(false),
+            (Guard::Tickets(clients), Some(process)) => {
+                match self.tickets.lock().entry(disk.to_owned()) {
+                    Entry::Occupied(ticket) => Ok(ticket.get().is_stale),
+                    Entry::Vacant(place) => match clients.admit(process, &self.door.vm, disk) {
+                        Ok(ticket) => Ok(place.insert(ticket).is_stale),
+                        Err(error) => Err(format!("cannot write to the run_dir: {error}")),
+                    },
+                }
+            }
+            (Guard::Retired { served_since }, process) => {
+                let started = process.as_ref().and_then(Process::qemu_since).ok_or(RETIRED)?;
+                Ok(started < *served_since)
+            }
+        }
     }
 }
 
@@ -170,13 +223,17 @@ impl nbd::Exports for Caller {
         let found = disks.iter().find(|(disk, _)| disk.as_str() == name);
         let (_, disk) =
             found.ok_or_else(|| format!("this VM's disks are {}", self.names().join(", ")))?;
-        let pass = match access {
-            Access::Through(gate) => Some(gate.enter(stop).ok_or("this VM is being stopped")?),
+        let gate = match access {
+            Access::Through(gate) => Some(gate),
             Access::Guest | Access::ReadOnly => None,
         };
-        // After the gate: a refusal must not use up a ticket.
-        let is_stale =
-            self.is_stale(name).map_err(|error| format!("cannot write to the run_dir: {error}"))?;
+        // First, since a refusal must not use up a ticket.
+        if gate.is_some_and(|gate| gate.is_shut()) {
+            return Err(STOPPING.into());
+        }
+        let is_stale = self.is_stale(name)?;
+        // A client of an earlier launch must not pass for the one that this launch expects back.
+        let pass = gate.filter(|_| !is_stale).map(|gate| gate.enter(stop).ok_or(STOPPING));
         if is_stale {
             tracing::warn!(vm = %vm.vm, "a client of an earlier launch came back, and gets only errors");
         }
@@ -185,7 +242,7 @@ impl nbd::Exports for Caller {
             disk: (!is_stale).then(|| disk.clone()),
             // A hypervisor that found its disk read-only would hang up, and dial again.
             read_only: matches!(access, Access::ReadOnly) && !is_stale,
-            _pass: pass.filter(|_| !is_stale),
+            _pass: pass.transpose()?,
         })
     }
 }

@@ -9,7 +9,7 @@ use crate::paths::RunDir;
 /// Runs `program FLOCK VM URI...` and fails with the last line of its error output. No shell is
 /// involved. Dropping the future kills the program.
 pub async fn run(program: &Path, vm: &Assignment, run_dir: &RunDir) -> Result<(), String> {
-    let uris = vm.spec.disks.iter().map(|disk| run_dir.uri(&vm.id(), &disk.name));
+    let uris = vm.spec.disks.iter().map(|disk| run_dir.uri(vm, &disk.name));
     // A file, since a hypervisor that the hook leaves running would keep a pipe open.
     let log = run_dir.launch(&vm.id()).0.join("hook.log");
     let status = async {

@@ -5,6 +5,7 @@ mod clients;
 mod console;
 mod export;
 mod hook;
+mod occupancy;
 mod requests;
 mod vm;
 
@@ -159,6 +160,7 @@ impl Agent {
                     memory_bytes,
                     run_dir: host.run_dir.clone(),
                     consoles: host.consoles.clone(),
+                    retires_sockets: true,
                 },
             )
             .await?;
@@ -289,6 +291,7 @@ impl Agent {
         let console = paths::console(&self.host.consoles, &vm.assignment.id());
         tokio::select! {
             () = console::keep_small(&console) => {}
+            () = vm.witness_departures() => {}
             () = vm.ended.cancelled() => {}
             () = vm.fenced() => tracing::warn!(vm = %vm.name(), "a disk was fenced, so its guest is ended"),
             () = self.withdrawn(&vm.assignment, loads) => {}

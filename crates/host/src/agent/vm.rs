@@ -1,10 +1,11 @@
 //! One launch of one VM on this host, from attaching its disks to letting them go.
 
 use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
-use catalog::{CatalogError, Txn};
+use catalog::Txn;
 use disk::LiveDisk;
 use format::{Name, Root};
 use futures::future::{OptionFuture, join_all, select_all};
@@ -13,8 +14,9 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::export::{Access, Door, Gate};
-use super::{Host, console, hook};
+use super::export::{Access, Door, Gate, Guard};
+use super::occupancy::Occupancy;
+use super::{Host, RETRY_PAUSE, console, hook};
 use crate::paths::{self, LaunchDir, Mark};
 use crate::qemu::{self, Guest, Machine, Phase, Wish};
 use crate::wire::Report;
@@ -36,6 +38,7 @@ pub struct Vm {
     host: Arc<Host>,
     dir: LaunchDir,
     gate: Arc<Gate>,
+    occupancy: Occupancy,
     /// Set when the disks are attached and the sockets are listening.
     disks: watch::Sender<Option<Disks>>,
     guest: Mutex<Option<Arc<Guest>>>,
@@ -61,6 +64,7 @@ impl Vm {
         Self {
             assignment,
             gate: Arc::new(Gate::new(dir.clone())),
+            occupancy: Occupancy::default(),
             dir,
             disks: watch::Sender::new(None),
             guest: Mutex::default(),
@@ -144,18 +148,19 @@ impl Vm {
             let _or_dropped = earlier.wait_for(Option::is_some).await;
         }
         let id = &self.assignment.id();
-        let assigned = |tx: Txn| async move {
-            let standing = tx.get::<Assignment>(&id.key()).await?;
-            Ok::<_, CatalogError>(standing.is_some_and(|vm| vm.launch == id.launch))
-        };
+        let assigned = |tx: Txn| async move { self.assignment.stands(&tx).await };
         let attaching: Vec<_> = self
             .assignment
             .disks
             .iter()
             .map(|disk| self.host.disks.attach_if(disk, assigned))
             .collect();
+        let admits_writers = self.assignment.mode == Mode::DisksOnly && !self.gate.is_shut();
+        let occupying = OptionFuture::from(admits_writers.then(|| self.occupy()));
+        let (attached, occupied) = tokio::join!(join_all(attaching), occupying);
+        occupied.transpose()?;
         let mut disks = Vec::new();
-        for (spec, disk) in self.assignment.spec.disks.iter().zip(join_all(attaching).await) {
+        for (spec, disk) in self.assignment.spec.disks.iter().zip(attached) {
             disks.push((
                 spec.name.clone(),
                 disk.map_err(|error| HostError::of_disk(&id.vm, &error))?,
@@ -170,27 +175,62 @@ impl Vm {
         Ok(())
     }
 
+    async fn occupy(&self) -> Result<(), HostError> {
+        self.occupancy.occupy(self.host.site.catalog(), &self.assignment).await
+    }
+
+    /// Leaves the socket to the next launch, unless a writer may yet dial it. The gate is shut.
+    async fn vacate(&self, left_in_time: bool) -> Result<(), HostError> {
+        if self.dir.has(Mark::Connected) {
+            return Ok(());
+        }
+        self.occupancy.vacate(self.host.site.catalog(), &self.assignment, left_in_time).await
+    }
+
+    /// Lets a launch that nobody was using keep its socket through `--force`. Never returns.
+    pub async fn witness_departures(&self) {
+        let stands = |tx: Txn| async move { self.assignment.stands(&tx).await };
+        loop {
+            let stands = async { self.host.site.catalog().transact(stands).await.unwrap_or(false) };
+            if !self.gate.witness_departure(stands).await {
+                tokio::time::sleep(RETRY_PAUSE).await;
+            }
+        }
+    }
+
     fn listen(&self, disks: &Disks) -> std::io::Result<()> {
         paths::create_private(&self.dir.0)?;
-        let path = self.host.run_dir.socket(&self.assignment.id());
-        let public = crate::bind(&path)?;
-        // Another user's hypervisor gets in if the operator opens the run folder to its group.
-        std::fs::set_permissions(path, PermissionsExt::from_mode(0o660))?;
-        let doors = match self.assignment.mode {
-            Mode::DisksOnly => vec![(public, Access::Through(self.gate.clone()))],
+        let public = |path: &Path| {
+            let listener = crate::bind(path)?;
+            // Another user's hypervisor gets in if the operator opens the run folder to its group.
+            std::fs::set_permissions(path, PermissionsExt::from_mode(0o660)).map(|()| listener)
+        };
+        let (access, mut doors) = match self.assignment.mode {
+            Mode::DisksOnly => (Access::Through(self.gate.clone()), Vec::new()),
             Mode::Qemu { .. } => {
-                vec![
-                    (public, Access::ReadOnly),
-                    (crate::bind(&self.dir.disk_socket())?, Access::Guest),
-                ]
+                let own = crate::bind(&self.dir.disk_socket())?;
+                (Access::ReadOnly, vec![(own, Access::Guest, Guard::Unneeded)])
             }
         };
-        for (listener, access) in doors {
+        let guard = match self.assignment.sockets.is_first() {
+            true => Guard::Tickets(self.host.clients.clone()),
+            false => Guard::Unneeded,
+        };
+        doors.push((public(&self.host.run_dir.socket(&self.assignment))?, access.clone(), guard));
+        if let [first, rest @ ..] = &self.host.run_dir.retired_sockets(&self.assignment)[..] {
+            let guard = Guard::Retired { served_since: self.dir.first_served()? };
+            doors.push((public(first)?, access, guard));
+            for path in rest {
+                let _nothing_there = std::fs::remove_file(path);
+                std::fs::hard_link(first, path)?;
+            }
+        }
+        for (listener, access, guard) in doors {
             let door = Door {
                 vm: self.assignment.id(),
                 disks: disks.clone(),
                 access,
-                clients: self.host.clients.clone(),
+                guard,
                 ended: self.ended.clone(),
                 stop: self.host.stop.clone(),
             };
@@ -210,6 +250,7 @@ impl Vm {
 
     async fn start_foreign(&self, run: bool) -> Result<(), HostError> {
         self.attach().await?;
+        self.occupy().await?;
         self.dir.set(Mark::Off, false);
         self.gate.open();
         if run && !self.dir.has(Mark::Started) {
@@ -337,7 +378,10 @@ impl Vm {
         let shut_down = async {
             match self.assignment.mode {
                 Mode::Qemu { .. } => self.shut_down_qemu(limit).await?,
-                Mode::DisksOnly => self.shut_down_foreign(limit).await?,
+                Mode::DisksOnly => {
+                    self.shut_down_foreign(limit).await?;
+                    self.vacate(false).await?;
+                }
             }
             // There is no folder yet if the host has just rebooted and is about to boot the guest.
             paths::create_private(&self.dir.0)
@@ -405,9 +449,15 @@ impl Vm {
             tracing::warn!(%error, "cannot note which clients have outstayed a launch");
         }
         qemu::kill(&self.dir).await;
+        if self.gate.shut_for_good() && self.occupancy.has_seen_every_writer() {
+            let _or_the_socket_is_retired = self.vacate(true).await;
+        }
         let _never_made = std::fs::remove_dir_all(&self.dir.0);
         let Some(disks) = self.disks() else { return false };
-        let _never_made = std::fs::remove_file(self.host.run_dir.socket(&self.assignment.id()));
+        let (run_dir, vm) = (&self.host.run_dir, &self.assignment);
+        for socket in run_dir.retired_sockets(vm).into_iter().chain([run_dir.socket(vm)]) {
+            let _never_made = std::fs::remove_file(socket);
+        }
         let detaching: Vec<_> = disks.iter().map(|(_, disk)| disk.detach()).collect();
         join_all(detaching).await.iter().all(Result::is_ok)
     }

@@ -10,13 +10,13 @@ use tokio::io::AsyncWriteExt;
 
 use super::*;
 
-const SIZE: u64 = 1 << 20;
+pub const SIZE: u64 = 1 << 20;
 
-async fn blank(cluster: &Cluster, node: usize, spec: VmSpec) -> Assignment {
+pub async fn blank(cluster: &Cluster, node: usize, spec: VmSpec) -> Assignment {
     assign(cluster, node, spec, Mode::DisksOnly, Some(Root { size: SIZE, top: None })).await
 }
 
-async fn connect(status: &VmStatus) -> Client {
+pub async fn connect(status: &VmStatus) -> Client {
     eventually("the socket", async || Client::connect(uri(status)).await.ok()).await
 }
 
@@ -42,13 +42,25 @@ async fn a_connected_client_blocks_a_shut_down_but_not_force() {
     assert!(matches!(hosts.start(&vms).await, Err(HostError::NotAssigned { .. })));
 
     let again = [assign(&cluster, 0, spec("busy", SIZE), Mode::DisksOnly, None).await];
-    assert_eq!(uri(&hosts.start(&again).await.unwrap()[0]), uri(&started[0]));
+    let next = hosts.start(&again).await.unwrap().remove(0);
     assert!(client.write(0, "stale".into(), false).await.is_err());
     assert!(matches!(hosts.release(&vms).await, Err(HostError::NotAssigned { .. })));
     hosts.shut_down(&again, DEADLINE).await.unwrap();
-    assert!(Client::connect(uri(&started[0])).await.is_err());
+    assert!(Client::connect(uri(&next)).await.is_err());
     hosts.start(&again).await.unwrap();
-    assert_eq!(connect(&started[0]).await.read(5, 4).await.unwrap(), "kept");
+    assert_eq!(connect(&next).await.read(5, 4).await.unwrap(), "kept");
+}
+
+/// Assigns the VM again as a link node of release 0.2.0 would, with its first socket.
+async fn assign_as_0_2_0(cluster: &Cluster, earlier: &Assignment) -> Assignment {
+    let vm = &Assignment { launch: "later".into(), ..earlier.clone() };
+    let record = |tx: Txn| async move {
+        host::assign(&tx, vm.clone()).await?;
+        tx.put(&format!("{}\n{}", vm.flock, vm.spec.name), vm);
+        Ok::<_, catalog::CatalogError>(())
+    };
+    cluster.site().catalog().transact(record).await.unwrap();
+    vm.clone()
 }
 
 #[tokio::test]
@@ -60,7 +72,7 @@ async fn a_forgotten_hypervisor_stays_out_of_a_later_launch_when_the_agent_resta
     let forgotten = connect(&started).await;
     forgotten.write(0, "first".into(), false).await.unwrap();
     hosts.release(&vms).await.unwrap();
-    let again = [assign(&cluster, 0, spec("vm", SIZE), Mode::DisksOnly, None).await];
+    let again = [assign_as_0_2_0(&cluster, &vms[0]).await];
     hosts.start(&again).await.unwrap();
 
     let mut redialled = Vec::new();
@@ -103,12 +115,12 @@ async fn a_qemu_that_was_dialling_a_dead_agent_stays_out_of_a_later_launch() {
     commands.write_all(b"write -P 2 0 512\n").await.unwrap();
     drop(commands);
     hosts.release(&vms).await.unwrap();
-    assign(&cluster, 0, spec("vm", SIZE), Mode::DisksOnly, None).await;
+    let again = assign(&cluster, 0, spec("vm", SIZE), Mode::DisksOnly, None).await;
     cluster.restart(0).await;
     let printed = String::from_utf8(qemu.wait_with_output().await.unwrap().stdout).unwrap();
     assert!(printed.contains("write failed"), "{printed}");
-    // This process was hung up on too, but it dials on purpose.
-    assert_eq!(connect(&started).await.read(0, 1).await.unwrap()[0], 1);
+    let next = reach(&cluster, &again, VmState::Serving).await;
+    assert_eq!(connect(&next).await.read(0, 1).await.unwrap()[0], 1);
 }
 
 #[tokio::test]
@@ -131,6 +143,30 @@ async fn a_wiped_agent_serves_the_same_socket_and_expects_its_client_back() {
     let (refused, client) = tokio::join!(hosts.shut_down(&vms, DEADLINE), slow_return);
     assert!(matches!(refused, Err(HostError::InUse { .. })), "{refused:?}");
     assert_eq!(client.read(0, 11).await.unwrap(), "not flushed");
+}
+
+#[tokio::test]
+async fn a_client_of_an_earlier_launch_does_not_pass_for_the_one_that_is_expected_back() {
+    let mut cluster = Cluster::start(4, Config::default()).await;
+    let hosts = cluster.hosts();
+    let vms = [blank(&cluster, 0, spec("vm", SIZE)).await];
+    let started = hosts.start(&vms).await.unwrap().remove(0);
+    let _forgotten = connect(&started).await;
+    hosts.release(&vms).await.unwrap();
+    let again = [assign_as_0_2_0(&cluster, &vms[0]).await];
+    hosts.start(&again).await.unwrap();
+    let _present = connect(&started).await;
+
+    cluster.stop(0).await;
+    cluster.restart(0).await;
+    let forgotten = connect(&started).await;
+    assert!(forgotten.read(0, 1).await.is_err());
+    let slow_return = async {
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        Client::connect(uri(&started)).await
+    };
+    let (refused, _present) = tokio::join!(hosts.shut_down(&again, DEADLINE), slow_return);
+    assert!(matches!(refused, Err(HostError::InUse { .. })), "{refused:?}");
 }
 
 #[tokio::test]

@@ -3,11 +3,12 @@
 mod foreign;
 mod guests;
 mod records;
+mod sockets;
 
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use catalog::{CatalogError, Txn};
+use catalog::Txn;
 use format::Root;
 use host::testing::Cluster;
 use host::{Assignment, DiskSpec, Mode, VmSpec, VmState, VmStatus};
@@ -39,16 +40,15 @@ async fn assign(
         spec,
         mode,
         arriving: None,
+        sockets: Default::default(),
     };
     let record = |tx: Txn| async move {
         if let Some(root) = root {
             disk::create(&tx, &vm.disks[0], root, None, None).await?;
         }
-        host::assign(&tx, vm);
-        Ok::<_, CatalogError>(())
+        host::assign(&tx, vm.clone()).await
     };
-    cluster.site().catalog().transact(record).await.unwrap();
-    vm.clone()
+    cluster.site().catalog().transact(record).await.unwrap()
 }
 
 /// The disk of a VM that has been released.

@@ -1,0 +1,144 @@
+//! Which socket leads to which launch.
+//!
+//! A client that dials again looks exactly like one that dials for the first time, so a socket that
+//! a client of an ended launch may still dial must never lead to another launch. A host therefore
+//! records a VM's socket as in use before it lets a writer in, and as free once it has seen them
+//! all hang up. A launch that finds it in use gets a new one. A host that says nothing, for
+//! whatever reason, leaves it in use.
+
+use catalog::{CatalogError, Dump, Record, Txn};
+use serde::{Deserialize, Serialize};
+
+use crate::Assignment;
+use crate::record::HostFacts;
+
+/// Beyond this, the oldest retired socket but the first no longer listens at all.
+const SUCCESSORS_MAX: usize = 32;
+
+/// A VM's sockets on one host. It has a first one, and each later one is named for the launch that
+/// began it. The last is the present one, and the rest are retired.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sockets(Vec<String>);
+
+impl Sockets {
+    pub(crate) fn is_first(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub(crate) fn present(&self) -> Option<&str> {
+        self.0.last().map(String::as_str)
+    }
+
+    pub(crate) fn retired(&self) -> impl Iterator<Item = Option<&str>> {
+        let later = self.0.iter().map(|launch| Some(launch.as_str()));
+        [None].into_iter().chain(later).take(self.0.len())
+    }
+
+    fn retire(&mut self, launch: &str) {
+        self.0.push(launch.into());
+        self.0.drain(..self.0.len().saturating_sub(SUCCESSORS_MAX));
+    }
+}
+
+/// Keyed like a `Load`, and absent for a first socket that is free. It outlives the flock, since another
+/// may take the name.
+#[derive(Default, Serialize, Deserialize)]
+struct Use {
+    sockets: Sockets,
+    /// The launch whose writers may dial the present socket.
+    by: Option<String>,
+    /// The site's [`Restores`] when the present socket began.
+    restores: u64,
+}
+
+impl Record for Use {
+    const TABLE: &str = "host_socket";
+}
+
+/// How often the catalog has come from a backup, which knows nothing of later launches.
+#[derive(Default, Serialize, Deserialize)]
+struct Restores(u64);
+
+impl Record for Restores {
+    const TABLE: &str = "host_restores";
+}
+
+const SITE: &str = "site";
+
+pub(crate) fn after_restore(dump: &mut Dump) -> Result<(), CatalogError> {
+    let Restores(before) = dump.get(SITE)?.unwrap_or_default();
+    dump.put(SITE, &Restores(before + 1));
+    Ok(())
+}
+
+/// The sockets for a launch that is being assigned.
+pub(crate) async fn choose(tx: &Txn, vm: &Assignment) -> Result<Sockets, CatalogError> {
+    let key = vm.load_key();
+    let (facts, found, restores) = tokio::try_join!(
+        tx.get::<HostFacts>(&vm.host),
+        tx.get::<Use>(&key),
+        tx.get::<Restores>(SITE)
+    )?;
+    if !facts.is_some_and(|facts| facts.retires_sockets) {
+        return Ok(Sockets::default());
+    }
+    let (mut found, Restores(restores)) = (found.unwrap_or_default(), restores.unwrap_or_default());
+    if found.by.is_some() || found.restores != restores {
+        found.sockets.retire(&vm.launch);
+        tx.put(&key, &Use { sockets: found.sockets.clone(), by: None, restores });
+    }
+    Ok(found.sockets)
+}
+
+/// Records that writers may dial this launch, and says whether that was recorded already. Returns
+/// `None` if the launch has been withdrawn.
+pub(crate) async fn occupy(tx: Txn, vm: &Assignment) -> Result<Option<bool>, CatalogError> {
+    let key = vm.load_key();
+    let (stands, found) = tokio::try_join!(vm.stands(&tx), tx.get::<Use>(&key))?;
+    if !stands {
+        return Ok(None);
+    }
+    let mut found = found.unwrap_or_default();
+    let before = found.by.replace(vm.launch.clone());
+    // Only a link node of release 0.2.0 assigns a launch without `choose`.
+    if before.as_ref().is_some_and(|other| *other != vm.launch) {
+        found.sockets.retire(&vm.launch);
+    }
+    // Even if nothing changed, so that a `vacate` that was given up on cannot commit later.
+    tx.put(&key, &found);
+    Ok(Some(before.is_some()))
+}
+
+/// Records that no writer of this launch is left, and that none can get in.
+///
+/// A writer that hung up after the launch was withdrawn may only be trying again. So this does
+/// nothing for such a launch, unless they are known to have `left_in_time`.
+pub(crate) async fn vacate(
+    tx: Txn,
+    vm: &Assignment,
+    left_in_time: bool,
+) -> Result<(), CatalogError> {
+    let key = vm.load_key();
+    let (stands, found) = tokio::try_join!(vm.stands(&tx), tx.get::<Use>(&key))?;
+    match found.filter(|found| (stands || left_in_time) && found.by.as_ref() == Some(&vm.launch)) {
+        Some(found) if found.sockets.is_first() => tx.delete::<Use>(&key),
+        Some(found) => tx.put(&key, &Use { by: None, ..found }),
+        None => {}
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn the_first_socket_and_the_latest_stay_known() {
+        let mut sockets = Sockets::default();
+        assert_eq!((sockets.present(), sockets.retired().count()), (None, 0));
+        (0..100).for_each(|launch| sockets.retire(&launch.to_string()));
+        let retired: Vec<_> = sockets.retired().collect();
+        assert_eq!(sockets.present(), Some("99"));
+        assert_eq!((retired[0], retired[1], retired.last()), (None, Some("68"), Some(&Some("98"))));
+    }
+}
