@@ -47,7 +47,22 @@ It did, when the patches were run again after the list of faults had doubled: th
 within 104 s, and P2 passed with 74 cuts. The hosts of one machine hear of a cut within less than a write's
 time of each other. A trial now stops a host for 10 to 40 ms again and again, under six writers and 30
 cuts. It caught P2 at five seeds of six, each time in one cut only, and then missed it in the
-one run on the release's commit. This is still the weakest check. More cuts, or longer stops, are untried.
+one run on the release's commit.
+
+More of the same would have helped little. A cut first asks every host whether it is ready, so a stopped host delays
+that question and then gets the order to hold at once, like the others. And each writer was already stuck on the stopped
+host, with a write that began too early to matter. The next trial keeps one of two hosts frozen at all times, stopping
+the one before it wakes the other, so one of them always gets the order late. Fresh writers set out throughout each turn.
+Over seeds 1 to 12, at a load of 40 to 100 on 32 cores:
+
+| Trial | Runs that caught P2 | Torn cuts in each run |
+|---|--:|---|
+| Hosts stutter, 30 cuts | 9 of 12 | 1, 1, 3, 1, 0, 1, 1, 0, 0, 1, 1, 1 |
+| Hosts freeze in turn, 20 cuts | 12 of 12 | 12, 12, 13, 13, 15, 19, 15, 16, 16, 15, 13, 15 |
+
+Both stay. The checker once closed a socket that refused its first request, because a host could take its new connection
+for an old one's return. Now that [such a socket is retired](forgotten-hypervisors.md), it keeps every socket, and a fenced
+guest goes on dialling.
 
 ## What it found
 

@@ -14,6 +14,7 @@ from .nbd import Command
 _SCAN_BLOCKS = 128
 # How long a fenced session's writers get to show whether they can still write.
 _STALE_WRITE_SECONDS = 0.5
+_REDIAL_REST_SECONDS = 0.1
 
 
 class Lane:
@@ -70,9 +71,8 @@ class Lane:
     ) -> bool:
         """A request has no timeout, as under QEMU. One that is abandoned is recorded as failed."""
         io = Io(now(), float("inf"), self.guest.id, op, disk, block, pack(values), False)
-        fresh = disk not in self.connections
         try:
-            if fresh:
+            if disk not in self.connections:
                 self.connections[disk] = await nbd.Connection.open(
                     self.guest.uris[disk], self.guest.client.world.dial
                 )
@@ -81,11 +81,11 @@ class Lane:
             await send(self.connections[disk], io)
             io.ok = True
         except nbd.FAILURES as error:
-            self.guest.client.last_error = f"{op} on {disk} at {self.guest.uris[disk]}: {error!r}"
-            # A socket that has worked is kept, to show whether it works again once fenced. One that
-            # never has may lead to an earlier launch, as this process plays many hypervisors.
-            kept = isinstance(error, nbd.Refused) and not fresh
-            if not kept and disk in self.connections:
+            if not self.guest.is_fenced:
+                uri = self.guest.uris[disk]
+                self.guest.client.last_error = f"{op} on {disk} at {uri}: {error!r}"
+            # A socket that refuses is kept, to show whether it works later.
+            if not isinstance(error, nbd.Refused) and disk in self.connections:
                 self.connections.pop(disk).close()
         finally:
             io.end = now()
@@ -104,6 +104,7 @@ class Guest:
         self.blocks: dict[str, int] = {name: disk["size"] // BLOCK for name, disk in disks.items()}
         # While set, writers do not rest, so that a cut or a fence meets requests in flight.
         self.rush = False
+        self.is_fenced = False
         self._writes = 0
         self._tasks: list[asyncio.Task[None]] = []
         client.world.history.add(Session(self.id, timeline, site, view["name"], job, now()))
@@ -116,22 +117,27 @@ class Guest:
     def start_chain(self, rest: float) -> None:
         self._tasks.append(asyncio.create_task(self._loop(self._chain, rest)))
 
-    async def close(self) -> None:
-        for task in self._tasks:
+    async def close(self, keep: int = 0) -> None:
+        for task in self._tasks[keep:]:
             task.cancel()
-        while self._tasks:
+        while self._tasks[keep:]:
             with contextlib.suppress(asyncio.CancelledError):
                 await self._tasks.pop()
 
     def note_fenced(self) -> None:
+        self.is_fenced = True
         self.client.world.history.add(Fenced(self.id, now()))
 
     async def fenced(self) -> None:
-        """The writers go on for a moment on their old sockets, as a forgotten guest would."""
+        """Writers that were cut off go on, as a forgotten guest's would, and two until `close`.
+
+        The chain keeps its sockets for as long as they last. The other dials for every write.
+        """
         self.note_fenced()
         if self._tasks:
             await self.client.nap(_STALE_WRITE_SECONDS)
-        await self.close()
+            await self.close(keep=1)
+            self._tasks.append(asyncio.create_task(self._loop(self._redial, _REDIAL_REST_SECONDS)))
 
     async def work(self, writes: int) -> None:
         """Returns after that many more writes have been acknowledged."""
@@ -188,6 +194,12 @@ class Guest:
         values = [ZERO] * count if how in ("trim", "zero") else self.client.world.numbers(count)
         if await lane.write(disk, block, values, how) and choices.random() < 0.3:
             await lane.flush(disk)
+
+    async def _redial(self, lane: Lane, choices: random.Random) -> None:
+        disk, block, _ = self._place(choices)
+        self.client.world.history.add(Io(now(), now(), self.id, "dial", disk, block, [], False))
+        await lane.write(disk, block, self.client.world.numbers(), "plain")
+        lane.close()
 
     async def _read(self, lane: Lane, choices: random.Random) -> None:
         await (lane.read if choices.random() < 0.9 else lane.holes)(*self._place(choices))

@@ -76,7 +76,7 @@ class Fenced:
 
 @dataclass(slots=True)
 class Io:
-    """One NBD `write`, `fua` write, `flush`, `read`, or `hole` reported by block status."""
+    """One NBD `write`, `fua` write, `flush`, `read`, `hole` in block status, or fenced `dial`."""
 
     begin: float
     end: float

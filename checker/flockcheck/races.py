@@ -23,6 +23,9 @@ def count(history: History) -> dict[str, int]:
             unfinished[call.reply["job"]].append(call.begin)
         if call.reply.get("state") == "done" and call.reply["kind"] == "move":
             moves[call.reply["job"]] = call.reply["to"]
+    launches: dict[tuple[str, str], list[float]] = defaultdict(list)
+    for session in sessions.values():
+        launches[session.site, session.flock].append(session.at)
     seen: Counter[str] = Counter()
     by_timeline: dict[int, list[float]] = defaultdict(list)
     by_site: dict[str, list[float]] = defaultdict(list)
@@ -33,6 +36,10 @@ def count(history: History) -> dict[str, int]:
             if io.ok:
                 by_timeline[session.timeline].append(io.begin)
             seen["stale"] += io.begin > fences.get(io.session, io.begin)
+        elif io.op == "dial":
+            seen["dial"] += _between(
+                launches[session.site, session.flock], fences[io.session], io.begin
+            )
         elif io.op == "read" and io.ok and unfinished.get(session.job):
             seen["early"] += io.begin < unfinished[session.job][-1]
     for call in history.all(Call):
@@ -47,6 +54,7 @@ def count(history: History) -> dict[str, int]:
         ),
         "reads of a disk still arriving": seen["early"],
         "writes sent after a fence": seen["stale"],
+        "dials of a fenced launch after the next": seen["dial"],
         "launches at a site that the flock had left": len(history.calls("moved away")),
         "copies of data already held": len(history.calls("already held")),
         "clones": seen["clone"],

@@ -1,12 +1,15 @@
 """Set pieces on a quiet cluster, where every byte that the link carries has one cause."""
 
 import asyncio
+import contextlib
+import itertools
 
 from .client import Client
-from .cluster import Cluster
+from .cluster import Cluster, Node
 from .content import BLOCK, ZERO
 from .faults import damage
 from .flock import Flock, other
+from .guest import Lane
 from .history import SITES, Crossing, Json
 
 
@@ -120,6 +123,73 @@ async def cuts(client: Client, cluster: Cluster) -> None:
     await flock.destroy()
 
 
+async def staggered_cuts(client: Client, cluster: Cluster) -> None:
+    """One of two hosts is always frozen, in turn, so no message of a cut reaches both at once.
+
+    Late in each turn, writers write to the host that runs and then to the frozen one. If a cut let
+    the first write through, the second is waiting beside the cut's message when its host wakes.
+    """
+    site = client.random.choice(SITES)
+    flock = Flock(client, site, "staggered")
+    await flock.load({f"vm{number}/root": [ZERO] * 400 for number in range(4)})
+    guest = await flock.launch()
+    disk_on = {vm["host"]: f"{vm['name']}/root" for vm in (await flock.show())["vms"]}
+    one, two, *_ = (node for node in cluster.nodes(site) if node.name in disk_on)
+    idle = [Lane(guest) for _ in range(24)]
+    writing: set[asyncio.Task[None]] = set()
+
+    async def write(lane: Lane, *hosts: Node) -> None:
+        for host in hosts:
+            block = client.random.randrange(400)
+            await lane.write(disk_on[host.name], block, client.world.numbers(), "plain")
+        idle.append(lane)
+
+    async def take_turns() -> None:
+        with contextlib.ExitStack() as thaw:
+            for running, frozen in itertools.cycle(((one, two), (two, one))):
+                with thaw.pop_all():
+                    thaw.enter_context(cluster.paused(frozen))
+                for _ in range(3):
+                    await asyncio.sleep(0.015)
+                    for _ in range(min(len(idle), 8)):
+                        writing.add(asyncio.create_task(write(idle.pop(), running, frozen)))
+                await asyncio.sleep(0.015)
+
+    turns = asyncio.create_task(take_turns())
+    snapshots: list[str] = []
+    while len(snapshots) < 20:
+        snapshots += filter(None, [await flock.snapshot()])
+    turns.cancel()
+    await asyncio.gather(*writing)
+    for lane in idle:
+        lane.close()
+    for snapshot in snapshots:
+        await flock.export(site, snapshot)
+    await flock.destroy()
+
+
+async def forgotten_guest(client: Client, cluster: Cluster) -> None:
+    """A guest is forced off while its agent is dead, and dials on through the next launch."""
+    site = client.random.choice(SITES)
+    flock = Flock(client, site, "forgotten")
+    await flock.load({"a/root": list(client.world.numbers(300))})
+    old = await flock.launch()
+    old.start(0.01)
+    await old.work(20)
+    name = (await flock.show())["vms"][0]["host"]
+    async with cluster.killed([node for node in cluster.nodes(site) if node.name == name]):
+        await client.succeed("stop", flock.at(), "--force")
+        await old.fenced()
+    await client.healthy(site)
+    new = await flock.launch()
+    new.start(0.01)
+    await new.work(100)
+    await old.close()
+    await new.scan()
+    await new.close()
+    await flock.destroy()
+
+
 async def frozen_host(client: Client, cluster: Cluster) -> None:
     """A host freezes under its writers, its VMs start on another, and then it wakes."""
     site = client.random.choice(SITES)
@@ -176,4 +246,4 @@ async def lost_catalog(client: Client, cluster: Cluster) -> None:
     await kept.destroy()
 
 
-ALL = (once, resume, cuts, rot, frozen_host, lost_catalog)
+ALL = (once, resume, cuts, staggered_cuts, rot, forgotten_guest, frozen_host, lost_catalog)

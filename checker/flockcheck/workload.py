@@ -11,6 +11,7 @@ from .guest import Guest
 from .history import SITES, now
 
 _SNAPSHOTS_KEPT = 3
+_FORGOTTEN_KEPT = 2
 
 
 def make_disks(client: Client, shared: range) -> Disks:
@@ -37,6 +38,7 @@ class Tenant:
     def __init__(self, client: Client, site: str, shared: range, rest: float) -> None:
         self.client, self.shared, self.rest = client, shared, rest
         self.flock = Flock(client, site, "tenant")
+        self.forgotten: list[Guest] = []
 
     async def run(self, actions: Iterator[str]) -> None:
         flock, client = self.flock, self.client
@@ -52,12 +54,20 @@ class Tenant:
                 client.world.actions_done += 1
             await self._audit()
         finally:
-            await self.guest.close()
+            for guest in (self.guest, *self.forgotten):
+                await guest.close()
         await flock.destroy()
 
     async def _launch(self, job: str = "") -> None:
         self.guest = await self.flock.launch(job)
         self.guest.start(self.rest)
+
+    async def _forget(self, guest: Guest) -> None:
+        """A fenced guest goes on trying through the next few launches."""
+        self.forgotten.append(guest)
+        await guest.fenced()
+        if len(self.forgotten) > _FORGOTTEN_KEPT:
+            await self.forgotten.pop(0).close()
 
     async def _stop(self) -> None:
         if self.client.random.random() < 0.3:
@@ -67,7 +77,7 @@ class Tenant:
             stopped = False
         if not stopped:
             await self.client.succeed("stop", self.flock.at(), "--force")
-        await self.guest.fenced()
+        await self._forget(self.guest)
 
     async def _snapshots(self, count: int = 3) -> None:
         self.guest.rush = True
@@ -139,7 +149,7 @@ class Tenant:
         flock.site = other(source)
         flock.note_cut(view["snapshot"], begin)
         # The old sockets are at another site, so the new guest need not wait for the old one.
-        stale = asyncio.create_task(self.guest.fenced())
+        stale = asyncio.create_task(self._forget(self.guest))
         await asyncio.sleep(0)
         await self._launch(job)
         arrival = asyncio.create_task(flock.arrive(job))
@@ -166,7 +176,7 @@ class Tenant:
         await self.client.succeed("promote", flock.at(other(home), snapshot), "--force")
         while not (kept := {n for n in await flock.listed(home) - known if n.startswith("fenced")}):
             await self.client.nap(0.2)
-        await self.guest.fenced()
+        await self._forget(self.guest)
         flock.note_cut(min(kept), now())
         flock.note_saved(home, min(kept))
         await flock.export(home, min(kept))
