@@ -108,7 +108,12 @@ async fn revoke_removed(catalog: Catalog) {
 async fn revoke_departed(catalog: &Catalog) -> Result<(), CatalogError> {
     let (nodes, enrolments) = catalog.snapshot2::<Node, Enrolment>().await?;
     let mut staying = BTreeSet::from_iter(nodes.into_iter().map(|(name, _)| name));
-    staying.extend(catalog.voters().borrow().iter().map(|voter| voter.name.to_string()));
+    let voters = catalog.ask_voters().await?;
+    // The caller learns of a seat's end from heartbeats, so they must have brought its beginning.
+    if voters != *catalog.voters().borrow() {
+        return Err(CatalogError::Unavailable);
+    }
+    staying.extend(voters.iter().map(|voter| voter.name.to_string()));
     for (name, _) in enrolments.iter().filter(|(name, _)| !staying.contains(name)) {
         let revoke = |tx: Txn| async move {
             if let (None, Some(enrolment)) =
@@ -172,6 +177,30 @@ async fn hear(catalog: Catalog, keys: BTreeSet<KeyId>) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_link_node_that_was_away_spares_a_removed_voter_that_still_has_its_seat() {
+        let cluster = catalog::testing::Cluster::start(2).await;
+        let enrol = async |name: &str| {
+            let public_pem = rpc::NodeKey::generate().unwrap().public_pem;
+            let key = KeyId::of_pem(&public_pem).unwrap();
+            cluster.catalog().put(name, &Enrolment { public_pem }).await.unwrap();
+            key
+        };
+        let (_, retired) = (enrol("catalog1").await, enrol("retired").await);
+        // With both gone, neither has anyone to give its seat to.
+        let remove = |tx: Txn| async move {
+            ["catalog0", "catalog1"].into_iter().for_each(|name| tx.delete::<Node>(name));
+            Ok::<_, CatalogError>(())
+        };
+        cluster.catalog().transact(remove).await.unwrap();
+
+        let returning = Catalog::connect(cluster.endpoint("link"), vec![cluster.peer(0)]);
+        let _too_soon = revoke_departed(&returning).await;
+        revoke_departed(&cluster.catalog()).await.unwrap();
+        let revoked = returning.list::<Revoked>("").await.unwrap();
+        assert_eq!(Vec::from_iter(revoked.into_iter().map(|(key, _)| key)), [retired.0]);
+    }
 
     #[test]
     fn stored_revocations_keep_their_meaning() {

@@ -2,21 +2,28 @@
 
 use format::Name;
 use futures::future::join_all;
+use rpc::Peer;
 
 use super::Catalog;
 use crate::protocol::{CATCH_UP_WAIT, CaughtUp, Find, VOTERS_MAX};
 use crate::{CatalogError, Node, NodeState, Role};
 
 impl Catalog {
+    /// The voters as the leader gives them now. [`Self::voters`] may be as old as this node's folder.
+    pub async fn ask_voters(&self) -> Result<Vec<Peer>, CatalogError> {
+        let leader = self.route.current().await;
+        let find = self.endpoint().call(&leader.peer, &Find { known: None }, 2 * CATCH_UP_WAIT);
+        let sighting = find.await.map_err(|_| CatalogError::Unavailable)?;
+        self.route.saw_voters(sighting.voters.clone());
+        Ok(sighting.voters.peers)
+    }
+
     /// The nodes that are up and should be keeping the catalog, but are not doing so yet: voters
     /// that lack something committed before this call, and spares that are due a free seat.
     pub async fn unready_voters(&self) -> Result<Vec<Name>, CatalogError> {
         let nodes = self.list::<Node>("").await?;
-        let (request, leader) = (&CaughtUp(self.route.revision()), self.route.current().await);
-        let find = self.endpoint().call(&leader.peer, &Find { known: None }, 2 * CATCH_UP_WAIT);
-        if let Ok(sighting) = find.await {
-            self.route.saw_voters(sighting.voters);
-        }
+        let request = &CaughtUp(self.route.revision());
+        let _or_the_last_known = self.ask_voters().await;
         let voters = self.route.voters.borrow().peers.clone();
         let members = self.members_loaded().await.borrow().clone();
 
