@@ -26,8 +26,8 @@ const LEDGER_KEY: [u8; 1] = [0];
 const VERSION: u8 = 1;
 /// A file of this name in the folder has the next start rebuild the index.
 const DAMAGED: &str = "damaged";
-/// The cache fills only as far as the index's own size.
-const CACHE_BYTES: u64 = 64 << 20;
+/// Small, since the kernel's page cache is behind it and a large index would not fit anyway.
+const CACHE_BYTES: u64 = 16 << 20;
 const TABLE_BYTES: u64 = 64 << 20;
 const SCAN_ENTRIES: usize = 16_384;
 
@@ -37,7 +37,6 @@ pub struct Index {
     /// The ledger that goes with the frozen part of `recent`.
     frozen_ledger: Mutex<Option<Vec<u8>>>,
     tree: AnyTree,
-    seqno: SequenceNumberCounter,
 }
 
 impl Index {
@@ -62,7 +61,6 @@ impl Index {
             recent: Recent::default(),
             frozen_ledger: Mutex::default(),
             tree,
-            seqno,
         };
         let ledger = match index.check(index.tree.get(LEDGER_KEY, SeqNo::MAX))?.as_deref() {
             None if index.tree.table_count() == 0 => None,
@@ -94,19 +92,6 @@ impl Index {
 
     pub fn set(&self, id: Fingerprint, slot: Option<Slot>) {
         self.recent.set(id, slot);
-    }
-
-    fn insert(&self, id: Fingerprint, slot: Option<Slot>) {
-        let key = &id.as_bytes()[..];
-        match slot {
-            Some(slot) => {
-                let mut buffer = [0; 40];
-                let value =
-                    postcard::to_slice(&slot, &mut buffer).expect("a slot takes 36 bytes at most");
-                self.tree.insert(key, &*value, self.seqno.next())
-            }
-            None => self.tree.remove(key, self.seqno.next()),
-        };
     }
 
     pub fn list(
@@ -179,14 +164,30 @@ impl Index {
         self.recent.freeze();
     }
 
-    /// Saves what was frozen. The caller lets one checkpoint run at a time.
+    /// Saves what was frozen, or keeps it for the next attempt. The caller lets one checkpoint run
+    /// at a time.
     pub fn flush(&self) -> Result<()> {
-        if let Some(ledger) = self.frozen_ledger.lock().take() {
-            self.tree.insert(LEDGER_KEY, ledger, self.seqno.next());
-            self.recent.hand_over(|(id, slot)| self.insert(id, slot));
-            self.tree.rotate_memtable();
+        let mut frozen_ledger = self.frozen_ledger.lock();
+        let Some(ledger) = frozen_ledger.as_deref() else { return Ok(()) };
+        self.check(self.write_table(ledger))?;
+        *frozen_ledger = None;
+        self.recent.forget_frozen();
+        Ok(())
+    }
+
+    /// The changes come sorted, so they bypass the tree's skip list, which would hold them all again.
+    fn write_table(&self, ledger: &[u8]) -> lsm_tree::Result<()> {
+        let mut table = self.tree.ingestion()?;
+        table.write(LEDGER_KEY, ledger)?;
+        let mut buffer = [0; 40];
+        for (id, slot) in self.recent.frozen() {
+            let key = &id.as_bytes()[..];
+            match slot.map(|slot| postcard::to_slice(&slot, &mut buffer)) {
+                Some(value) => table.write(key, &*value.expect("a slot takes 36 bytes at most"))?,
+                None => table.write_tombstone(key)?,
+            }
         }
-        self.check(self.tree.flush(&self.tree.get_flush_lock(), SeqNo::MAX)).map(drop)
+        table.finish()
     }
 
     /// Does one merge of tables if any is due, and says whether the tree changed.

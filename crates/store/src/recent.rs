@@ -64,14 +64,17 @@ impl Recent {
         }
     }
 
-    /// Gives the frozen changes to `keep` in order, and forgets each only afterwards, so that a
-    /// reader who misses it here finds it there. Not to be called at the same time as `freeze`.
-    pub fn hand_over(&self, mut keep: impl FnMut(Change)) {
-        for shard in &self.0 {
+    /// The frozen changes, in order. Not to be read at the same time as `freeze` is called.
+    pub fn frozen(&self) -> impl Iterator<Item = Change> {
+        self.0.iter().flat_map(|shard| {
             let changes = shard.lock().frozen.iter().map(|(id, slot)| (*id, *slot)).collect();
-            sorted(changes).into_iter().for_each(&mut keep);
-            shard.lock().frozen = HashMap::new();
-        }
+            sorted(changes)
+        })
+    }
+
+    /// Only once they are saved, so that a reader who misses a change here finds it there.
+    pub fn forget_frozen(&self) {
+        self.0.iter().for_each(|shard| shard.lock().frozen = HashMap::new());
     }
 }
 
