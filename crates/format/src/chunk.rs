@@ -1,13 +1,12 @@
 //! Verified bytes, and the compressed form in which they are stored and passed inside a site.
 
-use std::cell::RefCell;
 use std::fmt;
+use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
-use zstd::bulk::{Compressor, Decompressor};
 
-use crate::{BLOCK_BYTES, CHUNK_BYTES_MAX, Fingerprint};
+use crate::{BLOCK_BYTES, CHUNK_BYTES_MAX, Fingerprint, codec};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 #[error("chunk {0} failed its hash check; try another copy")]
@@ -33,12 +32,7 @@ impl Chunk {
 
     /// Accepts bytes from a disk or a peer only if they are the chunk that was asked for.
     pub fn verify(want: Fingerprint, bytes: Bytes) -> Result<Self, Corrupt> {
-        let matches = if want.is_page() {
-            bytes.len() <= CHUNK_BYTES_MAX && Fingerprint::of_page(&bytes) == want
-        } else {
-            is_whole_blocks(&bytes) && Fingerprint::of_data(&bytes) == want
-        };
-        if matches { Ok(Self { id: want, bytes }) } else { Err(Corrupt(want)) }
+        verify(want, &bytes).map(|()| Self { id: want, bytes })
     }
 
     pub fn id(&self) -> Fingerprint {
@@ -50,13 +44,9 @@ impl Chunk {
     }
 
     pub fn pack(&self) -> Packed {
-        let packed = CODEC.with_borrow_mut(|codec| {
-            let Codec { compressor, scratch, .. } = codec;
-            let length = compressor
-                .compress_to_buffer(&self.bytes, scratch)
-                .expect("the scratch buffer holds any chunk");
-            if length < self.bytes.len() {
-                [&[ZSTD], &scratch[..length]].concat()
+        let packed = codec::compress(&self.bytes, |frame| {
+            if frame.len() < self.bytes.len() {
+                [&[ZSTD], frame].concat()
             } else {
                 [&[RAW], &self.bytes[..]].concat()
             }
@@ -69,6 +59,15 @@ impl fmt::Debug for Chunk {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{:?} ({} bytes)", self.id, self.bytes.len())
     }
+}
+
+fn verify(want: Fingerprint, bytes: &[u8]) -> Result<(), Corrupt> {
+    let matches = if want.is_page() {
+        bytes.len() <= CHUNK_BYTES_MAX && Fingerprint::of_page(bytes) == want
+    } else {
+        is_whole_blocks(bytes) && Fingerprint::of_data(bytes) == want
+    };
+    if matches { Ok(()) } else { Err(Corrupt(want)) }
 }
 
 fn is_whole_blocks(bytes: &[u8]) -> bool {
@@ -96,14 +95,27 @@ impl Packed {
 
     /// Unpacks and verifies, in bounded memory whatever the bytes are.
     pub fn open(&self, want: Fingerprint) -> Result<Chunk, Corrupt> {
-        let bytes = match self.0.split_first() {
-            Some((&RAW, _)) => self.0.slice(1..),
-            Some((&ZSTD, frame)) => {
-                CODEC.with_borrow_mut(|codec| codec.decompress(frame)).ok_or(Corrupt(want))?.into()
+        if self.0.first() == Some(&RAW) {
+            return Chunk::verify(want, self.0.slice(1..));
+        }
+        let mut bytes = Vec::new();
+        self.open_onto(want, &mut bytes)?;
+        Ok(Chunk { id: want, bytes: bytes.into() })
+    }
+
+    /// As [`Self::open`], but appends the bytes to `out`, and says where. An error appends nothing.
+    pub fn open_onto(&self, want: Fingerprint, out: &mut Vec<u8>) -> Result<Range<usize>, Corrupt> {
+        let start = out.len();
+        let unpacked = match self.0.split_first() {
+            Some((&RAW, bytes)) if bytes.len() <= CHUNK_BYTES_MAX => {
+                out.extend_from_slice(bytes);
+                Some(())
             }
-            _ => return Err(Corrupt(want)),
+            Some((&ZSTD, frame)) => codec::decompress(frame, out),
+            _ => None,
         };
-        Chunk::verify(want, bytes)
+        let verified = unpacked.ok_or(Corrupt(want)).and_then(|()| verify(want, &out[start..]));
+        verified.map(|()| start..out.len()).inspect_err(|_| out.truncate(start))
     }
 }
 
@@ -111,31 +123,4 @@ impl fmt::Debug for Packed {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "Packed({} bytes)", self.0.len())
     }
-}
-
-/// Setting up a zstd context costs more than coding a chunk, so each thread keeps its own.
-struct Codec {
-    compressor: Compressor<'static>,
-    decompressor: Decompressor<'static>,
-    scratch: Vec<u8>,
-}
-
-impl Codec {
-    fn decompress(&mut self, frame: &[u8]) -> Option<Vec<u8>> {
-        let length = zstd::zstd_safe::get_frame_content_size(frame).ok()??;
-        if length > CHUNK_BYTES_MAX as u64 {
-            return None;
-        }
-        let mut bytes = Vec::with_capacity(length as usize);
-        self.decompressor.decompress_to_buffer(frame, &mut bytes).ok()?;
-        Some(bytes)
-    }
-}
-
-thread_local! {
-    static CODEC: RefCell<Codec> = RefCell::new(Codec {
-        compressor: Compressor::new(1).expect("level 1 exists"),
-        decompressor: Decompressor::new().expect("no dictionary to load"),
-        scratch: Vec::with_capacity(zstd::zstd_safe::compress_bound(CHUNK_BYTES_MAX)),
-    });
 }

@@ -5,6 +5,7 @@
 
 mod chunk;
 mod chunker;
+mod codec;
 mod fingerprint;
 mod leaf;
 mod name;

@@ -32,9 +32,16 @@ proptest! {
     #[test]
     fn a_packed_chunk_opens_whole_or_not_at_all(bytes in damaged(include_bytes!("golden/packed.v1"))) {
         let chunk = Chunk::data("flockshift chunk".repeat(512).into());
-        if let Ok(opened) = Packed::from_bytes(bytes).open(chunk.id()) {
+        let packed = Packed::from_bytes(bytes);
+        let mut expected = b"before".to_vec();
+        let mut appended = expected.clone();
+        let place = packed.open_onto(chunk.id(), &mut appended);
+        if let Ok(opened) = packed.open(chunk.id()) {
+            prop_assert_eq!(place, Ok(6..6 + 8192));
+            expected.extend(chunk.bytes());
             prop_assert_eq!(opened, chunk);
         }
+        prop_assert_eq!(appended, expected);
     }
 }
 

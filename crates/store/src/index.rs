@@ -17,7 +17,8 @@ use parking_lot::Mutex;
 
 use crate::edit::Slot;
 use crate::ledger::Ledger;
-use crate::recent::Recent;
+use crate::pack::Position;
+use crate::recent::{Latest, Recent};
 use crate::{Error, Result};
 
 /// Sorts before every fingerprint, so the large value has a block to itself.
@@ -83,15 +84,21 @@ impl Index {
     }
 
     pub fn get(&self, id: Fingerprint) -> Result<Option<Slot>> {
-        if let Some(slot) = self.recent.get(id) {
-            return Ok(slot);
-        }
-        let value = self.check(self.tree.get(id.as_bytes(), SeqNo::MAX))?;
-        value.map(|value| self.decode(&value)).transpose()
+        Ok(self.latest(id)?.slot)
     }
 
-    pub fn set(&self, id: Fingerprint, slot: Option<Slot>) {
-        self.recent.set(id, slot);
+    pub fn latest(&self, id: Fingerprint) -> Result<Latest> {
+        if let Some(latest) = self.recent.get(id) {
+            return Ok(latest);
+        }
+        let value = self.check(self.tree.get(id.as_bytes(), SeqNo::MAX))?;
+        let slot = value.map(|value| self.decode(&value)).transpose()?;
+        // A checkpoint syncs the log before it saves anything.
+        Ok(Latest { slot, written: Position::default() })
+    }
+
+    pub fn set(&self, id: Fingerprint, latest: Latest) {
+        self.recent.set(id, latest);
     }
 
     pub fn list(

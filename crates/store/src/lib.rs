@@ -40,6 +40,8 @@ pub use crate::ledger::{DIGEST_BITS, Digest};
 pub use crate::marks::{Marked, Marking, Missing};
 pub use crate::node::Lost;
 use crate::node::Node;
+use crate::pack::Position;
+use crate::recent::Latest;
 pub use crate::space::Usage;
 pub use crate::sweep::Freed;
 
@@ -148,18 +150,21 @@ impl Store {
         self.disks.each(expire).map(drop)
     }
 
-    /// Looks chunks up without raising them. What it reports is durable.
+    /// Looks chunks up without raising them. What it reports is durable, and it waits for no other write.
     pub fn entries(&self, ids: &[Fingerprint]) -> Result<Vec<Option<Entry>>> {
         let expired = self.disks.all.iter().map(|node| node.ledger.lock().seals_expired_below);
         let expired_below = expired.fold(0, u64::max);
         let current =
             |entry: Entry| Entry { seal: entry.seal.filter(|&s| s >= expired_below), ..entry };
+        let mut through = vec![Position::default(); self.disks.all.len()];
         let entries = ids.iter().map(|&id| {
-            let slot = self.disks.of(id.prefix()).index.get(id)?;
+            let disk = self.disks.position(id.prefix());
+            let Latest { slot, written } = self.disks.all[disk].index.latest(id)?;
+            through[disk] = through[disk].max(written);
             Ok(slot.map(|slot| current(slot.entry(id))))
         });
         let entries = entries.collect::<Result<_>>()?;
-        self.disks.all.iter().try_for_each(|node| node.log.sync())?;
+        self.disks.all.iter().zip(through).try_for_each(|(node, end)| node.log.sync_to(end))?;
         Ok(entries)
     }
 

@@ -1,10 +1,11 @@
 //! Appending to the newest pack, with one fsync shared by everyone who is waiting.
 
 use std::fs::File;
-use std::os::unix::fs::FileExt;
+use std::io::IoSlice;
 use std::sync::Arc;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
+use rustix::io::{pwritev, retry_on_intr};
 
 use crate::pack::{Packs, Position};
 use crate::record::Record;
@@ -44,13 +45,11 @@ impl Log {
         self.sync()?;
         let pack = self.end().pack.max(packs.numbers().pop().unwrap_or(0)) + 1;
         let (file, salt) = packs.create(pack)?;
-        let mut start = Vec::new();
-        Record::start(highest_stamp).encode(salt, 0, &mut start);
-        file.write_all_at(&start, 0)?;
-        packs.grew(pack, start.len() as u32);
+        let bytes = write(&file, salt, 0, &[Record::start(highest_stamp)])?;
+        packs.grew(pack, bytes);
         let mut state = self.state.lock();
         state.active = Some((Arc::new(file), salt));
-        state.written = Position { pack, offset: start.len() as u32 };
+        state.written = Position { pack, offset: bytes };
         Ok(())
     }
 
@@ -63,27 +62,26 @@ impl Log {
         let at = state.written;
         drop(state);
 
-        let mut bytes = Vec::with_capacity(records.iter().map(|r| r.stored_bytes() as usize).sum());
-        for record in records {
-            record.encode(salt, at.offset + bytes.len() as u32, &mut bytes);
-        }
-        if let Err(error) = file.write_all_at(&bytes, at.offset.into()) {
+        let bytes = write(&file, salt, at.offset, records).inspect_err(|_| {
             // Records left behind were never applied, but a restart would replay them.
             if let Err(error) = file.set_len(at.offset.into()) {
                 self.state.lock().broken =
                     Some(Error::Failed(format!("truncating a pack: {error}")));
             }
-            return Err(error.into());
-        }
-        packs.grew(at.pack, bytes.len() as u32);
-        self.state.lock().written.offset += bytes.len() as u32;
+        })?;
+        packs.grew(at.pack, bytes);
+        self.state.lock().written.offset += bytes;
         Ok(())
     }
 
     /// Returns once everything appended before the call is durable.
     pub fn sync(&self) -> Result<()> {
+        self.sync_to(self.end())
+    }
+
+    /// Returns once the records before `wanted` are durable, without waiting for later ones.
+    pub fn sync_to(&self, wanted: Position) -> Result<()> {
         let mut state = self.state.lock();
-        let wanted = state.written;
         loop {
             state.broken.clone().map_or(Ok(()), Err)?;
             if state.synced >= wanted {
@@ -104,6 +102,61 @@ impl Log {
             }
             state.syncing = false;
             self.synced.notify_all();
+        }
+    }
+}
+
+/// Writes records from `offset` on, without copying their bodies, and returns their length.
+fn write(file: &File, salt: u64, offset: u32, records: &[Record]) -> Result<u32> {
+    let mut end = offset;
+    let headers = Vec::from_iter(records.iter().map(|record| {
+        let header = record.header(salt, end);
+        end += record.stored_bytes();
+        header
+    }));
+    let parts = headers.iter().zip(records).flat_map(|(header, record)| [header, record.body]);
+    let mut parts = Vec::from_iter(parts.filter(|part| !part.is_empty()).map(IoSlice::new));
+    let (mut left, mut at) = (&mut parts[..], u64::from(offset));
+    while !left.is_empty() {
+        let written = retry_on_intr(|| pwritev(file, left, at)).map_err(std::io::Error::from)?;
+        IoSlice::advance_slices(&mut left, written);
+        at += written as u64;
+    }
+    Ok(end - offset)
+}
+
+#[cfg(test)]
+mod tests {
+    use format::Fingerprint;
+
+    use crate::edit::Edit;
+    use crate::{Entry, Options, Store};
+
+    #[test]
+    fn an_answer_waits_for_the_records_that_it_rests_on_and_for_no_others() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(&dir, Options { upkeep_thread: false, ..Options::default() });
+        let store = store.unwrap();
+        let node = &store.disks.all[0];
+        let all_synced = || node.log.end() <= node.log.state.lock().synced;
+        let [old, absent] = [[1], [2]].map(|bytes| Fingerprint::of_data(&bytes));
+        node.commit([Edit::Add(Entry::unsealed(old, 1), b"old")].into_iter()).unwrap();
+        assert!(all_synced());
+
+        for (number, raising) in [(3, false), (4, true)] {
+            let ask = |ids: &[Fingerprint]| match raising {
+                true => drop(store.have(ids, 1).unwrap()),
+                false => drop(store.entries(ids).unwrap()),
+            };
+            let id = Fingerprint::of_data(&[number]);
+            let add = Edit::Add(Entry::unsealed(id, 1), b"new");
+            for edit in [add, Edit::Raise(Entry::sealed(id, 2)), Edit::DropBelow(id, 3)] {
+                node.write([edit].into_iter()).unwrap();
+                ask(&[old, absent]);
+                assert!(!all_synced());
+                ask(&[id, old]);
+                assert!(all_synced());
+            }
         }
     }
 }

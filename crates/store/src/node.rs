@@ -14,7 +14,8 @@ use crate::edit::{Edit, Slot};
 use crate::index::Index;
 use crate::ledger::{Digest, Ledger};
 use crate::log::Log;
-use crate::pack::{Packs, Place};
+use crate::pack::{Packs, Place, Position};
+use crate::recent::Latest;
 use crate::record::{BODY_BYTES_MAX, Record};
 use crate::recover::FolderLock;
 use crate::space::Space;
@@ -88,34 +89,43 @@ pub struct Node {
 impl Node {
     /// Applies edits durably, and says for each whether its chunk is here afterwards.
     pub fn commit<'a>(&self, edits: impl Iterator<Item = Edit<'a>>) -> Result<Vec<bool>> {
-        let present = self.write(edits)?;
-        // Also when nothing changed: the answer may rest on another writer's unsynced record.
-        self.log.sync()?;
+        let (present, written) = self.apply_edits(edits)?;
+        self.log.sync_to(written)?;
         Ok(present)
     }
 
     /// As [`Self::commit`], without waiting for the disk.
     pub fn write<'a>(&self, edits: impl Iterator<Item = Edit<'a>>) -> Result<Vec<bool>> {
-        let (mut present, mut turn) = (Vec::new(), Vec::new());
+        Ok(self.apply_edits(edits)?.0)
+    }
+
+    /// Also returns the end of the last record that the answers rest on, which may be another writer's.
+    fn apply_edits<'a>(
+        &self,
+        edits: impl Iterator<Item = Edit<'a>>,
+    ) -> Result<(Vec<bool>, Position)> {
+        let (mut present, mut turn, mut through) = (Vec::new(), Vec::new(), Position::default());
         for edit in edits {
             // Looked up outside the lock, so that it is seldom held across a read from the disk.
             let changes = self.changes.count(edit.id());
-            let old = self.index.get(edit.id())?;
+            let Latest { slot: old, written } = self.index.latest(edit.id())?;
+            through = through.max(written);
             if edit.record(old).is_some() {
                 turn.push(Prepared { position: present.len(), edit, old, changes });
             }
             present.push(old.is_some());
             if turn.len() == TURN_EDITS {
-                self.take_turn(&std::mem::take(&mut turn), &mut present)?;
+                through = self.take_turn(&std::mem::take(&mut turn), &mut present)?;
             }
         }
         if !turn.is_empty() {
-            self.take_turn(&turn, &mut present)?;
+            through = self.take_turn(&turn, &mut present)?;
         }
-        Ok(present)
+        Ok((present, through))
     }
 
-    fn take_turn(&self, edits: &[Prepared], present: &mut [bool]) -> Result<()> {
+    /// Returns the end of the log after the turn.
+    fn take_turn(&self, edits: &[Prepared], present: &mut [bool]) -> Result<Position> {
         self.admit(edits.iter().map(|prepared| &prepared.edit))?;
         let writers = self.writers.lock();
         if self.log.end().offset >= self.space.pack_bytes {
@@ -147,11 +157,14 @@ impl Node {
         self.log.append(&self.packs, &records)?;
         let mut ledger = self.ledger.lock();
         for (record, (old, new)) in records.iter().zip(changes) {
-            self.apply(&mut ledger, record, old, new);
+            self.apply(&mut ledger, record, old, Latest { slot: new, written: end });
         }
         let due = checkpoint_is_due(&ledger);
         drop((ledger, writers));
-        if due { self.checkpoint_if(checkpoint_is_due) } else { Ok(()) }
+        if due {
+            self.checkpoint_if(checkpoint_is_due)?;
+        }
+        Ok(end)
     }
 
     /// Refuses new chunks that are oversized or do not fit. Every other edit may use the slack.
@@ -175,16 +188,10 @@ impl Node {
         Ok(())
     }
 
-    pub fn apply(
-        &self,
-        ledger: &mut Ledger,
-        record: &Record,
-        old: Option<Slot>,
-        new: Option<Slot>,
-    ) {
+    pub fn apply(&self, ledger: &mut Ledger, record: &Record, old: Option<Slot>, new: Latest) {
         self.index.set(record.entry.id, new);
         self.changes.note(record.entry.id);
-        ledger.account(record.entry.id, old, new);
+        ledger.account(record.entry.id, old, new.slot);
         ledger.unsaved.0 += 1;
         ledger.unsaved.1 += u64::from(record.stored_bytes());
     }

@@ -10,15 +10,23 @@ use format::Fingerprint;
 use parking_lot::Mutex;
 
 use crate::edit::Slot;
+use crate::pack::Position;
 
 /// A fingerprint and its slot, which is `None` for a deletion.
 pub type Change = (Fingerprint, Option<Slot>);
 
+/// An entry, which is durable once the log is synced as far as `written`.
+#[derive(Clone, Copy)]
+pub struct Latest {
+    pub slot: Option<Slot>,
+    pub written: Position,
+}
+
 #[derive(Default)]
 struct Shard {
     /// Set aside for the checkpoint that is being made.
-    frozen: HashMap<Fingerprint, Option<Slot>>,
-    newer: HashMap<Fingerprint, Option<Slot>>,
+    frozen: HashMap<Fingerprint, Latest>,
+    newer: HashMap<Fingerprint, Latest>,
 }
 
 /// One shard for each value of a fingerprint's first byte, so that a range can be listed in order.
@@ -35,13 +43,13 @@ impl Recent {
         self.0[usize::from(first_byte)].lock()
     }
 
-    pub fn get(&self, id: Fingerprint) -> Option<Option<Slot>> {
+    pub fn get(&self, id: Fingerprint) -> Option<Latest> {
         let shard = self.shard(id.as_bytes()[0]);
         shard.newer.get(&id).or_else(|| shard.frozen.get(&id)).copied()
     }
 
-    pub fn set(&self, id: Fingerprint, slot: Option<Slot>) {
-        self.shard(id.as_bytes()[0]).newer.insert(id, slot);
+    pub fn set(&self, id: Fingerprint, latest: Latest) {
+        self.shard(id.as_bytes()[0]).newer.insert(id, latest);
     }
 
     /// The changes in one shard that lie within `keys`, in order.
@@ -49,7 +57,7 @@ impl Recent {
         let shard = self.shard(first_byte);
         let frozen = shard.frozen.iter().filter(|(id, _)| !shard.newer.contains_key(id));
         let within = frozen.chain(&shard.newer).filter(|(id, _)| keys.contains(id.as_bytes()));
-        let changes = within.map(|(id, slot)| (*id, *slot)).collect();
+        let changes = within.map(|(id, latest)| (*id, latest.slot)).collect();
         drop(shard);
         sorted(changes)
     }
@@ -67,7 +75,8 @@ impl Recent {
     /// The frozen changes, in order. Not to be read at the same time as `freeze` is called.
     pub fn frozen(&self) -> impl Iterator<Item = Change> {
         self.0.iter().flat_map(|shard| {
-            let changes = shard.lock().frozen.iter().map(|(id, slot)| (*id, *slot)).collect();
+            let changes =
+                shard.lock().frozen.iter().map(|(id, latest)| (*id, latest.slot)).collect();
             sorted(changes)
         })
     }

@@ -15,13 +15,16 @@
 //! A reader that meets damage searches for the next header. The salt stops it from taking a guest's
 //! bytes for one, even if the guest keeps packs on its own disk.
 
+use bytes::BufMut;
 use format::Fingerprint;
-use xxhash_rust::xxh3::{xxh3_64, xxh3_64_with_seed};
+use twox_hash::XxHash3_64;
 
 use crate::Entry;
 
 pub const MAGIC: [u8; 4] = *b"FSP1";
 pub const HEADER_BYTES: usize = 72;
+/// The header without its own checksum.
+const FIELDS_BYTES: usize = 64;
 /// Twice the largest chunk: room for any packed form.
 pub const BODY_BYTES_MAX: usize = 256 << 10;
 
@@ -57,35 +60,37 @@ impl<'a> Record<'a> {
         (HEADER_BYTES + self.body.len()) as u32
     }
 
-    /// Appends the record as it must appear at `offset` in the pack with this salt.
-    pub fn encode(&self, salt: u64, offset: u32, out: &mut Vec<u8>) {
+    /// What precedes the body at `offset` in the pack with this salt.
+    pub fn header(&self, salt: u64, offset: u32) -> [u8; HEADER_BYTES] {
         assert!(self.body.len() <= BODY_BYTES_MAX);
-        let start = out.len();
-        out.extend(MAGIC);
-        out.extend((self.body.len() as u32 | (self.kind as u32) << 24).to_le_bytes());
-        out.extend(self.entry.id.as_bytes());
-        out.extend(self.entry.stamp.to_le_bytes());
-        out.extend(self.entry.seal.map_or(0, |seal| seal.saturating_add(1)).to_le_bytes());
-        out.extend(xxh3_64(self.body).to_le_bytes());
-        out.extend(header_checksum(&out[start..], salt, offset).to_le_bytes());
-        out.extend_from_slice(self.body);
+        let mut header = [0; HEADER_BYTES];
+        let (mut fields, _) = header.split_at_mut(FIELDS_BYTES);
+        fields.put_slice(&MAGIC);
+        fields.put_u32_le(self.body.len() as u32 | (self.kind as u32) << 24);
+        fields.put_slice(self.entry.id.as_bytes());
+        fields.put_u64_le(self.entry.stamp);
+        fields.put_u64_le(self.entry.seal.map_or(0, |seal| seal.saturating_add(1)));
+        fields.put_u64_le(XxHash3_64::oneshot(self.body));
+        let checksum = header_checksum(&header, salt, offset);
+        header[FIELDS_BYTES..].copy_from_slice(&checksum.to_le_bytes());
+        header
     }
 
     /// Reads the record at the start of `bytes`, unless it is cut short or damaged.
     pub fn decode(bytes: &'a [u8], salt: u64, offset: u32) -> Option<Self> {
         let (header, rest) = bytes.split_first_chunk::<HEADER_BYTES>()?;
         let word = |index: usize| u64::from_le_bytes(header.as_chunks().0[index]);
-        if header[..4] != MAGIC || word(8) != header_checksum(&header[..64], salt, offset) {
+        if header[..4] != MAGIC || word(8) != header_checksum(header, salt, offset) {
             return None;
         }
         let kind = *[Kind::Start, Kind::Chunk, Kind::Raise, Kind::Drop].get(header[7] as usize)?;
         let body = rest.get(..(word(0) >> 32) as usize & 0xff_ffff)?;
         let id = Fingerprint::from_bytes(*header[8..].first_chunk()?);
         let entry = Entry { id, stamp: word(5), seal: word(6).checked_sub(1) };
-        (xxh3_64(body) == word(7)).then_some(Self { kind, entry, body })
+        (XxHash3_64::oneshot(body) == word(7)).then_some(Self { kind, entry, body })
     }
 }
 
-fn header_checksum(fields: &[u8], salt: u64, offset: u32) -> u64 {
-    xxh3_64_with_seed(fields, salt.wrapping_add(offset.into()))
+fn header_checksum(header: &[u8; HEADER_BYTES], salt: u64, offset: u32) -> u64 {
+    XxHash3_64::oneshot_with_seed(salt.wrapping_add(offset.into()), &header[..FIELDS_BYTES])
 }

@@ -14,6 +14,7 @@ use crate::ledger::Ledger;
 use crate::log::Log;
 use crate::node::{Node, checkpoint_is_due};
 use crate::pack::{Packs, Place, Position};
+use crate::recent::Latest;
 use crate::record::{Kind, Record};
 use crate::space::Space;
 use crate::{Error, Options, Result};
@@ -135,8 +136,9 @@ fn replay(node: &Node) -> Result<()> {
                 record.entry.stamp = record.entry.stamp.max(ledger.rebuild_stamp);
                 let slot = slots.entry(record.entry.id).or_default();
                 let old = std::mem::replace(slot, Slot::after(*slot, &record, place));
-                node.apply(&mut ledger, &record, old, *slot);
-                ledger.replay_from = Position { pack, offset: place.offset + place.bytes };
+                let written = Position { pack, offset: place.offset + place.bytes };
+                node.apply(&mut ledger, &record, old, Latest { slot: *slot, written });
+                ledger.replay_from = written;
             }
             if checkpoint_is_due(&ledger) {
                 node.freeze(&mut ledger);

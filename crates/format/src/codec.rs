@@ -1,0 +1,59 @@
+//! zstd for single chunks.
+//!
+//! Setting up a context costs more than coding a chunk, so contexts are used again. Threads share
+//! them: a busy node has over a hundred threads, and few of those run at once.
+
+use std::io::Cursor;
+
+use parking_lot::Mutex;
+use zstd::bulk::{Compressor, Decompressor};
+
+use crate::CHUNK_BYTES_MAX;
+
+const LEVEL: i32 = 1;
+/// Further contexts are dropped after use.
+const IDLE_MAX: usize = 32;
+
+static COMPRESSORS: Pool<(Compressor, Vec<u8>)> = Pool(Mutex::new(Vec::new()));
+static DECOMPRESSORS: Pool<Decompressor> = Pool(Mutex::new(Vec::new()));
+
+struct Pool<T>(Mutex<Vec<T>>);
+
+impl<T> Pool<T> {
+    fn with<R>(&self, new: impl FnOnce() -> T, work: impl FnOnce(&mut T) -> R) -> R {
+        let idle = self.0.lock().pop();
+        let mut context = idle.unwrap_or_else(new);
+        let result = work(&mut context);
+        let mut idle = self.0.lock();
+        if idle.len() < IDLE_MAX {
+            idle.push(context);
+        }
+        result
+    }
+}
+
+/// Shows `keep` a chunk's bytes as one frame.
+pub fn compress<R>(bytes: &[u8], keep: impl FnOnce(&[u8]) -> R) -> R {
+    let new = || {
+        let frame = Vec::with_capacity(zstd::zstd_safe::compress_bound(CHUNK_BYTES_MAX));
+        (Compressor::new(LEVEL).expect("the level exists"), frame)
+    };
+    COMPRESSORS.with(new, |(compressor, frame)| {
+        compressor.compress_to_buffer(bytes, frame).expect("the buffer holds any chunk");
+        keep(frame)
+    })
+}
+
+/// Appends a frame's bytes to `out`, unless it is damaged or declares more than a chunk can hold.
+pub fn decompress(frame: &[u8], out: &mut Vec<u8>) -> Option<()> {
+    let length = zstd::zstd_safe::get_frame_content_size(frame).ok()??;
+    if length > CHUNK_BYTES_MAX as u64 {
+        return None;
+    }
+    out.reserve_exact(length as usize);
+    let end = out.len() as u64;
+    let mut out = Cursor::new(out);
+    out.set_position(end);
+    let new = || Decompressor::new().expect("no dictionary to load");
+    DECOMPRESSORS.with(new, |context| context.decompress_to_buffer(frame, &mut out).ok().map(drop))
+}
