@@ -4,6 +4,7 @@
 //! spans of the last attempt, and says so.
 
 use std::collections::HashSet;
+use std::io;
 use std::sync::Arc;
 
 use api::wire::{
@@ -12,15 +13,19 @@ use api::wire::{
 use api::{Client, ClientError, Code, Empty};
 use flock::{Committed, Description, ImportRequest};
 use format::{Chunk, FANOUT, Fingerprint, Leaf, Name, Root, SPAN_BYTES};
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use quick_cache::sync::Cache;
-use tokio::sync::{Semaphore, mpsc};
+use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
 use crate::{Error, Progress, Source, blocking, cores, spawn};
 
-/// Batches of spans in memory at once, beyond one for each core: they cover the site's latency.
-const BATCHES_SPARE: usize = 6;
+/// Batches of whole spans in memory at once, beyond one for each core: they cover an offer's latency.
+const BATCHES_SPARE: usize = 2;
+/// Compressed chunks on their way to the site. Their spans are no longer in memory by then.
+const UPLOADING_BYTES_MAX: usize = 48 << 20;
+/// What a batch counts for at least, which bounds the requests too.
+const UPLOADING_BYTES_MIN: usize = 2 << 20;
 /// Threads beyond one for each core, which cover the latency of reads.
 const THREADS_SPARE: usize = 2;
 const BATCHES_MAX: usize = 24;
@@ -53,6 +58,7 @@ pub struct Import {
     receipts: Arc<Cache<Fingerprint, Receipt>>,
     /// More threads than this would only push each other's spans out of the processor's cache.
     threads: Arc<Semaphore>,
+    uploading_bytes: Arc<Semaphore>,
 }
 
 /// A disk or a file to upload.
@@ -76,7 +82,9 @@ struct Batch {
 struct Cut {
     span: wire::Span,
     /// One for each extent.
-    chunks: Vec<Chunk>,
+    ids: Vec<Fingerprint>,
+    /// One for each extent, until the site has said which it needs.
+    chunks: Option<Vec<Chunk>>,
     /// One for each extent.
     vouchers: Vec<Option<Mac>>,
 }
@@ -102,6 +110,7 @@ impl Import {
             vouchers: Arc::new(Cache::new(VOUCHERS_MAX)),
             receipts: Arc::new(Cache::new(RECEIPTS_MAX)),
             threads: Arc::new(Semaphore::new(cores() + THREADS_SPARE)),
+            uploading_bytes: Arc::new(Semaphore::new(UPLOADING_BYTES_MAX)),
         }
     }
 
@@ -128,16 +137,17 @@ impl Import {
 
         let turns = Arc::new(Semaphore::new(BATCHES_MAX.min(cores() + BATCHES_SPARE)));
         let store = async {
-            let sent = stream::poll_fn(move |context| found.poll_recv(context))
-                .then(|batch| turns.clone().acquire_owned().map(|turn| (batch, turn)))
-                .map(|(batch, turn)| {
-                    let import = self.clone();
-                    spawn(async move {
-                        let _turn = turn;
-                        Ok::<_, Error>((batch.index, import.send(batch).await?))
+            let sent =
+                stream::poll_fn(move |context| found.poll_recv(context))
+                    .then(|batch| turns.clone().acquire_owned().map(|turn| (batch, turn)))
+                    .map(|(batch, turn)| {
+                        let import = self.clone();
+                        let turn = turn.expect("it is never closed");
+                        spawn(async move {
+                            Ok::<_, Error>((batch.index, import.send(batch, turn).await?))
+                        })
                     })
-                })
-                .buffered(BATCHES_AHEAD_MAX);
+                    .buffered(BATCHES_AHEAD_MAX);
             let mut sent = std::pin::pin!(sent);
             let mut disks = vec![(Level::new(), Level::new()); sizes.len()];
             while let Some((index, receipts)) = sent.try_next().await? {
@@ -182,10 +192,17 @@ impl Import {
         blocking(work).await
     }
 
-    async fn send(&self, Batch { upload, spans, .. }: Batch) -> Result<Level, Error> {
+    /// Trades `turn`, for whole spans, for room to upload once their chunks are compressed.
+    async fn send(&self, batch: Batch, turn: OwnedSemaphorePermit) -> Result<Level, Error> {
+        let Batch { upload, spans, .. } = batch;
+        let (mut turn, mut _room) = (Some(turn), None);
         let cuts = spans.into_iter().map(|number| {
             let (source, progress) = (upload.source.clone(), self.progress.clone());
-            self.compute(move || cut(&*source, number, &progress))
+            self.compute(move || {
+                let cut = cut(&*source, number)?;
+                progress.done.add(SPAN_BYTES.min(source.size() - number * SPAN_BYTES));
+                Ok::<_, Error>(cut)
+            })
         });
         let mut pending: Vec<_> = try_join_all(cuts).await?.into_iter().flatten().collect();
         let mut stored = Level::new();
@@ -207,7 +224,7 @@ impl Import {
                 for (position, mac) in vouchers {
                     if let Some(voucher) = cut.vouchers.get_mut(usize::from(position)) {
                         *voucher = Some(mac);
-                        self.vouchers.insert(cut.chunks[usize::from(position)].id(), mac);
+                        self.vouchers.insert(cut.ids[usize::from(position)], mac);
                     }
                 }
                 match outcome {
@@ -216,12 +233,19 @@ impl Import {
                         stored.push((cut.span.number, receipt));
                     }
                     Outcome::Needs(extents) => {
-                        let progress = self.progress.clone();
-                        packing.push(self.compute(move || cut.with_chunks(&extents, &progress)));
+                        let (source, progress) = (upload.source.clone(), self.progress.clone());
+                        let pack = move || cut.with_chunks(&extents, &*source, &progress);
+                        packing.push(self.compute(pack));
                     }
                 }
             }
-            pending = join_all(packing).await;
+            pending = try_join_all(packing).await?;
+            if let Some(_turn) = turn.take().filter(|_| !pending.is_empty()) {
+                let chunks = pending.iter().flat_map(|cut| &cut.span.chunks);
+                let bytes: usize = chunks.map(|(_, packed)| packed.bytes().len()).sum();
+                let bytes = bytes.max(UPLOADING_BYTES_MIN) as u32;
+                _room = Some(self.uploading_bytes.acquire_many(bytes).await);
+            }
         }
         let problem = Code::Failed.because("the site keeps losing chunks; check its `status`");
         Err(ClientError::from(problem).into())
@@ -290,38 +314,74 @@ fn scan(
 }
 
 /// Returns `None` if the span is all zeros.
-fn cut(source: &dyn Source, number: u64, progress: &Progress) -> Result<Option<Cut>, Error> {
+fn cut(source: &dyn Source, number: u64) -> Result<Option<Cut>, Error> {
     let range = number * SPAN_BYTES..source.size().min((number + 1) * SPAN_BYTES);
     let length = range.end - range.start;
     let bytes = source.read(range).map_err(Error::reading(source.name()))?;
     assert_eq!(bytes.len() as u64, length, "a source reads exactly what it is asked for");
     let (leaf, chunks) = Leaf::cut(bytes);
-    progress.done.add(length);
     Ok(leaf.encode().map(|(_, page)| {
         let leaf = (page.id(), page.bytes().clone());
         let span = wire::Span { number, leaf, chunks: Vec::new(), vouchers: Vec::new() };
-        Cut { span, vouchers: vec![None; chunks.len()], chunks }
+        let ids = chunks.iter().map(Chunk::id).collect();
+        Cut { span, ids, vouchers: vec![None; chunks.len()], chunks: Some(chunks) }
     }))
 }
 
 impl Cut {
     fn offer(&mut self, known: &Cache<Fingerprint, Mac>) -> wire::Span {
-        for (voucher, chunk) in self.vouchers.iter_mut().zip(&self.chunks) {
-            *voucher = voucher.or_else(|| known.get(&chunk.id()));
+        for (voucher, id) in self.vouchers.iter_mut().zip(&self.ids) {
+            *voucher = voucher.or_else(|| known.get(id));
         }
         let vouchers = (0..).zip(&self.vouchers).filter_map(|(at, mac)| Some((at, (*mac)?)));
         wire::Span { vouchers: vouchers.collect(), ..self.span.clone() }
     }
 
-    fn with_chunks(mut self, extents: &[u16], progress: &Progress) -> Self {
+    /// Lets go of the span's bytes. The site seldom asks twice, and the span is read again then.
+    fn with_chunks(
+        mut self,
+        extents: &[u16],
+        source: &dyn Source,
+        progress: &Progress,
+    ) -> Result<Self, Error> {
+        let chunks = match self.chunks.take() {
+            Some(chunks) => chunks,
+            None => cut(source, self.span.number)?
+                .filter(|again| again.span.leaf == self.span.leaf)
+                .and_then(|again| again.chunks)
+                .ok_or_else(|| io::Error::other("it changed during the import"))
+                .map_err(Error::reading(source.name()))?,
+        };
         let mut included: HashSet<_> = self.span.chunks.iter().map(|(id, _)| *id).collect();
-        for chunk in extents.iter().filter_map(|extent| self.chunks.get(usize::from(*extent))) {
+        for chunk in extents.iter().filter_map(|extent| chunks.get(usize::from(*extent))) {
             if included.insert(chunk.id()) {
                 let packed = chunk.pack();
                 progress.transferred.add(packed.bytes().len() as u64);
                 self.span.chunks.push((chunk.id(), packed));
             }
         }
-        self
+        Ok(self)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::Bytes;
+    use format::BLOCK_BYTES;
+
+    use super::*;
+
+    #[test]
+    fn a_span_that_is_asked_for_twice_is_read_again_and_must_not_have_changed() {
+        let disk = |last| Bytes::from([1, 0, last].map(|byte| [byte; BLOCK_BYTES]).concat());
+        let progress = Progress::default();
+        let asked_once = || {
+            let cut = cut(&disk(2), 0).unwrap().unwrap();
+            cut.with_chunks(&[0], &disk(3), &progress).unwrap()
+        };
+        let twice = asked_once().with_chunks(&[0, 1], &disk(2), &progress).unwrap();
+        let sent = twice.span.chunks.iter().map(|(id, packed)| packed.open(*id).unwrap().id());
+        assert_eq!(Vec::from_iter(sent), twice.ids);
+        assert!(asked_once().with_chunks(&[1], &disk(3), &progress).is_err());
     }
 }

@@ -7,10 +7,11 @@
 //! updated or the project has shown them before. Until then the site is not even asked whether
 //! it has them.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 
 use format::{
-    BLOCK_BYTES, Chunk, Fingerprint, Leaf, Name, Packed, Page, PageRef, Root, SPAN_BYTES,
+    BLOCK_BYTES, CHUNK_BYTES_MAX, Chunk, Fingerprint, Leaf, Name, Packed, Page, PageRef, Root,
+    SPAN_BYTES,
 };
 use futures::future::try_join_all;
 use site::Site;
@@ -36,8 +37,11 @@ struct Offer {
     number: u64,
     leaf: Leaf,
     page: (PageRef, Chunk),
-    sent: Chunks,
+    /// The chunks that came with it, and their lengths.
+    sent: HashMap<Fingerprint, usize>,
     packed: Vec<(Fingerprint, Packed)>,
+    /// Empty except in an update, since nothing else needs their bytes.
+    opened: Chunks,
     /// Chunks that came with a voucher.
     vouched: HashSet<Fingerprint>,
     /// The span's leaf in the snapshot being updated.
@@ -90,11 +94,11 @@ impl Intake {
     }
 
     async fn examine(&self, span: wire::Span) -> Result<Offer, Problem> {
-        let signer = self.signer;
+        let (signer, is_update) = (self.signer, self.parent.is_some());
         let mut offer = if span.chunks.is_empty() {
-            check(span, &signer)?
+            check(span, &signer, is_update)?
         } else {
-            compute(move || check(span, &signer)).await?
+            compute(move || check(span, &signer, is_update)).await?
         };
         offer.parent = self.parent_leaf(offer.number).await?;
         offer.may_ask = match self.witness(&offer) {
@@ -130,7 +134,7 @@ impl Intake {
     async fn store(&self, mut offers: Vec<&mut Offer>) -> Result<(), Problem> {
         let mut packed = Vec::new();
         for offer in &mut offers {
-            offer.sent.clear();
+            offer.opened.clear();
             packed.append(&mut offer.packed);
             let own = [offer.page.1.clone()].into_iter().chain(self.witness(offer));
             packed.extend(own.map(|chunk| (chunk.id(), chunk.pack())));
@@ -152,7 +156,7 @@ impl Intake {
             return Ok(Some(Outcome::Needs(needs)));
         }
         let old = self.site.find(&rebase::replaced(&parent, &offer.leaf)).await?;
-        let mut chunks = offer.sent.clone();
+        let mut chunks = offer.opened.clone();
         chunks.extend(old.into_iter().flatten().map(|chunk| (chunk.id(), chunk)));
         let fresh = offer.leaf.clone();
         let (leaf, added) = compute(move || rebase::rebase(&parent, &fresh, &chunks)).await;
@@ -198,28 +202,36 @@ impl Intake {
 }
 
 /// Accepts only what cutting a span can give: whole chunks, each the length that its extent says.
-fn check(span: wire::Span, signer: &Signer) -> Result<Offer, Problem> {
+fn check(span: wire::Span, signer: &Signer, is_update: bool) -> Result<Offer, Problem> {
     let bad =
         |what: &str| Code::Invalid.because(format!("span {} {what}; import again", span.number));
     let page = Chunk::verify(span.leaf.0, span.leaf.1).ok().and_then(|c| Page::decode(&c).ok());
     let Some(Page::Leaf(leaf)) = page else { return Err(bad("has a damaged leaf page")) };
     let listed: HashSet<_> = leaf.extents.iter().map(|extent| extent.chunk).collect();
-    let mut sent = Chunks::new();
-    let mut sent_bytes = 0;
+    let (mut sent, mut opened) = (HashMap::new(), Chunks::new());
+    let (mut sent_bytes, mut scratch) = (0, Vec::with_capacity(CHUNK_BYTES_MAX));
     for (id, packed) in &span.chunks {
-        let fits = listed.contains(id) && packed.bytes().len() <= Packed::BYTES_MAX;
-        let chunk = fits.then(|| packed.open(*id).ok()).flatten();
-        let chunk = chunk.ok_or_else(|| bad("has a damaged or stray chunk"))?;
-        sent_bytes += chunk.bytes().len() as u64;
+        let damaged = || bad("has a damaged or stray chunk");
+        if !listed.contains(id) || packed.bytes().len() > Packed::BYTES_MAX {
+            return Err(damaged());
+        }
+        let length = if is_update {
+            let chunk = packed.open(*id).map_err(|_| damaged())?;
+            opened.entry(*id).or_insert(chunk).bytes().len()
+        } else {
+            scratch.clear();
+            packed.open_onto(*id, &mut scratch).map_err(|_| damaged())?.len()
+        };
+        sent_bytes += length as u64;
         if sent_bytes > SPAN_BYTES {
             return Err(bad("has more chunks than fit in it"));
         }
-        sent.insert(*id, chunk);
+        sent.insert(*id, length);
     }
     for extent in &leaf.extents {
         let length = usize::from(extent.blocks) * BLOCK_BYTES;
         if extent.blocks != extent.chunk_blocks
-            || sent.get(&extent.chunk).is_some_and(|chunk| chunk.bytes().len() != length)
+            || sent.get(&extent.chunk).is_some_and(|&sent| sent != length)
         {
             return Err(bad("has an extent that is not a whole chunk"));
         }
@@ -238,6 +250,7 @@ fn check(span: wire::Span, signer: &Signer) -> Result<Offer, Problem> {
         page,
         sent,
         packed: span.chunks,
+        opened,
         vouched,
         parent: None,
         may_ask: false,

@@ -8,7 +8,8 @@ use std::sync::Arc;
 
 use api::Client;
 use api::wire::{ExportBegun, GRANTS_MAX, Grant, Granted};
-use format::{BLOCK_BYTES, Chunk, FANOUT, Fingerprint, Leaf, Page, SPAN_BYTES};
+use bytes::Bytes;
+use format::{BLOCK_BYTES, FANOUT, Fingerprint, Leaf, Page, SPAN_BYTES};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Semaphore, mpsc};
@@ -17,8 +18,8 @@ use super::output::Output;
 use crate::{Error, Progress, blocking, cores, spawn};
 
 const DISKS_AT_ONCE: usize = 32;
-/// Memory for chunks and for spans on their way to the files: enough for any one row.
-const BLOCKS_HELD_MAX: usize = (256 << 20) / BLOCK_BYTES;
+/// Memory for chunks on their way to the files: enough for any one row.
+const BLOCKS_HELD_MAX: usize = (128 << 20) / BLOCK_BYTES;
 /// Rows in progress, beyond one for each core: they cover the latency of the site and the files.
 const ROWS_SPARE: usize = 12;
 const WRITES_AT_ONCE: usize = 16;
@@ -45,8 +46,8 @@ struct Span {
 /// The spans that some disks have at one place.
 struct Row {
     spans: Vec<Span>,
-    /// Each of their chunks once.
-    grants: Vec<Grant>,
+    /// Each of their chunks once, with its blocks.
+    grants: Vec<(Grant, usize)>,
     blocks: usize,
 }
 
@@ -55,7 +56,7 @@ impl Row {
         let (mut seen, mut grants, mut blocks) = (HashSet::new(), Vec::new(), 0);
         for (extent, grant) in spans.iter().flat_map(|s| s.leaf.extents.iter().zip(&s.grants)) {
             if seen.insert(grant.id) {
-                grants.push(*grant);
+                grants.push((*grant, extent.chunk_blocks.into()));
                 blocks += usize::from(extent.chunk_blocks);
             }
         }
@@ -183,13 +184,13 @@ impl Fetch {
 
     async fn write(self, Row { spans, grants, .. }: Row) -> Result<(), Error> {
         let reads = grants.chunks(GRANTS_MAX).map(|grants| async {
-            let ids = grants.iter().map(|grant| grant.id);
-            let packed = Vec::from_iter(ids.zip(self.read(grants).await?));
-            let opened = packed.into_iter().map(|(id, granted)| granted.packed.open(id));
-            blocking(move || opened.collect::<Result<Vec<_>, _>>().map_err(damaged)).await
+            let blocks = grants.iter().map(|(_, blocks)| blocks).sum();
+            let grants = Vec::from_iter(grants.iter().map(|(grant, _)| *grant));
+            let granted = self.read(&grants).await?;
+            blocking(move || open(&grants, granted, blocks)).await
         });
         let chunks = try_join_all(Vec::from_iter(reads)).await?.into_iter().flatten();
-        let chunks = &Arc::new(HashMap::from_iter(chunks.map(|chunk| (chunk.id(), chunk))));
+        let chunks = &Arc::new(HashMap::from_iter(chunks));
         let shared = &self.0;
         let writes = spans.into_iter().map(|span| async move {
             let (output, chunks) = (span.output.clone(), chunks.clone());
@@ -203,13 +204,28 @@ impl Fetch {
     }
 }
 
+/// Verifies chunks into memory that is aligned to blocks, from which a disk can take them directly.
+fn open(
+    grants: &[Grant],
+    granted: Vec<Granted>,
+    blocks: usize,
+) -> Result<Vec<(Fingerprint, Bytes)>, Error> {
+    let mut bytes = Vec::<u8>::with_capacity((blocks + 1) * BLOCK_BYTES);
+    bytes.resize(bytes.as_ptr().align_offset(BLOCK_BYTES), 0);
+    let open = |(grant, granted): (&Grant, Granted)| granted.packed.open_onto(grant.id, &mut bytes);
+    let places: Result<Vec<_>, _> = grants.iter().zip(granted).map(open).collect();
+    let bytes = Bytes::from(bytes);
+    let chunks = grants.iter().zip(places.map_err(damaged)?);
+    Ok(chunks.map(|(grant, place)| (grant.id, bytes.slice(place))).collect())
+}
+
 impl Span {
-    fn write(&self, chunks: &HashMap<Fingerprint, Chunk>) -> Result<(), Error> {
+    fn write(&self, chunks: &HashMap<Fingerprint, Bytes>) -> Result<(), Error> {
         let adjoin =
             |a: &format::Extent, b: &format::Extent| a.block_range().end == b.block_range().start;
         for run in self.leaf.extents.chunk_by(adjoin) {
             let slices = run.iter().map(|extent| {
-                let chunk = chunks[&extent.chunk].bytes();
+                let chunk = &chunks[&extent.chunk];
                 if chunk.len() != usize::from(extent.chunk_blocks) * BLOCK_BYTES {
                     return Err(damaged("a chunk is not the length that its page says"));
                 }

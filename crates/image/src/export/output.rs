@@ -4,11 +4,11 @@
 //! all the rest of an export.
 
 use std::fs::File;
-use std::io;
-use std::os::unix::fs::{FileExt, OpenOptionsExt};
+use std::io::{self, IoSlice, Seek, SeekFrom, Write};
+use std::os::unix::fs::OpenOptionsExt;
 use std::path::{Path, PathBuf};
 
-use format::{BLOCK_BYTES, Root};
+use format::Root;
 use nix::libc;
 use tokio::sync::{Mutex, MutexGuard};
 
@@ -39,23 +39,35 @@ impl Output {
         self.turn.lock().await
     }
 
-    /// Writes whole blocks from `offset` on, less the padding past the file's end.
+    /// Writes whole blocks from `offset` on, less the padding past the file's end. The caller
+    /// holds the [`Self::turn`].
     pub fn write(&self, offset: u64, slices: &[&[u8]]) -> Result<(), Error> {
-        let length: usize = slices.iter().map(|slice| slice.len()).sum();
-        let mut buffer = Vec::<u8>::with_capacity(length + BLOCK_BYTES);
-        let start = buffer.as_ptr().align_offset(BLOCK_BYTES);
-        buffer.resize(start, 0);
-        slices.iter().for_each(|slice| buffer.extend_from_slice(slice));
-        let inside = self.root.size.saturating_sub(offset).min(length as u64) as usize;
-        let bytes = &buffer[start..][..inside];
+        let mut room = self.root.size.saturating_sub(offset);
+        let inside = slices.iter().map(|slice| {
+            let inside = &slice[..room.min(slice.len() as u64) as usize];
+            room -= inside.len() as u64;
+            IoSlice::new(inside)
+        });
+        let inside = Vec::from_iter(inside.filter(|slice| !slice.is_empty()));
+        let length: usize = inside.iter().map(|slice| slice.len()).sum();
 
-        let direct = self.direct.as_ref().filter(|_| inside >= DIRECT_BYTES_MIN);
-        match direct.map(|file| file.write_all_at(bytes, offset)) {
+        let direct = self.direct.as_ref().filter(|_| length >= DIRECT_BYTES_MIN);
+        match direct.map(|file| write_all(file, &inside, offset)) {
             // The kernel refuses a direct write that does not fit the device's sectors.
             Some(Err(error)) if error.kind() != io::ErrorKind::InvalidInput => Err(error),
             Some(Ok(())) => Ok(()),
-            _ => self.file.write_all_at(bytes, offset),
+            _ => write_all(&self.file, &inside, offset),
         }
         .map_err(Error::writing(self.name.display()))
     }
+}
+
+fn write_all(mut file: &File, slices: &[IoSlice], offset: u64) -> io::Result<()> {
+    file.seek(SeekFrom::Start(offset))?;
+    let mut left = &mut slices.to_vec()[..];
+    while !left.is_empty() {
+        let written = file.write_vectored(left)?;
+        IoSlice::advance_slices(&mut left, written);
+    }
+    Ok(())
 }

@@ -1,5 +1,6 @@
 //! Files and block devices, read as they are.
 
+use std::collections::VecDeque;
 use std::fs::File;
 use std::io::{self, Seek};
 use std::ops::Range;
@@ -7,8 +8,10 @@ use std::os::unix::fs::{FileExt, FileTypeExt};
 use std::path::{Path, PathBuf};
 
 use bytes::Bytes;
+use format::SPAN_BYTES;
 use nix::fcntl::{FcntlArg, fcntl};
 use nix::libc;
+use parking_lot::Mutex;
 use rustix::buffer::spare_capacity;
 use rustix::fs::{Advice, Mode, OFlags, SeekFrom};
 use rustix::io::Errno;
@@ -20,12 +23,16 @@ use crate::Error;
 const QEMU_WRITES: i64 = 101;
 /// and does not open an image for writing while someone holds one on this byte.
 const QEMU_FORBIDS_WRITES: i64 = 201;
+/// Covers the spans between the search for data and the reads that follow it.
+const KNOWN_RUNS_MAX: usize = 128;
 
 pub(super) struct Raw {
     path: PathBuf,
     file: File,
     size: u64,
     is_device: bool,
+    /// The latest long runs of data. Finding a run's end takes time in proportion to its length.
+    known_data: Mutex<VecDeque<Range<u64>>>,
 }
 
 impl Raw {
@@ -42,7 +49,8 @@ impl Raw {
             rustix::fs::fadvise(&file, 0, None, Advice::Random)?;
             let in_use = exclude_qemu(&file)?;
             let size = file.seek(io::SeekFrom::End(0))?;
-            Ok((Self { path: path.into(), file, size, is_device: kind.is_block_device() }, in_use))
+            let (is_device, known_data) = (kind.is_block_device(), Mutex::default());
+            Ok((Self { path: path.into(), file, size, is_device, known_data }, in_use))
         };
         match open().map_err(Error::reading(path.display()))? {
             (raw, false) => Ok(raw),
@@ -86,8 +94,19 @@ impl Source for Raw {
         if self.is_device {
             return Ok((offset < self.size).then_some(offset..self.size));
         }
+        if let Some(known) = self.known_data.lock().iter().find(|known| known.contains(&offset)) {
+            return Ok(Some(offset..known.end));
+        }
         match rustix::fs::seek(&self.file, SeekFrom::Data(offset)) {
-            Ok(start) => Ok(Some(start..rustix::fs::seek(&self.file, SeekFrom::Hole(start))?)),
+            Ok(start) => {
+                let data = start..rustix::fs::seek(&self.file, SeekFrom::Hole(start))?;
+                if data.end - data.start > SPAN_BYTES {
+                    let mut known = self.known_data.lock();
+                    known.truncate(KNOWN_RUNS_MAX - 1);
+                    known.push_front(data.clone());
+                }
+                Ok(Some(data))
+            }
             // A file that was cut short also has no more data, which must not pass for zeros.
             Err(Errno::NXIO) if self.file.metadata()?.len() != self.size => Err(resized()),
             Err(Errno::NXIO) => Ok(None),
