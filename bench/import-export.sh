@@ -5,7 +5,8 @@
 #   bench/import-export.sh target/release/flockshift 0-3 images/*.n1.raw
 #
 # The whole five-node site runs on those cores too. Every step ends with its data synced, and every
-# export is compared with its source. TOOLS picks among: flockshift restic borg casync.
+# export is compared with its source. TOOLS picks among: flockshift restic borg casync cp.
+# A tool that is named several times runs that often. Everything is written under TMPDIR.
 set -euo pipefail
 
 flockshift=$(realpath "$1")
@@ -62,6 +63,16 @@ casync_load() { casync extract --store "$work/store/chunks" "$work/store/$1.caib
 casync_export() { each casync_load; }
 casync_file() { echo "$work/out/$1"; }
 
+# Plain copies, which show what the disk allows.
+cp_init() { mkdir "$work/store"; }
+cp_save() { cp --sparse=always --reflink=never "$2" "$work/store/$1"; }
+cp_import() { each cp_save; }
+cp_load() { cp --sparse=always --reflink=never "$work/store/$1" "$work/out/$1"; }
+cp_export() { each cp_load; }
+cp_file() { echo "$work/out/$1"; }
+
+compare() { cmp "$2" "$("${tool}_file" "$1")"; }
+
 # Prints a step's wall time. Flockshift syncs its own files, and the peers' are synced for them.
 timed() {
     local start=$EPOCHREALTIME
@@ -71,7 +82,7 @@ timed() {
 }
 
 printf '%-12s%10s%10s\n' tool import_s export_s
-for tool in ${TOOLS:-flockshift restic borg casync}; do
+for tool in ${TOOLS:-flockshift restic borg casync cp}; do
     mkdir "$work/out"
     "${tool}_init" &> "$work/log" || { cat "$work/log" >&2; exit 1; }
     cat "${images[@]}" > /dev/null
@@ -79,7 +90,7 @@ for tool in ${TOOLS:-flockshift restic borg casync}; do
     timed "$tool" import "$work/store"
     timed "$tool" export "$work/out"
     echo
-    for n in "${!images[@]}"; do cmp "${images[n]}" "$("${tool}_file" "$n")"; done
+    each compare
     [[ $tool != flockshift ]] || "$flockshift" dev down --dir "$work/store" > /dev/null
     rm -rf "$work/store" "$work/out" "$work/cache"
 done
