@@ -1,7 +1,6 @@
 //! Verified bytes, and the compressed form in which they are stored and passed inside a site.
 
 use std::fmt;
-use std::ops::Range;
 
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
@@ -95,27 +94,30 @@ impl Packed {
 
     /// Unpacks and verifies, in bounded memory whatever the bytes are.
     pub fn open(&self, want: Fingerprint) -> Result<Chunk, Corrupt> {
-        if self.0.first() == Some(&RAW) {
-            return Chunk::verify(want, self.0.slice(1..));
-        }
-        let mut bytes = Vec::new();
-        self.open_onto(want, &mut bytes)?;
-        Ok(Chunk { id: want, bytes: bytes.into() })
+        let bytes = match self.0.split_first() {
+            Some((&RAW, _)) => self.0.slice(1..),
+            Some((&ZSTD, frame)) => {
+                let mut bytes = Vec::with_capacity(codec::length(frame).ok_or(Corrupt(want))?);
+                codec::decompress(frame, &mut bytes).ok_or(Corrupt(want))?;
+                bytes.into()
+            }
+            _ => return Err(Corrupt(want)),
+        };
+        Chunk::verify(want, bytes)
     }
 
-    /// As [`Self::open`], but appends the bytes to `out`, and says where. An error appends nothing.
-    pub fn open_onto(&self, want: Fingerprint, out: &mut Vec<u8>) -> Result<Range<usize>, Corrupt> {
-        let start = out.len();
-        let unpacked = match self.0.split_first() {
-            Some((&RAW, bytes)) if bytes.len() <= CHUNK_BYTES_MAX => {
-                out.extend_from_slice(bytes);
-                Some(())
+    /// As [`Self::open`], into the start of `out`. Returns the length, which must fit there.
+    pub fn open_into(&self, want: Fingerprint, out: &mut [u8]) -> Result<usize, Corrupt> {
+        let mut unpack = || match self.0.split_first()? {
+            (&RAW, bytes) => {
+                out.get_mut(..bytes.len())?.copy_from_slice(bytes);
+                Some(bytes.len())
             }
-            Some((&ZSTD, frame)) => codec::decompress(frame, out),
+            (&ZSTD, frame) => codec::decompress(frame, out.get_mut(..codec::length(frame)?)?),
             _ => None,
         };
-        let verified = unpacked.ok_or(Corrupt(want)).and_then(|()| verify(want, &out[start..]));
-        verified.map(|()| start..out.len()).inspect_err(|_| out.truncate(start))
+        let length = unpack().ok_or(Corrupt(want))?;
+        verify(want, &out[..length]).map(|()| length)
     }
 }
 

@@ -3,10 +3,9 @@
 //! Setting up a context costs more than coding a chunk, so contexts are used again. Threads share
 //! them: a busy node has over a hundred threads, and few of those run at once.
 
-use std::io::Cursor;
-
 use parking_lot::Mutex;
 use zstd::bulk::{Compressor, Decompressor};
+use zstd::zstd_safe::{self, WriteBuf};
 
 use crate::CHUNK_BYTES_MAX;
 
@@ -35,7 +34,7 @@ impl<T> Pool<T> {
 /// Shows `keep` a chunk's bytes as one frame.
 pub fn compress<R>(bytes: &[u8], keep: impl FnOnce(&[u8]) -> R) -> R {
     let new = || {
-        let frame = Vec::with_capacity(zstd::zstd_safe::compress_bound(CHUNK_BYTES_MAX));
+        let frame = Vec::with_capacity(zstd_safe::compress_bound(CHUNK_BYTES_MAX));
         (Compressor::new(LEVEL).expect("the level exists"), frame)
     };
     COMPRESSORS.with(new, |(compressor, frame)| {
@@ -44,16 +43,14 @@ pub fn compress<R>(bytes: &[u8], keep: impl FnOnce(&[u8]) -> R) -> R {
     })
 }
 
-/// Appends a frame's bytes to `out`, unless it is damaged or declares more than a chunk can hold.
-pub fn decompress(frame: &[u8], out: &mut Vec<u8>) -> Option<()> {
-    let length = zstd::zstd_safe::get_frame_content_size(frame).ok()??;
-    if length > CHUNK_BYTES_MAX as u64 {
-        return None;
-    }
-    out.reserve_exact(length as usize);
-    let end = out.len() as u64;
-    let mut out = Cursor::new(out);
-    out.set_position(end);
+/// The length that a frame declares, unless that is more than a chunk's.
+pub fn length(frame: &[u8]) -> Option<usize> {
+    let length = zstd_safe::get_frame_content_size(frame).ok()??;
+    (length <= CHUNK_BYTES_MAX as u64).then_some(length as usize)
+}
+
+/// Returns the length written, unless the frame is damaged or does not fit.
+pub fn decompress(frame: &[u8], out: &mut (impl WriteBuf + ?Sized)) -> Option<usize> {
     let new = || Decompressor::new().expect("no dictionary to load");
-    DECOMPRESSORS.with(new, |context| context.decompress_to_buffer(frame, &mut out).ok().map(drop))
+    DECOMPRESSORS.with(new, |context| context.decompress_to_buffer(frame, out).ok())
 }

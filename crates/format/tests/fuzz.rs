@@ -32,16 +32,13 @@ proptest! {
     #[test]
     fn a_packed_chunk_opens_whole_or_not_at_all(bytes in damaged(include_bytes!("golden/packed.v1"))) {
         let chunk = Chunk::data("flockshift chunk".repeat(512).into());
-        let packed = Packed::from_bytes(bytes);
-        let mut expected = b"before".to_vec();
-        let mut appended = expected.clone();
-        let place = packed.open_onto(chunk.id(), &mut appended);
+        let (packed, mut out) = (Packed::from_bytes(bytes), [0; 10_000]);
+        let in_place = packed.open_into(chunk.id(), &mut out).map(|length| out[..length].to_vec());
+        prop_assert!(packed.open_into(chunk.id(), &mut out[..8191]).is_err());
+        prop_assert_eq!(in_place, packed.open(chunk.id()).map(|opened| opened.bytes().to_vec()));
         if let Ok(opened) = packed.open(chunk.id()) {
-            prop_assert_eq!(place, Ok(6..6 + 8192));
-            expected.extend(chunk.bytes());
             prop_assert_eq!(opened, chunk);
         }
-        prop_assert_eq!(appended, expected);
     }
 }
 

@@ -209,7 +209,7 @@ fn check(span: wire::Span, signer: &Signer, is_update: bool) -> Result<Offer, Pr
     let Some(Page::Leaf(leaf)) = page else { return Err(bad("has a damaged leaf page")) };
     let listed: HashSet<_> = leaf.extents.iter().map(|extent| extent.chunk).collect();
     let (mut sent, mut opened) = (HashMap::new(), Chunks::new());
-    let (mut sent_bytes, mut scratch) = (0, Vec::with_capacity(CHUNK_BYTES_MAX));
+    let (mut sent_bytes, mut scratch) = (0, Vec::new());
     for (id, packed) in &span.chunks {
         let damaged = || bad("has a damaged or stray chunk");
         if !listed.contains(id) || packed.bytes().len() > Packed::BYTES_MAX {
@@ -219,8 +219,8 @@ fn check(span: wire::Span, signer: &Signer, is_update: bool) -> Result<Offer, Pr
             let chunk = packed.open(*id).map_err(|_| damaged())?;
             opened.entry(*id).or_insert(chunk).bytes().len()
         } else {
-            scratch.clear();
-            packed.open_onto(*id, &mut scratch).map_err(|_| damaged())?.len()
+            scratch.resize(CHUNK_BYTES_MAX, 0);
+            packed.open_into(*id, &mut scratch).map_err(|_| damaged())?
         };
         sent_bytes += length as u64;
         if sent_bytes > SPAN_BYTES {

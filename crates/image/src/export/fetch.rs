@@ -3,23 +3,21 @@
 //! Holes are never visited. Disks are written side by side, the same span of each at once, so what
 //! clones share with their base is fetched and checked once for all of them.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashMap;
 use std::sync::Arc;
 
 use api::Client;
 use api::wire::{ExportBegun, GRANTS_MAX, Grant, Granted};
-use bytes::Bytes;
 use format::{BLOCK_BYTES, FANOUT, Fingerprint, Leaf, Page, SPAN_BYTES};
 use futures::future::try_join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Semaphore, mpsc};
 
+use super::loads::{Chunks, Load, Loads};
 use super::output::Output;
 use crate::{Error, Progress, blocking, cores, spawn};
 
 const DISKS_AT_ONCE: usize = 32;
-/// Memory for chunks on their way to the files: enough for any one row.
-const BLOCKS_HELD_MAX: usize = (128 << 20) / BLOCK_BYTES;
 /// Rows in progress, beyond one for each core: they cover the latency of the site and the files.
 const ROWS_SPARE: usize = 12;
 const WRITES_AT_ONCE: usize = 16;
@@ -44,25 +42,7 @@ struct Span {
 }
 
 /// The spans that some disks have at one place.
-struct Row {
-    spans: Vec<Span>,
-    /// Each of their chunks once, with its blocks.
-    grants: Vec<(Grant, usize)>,
-    blocks: usize,
-}
-
-impl Row {
-    fn new(spans: Vec<Span>) -> Self {
-        let (mut seen, mut grants, mut blocks) = (HashSet::new(), Vec::new(), 0);
-        for (extent, grant) in spans.iter().flat_map(|s| s.leaf.extents.iter().zip(&s.grants)) {
-            if seen.insert(grant.id) {
-                grants.push((*grant, extent.chunk_blocks.into()));
-                blocks += usize::from(extent.chunk_blocks);
-            }
-        }
-        Self { spans, grants, blocks }
-    }
-}
+type Row = Vec<Span>;
 
 impl Fetch {
     pub fn new(client: &Client, begun: &ExportBegun, progress: Arc<Progress>) -> Self {
@@ -80,7 +60,7 @@ impl Fetch {
         self.0.progress.total.add(outputs.iter().map(|output| output.root.data_bytes()).sum());
         // Clones have the same size.
         outputs.sort_by_key(|output| output.root.size);
-        let (rows, mut found) = mpsc::channel(1);
+        let (rows, found) = mpsc::channel(1);
         let walk = async {
             let rows = rows;
             for outputs in outputs.chunks(DISKS_AT_ONCE) {
@@ -88,16 +68,13 @@ impl Fetch {
             }
             Ok(())
         };
-        let memory = &Arc::new(Semaphore::new(BLOCKS_HELD_MAX));
-        let write = stream::poll_fn(move |context| found.poll_recv(context))
-            .then(|row: Row| async move {
-                let blocks = row.blocks.min(BLOCKS_HELD_MAX) as u32;
-                (memory.clone().acquire_many_owned(blocks).await, row)
-            })
-            .map(|(held, row)| {
-                let fetch = self.clone();
-                spawn(async move { fetch.write(row).await.map(|()| drop(held)) })
-            })
+        let covered = stream::unfold((found, Loads::default()), |(mut found, mut loads)| async {
+            let row: Row = found.recv().await?;
+            let covering = loads.cover(Vec::from_iter(row.iter().flat_map(Span::chunks))).await;
+            Some(((row, covering), (found, loads)))
+        });
+        let write = covered
+            .map(|(row, loads)| spawn(self.clone().write(row, loads)))
             .buffer_unordered(cores() + ROWS_SPARE)
             .try_collect::<()>();
         tokio::try_join!(walk, write).map(drop)
@@ -126,7 +103,7 @@ impl Fetch {
                 };
                 let row = next.iter_mut().filter_map(|next| next.take_if(|s| s.number == first));
                 // The receiver goes away only with an error of its own.
-                let _ = rows.send(Row::new(row.collect())).await;
+                let _ = rows.send(row.collect()).await;
             }
         };
         tokio::try_join!(try_join_all(Vec::from_iter(walks)), merge).map(drop)
@@ -182,15 +159,17 @@ impl Fetch {
         Ok(granted)
     }
 
-    async fn write(self, Row { spans, grants, .. }: Row) -> Result<(), Error> {
-        let reads = grants.chunks(GRANTS_MAX).map(|grants| async {
-            let blocks = grants.iter().map(|(_, blocks)| blocks).sum();
-            let grants = Vec::from_iter(grants.iter().map(|(grant, _)| *grant));
-            let granted = self.read(&grants).await?;
-            blocking(move || open(&grants, granted, blocks)).await
-        });
-        let chunks = try_join_all(Vec::from_iter(reads)).await?.into_iter().flatten();
-        let chunks = &Arc::new(HashMap::from_iter(chunks));
+    async fn load(&self, load: &Arc<Load>) -> Result<Chunks, Error> {
+        let reads = load.grants.chunks(GRANTS_MAX).map(|grants| self.read(grants));
+        let granted = try_join_all(Vec::from_iter(reads)).await?.into_iter().flatten().collect();
+        let load = load.clone();
+        blocking(move || load.open(granted).map_err(damaged)).await
+    }
+
+    async fn write(self, spans: Row, loads: Vec<Arc<Load>>) -> Result<(), Error> {
+        let loaded = loads.iter().map(|load| load.chunks.get_or_try_init(|| self.load(load)));
+        let chunks = try_join_all(Vec::from_iter(loaded)).await?.into_iter().flatten();
+        let chunks = &Arc::new(Chunks::from_iter(chunks.map(|(id, bytes)| (*id, bytes.clone()))));
         let shared = &self.0;
         let writes = spans.into_iter().map(|span| async move {
             let (output, chunks) = (span.output.clone(), chunks.clone());
@@ -204,23 +183,12 @@ impl Fetch {
     }
 }
 
-/// Verifies chunks into memory that is aligned to blocks, from which a disk can take them directly.
-fn open(
-    grants: &[Grant],
-    granted: Vec<Granted>,
-    blocks: usize,
-) -> Result<Vec<(Fingerprint, Bytes)>, Error> {
-    let mut bytes = Vec::<u8>::with_capacity((blocks + 1) * BLOCK_BYTES);
-    bytes.resize(bytes.as_ptr().align_offset(BLOCK_BYTES), 0);
-    let open = |(grant, granted): (&Grant, Granted)| granted.packed.open_onto(grant.id, &mut bytes);
-    let places: Result<Vec<_>, _> = grants.iter().zip(granted).map(open).collect();
-    let bytes = Bytes::from(bytes);
-    let chunks = grants.iter().zip(places.map_err(damaged)?);
-    Ok(chunks.map(|(grant, place)| (grant.id, bytes.slice(place))).collect())
-}
-
 impl Span {
-    fn write(&self, chunks: &HashMap<Fingerprint, Bytes>) -> Result<(), Error> {
+    fn chunks(&self) -> impl Iterator<Item = (Grant, u8)> {
+        self.grants.iter().copied().zip(self.leaf.extents.iter().map(|extent| extent.chunk_blocks))
+    }
+
+    fn write(&self, chunks: &Chunks) -> Result<(), Error> {
         let adjoin =
             |a: &format::Extent, b: &format::Extent| a.block_range().end == b.block_range().start;
         for run in self.leaf.extents.chunk_by(adjoin) {

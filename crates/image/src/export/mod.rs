@@ -2,7 +2,9 @@
 //!
 //! Files get their names only once they are whole and synced, and the flock file comes last.
 
+mod buffer;
 mod fetch;
+mod loads;
 mod output;
 
 use std::ffi::OsStr;
