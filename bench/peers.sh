@@ -1,7 +1,7 @@
 #!/bin/bash
 # Moves one real VM's disk with one tool over the emulated link, and replays a real boot on it.
 #
-#   bench/peers.sh FLOCKSHIFT IMAGES flockshift|copy|rsync|casync|borg|qemu [RATE]
+#   bench/peers.sh FLOCKSHIFT IMAGES flockshift|copy|rsync|casync|borg|restic|qemu [RATE]
 #
 # IMAGES holds base.raw, and its clone on two nights as web1.n1.raw and web1.n2.raw. The boot is a
 # trace of that night's, as dependent reads; Flockshift has seen only the other night's. Each result
@@ -16,11 +16,7 @@ export BORG_BASE_DIR=$work/borg-home BORG_UNKNOWN_UNENCRYPTED_REPO_ACCESS_IS_OK=
 export CASYNC_SSH_PATH=$here/peers/over-link.sh BORG_RSH=$here/peers/over-link.sh
 export FLOCKSHIFT=$flockshift CLUSTER=$work/cluster
 
-boot() {
-    awk -F, '$2 == "R" { print "read -q", $3, $4 }' "$here/traces/web1-night$1.csv" |
-        qemu-io -r -f raw "$2" > "$west/boot.log"
-    ! grep -q failed "$west/boot.log" || fail "a boot read failed"
-}
+boot() { replay "$here/traces/web1-night$1.csv" "$2"; }
 
 if [ -v SYNTH ]; then
     [ "$tool" != flockshift ] || fail "use \`flockshift bench\` for its own figures"
@@ -62,6 +58,24 @@ borg_prepare() {
 borg_start() {
     borg_save new "$image" 2> /dev/null
     (cd "$west" && borg extract --sparse repo::new 2> /dev/null && mv stdin "$disk")
+}
+
+# The repository is at west, behind restic's REST protocol, and is read there without the link.
+restic_save() { restic -q -r "$1" backup --stdin < "$2"; }
+restic_prepare() {
+    local port=$((20000 + RANDOM % 10000))
+    export RESTIC_PASSWORD=bench RESTIC_CACHE_DIR=$west/cache
+    restic -q -r "$west/repo" init > /dev/null
+    [ -z "$held" ] || restic_save "$west/repo" "$held"
+    rclone -q --config /dev/null serve restic --addr 127.0.0.1:$port "$west/repo" &
+    echo $! > "$west/server.pid"
+    remote=rest:http://$(dev link front 127.0.0.1:$port --at west | jq -r .address)
+    until restic -q -r "$remote" snapshots &> /dev/null; do sleep 0.2; done
+}
+restic_start() {
+    restic_save "$remote" "$image"
+    restic -q -r "$west/repo" restore latest --target "$west" > /dev/null
+    mv "$west/stdin" "$disk"
 }
 
 qemu_prepare() { serve; }
@@ -127,7 +141,7 @@ for case in ${CASES:-base-missing base-held repeat}; do
     boot "$night" "$image"
     echo "$tool $case: running $running s (local $(since "$began") s), complete $complete s," \
         "$(jq -n "$bytes / 1e5 | round / 10") MB"
-    find "$west" -maxdepth 1 -name '*.pid' -exec pkill -F {} \;
+    stop_daemons
     dev down > /dev/null
     rm -r "$west" "$work/cluster"
 done

@@ -1,0 +1,106 @@
+#!/bin/bash
+# Times a move of six real Debian guests under QEMU, from the request to the last FLOCK-READY, beside
+# the same guests on plain local files, and beside the same move with their reads replayed.
+#
+#   bench/real-boots.sh FLOCKSHIFT IMAGES [RATE]
+#
+# IMAGES is as docs/hosts.md says, with base.raw and each VM's next night as VM.n2.raw. The second
+# night is what moves. CASES picks among: base-missing base-held repeat never-booted.
+set -euo pipefail
+# shellcheck source=bench/guests.sh
+source "$(dirname "$0")/guests.sh"
+rate=${3:-100mbit} vms=(web1 web2 app1 app2 db1 db2)
+
+# Runs a command for every VM at once, with the VM as its first argument.
+each() {
+    local vm pid pids=()
+    for vm in "${vms[@]}"; do "$1" "$vm" "${@:2}" & pids+=($!); done
+    for pid in "${pids[@]}"; do wait "$pid"; done
+}
+
+# Boots a guest on the machine that a host agent gives it, and keeps its reads as trace $2.
+boot_locally() {
+    rm -f "$work/$1".{console,reads}
+    qemu-system-x86_64 -machine q35,sata=off -nodefaults -display none -accel tcg -cpu Westmere \
+        -smp 2 -m 2G -kernel "$images/vmlinuz" -initrd "$images/initrd.img" -append "$cmdline" \
+        -drive "file=$images/$1.n2.raw,format=raw,if=virtio,snapshot=on" \
+        -drive "file=$work/job.raw,format=raw,if=virtio,snapshot=on" \
+        -serial "file:$work/$1.console" -monitor "unix:$work/$1.monitor,server,nowait" \
+        -trace virtio_blk_handle_read -D "$work/$1.reads" -daemonize -pidfile "$work/$1.pid"
+    await_lines "$work/$1.console" FLOCK-READY
+    # The last read so far may be of the job's disk, so the root is the device that has read most.
+    awk -v OFS=, '{ reads[$3] = reads[$3] 0 OFS "R" OFS sprintf("%.0f", $7 * 512) OFS $9 * 512 ORS }
+        END { for (device in reads) if (length(reads[device]) > length(root)) root = reads[device]
+              printf "%s", root }' "$work/$1.reads" > "$work/$1.$2.csv"
+}
+stop_locally() {
+    socat - "unix:$work/$1.monitor" <<< system_powerdown > /dev/null
+    while [ -e "$work/$1.pid" ]; do sleep 0.1; done
+}
+replay_locally() { replay "$work/$1.2.csv" "$images/$1.n2.raw"; }
+
+# These two take the VM from a command's reply.
+vm_field() { jq -r ".vms[] | select(.name == \"$1\") | $2" <<< "$reply"; }
+real_boot() { await_lines "$(vm_field "$1" .console)" FLOCK-READY; }
+replayed_boot() { replay "$work/$1.$2.csv" "$(vm_field "$1" '.disks[0].nbd_uri')"; }
+
+# import FLOCK SITE NIGHT [OPTION...], where no night means the base
+import() {
+    {
+        echo "name = \"$1\""
+        if [ -z "$3" ]; then describe_vm base base; else
+            for vm in "${vms[@]}"; do describe_vm "$vm" "$vm.n$3"; done
+        fi
+    } > "$work/flock.toml"
+    fs import "$work/flock.toml" "$2" "${@:4}" > /dev/null
+}
+
+prepare() {
+    case $case in
+    base-missing) import shop east 2 ;;
+    base-held) import base west '' && import shop east 2 ;;
+    repeat) import shop east 1 && fs copy east:shop west > /dev/null && import shop east 2 --update ;;
+    never-booted)
+        # Only the base has booted, so the borrowed profiles know nothing of the guests' services.
+        import base east ''
+        reply=$(fs launch east:base)
+        real_boot base
+        fs stop east:base --force > /dev/null
+        import shop east 2
+        return
+        ;;
+    esac
+    reply=$(fs launch east:shop "${mode[@]}")
+    each "${kind}_boot" 1
+}
+
+make_job_disk <<< 'sleep infinity'
+for trace in 1 2; do
+    began=$EPOCHREALTIME
+    each boot_locally $trace
+    ready=$(since "$began") began=$EPOCHREALTIME
+    each stop_locally
+    echo "local real: ready after $ready s, and shut down in $(since "$began") s"
+done
+began=$EPOCHREALTIME
+each replay_locally
+echo "local replayed: ready after $(since "$began") s, with $(cat "$work"/*.2.csv | wc -l) reads"
+
+for case in ${CASES:-base-missing base-held repeat never-booted}; do
+    for kind in real replayed; do
+        mode=()
+        [ $kind = real ] || mode=(--disks-only)
+        dev up --link 10gbit --nodes 3 --hosts 2 > /dev/null
+        prepare
+        dev link set --link "$rate" > /dev/null
+        before=$(dev status | jq .link.bytes) began=$EPOCHREALTIME
+        reply=$(fs move east:shop west --timeout 10m "${mode[@]}")
+        launched=$(since "$began")
+        each "${kind}_boot" 2
+        echo "$case $kind: launched after $launched s, ready after $(since "$began") s, with" \
+            "$((($(dev status | jq .link.bytes) - before) / 1000000)) MB sent" \
+            "and the job $(fs job show "$(jq -r .job <<< "$reply")" | jq -r .state)"
+        dev down > /dev/null
+        rm -r "$work/cluster"
+    done
+done
