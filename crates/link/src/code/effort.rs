@@ -1,21 +1,23 @@
 //! Chooses the zstd level from the link's speed and the CPU that the node has to spare.
 //!
-//! While pieces wait for the link, the rate of coding shows how fast it is. While they do not,
-//! the coder itself may be what holds them back.
+//! The link is what is scarce, so the level falls only when coding has long kept it from being
+//! full. While pieces wait for the link, the rate of coding shows how fast it is. While they do
+//! not, the link has room, and the coder is held to blame if it takes a fair share of the cores.
 
 /// Each level worth using, with the bytes a second that one idle core codes at it.
-const LEVELS: [(i32, f64); 6] =
-    [(1, 600e6), (3, 300e6), (6, 120e6), (9, 80e6), (16, 8e6), (19, 3e6)];
-/// The node has other work, and must be able to catch up.
+const LEVELS: [(i32, f64); 5] = [(3, 300e6), (6, 120e6), (9, 80e6), (16, 8e6), (19, 3e6)];
+/// While the link is full. The node has other work, and must be able to catch up.
 const CORES_SHARE_MAX: f64 = 0.75;
 /// While the link has room. Streams are spread unevenly, so coding is the limit well before
 /// every core is busy.
 const CORES_SHARE_WITH_ROOM: f64 = 0.2;
 /// A piece whose turn took longer than this was held back by the link.
 const TURN_S_MAX: f64 = 0.008;
-/// Less coding than this, such as a few maps, does not show that the link has room.
-const BOOT_BYTES_MIN: f64 = 12e6;
-/// A burst of a few seconds keeps its level: it would save little time by sending more bytes.
+/// The level does not fall until this much has been coded for a link with room: 20 s of one core.
+/// A shorter transfer would save seconds for up to a tenth more bytes. It is counted in bytes so
+/// that what a transfer sends does not depend on how busy the machine is.
+const PATIENCE_BYTES: f64 = 1.6e9;
+/// How long the sums remember, and the pause that ends a spell of work.
 const MEMORY_S: f64 = 4.0;
 /// Above the usual level, one stream alone must outrun the link by this much. The last run of a
 /// transfer has no other, and its chunks are claimed while they wait to be coded.
@@ -27,9 +29,9 @@ pub struct Step(usize);
 
 impl Step {
     /// For replies that a guest is waiting for.
-    pub const QUICK: Step = Step(1);
+    pub const QUICK: Step = Step(0);
     /// Where streams start, and the most that a boot set is worth waiting for.
-    pub const USUAL: Step = Step(3);
+    pub const USUAL: Step = Step(2);
 
     pub fn level(self) -> i32 {
         LEVELS[self.0].0
@@ -51,11 +53,17 @@ pub struct Effort {
     idle_core_s: f64,
     turns: f64,
     free_turns: f64,
+    /// Coded for a link with room, in the whole of this spell of work.
+    roomy_bytes: f64,
 }
 
 impl Effort {
     /// `took_s` includes the wait for a core, which is how a busy machine shows.
     pub fn record(&mut self, now: f64, step: Step, bytes: usize, took_s: f64) {
+        if now - self.at > MEMORY_S {
+            *self = Self { at: self.at, ..Self::default() };
+        }
+        self.roomy_bytes += bytes as f64 * self.room();
         let kept = (-(now - self.at) / MEMORY_S).exp();
         self.busy_s = self.busy_s * kept + (now - self.at).min(0.25);
         self.at = now;
@@ -72,34 +80,29 @@ impl Effort {
         self.free_turns += f64::from(waited_s <= TURN_S_MAX);
     }
 
-    /// A boot set is over in seconds, so it cannot wait for [`Effort::choose`] to see that the link
-    /// has room.
+    /// From 0 for a full link to 1 for one that half of the pieces get onto without waiting.
+    fn room(&self) -> f64 {
+        (2.0 * self.free_turns / (self.turns + 1.0)).min(1.0)
+    }
+
     pub fn choose_for_boot(&self, now: f64, cores: usize) -> Step {
-        let is_busy = self.bytes > BOOT_BYTES_MIN && now - self.at <= 1.0;
-        let has_room = is_busy && self.free_turns > 0.6 * self.turns;
-        self.choose(now, cores).min(if has_room { Step::QUICK } else { Step::USUAL })
+        self.choose(now, cores).min(Step::USUAL)
     }
 
     pub fn choose(&self, now: f64, cores: usize) -> Step {
         if self.busy_s < 1.0 || now - self.at > 1.0 {
             return Step::USUAL;
         }
-        let slowdown = self.took_s / self.idle_core_s;
-        // A full link lets a few pieces pass at once too.
-        let room = (self.free_turns / (self.turns + 1.0) * 2.0).min(1.0);
-        let share = CORES_SHARE_MAX + (CORES_SHARE_WITH_ROOM - CORES_SHARE_MAX) * room;
-        let for_share = |share: f64| slowdown * self.bytes / MEMORY_S / (cores as f64 * share);
-        let for_one_stream = slowdown * self.bytes / self.busy_s * LONE_STREAM_MARGIN;
+        let demand = self.bytes / self.busy_s * self.took_s / self.idle_core_s;
+        let share = CORES_SHARE_MAX + (CORES_SHARE_WITH_ROOM - CORES_SHARE_MAX) * self.room();
         let fits = |step: &Step| {
-            let needed = match *step {
-                step if step > Step::USUAL => for_one_stream.max(for_share(share)),
-                step if step > Step::QUICK => for_share(share),
-                // The last step down costs the most bytes, so it waits until the cores are short.
-                _ => for_share(CORES_SHARE_MAX),
-            };
-            LEVELS[step.0].1 >= needed
+            let cores_needed = demand / LEVELS[step.0].1;
+            match *step > Step::USUAL {
+                true => cores_needed * LONE_STREAM_MARGIN <= 1.0,
+                false => self.roomy_bytes < PATIENCE_BYTES || cores_needed <= cores as f64 * share,
+            }
         };
-        (0..LEVELS.len()).map(Step).rfind(fits).unwrap_or(Step(0))
+        (0..LEVELS.len()).map(Step).rfind(fits).unwrap_or(Step::QUICK)
     }
 }
 
@@ -107,44 +110,70 @@ impl Effort {
 mod tests {
     use super::*;
 
-    /// The level that a node settles on, coding 150 pieces a second.
-    fn settled(bytes_per_s: f64, cores: usize, slowdown: f64) -> i32 {
-        let mut effort = Effort::default();
-        let piece = bytes_per_s / 150.0;
-        for i in 0..3000 {
-            let now = f64::from(i) / 150.0;
-            let step = effort.choose(now, cores);
-            effort.record(
-                now,
-                step,
-                piece as usize,
-                slowdown * (piece / LEVELS[step.0].1 + 0.0005),
-            );
+    /// A source that codes 150 pieces a second, as fast as its link and half of its cores allow.
+    struct Source {
+        effort: Effort,
+        now: f64,
+        cores: usize,
+        /// How much longer coding takes than on an idle core.
+        slowdown: f64,
+    }
+
+    impl Source {
+        fn new(cores: usize, slowdown: f64) -> Self {
+            Self { effort: Effort::default(), now: 0.0, cores, slowdown }
         }
-        effort.choose(20.0, cores).level()
+
+        /// Returns the lowest level used, the last, and the share of the link that was filled.
+        fn send(&mut self, bytes: f64, link_bytes_per_s: f64) -> (i32, i32, f64) {
+            let (began, mut sent, mut lowest, mut last) = (self.now, 0.0, i32::MAX, 0);
+            while sent < bytes {
+                let step = self.effort.choose(self.now, self.cores);
+                let speed = LEVELS[step.0].1 / self.slowdown;
+                let rate = link_bytes_per_s.min(speed * self.cores as f64 / 2.0);
+                let piece = rate / 150.0;
+                self.now += 1.0 / 150.0;
+                self.effort.record(self.now, step, piece as usize, piece / speed + 0.0005);
+                self.effort.record_turn(if rate < link_bytes_per_s { 0.001 } else { 0.02 });
+                (sent, lowest, last) = (sent + piece, lowest.min(step.level()), step.level());
+            }
+            (lowest, last, sent / (self.now - began) / link_bytes_per_s)
+        }
     }
 
     #[test]
-    fn a_coder_that_leaves_the_link_idle_speeds_up() {
-        let (mut effort, link_bytes_per_s, mut rate) = (Effort::default(), 400e6, 0.0);
-        for i in 0..3000 {
-            let now = f64::from(i) / 150.0;
-            let step = effort.choose(now, 4);
-            // Two of the four cores have streams to code.
-            rate = f64::min(2.0 * LEVELS[step.0].1, link_bytes_per_s);
-            effort.record(now, step, (rate / 150.0) as usize, rate / 150.0 / LEVELS[step.0].1);
-            effort.record_turn(if rate < link_bytes_per_s { 0.001 } else { 0.02 });
-        }
-        assert_eq!(rate, link_bytes_per_s);
+    fn a_coder_that_leaves_the_link_idle_for_long_speeds_up() {
+        let (lowest, _, fill) = Source::new(4, 1.0).send(100e9, 400e6);
+        assert_eq!(lowest, 3);
+        assert!(fill > 0.9, "{fill}");
     }
 
     #[test]
-    fn slow_links_and_idle_cores_get_higher_levels() {
-        assert_eq!(settled(1e6, 8, 1.0), 19);
-        assert_eq!(settled(4e6, 8, 1.0), 16);
-        assert_eq!(settled(300e6, 8, 1.0), 9);
-        assert_eq!(settled(300e6, 8, 2.0), 6);
-        assert_eq!(settled(200e6, 1, 1.0), 3);
-        assert_eq!(settled(2e9, 2, 1.0), 1);
+    fn short_transfers_keep_their_level_however_busy_the_machine() {
+        for slowdown in [1.0, 3.0, 10.0] {
+            let mut source = Source::new(4, slowdown);
+            for _ in 0..3 {
+                assert_eq!(source.send(1.5e9, 1e9).0, 9);
+                source.now += 5.0;
+            }
+        }
+    }
+
+    #[test]
+    fn a_full_link_keeps_its_level() {
+        assert_eq!(Source::new(4, 1.0).send(100e9, 150e6).0, 9);
+    }
+
+    #[test]
+    fn the_level_comes_back_when_the_link_slows() {
+        let mut source = Source::new(4, 1.0);
+        assert_eq!(source.send(10e9, 1e9).1, 3);
+        assert_eq!(source.send(2e9, 100e6).1, 9);
+    }
+
+    #[test]
+    fn slow_links_get_higher_levels() {
+        let settled = |rate: f64| Source::new(8, 1.0).send(20.0 * rate, rate).1;
+        assert_eq!([1e6, 4e6, 20e6].map(settled), [19, 16, 9]);
     }
 }
