@@ -36,7 +36,7 @@ describe_vm() {
     cat <<VM
 [[vm]]
 name = "$1"
-cpus = 2
+cpus = ${guest_cpus:-2}
 memory = "2GiB"
 kernel = "$images/vmlinuz"
 initrd = "$images/initrd.img"

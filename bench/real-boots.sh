@@ -10,11 +10,16 @@ set -euo pipefail
 # shellcheck source=bench/guests.sh
 source "$(dirname "$0")/guests.sh"
 rate=${3:-100mbit} vms=(web1 web2 app1 app2 db1 db2)
+# With two, emulation has hung a guest's kernel before its first disk read.
+guest_cpus=1
 
-# Runs a command for every VM at once, with the VM as its first argument.
+# Runs a command for every VM at once, with the VM as its first argument, and prints when each ended.
 each() {
     local vm pid pids=()
-    for vm in "${vms[@]}"; do "$1" "$vm" "${@:2}" & pids+=($!); done
+    for vm in "${vms[@]}"; do
+        { "$1" "$vm" "${@:2}"; printf ' %s=%s' "$vm" "$(since "$began")"; } &
+        pids+=($!)
+    done
     for pid in "${pids[@]}"; do wait "$pid"; done
 }
 
@@ -22,7 +27,7 @@ each() {
 boot_locally() {
     rm -f "$work/$1".{console,reads}
     qemu-system-x86_64 -machine q35,sata=off -nodefaults -display none -accel tcg -cpu Westmere \
-        -smp 2 -m 2G -kernel "$images/vmlinuz" -initrd "$images/initrd.img" -append "$cmdline" \
+        -smp $guest_cpus -m 2G -kernel "$images/vmlinuz" -initrd "$images/initrd.img" -append "$cmdline" \
         -drive "file=$images/$1.n2.raw,format=raw,if=virtio,snapshot=on" \
         -drive "file=$work/job.raw,format=raw,if=virtio,snapshot=on" \
         -serial "file:$work/$1.console" -monitor "unix:$work/$1.monitor,server,nowait" \
@@ -71,20 +76,22 @@ prepare() {
         ;;
     esac
     reply=$(fs launch east:shop "${mode[@]}")
-    each "${kind}_boot" 1
+    each "${kind}_boot" 1 > /dev/null
 }
 
 make_job_disk <<< 'sleep infinity'
 for trace in 1 2; do
     began=$EPOCHREALTIME
+    printf 'local real: ready'
     each boot_locally $trace
-    ready=$(since "$began") began=$EPOCHREALTIME
-    each stop_locally
-    echo "local real: ready after $ready s, and shut down in $(since "$began") s"
+    began=$EPOCHREALTIME
+    each stop_locally > /dev/null
+    echo "; shut down in $(since "$began") s"
 done
 began=$EPOCHREALTIME
+printf 'local replayed: ready'
 each replay_locally
-echo "local replayed: ready after $(since "$began") s, with $(cat "$work"/*.2.csv | wc -l) reads"
+echo "; $(cat "$work"/*.2.csv | wc -l) reads"
 
 for case in ${CASES:-base-missing base-held repeat never-booted}; do
     for kind in real replayed; do
@@ -95,11 +102,10 @@ for case in ${CASES:-base-missing base-held repeat never-booted}; do
         dev link set --link "$rate" > /dev/null
         before=$(dev status | jq .link.bytes) began=$EPOCHREALTIME
         reply=$(fs move east:shop west --timeout 10m "${mode[@]}")
-        launched=$(since "$began")
+        printf '%s' "$case $kind: launched after $(since "$began") s; ready"
         each "${kind}_boot" 2
-        echo "$case $kind: launched after $launched s, ready after $(since "$began") s, with" \
-            "$((($(dev status | jq .link.bytes) - before) / 1000000)) MB sent" \
-            "and the job $(fs job show "$(jq -r .job <<< "$reply")" | jq -r .state)"
+        echo "; $((($(dev status | jq .link.bytes) - before) / 1000000)) MB sent, and the job is" \
+            "$(fs job show "$(jq -r .job <<< "$reply")" | jq -r .state)"
         dev down > /dev/null
         rm -r "$work/cluster"
     done
