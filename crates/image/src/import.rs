@@ -25,10 +25,11 @@ const BATCHES_SPARE: usize = 2;
 /// Compressed chunks on their way to the site. Their spans are no longer in memory by then.
 const UPLOADING_BYTES_MAX: usize = 48 << 20;
 /// What a batch counts for at least, which bounds the requests too.
-const UPLOADING_BYTES_MIN: usize = 2 << 20;
+const UPLOADING_BYTES_MIN: usize = 4 << 20;
 /// Threads beyond one for each core, which cover the latency of reads.
 const THREADS_SPARE: usize = 2;
-const BATCHES_MAX: usize = 24;
+/// With more in flight, a disk would offer chunks that are still on their way from the one before.
+const BATCHES_MAX: usize = 12;
 /// How far batches may finish ahead of a slow one.
 const BATCHES_AHEAD_MAX: usize = 1024;
 /// Receipts that gather before they are traded for their branches', which bounds their memory.
