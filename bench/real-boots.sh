@@ -1,15 +1,17 @@
 #!/bin/bash
-# Times a move of six real Debian guests under QEMU, from the request to the last FLOCK-READY, beside
+# Times a move of real Debian guests under QEMU, from the request to the last FLOCK-READY, beside
 # the same guests on plain local files, and beside the same move with their reads replayed.
 #
 #   bench/real-boots.sh FLOCKSHIFT IMAGES [RATE]
 #
 # IMAGES is as docs/hosts.md says, with base.raw and each VM's next night as VM.n2.raw. The second
-# night is what moves. CASES picks among: base-missing base-held repeat never-booted.
+# night is what moves. CASES picks among: base-missing base-held repeat never-booted. VMS names
+# the guests; by default it leaves out Tomcat's, whose start under emulation outlasts the whole copy.
 set -euo pipefail
 # shellcheck source=bench/guests.sh
 source "$(dirname "$0")/guests.sh"
-rate=${3:-100mbit} vms=(web1 web2 app1 app2 db1 db2)
+rate=${3:-100mbit}
+read -ra vms <<< "${VMS:-web1 web2 db1 db2}"
 # With two, emulation has hung a guest's kernel before its first disk read.
 guest_cpus=1
 
@@ -75,8 +77,11 @@ prepare() {
         return
         ;;
     esac
+    began=$EPOCHREALTIME
     reply=$(fs launch east:shop "${mode[@]}")
-    each "${kind}_boot" 1 > /dev/null
+    printf '%s' "at east, $kind: ready"
+    each "${kind}_boot" 1
+    echo
 }
 
 make_job_disk <<< 'sleep infinity'

@@ -58,9 +58,7 @@ With 32 MiB of history:
 - Level 9 is the usual one. Level 12 doubles the work for 0.3%, and is left out.
 - Levels 3 and 6 miss the distant copies only because their tables are small, so they get
   long-distance matching. Level 9 gains nothing from it, nor from a window over 8 MiB.
-- The level falls only after some seconds of using most of the node's cores. Stepping down as soon as
-  coding is the bottleneck would finish a small job on a fast link a moment sooner, and spend the
-  link, which is what is scarce.
+- [When the level falls](link-level.md) has its own entry.
 - 16 and 19 are used only when one stream outruns the link, because the last run of a job has one.
 
 Through the whole system at 1 Gbit/s, every byte counted, the first pipelined build sent 366.1 MB and

@@ -85,7 +85,7 @@ changed some verdicts. [The raw lines](time-to-running/e2870c6.txt) are kept. No
   was 1.5 s, and a guest asks again after waiting 1 s on a slower fetch.
 - **Link bytes with the base only at the destination are met** in all three runs, at 1.12 to 1.13.
 - **The night ran later:** a median of 16.6 s against 7.0 s, though it ended as soon, after 59 s against 61. Its guests now
-  write, the seed differs and the machine was loaded, so the runs do not say which is to blame.
+  write, the seed differs and the machine was loaded, so the runs do not say which is to blame. [It was the load](night.md).
 - **Five minutes of misses are still missed.** `long` first ran at a load over 100, and took 2.3 and 8.0 round trips.
   A second run on the same four cores, with less other work, took 1.33 and 2.7.
 - **Real-sized boots** (`large`) ran 10.01 s after a local boot, of which 9.3 s came after the launch.
