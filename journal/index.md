@@ -44,3 +44,20 @@ tree, so they are flushed atomically with the entries that they describe.
 
 Looking entries up outside the writers' lock, and trusting the answer if a striped counter has not
 moved, keeps disk reads out of the lock. The first version looked everything up twice.
+
+## Memory at a checkpoint
+
+Release 0.2.0 kept recent changes in hash tables, and at a checkpoint copied them into the tree's skip list to be
+flushed. That held each change twice, and the peak at 30 million entries was 671 MiB. The changes are sorted by then,
+so they now go straight into a table through the tree's bulk ingestion, with the ledger as its first key. The block
+cache went from 64 to 16 MiB in the same step, since it only saves a copy from the page cache. The peak became 180 MiB,
+and 201 once each change also carried its place in the log. Misses at 3 and 30 million entries, whose filters used
+to fit in the cache, are up to 2.5 times slower.
+
+## Look-ups waited for other people's writes
+
+An answer may rest on another writer's unsynced record, so every look-up ended with a sync of the whole log. During
+an import or a move there is always something to sync, and "do you have these?" waited for megabytes of unrelated
+chunks. Each recent change now remembers where its record ends, and an answer waits only for the records behind it.
+Skipping the sync only when nothing is found would have been simpler, but a batch that finds one old chunk would
+still wait. The gain was not measured apart from the other changes in [the import's](import-protocol.md).

@@ -38,7 +38,41 @@ A source can have 48 streams open to each peer, at 20 MiB each. Now one for each
 with more streams active than allowed every piece would start a new frame. The real flock's bytes did not
 change by more than 0.5%.
 
-A flock ten times larger still takes 340 MB against 250. Caches that fill with the data can explain that: 64 MiB
-of index blocks, 16 MiB of pages and 20 MB of neighbours. They were not measured one by one.
+## What still grew
+
+A flock ten times larger then took 340 MB against 250. I guessed at caches that fill with the data, above all
+64 MiB of index blocks. jemalloc's heap profile (its `profiling` feature, and `MALLOC_CONF=prof:true`) showed two
+things that grow with the threads instead, of which a busy node has over a hundred:
+
+- Each thread kept zstd contexts for single chunks, 55 to 120 MB on a destination. Threads now share a pool.
+- Each thread's cache in the allocator kept freed chunks of up to 32 KiB.
+
+| `--data 640MB --squeeze 2`, one run each, load 80 to 100 | Peak MB of the busiest node |
+|---|--:|
+| Eight arenas | 470 |
+| Two arenas | 450 |
+| **Two arenas, and only up to 4 KiB in threads' caches** | 316 |
+| The same with one arena, and purging after 1 s | 311 |
+
+With the pool as well, a run at load 14 peaked at 366, so one run says little about a tenth either way. I feared
+contention for two arenas, but an import on 32 cores took 0.81 and 0.89 s, against 0.88 and 1.01 with eight.
+The index's cache is now 16 MiB.
+
+A third size showed that it does not level off. These are the largest live heaps that were sampled on each side,
+with 6.4 GB disks and `--squeeze 5`. The 640 MB column had `--squeeze 2`.
+
+| MB, by where it was allocated | 640 MB disks | 6.4 GB disks |
+|---|--:|--:|
+| Destination: unpacked pieces (`Decoder::piece`) | 25 to 46 | 126 to 267 |
+| Destination: zstd streams | 94 to 107 | 102 to 113 |
+| Destination: requests being answered | 6 to 10 | 14 to 71 |
+| Destination: remembered pages | 4 to 5 | 28 to 53 |
+| Source: zstd streams | 176 to 181 | 180 to 206 |
+| Source: pages read for requests | 4 to 7 | 44 to 54 |
+| Source: chunks read for requests | 10 to 25 | 14 to 63 |
+| Either: the index's cache | 4 at most | 13 to 26 |
+
+Streams and the index are at their bounds. The largest growth is in unpacked pieces. The likely cause, not tested,
+is that credit counts bytes on the wire, so better compression lets more be in memory.
 
 [Performance](../docs/performance.md#memory) has the present figures.
