@@ -44,7 +44,7 @@ to `90a0d4b`.
 | `LEVEL=3` | 95% | 95 to 98% | 62.3 | 4,344 |
 | `LEVEL=9` | 86% | 83 to 97% | 68.4 | 4,330 |
 
-The level fell after 12 to 24 s, which cost about a second at most. The first two rows were slowed by the VM's own host. Synthetic
+The level fell after 12 to 24 s, which cost about a second at most. The VM's own host was busier for the first two rows and the last two. Synthetic
 data hardly cares about the level, and shrinks 2.5 times where real disks shrink 5 times, so real disks need twice the coding
 for the same fill. That was not measured, nor were 17 such nodes together.
 

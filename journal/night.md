@@ -17,7 +17,7 @@ with the data in memory. Seconds, with every run listed:
 | 0.2.0 on 12 cores at a load of 90 to 330, data on a shared disk | 44.2 | 86.7 | 127 |
 
 The night keeps 22 of 32 cores busy, since 28 processes and 8,000 VMs share one machine. Nine flocks in ten wait in the queue,
-and each waits for some thirty catalog round trips of every flock ahead of it, so any delay in getting a core is multiplied.
+and each waits for dozens of catalog round trips of every flock ahead of it, so any delay in getting a core is multiplied.
 
 ## The parts
 
@@ -33,7 +33,7 @@ of one run each; the busy one had 100 flocks on 12 cores at a load of about 90.
 | Fence, fold and hand over | 0.13 | 0.16 | 0.45 | 0.37 |
 | Tell the destination, which launches | 0.40 | 0.38 | 0.60 | 1.87 |
 
-Folds are small, and nothing on the way polls. Over half of the places' time is the wait for boot sets, and nearly all of
+Cuts and folds are small. Over half of the places' time is the wait for boot sets, and nearly all of
 that belongs to the 20 first moves, which come to hold most of the places. They are not short of link: `--timeline` shows
 boot sets getting 1 to 2 MB/s while bulk gets 8 to 9.
 
