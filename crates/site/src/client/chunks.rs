@@ -16,6 +16,8 @@ use crate::wire::Question;
 /// A large call is worked through in windows, so that its memory and its share of the queues are bounded.
 const WINDOWS_AT_ONCE: usize = 4;
 const WINDOW_CHUNKS: usize = 256;
+/// In a large site a smaller window would make a call for each chunk.
+const WINDOW_CHUNKS_PER_NODE: usize = 6;
 const WINDOW_FINGERPRINTS: usize = 8192;
 /// Chunks that one thread compresses at a time.
 const PACK_CHUNKS: usize = 32;
@@ -141,7 +143,7 @@ impl Site {
         let window = if matches!(goal, Goal::Confirm | Goal::Glance | Goal::Probe) {
             WINDOW_FINGERPRINTS
         } else {
-            WINDOW_CHUNKS
+            WINDOW_CHUNKS.max(WINDOW_CHUNKS_PER_NODE * self.nodes())
         };
         let windows: Vec<_> =
             items.chunks_mut(window).map(|items| settle(self, goal, items)).collect();

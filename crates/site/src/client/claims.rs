@@ -18,14 +18,13 @@ use tree::WriteError;
 
 use super::Site;
 use super::ballot::{self, Goal};
+use super::lobby::WAIT_MIN;
 use super::remote::{Job, Kind, Outcome, Remote, Replied, Traffic, cost};
 use crate::layout::Partition;
 use crate::wire::{Answer, CLAIM_WAIT_MAX, Holder, Question};
 
 /// How long a guest's fetch waits for an answer to its claims.
 const GUEST_WAIT_MAX: Duration = Duration::from_millis(500);
-/// A claim waits at least this long for the look-up that it travels with.
-const COMPANY_WAIT: Duration = Duration::from_millis(2);
 /// The release of a stored chunk waits this long for a call to ride in. It keeps nobody waiting.
 const RELEASE_WAIT: Duration = Duration::from_millis(300);
 
@@ -84,7 +83,7 @@ impl Site {
     ) -> Result<(Claims, Vec<Verdict>), WriteError> {
         let traffic = Traffic { kind: Kind::Index, urgent: self.urgent };
         let ids: Vec<_> = bids.iter().map(|(id, _)| *id).collect();
-        let linger = self.linger() + COMPANY_WAIT;
+        let linger = self.linger().max(WAIT_MIN);
         let bidding = self.bid(flight, &bids, traffic, linger, CLAIM_WAIT_MAX).await;
         let ((claims, answers), glances) =
             tokio::join!(bidding.answers(), self.ask(Goal::Glance, &ids, Question::Have(floor)));

@@ -12,6 +12,8 @@ use super::remote::Job;
 
 /// At this cost a call's overhead is small beside its work.
 const WORTH_A_CALL: usize = 160 << 10;
+/// Long enough for questions that are asked together to leave together.
+pub(super) const WAIT_MIN: Duration = Duration::from_millis(2);
 /// A process makes this many calls at once, and so many a second, before any lingers.
 const FREE_CALLS: u32 = 2000;
 const FREE_CALL_EVERY: Duration = Duration::from_millis(4);
@@ -48,6 +50,30 @@ impl Lobby {
 
     pub fn take_due(&mut self, now: Instant) -> Vec<Job> {
         if self.due.is_some_and(|due| due <= now) { std::mem::take(self).jobs } else { Vec::new() }
+    }
+}
+
+/// When calls to one node leave. A batch fills hundreds of lobbies at once, and if they all left
+/// together a guest's call would wait behind the burst.
+pub(super) struct Beat {
+    origin: Instant,
+    offset: Duration,
+}
+
+impl Beat {
+    pub fn random() -> Beat {
+        Beat { origin: Instant::now(), offset: Duration::from_micros(rand::random::<u32>().into()) }
+    }
+
+    /// The time from `now` to the next beat, if they come at most `linger` apart. Each period is
+    /// twice the one before, so that questions that can wait longer leave with those that cannot.
+    pub fn wait(&self, now: Instant, linger: Duration) -> Duration {
+        if linger <= WAIT_MIN {
+            return linger;
+        }
+        let period = 1 << linger.as_micros().ilog2();
+        let since = (now - self.origin + self.offset).as_micros() % period;
+        Duration::from_micros((period - since) as u64).max(WAIT_MIN)
     }
 }
 
@@ -94,6 +120,18 @@ mod tests {
             assert!(matches!(lobby.admit(job(now, 1), 150 * MS), Admitted::Until(_)));
             let left = lobby.admit(job(now, cost), linger);
             assert!(matches!(left, Admitted::Leaving(jobs) if jobs.len() == 2));
+        }
+    }
+
+    #[test]
+    fn a_longer_wait_ends_on_a_beat_of_a_shorter_one() {
+        let beat = Beat::random();
+        for now in (0..500).map(|ms| beat.origin + ms * MS) {
+            let long = beat.wait(now, 300 * MS);
+            assert!(long <= 300 * MS);
+            if long > 3 * MS {
+                assert_eq!(beat.wait(now + long - 3 * MS, 80 * MS), 3 * MS);
+            }
         }
     }
 

@@ -26,14 +26,15 @@ use crate::records::Hold;
 use crate::wire::Version;
 
 const PATIENCE: Duration = Duration::from_secs(20);
-/// How long a busy process's bulk questions wait for company, for each storage node: the more nodes
+/// How long a busy process's questions wait for company, for each storage node: the more nodes
 /// there are, the longer a batch for one takes to gather.
-const LINGER_PER_NODE: Duration = Duration::from_micros(100);
-const UNHURRIED_LINGER_PER_NODE: Duration = Duration::from_micros(500);
-/// Timers are no finer than this.
-const LINGER_MIN: Duration = Duration::from_millis(2);
-const LINGER_NODES_MAX: usize = 500;
-const LINGER_STRETCH_MAX: u32 = 5;
+const GATHERING_LINGER_PER_NODE: Duration = Duration::from_micros(280);
+const BULK_LINGER_PER_NODE: Duration = Duration::from_micros(110);
+const STREAMING_LINGER_PER_NODE: Duration = Duration::from_micros(600);
+const UNHURRIED_LINGER_PER_NODE: Duration = Duration::from_micros(900);
+/// In a smaller site one batch fills its calls.
+const LINGER_NODES_MIN: usize = 20;
+const LINGER_NODES_MAX: usize = 400;
 const WARMING_AT_ONCE: usize = 4;
 
 /// A client of one site. Clones share their queues, so make one for each process.
@@ -91,16 +92,21 @@ impl Site {
 
     /// A handle for work that no guest is waiting on. It has queues and connections of its own.
     pub fn bulk(&self) -> Self {
-        Self { urgent: false, linger_per_node: LINGER_PER_NODE, ..self.clone() }
+        Self { urgent: false, linger_per_node: BULK_LINGER_PER_NODE, ..self.clone() }
+    }
+
+    /// As [`Site::bulk`], for a caller that keeps most of a second's work in flight.
+    pub fn streaming(&self) -> Self {
+        Self { linger_per_node: STREAMING_LINGER_PER_NODE, ..self.bulk() }
     }
 
     /// A handle for a flood of questions that a launch waits for. They go ahead of bulk, and are
-    /// gathered into calls as bulk is.
+    /// gathered into calls too.
     pub fn gathering(&self) -> Self {
-        Self { urgent: true, ..self.bulk() }
+        Self { urgent: true, linger_per_node: GATHERING_LINGER_PER_NODE, ..self.clone() }
     }
 
-    /// As [`Site::bulk`], for a caller with so much in flight that a call may take a quarter of a
+    /// As [`Site::bulk`], for a caller with so much in flight that a call may take a third of a
     /// second longer. Its questions mostly ride in calls that others cause.
     pub fn unhurried(&self) -> Self {
         Self { linger_per_node: UNHURRIED_LINGER_PER_NODE, ..self.bulk() }
@@ -186,16 +192,25 @@ impl Site {
         self.shared.views.clone()
     }
 
-    /// How long a question that is asked now may wait for others to the same node.
-    fn linger(&self) -> Duration {
+    fn nodes(&self) -> usize {
         let nodes = self.shared.views.borrow().as_ref().map_or(0, |view| view.remotes.len());
-        let linger = self.linger_per_node * nodes.min(LINGER_NODES_MAX) as u32;
-        if linger < LINGER_MIN || !self.shared.dialer.is_busy() {
+        nodes.min(LINGER_NODES_MAX)
+    }
+
+    /// How long a busy process's questions may wait for others to the same node.
+    pub fn linger_when_busy(&self) -> Duration {
+        let nodes = self.nodes();
+        if nodes < LINGER_NODES_MIN { Duration::ZERO } else { self.linger_per_node * nodes as u32 }
+    }
+
+    /// The same for a question that is asked now.
+    fn linger(&self) -> Duration {
+        let (linger, dialer) = (self.linger_when_busy(), &self.shared.dialer);
+        if linger.is_zero() || !dialer.is_busy() {
             return Duration::ZERO;
         }
         // Calls that are slow because processors are short get fewer, which relieves them.
-        let slow = LINGER_PER_NODE * LINGER_STRETCH_MAX * nodes.min(LINGER_NODES_MAX) as u32;
-        linger.max(self.shared.dialer.look_up_time(self.urgent).min(slow))
+        if dialer.look_up_time(self.urgent) > linger { 2 * linger } else { linger }
     }
 
     fn version(&self) -> Version {

@@ -14,7 +14,7 @@ use tokio::sync::{Semaphore, mpsc};
 use tokio::time::Instant;
 
 use super::ballot::Vote;
-use super::lobby::{Admitted, Bustle, Lobby};
+use super::lobby::{Admitted, Beat, Bustle, Lobby};
 use crate::metrics::METRICS;
 use crate::wire::{Answer, Ask, AskClaiming, Question, Version};
 
@@ -198,6 +198,7 @@ pub(crate) struct Remote {
     pub name: Name,
     dialer: Arc<Dialer>,
     status: Mutex<Status>,
+    beat: Beat,
     lobbies: [Mutex<Lobby>; 4],
     queues: [Mutex<Queue>; Traffic::COUNT],
 }
@@ -205,7 +206,7 @@ pub(crate) struct Remote {
 impl Remote {
     pub fn new(name: Name, dialer: Arc<Dialer>) -> Self {
         let (status, lobbies, queues) = Default::default();
-        Self { name, dialer, status, lobbies, queues }
+        Self { name, dialer, status, beat: Beat::random(), lobbies, queues }
     }
 
     pub fn update(&self, peer: Option<Peer>, up: bool) {
@@ -256,7 +257,8 @@ impl Remote {
     pub(super) fn submit(self: &Arc<Self>, traffic: Traffic, linger: Duration, job: Job) {
         // Held until the jobs are queued, so that a release does not overtake its claim.
         let mut lobby = self.lobbies[traffic.lobby()].lock();
-        match lobby.admit(job, linger) {
+        let wait = self.beat.wait(job.queued, linger);
+        match lobby.admit(job, wait) {
             Admitted::Leaving(jobs) => self.enqueue(traffic, jobs),
             Admitted::Until(due) => {
                 let remote = Arc::clone(self);
