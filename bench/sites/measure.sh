@@ -50,6 +50,8 @@ boots() {
     | {boots: $pattern, vms: length, first_vm_started_s: ((map(.started_at) | min) - $start),
        last_vm_started_s: ((map(.started_at) | max) - $start),
        running_s: {median: ($running | at(0.5)), worst: $running[-1]}, local_boot_s: (map(.local_boot_s) | max),
+       waited_s: (map(.latencies_us | add / 1e6) | sort | {median: at(0.5), worst: .[-1]}),
+       reads_by_trips: ($reads | group_by([. / 80000 | floor, 4] | min) | map({"\([.[0] / 80000 | floor, 4] | min)": [length, (add / 1e6 | round)]}) | add),
        read_ms: {median: ($reads | at(0.5) / 1000), p99: ($reads | at(0.99) / 1000), worst: ($reads[-1] / 1000)}}' \
     "$run/reports.json"
 }

@@ -185,8 +185,8 @@ impl Synth {
                 }
             }
             Command::Boot { disk, number, local } => {
-                let boot = disk.on(world, night)?.boot(number);
-                let replayed = boot.replay(disk.uris()).await?;
+                let (boot, replayed) =
+                    disk.on(world, night)?.boot_at_once(number, disk.uris()).await?;
                 let local = local.map(|dir| boot.replay_locally(&dir)).transpose()?;
                 json!({
                     "flock": disk.flock,
@@ -237,7 +237,11 @@ type Receipts = Vec<(usize, Uploaded)>;
 
 /// The request id makes every machine's call join one import.
 async fn begin(client: &api::Client, flock: &Flock) -> anyhow::Result<Import> {
-    let client = client.clone().with_request_id(Some(format!("synth-{}", flock.name)));
+    let client = client
+        .clone()
+        .with_all_nodes()
+        .await?
+        .with_request_id(Some(format!("synth-{}", flock.name)));
     match Import::begin(&client, &flock.name.parse()?, &Default::default()).await? {
         Begun::Open(import) => Ok(import),
         Begun::Done(_) => bail!("{} has been imported already; choose another name", flock.name),

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, ensure};
 use rayon::prelude::*;
 use rustix::fs::{Advice, fadvise};
-use tokio::task::JoinSet;
+use tokio_util::task::AbortOnDropHandle;
 use xxhash_rust::xxh3::xxh3_128;
 
 use super::Flock;
@@ -37,28 +37,72 @@ impl Flock {
         });
         Boot { flock: self.clone(), reads: reads.collect() }
     }
+
+    /// As [`Boot::replay`], but works out the right answers afterwards, for a boot that has to
+    /// begin at once.
+    pub async fn boot_at_once(
+        &self,
+        number: u64,
+        uris: &[String],
+    ) -> anyhow::Result<(Boot, Replayed)> {
+        let heard = self.hear(self.images.iter().map(|image| image.boot(number)), uris).await?;
+        let boot = self.boot(number);
+        let replayed = boot.check(heard)?;
+        Ok((boot, replayed))
+    }
+
+    async fn hear(
+        &self,
+        reads: impl ExactSizeIterator<Item = Vec<Read>>,
+        uris: &[String],
+    ) -> anyhow::Result<Heard> {
+        ensure!(uris.len() == reads.len(), "{} has another number of disks", self.name);
+        let vms = uris.iter().cloned().zip(reads).map(|(uri, reads)| {
+            AbortOnDropHandle::new(tokio::spawn(async move {
+                let disk = nbd::Client::connect(&uri).await.with_context(|| format!("at {uri}"))?;
+                let mut answers = Vec::new();
+                for read in reads {
+                    let asked = Instant::now();
+                    let bytes = disk.read(read.offset, read.length as usize).await?;
+                    answers.push((asked.elapsed(), xxh3_128(&bytes)));
+                }
+                anyhow::Ok(answers)
+            }))
+        });
+        let mut answers = Vec::new();
+        for vm in Vec::from_iter(vms) {
+            answers.push(vm.await??);
+        }
+        Ok(Heard { ended: Instant::now(), answers })
+    }
+}
+
+/// Each VM's reads, as the time that each took and the hash of its bytes.
+struct Heard {
+    ended: Instant,
+    answers: Vec<Vec<(Duration, u128)>>,
 }
 
 impl Boot {
     /// Boots all the VMs at once from the disks at `uris`, checking every read.
     pub async fn replay(&self, uris: &[String]) -> anyhow::Result<Replayed> {
-        ensure!(uris.len() == self.reads.len(), "{} has another number of disks", self.flock.name);
-        let mut vms = JoinSet::new();
-        for (uri, reads) in uris.iter().cloned().zip(self.reads.iter().cloned()) {
-            vms.spawn(async move {
-                let disk = nbd::Client::connect(&uri).await.with_context(|| format!("at {uri}"))?;
-                let mut latencies = Vec::new();
-                for (read, answer) in reads.iter() {
-                    let asked = Instant::now();
-                    let bytes = disk.read(read.offset, read.length as usize).await?;
-                    latencies.push(asked.elapsed());
-                    ensure!(xxh3_128(&bytes) == *answer, "{uri} gave wrong bytes for {read:?}");
-                }
-                Ok(latencies)
-            });
+        let reads = self.reads.iter().map(|reads| reads.iter().map(|(read, _)| *read).collect());
+        self.check(self.flock.hear(reads, uris).await?)
+    }
+
+    fn check(&self, Heard { ended, answers }: Heard) -> anyhow::Result<Replayed> {
+        let mut latencies = Vec::new();
+        for (vm, (reads, answers)) in self.reads.iter().zip(answers).enumerate() {
+            for ((read, right), (took, answer)) in reads.iter().zip(answers) {
+                ensure!(
+                    answer == *right,
+                    "VM {vm} of {} got wrong bytes for {read:?}",
+                    self.flock.name
+                );
+                latencies.push(took);
+            }
         }
-        let latencies: anyhow::Result<Vec<_>> = vms.join_all().await.into_iter().collect();
-        Ok(Replayed { ended: Instant::now(), latencies: latencies?.concat() })
+        Ok(Replayed { ended, latencies })
     }
 
     /// How long the same boot takes from plain files in `dir`, with a cold page cache.
