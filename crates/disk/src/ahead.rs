@@ -1,4 +1,4 @@
-//! Guessing a guest's next reads from its last ones: around a fault, and along a scan.
+//! Guessing a guest's next reads along a scan. Link nodes make the guesses around a miss.
 //!
 //! A guess is dropped when the host has many under way, and is never retried.
 
@@ -48,20 +48,6 @@ impl Attached {
         if let Some(next) = next {
             self.guess(next);
         }
-    }
-
-    pub fn read_around(self: &Arc<Self>, fault: &Range<u64>) {
-        // A guest that is only ahead of its profile would wait behind these guesses for the rest.
-        if self.is_expected(fault) {
-            return;
-        }
-        let (Some(arriving), fault) = (self.state.lock().arriving.clone(), fault.clone()) else {
-            return;
-        };
-        self.spawn(|disk| async move {
-            let Ok(_slot) = disk.shared.guesses.try_acquire() else { return };
-            _ = disk.shared.link.bring_beside(&arriving.transfer, arriving.root, fault).await;
-        });
     }
 
     fn guess(self: &Arc<Self>, range: Range<u64>) {

@@ -10,6 +10,7 @@ use std::time::Duration;
 use format::profile::{Profile, Recorder};
 use format::{BLOCK_BYTES, Fingerprint, Root};
 use futures::{StreamExt, TryStreamExt, stream};
+use link::Guide;
 use rangemap::RangeSet;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -17,7 +18,7 @@ use tokio_util::sync::DropGuard;
 use tree::{ChunkSource, ReadError};
 
 use crate::cache::Reader;
-use crate::disks::{Need, Shared};
+use crate::disks::{Need, PREFETCHED_CHUNKS_MAX, Shared};
 use crate::error::Backoff;
 use crate::live::Attached;
 use crate::record::{Arriving, DiskRecord};
@@ -25,6 +26,11 @@ use crate::upkeep::Goal;
 use crate::{DiskError, borrow};
 
 pub(crate) const BATCH_CHUNKS: usize = 32;
+/// A batch costs a call to each storage node that it touches, so later ones grow to this many
+/// chunks for each node.
+const BATCH_CHUNKS_PER_NODE: usize = 6;
+/// Of a guest's last 64 reads, this many outside its profile show that the profile is no guide.
+const LOST_READS_MIN: u32 = 24;
 const BATCHES_IN_FLIGHT: usize = 12;
 /// How often a recording is looked at, to see whether it is worth storing.
 const REVIEW: Duration = Duration::from_secs(2);
@@ -37,6 +43,8 @@ pub(crate) struct Boot {
     earlier: Option<Profile>,
     /// The bytes that `earlier` covers.
     expected: RangeSet<u64>,
+    /// A bit for each of the latest reads, set if it began outside those.
+    unforeseen: u64,
     sample: Vec<u64>,
     /// The distinct bytes that the guest has read.
     progress: watch::Sender<u64>,
@@ -50,6 +58,7 @@ pub(crate) fn start(disk: &Arc<Attached>) {
         recorder: Recorder::default(),
         earlier: None,
         expected: RangeSet::new(),
+        unforeseen: 0,
         sample: disk.state.lock().boot_sample.clone(),
         progress: progress.clone(),
         _tasks: tasks.clone().drop_guard(),
@@ -84,14 +93,23 @@ impl Boot {
 impl Attached {
     pub fn record_touch(&self, range: Range<u64>) {
         let Some(boot) = &mut *self.boot.lock() else { return };
+        boot.unforeseen = boot.unforeseen << 1 | u64::from(!boot.expected.contains(&range.start));
         boot.recorder.touch(boot.began.elapsed(), range);
         let read = boot.recorder.blocks() * BLOCK_BYTES as u64;
         boot.progress.send_if_modified(|known| std::mem::replace(known, read) != read);
     }
 
-    /// Whether a read begins inside the profile, whose prefetch then knows what follows.
-    pub fn is_expected(&self, read: &Range<u64>) -> bool {
-        self.boot.lock().as_ref().is_some_and(|boot| boot.expected.contains(&read.start))
+    /// A read that begins inside the profile needs no guesses, since the prefetch knows what follows.
+    pub fn need<'a>(&self, read: &'a Range<u64>) -> Need<'a> {
+        match &*self.boot.lock() {
+            Some(boot) if boot.expected.contains(&read.start) => Need::Foreseen,
+            Some(boot)
+                if boot.unforeseen.count_ones() < LOST_READS_MIN && !boot.expected.is_empty() =>
+            {
+                Need::Fault(read, Guide::Strayed)
+            }
+            _ => Need::Fault(read, Guide::Lost),
+        }
     }
 
     /// The profile with this boot merged in and its sample, unless the catalog has it already.
@@ -227,10 +245,14 @@ async fn prefetch(
     let (mut seen, mut bytes) = (HashSet::new(), 0);
     let mut batches: Vec<(u64, Vec<Fingerprint>)> = Vec::new();
     let reader = |bytes| shared.reader(arriving, Need::Profile(bytes));
+    let largest =
+        (shared.site.storage_nodes().len() * BATCH_CHUNKS_PER_NODE).min(PREFETCHED_CHUNKS_MAX / 2);
+    let room = |number: usize| (BATCH_CHUNKS << (2 * number.min(4))).min(largest).max(BATCH_CHUNKS);
     for extent in tree::extents(&reader(0), root, ranges).await? {
         if seen.insert(extent.chunk) {
+            let room = room(batches.len().saturating_sub(1));
             match batches.last_mut() {
-                Some((_, batch)) if batch.len() < BATCH_CHUNKS => batch.push(extent.chunk),
+                Some((_, batch)) if batch.len() < room => batch.push(extent.chunk),
                 _ => batches.push((bytes, vec![extent.chunk])),
             }
         }
@@ -244,7 +266,7 @@ async fn prefetch(
         Some((Ok((preceded_by, batch)), (rest, progress)))
     });
     let fetch = |(preceded_by, batch): (u64, Vec<Fingerprint>)| async move {
-        let _slot = shared.prefetches.acquire().await;
+        let _slot = shared.prefetches.acquire_many(batch.len() as u32).await;
         reader(preceded_by).warm(&batch).await
     };
     due.boxed().try_for_each_concurrent(BATCHES_IN_FLIGHT, fetch).await

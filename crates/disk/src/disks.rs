@@ -1,11 +1,12 @@
 //! What all of a host's disks share.
 
+use std::ops::Range;
 use std::sync::Arc;
 
 use catalog::{CatalogError, Txn};
 use format::{Name, Root};
 use futures::FutureExt;
-use link::{Class, Link, Transfer};
+use link::{Class, Guide, Link, Transfer};
 use site::{Hold, Site};
 use tokio::sync::Semaphore;
 
@@ -15,9 +16,9 @@ use crate::journal::{Nodes, recover};
 use crate::record::{Arriving, DiskRecord, close_fold_hold};
 use crate::{DiskError, LiveDisk, boot};
 
-/// Prefetch requests that a host keeps in flight, about a megabyte each.
-const PREFETCHES_MAX: usize = 48;
-/// The same for guesses, which must not wait for those.
+/// Chunks that a host's prefetches keep in flight: about 128 MiB.
+pub(crate) const PREFETCHED_CHUNKS_MAX: usize = 4096;
+/// Guesses in flight, which must not wait for those.
 const GUESSES_MAX: usize = 64;
 
 /// One per host.
@@ -39,9 +40,11 @@ pub(crate) struct Shared {
 
 /// Who is waiting for a read.
 #[derive(Clone, Copy)]
-pub(crate) enum Need {
-    /// A guest, at this offset.
-    Fault(u64),
+pub(crate) enum Need<'a> {
+    /// A guest, for a read that its profile has.
+    Foreseen,
+    /// A guest, for any other.
+    Fault(&'a Range<u64>, Guide),
     Ahead,
     /// Nobody yet: it is this many bytes along a boot profile.
     Profile(u64),
@@ -52,7 +55,7 @@ impl Shared {
         let cache = Cache::new(cache_bytes);
         let origin = Arc::new(site.clone());
         let from_site = Reader { cache: cache.clone(), route: Route::Site, origin };
-        let (nodes, prefetches) = (Nodes::new(site.clone()), Semaphore::new(PREFETCHES_MAX));
+        let (nodes, prefetches) = (Nodes::new(site.clone()), Semaphore::new(PREFETCHED_CHUNKS_MAX));
         Arc::new(Self {
             site,
             link,
@@ -67,11 +70,14 @@ impl Shared {
     pub fn reader(&self, arriving: Option<&Arriving>, need: Need) -> Reader {
         let Some(Arriving { transfer, root }) = arriving else { return self.from_site.clone() };
         let source = match need {
-            Need::Fault(offset) => self.link.source(transfer, Class::Demand).near(*root, offset),
+            Need::Foreseen => self.link.source(transfer, Class::Demand),
+            Need::Fault(read, guide) => {
+                self.link.source(transfer, Class::Demand).near(*root, read.clone(), guide)
+            }
             Need::Ahead => self.link.source(transfer, Class::Boot),
             Need::Profile(bytes) => self.link.source(transfer, Class::Boot).along_profile(bytes),
         };
-        let urgent = matches!(need, Need::Fault(_));
+        let urgent = matches!(need, Need::Foreseen | Need::Fault(..));
         let route = Route::Link { transfer: transfer.id.as_str().into(), urgent };
         Reader { cache: self.cache.clone(), route, origin: Arc::new(source) }
     }

@@ -3,7 +3,6 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Duration;
 
 use bytes::Bytes;
 use format::Root;
@@ -17,7 +16,7 @@ use tree::ReadError;
 use crate::ahead::Streak;
 use crate::boot::{self, Boot};
 use crate::cache::Reader;
-use crate::disks::{Need, Shared};
+use crate::disks::Shared;
 use crate::entry::Entry;
 use crate::error::Backoff;
 use crate::journal::{Durability, Writer};
@@ -32,8 +31,6 @@ const UNFOLDED_BYTES_MAX: usize = 64 << 20;
 const ENTRY_BYTES_MAX: usize = 1 << 20;
 /// What an entry costs in memory beyond its data.
 const ENTRY_OVERHEAD_BYTES: usize = 256;
-/// A read of an arriving disk that takes this long is taken to be crossing the link.
-const LINK_FAULT: Duration = Duration::from_millis(10);
 
 /// A disk that this host is the one writer of.
 ///
@@ -167,19 +164,12 @@ impl LiveDisk {
     pub async fn read(&self, offset: u64, len: u64) -> Result<Vec<Bytes>, DiskError> {
         let (disk, range) = (&self.disk, self.range(offset, len)?);
         let range = &range;
-        disk.persist(range, |reader, View { root, arriving, parts }| async move {
+        disk.persist(range, |reader, View { root, parts, .. }| async move {
             if parts.iter().any(|(_, part)| matches!(part, Part::Inherited)) {
                 disk.record_touch(range.clone());
                 disk.read_ahead(range);
             }
-            let mut read = std::pin::pin!(read::read(&reader, root, parts));
-            if arriving.is_some() {
-                match tokio::time::timeout(LINK_FAULT, &mut read).await {
-                    Ok(done) => return done,
-                    Err(_) => disk.read_around(range),
-                }
-            }
-            read.await
+            read::read(&reader, root, parts).await
         })
         .await
     }
@@ -301,7 +291,7 @@ impl Attached {
                     let parts = state.overlay.parts(range.clone());
                     View { root: state.root, arriving: state.arriving.clone(), parts }
                 };
-                let reader = self.shared.reader(view.arriving.as_deref(), Need::Fault(range.start));
+                let reader = self.shared.reader(view.arriving.as_deref(), self.need(range));
                 match attempt(reader, view).await.map_err(DiskError::from) {
                     Err(error @ DiskError::Unavailable(_)) => {
                         backoff.after(&self.lease.disk, "a read", &error).await;

@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::maps::Placed;
 use crate::wire::Disk;
-use crate::{Class, LinkError, Stats, Transfer, Usage};
+use crate::{Class, Guide, LinkError, Stats, Transfer, Usage};
 
 /// On whose behalf, and how urgently.
 #[derive(Clone, Serialize, Deserialize)]
@@ -30,19 +30,30 @@ impl Method for Demand {
     type Reply = Result<Vec<Packed>, LinkError>;
 }
 
-/// Faults this close together count as one.
-pub const FAULT_CELL_BYTES: u64 = 1 << 20;
-
 /// Says where a guest has just missed, so that the data around it comes next.
-#[derive(Serialize, Deserialize)]
-pub struct Fault {
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Miss {
     pub transfer: Transfer,
+    /// The disk's root as it arrived.
     pub root: Root,
-    pub offset: u64,
+    pub read: Range<u64>,
+    pub guide: Guide,
 }
 
-impl Method for Fault {
-    const NAME: &str = "link.fault.v1";
+impl Method for Miss {
+    const NAME: &str = "link.miss.v1";
+    type Reply = ();
+}
+
+/// Names for each disk another that has most of its chunks, though it may not be here yet either.
+#[derive(Serialize, Deserialize)]
+pub struct Likeness {
+    pub transfer: Transfer,
+    pub likes: Vec<(Root, Root)>,
+}
+
+impl Method for Likeness {
+    const NAME: &str = "link.likeness.v1";
     type Reply = ();
 }
 
@@ -64,16 +75,28 @@ pub enum Part {
     Leaves(Disk, Vec<Placed>),
     /// Every branch, and every leaf too if the site lacks at most this many.
     Map(Disk, u32),
-    /// As [`Part::Chunks`], for a guest that has this many bytes of its profile to read first.
+    /// As [`Part::Chunks`], for a guest that has this many bytes of its profile to read first. They
+    /// are left to staging while that goes on.
     Ahead(Vec<Fingerprint>, u64),
-    /// What lies around a read that a guest's profile did not foresee.
-    Beside(Root, Range<u64>),
 }
 
 impl Method for Task {
     const NAME: &str = "link.task.v1";
     /// How many bytes of data the site lacked.
     type Reply = Result<u64, LinkError>;
+}
+
+/// Makes the leaves of these spans durable, and nothing below them. Closing the connection ends it.
+#[derive(Serialize, Deserialize)]
+pub struct Leafage {
+    pub order: Order,
+    pub disk: Disk,
+    pub spans: Range<u64>,
+}
+
+impl Method for Leafage {
+    const NAME: &str = "link.leafage.v1";
+    type Reply = Result<(), LinkError>;
 }
 
 /// As [`Part::Leaves`], but only for as many of the first leaves as it takes to lack `lacking_bytes_max`.

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use catalog::CatalogError;
-use format::{Chunk, Fingerprint, Name, Root};
+use format::{Chunk, Fingerprint, Name, Root, SPAN_BYTES};
 use futures::future::try_join_all;
 use rpc::{Method, RpcError};
 use site::Site;
@@ -13,10 +13,12 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tree::{ChunkSource, ReadError};
 
-use crate::calls::{Demand, FAULT_CELL_BYTES, Fault, GetUsage, Order, Part, Poll, Relay, Task};
+use crate::calls::{Demand, GetUsage, Miss, Order, Part, Poll, Relay, Task};
 use crate::crew::Crew;
 use crate::node::StatsRecord;
-use crate::{Class, Estimate, LinkError, Progress, Stats, Transfer, Usage, Wanted, maps, walk};
+use crate::{
+    Class, Estimate, Guide, Lead, LinkError, Progress, Stats, Transfer, Usage, Wanted, maps, walk,
+};
 
 /// About what one piece holds. A larger read is asked for in parts, all at once.
 const DEMAND_CHUNKS_MAX: usize = 48;
@@ -39,7 +41,8 @@ impl Link {
     /// Returns when the boot sets are in this site: each profile, and the pages and chunks that it
     /// names. It also brings each map's branches, and all of a small map. Fails if the link stays cut.
     pub async fn stage(&self, transfer: &Transfer, wanted: &[Wanted]) -> Result<(), LinkError> {
-        self.stage_with_notice(transfer, wanted, Duration::ZERO, &CancellationToken::new()).await
+        self.stage_with_notice(transfer, wanted, |_| Duration::ZERO, &CancellationToken::new())
+            .await
     }
 
     /// As [`Link::stage`], and cancels `notice` when no more than about `lead` is left to go.
@@ -47,32 +50,20 @@ impl Link {
         &self,
         transfer: &Transfer,
         wanted: &[Wanted],
-        lead: Duration,
+        lead: Lead,
         notice: &CancellationToken,
     ) -> Result<(), LinkError> {
         walk::stage(&self.crew, transfer, wanted, lead, notice).await
     }
 
-    /// Brings the maps whole, so that no later miss has to fetch a page before its chunk.
+    /// Brings those leaves of large disks that let most misses cost one round trip. A small disk's
+    /// come with its boot set.
     pub async fn bring_maps(
         &self,
         transfer: &Transfer,
         wanted: &[Wanted],
     ) -> Result<(), LinkError> {
         walk::maps(&self.crew, transfer, wanted).await
-    }
-
-    /// Brings what lies around a read that a guest's profile did not foresee. `root` is the disk's
-    /// root as it arrived.
-    pub async fn bring_beside(
-        &self,
-        transfer: &Transfer,
-        root: Root,
-        read: Range<u64>,
-    ) -> Result<(), LinkError> {
-        let (key, order) =
-            (cell_key(root, read.start), Order { transfer: transfer.clone(), class: Class::Boot });
-        self.crew.call_any(key, &Task { order, part: Part::Beside(root, read) }).await?.map(drop)
     }
 
     /// Returns when every root and profile is sealed at the transfer's floor. Drop it to stop, and
@@ -180,9 +171,9 @@ impl Crew {
     }
 }
 
-/// Sends faults in one cell to one link node, which acts on the first.
-fn cell_key(root: Root, offset: u64) -> u64 {
-    root.top.map_or(0, |top| top.page.prefix()).wrapping_add(offset / FAULT_CELL_BYTES)
+/// Sends misses in one span to one link node, which acts on the first.
+fn span_key(root: Root, offset: u64) -> u64 {
+    root.top.map_or(0, |top| top.page.prefix()).wrapping_add(offset / SPAN_BYTES)
 }
 
 /// Reads from this site, and then from the transfer's source.
@@ -190,7 +181,7 @@ fn cell_key(root: Root, offset: u64) -> u64 {
 pub struct LinkSource {
     crew: Crew,
     order: Order,
-    near: Option<(Root, u64)>,
+    near: Option<(Root, Range<u64>, Guide)>,
     along_profile: Option<u64>,
 }
 
@@ -201,8 +192,8 @@ impl LinkSource {
 
     /// Says where the guest is reading, so that a miss also brings the data around it.
     /// `root` is the disk's root as it arrived.
-    pub fn near(&self, root: Root, offset: u64) -> LinkSource {
-        LinkSource { near: Some((root, offset)), ..self.clone() }
+    pub fn near(&self, root: Root, read: Range<u64>, guide: Guide) -> LinkSource {
+        LinkSource { near: Some((root, read, guide)), ..self.clone() }
     }
 
     /// Says how far along a boot profile the reads are, so that they take their turn in its staging.
@@ -217,7 +208,7 @@ impl LinkSource {
 
     async fn demand(&self, ids: &[Fingerprint]) -> Result<Vec<Chunk>, LinkError> {
         let demand = Demand { transfer: self.order.transfer.clone(), ids: ids.to_vec() };
-        let packed = self.crew.call_any(ids[0].prefix(), &demand).await??;
+        let packed = self.crew.call_any(Class::Demand, ids[0].prefix(), &demand).await??;
         let chunks: Vec<_> =
             ids.iter().zip(packed).filter_map(|(id, packed)| packed.open(*id).ok()).collect();
         if chunks.len() != ids.len() {
@@ -228,12 +219,11 @@ impl LinkSource {
         Ok(chunks)
     }
 
-    fn report_fault(&self) {
-        if let Some((root, offset)) = self.near {
-            let key = cell_key(root, offset);
-            let (crew, fault) =
-                (self.crew.clone(), Fault { transfer: self.order.transfer.clone(), root, offset });
-            tokio::spawn(async move { crew.call_any(key, &fault).await });
+    fn report_miss(&self) {
+        if let Some((root, read, guide)) = self.near.clone() {
+            let (crew, key) = (self.crew.clone(), span_key(root, read.start));
+            let miss = Miss { transfer: self.order.transfer.clone(), root, read, guide };
+            tokio::spawn(async move { crew.call_any(Class::Demand, key, &miss).await });
         }
     }
 }
@@ -242,15 +232,24 @@ impl LinkSource {
 impl ChunkSource for LinkSource {
     async fn get(&self, ids: &[Fingerprint]) -> Result<Vec<Chunk>, ReadError> {
         let unavailable = |error: LinkError| ReadError::Unavailable(error.to_string());
+        let task = async |part| {
+            let task = Task { order: self.order.clone(), part };
+            self.crew
+                .call_any(self.order.class, ids[0].prefix(), &task)
+                .await
+                .flatten()
+                .map_err(unavailable)
+        };
+        // Link nodes gather many hosts' look-ups, where each miss from here would cost three calls.
+        let ahead = match self.along_profile.filter(|_| !ids.is_empty()) {
+            Some(bytes) => task(Part::Ahead(ids.to_vec(), bytes)).await,
+            None => Ok(0),
+        };
         let mut found = self.find(ids).await;
         let mut absent = maps::absent(ids, &found);
         if self.order.class != Class::Demand && !absent.is_empty() {
-            let part = match self.along_profile {
-                Some(bytes) => Part::Ahead(absent.clone(), bytes),
-                None => Part::Chunks(absent.clone()),
-            };
-            let task = Task { order: self.order.clone(), part };
-            self.crew.call_any(absent[0].prefix(), &task).await.flatten().map_err(unavailable)?;
+            ahead?;
+            task(Part::Chunks(absent.clone())).await?;
             let mut brought = self.find(&absent).await.into_iter();
             found
                 .iter_mut()
@@ -261,7 +260,7 @@ impl ChunkSource for LinkSource {
         if absent.is_empty() {
             return Ok(maps::fill(found, Vec::new()));
         }
-        self.report_fault();
+        self.report_miss();
         let demands = Vec::from_iter(absent.chunks(DEMAND_CHUNKS_MAX).map(|ids| self.demand(ids)));
         Ok(maps::fill(found, try_join_all(demands).await.map_err(unavailable)?.concat()))
     }

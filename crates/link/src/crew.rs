@@ -14,11 +14,13 @@ use rpc::{Connection, Method, Peer, RpcError};
 use serde::{Deserialize, Serialize};
 use site::Site;
 
-use crate::{LANE, LinkError};
+use crate::{Class, LANE, LinkError};
 
 const PING_EVERY: Duration = Duration::from_millis(500);
 const PING_TIME_MAX: Duration = Duration::from_secs(2);
 const SUSPECT_FOR: Duration = Duration::from_secs(3);
+const CREW_WITH_QUIET_MIN: usize = 8;
+const NODES_PER_QUIET: usize = 4;
 
 #[derive(Serialize, Deserialize)]
 pub struct Ping;
@@ -64,15 +66,34 @@ impl Crew {
         Ok(all.iter().filter(|peer| doubt(peer) <= least).cloned().collect())
     }
 
+    /// Those of them that work for a class. In a large crew the first few carry no bulk, so that a
+    /// guest's miss meets idle processors and no queue but the shared link's.
+    pub async fn nodes_for(&self, class: Class) -> Result<Vec<Peer>, LinkError> {
+        let mut nodes = self.nodes().await?;
+        let quiet =
+            if nodes.len() < CREW_WITH_QUIET_MIN { 0 } else { nodes.len() / NODES_PER_QUIET };
+        match class {
+            Class::Demand if quiet > 0 => nodes.truncate(quiet),
+            Class::Bulk => drop(nodes.drain(..quiet)),
+            Class::Demand | Class::Boot => {}
+        }
+        Ok(nodes)
+    }
+
     pub fn peer(&self, name: &Name) -> Option<Peer> {
         self.site.catalog().members().borrow().get(name).map(catalog::Node::peer)
     }
 
     /// Calls the node that `key` picks, and then up to two others if that one fails.
-    pub async fn call_any<M: Method>(&self, key: u64, request: &M) -> Result<M::Reply, LinkError> {
+    pub async fn call_any<M: Method>(
+        &self,
+        class: Class,
+        key: u64,
+        request: &M,
+    ) -> Result<M::Reply, LinkError> {
         let mut tries = 0;
         loop {
-            let nodes = self.nodes().await?;
+            let nodes = self.nodes_for(class).await?;
             match self
                 .call(&nodes[((key % nodes.len() as u64) as usize + tries) % nodes.len()], request)
                 .await

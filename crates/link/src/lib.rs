@@ -58,7 +58,7 @@ fn site_for(site: &Site, class: Class) -> Site {
     match class {
         Class::Demand => site.clone(),
         Class::Boot => site.gathering(),
-        Class::Bulk => site.bulk(),
+        Class::Bulk => site.streaming(),
     }
 }
 

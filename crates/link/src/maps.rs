@@ -12,6 +12,8 @@ use site::Site;
 use tree::{ChunkSource, ReadError};
 
 const CACHE_BYTES: u64 = 64 << 20;
+/// No guest waits for this many pages, so they can share calls with others.
+const GATHERED_PAGES_MIN: usize = 12;
 
 #[derive(Clone)]
 struct ByLength;
@@ -47,7 +49,11 @@ impl ChunkSource for Pages {
     async fn get(&self, ids: &[Fingerprint]) -> Result<Vec<Chunk>, ReadError> {
         let cached: Vec<_> = ids.iter().map(|id| self.cache.get(id)).collect();
         let absent = absent(ids, &cached);
-        let read = if absent.is_empty() { Vec::new() } else { self.site.get(&absent).await? };
+        let read = match absent.len() {
+            0 => Vec::new(),
+            1..GATHERED_PAGES_MIN => self.site.get(&absent).await?,
+            _ => self.site.gathering().get(&absent).await?,
+        };
         read.iter().for_each(|page| self.remember(page));
         Ok(fill(cached, read))
     }

@@ -2,6 +2,7 @@
 
 use std::sync::LazyLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Instant;
 
 use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::family::Family;
@@ -16,7 +17,11 @@ pub const CALL_OVERHEAD_BYTES: u64 = 40;
 
 type ByClass = Family<[(&'static str, &'static str); 1], Counter>;
 
+type ByStep<M> = Family<[(&'static str, &'static str); 2], M>;
+
 pub struct Metrics {
+    steps: ByStep<Counter>,
+    step_seconds: ByStep<Counter<f64, AtomicU64>>,
     received: ByClass,
     sent: ByClass,
     chunks: ByClass,
@@ -30,6 +35,8 @@ pub struct Metrics {
 }
 
 pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
+    steps: register("link_steps", "Steps that pieces have been through", Family::default()),
+    step_seconds: register("link_step_seconds", "Time that those took", Family::default()),
     received: register("link_received_bytes", "Bytes received from other sites", Family::default()),
     sent: register("link_sent_bytes", "Bytes sent to other sites", Family::default()),
     chunks: register("link_chunks", "Chunks received from other sites", Family::default()),
@@ -66,6 +73,15 @@ impl Metrics {
     pub fn count_chunks(&self, class: Class, chunks: u64) {
         self.chunks.get_or_create(&[("class", class.name())]).inc_by(chunks);
     }
+}
+
+/// Awaits one step of a piece's way across the link, and counts its time.
+pub async fn timed<T>(class: Class, step: &'static str, work: impl Future<Output = T>) -> T {
+    let (began, labels) = (Instant::now(), [("class", class.name()), ("step", step)]);
+    let done = work.await;
+    METRICS.steps.get_or_create(&labels).inc();
+    METRICS.step_seconds.get_or_create(&labels).inc_by(began.elapsed().as_secs_f64());
+    done
 }
 
 /// One link node's bytes, by class.

@@ -13,7 +13,7 @@ use rpc::{Connection, Endpoint, Method, Peer, RpcError};
 use tokio_util::sync::CancellationToken;
 
 use crate::LANE;
-use crate::metrics::METRICS;
+use crate::metrics::{METRICS, timed};
 use crate::pace::Flow;
 use crate::pace::gate::{GateId, Paced, Steer};
 use crate::wire::{Ask, Probe, Stamp};
@@ -123,7 +123,7 @@ impl Remote {
                 None => connection.call(&paced.ask).await,
             }
         };
-        self.watch(Some(connection), call).await
+        timed(paced.ask.class, "ask", self.watch(Some(connection), call)).await
     }
 
     /// `None` if the peer has no gates.
@@ -162,9 +162,10 @@ impl Remote {
         self.time(LANE, |connection| async move { connection.call(&Probe).await }).await
     }
 
-    /// Keeps the connection for [`Remote::steer`] open.
-    pub async fn keep_steering_ready(&self) {
-        self.time(STEER_LANE, |connection| async move { connection.call(&Probe).await }).await;
+    /// The round trip on the connection of [`Remote::steer`], which this also keeps open.
+    pub async fn sound(&self) -> Option<Duration> {
+        let probe = |connection: Connection| async move { connection.call(&Probe).await };
+        Some(self.time(STEER_LANE, probe).await?.1)
     }
 
     async fn time<T, F: Future<Output = Result<T, RpcError>>>(

@@ -1,5 +1,7 @@
 //! What callers hand to a [`Link`](crate::Link), and what they get back.
 
+use std::time::Duration;
+
 use catalog::Record;
 use format::{Name, Root};
 use rpc::{Peer, RpcError};
@@ -67,6 +69,18 @@ impl Class {
         }
     }
 }
+
+/// How well its profile has served a guest that reads something that the profile does not have.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Guide {
+    /// It foresaw most of the latest reads, so the guest will soon be back on it.
+    Strayed,
+    /// It did not, so what lies around this read is the best guess that there is.
+    Lost,
+}
+
+/// How long before staging ends to give notice, given the most ranges that any one boot reads.
+pub type Lead = fn(usize) -> Duration;
 
 /// How far a pull has got.
 #[derive(Clone, Debug, Default, PartialEq)]

@@ -8,7 +8,7 @@ use common::*;
 use format::profile::Profile;
 use format::{Root, SPAN_BYTES};
 use link::testing::{Options, Pair};
-use link::{Class, LinkError, Wanted};
+use link::{Class, Guide, LinkError, Wanted};
 use serde::{Deserialize, Serialize};
 
 #[tokio::test(flavor = "multi_thread")]
@@ -70,7 +70,9 @@ async fn two_transfers_and_a_reader_that_share_a_base_send_it_once() {
     let reader = west.link().source(&transfers[0], Class::Demand);
     for offset in (0..24 * MIB).step_by(MIB) {
         let range = offset as u64..offset as u64 + 70_000;
-        let read = tree::read(&reader.near(roots[0], range.start), roots[0], range).await.unwrap();
+        let read = tree::read(&reader.near(roots[0], range.clone(), Guide::Lost), roots[0], range)
+            .await
+            .unwrap();
         assert!(read == disks[0][offset..][..70_000]);
     }
     futures::future::join_all(pulls).await;
@@ -230,8 +232,9 @@ async fn a_fault_brings_the_data_after_it() {
     let Pair { east, west, .. } = Pair::start().await;
     let root = store(&east, &noise(1, 40 * MIB)).await;
     let transfer = west.transfer_from(&east, "job").await;
-    let source = west.link().source(&transfer, Class::Demand).near(root, 16 << 20);
-    tree::read(&source, root, 16 << 20..(16 << 20) + 4096).await.unwrap();
+    let read = 16 << 20..(16 << 20) + 4096;
+    let source = west.link().source(&transfer, Class::Demand).near(root, read.clone(), Guide::Lost);
+    tree::read(&source, root, read).await.unwrap();
     until(async || tree::read(&west.site(), root, 15 << 20..22 << 20).await.is_ok()).await;
     assert!(tree::read(&west.site(), root, 32 << 20..33 << 20).await.is_err());
 }
@@ -242,16 +245,51 @@ async fn a_map_comes_without_its_data_and_a_guess_with_what_follows_the_read() {
     let disk = noise(1, 40 * MIB);
     let (root, site) = (store(&east, &disk).await, west.site());
     let transfer = west.transfer_from(&east, "job").await;
-    west.link().bring_maps(&transfer, &[wanted(root)]).await.unwrap();
+    west.link().stage(&transfer, &[wanted(root)]).await.unwrap();
     let whole = 0..root.size;
     let extents = tree::extents(&site, root, &[whole]).await.unwrap();
     let ids = Vec::from_iter(extents.iter().map(|extent| extent.chunk));
     assert!(site.find(&ids).await.unwrap().iter().all(Option::is_none));
 
-    west.link().bring_beside(&transfer, root, (16 << 20) - 4096..16 << 20).await.unwrap();
-    let next = tree::read(&site, root, 16 << 20..(16 << 20) + (256 << 10)).await.unwrap();
-    assert!(next == disk[16 * MIB..][..256 << 10]);
+    let read = (16 << 20) - 4096..16 << 20;
+    let source =
+        west.link().source(&transfer, Class::Demand).near(root, read.clone(), Guide::Strayed);
+    tree::read(&source, root, read).await.unwrap();
+    let next = async || tree::read(&site, root, 16 << 20..(16 << 20) + (256 << 10)).await;
+    until(async || next().await.is_ok()).await;
+    assert!(next().await.unwrap() == disk[16 * MIB..][..256 << 10]);
     assert!(tree::read(&site, root, 20 << 20..21 << 20).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn of_large_clones_one_brings_its_leaves_early_and_a_large_crew_sends_each_chunk_once() {
+    let Pair { east, west, .. } =
+        Pair::with_options(Options { link_nodes: 8, ..Options::default() }).await;
+    let (span, mut roots) = (SPAN_BYTES as usize, Vec::new());
+    let mut disk = noise(1, span).repeat(260);
+    for clone in 0..2 {
+        // Every leaf differs from every other, by one block.
+        for (number, bytes) in (0..).zip(disk.chunks_mut(span)) {
+            bytes[..4096].copy_from_slice(&noise(1000 * clone + number + 2, 4096));
+        }
+        roots.push(store(&east, &disk).await);
+    }
+    let (all, site) = (Vec::from_iter(roots.iter().copied().map(wanted)), west.site());
+    let transfer = west.transfer_from(&east, "job").await;
+    west.link().bring_maps(&transfer, &all).await.unwrap();
+    let whole = 0..roots[0].size;
+    let whole = [whole];
+    let extents = tree::extents(&site, roots[0], &whole).await.unwrap();
+    assert_eq!(site.find(&[extents[0].chunk]).await.unwrap(), [None]);
+    assert!(tree::extents(&site, roots[1], &whole).await.is_err());
+
+    let read = 100 * SPAN_BYTES..100 * SPAN_BYTES + 200_000;
+    let source =
+        west.link().source(&transfer, Class::Demand).near(roots[1], read.clone(), Guide::Strayed);
+    assert!(tree::read(&source, roots[1], read).await.unwrap() == disk[100 * span..][..200_000]);
+    pull(&west, &transfer, &all).await;
+    assert_holds(&west, roots[1], &disk).await;
+    assert_eq!(west.link().stats("job").await.chunks_sent_again, 0);
 }
 
 #[tokio::test(flavor = "multi_thread")]

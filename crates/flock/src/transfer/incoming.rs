@@ -98,22 +98,35 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
     let link = &runner.flocks.link;
     runner.take_turn().await;
     let (sender, pulled) = watch::channel(link::Progress::default());
-    let (nearly_staged, staged) = (CancellationToken::new(), CancellationToken::new());
+    let [nearly_staged, staged, mapped] = [(); 3].map(|()| CancellationToken::new());
     let is_in_use = job.task.arrival == Some(Arrival::Taken);
     // If any of this fails, the walk brings the same data.
     let hurrying = async {
         if is_in_use {
             let wanted = &cargo.wanted;
-            _ = Box::pin(link.stage_with_notice(transfer, wanted, WALK_LEAD, &nearly_staged)).await;
-            nearly_staged.cancel();
-            staged.cancel();
-            _ = Box::pin(link.bring_maps(transfer, wanted)).await;
+            let staging = async {
+                _ = Box::pin(link.stage_with_notice(
+                    transfer,
+                    wanted,
+                    |_| WALK_LEAD,
+                    &nearly_staged,
+                ))
+                .await;
+                nearly_staged.cancel();
+                staged.cancel();
+            };
+            let mapping = async {
+                _ = Box::pin(link.bring_maps(transfer, wanted)).await;
+                mapped.cancel();
+            };
+            tokio::join!(staging, mapping);
         }
         std::future::pending().await
     };
     let fetching = async {
         if is_in_use {
             nearly_staged.cancelled().await;
+            mapped.cancelled().await;
         }
         Box::pin(link.pull(transfer, &cargo.wanted, sender)).await
     };

@@ -17,6 +17,9 @@ use crate::{Error, Flocks, Result};
 /// The guests are stopped when about this much of the boot set's time remains. Their shutdown, the
 /// hand-over and the first of their boots then overlap it.
 const STOP_LEAD: Duration = Duration::from_millis(1500);
+/// A boot that reads many places also misses in many, so more of the boot set can cross meanwhile.
+const STOP_LEAD_PER_RANGE: Duration = Duration::from_millis(6);
+const STOP_LEAD_MAX: Duration = Duration::from_secs(4);
 
 type Received = Job<Incoming>;
 
@@ -59,12 +62,16 @@ pub async fn prepare(
         reach(Reached::Staged).await
     };
     let staged = async {
-        Ok(Box::pin(link.stage_with_notice(transfer, &cargo.wanted, STOP_LEAD, nearly_staged))
+        Ok(Box::pin(link.stage_with_notice(transfer, &cargo.wanted, stop_lead, nearly_staged))
             .await?)
     };
     let warmed = async {
         prewarm(runner, job, transfer, cargo).await;
         Ok(())
+    };
+    let mapping = async {
+        _ = Box::pin(link.bring_maps(transfer, &cargo.wanted)).await;
+        std::future::pending().await
     };
     let reporting = async {
         loop {
@@ -74,9 +81,14 @@ pub async fn prepare(
     };
     tokio::select! {
         done = async { tokio::try_join!(checked, staged, warmed) } => done?,
+        never = mapping => never,
         never = reporting => never,
     };
     Ok(())
+}
+
+fn stop_lead(boot_ranges: usize) -> Duration {
+    STOP_LEAD_PER_RANGE.mul_f64(boot_ranges as f64).clamp(STOP_LEAD, STOP_LEAD_MAX)
 }
 
 /// Refuses a flock that would not fit. Once it runs here, running out of room stalls its guests.

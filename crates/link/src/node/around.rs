@@ -5,19 +5,25 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use format::{Root, SPAN_BYTES};
+use format::{Chunk, Fingerprint, Root, SPAN_BYTES};
+use futures::future::OptionFuture;
 use tokio_util::sync::CancellationToken;
+use tree::{ChunkSource, ReadError};
 
 use super::fetch::Errand;
 use super::flight::Want;
 use super::queue::Tier;
+use super::task::wants_of;
 use super::{Job, LinkNode};
-use crate::calls::{FAULT_CELL_BYTES, Fault, GetRate};
+use crate::calls::Miss;
 use crate::wire::Disk;
-use crate::{Class, LinkError};
+use crate::{Class, Guide, LinkError};
 
 /// Guests read forwards more than backwards, so distance behind a read counts this many times.
 const BEHIND_WEIGHT: u64 = 4;
+/// As much as the link carries in this time crosses with the read itself, if that covers what comes next.
+const AT_ONCE_S: f64 = 0.003;
+const AT_ONCE_BYTES_MAX: u64 = 384 << 10;
 /// What follows a read this closely is likelier to be needed next than any boot set.
 const NEXT_BYTES: u64 = 256 << 10;
 /// The boot class reaches as far as the link carries in this time, up to a limit.
@@ -26,28 +32,104 @@ const BESIDE_BYTES_MAX: u64 = 2 << 20;
 /// Bulk reaches this far, around this many of each job's latest faults.
 const BULK_BYTES: u64 = 2 * SPAN_BYTES;
 const FAULTS_MAX: usize = 16;
+/// Faults this close together count as one.
+const FAULT_CELL_BYTES: u64 = 1 << 20;
+/// Of one job. Any more unforeseen reads get only what they ask for.
+pub const GUESSES_MAX: usize = 256;
+
+/// Reads pages as quickly as a guest would get them.
+struct Hurried<'a>(&'a Arc<LinkNode>, &'a Arc<Job>);
+
+#[async_trait::async_trait]
+impl ChunkSource for Hurried<'_> {
+    async fn get(&self, ids: &[Fingerprint]) -> Result<Vec<Chunk>, ReadError> {
+        let pages = self.0.read_pages(self.1, ids).await;
+        pages.map_err(|error| ReadError::Unavailable(error.to_string()))
+    }
+}
 
 impl LinkNode {
-    /// In the boot class, for a read that the guest's profile did not foresee.
-    pub(super) async fn beside(
+    /// Nothing here can fail the guest, and the walk brings these chunks anyway.
+    pub(super) async fn miss(self: Arc<Self>, Miss { transfer, root, read, guide }: Miss) {
+        let Ok(job) = self.job(&transfer).await else { return };
+        let rate = self.rate(&job.pairing).await;
+        let at_once = match (rate * AT_ONCE_S) as u64 {
+            bytes if bytes < NEXT_BYTES => 0,
+            bytes => bytes.min(AT_ONCE_BYTES_MAX),
+        };
+        let hurried = read.start..read.end.saturating_add(at_once);
+        {
+            // A read that lacks its leaf misses twice, and the next reads miss what is not yet stored.
+            let mut latest = job.hurried.lock();
+            let covers = |(other, range): &(Root, Range<u64>)| {
+                *other == root && range.start <= read.start && read.end <= range.end
+            };
+            if latest.iter().any(covers) {
+                return;
+            }
+            latest.truncate(GUESSES_MAX);
+            latest.push_front((root, hurried.clone()));
+        }
+        let Ok(slot) = job.guesses.clone().try_acquire_owned() else { return };
+        self.clone().spawn(async move {
+            let with_read = (at_once > 0).then(|| self.with_read(&job, root, hurried));
+            let further =
+                (guide == Guide::Lost).then(|| self.further(job.clone(), root, read.start));
+            let beside = async {
+                _ = self.beside(&job, root, &read, at_once, reach(guide, rate)).await;
+                drop(slot);
+            };
+            tokio::join!(OptionFuture::from(with_read), beside, OptionFuture::from(further));
+        });
+    }
+
+    /// In the boot class, from `hurried` bytes after the read to `reach`.
+    async fn beside(
         self: &Arc<Self>,
-        job: Arc<Job>,
+        job: &Arc<Job>,
         root: Root,
-        read: Range<u64>,
+        read: &Range<u64>,
+        hurried: u64,
+        reach: u64,
     ) -> Result<(), LinkError> {
-        let (_, rate) = self.crew.call_first(&GetRate(job.transfer.from.clone())).await?;
-        let reach = ((rate.unwrap_or(0.0) * BESIDE_S) as u64).clamp(NEXT_BYTES, BESIDE_BYTES_MAX);
-        let errand = errand(job, Class::Boot, Tier::Next, root);
+        if reach <= hurried {
+            return Ok(());
+        }
         let behind = if reach > NEXT_BYTES { reach / BEHIND_WEIGHT } else { 0 };
-        let mut next = self.around(&errand, root, read.clone(), (behind, reach)).await?;
+        let errand = errand(job.clone(), Class::Boot, Tier::Next, root);
+        let ranges = either_side(read, behind, reach);
+        let leaves = tree::leaves(&Hurried(self, job), root, &ranges).await?.into_iter().collect();
+        let mut next = by_distance(read, wants_of(&errand, &leaves, &ranges));
+        next.retain(|want| want.due >= hurried);
         let rest = next.split_off(next.partition_point(|want| want.due < NEXT_BYTES));
         let later = Errand { tier: Tier::Beside, ..errand.clone() };
         tokio::try_join!(self.bring(&errand, next), self.bring(&later, rest)).map(drop)
     }
 
-    /// As bulk, for any miss.
-    pub(super) async fn fault(self: Arc<Self>, Fault { transfer, root, offset }: Fault) {
-        let Ok(job) = self.job(&transfer).await else { return };
+    /// Has a range cross in the same round trip as the read that begins it.
+    async fn with_read(self: &Arc<Self>, job: &Arc<Job>, root: Root, range: Range<u64>) {
+        let chunks = async |source: &dyn ChunkSource, root| {
+            let extents = tree::extents(source, root, std::slice::from_ref(&range)).await;
+            Some(Vec::from_iter(extents.ok()?.iter().map(|extent| extent.chunk)))
+        };
+        if let Some(ids) = chunks(&self.pages, root).await {
+            _ = self.hurry(job, ids).await;
+            return;
+        }
+        // While the leaf crosses, so does what a like disk has in that place, which is mostly the same.
+        let like = job.likes.lock().get(&root).copied();
+        let guessed = OptionFuture::from(like.map(|like| chunks(&self.pages, like))).await;
+        let guessed = guessed.flatten().unwrap_or_default();
+        let rest = async {
+            let mut ids = chunks(&Hurried(self, job), root).await.unwrap_or_default();
+            ids.retain(|id| !guessed.contains(id));
+            self.hurry(job, ids).await
+        };
+        _ = tokio::join!(self.hurry(job, guessed.clone()), rest);
+    }
+
+    /// As bulk.
+    async fn further(self: &Arc<Self>, job: Arc<Job>, root: Root, offset: u64) {
         let (cell, superseded) = (offset / FAULT_CELL_BYTES, CancellationToken::new());
         {
             let mut faults = job.faults.lock();
@@ -59,42 +141,42 @@ impl LinkNode {
             }
             faults.push_back((root, cell, superseded.clone().drop_guard()));
         }
-        let errand = errand(job, Class::Bulk, Tier::NearFault, root);
-        self.clone().spawn(async move {
-            let fetch = async {
-                let reach = (BULK_BYTES / BEHIND_WEIGHT, BULK_BYTES);
-                self.bring(&errand, self.around(&errand, root, offset..offset, reach).await?).await
-            };
-            // The walk will bring these chunks anyway.
-            _ = superseded.run_until_cancelled(fetch).await;
-        });
-    }
-
-    async fn around(
-        self: &Arc<Self>,
-        errand: &Errand,
-        root: Root,
-        read: Range<u64>,
-        (behind, ahead): (u64, u64),
-    ) -> Result<Vec<Want>, LinkError> {
-        let mut ranges = vec![
-            read.end..read.end.saturating_add(ahead),
-            read.start.saturating_sub(behind)..read.start,
-        ];
-        ranges.retain(|range| !range.is_empty());
-        let found = self.wants_in(errand, Disk { root, basis: None }, &ranges).await?;
-        let by_distance = |(at, want): (u64, Want)| {
-            let behind = read.start.saturating_sub(at).saturating_mul(BEHIND_WEIGHT);
-            Want { due: at.saturating_sub(read.end).max(behind), ..want }
+        let (errand, read) = (errand(job, Class::Bulk, Tier::NearFault, root), offset..offset);
+        let fetch = async {
+            let ranges = either_side(&read, BULK_BYTES / BEHIND_WEIGHT, BULK_BYTES);
+            let wants = self.wants_in(&errand, Disk { root, basis: None }, &ranges).await?;
+            self.bring(&errand, by_distance(&read, wants)).await
         };
-        let mut wants = Vec::from_iter(found.into_iter().map(by_distance));
-        wants.sort_by_key(|want| want.due);
-        Ok(wants)
+        _ = superseded.run_until_cancelled(fetch).await;
     }
+}
+
+fn reach(guide: Guide, rate: f64) -> u64 {
+    match guide {
+        Guide::Strayed => NEXT_BYTES,
+        Guide::Lost => ((rate * BESIDE_S) as u64).clamp(NEXT_BYTES, BESIDE_BYTES_MAX),
+    }
+}
+
+fn either_side(read: &Range<u64>, behind: u64, ahead: u64) -> Vec<Range<u64>> {
+    let sides =
+        [read.end..read.end.saturating_add(ahead), read.start.saturating_sub(behind)..read.start];
+    sides.into_iter().filter(|range| !range.is_empty()).collect()
+}
+
+/// Orders chunks, given with their offsets, by how soon after `read` they may be needed.
+fn by_distance(read: &Range<u64>, wants: Vec<(u64, Want)>) -> Vec<Want> {
+    let mark = |(at, want): (u64, Want)| {
+        let behind = read.start.saturating_sub(at).saturating_mul(BEHIND_WEIGHT);
+        Want { due: at.saturating_sub(read.end).max(behind), ..want }
+    };
+    let mut wants = Vec::from_iter(wants.into_iter().map(mark));
+    wants.sort_by_key(|want| want.due);
+    wants
 }
 
 /// `root` is a disk as it arrived, so the source holds it.
 fn errand(job: Arc<Job>, class: Class, tier: Tier, root: Root) -> Errand {
-    let basis = job.bases.lock().get(&root).copied().flatten();
+    let basis = job.bases.lock().get(&root).copied();
     Errand { job, class, tier, disk: Some(Disk { root, basis }) }
 }

@@ -6,6 +6,7 @@ use format::Name;
 use rpc::{Method, Peer};
 
 use super::LinkNode;
+use super::path::{Path, Taken};
 use crate::LinkError;
 use crate::pace::{Borrow, Enlarge, Grant, Settle, Shrink};
 
@@ -17,6 +18,7 @@ pub struct Credit {
     grant: u64,
     pub bytes: u64,
     used_bytes: u64,
+    _taken: Taken,
 }
 
 impl Credit {
@@ -50,7 +52,11 @@ impl Drop for Credit {
     }
 }
 
-pub async fn borrow(node: &Arc<LinkNode>, borrow: Borrow) -> Result<Vec<Credit>, LinkError> {
+pub async fn borrow(
+    node: &Arc<LinkNode>,
+    path: &Arc<Path>,
+    borrow: Borrow,
+) -> Result<Vec<Credit>, LinkError> {
     let (lender, grants) = node.crew.call_first(&borrow).await?;
     let credit = |Grant { id, bytes }| Credit {
         node: node.clone(),
@@ -59,6 +65,7 @@ pub async fn borrow(node: &Arc<LinkNode>, borrow: Borrow) -> Result<Vec<Credit>,
         grant: id,
         bytes,
         used_bytes: 0,
+        _taken: path.take(bytes),
     };
     Ok(grants?.into_iter().map(credit).collect())
 }

@@ -13,7 +13,7 @@ use super::queue::Tier;
 use super::{Job, LinkNode};
 use crate::calls::Join;
 use crate::code::Decoder;
-use crate::metrics::{CALL_OVERHEAD_BYTES, METRICS};
+use crate::metrics::{CALL_OVERHEAD_BYTES, METRICS, timed};
 use crate::wire::{Ask, Disk};
 use crate::{Class, LinkError, site_for};
 
@@ -66,7 +66,7 @@ impl LinkNode {
         let mut wants = distinct(ids.iter().copied().map(Want::by_id));
         let (mut got, mut rounds, mut failures) = (HashMap::new(), Rounds::default(), 0);
         while rounds.go_on(&wants)? {
-            let mut flight = match self.fly_alone(job, Class::Demand, wants.clone()).await {
+            let mut flight = match self.fly_alone(job, Class::Demand, wants.clone(), true).await {
                 Ok(flight) => flight,
                 Err(error) if failures == DEMAND_FAILURES_MAX => return Err(error),
                 Err(_) => {
@@ -85,12 +85,8 @@ impl LinkNode {
                 }
                 drop(room);
             });
-            got.extend(
-                self.wait_on_holders(&wants, true)
-                    .await
-                    .into_iter()
-                    .map(|chunk| (chunk.id(), chunk)),
-            );
+            let shown = timed(Class::Demand, "others", self.wait_on_holders(&wants, true)).await;
+            got.extend(shown.into_iter().map(|chunk| (chunk.id(), chunk)));
             wants.retain(|want| !got.contains_key(&want.id));
             // Without this look, each of a crowd would claim a stored chunk in turn to find it.
             let ids: Vec<_> = wants.iter().map(|want| want.id).collect();
@@ -102,6 +98,18 @@ impl LinkNode {
         Ok(ids.iter().map(|id| got[id].clone()).collect())
     }
 
+    /// Makes one trip, as quick as a guest's, for those of the chunks that nobody has or is fetching.
+    pub(super) async fn hurry(
+        self: &Arc<Self>,
+        job: &Arc<Job>,
+        ids: Vec<Fingerprint>,
+    ) -> Result<(), LinkError> {
+        let wants = distinct(ids.into_iter().map(Want::by_id));
+        let flight = self.fly_alone(job, Class::Demand, wants, false).await?;
+        let _room = flight.room().await;
+        flight.land().await.map(drop)
+    }
+
     /// Those of `wants` that are not durable here, once each.
     pub(super) async fn lacking(
         &self,
@@ -109,9 +117,13 @@ impl LinkNode {
         wants: Vec<Want>,
     ) -> Result<Vec<Want>, LinkError> {
         let wants = distinct(wants);
+        if wants.is_empty() {
+            return Ok(wants);
+        }
         let ids: Vec<_> = wants.iter().map(|want| want.id).collect();
+        let site = site_for(&self.site, errand.class);
         let held =
-            site_for(&self.site, errand.class).have_confirmed(&ids, errand.job.floor()).await?;
+            timed(errand.class, "look", site.have_confirmed(&ids, errand.job.floor())).await?;
         Ok(wants.into_iter().zip(held).filter(|(_, held)| !held).map(|(want, _)| want).collect())
     }
 
@@ -126,7 +138,7 @@ impl LinkNode {
         let mut rounds = Rounds::default();
         while rounds.go_on(&wants)? {
             let later = if errand.tier == Tier::Express {
-                let mut flight = self.fly_alone(&errand.job, errand.class, wants).await?;
+                let mut flight = self.fly_alone(&errand.job, errand.class, wants, false).await?;
                 let left_off = std::mem::take(&mut flight.wants);
                 [flight.land().await?, left_off].concat()
             } else {
@@ -140,7 +152,7 @@ impl LinkNode {
                 }
                 later
             };
-            self.wait_on_holders(&later, false).await;
+            timed(errand.class, "others", self.wait_on_holders(&later, false)).await;
             wants = self.lacking(errand, later).await?;
         }
         Ok(())
@@ -152,10 +164,11 @@ impl LinkNode {
         job: &Arc<Job>,
         class: Class,
         wants: Vec<Want>,
+        needs_bytes: bool,
     ) -> Result<Flight, LinkError> {
         let remote = job.pairing.remote(0)?;
         let connection = remote.shared().await.map_err(|error| job.pairing.unreachable(error))?;
-        let mut flight = Flight::board(self, job, class, wants).await?;
+        let mut flight = Flight::board(self, job, class, wants, needs_bytes).await?;
         if !flight.wants.is_empty() {
             let ask = Ask {
                 class,

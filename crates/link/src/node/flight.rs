@@ -18,13 +18,13 @@ use super::{Job, LinkNode};
 use crate::calls::Join;
 use crate::code::Decoder;
 use crate::maps::{self, Against};
-use crate::metrics::METRICS;
+use crate::metrics::{METRICS, timed};
 use crate::remote::Remote;
 use crate::wire::{Disk, Item, Piece};
 use crate::{Class, LinkError, blocking, site_for};
 
 /// A guest waits this long for a slower class to bring a chunk, and then has it sent again.
-const PROMOTED_WAIT_MAX: Duration = Duration::from_secs(1);
+const PROMOTED_WAIT_MAX: Duration = Duration::from_millis(2500);
 
 /// A chunk that this site lacks.
 #[derive(Clone, Debug)]
@@ -104,24 +104,28 @@ pub struct Flight {
 }
 
 impl Flight {
-    /// Claims the chunks, which are distinct, and keeps those that the site still lacks.
+    /// Claims the chunks, which are distinct, and keeps those that the site still lacks. With
+    /// `needs_bytes`, it also reads those that the site has.
     pub async fn board(
         node: &Arc<LinkNode>,
         job: &Arc<Job>,
         class: Class,
         wants: Vec<Want>,
+        needs_bytes: bool,
     ) -> Result<Flight, LinkError> {
         let (arrived, receiver) = watch::channel(None);
         let listing = Listing { flights: node.flights.clone(), number: rand::random(), arrived };
         node.flights.0.lock().insert(listing.number, (class, receiver));
 
         let bids = wants.iter().map(|want| (want.id, want.holder.clone())).collect();
-        let (claims, verdicts) = match class {
-            Class::Demand => node.site.claim(listing.number, bids).await,
-            _ => {
-                site_for(&node.site, class).claim_lacking(listing.number, bids, job.floor()).await?
+        let site = site_for(&node.site, class);
+        let claim = async {
+            match needs_bytes {
+                true => Ok(site.claim(listing.number, bids).await),
+                false => site.claim_lacking(listing.number, bids, job.floor()).await,
             }
         };
+        let (claims, verdicts) = timed(class, "claim", claim).await?;
         let (mut granted, mut later, mut again) = (Vec::new(), Vec::new(), HashSet::new());
         for (want, verdict) in wants.into_iter().zip(verdicts) {
             match verdict {
@@ -135,10 +139,16 @@ impl Flight {
         }
 
         let (mut wants, mut found) = (granted, Vec::new());
-        if class == Class::Demand {
+        if needs_bytes {
             // A guest needs readable bytes, not an index entry: this is how a lost chunk returns.
             let ids: Vec<_> = wants.iter().map(|want| want.id).collect();
-            found.extend(node.site.find(&ids).await.unwrap_or_default().into_iter().flatten());
+            found.extend(
+                timed(class, "look", site.find(&ids))
+                    .await
+                    .unwrap_or_default()
+                    .into_iter()
+                    .flatten(),
+            );
             wants.retain(|want| !found.iter().any(|chunk| chunk.id() == want.id));
         }
         Ok(Flight {
@@ -270,9 +280,11 @@ impl Flight {
             // A task cannot go on until its pages are here, but has plenty of data in flight.
             let site = match self.class {
                 Class::Bulk if !self.arrived[0].id().is_page() => self.node.site.unhurried(),
-                class => site_for(&self.node.site, class),
+                Class::Bulk => self.node.site.streaming(),
+                // Guests have their bytes already.
+                Class::Demand | Class::Boot => self.node.site.gathering(),
             };
-            site.put(self.arrived.to_vec(), self.job.floor()).await?;
+            timed(self.class, "store", site.put(self.arrived.to_vec(), self.job.floor())).await?;
         }
         self.arrived.iter().for_each(|chunk| _ = self.claims.unconfirmed.remove(&chunk.id()));
         self.claims.release_at_leisure();

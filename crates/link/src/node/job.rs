@@ -1,6 +1,7 @@
 //! What a link node knows of one transfer, and how its counts outlive the node.
 
 use std::collections::{HashMap, VecDeque};
+use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -10,16 +11,22 @@ use format::Root;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use site::HoldRecord;
+use tokio::sync::Semaphore;
 use tokio_util::sync::DropGuard;
 
+use super::around::GUESSES_MAX;
+use super::shares::Shares;
 use super::{LinkNode, Pairing};
 use crate::calls::Standing;
+use crate::wire::Disk;
 use crate::{Class, LinkError, Stats, Transfer};
 
 /// A node that dies takes this much of its counts with it.
 const RECORD_EVERY: Duration = Duration::from_secs(2);
 /// A boot set of unknown size waits behind those that are nearly through, whose guests have stopped.
 const UNKNOWN_BOOT_BYTES: u64 = 64 << 20;
+/// Staging asks every link node how it stands several times in this long.
+const STAGING_SILENCE_MAX: Duration = Duration::from_millis(600);
 const IDLE_JOB_LIFE: Duration = Duration::from_secs(600);
 
 /// One link node's count for one transfer, under `TRANSFER/COUNT`.
@@ -43,11 +50,18 @@ pub struct Job {
     pub ahead_bytes: AtomicU64,
     /// Cloned by each task that has yet to learn what its part of the boot set lacks.
     pub surveys: Arc<()>,
+    staging_heard: Mutex<Option<Instant>>,
+    pub shares: Shares,
     pub stats: Mutex<Stats>,
     /// The basis of each root that a task has named.
-    pub bases: Mutex<HashMap<Root, Option<Root>>>,
+    pub bases: Mutex<HashMap<Root, Root>>,
+    /// See [`crate::calls::Likeness`].
+    pub likes: Mutex<HashMap<Root, Root>>,
     /// The latest faults by root and cell, newest last. Dropping one ends the fetch around it.
     pub faults: Mutex<VecDeque<(Root, u64, DropGuard)>>,
+    /// The latest unforeseen reads with what crossed with them, newest first.
+    pub hurried: Mutex<VecDeque<(Root, Range<u64>)>>,
+    pub guesses: Arc<Semaphore>,
 }
 
 impl Job {
@@ -55,10 +69,19 @@ impl Job {
         self.transfer.hold.floor
     }
 
+    pub fn note_basis(&self, disk: Disk) {
+        self.bases.lock().extend(disk.basis.map(|basis| (disk.root, basis)));
+    }
+
     pub fn unasked_boot_bytes(&self, total_bytes: Option<u64>) -> Option<u64> {
+        *self.staging_heard.lock() = Some(Instant::now());
         total_bytes.inspect(|bytes| self.boot_remaining_bytes.store(*bytes, Relaxed));
         let queued = || self.pairing.lanes(Class::Boot).profile_bytes(self.number);
         (Arc::strong_count(&self.surveys) == 1).then(queued)
+    }
+
+    pub fn is_staging(&self) -> bool {
+        self.staging_heard.lock().is_some_and(|at| at.elapsed() < STAGING_SILENCE_MAX)
     }
 
     pub fn poll(&self, remaining_bytes: Option<u64>) -> Standing {
@@ -93,9 +116,14 @@ impl LinkNode {
             boot_remaining_bytes: AtomicU64::new(UNKNOWN_BOOT_BYTES),
             ahead_bytes: AtomicU64::new(0),
             surveys: Arc::default(),
+            staging_heard: Mutex::default(),
+            shares: Shares::default(),
             stats: Mutex::default(),
             bases: Mutex::default(),
+            likes: Mutex::default(),
             faults: Mutex::default(),
+            hurried: Mutex::default(),
+            guesses: Arc::new(Semaphore::new(GUESSES_MAX)),
         });
         jobs.insert(transfer.id.clone(), job.clone());
         Ok(job)

@@ -15,7 +15,7 @@ use super::fetch::Errand;
 use super::flight::Flight;
 use crate::LinkError;
 use crate::code::Decoder;
-use crate::metrics::CALL_OVERHEAD_BYTES;
+use crate::metrics::{CALL_OVERHEAD_BYTES, timed};
 use crate::remote::Remote;
 use crate::wire::{Ask, Disk, Probe, Turn};
 
@@ -88,7 +88,7 @@ impl Lane {
         on_reply: impl FnOnce(u64),
     ) -> Result<(), LinkError> {
         let held = match errand.disk.filter(|_| self.remote.takes_hashes()) {
-            Some(disk) => flight.compare(disk).await,
+            Some(disk) => timed(errand.class, "compare", flight.compare(disk)).await,
             None => Vec::new(),
         };
         let (after, receiver) = oneshot::channel();
@@ -127,9 +127,9 @@ impl Lane {
             None => Ok(Decoder::default()),
         };
         let pass_on = |decoder| _ = after.send(decoder);
-        let arrived =
-            async { flight.arrive(&self.remote, errand.disk, decoder?, piece, pass_on).await }
-                .await;
+        let arrive =
+            async { flight.arrive(&self.remote, errand.disk, decoder?, piece, pass_on).await };
+        let arrived = timed(errand.class, "decode", arrive).await;
         // The two ends of the stream may no longer agree.
         arrived.inspect_err(|_| self.connection.close())
     }

@@ -17,6 +17,7 @@ use super::flight::{Flight, Want};
 use super::lane::Lane;
 use super::queue::{LEAD_LANE, Owner, Piece, Queue, Queued, Tier};
 use super::{LinkNode, Pairing};
+use crate::metrics::timed;
 use crate::pace::Borrow;
 use crate::wire::{PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX};
 use crate::{Class, LinkError};
@@ -177,6 +178,7 @@ impl Lanes {
 
     pub async fn dispatch(self: &Arc<Self>, node: &Arc<LinkNode>, pairing: &Pairing) {
         loop {
+            pairing.path.has_room().await;
             let (pieces, bytes_max) = {
                 let mut queue = self.queue.lock();
                 let pieces = queue.pickable().min(GRANTS_AT_ONCE_MAX);
@@ -189,12 +191,9 @@ impl Lanes {
                 self.changed.notified().await;
                 continue;
             }
-            match borrow(
-                node,
-                Borrow { from: pairing.from.clone(), class: self.class, pieces, bytes_max },
-            )
-            .await
-            {
+            let wanted =
+                Borrow { from: pairing.from.clone(), class: self.class, pieces, bytes_max };
+            match timed(self.class, "credit", borrow(node, &pairing.path, wanted)).await {
                 Ok(credits) => credits.into_iter().for_each(|credit| self.spend(node, credit)),
                 Err(error) => {
                     let waiting = self.queue.lock().drain();
@@ -237,7 +236,7 @@ impl Lanes {
         let mut room = None;
         if let Ok(flight) = &mut flown {
             // The lane stays busy while the site's stores are behind, which slows the link to suit.
-            room = Some(flight.room().await);
+            room = Some(timed(self.class, "room", flight.room()).await);
             chunks -= flight.wants.len();
             taken_bytes -= bytes(&flight.wants);
             piece.items = std::mem::take(&mut flight.wants);
@@ -261,7 +260,7 @@ impl Lanes {
         credit: Credit,
     ) -> Result<Flight, LinkError> {
         let lane = self.lane(&errand.job.pairing, index).await?;
-        let mut flight = Flight::board(node, &errand.job, self.class, wants).await?;
+        let mut flight = Flight::board(node, &errand.job, self.class, wants, false).await?;
         if !flight.wants.is_empty() {
             // Only now is the size known: clones' boot sets are mostly each other's chunks.
             let raw_bytes: usize = flight.wants.iter().map(|want| want.bytes).sum();

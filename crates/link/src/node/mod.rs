@@ -8,7 +8,9 @@ mod job;
 mod lane;
 mod lanes;
 mod pairing;
+mod path;
 mod queue;
+mod shares;
 mod task;
 
 use std::collections::{BTreeMap, HashMap};
@@ -32,7 +34,7 @@ use crate::kin::Kin;
 use crate::maps::Pages;
 use crate::metrics::{CALL_OVERHEAD_BYTES, Traffic};
 use crate::pace::gate::{GateId, Gates};
-use crate::pace::{Borrow, Enlarge, Settle, Shrink};
+use crate::pace::{Borrow, Compare, Enlarge, Settle, Shrink};
 use crate::source::Source;
 use crate::{Class, LinkError, handle};
 
@@ -109,7 +111,12 @@ fn serve(router: &Router, node: &Arc<LinkNode>) {
         let chunks = node.demand(&node.job(&demand.transfer).await?, &demand.ids).await?;
         Ok(chunks.iter().map(format::Chunk::pack).collect())
     });
-    handle(router, node, |node, _, fault| node.fault(fault));
+    handle(router, node, |node, _, miss| node.miss(miss));
+    handle(router, node, |node, _, Likeness { transfer, likes }| async move {
+        if let Ok(job) = node.job(&transfer).await {
+            job.likes.lock().extend(likes);
+        }
+    });
     handle(router, node, |node, call, task: Task| async move {
         let linger = if task.order.class == Class::Boot { BOOT_LINGER } else { Duration::ZERO };
         let abandoned = async {
@@ -118,12 +125,14 @@ fn serve(router: &Router, node: &Arc<LinkNode>) {
         };
         tokio::select! {
             done = node.run(task) => done,
-            () = abandoned => Err(LinkError::Unavailable("the caller has gone".into())),
+            () = abandoned => caller_gone(),
         }
     });
     handle(router, node, |node, call, request| async move {
-        let done = call.closed.run_until_cancelled(node.complete(request)).await;
-        done.unwrap_or_else(|| Err(LinkError::Unavailable("the caller has gone".into())))
+        call.closed.run_until_cancelled(node.complete(request)).await.unwrap_or_else(caller_gone)
+    });
+    handle(router, node, |node, call, request| async move {
+        call.closed.run_until_cancelled(node.leafage(request)).await.unwrap_or_else(caller_gone)
     });
     handle(router, node, |node, _, poll: Poll| async move {
         let job = node.jobs.lock().get(&poll.transfer).cloned();
@@ -137,6 +146,7 @@ fn serve(router: &Router, node: &Arc<LinkNode>) {
     handle(router, node, |node, _, relay| async move { node.relay(relay).await });
     handle(router, node, |node, call, borrow: Borrow| async move {
         let pacer = node.pairing(&borrow.from).await?.pacer.clone();
+        pacer.set_linger(node.site.streaming().linger_when_busy());
         Ok(call.closed.run_until_cancelled(pacer.lend(borrow)).await.unwrap_or_default())
     });
     handle(router, node, |node, _, enlarge: Enlarge| async move {
@@ -154,6 +164,9 @@ fn serve(router: &Router, node: &Arc<LinkNode>) {
             pairing.pacer.settle(settle.grant, settle.used_bytes);
         }
     });
+    handle(router, node, |node, _, compare: Compare| async move {
+        Some(node.pairing(&compare.from).await.ok()?.pacer.compare(compare))
+    });
     handle(router, node, |node, _, GetRate(from)| async move {
         node.pairing(&from).await.ok()?.pacer.rate()
     });
@@ -168,6 +181,10 @@ fn serve(router: &Router, node: &Arc<LinkNode>) {
             ..node.traffic.usage()
         }
     });
+}
+
+fn caller_gone<T>() -> Result<T, LinkError> {
+    Err(LinkError::Unavailable("the caller has gone".into()))
 }
 
 impl LinkNode {

@@ -10,6 +10,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::LinkNode;
 use super::lanes::Lanes;
+use super::path::Path;
 use crate::pace::Pacer;
 use crate::remote::{Remote, Remotes};
 use crate::wire::Roster;
@@ -24,6 +25,7 @@ pub struct Pairing {
     pub from: Name,
     pub remotes: Arc<Remotes>,
     pub pacer: Arc<Pacer>,
+    pub path: Arc<Path>,
     boot: Arc<Lanes>,
     bulk: Arc<Lanes>,
     unpaired: CancellationToken,
@@ -108,6 +110,7 @@ impl LinkNode {
             from,
             remotes: Arc::default(),
             pacer: Arc::default(),
+            path: Arc::default(),
             boot: Lanes::new(Class::Boot),
             bulk: Lanes::new(Class::Bulk),
             unpaired: self.stop.child_token(),
@@ -120,6 +123,7 @@ impl LinkNode {
                 running.pacer.clone().run(running.remotes.clone()),
                 running.boot.dispatch(&node, &running),
                 running.bulk.dispatch(&node, &running),
+                node.watch_path(&running),
                 node.follow_roster(&running),
             );
         }));
@@ -140,11 +144,10 @@ impl LinkNode {
             remote.mark_down(&"it does not answer probes");
             return None;
         }
-        pairing.boot.keep_ready(pairing).await;
+        tokio::join!(pairing.boot.keep_ready(pairing), remote.sound());
         if self.crew.nodes().await.ok()?[0].name != self.me {
             return Some(());
         }
-        remote.keep_steering_ready().await;
         let roster = &remote.call(&Roster).await.ok().filter(|roster| !roster.is_empty())?;
         let record = self.site.catalog().transact(|tx| async move {
             let stale = tx

@@ -45,16 +45,16 @@ pub enum Tier {
     Profile,
     /// What lies further from such a read.
     Beside,
-    NearFault,
     /// The leaves of a large disk that is in use.
     Map,
+    NearFault,
     Sweep,
 }
 
 impl Tier {
     /// Whether it has the lead lane, and goes first at the source's gate.
     pub fn leads(self) -> bool {
-        matches!(self, Tier::Pages | Tier::Next | Tier::Map)
+        matches!(self, Tier::Pages | Tier::Next)
     }
 }
 

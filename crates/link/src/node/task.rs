@@ -1,29 +1,29 @@
 //! Turns a part of a disk into the chunks that this site lacks, and fetches them.
 
-use std::collections::{BTreeSet, HashMap};
+use std::collections::{BTreeSet, HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
-use format::{BLOCK_BYTES, Chunk, Extent, FANOUT, Leaf, SPAN_BYTES};
+use format::{BLOCK_BYTES, Chunk, Extent, FANOUT, Fingerprint, Leaf, SPAN_BYTES};
 use tree::{ChunkSource, ReadError};
 
 use super::fetch::Errand;
 use super::flight::Want;
 use super::queue::Tier;
 use super::{Job, LinkNode};
-use crate::calls::{Complete, Completed, Order, Part, Task};
+use crate::calls::{Complete, Completed, Leafage, Order, Part, Task};
 use crate::maps::{self, Against, Placed};
 use crate::wire::{Disk, Item};
 use crate::{Class, LinkError, site_for};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
+/// For each leaf that a small map may lack, this many are looked up to see whether it is small.
+const LOOKED_UP_PER_LEAF: usize = 4;
 const EXPRESS_PAGES_MAX: usize = 4;
-/// A map this small comes with the boot set. A larger one waits for the guests' nearer needs.
-const SMALL_MAP_LEAVES_MAX: usize = crate::walk::STAGED_LEAVES_MAX as usize;
-/// A host's prefetch stays this far behind staging, which names chunks by place and so costs less.
-const BEHIND_STAGING_BYTES: u64 = 3 << 20;
-const MAP_LEAVES_AT_ONCE: usize = 4096;
+/// How often a host's prefetch looks whether staging has come to its last chunk.
+const FOLLOW_EVERY: Duration = Duration::from_millis(30);
 
 /// Counts towards its job's progress for as long as its task is unfinished.
 struct Ahead<'a>(&'a Job, u64);
@@ -54,7 +54,7 @@ impl LinkNode {
     ) -> Result<u64, LinkError> {
         let job = self.take_on(&order).await?;
         let errand = |tier, disk: Option<Disk>| {
-            job.bases.lock().extend(disk.map(|disk| (disk.root, disk.basis)));
+            disk.inspect(|disk| job.note_basis(*disk));
             Errand { job: job.clone(), class: order.class, tier, disk }
         };
         match part {
@@ -63,11 +63,9 @@ impl LinkNode {
                     .await
             }
             Part::Ahead(ids, read_first) => {
-                let due = read_first.saturating_add(BEHIND_STAGING_BYTES);
-                let wants = ids.into_iter().map(|id| Want { due, ..Want::by_id(id) });
-                self.bring(&errand(Tier::Profile, None), wants.collect()).await
+                let wants = ids.into_iter().map(|id| Want { due: read_first, ..Want::by_id(id) });
+                self.follow_staging(&errand(Tier::Profile, None), wants.collect()).await
             }
-            Part::Beside(root, read) => self.beside(job.clone(), root, read).await.map(|()| 0),
             Part::Map(disk, leaves_max) => {
                 self.map(&errand(Tier::Pages, Some(disk)), disk, leaves_max).await.map(|()| 0)
             }
@@ -79,10 +77,7 @@ impl LinkNode {
                 let survey = (order.class == Class::Boot).then(|| job.surveys.clone());
                 let wants = self.wants_in(&errand, disk, &ranges).await?;
                 let wants = in_turn(wants.into_iter().map(|(_, want)| want));
-                let wants = self.lacking(&errand, wants).await?;
-                drop(survey);
-                let bytes = total_bytes(&wants);
-                self.fetch(&errand, wants, |_| ()).await.map(|()| bytes)
+                self.bring_shared(&errand, wants, survey).await
             }
             Part::Leaves(disk, leaves) => {
                 let all = Complete {
@@ -108,6 +103,44 @@ impl LinkNode {
         self.fetch(errand, wants, |_| ()).await.map(|()| bytes)
     }
 
+    /// As [`Self::bring`], leaving to this job's other tasks the chunks that they have taken on.
+    /// `survey` is dropped once it is known what is lacking.
+    async fn bring_shared(
+        self: &Arc<Self>,
+        errand: &Errand,
+        wants: Vec<Want>,
+        survey: Option<Arc<()>>,
+    ) -> Result<u64, LinkError> {
+        let (share, wants, others) = errand.job.shares.take(wants);
+        let wants = self.lacking(errand, wants).await?;
+        drop(survey);
+        let bytes = total_bytes(&wants);
+        self.fetch(errand, wants, |_| ()).await?;
+        share.finish();
+        Ok(bytes + self.bring(errand, others.left_undone().await).await?)
+    }
+
+    /// Staging names chunks by place, which costs fewer bytes, and racing it would take its credit.
+    async fn follow_staging(
+        self: &Arc<Self>,
+        errand: &Errand,
+        mut wants: Vec<Want>,
+    ) -> Result<u64, LinkError> {
+        while errand.job.is_staging() {
+            wants = self.lacking(errand, wants).await?;
+            let Some(last) = wants.last() else { return Ok(0) };
+            loop {
+                tokio::time::sleep(FOLLOW_EVERY).await;
+                if !errand.job.is_staging()
+                    || self.lacking(errand, vec![last.clone()]).await?.is_empty()
+                {
+                    break;
+                }
+            }
+        }
+        self.bring_shared(errand, wants, None).await
+    }
+
     /// With its leaf here, a guest's miss costs one round trip and not two.
     async fn map(
         self: &Arc<Self>,
@@ -115,14 +148,33 @@ impl LinkNode {
         disk: Disk,
         leaves_max: u32,
     ) -> Result<(), LinkError> {
-        let leaves = self.leaves_in(errand, disk, |_| true).await?;
-        if leaves.len() <= leaves_max as usize {
-            let tier = if leaves.len() <= SMALL_MAP_LEAVES_MAX { Tier::Pages } else { Tier::Map };
-            for leaves in leaves.chunks(MAP_LEAVES_AT_ONCE) {
-                self.store_pages(errand, tier, 0, leaves).await?;
+        let mut leaves = self.leaves_in(errand, disk, |_| true).await?;
+        let same: HashSet<_> = self
+            .basis_pages(errand, 0, &leaves)
+            .await
+            .into_iter()
+            .map(|(_, leaf)| leaf.page)
+            .collect();
+        leaves.retain(|(_, leaf)| !same.contains(&leaf.page));
+        // A launch waits for this, so it must not look up a large disk's leaves one by one.
+        if leaves.len() <= LOOKED_UP_PER_LEAF * leaves_max as usize {
+            let leaves = self.unsealed(errand, leaves).await?;
+            if leaves.len() <= leaves_max as usize {
+                self.store_pages(errand, Tier::Pages, 0, &leaves).await?;
             }
         }
         Ok(())
+    }
+
+    pub(super) async fn leafage(
+        self: &Arc<Self>,
+        Leafage { order, disk, spans }: Leafage,
+    ) -> Result<(), LinkError> {
+        let job = self.take_on(&order).await?;
+        job.note_basis(disk);
+        let errand = &Errand { job, class: order.class, tier: Tier::Map, disk: Some(disk) };
+        let overlaps = |below: Range<u64>| below.start < spans.end && spans.start < below.end;
+        self.store_pages(errand, Tier::Map, 0, &self.leaves_in(errand, disk, overlaps).await?).await
     }
 
     /// Makes pages of one level durable, each coded against the basis's page at its position.
@@ -157,9 +209,21 @@ impl LinkNode {
         let express = errand.class == Class::Boot && level > 0 && pages.len() <= EXPRESS_PAGES_MAX;
         let tier = if express { Tier::Express } else { Tier::Pages };
         self.store_pages(errand, tier, level, pages).await?;
-        let ids = maps::ids(pages);
-        match self.pages.get(&ids).await {
-            Err(ReadError::Missing(_)) => self.demand(&errand.job, &ids).await,
+        self.read_pages(&errand.job, &maps::ids(pages)).await
+    }
+
+    /// From this site, or failing that as a guest would get them.
+    pub(super) async fn read_pages(
+        self: &Arc<Self>,
+        job: &Arc<Job>,
+        ids: &[Fingerprint],
+    ) -> Result<Vec<Chunk>, LinkError> {
+        match self.pages.get(ids).await {
+            Err(ReadError::Missing(_)) => {
+                let pages = self.demand(job, ids).await?;
+                pages.iter().for_each(|page| self.pages.remember(page));
+                Ok(pages)
+            }
             pages => Ok(pages?),
         }
     }
@@ -187,16 +251,16 @@ impl LinkNode {
         crate::unsealed(&site_for(&self.site, errand.class), pages, errand.job.floor()).await
     }
 
-    /// The leaves that no seal covers, below the pages whose spans are wanted. Brings their branches.
+    /// The leaves whose spans are wanted and whose branches are not sealed. Brings those branches.
     async fn leaves_in(
         self: &Arc<Self>,
         errand: &Errand,
         disk: Disk,
         is_wanted: impl Fn(Range<u64>) -> bool,
     ) -> Result<Vec<Placed>, LinkError> {
-        let mut frontier =
-            self.unsealed(errand, Vec::from_iter(disk.root.top.map(|top| (0, top)))).await?;
+        let mut frontier = Vec::from_iter(disk.root.top.map(|top| (0, top)));
         for level in (1..=disk.root.level()).rev() {
+            frontier = self.unsealed(errand, frontier).await?;
             let (width, mut below) = (FANOUT.pow(u32::from(level) - 1), Vec::new());
             for (page, (position, _)) in
                 self.bring_pages(errand, level, &frontier).await?.iter().zip(frontier)
@@ -204,7 +268,7 @@ impl LinkNode {
                 below.extend(maps::children(page, level, position)?);
             }
             below.retain(|(position, _)| is_wanted(position * width..(position + 1) * width));
-            frontier = self.unsealed(errand, below).await?;
+            frontier = below;
         }
         Ok(frontier)
     }
@@ -216,29 +280,18 @@ impl LinkNode {
         disk: Disk,
         ranges: &[Range<u64>],
     ) -> Result<Vec<(u64, Want)>, LinkError> {
-        let spans_of = |range: &Range<u64>| {
-            range.start / SPAN_BYTES..range.end.min(disk.root.size).div_ceil(SPAN_BYTES)
-        };
+        let within = |range: &Range<u64>| range.start..range.end.min(disk.root.size);
+        let ranges = &Vec::from_iter(ranges.iter().map(within));
         let spans: BTreeSet<u64> = ranges.iter().flat_map(spans_of).collect();
         let frontier =
             self.leaves_in(errand, disk, |below| spans.range(below).next().is_some()).await?;
+        let frontier = self.unsealed(errand, frontier).await?;
         let mut leaves = HashMap::new();
         for (page, (span, _)) in self.bring_pages(errand, 0, &frontier).await?.iter().zip(frontier)
         {
-            leaves.insert(span, maps::extents(page)?);
+            leaves.insert(span, Leaf { extents: maps::extents(page)? });
         }
-        let mut wants = Vec::new();
-        for (range, span) in
-            ranges.iter().flat_map(|range| spans_of(range).map(move |span| (range, span)))
-        {
-            for (index, extent) in leaves.get(&span).into_iter().flatten().enumerate() {
-                let start = span * SPAN_BYTES + u64::from(extent.block) * BLOCK;
-                if start < range.end && range.start < start + u64::from(extent.blocks) * BLOCK {
-                    wants.push((start, want(errand, span, index, extent)));
-                }
-            }
-        }
-        Ok(wants)
+        Ok(wants_of(errand, &leaves, ranges))
     }
 
     /// Seals leaves, once every chunk below them is durable at the transfer's floor.
@@ -247,7 +300,7 @@ impl LinkNode {
         Complete { order, disk, leaves: mut taken, lacking_bytes_max, basis_is_sibling }: Complete,
     ) -> Result<Completed, LinkError> {
         let job = self.take_on(&order).await?;
-        job.bases.lock().insert(disk.root, disk.basis);
+        job.note_basis(disk);
         let errand = &mut Errand { job, class: order.class, tier: Tier::Sweep, disk: Some(disk) };
         let mut leaves = self.unsealed(errand, taken.clone()).await?;
         let vouchers = self.vouchers(errand, &leaves).await;
@@ -284,6 +337,30 @@ impl LinkNode {
         site_for(&self.site, errand.class).seal(&maps::ids(&leaves), errand.job.floor()).await?;
         Ok(Completed { leaves: taken.len(), lacking_bytes })
     }
+}
+
+fn spans_of(range: &Range<u64>) -> Range<u64> {
+    range.start / SPAN_BYTES..range.end.div_ceil(SPAN_BYTES)
+}
+
+/// The chunks that `leaves` have in `ranges`, in that order and each with its offset.
+pub(super) fn wants_of(
+    errand: &Errand,
+    leaves: &HashMap<u64, Leaf>,
+    ranges: &[Range<u64>],
+) -> Vec<(u64, Want)> {
+    let mut wants = Vec::new();
+    for (range, span) in
+        ranges.iter().flat_map(|range| spans_of(range).map(move |span| (range, span)))
+    {
+        for (index, extent) in leaves.get(&span).iter().flat_map(|leaf| &leaf.extents).enumerate() {
+            let start = span * SPAN_BYTES + u64::from(extent.block) * BLOCK;
+            if start < range.end && range.start < start + u64::from(extent.blocks) * BLOCK {
+                wants.push((start, want(errand, span, index, extent)));
+            }
+        }
+    }
+    wants
 }
 
 fn span_of(want: &Want) -> Option<u64> {

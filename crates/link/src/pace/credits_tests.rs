@@ -95,8 +95,12 @@ fn simulate(path: Path) -> Outcome {
             let queue = (free_at - now).max(0.0);
             let flow = path.has_gate.then_some(gate.flow);
             let delay = queue + rng.random_range(0.0..0.002);
-            let reading =
-                Reading { one_way: 1234.5 + delay, round_trip: path.round_trip + delay, flow };
+            let reading = Reading {
+                one_way: 1234.5 + delay,
+                own_queue: 0.0,
+                round_trip: path.round_trip + delay,
+                flow,
+            };
             probes.push_back((now + delay + one_way, reading));
             queues.extend((now > path.report.0).then_some(queue));
         }

@@ -16,7 +16,7 @@ use tokio::sync::{Notify, oneshot};
 
 use super::turnstile::{Flow, Rank, Turnstile};
 use crate::crew::Crew;
-use crate::metrics::CALL_OVERHEAD_BYTES;
+use crate::metrics::{CALL_OVERHEAD_BYTES, timed};
 use crate::source::Source;
 use crate::wire::{Ask, Stamp};
 use crate::{Class, handle};
@@ -106,7 +106,9 @@ impl Gates {
             let turn = async move { _ = gates.call_keeper(&Pass { gate, rank, bytes }).await };
             match rank.class {
                 Class::Demand => drop(tokio::spawn(turn)),
-                Class::Boot | Class::Bulk => source.await_turn(turn).await,
+                Class::Boot | Class::Bulk => {
+                    source.await_turn(timed(rank.class, "gate", turn)).await
+                }
             }
             Ok(piece)
         });

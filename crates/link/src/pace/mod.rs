@@ -6,10 +6,11 @@
 
 mod credits;
 pub mod gate;
+pub mod pair;
 mod rate;
 mod turnstile;
 
-use std::collections::VecDeque;
+use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -28,6 +29,7 @@ use crate::remote::Remotes;
 use crate::{Class, LinkError};
 
 const PROBE_EVERY: Duration = Duration::from_millis(20);
+const ROUND_TRIP_LIFE_S: f64 = 0.1;
 
 /// Waits for credit for one to `pieces` pieces.
 #[derive(Serialize, Deserialize)]
@@ -82,13 +84,31 @@ impl Method for Shrink {
     type Reply = ();
 }
 
+/// Gives a link node's round trip to its partner, and asks for the least that any has.
+#[derive(Serialize, Deserialize)]
+pub struct Compare {
+    pub from: Name,
+    pub node: Name,
+    pub round_trip: f64,
+}
+
+impl Method for Compare {
+    const NAME: &str = "link.compare.v1";
+    type Reply = Option<f64>;
+}
+
 type Waiter = (Borrow, oneshot::Sender<Vec<Grant>>);
 
+#[derive(Default)]
 struct State {
     credits: Credits,
     /// Boot, then bulk. Each link node has at most one place in each.
     waiting: [VecDeque<Waiter>; 2],
     remote_clock: Option<u16>,
+    /// Each busy link node's last round trip, and when it came.
+    round_trips: HashMap<Name, (f64, f64)>,
+    /// The queue that only this node's pair has.
+    own_queue: f64,
 }
 
 impl State {
@@ -123,7 +143,7 @@ pub struct Pacer {
 impl Default for Pacer {
     fn default() -> Pacer {
         let credits = Credits::starting_at(rand::random::<u64>() >> 1);
-        let state = State { credits, waiting: Default::default(), remote_clock: None };
+        let state = State { credits, ..State::default() };
         Pacer { state: Mutex::new(state), changed: Notify::new(), origin: Instant::now() }
     }
 }
@@ -153,6 +173,23 @@ impl Pacer {
     pub fn shrink(&self, grant: u64, spare_bytes: u64) {
         self.state.lock().credits.shrink(self.now(), grant, spare_bytes);
         self.changed.notify_one();
+    }
+
+    pub fn compare(&self, Compare { node, round_trip, .. }: Compare) -> f64 {
+        let (now, round_trips) = (self.now(), &mut self.state.lock().round_trips);
+        round_trips.insert(node, (round_trip, now));
+        round_trips.retain(|_, (_, at)| now - *at < ROUND_TRIP_LIFE_S);
+        round_trips.values().map(|(round_trip, _)| *round_trip).fold(round_trip, f64::min)
+    }
+
+    /// Probes go by this node's pair, whose own queue says nothing of the link.
+    pub fn discount(&self, own_queue: f64) {
+        self.state.lock().own_queue = own_queue;
+    }
+
+    /// How long a bulk call inside the site may wait for company. A piece makes several.
+    pub fn set_linger(&self, linger: Duration) {
+        self.state.lock().credits.rate.linger_s = linger.as_secs_f64();
     }
 
     pub fn set_cap(&self, bits_per_s: Option<u64>) {
@@ -200,8 +237,9 @@ impl Pacer {
         if state.remote_clock.replace(stamp.clock) != Some(stamp.clock) {
             state.credits.rate.forget_delays();
         }
-        let (rate, one_way) = (&mut state.credits.rate, now - stamp.micros as f64 / 1e6);
-        rate.on_probe(now, Reading { one_way, round_trip: round_trip.as_secs_f64(), flow });
+        let (one_way, own_queue) = (now - stamp.micros as f64 / 1e6, state.own_queue);
+        let (rate, round_trip) = (&mut state.credits.rate, round_trip.as_secs_f64());
+        rate.on_probe(now, Reading { one_way, own_queue, round_trip, flow });
         METRICS.window.set(rate.window_bytes() as i64);
         METRICS.queue.set(rate.queue_s());
         self.changed.notify_one();

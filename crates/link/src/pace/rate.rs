@@ -44,6 +44,8 @@ const TIMER_TICK_S: f64 = 0.0015;
 pub struct Reading {
     /// The reply's time on the link, plus any fixed offset between the two clocks.
     pub one_way: f64,
+    /// How much of that is a queue that the other pairs of link nodes do not have.
+    pub own_queue: f64,
     pub round_trip: f64,
     /// `None` from a source that has no gate. The window alone then paces it.
     pub flow: Option<Flow>,
@@ -60,15 +62,15 @@ struct Sample {
 }
 
 /// The least value of the last minute or so.
-struct Least {
+pub struct Least {
     buckets: [f64; 2],
     turned: f64,
 }
 
 impl Least {
-    const NONE: Least = Least { buckets: [f64::INFINITY; 2], turned: 0.0 };
+    pub const NONE: Least = Least { buckets: [f64::INFINITY; 2], turned: 0.0 };
 
-    fn add(&mut self, now: f64, value: f64) -> f64 {
+    pub fn add(&mut self, now: f64, value: f64) -> f64 {
         if now - self.turned > BASE_MEMORY_S {
             // After a long pause the older bucket is stale too: the two clocks have drifted.
             let stale = now - self.turned > 2.0 * BASE_MEMORY_S;
@@ -88,6 +90,7 @@ pub struct Rate {
     /// The most that the link has carried of late.
     peak: f64,
     slack: f64,
+    pub linger_s: f64,
     samples: VecDeque<Sample>,
     queues: [f64; PROBES_REMEMBERED],
     least_delay: Least,
@@ -116,6 +119,7 @@ impl Default for Rate {
             sending: RATE_START,
             peak: 0.0,
             slack: SLACK_START_S,
+            linger_s: 0.0,
             samples: VecDeque::new(),
             queues: [0.0; PROBES_REMEMBERED],
             least_delay: Least::NONE,
@@ -209,9 +213,10 @@ impl Rate {
 
     fn sample(&mut self, now: f64, reading: Reading, step_s: f64) -> Sample {
         let window_was_full = std::mem::take(&mut self.window_was_full);
+        let least_delay = self.least_delay.add(now, reading.one_way);
         let mut sample = Sample {
             at: now,
-            queue: reading.one_way - self.least_delay.add(now, reading.one_way),
+            queue: (reading.one_way - least_delay - reading.own_queue).max(0.0),
             carried_bytes: std::mem::take(&mut self.delivered_bytes),
             limited: window_was_full,
         };
@@ -228,12 +233,14 @@ impl Rate {
         let is_queued = self.queue > self.round_trip / 4.0 + self.target();
         sample.limited = flow.waiting_bytes > 0 || (window_was_full && is_queued);
         let backlog = (f64::from(flow.waiting_bytes) - CHUNK_BYTES) / self.share;
+        // A piece waits for company in a call at each site.
+        let lingers_s = 2.0 * self.linger_s;
         if backlog > BACKLOG_S {
             self.slack -= (backlog - BACKLOG_S) * step_s / (3.0 * self.round_trip + REACTION_S);
         } else if window_was_full && !sample.limited {
-            self.slack += step_s * 0.3;
+            self.slack += step_s * (0.3 + 2.0 * lingers_s);
         }
-        self.slack = self.slack.clamp(SLACK_S.0, SLACK_S.1);
+        self.slack = self.slack.clamp(SLACK_S.0, SLACK_S.1 + lingers_s);
         sample
     }
 

@@ -22,7 +22,7 @@ use self::stream::{Stream, Streams};
 use crate::code::effort::{Effort, Step};
 use crate::code::{Basis, Encoder, Input, Reach};
 use crate::maps::{self, Against, Pages};
-use crate::metrics::{CALL_OVERHEAD_BYTES, METRICS, Traffic};
+use crate::metrics::{CALL_OVERHEAD_BYTES, METRICS, Traffic, timed};
 use crate::wire::*;
 use crate::{Class, blocking};
 
@@ -107,9 +107,10 @@ impl Source {
         held: Vec<(u16, Bytes)>,
     ) -> Result<Piece, String> {
         let at_source = |error| format!("at the source, {error}");
+        let read = |disk| timed(ask.class, "read", self.read(ask.class, disk, &ask.items));
         let piece = match ask.turn {
             None => {
-                let inputs = self.read(ask.class, ask.disk, &ask.items).await.map_err(at_source)?;
+                let inputs = read(ask.disk).await.map_err(at_source)?;
                 let (count, bytes) = blocking(move || {
                     Encoder::new(Step::QUICK, Reach::Piece(raw_bytes(&inputs)))
                         .piece(&inputs, usize::MAX)
@@ -123,15 +124,15 @@ impl Source {
                     .place(&call, turn, ask.disk)
                     .await
                     .ok_or("the connection has closed")?;
-                let mut inputs =
-                    self.read(ask.class, place.disk, &ask.items).await.map_err(at_source)?;
+                let mut inputs = read(place.disk).await.map_err(at_source)?;
                 for (position, hashes) in held {
                     if let Some((_, basis)) = inputs.get_mut(usize::from(position)) {
                         *basis = Some(Basis::Hashes(hashes));
                     }
                 }
-                let stream = OptionFuture::from(place.before).await.and_then(Result::ok);
-                let (stream, piece) = self.code(&ask, stream, inputs).await;
+                let before = timed(ask.class, "stream", OptionFuture::from(place.before)).await;
+                let coding = self.code(&ask, before.and_then(Result::ok), inputs);
+                let (stream, piece) = timed(ask.class, "code", coding).await;
                 _ = place.after.send(stream);
                 piece
             }

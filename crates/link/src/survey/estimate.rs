@@ -75,7 +75,7 @@ pub async fn estimate(crew: &Crew, from: &Name, wanted: &[Wanted]) -> Result<Est
         .await?
         .iter()
         .fold((0.0, 0.0), |sum, disk| (sum.0 + disk.0, sum.1 + disk.1));
-    let rate = crew.call_any(0, &GetRate(from.clone())).await?;
+    let rate = crew.call_first(&GetRate(from.clone())).await?.1;
     Ok(Estimate {
         logical_bytes: wanted.iter().map(|wanted| wanted.root.data_bytes()).sum(),
         missing_bytes: missing as u64,

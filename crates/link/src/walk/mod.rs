@@ -1,6 +1,7 @@
 //! Drives a transfer from whichever node runs its job.
 
 mod families;
+mod leafage;
 mod profile;
 mod sweep;
 mod team;
@@ -9,24 +10,22 @@ use std::collections::HashSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use format::Root;
-use futures::{StreamExt, TryStreamExt, stream};
+use format::{Root, SPAN_BYTES};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-pub use self::profile::STAGED_LEAVES_MAX;
+use self::profile::STAGED_LEAVES_MAX;
 use self::sweep::Sweep;
 use self::team::Team;
-use crate::calls::{Part, Poll};
+use crate::calls::Poll;
 use crate::client::LinkSource;
 use crate::crew::Crew;
 use crate::survey::basis;
 use crate::wire::Disk;
-use crate::{Class, LinkError, Progress, Transfer, Wanted};
+use crate::{Class, Lead, LinkError, Progress, Transfer, Wanted};
 
 /// Staging gives up on a step that has kept failing for this long.
 const STAGE_PATIENCE: Duration = Duration::from_secs(5);
-const MAPS_AT_ONCE: usize = 32;
 const POLL_EVERY: Duration = Duration::from_millis(250);
 /// A failure is reported once nothing has arrived for this many polls after it.
 const QUIET_POLLS_BEFORE_STALLED: u32 = 4;
@@ -38,7 +37,7 @@ pub async fn stage(
     crew: &Crew,
     transfer: &Transfer,
     wanted: &[Wanted],
-    lead: Duration,
+    lead: Lead,
     notice: &CancellationToken,
 ) -> Result<(), LinkError> {
     let team = Team::new(crew, transfer, Class::Boot, Some(STAGE_PATIENCE));
@@ -48,12 +47,10 @@ pub async fn stage(
 
 pub async fn maps(crew: &Crew, transfer: &Transfer, wanted: &[Wanted]) -> Result<(), LinkError> {
     let team = &Team::new(crew, transfer, Class::Bulk, Some(STAGE_PATIENCE));
-    let entries = unsealed(team, wanted.iter().map(entry).collect()).await?;
-    let maps = Vec::from_iter(entries.iter().map(|(disk, _)| team.run(Part::Map(*disk, u32::MAX))));
-    stream::iter(maps)
-        .buffer_unordered(MAPS_AT_ONCE)
-        .try_for_each(|_| std::future::ready(Ok(())))
-        .await
+    let is_large =
+        |wanted: &&Wanted| wanted.root.data_bytes() > u64::from(STAGED_LEAVES_MAX) * SPAN_BYTES;
+    let entries = unsealed(team, wanted.iter().filter(is_large).map(entry).collect()).await?;
+    leafage::bring(team, &entries).await
 }
 
 pub async fn pull(

@@ -1,6 +1,6 @@
 //! Brings what boots read, in the order that they read it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -14,15 +14,20 @@ use tokio_util::sync::CancellationToken;
 
 use super::Entry;
 use super::team::Team;
-use crate::calls::{Part, Unasked};
+use crate::calls::{Part, Task, Unasked};
 use crate::client::LinkSource;
-use crate::{Class, LinkError};
+use crate::{Class, Lead, LinkError};
 
 /// A disk that lacks no more leaves than this has them all staged: about a megabyte at most.
 pub const STAGED_LEAVES_MAX: u32 = 256;
-/// A whole boot, which one link node then orders.
+/// More than a link node's part of a boot, which it then orders.
 const TASK_BYTES: u64 = 256 << 20;
-const TASKS_PER_NODE_MAX: usize = 128;
+const DISKS_PER_NODE_MAX: usize = 128;
+/// A disk is dealt out to the link nodes in about this many cells, of at least this size.
+const CELLS: u64 = 1024;
+const CELL_BYTES_MIN: u64 = 1 << 20;
+/// Fewer link nodes repeat little of each other's work, and a boot that stays whole codes better.
+const DEALT_NODES_MIN: usize = 4;
 /// A blob larger than this is no profile.
 const PROFILE_BYTES_MAX: u64 = 16 << 20;
 const FORECAST_EVERY: Duration = Duration::from_millis(40);
@@ -31,29 +36,36 @@ const FORECAST_SAMPLES: usize = 10;
 /// Credit comes in bursts, so a shorter look would overrate the pace.
 const FORECAST_SPAN_MIN: Duration = Duration::from_millis(150);
 
+/// The disks whose ranges have gone to the link nodes.
+#[derive(Default)]
+struct Tally {
+    disks: AtomicUsize,
+    /// Of any one of them.
+    ranges_max: AtomicUsize,
+}
+
 /// Brings the ranges that a launch waits for, and cancels `notice` about `lead` before the end.
 pub async fn stage(
     team: &Team,
     disks: &[Entry],
-    lead: Duration,
+    lead: Lead,
     notice: &CancellationToken,
 ) -> Result<(), LinkError> {
-    let unassigned = AtomicUsize::new(disks.len());
+    let tally = Tally::default();
     tokio::select! {
-        done = each(team, disks, &unassigned) => done.inspect(|()| notice.cancel()),
-        never = forecast(team, &unassigned, lead, notice) => match never {},
+        done = each(team, disks, &tally) => done.inspect(|()| notice.cancel()),
+        never = forecast(team, disks.len(), &tally, lead, notice) => match never {},
     }
 }
 
 /// Brings all of each profile.
 pub async fn bring(team: &Team, disks: &[Entry]) -> Result<(), LinkError> {
-    each(team, disks, &AtomicUsize::new(disks.len())).await
+    each(team, disks, &Tally::default()).await
 }
 
-/// Counts `unassigned` down as each disk's ranges go to a link node.
-async fn each(team: &Team, disks: &[Entry], unassigned: &AtomicUsize) -> Result<(), LinkError> {
-    let slots =
-        &Semaphore::new(TASKS_PER_NODE_MAX * team.persist(|| team.crew.nodes()).await?.len());
+async fn each(team: &Team, disks: &[Entry], tally: &Tally) -> Result<(), LinkError> {
+    let nodes = team.size().await?;
+    let slots = &Semaphore::new(DISKS_PER_NODE_MAX * nodes);
     let one = |&(disk, profile): &Entry| async move {
         // The map is on its way while the profile is read.
         let map = async {
@@ -64,11 +76,16 @@ async fn each(team: &Team, disks: &[Entry], unassigned: &AtomicUsize) -> Result<
         };
         let (_, ranges) = tokio::try_join!(map, read(team, profile))?;
         let _slot = slots.acquire().await;
-        unassigned.fetch_sub(1, Relaxed);
-        for ranges in split(ranges) {
-            team.run(Part::Ranges(disk, ranges)).await?;
-        }
-        Ok(())
+        tally.ranges_max.fetch_max(ranges.len(), Relaxed);
+        tally.disks.fetch_add(1, Relaxed);
+        let hands = deal(disk.root, ranges, nodes).into_iter().map(|(home, ranges)| async move {
+            for ranges in split(ranges) {
+                let task = Task { order: team.order.clone(), part: Part::Ranges(disk, ranges) };
+                team.run_at(home, &task).await?;
+            }
+            Ok::<(), LinkError>(())
+        });
+        try_join_all(Vec::from_iter(hands)).await
     };
     try_join_all(Vec::from_iter(disks.iter().map(one))).await.map(drop)
 }
@@ -77,20 +94,21 @@ async fn each(team: &Team, disks: &[Entry], unassigned: &AtomicUsize) -> Result<
 /// empty within `lead`. It also tells each node the total, so that all put jobs in the same order.
 async fn forecast(
     team: &Team,
-    unassigned: &AtomicUsize,
-    lead: Duration,
+    disks: usize,
+    tally: &Tally,
+    lead: Lead,
     notice: &CancellationToken,
 ) -> Infallible {
     let mut unasked = Unasked { transfer: team.order.transfer.id.clone(), total_bytes: None };
     let (mut history, mut nodes) = (VecDeque::new(), 0);
     loop {
-        let is_assigned = unassigned.load(Relaxed) == 0;
+        let is_assigned = tally.disks.load(Relaxed) == disks;
         tokio::time::sleep(FORECAST_EVERY + FORECAST_EVERY_PER_NODE * nodes).await;
+        let answers = team.crew.call_all(&unasked).await;
+        nodes = answers.len() as u32;
         if !is_assigned {
             continue;
         }
-        let answers = team.crew.call_all(&unasked).await;
-        nodes = answers.len() as u32;
         unasked.total_bytes = answers.into_iter().sum::<Option<u64>>().filter(|_| nodes > 0);
         let Some(left) = unasked.total_bytes else { continue };
         history.push_back((Instant::now(), left));
@@ -100,13 +118,14 @@ async fn forecast(
         let (since, before) = history[0];
         let per_s = before.saturating_sub(left) as f64
             / since.elapsed().max(FORECAST_SPAN_MIN).as_secs_f64();
+        let lead = lead(tally.ranges_max.load(Relaxed));
         if left as f64 <= per_s * lead.as_secs_f64() {
             notice.cancel();
         }
     }
 }
 
-async fn read(team: &Team, profile: Option<Root>) -> Result<Vec<Range<u64>>, LinkError> {
+pub async fn read(team: &Team, profile: Option<Root>) -> Result<Vec<Range<u64>>, LinkError> {
     let Some(root) = profile.filter(|root| root.size <= PROFILE_BYTES_MAX) else {
         return Ok(Vec::new());
     };
@@ -118,6 +137,22 @@ async fn read(team: &Team, profile: Option<Root>) -> Result<Vec<Range<u64>>, Lin
         Ok(profile) => profile.ranges().collect(),
         Err(_) => Vec::new(),
     })
+}
+
+/// Shares ranges out by where they begin. What clones have in common then meets at one link node,
+/// which looks it up once and codes their leaves against each other.
+fn deal(
+    root: Root,
+    ranges: Vec<Range<u64>>,
+    nodes: usize,
+) -> BTreeMap<Option<u64>, Vec<Range<u64>>> {
+    let cell_bytes = (root.size / CELLS).next_power_of_two().max(CELL_BYTES_MIN);
+    let mut hands = BTreeMap::<_, Vec<_>>::new();
+    for range in ranges {
+        let home = (nodes >= DEALT_NODES_MIN).then(|| range.start / cell_bytes % nodes as u64);
+        hands.entry(home).or_default().push(range);
+    }
+    hands
 }
 
 fn split(ranges: Vec<Range<u64>>) -> Vec<Vec<Range<u64>>> {

@@ -84,9 +84,7 @@ impl<'a> Sweep<'a> {
         if disks.iter().any(|disk| disk.basis.is_some()) {
             *self.recent.lock() = (1.0, 4.0);
         }
-        self.slots.add_permits(
-            TASKS_PER_NODE * self.team.persist(|| self.team.crew.nodes()).await?.len(),
-        );
+        self.slots.add_permits(TASKS_PER_NODE * self.team.size().await?);
         let (groups, others) = families::by_size(disks);
         tokio::try_join!(
             try_join_all(Vec::from_iter(groups.iter().map(|roots| self.walk_alike(roots)))),

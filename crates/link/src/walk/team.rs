@@ -62,9 +62,21 @@ impl Team {
         self.order.transfer.hold.floor
     }
 
+    /// How many link nodes share the tasks.
+    pub async fn size(&self) -> Result<usize, LinkError> {
+        Ok(self.persist(|| self.crew.nodes_for(self.order.class)).await?.len())
+    }
+
     pub async fn run(&self, part: Part) -> Result<u64, LinkError> {
-        let task = Task { order: self.order.clone(), part };
-        self.persist(|| async { self.assign(&task).await?? }).await
+        self.run_at(None, &Task { order: self.order.clone(), part }).await
+    }
+
+    /// Tasks with the same `home` go to the same node.
+    pub async fn run_at<T, M>(&self, home: Option<u64>, task: &M) -> Result<T, LinkError>
+    where
+        M: Method<Reply = Result<T, LinkError>>,
+    {
+        self.persist(|| async { self.assign(home, task).await?? }).await
     }
 
     /// Has the first of the leaves sealed, and more until they have lacked `lacking_bytes_max`.
@@ -83,7 +95,7 @@ impl Team {
             basis_is_sibling,
         };
         self.persist(|| async {
-            match self.assign(&request).await? {
+            match self.assign(None, &request).await? {
                 // The node is of release 0.1.0.
                 Err(RpcError::Refused(_)) => {
                     let lacking_bytes = self.run(Part::Leaves(disk, leaves.to_vec())).await?;
@@ -121,11 +133,18 @@ impl Team {
         }
     }
 
-    async fn assign<M: Method>(&self, task: &M) -> Result<Result<M::Reply, RpcError>, LinkError> {
-        let mut nodes = self.crew.nodes().await?;
+    async fn assign<M: Method>(
+        &self,
+        home: Option<u64>,
+        task: &M,
+    ) -> Result<Result<M::Reply, RpcError>, LinkError> {
+        let mut nodes = self.crew.nodes_for(self.order.class).await?;
         // Walks start from different nodes, or every small one would fall on the first.
-        let start = rand::random_range(0..nodes.len());
-        nodes.rotate_left(start);
+        let start = home.unwrap_or_else(rand::random) % nodes.len() as u64;
+        nodes.rotate_left(start as usize);
+        if home.is_some() {
+            nodes.truncate(1);
+        }
         let (assigned, kept) = {
             let mut members = self.members.lock();
             let tasks = |node: &Peer| members.get(&node.name).map_or(0, |member| member.tasks);
