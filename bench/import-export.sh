@@ -23,12 +23,13 @@ export RESTIC_CACHE_DIR=$work/cache BORG_REPO=$work/store BORG_BASE_DIR=$work/ca
 
 # Runs a function on every image at once, for tools that take one image at a time.
 each() {
-    local n pids=()
+    local n pids=() status=0
     for n in "${!images[@]}"; do
         "$1" "$n" "${images[n]}" &
         pids+=($!)
     done
-    for n in "${pids[@]}"; do wait "$n"; done
+    for n in "${pids[@]}"; do wait "$n" || status=1; done
+    return "$status"
 }
 
 flockshift_init() {
@@ -52,7 +53,7 @@ restic_file() { echo "$work/out/$1"; }
 # One writer at a time may have a repository, and only the fixed chunker skips holes.
 borg_init() { borg init --encryption none; }
 borg_import() { borg create --sparse --chunker-params fixed,1048576 ::bench "${images[@]}"; }
-borg_load() { (cd "$work/out" && borg extract --sparse ::bench "${2#/}"); }
+borg_load() { (cd "$work/out" && mkdir -p ".${2%/*}" && borg extract --lock-wait 60 --sparse ::bench "${2#/}"); }
 borg_export() { each borg_load; }
 borg_file() { echo "$work/out${images[$1]}"; }
 
