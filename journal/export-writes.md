@@ -38,7 +38,35 @@ Later pairs were closer, 6.1 and 8.2 s against 7.7 and 9.1, so the sure gain is 
 no longer share extents on a file system with reflinks. Runs under 256 KiB still go through the cache, since a
 direct write waits for the device.
 
+## Huge pages, and chunks from the last rows
+
+I had taken the disk for the limit, because `fio` wrote no faster. Then `cp` and a sync took 2.5 s where the export
+took 4.7, with up to a third of the cores idle. The page cache hands the device large contiguous pages, while a direct
+write from ordinary memory is a list of 4 KiB pieces, 254 to a request on this disk. `fio` had the same handicap.
+
+| Real flock, 6 cores, in turn | Seconds |
+|---|--:|
+| Small pages | 5.5, 5.4 |
+| The allocator's huge pages, for every process | 3.3, 2.2 |
+
+Huge pages for everything cost idle nodes memory, so the export has 4 MiB buffers of its own. Chunks are unpacked
+straight into them and written from there, with no copy.
+
+Rows fetched 2,953 MB for 2,287 MB of distinct chunks. I expected the repeats to be far apart, but most are the same
+packages a few spans away:
+
+| Rows remembered | 0 | 4 | 8 | 16 | 64 |
+|---|--:|--:|--:|--:|--:|
+| MB fetched, counted from the maps | 2,953 | 2,472 | 2,382 | 2,350 | 2,294 |
+
+The export keeps its last 16 buffers, which is about seven rows of this flock. On a quiet machine both changes
+together took it from 2.5 to 1.5 s.
+
 ## The limit
 
-Three times borg would be 3.4 s. `fio` wrote to the same disk at 760 to 800 MB/s, directly or not, at which
-5.5 GB take 7 s. The export is within the noise of that, so the target needs a faster disk to be tested at all.
+Against borg, eight pairs of runs gave 2.0 to 3.3 times, with a median of 2.7. In the same rounds `cp --sparse=always`
+and a sync gave 1.7 to 3.3. The export is about as fast as a plain copy to this disk.
+
+One cost is left that a faster disk would show. The API node unpacks and hashes each chunk, and the client does so again.
+A trial that left it to the client halved the site's user time, from 3.7 to 1.8 s. It is not built, because the API node's
+check is also what finds a bad copy, tries another and has it repaired, so the client would need a way to ask for that.

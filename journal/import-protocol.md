@@ -46,7 +46,7 @@ chunks, which no voucher saves. I kept it because it also lets a limited project
 repeat within one import, and sends a large site a quarter of the requests.
 
 The target was three times the fastest peer. It is met against restic and casync, and missed against
-borg with its fixed chunker, where the gain is 1.3 to 2.2 (figures in docs/importing.md). The limit
+borg with its fixed chunker, where the gain was then 1.3 to 2.2. The limit
 is CPU: 34 core-seconds cannot take under 8.5 s on four cores, and the target is 6.4. About 13 of them
 go on storing three indexed copies of small chunks, where borg stores one copy of 1 MiB chunks. An
 untried step is to send chunks unasked after a run of all-new spans, which saves one look-up each.
@@ -58,6 +58,51 @@ cutting threads than cores plus two, and no request for a span that the import h
 they changed nothing measurable: 6.6 and 7.4 s against 7.2 and 6.1. Three times borg is 4.2 s, or 21
 core-seconds, and the three copies alone keep this disk busy for 2.4 s. On a real site those copies are on other
 machines, and the client's own 10.6 core-seconds would allow 2.1 s.
+
+## A third look
+
+The second look was wrong that nothing large was left. Grouping a profile's kernel time by system call, instead
+of by function, showed these:
+
+| Cost | Core-seconds | What was done |
+|---|--:|---|
+| `SEEK_HOLE` for every span, which walks to the end of the run each time | 2.3 | Long runs are remembered. The images were on tmpfs, where this costs most |
+| Page faults in the client, which kept each span until it was stored | 1.3 | A span is let go once its chunks are compressed, and read again if the site asks twice |
+| Page faults at the site, which kept every chunk unpacked after verifying it | 2.8 | It verifies in one scratch buffer, except in an update. The allocator has [fewer arenas](memory.md) |
+| Copying records before writing them, and their checksum without AVX2 | under 1 | `pwritev`, and the chunker's XXH3 library |
+| Offers waiting for the sync of other batches' chunks | idle cores | [The index](index.md) knows which records an answer rests on |
+
+In one pair of runs the whole fell from 28 to 21 core-seconds. The same work took 12 to 21 as the machine's other
+load changed, so only runs in turn compare. Against borg, nine such pairs gave 2.4 to 3.2 times, with a median of 2.6.
+
+What did not help:
+
+| Tried | Result |
+|---|---|
+| zstd with longer matches or a smaller table | A first pass showed a quarter less time, and three more showed that to be noise |
+| zstd level -1 | 7.5% more bytes in each of three copies, for a gain within the noise |
+| 64 KiB of read buffer under the nodes' TLS, and 512 KiB of write buffer | The site's CPU was 6.8 s before and after, as medians of four runs |
+| Reading spans into reused huge pages | 2.4 to 2.5 s, against 2.3 to 2.5 |
+| Up to 48 batches in flight | On 32 cores a disk offered what its sibling was still sending: 661 to 696 MB instead of 640. The limit is now 24 |
+| Comparing a span with its sibling's instead of hashing it | Not built: 36% of the data is in such spans, which is under 0.4 core-seconds of hashing |
+
+### The limit
+
+This is the profile of a run that took 2.3 s and 12.6 core-seconds, when borg took 6.4 to 7.2 s.
+
+| Core-seconds | |
+|---|--:|
+| Compressing 2.3 GB of distinct chunks | 2.7 |
+| Reading, cutting and hashing 5.5 GB | 2.0 |
+| Unpacking and hashing at the site, to verify | 1.1 |
+| Sockets, TLS and copying, for one upload and three copies | 2.3 |
+| Allocation and page faults | 1.2 |
+| Writing, syncing and indexing three copies | 1.2 |
+| All else, none of it over 0.3 | 2.1 |
+
+The first three rows cannot go without giving up bytes or verification, and alone would take 1 s on six cores. So
+three times is not ruled out, but the rest is spread thinly. A plain `cp --sparse=always` and sync is only 3.1 to 4.0
+times as fast as borg here. borg imports on one core, so the ratio also follows the number of cores.
 
 ## Holes
 
