@@ -46,5 +46,4 @@ With that release, on a local cluster with the emulated link at 20 Mbit/s, the w
 move with no profile and nothing held, and 77 MB crossed. That is one run on a busy machine, with
 pages and bulk sharing the link. The simulation says 35 s for the host's window and 110 s for none.
 
-A host cannot tell a read that the site answers from one that crosses the link without asking twice.
-It takes any read of an arriving disk that lasts 10 ms to be crossing.
+On large disks the wide windows were mostly wasted, so they are now [kept for guests whose profile is no guide](large-misses.md#the-rest-of-a-file).

@@ -1,7 +1,20 @@
 # What separate machines showed
 
-[Scale](../docs/scale.md) has the figures. 600 storage machines were asked for and 525 came, with time for about
-one run of each case. Every problem below had passed all the tests on one machine.
+[Scale](../docs/scale.md) has the present figures. There were two runs, with time for about one try of each case.
+Every problem below had passed all the tests on one machine.
+
+| | Release 0.2.0, on 565 machines | `7ed1806`, on 673 |
+|---|--:|--:|
+| 3 TB running, bases missing and held, s | 35 and 43, 36 | 23.4, 23.9 |
+| Read p99, ms | 257 to 302 | 125 to 166 |
+| Complete with bases missing, s | 243 | 166 |
+| Link fill, overall and at best | 39%, 58% | 56%, 84% |
+| Twenty moves, s | 82 | 31 |
+| 1,000 clones beside them, median and worst, s | 37, 66 | 24, 25 |
+
+The second run also had hosts of their own and nearly twice the link nodes, so not all of the gain is the code's.
+[Misses on large disks](large-misses.md), [Slow pairs](slow-pairs.md) and [Calls on a beat](calls-on-a-beat.md) have what
+changed between them, and [the last section](#what-the-second-run-left) what remains. The rest is of the first run.
 
 ## A move that said `failed` and then moved
 
@@ -41,7 +54,7 @@ Link nodes were about half idle and so were storage nodes. The pacer's own rate 
 
 The last row is the best lead. The pacer has one rate for the site and probes one pair, so it takes that pair's
 queue for the link's. Seventeen times the slowest pair is 476 MB/s. The next design should probe every pair,
-take the least delay as the shared link's, and hold back a slow pair alone. It was not built.
+take the least delay as the shared link's, and hold back a slow pair alone. [It does now](slow-pairs.md).
 
 ## Time to running: chains of misses
 
@@ -74,3 +87,16 @@ claimed by a slower class has it sent again, which the promise allows as a stall
 
 A one-core host read and compared about 40 MB/s, and 250 parts were not done in eight minutes. `verify` reads each
 distinct chunk once, and took 44 s.
+
+## What the second run left
+
+- **Running, 23 s against 12.4.** The launch took 6 s. Each VM then had 67 to 103 reads that crossed the link, one after
+  another, and at a bare 80 ms the worst VM's would take 8.2 s. With the local boot that is 10.6 s before any launch.
+  So the aim needs fewer misses, and faster ones cannot reach it. [Misses on large disks](large-misses.md) has the options.
+- **With the bases held the launch took 10.6 s.** The estimate of room is the likely cause, and was not timed.
+- **Fill, 84% and then less.** The gate did not limit. While the bases crossed, pieces waited 170 to 275 ms for the source's
+  processors. Then the link nearly emptied for 25 s, when the elders were done and 47 younger clones began by
+  comparing leaves that lack nothing. Their own data then came at 500 to 890 MB/s.
+- **A killed node and collection added 4 s to the moves and 9 s to the clones,** against an aim of 2. The two were not run apart.
+- **The pacing node answered 995,000 calls** in one move. That follows pieces and probes, not chunks or reads, and it used at
+  most half a core.
