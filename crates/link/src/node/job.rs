@@ -51,7 +51,8 @@ pub struct Job {
     /// Cloned by each task that has yet to learn what its part of the boot set lacks.
     pub surveys: Arc<()>,
     staging_heard: Mutex<Option<Instant>>,
-    pub shares: Shares,
+    /// By class, so that a boot never waits for bulk that has not yet had its turn.
+    pub shares: [Shares; 3],
     pub stats: Mutex<Stats>,
     /// The basis of each root that a task has named.
     pub bases: Mutex<HashMap<Root, Root>>,
@@ -117,7 +118,7 @@ impl LinkNode {
             ahead_bytes: AtomicU64::new(0),
             surveys: Arc::default(),
             staging_heard: Mutex::default(),
-            shares: Shares::default(),
+            shares: Default::default(),
             stats: Mutex::default(),
             bases: Mutex::default(),
             likes: Mutex::default(),

@@ -111,7 +111,7 @@ impl LinkNode {
         wants: Vec<Want>,
         survey: Option<Arc<()>>,
     ) -> Result<u64, LinkError> {
-        let (share, wants, others) = errand.job.shares.take(wants);
+        let (share, wants, others) = errand.job.shares[errand.class as usize].take(wants);
         let wants = self.lacking(errand, wants).await?;
         drop(survey);
         let bytes = total_bytes(&wants);

@@ -1,0 +1,32 @@
+//! The boot class does not obey the cap, so it must not wait for bulk that does.
+
+mod common;
+
+use common::*;
+use format::profile::Profile;
+use link::testing::{Options, Pair};
+use link::{Class, PairedSite, Wanted};
+
+/// At the cap, this would take five times the tests' deadline.
+const BOOT_BYTES: usize = 8 * MIB;
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_prefetch_overtakes_a_capped_copy_of_its_own_profile() {
+    let Pair { east, west, .. } =
+        Pair::with_options(Options { link_nodes: 1, ..Options::default() }).await;
+    let (disk, boot) = (noise(1, 2 * BOOT_BYTES), 0..BOOT_BYTES as u64);
+    let profile = Profile::from_ranges([boot.clone()]).encode();
+    let (root, profile) = (store(&east, &disk).await, store(&east, &profile).await);
+    let all = [Wanted { root, basis: None, profile: Some(profile) }];
+    let site = west.site();
+    let pair = site.catalog().get::<PairedSite>("east").await.unwrap().unwrap();
+    let capped = PairedSite { cap_bits_per_s: Some(100_000), ..pair };
+    site.catalog().put("east", &capped).await.unwrap();
+    until(async || west.link().estimate(&east.name, &all).await.unwrap().seconds.is_some()).await;
+
+    let transfer = west.transfer_from(&east, "job").await;
+    let _copy = start_pull(&west, &transfer, &all);
+    until(async || tree::read(&site, root, 0..4096).await.is_ok()).await;
+    let prefetch = west.link().source(&transfer, Class::Boot).along_profile(0);
+    assert!(soon(tree::read(&prefetch, root, boot)).await.unwrap() == disk[..BOOT_BYTES]);
+}
