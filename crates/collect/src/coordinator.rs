@@ -107,16 +107,18 @@ impl Coordinator {
                 marked = Cycle::mark(&self.site).await;
             }
         }
+        let has_run = marked.as_ref().is_ok_and(Cycle::has_run);
         let result = match marked {
             Ok(cycle) => Ok(cycle.sweep().await),
             Err(error) => Err(error),
         };
-        self.publish(&result).await;
+        self.publish(&result, has_run).await;
         last.insert(Outcome { started, ended: Instant::now(), result }).result.clone()
     }
 
-    async fn publish(&self, result: &Result<Report, Error>) {
+    async fn publish(&self, result: &Result<Report, Error>, has_run: bool) {
         match result {
+            Ok(_) if !has_run => _ = METRICS.blocked.set(1),
             Ok(report) => {
                 tracing::info!(?report, "collected");
                 METRICS.cycles.inc();
@@ -129,18 +131,24 @@ impl Coordinator {
             }
         }
         let saved = self.site.catalog().transact(|tx| async move {
+            let before: Status = tx.get(KEY).await?.unwrap_or_default();
             let status = match result {
+                // The hold may have changed since the last cycle that ran.
+                Ok(Report { blocked_by, .. }) if !has_run => {
+                    let last = before.last.clone().unwrap_or_default();
+                    let last = Some(Report { blocked_by: blocked_by.clone(), ..last });
+                    Status { last, last_at: before.last_at, error: None }
+                }
                 Ok(report) => Status {
                     last: Some(report.clone()),
                     last_at: Some(jiff::Timestamp::now()),
                     error: None,
                 },
-                Err(error) => Status {
-                    error: Some(error.to_string()),
-                    ..tx.get(KEY).await?.unwrap_or_default()
-                },
+                Err(error) => Status { error: Some(error.to_string()), ..before.clone() },
             };
-            tx.put(KEY, &status);
+            if status != before {
+                tx.put(KEY, &status);
+            }
             Ok::<_, CatalogError>(())
         });
         if let Err(error) = saved.await {

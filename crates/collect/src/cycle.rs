@@ -54,6 +54,11 @@ impl Cycle {
         marked.map(|()| cycle)
     }
 
+    /// False if a hold made it pointless, so that it asked no node for anything.
+    pub fn has_run(&self) -> bool {
+        self.number != 0
+    }
+
     /// Has every node that is able to delete its garbage.
     pub async fn sweep(mut self) -> Report {
         let request = End { cycle: self.number, sweep: self.sweep.take() };
@@ -76,6 +81,7 @@ impl Cycle {
             && past.is_blocked_by(floor)
         {
             (self.report.generation, self.report.blocked_by) = (g, Some(id));
+            self.report.warnings.push("no cycle ran, and none will until then".into());
             return Ok(());
         }
 

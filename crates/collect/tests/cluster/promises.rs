@@ -64,6 +64,23 @@ async fn what_a_transfer_was_told_it_has_outlives_its_only_snapshot() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_cycle_that_a_hold_makes_pointless_is_not_reported_as_run() {
+    let cluster = cluster(3).await;
+    let site = &cluster.site();
+    Disk::import(site, "kept", 1).await;
+    site.open_hold("job", Hold::TRANSFER).await.unwrap();
+    cycles(site, 6).await;
+    let before = collect::status(site).await.unwrap();
+    let last = before.last.as_ref().unwrap();
+    assert!(last.pages_marked > 0 && last.blocked_by.is_some(), "{last:?}");
+
+    let skipped = cycles(site, 1).await;
+    assert_eq!(skipped.blocked_by.as_deref(), Some("job"));
+    assert!(skipped.warnings[0].starts_with("no cycle ran"), "{skipped:?}");
+    assert_eq!(collect::status(site).await.unwrap(), before);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_collector_frozen_before_its_sweep_spares_what_is_reused_meanwhile() {
     let cluster = cluster(3).await;
     let site = &cluster.site();
