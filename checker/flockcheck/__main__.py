@@ -85,8 +85,9 @@ def run(args: argparse.Namespace, seed: int) -> Verdict:
         if args.machines:
             Machines.build_image(world.binary, folder)
             _enter_own_network()
-        if not args.config:
-            cluster = (Machines if args.machines else Processes)(Client(world, "lab"))
+            cluster = Machines(Client(world, "lab"))
+        elif not args.config:
+            cluster = Processes(Client(world, "lab"), args.nodes, args.link_nodes)
         asyncio.run(record(world, cluster, Options(args.seconds, args.patience, args.stop_early)))
     except Exception:
         trouble = [traceback.format_exc()]
@@ -145,6 +146,8 @@ def main() -> bool:
     add("--jobs", type=int, default=1, help="how many of them run side by side")
     add("--seconds", type=float, default=60, help="the least time under load and faults")
     add("--patience", type=float, default=180, help="seconds to finish once the faults stop")
+    add("--nodes", type=int, default=5, help="storage nodes in each site of processes")
+    add("--link-nodes", type=int, default=3, help="how many of those are link nodes too")
     add("--dir", type=Path, help="where to make the run's folder")
     add("--keep", action="store_true", help="keep that folder whole, even after a pass")
     add("--stop-early", action="store_true", help="end the load at the first violation")

@@ -23,14 +23,15 @@ def _alive(pid: int) -> bool:
 
 
 class Processes(Cluster):
-    def __init__(self, client: Client) -> None:
+    def __init__(self, client: Client, nodes: int, link_nodes: int) -> None:
         super().__init__(client)
+        self._size = ("--nodes", str(nodes), "--link-nodes", str(link_nodes))
         self._pids: dict[str, int] = {}
         # The nodes that joined later, which `dev` does not know.
         self._joined: dict[Node, subprocess.Popen[bytes] | None] = {}
 
     async def up(self) -> None:
-        call = await self.client.once("dev", "up", "--dir", str(self.folder), *_LAB)
+        call = await self.client.once("dev", "up", "--dir", str(self.folder), *_LAB, *self._size)
         if not call.ok:
             raise OSError(f"dev up failed: {call.reply}")
         for node in (await self._dev("status"))["nodes"]:
