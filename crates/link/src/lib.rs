@@ -20,6 +20,7 @@ mod metrics;
 mod node;
 mod pace;
 mod remote;
+mod room;
 mod source;
 mod survey;
 #[cfg(feature = "testing")]

@@ -22,6 +22,7 @@ type ByStep<M> = Family<[(&'static str, &'static str); 2], M>;
 pub struct Metrics {
     steps: ByStep<Counter>,
     step_seconds: ByStep<Counter<f64, AtomicU64>>,
+    held: ByStep<Gauge>,
     received: ByClass,
     sent: ByClass,
     chunks: ByClass,
@@ -37,6 +38,7 @@ pub struct Metrics {
 pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
     steps: register("link_steps", "Steps that pieces have been through", Family::default()),
     step_seconds: register("link_step_seconds", "Time that those took", Family::default()),
+    held: register("link_held_bytes", "Memory that each stage holds", Family::default()),
     received: register("link_received_bytes", "Bytes received from other sites", Family::default()),
     sent: register("link_sent_bytes", "Bytes sent to other sites", Family::default()),
     chunks: register("link_chunks", "Chunks received from other sites", Family::default()),
@@ -70,6 +72,10 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
 });
 
 impl Metrics {
+    pub fn held(&self, class: Class, stage: &'static str) -> Gauge {
+        self.held.get_or_create(&[("class", class.name()), ("stage", stage)]).clone()
+    }
+
     pub fn count_chunks(&self, class: Class, chunks: u64) {
         self.chunks.get_or_create(&[("class", class.name())]).inc_by(chunks);
     }

@@ -103,6 +103,11 @@ pub fn block_hashes(bytes: &[u8]) -> Vec<u8> {
     bytes.chunks_exact(BLOCK_BYTES).flat_map(block_hash).collect()
 }
 
+/// The length of the bytes that have these [`block_hashes`].
+pub fn hashed_bytes(hashes: &[u8]) -> usize {
+    hashes.len() / HASH_BYTES * BLOCK_BYTES
+}
+
 /// As [`encode`], for a basis that is known only by its [`block_hashes`].
 pub fn encode_by_hashes(target: &[u8], hashes: &[u8]) -> Option<Vec<u8>> {
     let hashes = hashes.as_chunks::<HASH_BYTES>().0;

@@ -18,7 +18,7 @@ use bytes::Bytes;
 use format::{CHUNK_BYTES_MAX, Chunk, Fingerprint};
 use zstd::stream::raw::{self, CParameter, DParameter, InBuffer, Operation, OutBuffer};
 
-pub use self::delta::block_hashes;
+pub use self::delta::{block_hashes, hashed_bytes};
 use self::effort::Step;
 use crate::wire::{PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX};
 
@@ -115,6 +115,7 @@ impl Encoder {
         }
         self.flush(&mut out);
         self.history_bytes += raw_bytes;
+        out.shrink_to_fit();
         (count, out.into())
     }
 
@@ -144,6 +145,10 @@ pub struct Entry {
 }
 
 impl Entry {
+    pub fn len(&self) -> usize {
+        self.body.len()
+    }
+
     /// `None` unless the entry gives exactly the chunk that was asked for.
     pub fn open(self, want: Fingerprint, basis: Option<&[u8]>) -> Option<Chunk> {
         let bytes =
@@ -174,6 +179,7 @@ impl Decoder {
                 return None;
             }
         }
+        plain.shrink_to_fit();
         let plain = Bytes::from(plain);
         let mut rest = &plain[..];
         let entries = (0..count).map(|_| {

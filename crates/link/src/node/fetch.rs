@@ -74,16 +74,13 @@ impl LinkNode {
                     continue;
                 }
             };
-            let own = flight.found.iter().chain(flight.arrived.iter());
-            got.extend(own.map(|chunk| (chunk.id(), chunk.clone())));
+            got.extend(flight.found.drain(..).map(|chunk| (chunk.id(), chunk)));
             wants = std::mem::take(&mut flight.later);
             wants.append(&mut flight.wants);
-            let room = flight.room().await;
             self.spawn(async move {
                 if let Err(error) = flight.land().await {
                     tracing::warn!(%error, "a guest was given chunks that could not be stored");
                 }
-                drop(room);
             });
             let shown = timed(Class::Demand, "others", self.wait_on_holders(&wants, true)).await;
             got.extend(shown.into_iter().map(|chunk| (chunk.id(), chunk)));
@@ -106,7 +103,6 @@ impl LinkNode {
     ) -> Result<(), LinkError> {
         let wants = distinct(ids.into_iter().map(Want::by_id));
         let flight = self.fly_alone(job, Class::Demand, wants, false).await?;
-        let _room = flight.room().await;
         flight.land().await.map(drop)
     }
 
@@ -116,7 +112,7 @@ impl LinkNode {
         errand: &Errand,
         wants: Vec<Want>,
     ) -> Result<Vec<Want>, LinkError> {
-        let wants = distinct(wants);
+        let mut wants = distinct(wants);
         if wants.is_empty() {
             return Ok(wants);
         }
@@ -124,7 +120,10 @@ impl LinkNode {
         let site = site_for(&self.site, errand.class);
         let held =
             timed(errand.class, "look", site.have_confirmed(&ids, errand.job.floor())).await?;
-        Ok(wants.into_iter().zip(held).filter(|(_, held)| !held).map(|(want, _)| want).collect())
+        let mut held = held.into_iter();
+        wants.retain(|_| held.next() == Some(false));
+        wants.shrink_to_fit();
+        Ok(wants)
     }
 
     /// Returns once the chunks, which are distinct, are durable. `landed` hears of bytes as they
@@ -186,7 +185,10 @@ impl LinkNode {
                 piece.bytes.len() as u64 + CALL_OVERHEAD_BYTES,
                 asked as u64 + CALL_OVERHEAD_BYTES,
             );
-            flight.arrive(&remote, None, Decoder::default(), piece, drop).await?;
+            let chunks = flight.arrive(&remote, None, Decoder::default(), piece, drop).await?;
+            if needs_bytes {
+                flight.found.extend(chunks);
+            }
         }
         Ok(flight)
     }

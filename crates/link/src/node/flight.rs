@@ -9,17 +9,18 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use format::{Chunk, Fingerprint};
+use format::{Chunk, Fingerprint, Packed};
 use parking_lot::Mutex;
 use site::{Claims, Holder, Verdict};
-use tokio::sync::{OwnedSemaphorePermit, watch};
+use tokio::sync::watch;
 
 use super::{Job, LinkNode};
 use crate::calls::Join;
-use crate::code::Decoder;
+use crate::code::{Decoder, Entry, hashed_bytes};
 use crate::maps::{self, Against};
 use crate::metrics::{METRICS, timed};
 use crate::remote::Remote;
+use crate::room::Held;
 use crate::wire::{Disk, Item, Piece};
 use crate::{Class, LinkError, blocking, site_for};
 
@@ -41,21 +42,30 @@ pub struct Want {
 }
 
 impl Want {
+    /// The memory for the chunk and its basis.
+    fn bytes_to_open(&self) -> usize {
+        match &self.against {
+            Against::Nothing => self.bytes,
+            Against::Page(_) | Against::Range(_) => 2 * self.bytes,
+            Against::Chunks { hashes, .. } => self.bytes + hashed_bytes(hashes),
+        }
+    }
+
     pub fn by_id(id: Fingerprint) -> Want {
         let bytes = if id.is_page() { 8 << 10 } else { 32 << 10 };
         Want { id, item: Item::Id(id), against: Against::Nothing, bytes, due: 0, holder: None }
     }
 }
 
-type Arrived = Option<Arc<Vec<Chunk>>>;
-type Listed = (Class, watch::Receiver<Arrived>);
+type Arrived = Arc<Vec<(Fingerprint, Packed)>>;
+type Listed = (Class, watch::Receiver<Option<Arrived>>);
 
 /// This node's trips, for those who wait on their claims.
 #[derive(Clone, Default)]
 pub struct Flights(Arc<Mutex<HashMap<u64, Listed>>>);
 
 impl Flights {
-    pub async fn join(&self, join: Join) -> Vec<(Fingerprint, format::Packed)> {
+    pub async fn join(&self, join: Join) -> Vec<(Fingerprint, Packed)> {
         let Some((class, mut arrived)) = self.0.lock().get(&join.flight).cloned() else {
             return Vec::new();
         };
@@ -66,11 +76,7 @@ impl Flights {
         let patience = if class == Class::Demand { Duration::MAX } else { PROMOTED_WAIT_MAX };
         _ = tokio::time::timeout(patience, arrived.wait_for(Option::is_some)).await;
         let chunks = arrived.borrow().clone().unwrap_or_default();
-        chunks
-            .iter()
-            .filter(|chunk| join.urgent.contains(&chunk.id()))
-            .map(|chunk| (chunk.id(), chunk.pack()))
-            .collect()
+        chunks.iter().filter(|(id, _)| join.urgent.contains(id)).cloned().collect()
     }
 }
 
@@ -78,7 +84,7 @@ impl Flights {
 struct Listing {
     flights: Flights,
     number: u64,
-    arrived: watch::Sender<Arrived>,
+    arrived: watch::Sender<Option<Arrived>>,
 }
 
 impl Drop for Listing {
@@ -98,9 +104,11 @@ pub struct Flight {
     pub wants: Vec<Want>,
     /// What must be tried again: chunks that others have claimed, or that came in an unusable form.
     pub later: Vec<Want>,
-    /// For a demand, the chunks that turned out to be in the site.
+    /// For a demand, the chunks that turned out to be in the site, and those that have arrived.
     pub found: Vec<Chunk>,
-    pub arrived: Arc<Vec<Chunk>>,
+    arrived: Arrived,
+    /// The room for the coded piece, and later for the packed chunks.
+    pub room: Option<Held>,
 }
 
 impl Flight {
@@ -162,6 +170,7 @@ impl Flight {
             later,
             found,
             arrived: Arc::default(),
+            room: None,
         })
     }
 
@@ -191,8 +200,9 @@ impl Flight {
         self.job.stats.lock().link_bytes += received + sent;
     }
 
-    /// Verifies the reply and shows its chunks to whoever waits. What the source left off stays
-    /// in `wants`, unclaimed. `pass_on` gets the decoder as soon as the next piece can have it.
+    /// Verifies the reply, shows its chunks to whoever waits, and returns them once there is room to
+    /// store them. What the source left off stays in `wants`, unclaimed. `pass_on` gets the decoder
+    /// as soon as the next piece can have it.
     pub async fn arrive(
         &mut self,
         remote: &Remote,
@@ -200,7 +210,7 @@ impl Flight {
         mut decoder: Decoder,
         piece: Piece,
         pass_on: impl FnOnce(Decoder),
-    ) -> Result<(), LinkError> {
+    ) -> Result<Vec<Chunk>, LinkError> {
         let bad = || {
             METRICS.bad_pieces.inc();
             let why = format!(
@@ -214,13 +224,20 @@ impl Flight {
         if !(1..=self.wants.len()).contains(&count) {
             return Err(bad());
         }
+        let (node, class) = (self.node.clone(), self.class);
+        let rooms = &node.rooms[class as usize];
+        let raw_bytes = self.wants[..count].iter().map(Want::bytes_to_open).sum();
+        let mut raw = timed(class, "raw", rooms.raw.take(raw_bytes)).await;
         let (entries, decoder) =
             blocking(move || (decoder.piece(&piece.bytes, count), decoder)).await;
         let entries = entries.ok_or_else(bad)?;
         pass_on(decoder);
+        self.room = None;
+        // A chunk that is named by its fingerprint may be longer than was guessed.
+        raw.resize(raw_bytes.max(entries.iter().map(Entry::len).sum()));
 
         let sent: Vec<_> = self.wants.drain(..count).collect();
-        let needed = |(want, entry): (&Want, &crate::code::Entry)| {
+        let needed = |(want, entry): (&Want, &Entry)| {
             if entry.is_delta { want.against.clone() } else { Against::Nothing }
         };
         let against: Vec<_> = sent.iter().zip(&entries).map(needed).collect();
@@ -230,14 +247,18 @@ impl Flight {
                 .await;
         let opened = blocking(move || {
             let each = sent.into_iter().zip(entries).zip(bases);
-            Vec::from_iter(
-                each.map(|((want, entry), basis)| (entry.open(want.id, basis.as_deref()), want)),
-            )
+            Vec::from_iter(each.map(|((want, entry), basis)| {
+                let chunk = entry.open(want.id, basis.as_deref());
+                (chunk.map(|chunk| (chunk.pack(), chunk)), want)
+            }))
         });
-        let mut chunks = Vec::new();
+        let (mut chunks, mut arrived) = (Vec::new(), Vec::new());
         for (chunk, want) in opened.await {
             match (chunk, &want.against) {
-                (Some(chunk), _) => chunks.push(chunk),
+                (Some((packed, chunk)), _) => {
+                    arrived.push((want.id, packed));
+                    chunks.push(chunk);
+                }
                 (None, Against::Nothing) => return Err(bad()),
                 // Perhaps this site has lost the basis.
                 (None, _) => self.later.push(Want { bytes: want.bytes, ..Want::by_id(want.id) }),
@@ -260,18 +281,11 @@ impl Flight {
             self.wants.iter().for_each(|want| _ = self.claims.unconfirmed.remove(&want.id));
             self.claims.split_off_idle().release().await;
         }
-        self.arrived = Arc::new(chunks);
+        self.arrived = Arc::new(arrived);
         self.listing.arrived.send_replace(Some(self.arrived.clone()));
-        Ok(())
-    }
-
-    /// Waits until this node may keep what has arrived in memory while it is stored.
-    pub async fn room(&self) -> OwnedSemaphorePermit {
-        let bytes: usize = self.arrived.iter().map(|chunk| chunk.bytes().len()).sum();
-        let room = self.node.unstored[self.class as usize].clone();
-        room.acquire_many_owned(bytes.min(super::UNSTORED_BYTES_MAX) as u32)
-            .await
-            .expect("never closed")
+        let packed_bytes = self.arrived.iter().map(|(_, packed)| packed.bytes().len()).sum();
+        self.room = Some(timed(class, "room", rooms.unstored.take(packed_bytes)).await);
+        Ok(chunks)
     }
 
     /// Makes what arrived durable, and only then releases the claims. Returns [`Flight::later`].
@@ -279,14 +293,15 @@ impl Flight {
         if !self.arrived.is_empty() {
             // A task cannot go on until its pages are here, but has plenty of data in flight.
             let site = match self.class {
-                Class::Bulk if !self.arrived[0].id().is_page() => self.node.site.unhurried(),
+                Class::Bulk if !self.arrived[0].0.is_page() => self.node.site.unhurried(),
                 Class::Bulk => self.node.site.streaming(),
                 // Guests have their bytes already.
                 Class::Demand | Class::Boot => self.node.site.gathering(),
             };
-            timed(self.class, "store", site.put(self.arrived.to_vec(), self.job.floor())).await?;
+            let store = site.put_packed(self.arrived.to_vec(), self.job.floor());
+            timed(self.class, "store", store).await?;
         }
-        self.arrived.iter().for_each(|chunk| _ = self.claims.unconfirmed.remove(&chunk.id()));
+        self.arrived.iter().for_each(|(id, _)| _ = self.claims.unconfirmed.remove(id));
         self.claims.release_at_leisure();
         Ok(self.later)
     }

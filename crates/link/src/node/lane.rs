@@ -78,15 +78,15 @@ impl Lane {
         idle < CONNECTION_IDLE_MAX
     }
 
-    /// Asks for the flight's chunks and receives them. `on_reply` hears at once how many bytes
-    /// crossed. Not cancel safe: the pieces behind this one would wait for its turn.
+    /// Asks for the flight's chunks, receives them and returns their length. `on_reply` hears at once
+    /// how many bytes crossed. Not cancel safe: the pieces behind this one would wait for its turn.
     pub async fn carry(
         &self,
         errand: &Errand,
         flight: &mut Flight,
         budget_bytes: u64,
         on_reply: impl FnOnce(u64),
-    ) -> Result<(), LinkError> {
+    ) -> Result<usize, LinkError> {
         let held = match errand.disk.filter(|_| self.remote.takes_hashes()) {
             Some(disk) => timed(errand.class, "compare", flight.compare(disk)).await,
             None => Vec::new(),
@@ -119,6 +119,7 @@ impl Lane {
             .map_err(|error| errand.job.pairing.unreachable(error))?
             .map_err(LinkError::Unavailable)?;
         on_reply(piece.bytes.len() as u64 + CALL_OVERHEAD_BYTES);
+        flight.room.iter_mut().for_each(|room| room.resize(piece.bytes.len()));
 
         let decoder = match before.filter(|_| !piece.starts_frame) {
             Some(before) => before.await.map_err(|_| {
@@ -131,6 +132,7 @@ impl Lane {
             async { flight.arrive(&self.remote, errand.disk, decoder?, piece, pass_on).await };
         let arrived = timed(errand.class, "decode", arrive).await;
         // The two ends of the stream may no longer agree.
-        arrived.inspect_err(|_| self.connection.close())
+        let chunks = arrived.inspect_err(|_| self.connection.close())?;
+        Ok(chunks.iter().map(|chunk| chunk.bytes().len()).sum())
     }
 }

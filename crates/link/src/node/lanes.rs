@@ -19,6 +19,7 @@ use super::queue::{LEAD_LANE, Owner, Piece, Queue, Queued, Tier};
 use super::{LinkNode, Pairing};
 use crate::metrics::timed;
 use crate::pace::Borrow;
+use crate::room::Held;
 use crate::wire::{PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX};
 use crate::{Class, LinkError};
 
@@ -178,6 +179,8 @@ impl Lanes {
 
     pub async fn dispatch(self: &Arc<Self>, node: &Arc<LinkNode>, pairing: &Pairing) {
         loop {
+            // While this site's stores are behind, the rooms fill and the link slows to suit.
+            node.rooms[self.class as usize].coded.take(0).await;
             pairing.path.has_room().await;
             let (pieces, bytes_max) = {
                 let mut queue = self.queue.lock();
@@ -216,9 +219,13 @@ impl Lanes {
             });
             fitting.count()
         };
+        let Some(room) = node.rooms[self.class as usize].coded.try_take(credit.bytes as usize)
+        else {
+            return;
+        };
         let picked = self.queue.lock().pick(fits);
         if let Some(piece) = picked {
-            node.spawn(self.clone().carry(node.clone(), piece, credit));
+            node.spawn(self.clone().carry(node.clone(), piece, credit, room));
         }
     }
 
@@ -227,16 +234,14 @@ impl Lanes {
         node: Arc<LinkNode>,
         mut piece: Piece<Sender, Want>,
         credit: Credit,
+        room: Held,
     ) {
         let Sender { errand, reports } = piece.owner.clone();
         let wants = std::mem::take(&mut piece.items);
         let bytes = |wants: &[Want]| wants.iter().map(|want| want.bytes as u64).sum::<u64>();
         let (mut chunks, mut taken_bytes) = (wants.len(), bytes(&wants));
-        let mut flown = self.fly(&node, piece.lane, &errand, wants, credit).await;
-        let mut room = None;
+        let mut flown = self.fly(&node, piece.lane, &errand, wants, credit, room).await;
         if let Ok(flight) = &mut flown {
-            // The lane stays busy while the site's stores are behind, which slows the link to suit.
-            room = Some(timed(self.class, "room", flight.room()).await);
             chunks -= flight.wants.len();
             taken_bytes -= bytes(&flight.wants);
             piece.items = std::mem::take(&mut flight.wants);
@@ -244,7 +249,6 @@ impl Lanes {
         self.queue.lock().finish(piece);
         self.changed.notify_one();
         let landed = async { flown?.land().await }.await;
-        drop(room);
         _ = reports.send((
             chunks,
             landed.map(|later| Report { landed_bytes: taken_bytes - bytes(&later), later }),
@@ -258,6 +262,7 @@ impl Lanes {
         errand: &Errand,
         wants: Vec<Want>,
         credit: Credit,
+        room: Held,
     ) -> Result<Flight, LinkError> {
         let lane = self.lane(&errand.job.pairing, index).await?;
         let mut flight = Flight::board(node, &errand.job, self.class, wants, false).await?;
@@ -266,12 +271,13 @@ impl Lanes {
             let raw_bytes: usize = flight.wants.iter().map(|want| want.bytes).sum();
             credit.expect((raw_bytes as f64 / *self.slots[index].ratio.lock()) as u64);
             let mut coded_bytes = 1;
-            lane.carry(errand, &mut flight, credit.bytes * 3 / 2, |bytes| {
-                coded_bytes = bytes;
-                credit.spend(bytes);
-            })
-            .await?;
-            let raw_bytes: usize = flight.arrived.iter().map(|chunk| chunk.bytes().len()).sum();
+            flight.room = Some(room);
+            let raw_bytes = lane
+                .carry(errand, &mut flight, credit.bytes * 3 / 2, |bytes| {
+                    coded_bytes = bytes;
+                    credit.spend(bytes);
+                })
+                .await?;
             // Slow to rise and quick to fall, because too large a piece is what builds a queue.
             let mut ratio = self.slots[index].ratio.lock();
             *ratio = (raw_bytes as f64 / coded_bytes as f64).min(*ratio * 1.5).max(1.0);

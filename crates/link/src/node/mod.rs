@@ -10,6 +10,7 @@ mod lanes;
 mod pairing;
 mod path;
 mod queue;
+mod rooms;
 mod shares;
 mod task;
 
@@ -21,13 +22,14 @@ use format::Name;
 use parking_lot::Mutex;
 use rpc::{Endpoint, Router, RpcError};
 use site::Site;
-use tokio::sync::{Semaphore, watch};
+use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use self::flight::Flights;
 use self::job::Job;
 pub use self::job::StatsRecord;
 use self::pairing::Pairing;
+use self::rooms::Rooms;
 use crate::calls::*;
 use crate::crew::{Crew, Ping};
 use crate::kin::Kin;
@@ -38,8 +40,6 @@ use crate::pace::{Borrow, Compare, Enlarge, Settle, Shrink};
 use crate::source::Source;
 use crate::{Class, LinkError, handle};
 
-/// For each class, how much may have arrived and not yet be durable. Past it, fetching waits.
-const UNSTORED_BYTES_MAX: usize = 96 << 20;
 /// A request may be quicker than this node's view of a pairing that was just recorded.
 const PAIRING_WAIT_MAX: Duration = Duration::from_secs(2);
 /// A hand-over restarts the job that is staging. Its tasks keep the link busy until it is back.
@@ -58,7 +58,7 @@ pub struct LinkNode {
     pairings: watch::Sender<BTreeMap<Name, Arc<Pairing>>>,
     jobs: Mutex<HashMap<String, Arc<Job>>>,
     flights: Flights,
-    unstored: [Arc<Semaphore>; 3],
+    rooms: [Rooms; 3],
     stop: CancellationToken,
 }
 
@@ -86,7 +86,7 @@ pub fn start(
         pairings: watch::Sender::default(),
         jobs: Mutex::default(),
         flights: Flights::default(),
-        unstored: Class::ALL.map(|_| Arc::new(Semaphore::new(UNSTORED_BYTES_MAX))),
+        rooms: Class::ALL.map(Rooms::new),
         stop,
     });
     serve(router, &node);

@@ -17,7 +17,7 @@ const LOAD_USUAL: Load = Load { pieces: 12, bytes: 6 << 20 };
 /// Past this, pieces would only queue at the source, with their chunks claimed.
 const LOAD_MAX: Load = Load { pieces: 32, bytes: 10 << 20 };
 
-/// Credit counts coded bytes, which can be a thousandth of these. This bounds both ends' memory.
+/// Credit counts coded bytes, which can be a thousandth of these. This bounds what is claimed.
 const IN_FLIGHT_BYTES_MAX: usize = 192 << 20;
 
 /// What a lane has in flight. The bytes are raw.

@@ -15,12 +15,16 @@ use super::queue::Tier;
 use super::{Job, LinkNode};
 use crate::calls::{Complete, Completed, Leafage, Order, Part, Task};
 use crate::maps::{self, Against, Placed};
+use crate::metrics::timed;
 use crate::wire::{Disk, Item};
 use crate::{Class, LinkError, site_for};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 /// For each leaf that a small map may lack, this many are looked up to see whether it is small.
 const LOOKED_UP_PER_LEAF: usize = 4;
+/// The memory that it takes to look a chunk up, and a usual leaf's chunks.
+const CHUNK_SURVEY_BYTES: usize = 512;
+const LEAF_SURVEY_BYTES: usize = 128 * CHUNK_SURVEY_BYTES;
 const EXPRESS_PAGES_MAX: usize = 4;
 /// How often a host's prefetch looks whether staging has come to its last chunk.
 const FOLLOW_EVERY: Duration = Duration::from_millis(30);
@@ -303,9 +307,13 @@ impl LinkNode {
         job.note_basis(disk);
         let errand = &mut Errand { job, class: order.class, tier: Tier::Sweep, disk: Some(disk) };
         let mut leaves = self.unsealed(errand, taken.clone()).await?;
+        self.store_pages(errand, Tier::Pages, 0, &leaves).await?;
+        let room = self.rooms[order.class as usize].surveyed.take(leaves.len() * LEAF_SURVEY_BYTES);
+        let mut room = timed(order.class, "survey", room).await;
         let vouchers = self.vouchers(errand, &leaves).await;
         let (mut wants, mut alike) = (Vec::new(), BTreeSet::new());
-        for (page, (span, _)) in self.bring_pages(errand, 0, &leaves).await?.iter().zip(&leaves) {
+        let pages = self.read_pages(&errand.job, &maps::ids(&leaves)).await?;
+        for (page, (span, _)) in pages.iter().zip(&leaves) {
             let voucher = vouchers.get(span).and_then(|page| maps::extents(page).ok());
             let voucher = Leaf { extents: voucher.unwrap_or_default() };
             for (index, extent) in maps::extents(page)?.iter().enumerate() {
@@ -317,14 +325,17 @@ impl LinkNode {
                 }
             }
         }
-        drop(vouchers);
+        drop((pages, vouchers));
+        room.resize(wants.len() * CHUNK_SURVEY_BYTES);
         let mut wants = self.lacking(errand, wants).await?;
         // A chunk is wanted where it first appears, so the leaves that stay keep all of theirs.
         if let Some(last) = span_reaching(&wants, lacking_bytes_max) {
             wants.retain(|want| span_of(want) <= Some(last));
+            wants.shrink_to_fit();
             leaves.retain(|(span, _)| *span <= last);
             taken.retain(|(span, _)| *span <= last);
         }
+        drop(room);
         // The source would read an unrelated chunk for each of these, and gain nothing.
         if basis_is_sibling && leaves.iter().all(|(span, _)| !alike.contains(span)) {
             errand.disk = Some(Disk { basis: None, ..disk });

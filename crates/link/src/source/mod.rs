@@ -2,36 +2,35 @@
 //!
 //! It keeps nothing but each connection's zstd stream, so any link node can answer any request.
 
+mod read;
 mod stream;
 
-use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Instant;
 
 use bytes::Bytes;
 use catalog::Role;
-use format::CHUNK_BYTES_MAX;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use rpc::{Call, Peer, Router};
 use site::Site;
 use tokio::sync::Semaphore;
-use tree::{ChunkSource, ReadError};
 
 use self::stream::{Stream, Streams};
 use crate::code::effort::{Effort, Step};
 use crate::code::{Basis, Encoder, Input, Reach};
-use crate::maps::{self, Against, Pages};
+use crate::maps::Pages;
 use crate::metrics::{CALL_OVERHEAD_BYTES, METRICS, Traffic, timed};
+use crate::room::Room;
 use crate::wire::*;
 use crate::{Class, blocking};
 
-/// A basis that takes longer to read is done without.
-const BASIS_TIME_MAX: Duration = Duration::from_secs(2);
 /// Changing level starts a new frame, so a small change waits until this much has been coded.
 const FRAME_BYTES_MIN: usize = 32 << 20;
 const LONG_STREAMS_MIN: usize = 6;
 const LONG_STREAMS_MAX: usize = 16;
+/// For each of those: the largest piece and its basis being coded, and the next being read.
+const READ_BYTES_PER_STREAM: usize = 4 * PIECE_RAW_BYTES_MAX;
 
 pub struct Source {
     site: Site,
@@ -44,6 +43,8 @@ pub struct Source {
     coding: Semaphore,
     /// One for each stream of long reach. The others look less far back, in a fifth of the memory.
     long_streams: Arc<Semaphore>,
+    /// For each class, the chunks and bases that are being read or coded.
+    rooms: [Room; 3],
     clock: (u16, Instant),
 }
 
@@ -55,6 +56,8 @@ impl Source {
         wan_router: &Router,
     ) -> Arc<Source> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
+        let long_streams = cores.clamp(LONG_STREAMS_MIN, LONG_STREAMS_MAX);
+        let room = |class| Room::new(class, "read", long_streams * READ_BYTES_PER_STREAM);
         let source = Arc::new(Source {
             site,
             pages,
@@ -63,7 +66,8 @@ impl Source {
             effort: Mutex::default(),
             cores,
             coding: Semaphore::new(cores),
-            long_streams: Arc::new(Semaphore::new(cores.clamp(LONG_STREAMS_MIN, LONG_STREAMS_MAX))),
+            long_streams: Arc::new(Semaphore::new(long_streams)),
+            rooms: Class::ALL.map(room),
             clock: (rand::random(), Instant::now()),
         });
         crate::handle(wan_router, &source, |source, call, ask| async move {
@@ -107,10 +111,11 @@ impl Source {
         held: Vec<(u16, Bytes)>,
     ) -> Result<Piece, String> {
         let at_source = |error| format!("at the source, {error}");
-        let read = |disk| timed(ask.class, "read", self.read(ask.class, disk, &ask.items));
+        let read =
+            |disk, line| timed(ask.class, "read", self.read(ask.class, disk, &ask.items, line));
         let piece = match ask.turn {
             None => {
-                let inputs = read(ask.disk).await.map_err(at_source)?;
+                let (inputs, _room) = read(ask.disk, None).await.map_err(at_source)?;
                 let (count, bytes) = blocking(move || {
                     Encoder::new(Step::QUICK, Reach::Piece(raw_bytes(&inputs)))
                         .piece(&inputs, usize::MAX)
@@ -124,7 +129,8 @@ impl Source {
                     .place(&call, turn, ask.disk)
                     .await
                     .ok_or("the connection has closed")?;
-                let mut inputs = read(place.disk).await.map_err(at_source)?;
+                let (mut inputs, _room) =
+                    read(place.disk, Some(place.line)).await.map_err(at_source)?;
                 for (position, hashes) in held {
                     if let Some((_, basis)) = inputs.get_mut(usize::from(position)) {
                         *basis = Some(Basis::Hashes(hashes));
@@ -175,8 +181,8 @@ impl Source {
     }
 
     async fn weigh(&self, weigh: Weigh) -> Result<Weight, String> {
-        let inputs = self
-            .read(Class::Bulk, Some(weigh.disk), &weigh.items)
+        let (inputs, _room) = self
+            .read(Class::Bulk, Some(weigh.disk), &weigh.items, None)
             .await
             .map_err(|error| error.to_string())?;
         let _core = self.coding.acquire().await;
@@ -188,61 +194,6 @@ impl Source {
             }
         });
         Ok(coding.await)
-    }
-
-    /// The first of the items, as many as one piece can hold, with their bases.
-    async fn read(
-        &self,
-        class: Class,
-        disk: Option<Disk>,
-        items: &[Item],
-    ) -> Result<Vec<Input>, ReadError> {
-        let bad = |what: &str| {
-            ReadError::Unavailable(format!(
-                "a request named {what}; check that both sites run the same release"
-            ))
-        };
-        if !(1..=PIECE_CHUNKS_MAX).contains(&items.len()) {
-            return Err(bad("no chunks or too many"));
-        }
-        let spans = items.iter().filter_map(|item| match item {
-            Item::At { span, .. } => Some(maps::span_range(*span)),
-            _ => None,
-        });
-        let leaves: HashMap<_, _> = match disk {
-            Some(disk) => tree::leaves(&self.pages, disk.root, &Vec::from_iter(spans))
-                .await?
-                .into_iter()
-                .collect(),
-            None => HashMap::new(),
-        };
-        let (mut ids, mut against, mut bytes_max) = (Vec::new(), Vec::new(), 0);
-        for item in items {
-            let (id, basis, bytes) = match *item {
-                Item::Id(id) => (id, Against::Nothing, CHUNK_BYTES_MAX / 8),
-                Item::Like { id, basis } => (id, Against::Page(basis), CHUNK_BYTES_MAX / 8),
-                Item::At { span, extent } => {
-                    let extent =
-                        leaves.get(&span).and_then(|leaf| leaf.extents.get(usize::from(extent)));
-                    let extent = extent.ok_or_else(|| bad("a place that holds no data"))?;
-                    let range = Against::Range(maps::basis_range(span, extent));
-                    (extent.chunk, range, usize::from(extent.chunk_blocks) * format::BLOCK_BYTES)
-                }
-            };
-            ids.push(id);
-            against.push(basis);
-            bytes_max += bytes;
-            if bytes_max >= PIECE_RAW_BYTES_MAX {
-                break;
-            }
-        }
-        let site = crate::site_for(&self.site, class);
-        let bases = maps::bases(&site, &self.pages, disk.and_then(|disk| disk.basis), &against);
-        let chunks =
-            if ids.iter().all(|id| id.is_page()) { self.pages.get(&ids) } else { site.get(&ids) };
-        let (chunks, bases) = tokio::join!(chunks, tokio::time::timeout(BASIS_TIME_MAX, bases));
-        let bases = bases.unwrap_or_default().into_iter().map(|basis| basis.map(Basis::Bytes));
-        Ok(chunks?.into_iter().zip(bases.chain(std::iter::repeat_with(|| None))).collect())
     }
 }
 

@@ -28,6 +28,22 @@ struct Session {
     next_turn: watch::Sender<u32>,
     disk: Option<Disk>,
     encoder: Option<(oneshot::Receiver<Stream>, Instant)>,
+    last_in_line: Option<oneshot::Receiver<()>>,
+}
+
+/// A stream's pieces take memory in their order, or later ones could hold all that an earlier one
+/// waits for. Dropping this lets the next one ask.
+pub struct Line {
+    ahead: Option<oneshot::Receiver<()>>,
+    _behind: oneshot::Sender<()>,
+}
+
+impl Line {
+    pub async fn reach_front(&mut self) {
+        if let Some(ahead) = self.ahead.take() {
+            _ = ahead.await;
+        }
+    }
 }
 
 /// One piece's place in its stream.
@@ -35,6 +51,7 @@ pub struct Place {
     pub disk: Option<Disk>,
     pub before: Option<oneshot::Receiver<Stream>>,
     pub after: oneshot::Sender<Stream>,
+    pub line: Line,
 }
 
 #[derive(Clone, Default)]
@@ -61,7 +78,9 @@ impl Streams {
         let before = session.encoder.replace((receiver, Instant::now())).filter(|_| !turn.restart);
         session.disk = disk.or(session.disk);
         session.next_turn.send_replace(turn.number.wrapping_add(1));
-        Some(Place { disk: session.disk, before: before.map(|(encoder, _)| encoder), after })
+        let (_behind, last) = oneshot::channel();
+        let line = Line { ahead: session.last_in_line.replace(last), _behind };
+        Some(Place { disk: session.disk, before: before.map(|(encoder, _)| encoder), after, line })
     }
 
     pub fn drop_idle_encoders(&self) {
