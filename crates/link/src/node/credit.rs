@@ -65,7 +65,7 @@ pub async fn borrow(
         grant: id,
         bytes,
         used_bytes: 0,
-        _taken: path.take(bytes),
+        _taken: path.take(borrow.class, bytes),
     };
     Ok(grants?.into_iter().map(credit).collect())
 }

@@ -29,7 +29,9 @@ const BULK_LANES: usize = 32;
 /// Opened for data across the site, and one a node at least, while a class's first pages are on
 /// their way. The rest open when they are needed, since each handshake costs about 5 kB.
 const WARM_LANES: usize = 6;
-const GRANTS_AT_ONCE_MAX: usize = 8;
+/// Link nodes take turns at bulk's credit. A boot set takes all that it can use.
+const BULK_GRANTS_AT_ONCE_MAX: usize = 8;
+const BOOT_GRANTS_AT_ONCE_MAX: usize = 64;
 /// A run this long is cut in two if its stream cannot keep up. Each cut costs bytes, and saves time.
 const BOOT_SPLIT_CHUNKS_MIN: usize = 256;
 const BULK_SPLIT_CHUNKS_MIN: usize = 4096;
@@ -178,18 +180,14 @@ impl Lanes {
     }
 
     pub async fn dispatch(self: &Arc<Self>, node: &Arc<LinkNode>, pairing: &Pairing) {
+        let is_bulk = self.class == Class::Bulk;
+        let grants_max = if is_bulk { BULK_GRANTS_AT_ONCE_MAX } else { BOOT_GRANTS_AT_ONCE_MAX };
         loop {
             // While this site's stores are behind, the rooms fill and the link slows to suit.
             node.rooms[self.class as usize].coded.take(0).await;
-            pairing.path.has_room().await;
-            let (pieces, bytes_max) = {
-                let mut queue = self.queue.lock();
-                let pieces = queue.pickable().min(GRANTS_AT_ONCE_MAX);
-                (
-                    pieces as u8,
-                    queue.items().take(PIECE_CHUNKS_MAX).map(|want| want.bytes as u64).sum(),
-                )
-            };
+            pairing.path.has_room(self.class).await;
+            let (pieces, bytes_max) = self.queue.lock().wanted();
+            let pieces = pieces.min(grants_max) as u8;
             if pieces == 0 {
                 self.changed.notified().await;
                 continue;

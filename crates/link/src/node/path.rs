@@ -8,6 +8,7 @@ use parking_lot::Mutex;
 use tokio::sync::watch;
 
 use super::{LinkNode, Pairing};
+use crate::Class;
 use crate::calls::GetRate;
 use crate::pace::Compare;
 use crate::pace::pair::Pair;
@@ -22,22 +23,22 @@ pub struct Path {
 }
 
 /// Counts against the path until it is dropped.
-pub struct Taken(Arc<Path>, u64);
+pub struct Taken(Arc<Path>, Class, u64);
 
 impl Drop for Taken {
     fn drop(&mut self) {
-        self.0.pair.send_modify(|pair| pair.give_back(self.1));
+        self.0.pair.send_modify(|pair| pair.held.remove(self.1, self.2));
     }
 }
 
 impl Path {
-    pub fn take(self: &Arc<Self>, bytes: u64) -> Taken {
-        self.pair.send_modify(|pair| pair.take(bytes));
-        Taken(self.clone(), bytes)
+    pub fn take(self: &Arc<Self>, class: Class, bytes: u64) -> Taken {
+        self.pair.send_modify(|pair| pair.held.add(class, bytes));
+        Taken(self.clone(), class, bytes)
     }
 
-    pub async fn has_room(&self) {
-        _ = self.pair.subscribe().wait_for(Pair::has_room).await;
+    pub async fn has_room(&self, class: Class) {
+        _ = self.pair.subscribe().wait_for(|pair| pair.has_room(class)).await;
     }
 
     fn change<T: Default>(&self, change: impl FnOnce(&mut Pair) -> T) -> T {

@@ -7,6 +7,8 @@
 
 use std::collections::{BTreeSet, HashMap, VecDeque};
 
+use crate::wire::PIECE_CHUNKS_MAX;
+
 /// One pick in this many goes to the job that has waited longest, whatever its size.
 const ELDER_TURN: u64 = 8;
 pub const LEAD_LANE: usize = 0;
@@ -16,6 +18,8 @@ const RUNS_USUAL: usize = 4;
 const LOAD_USUAL: Load = Load { pieces: 12, bytes: 6 << 20 };
 /// Past this, pieces would only queue at the source, with their chunks claimed.
 const LOAD_MAX: Load = Load { pieces: 32, bytes: 10 << 20 };
+/// The lead lane's pieces are small and cannot go to another: thousands of disks each send a few pages.
+const LEAD_LOAD_MAX: Load = Load { pieces: 256, ..LOAD_MAX };
 
 /// Credit counts coded bytes, which can be a thousandth of these. This bounds what is claimed.
 const IN_FLIGHT_BYTES_MAX: usize = 192 << 20;
@@ -31,6 +35,10 @@ impl Load {
     fn room(self, limit: Load) -> usize {
         if self.bytes < limit.bytes { limit.pieces.saturating_sub(self.pieces) } else { 0 }
     }
+}
+
+fn load_max(lane: usize) -> Load {
+    if lane == LEAD_LANE { LEAD_LOAD_MAX } else { LOAD_MAX }
 }
 
 /// What chunks are for, from the first to go to the last.
@@ -129,15 +137,28 @@ impl<O: Owner, T: Queued> Queue<O, T> {
         let spare =
             self.loads[LEAD_LANE + 1..].iter().map(|load| load.room(LOAD_USUAL)).max().unwrap_or(0);
         let room = |run: &Run<O, T>| {
-            let own = run.lane.map_or(0, |lane| self.loads[lane].room(LOAD_MAX));
+            let own = run.lane.map_or(0, |lane| self.loads[lane].room(load_max(lane)));
             let movable = run.lane.is_none() || run.items.len() >= self.split_items_min;
             (own + if movable { spare } else { 0 }).min(run.items.len())
         };
         self.runs.iter().map(room).sum()
     }
 
-    pub fn items(&self) -> impl Iterator<Item = &T> {
-        self.runs.iter().flat_map(|run| &run.items)
+    /// How many pieces to borrow credit for, and the most raw bytes that any needs. Those of the lead
+    /// lane go first and are asked for apart, so that a few pages do not hold a large piece's credit.
+    pub fn wanted(&mut self) -> (usize, u64) {
+        let pickable = self.pickable();
+        let leading = || self.runs.iter().filter(|run| run.lane == Some(LEAD_LANE));
+        let lead_room = self.loads[LEAD_LANE].room(LEAD_LOAD_MAX).min(pickable);
+        let bytes = |items: &mut dyn Iterator<Item = &T>| {
+            items.take(PIECE_CHUNKS_MAX).map(|item| item.bytes() as u64).sum::<u64>()
+        };
+        match leading().take(lead_room).map(|run| bytes(&mut run.items.iter())).max() {
+            Some(bytes_max) => {
+                (leading().map(|run| run.items.len()).sum::<usize>().min(lead_room), bytes_max)
+            }
+            None => (pickable, bytes(&mut self.runs.iter().flat_map(|run| &run.items))),
+        }
     }
 
     pub fn queued_bytes(&self, counts: impl Fn(&O) -> bool) -> u64 {
@@ -192,10 +213,9 @@ impl<O: Owner, T: Queued> Queue<O, T> {
         }
         let longest = group.iter().copied().max_by_key(|i| self.runs[*i].items.len())?;
         if spare.is_none() || self.runs[longest].items.len() < self.split_items_min {
-            return group
-                .into_iter()
-                .filter(|i| room(*i, LOAD_MAX) > 0)
-                .max_by_key(|i| room(*i, LOAD_MAX));
+            let room = |i: &usize| room(*i, self.runs[*i].lane.map_or(LOAD_MAX, load_max));
+            // Of those with the most room, the one that is due first.
+            return group.into_iter().rev().filter(|i| room(i) > 0).max_by_key(room);
         }
         let run = &mut self.runs[longest];
         self.runs_made += 1;

@@ -20,8 +20,34 @@ pub struct Grant {
 }
 
 struct Lent {
+    class: Class,
     bytes: u64,
     at: f64,
+}
+
+/// The bytes of credit that are out. Boot sets do not count bulk's, so they never wait for it to
+/// come back. Bulk counts theirs, so the window is exceeded only until bulk's has.
+#[derive(Default)]
+pub struct Owed {
+    all: u64,
+    boot: u64,
+}
+
+impl Owed {
+    /// What counts towards the window when `class` asks for more.
+    pub fn against(&self, class: Class) -> u64 {
+        if class == Class::Bulk { self.all } else { self.boot }
+    }
+
+    pub fn add(&mut self, class: Class, bytes: u64) {
+        self.all += bytes;
+        self.boot += if class == Class::Bulk { 0 } else { bytes };
+    }
+
+    pub fn remove(&mut self, class: Class, bytes: u64) {
+        self.all -= bytes;
+        self.boot -= if class == Class::Bulk { 0 } else { bytes };
+    }
 }
 
 #[derive(Default)]
@@ -29,7 +55,7 @@ pub struct Credits {
     pub rate: Rate,
     pub cap_bytes_per_s: Option<f64>,
     lent: BTreeMap<u64, Lent>,
-    lent_bytes: u64,
+    lent_bytes: Owed,
     next_id: u64,
     capped_until: f64,
     active_at: f64,
@@ -51,13 +77,14 @@ impl Credits {
         while let Some(oldest) =
             self.lent.first_entry().filter(|lent| now - lent.get().at >= LEASE_S)
         {
-            self.lent_bytes -= oldest.remove().bytes;
+            let Lent { class, bytes, .. } = oldest.remove();
+            self.lent_bytes.remove(class, bytes);
         }
         if class == Class::Bulk && self.cap_bytes_per_s.is_some() && now < self.capped_until {
             return Err(self.capped_until);
         }
         if let Some((_, oldest)) = self.lent.first_key_value()
-            && self.lent_bytes >= self.rate.window_bytes()
+            && self.lent_bytes.against(class) >= self.rate.window_bytes()
         {
             self.rate.note_window_full();
             return Err(oldest.at + LEASE_S);
@@ -74,8 +101,8 @@ impl Credits {
         }
         self.active_at = now;
         self.next_id += 1;
-        self.lent.insert(self.next_id, Lent { bytes, at: now });
-        self.lent_bytes += bytes;
+        self.lent.insert(self.next_id, Lent { class, bytes, at: now });
+        self.lent_bytes.add(class, bytes);
         Ok(Grant { id: self.next_id, bytes })
     }
 
@@ -83,7 +110,7 @@ impl Credits {
     pub fn enlarge(&mut self, now: f64, id: u64, extra_bytes: u64) {
         let Some(lent) = self.lent.get_mut(&id) else { return };
         lent.bytes += extra_bytes;
-        self.lent_bytes += extra_bytes;
+        self.lent_bytes.add(lent.class, extra_bytes);
         if let Some(cap) = self.cap_bytes_per_s {
             self.charge_cap(now, extra_bytes as f64 / cap);
         }
@@ -93,7 +120,7 @@ impl Credits {
         let Some(lent) = self.lent.get_mut(&id) else { return };
         let spare_bytes = spare_bytes.min(lent.bytes);
         lent.bytes -= spare_bytes;
-        self.lent_bytes -= spare_bytes;
+        self.lent_bytes.remove(lent.class, spare_bytes);
         if let Some(cap) = self.cap_bytes_per_s {
             self.charge_cap(now, -(spare_bytes as f64) / cap);
         }
@@ -102,7 +129,7 @@ impl Credits {
     /// Takes a grant back. `used_bytes` crossed the link under it, which may be more or less.
     pub fn settle(&mut self, now: f64, id: u64, used_bytes: u64) {
         let Some(lent) = self.lent.remove(&id) else { return };
-        self.lent_bytes -= lent.bytes;
+        self.lent_bytes.remove(lent.class, lent.bytes);
         self.active_at = now;
         if let Some(cap) = self.cap_bytes_per_s {
             self.charge_cap(now, (used_bytes as f64 - lent.bytes as f64) / cap);

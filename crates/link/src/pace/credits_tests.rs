@@ -189,6 +189,21 @@ fn boot_sets_pass_capped_bulk() {
 }
 
 #[test]
+fn a_boot_set_gets_the_whole_window_while_bulk_holds_it_and_bulk_then_waits_for_both() {
+    let mut credits = Credits::default();
+    let lend_all = |credits: &mut Credits, class| {
+        Vec::from_iter(std::iter::from_fn(|| credits.lend(1.0, class, u64::MAX).ok()))
+    };
+    let bulk = lend_all(&mut credits, Class::Bulk);
+    let boot = lend_all(&mut credits, Class::Boot);
+    assert!(boot.len() == bulk.len() && boot.len() > 10);
+    bulk.iter().for_each(|grant| credits.settle(1.0, grant.id, grant.bytes));
+    assert_eq!(lend_all(&mut credits, Class::Bulk), []);
+    boot[..3].iter().for_each(|grant| credits.settle(1.0, grant.id, grant.bytes));
+    assert_eq!(lend_all(&mut credits, Class::Bulk).len(), 3);
+}
+
+#[test]
 fn credit_that_a_piece_will_not_need_is_lent_again() {
     let mut credits = Credits::default();
     let lend_all = |credits: &mut Credits| {

@@ -3,7 +3,9 @@
 //! A queue on the shared link delays every pair. What one pair's round trip has over the least of
 //! all is a queue of its own, and that node then takes less credit. Times are seconds on any steady clock.
 
+use super::credits::Owed;
 use super::rate::Least;
+use crate::Class;
 
 /// The queue that a pair may have to itself.
 const QUEUE_S_MAX: f64 = 0.02;
@@ -19,7 +21,7 @@ pub struct Pair {
     /// A pair whose route is simply longer has this much over the least even when it is idle.
     detour: Least,
     window_bytes: f64,
-    held_bytes: u64,
+    pub held: Owed,
 }
 
 impl Default for Pair {
@@ -28,26 +30,22 @@ impl Default for Pair {
             round_trips: [f64::INFINITY; PROBES_FILTERED],
             detour: Least::NONE,
             window_bytes: f64::INFINITY,
-            held_bytes: 0,
+            held: Owed::default(),
         }
     }
 }
 
 impl Pair {
     pub fn is_idle(&self) -> bool {
-        self.held_bytes == 0
+        self.held_bytes() == 0
     }
 
-    pub fn has_room(&self) -> bool {
-        self.held_bytes as f64 <= self.window_bytes
+    pub fn has_room(&self, class: Class) -> bool {
+        self.held.against(class) as f64 <= self.window_bytes
     }
 
-    pub fn take(&mut self, bytes: u64) {
-        self.held_bytes += bytes;
-    }
-
-    pub fn give_back(&mut self, bytes: u64) {
-        self.held_bytes -= bytes;
+    fn held_bytes(&self) -> u64 {
+        self.held.against(Class::Bulk)
     }
 
     /// Notes a probe's round trip, and returns the one to compare with other pairs'.
@@ -59,7 +57,7 @@ impl Pair {
 
     /// Takes how far that was above the least of all pairs, and returns this pair's own queue.
     pub fn on_compared(&mut self, now: f64, excess: f64) -> f64 {
-        let (queue, held_bytes) = (excess - self.detour.add(now, excess), self.held_bytes as f64);
+        let (queue, held_bytes) = (excess - self.detour.add(now, excess), self.held_bytes() as f64);
         if queue > QUEUE_S_MAX {
             let share = ((queue - QUEUE_S_MAX) * SHRINKING_PER_QUEUE_S).min(SHRINKING_MAX);
             self.window_bytes = self.window_bytes.min(held_bytes) * (1.0 - share);
@@ -81,15 +79,15 @@ mod tests {
     fn settled(path_bytes_per_s: f64, detour: f64, offered: u64) -> u64 {
         let mut pair = Pair::default();
         for probe in 0..400 {
-            let queue = (pair.held_bytes as f64 / path_bytes_per_s - 0.3).max(0.0);
+            let queue = (pair.held_bytes() as f64 / path_bytes_per_s - 0.3).max(0.0);
             let round_trip = pair.on_probe(0.08 + detour + queue);
             pair.on_compared(f64::from(probe) * 0.025, round_trip - 0.08);
-            pair.give_back(pair.held_bytes);
-            while pair.has_room() && pair.held_bytes < offered {
-                pair.take(100_000);
+            pair.held.remove(Class::Bulk, pair.held_bytes());
+            while pair.has_room(Class::Bulk) && pair.held_bytes() < offered {
+                pair.held.add(Class::Bulk, 100_000);
             }
         }
-        pair.held_bytes
+        pair.held_bytes()
     }
 
     #[test]
