@@ -9,7 +9,7 @@ use std::sync::{Arc, mpsc};
 
 use catalog::{Catalog, Role};
 use format::Name;
-use rpc::{Endpoint, Peer, Router};
+use rpc::{Endpoint, Network, Peer, Router};
 use site::testing::Cluster;
 use site::{Hold, Site};
 use tokio::runtime::Handle;
@@ -40,6 +40,8 @@ pub struct Options {
     pub link_nodes: usize,
     /// For each site's storage nodes and catalog.
     pub site: site::testing::Options,
+    /// What link nodes reach their own site over.
+    pub network: Arc<dyn Network>,
     /// Adds services to a link node. It runs in the node's runtime at every start.
     pub hook: Arc<dyn Fn(&LinkNode) + Send + Sync>,
 }
@@ -50,6 +52,7 @@ impl Default for Options {
             storage_nodes: 3,
             link_nodes: 2,
             site: Default::default(),
+            network: Arc::new(rpc::Tcp),
             hook: Arc::new(|_| {}),
         }
     }
@@ -191,8 +194,8 @@ impl Side {
         self.stop_link_node(index);
         let (site_name, front) = (self.name.clone(), self.slots[index].front.clone());
         let (catalog, hook) = (self.cluster.catalog(), self.options.hook.clone());
-        let (endpoint, wan, seeds) =
-            (catalog.endpoint(&front.name), catalog.endpoint(&front.name), catalog.seeds());
+        let (wan, seeds) = (catalog.endpoint(&front.name), catalog.seeds());
+        let endpoint = Endpoint::on(self.options.network.clone(), wan.identity()).unwrap();
         let (started, node) = oneshot::channel();
         let run = async move {
             let (router, wan_router, stop) =
