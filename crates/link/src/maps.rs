@@ -11,7 +11,7 @@ use quick_cache::{Weighter, sync::Cache};
 use site::Site;
 use tree::{ChunkSource, ReadError};
 
-const CACHE_BYTES: u64 = 64 << 20;
+const CACHE_BYTES: u64 = 32 << 20;
 /// No guest waits for this many pages, so they can share calls with others.
 const GATHERED_PAGES_MIN: usize = 12;
 

@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 const DISK_BYTES: u64 = 400 << 20;
 /// The rooms for coded, raw and unstored bulk, and one piece over each.
-const DESTINATION_BYTES_MAX: u64 = (64 + 32 + 64 + 3 * 3) << 20;
+const DESTINATION_BYTES_MAX: u64 = (96 + 32 + 64 + 3 * 3) << 20;
 /// A connection that stores chunks soon sends this much. One that asks questions does not.
 const UNDAMMED_BYTES: u64 = 3 << 20;
 

@@ -23,9 +23,8 @@ use crate::room::Held;
 use crate::wire::{PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX};
 use crate::{Class, LinkError};
 
-/// Each lane in use costs the source about 20 MiB, and carries what one core codes.
-const BOOT_LANES: usize = 16;
-const BULK_LANES: usize = 32;
+/// For each class. Each in use costs the source up to 20 MiB, and carries what one core codes.
+const LANES: usize = 16;
 /// Opened for data across the site, and one a node at least, while a class's first pages are on
 /// their way. The rest open when they are needed, since each handshake costs about 5 kB.
 const WARM_LANES: usize = 6;
@@ -113,16 +112,14 @@ pub struct Lanes {
 
 impl Lanes {
     pub fn new(class: Class) -> Arc<Lanes> {
-        let (lanes, split_chunks_min) = match class {
-            Class::Bulk => (BULK_LANES, BULK_SPLIT_CHUNKS_MIN),
-            _ => (BOOT_LANES, BOOT_SPLIT_CHUNKS_MIN),
-        };
+        let split_chunks_min =
+            if class == Class::Bulk { BULK_SPLIT_CHUNKS_MIN } else { BOOT_SPLIT_CHUNKS_MIN };
         let slot = |_| Slot { lane: Default::default(), ratio: Mutex::new(RATIO_START) };
-        let queue = Mutex::new(Queue::new(lanes, split_chunks_min));
+        let queue = Mutex::new(Queue::new(LANES, split_chunks_min));
         Arc::new(Lanes {
             class,
             queue,
-            slots: (0..lanes).map(slot).collect(),
+            slots: (0..LANES).map(slot).collect(),
             changed: Notify::new(),
         })
     }
@@ -217,14 +214,19 @@ impl Lanes {
             });
             fitting.count()
         };
-        let Some(room) = node.rooms[self.class as usize].coded.try_take(credit.bytes as usize)
-        else {
-            return;
-        };
+        let Some(mut room) = node.rooms[self.class as usize].coded.try_take(0) else { return };
         let picked = self.queue.lock().pick(fits);
         if let Some(piece) = picked {
+            let coded_bytes = self.coded_bytes(piece.lane, &piece.items);
+            room.resize(budget_bytes(coded_bytes) as usize);
             node.spawn(self.clone().carry(node.clone(), piece, credit, room));
         }
+    }
+
+    /// What these chunks will take on the link, going by the lane's last pieces.
+    fn coded_bytes(&self, lane: usize, wants: &[Want]) -> u64 {
+        let raw_bytes: usize = wants.iter().map(|want| want.bytes).sum();
+        (raw_bytes as f64 / *self.slots[lane].ratio.lock()) as u64
     }
 
     async fn carry(
@@ -266,12 +268,11 @@ impl Lanes {
         let mut flight = Flight::board(node, &errand.job, self.class, wants, false).await?;
         if !flight.wants.is_empty() {
             // Only now is the size known: clones' boot sets are mostly each other's chunks.
-            let raw_bytes: usize = flight.wants.iter().map(|want| want.bytes).sum();
-            credit.expect((raw_bytes as f64 / *self.slots[index].ratio.lock()) as u64);
+            credit.expect(self.coded_bytes(index, &flight.wants));
             let mut coded_bytes = 1;
             flight.room = Some(room);
             let raw_bytes = lane
-                .carry(errand, &mut flight, credit.bytes * 3 / 2, |bytes| {
+                .carry(errand, &mut flight, budget_bytes(credit.bytes), |bytes| {
                     coded_bytes = bytes;
                     credit.spend(bytes);
                 })
@@ -282,4 +283,9 @@ impl Lanes {
         }
         Ok(flight)
     }
+}
+
+/// How far the source may go with a piece that should take this much.
+fn budget_bytes(expected_bytes: u64) -> u64 {
+    expected_bytes * 3 / 2
 }

@@ -17,7 +17,7 @@ const RUNS_USUAL: usize = 4;
 /// Past this, another run is started if there is one.
 const LOAD_USUAL: Load = Load { pieces: 12, bytes: 6 << 20 };
 /// Past this, pieces would only queue at the source, with their chunks claimed.
-const LOAD_MAX: Load = Load { pieces: 32, bytes: 10 << 20 };
+const LOAD_MAX: Load = Load { pieces: 32, bytes: 13 << 20 };
 /// The lead lane's pieces are small and cannot go to another: thousands of disks each send a few pages.
 const LEAD_LOAD_MAX: Load = Load { pieces: 256, ..LOAD_MAX };
 
@@ -136,8 +136,10 @@ impl<O: Owner, T: Queued> Queue<O, T> {
         }
         let spare =
             self.loads[LEAD_LANE + 1..].iter().map(|load| load.room(LOAD_USUAL)).max().unwrap_or(0);
+        let lightest = self.lightest_lane();
         let room = |run: &Run<O, T>| {
-            let own = run.lane.map_or(0, |lane| self.loads[lane].room(load_max(lane)));
+            let lane = run.lane.or(lightest.filter(|_| spare == 0));
+            let own = lane.map_or(0, |lane| self.loads[lane].room(load_max(lane)));
             let movable = run.lane.is_none() || run.items.len() >= self.split_items_min;
             (own + if movable { spare } else { 0 }).min(run.items.len())
         };
@@ -204,11 +206,12 @@ impl<O: Owner, T: Queued> Queue<O, T> {
         let room =
             |i: usize, limit| self.runs[i].lane.map_or(0, |lane| self.loads[lane].room(limit));
         let spare = self.spare_lane();
+        let open = spare.or_else(|| self.lightest_lane());
         let ready = |i: &usize| {
-            room(*i, LOAD_USUAL) > 0 || (self.runs[*i].lane.is_none() && spare.is_some())
+            room(*i, LOAD_USUAL) > 0 || (self.runs[*i].lane.is_none() && open.is_some())
         };
         if let Some(index) = group.iter().copied().find(ready) {
-            self.runs[index].lane = self.runs[index].lane.or(spare);
+            self.runs[index].lane = self.runs[index].lane.or(open);
             return Some(index);
         }
         let longest = group.iter().copied().max_by_key(|i| self.runs[*i].items.len())?;
@@ -232,6 +235,13 @@ impl<O: Owner, T: Queued> Queue<O, T> {
         (LEAD_LANE + 1..runs.len())
             .filter(|lane| self.loads[*lane].room(LOAD_USUAL) > 0)
             .min_by_key(|lane| runs[*lane] / RUNS_USUAL)
+    }
+
+    /// Where a new run goes when every lane has its usual load, so that it does not wait for old ones.
+    fn lightest_lane(&self) -> Option<usize> {
+        (LEAD_LANE + 1..self.loads.len())
+            .filter(|lane| self.loads[*lane].room(LOAD_MAX) > 0)
+            .min_by_key(|lane| self.loads[*lane].bytes)
     }
 
     /// Any items still in the piece go back to the front of their run.

@@ -74,6 +74,20 @@ fn many_disks_pages_cross_at_once_on_credit_of_their_own_size() {
 }
 
 #[test]
+fn a_new_short_job_does_not_wait_for_a_lane_to_empty() {
+    let mut queue = Queue::new(3, 100);
+    (1..3)
+        .for_each(|run| queue.submit(Fixed(1000, Tier::Sweep), (run * 1000..).take(99).collect()));
+    let mut pieces = Vec::from_iter(std::iter::from_fn(|| queue.pick(|_, _| 1)));
+    queue.submit(Fixed(1, Tier::Sweep), [7].into());
+    assert_eq!(queue.pickable(), 0);
+    let mut oldest = pieces.swap_remove(0);
+    oldest.items.clear();
+    queue.finish(oldest);
+    assert_eq!(next(&mut queue), 7);
+}
+
+#[test]
 fn only_a_long_run_is_cut_and_pages_keep_their_lane() {
     let mut queue = Queue::new(4, 100);
     queue.submit(Fixed(1, Tier::Sweep), (0..112).collect());

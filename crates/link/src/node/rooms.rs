@@ -8,15 +8,16 @@ use crate::Class;
 use crate::room::Room;
 
 const SURVEYED_BYTES_MAX: usize = 32 << 20;
-/// This and the last each hold 0.4 s of a node that carries 150 MB/s.
-const CODED_BYTES_MAX: usize = 64 << 20;
+/// This and the last each hold 0.4 s of a node that carries 150 MB/s. Until a piece arrives, it
+/// counts for half as much again as is expected.
+const CODED_BYTES_MAX: usize = 96 << 20;
 const RAW_BYTES_MAX: usize = 32 << 20;
 const UNSTORED_BYTES_MAX: usize = 64 << 20;
 
 pub struct Rooms {
     /// Leaves, and the look-ups of their chunks.
     pub surveyed: Room,
-    /// Pieces that have been asked for and not yet decoded. The source holds no more than this.
+    /// Pieces that have been asked for and not yet decoded, wherever they are.
     pub coded: Room,
     /// Decoded pieces, and the bases that they are coded against.
     pub raw: Room,
