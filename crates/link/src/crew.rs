@@ -171,6 +171,12 @@ impl Crew {
             reply = connection.call(request) => reply,
             silence = falls_silent => silence,
         };
+        // An earlier release refuses a newer call. Passing it over would give the site two pacers.
+        if let Err(RpcError::Refused(_)) = reply
+            && let Ok(Ok(_)) = tokio::time::timeout(PING_TIME_MAX, connection.call(&Ping)).await
+        {
+            return reply;
+        }
         reply.inspect_err(|_| self.suspect(node))
     }
 
