@@ -9,6 +9,7 @@
 # night is what moves. CASES picks among: base-missing base-held repeat never-booted. VMS names
 # the guests; by default it leaves out Tomcat's, whose start under emulation outlasts the whole copy.
 # GUEST_CORES, as in 0-3, pins the guests. Run this script on other cores, or the copy slows their boots.
+# A replay has no guests, and gets both sets.
 set -euo pipefail
 # shellcheck source=bench/guests.sh
 source "$(dirname "$0")/guests.sh"
@@ -17,6 +18,7 @@ read -ra vms <<< "${VMS:-web1 web2 db1 db2}"
 # With two, emulation has hung a guest's kernel before its first disk read.
 guest_cpus=1
 
+own_cores=$(taskset -cp $$ | awk '{ print $NF }')
 if [ -v GUEST_CORES ]; then
     mkdir "$work/bin"
     printf '#!/bin/sh\nexec taskset -c %s %s "$@"\n' "$GUEST_CORES" "$(command -v qemu-system-x86_64)" \
@@ -148,8 +150,9 @@ echo "; $(cat "$work"/*.2.csv | wc -l) reads"
 
 for case in ${CASES:-base-missing base-held repeat never-booted}; do
     for kind in real replayed; do
-        mode=()
-        [ $kind = real ] || mode=(--disks-only)
+        mode=() cores=$own_cores
+        [ $kind = real ] || mode=(--disks-only) cores+=${GUEST_CORES:+,$GUEST_CORES}
+        taskset -cp "$cores" $$ > /dev/null
         dev up --link 10gbit --nodes 3 --hosts 2 > /dev/null
         prepare
         dev link set --link "$rate" > /dev/null
@@ -160,8 +163,8 @@ for case in ${CASES:-base-missing base-held repeat never-booted}; do
         job=$(jq -r .job <<< "$reply")
         printf '%s' "; $(sent) MB sent, and the job is $(fs job show "$job" | jq -r .state)"
         [ $kind != real ] || print_waits
-        fs job wait "$job" > /dev/null
-        echo "; $(sent) MB in all"
+        downtime=$(fs job wait "$job" | jq .downtime_s)
+        echo "; $(sent) MB in all, and $downtime s from the stop to the launch"
         check_bytes
         dev down > /dev/null
         rm -r "$work/cluster"
