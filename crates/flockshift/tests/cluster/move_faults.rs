@@ -229,9 +229,12 @@ async fn a_destination_that_restarts_with_the_link_cut_serves_what_has_arrived()
         lab.plan().members().into_iter().filter(|node| node.site == Side::West).collect();
     west.iter().try_for_each(|node| lab.kill(&node.name))?;
     try_join_all(west.iter().map(|node| lab.start(&node.name))).await?;
-    let replay =
-        lab::wait::until("the disks", lab::harness::PATIENCE, async || boot.replay(&uris).await);
-    tokio::time::timeout(lab::harness::PATIENCE, replay).await??;
+    for uri in &uris {
+        let connect = async || Ok(nbd::Client::connect(uri).await?);
+        lab::wait::until("the disks", lab::harness::PATIENCE, connect).await?;
+    }
+    // Only once, since another try would hide wrong bytes.
+    tokio::time::timeout(lab::harness::PATIENCE, boot.replay(&uris)).await??;
     let mut everything = std::pin::pin!(flock.check(&uris));
     assert!(tokio::time::timeout(Duration::from_secs(2), &mut everything).await.is_err());
 
