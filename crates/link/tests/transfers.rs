@@ -241,7 +241,7 @@ async fn a_fault_brings_the_data_after_it() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_map_comes_without_its_data_and_a_guess_with_what_follows_the_read() {
-    let Pair { east, west, .. } = Pair::start().await;
+    let Pair { east, west, wire } = Pair::start().await;
     let disk = noise(1, 40 * MIB);
     let (root, site) = (store(&east, &disk).await, west.site());
     let transfer = west.transfer_from(&east, "job").await;
@@ -258,6 +258,13 @@ async fn a_map_comes_without_its_data_and_a_guess_with_what_follows_the_read() {
     let next = async || tree::read(&site, root, 16 << 20..(16 << 20) + (256 << 10)).await;
     until(async || next().await.is_ok()).await;
     assert!(next().await.unwrap() == disk[16 * MIB..][..256 << 10]);
+    // The guess runs by itself, and has ended only when the link has gone quiet.
+    until(async || {
+        let before = wire.bytes();
+        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        wire.bytes() - before < 64 << 10
+    })
+    .await;
     assert!(tree::read(&site, root, 20 << 20..21 << 20).await.is_err());
 }
 
