@@ -36,7 +36,7 @@ are KiB before and after the fault.
 
 ## Chosen
 
-Both, at different priorities. The 256 KiB after a fault go ahead of boot sets. Behind those, the boot
+Both, at different priorities. Up to 256 KiB after a fault go ahead of boot sets. Behind those, the boot
 class reaches as far as the link carries in 20 ms, up to 2 MiB on and 512 KiB back. The widest window is bulk,
 nearest first. Those bytes had to cross anyway, so only their order changes. The three together were not
 simulated, nor timed on a real boot with no profile. Release 0.1.0 had the host fetch 256 KiB back and 512 KiB on in the boot class, which
@@ -47,3 +47,27 @@ move with no profile and nothing held, and 77 MB crossed. That is one run on a b
 pages and bulk sharing the link. The simulation says 35 s for the host's window and 110 s for none.
 
 On large disks the wide windows were mostly wasted, so they are now [kept for guests whose profile is no guide](large-misses.md#the-rest-of-a-file).
+
+## How much goes ahead of boot sets
+
+Once link nodes made the guesses, every miss got its 256 KiB at once, and a flock that had never booted ran later than on
+release 0.2.0: 9.7 against 8.6 s, and 10.2 against 7.4 s in one run alone. Its timeline showed a full link, with 64 MB in the boot class
+before it ran where there had been 50. Guesses were displacing the borrowed profiles that the other 19 guests were waiting for.
+
+`read-around/switches.patch` applies to `e29cf53`. These are seconds to running for 20 VMs at 100 Mbit/s, with each cluster on four cores
+of a busy machine. Each figure is one run, on a seed of its own.
+
+| KiB ahead of boot sets | KiB in all, for a guest that only strays | Never booted, 128 MB disks | Base held, 256 MB disks |
+|--:|--:|--:|--:|
+| 256 | 256 | 8.2, 8.1 | 3.6, 3.6, 3.7 |
+| 128 | 128 | 8.1, 6.6 | 3.5, 3.5, 3.9 |
+| **64** | **256** | 6.9, 7.1 | 3.3, 3.5, 3.9 |
+| 64 | 64 | 7.1, 6.5 | 3.3, 3.6, 3.7 |
+| 0 | 256 | 7.4, 6.6 | 3.3, 3.2, 4.3 |
+| 64, and guests stop 3 s before the boot set ends | 256 | | 3.3, 3.4, 3.4 |
+| Release 0.2.0 | | 7.6, 8.0 | |
+
+- The part that leads is now what the link carries in 5 ms, from 64 to 256 KiB. So nothing changes from about 400 Mbit/s.
+- I hoped that this would also bring a held base within 3 s of a local boot. No setting did, since that case is bound by
+  [the boot set's own bytes](time-to-running.md#where-the-time-went).
+- Stopping sooner was steadier, and cost 0.3 to 0.5 s more downtime in each run. It was not kept.

@@ -24,8 +24,12 @@ const BEHIND_WEIGHT: u64 = 4;
 /// As much as the link carries in this time crosses with the read itself, if that covers what comes next.
 const AT_ONCE_S: f64 = 0.003;
 const AT_ONCE_BYTES_MAX: u64 = 384 << 10;
-/// What follows a read this closely is likelier to be needed next than any boot set.
+/// What follows a read this closely is probably the rest of its file.
 const NEXT_BYTES: u64 = 256 << 10;
+/// As much of that as the link carries in this time goes ahead of boot sets. Every guest that waits
+/// for its boot set pays for a wrong guess, and only one gains by a right one.
+const LEADING_S: f64 = 0.005;
+const LEADING_BYTES_MIN: u64 = 64 << 10;
 /// The boot class reaches as far as the link carries in this time, up to a limit.
 const BESIDE_S: f64 = 0.02;
 const BESIDE_BYTES_MAX: u64 = 2 << 20;
@@ -76,21 +80,21 @@ impl LinkNode {
             let further =
                 (guide == Guide::Lost).then(|| self.further(job.clone(), root, read.start));
             let beside = async {
-                _ = self.beside(&job, root, &read, at_once, reach(guide, rate)).await;
+                _ = self.beside(&job, root, &read, at_once..reach(guide, rate), rate).await;
                 drop(slot);
             };
             tokio::join!(OptionFuture::from(with_read), beside, OptionFuture::from(further));
         });
     }
 
-    /// In the boot class, from `hurried` bytes after the read to `reach`.
+    /// In the boot class, for these distances from the read.
     async fn beside(
         self: &Arc<Self>,
         job: &Arc<Job>,
         root: Root,
         read: &Range<u64>,
-        hurried: u64,
-        reach: u64,
+        Range { start: hurried, end: reach }: Range<u64>,
+        rate: f64,
     ) -> Result<(), LinkError> {
         if reach <= hurried {
             return Ok(());
@@ -101,7 +105,8 @@ impl LinkNode {
         let leaves = tree::leaves(&Hurried(self, job), root, &ranges).await?.into_iter().collect();
         let mut next = by_distance(read, wants_of(&errand, &leaves, &ranges));
         next.retain(|want| want.due >= hurried);
-        let rest = next.split_off(next.partition_point(|want| want.due < NEXT_BYTES));
+        let leading = ((rate * LEADING_S) as u64).clamp(LEADING_BYTES_MIN, NEXT_BYTES);
+        let rest = next.split_off(next.partition_point(|want| want.due < leading));
         let later = Errand { tier: Tier::Beside, ..errand.clone() };
         tokio::try_join!(self.bring(&errand, next), self.bring(&later, rest)).map(drop)
     }
