@@ -3,8 +3,9 @@
 #
 #   bench/moves.sh FLOCKSHIFT main|many|night|long|large|order|memory [BENCH OPTION...]
 #
-# The clusters are set up together. Their moves then begin one at a time, each once the last one's VMs
-# are running, and bytes are checked when all have ended. ONLY='a b' runs just those cases.
+# Cases run in waves of up to four, which divide the cores, so that one's compression does not slow another's
+# guests. A wave's clusters are set up together. Their moves then begin one at a time, each once the last
+# one's VMs are running, and bytes are checked when all have ended. ONLY='a b' runs just those cases.
 #
 # Columns: seconds to launch, to running and of downtime (median/worst over flocks), of a local boot,
 # and to the end; link bytes over the minimum; link fill (moves+other traffic); reads that missed
@@ -17,52 +18,59 @@ options=("$@")
 work=$(mktemp -d)
 trap 'rm -r "$work"' EXIT
 names=()
+read -ra cores < <(python3 -c 'import os; print(*sorted(os.sched_getaffinity(0)))')
 
-start() {
-    [[ -z ${ONLY:-} || " $ONLY " == *" $1 "* ]] || return 0
-    names+=("$1")
-    "$flockshift" bench --json --together "$work" "${@:2}" "${options[@]}" \
-        > "$work/$1.json" 2> "$work/$1.log" &
+# Each argument is a case's name and its options.
+wave() {
+    local chosen=() words share own index together
+    for words in "$@"; do
+        [[ -n ${ONLY:-} && " $ONLY " != *" ${words%% *} "* ]] || chosen+=("$words")
+    done
+    together=$(mktemp -d -p "$work")
+    for index in "${!chosen[@]}"; do
+        read -ra words <<< "${chosen[index]}"
+        names+=("${words[0]}")
+        share=$((${#cores[@]} / ${#chosen[@]}))
+        own=${cores[*]:index * share:share > 0 ? share : 1}
+        taskset -c "${own// /,}" "$flockshift" bench --json --together "$together" "${words[@]:1}" "${options[@]}" \
+            > "$work/${words[0]}.json" 2> "$work/${words[0]}.log" &
+    done
+    wait
 }
 
 case $set in
 main)
-    for case in base-held base-shared repeat base-missing never-booted; do
-        start "$case" --case "$case"
-    done
-    for trouble in kill-storage kill-link kill-leader collection; do
-        start "$trouble" --trouble "$trouble"
-    done
-    start fast-link --case base-shared --link 1gbit
-    start traffic --data 128MB --trouble traffic
-    start slowed --case repeat --change 0.06 --trouble traffic
+    wave 'base-held --case base-held' 'base-shared --case base-shared' 'repeat --case repeat' \
+        'slowed --case repeat --change 0.06 --trouble traffic'
+    wave base-missing 'kill-storage --trouble kill-storage' 'kill-link --trouble kill-link' \
+        'kill-leader --trouble kill-leader'
+    wave 'never-booted --case never-booted' 'collection --trouble collection' 'traffic --data 128MB --trouble traffic'
+    wave 'fast-link --case base-shared --link 1gbit'
     ;;
 many)
-    start twenty --flocks 20 --data 32MB --boot-reads 60 --link 200mbit --hosts 4
-    start storm --case storm --flocks 50 --data 128MB --boot-reads 60 --nodes 10 --hosts 10
+    wave 'twenty --flocks 20 --data 32MB --boot-reads 60 --link 200mbit --hosts 4' \
+        'storm --case storm --flocks 50 --data 128MB --boot-reads 60 --nodes 10 --hosts 10'
     ;;
 night)
-    start night --case night --flocks 200 --data 4MB --boot-reads 20 --hosts 8
+    wave 'night --case night --flocks 200 --data 4MB --boot-reads 20 --hosts 8'
     ;;
 long)
-    start long --vms 4 --data 2560MB --own 0.7 --packages 0.1 --link 100mbit
+    wave 'long --vms 4 --data 2560MB --own 0.7 --packages 0.1 --link 100mbit'
     ;;
 large)
-    start large --vms 3 --data 8GB --squeeze 3 --boot-reads 1700 --link 1gbit
+    wave 'large --vms 3 --data 8GB --squeeze 3 --boot-reads 1700 --link 1gbit'
     ;;
 order)
-    start order --case night --flocks 30 --vms 3 --data 32MB --boot-reads 20 --link 50mbit
+    wave 'order --case night --flocks 30 --vms 3 --data 32MB --boot-reads 20 --link 50mbit'
     ;;
 memory)
-    start small --data 128MB --link 1gbit
-    start large --data 1280MB --link 1gbit
+    wave 'small --data 128MB --link 1gbit' 'large --data 1280MB --link 1gbit'
     ;;
 *)
     echo "there is no set $set" >&2
     exit 2
     ;;
 esac
-wait
 
 status=0
 echo "case launch run down local end bytes fill boot-miss later-miss again hot MB"
