@@ -23,7 +23,7 @@ const STOP_LEAD_MAX: Duration = Duration::from_secs(4);
 
 type Received = Job<Incoming>;
 
-/// Checks for room, brings the boot set and warms the hosts, all at once.
+/// Brings the kernels, and then brings the boot set while it warms the hosts. Checks for room meanwhile.
 pub async fn prepare(
     runner: &Runner,
     job: &Received,
@@ -56,8 +56,6 @@ pub async fn prepare(
             cargo.wanted.iter().all(|wanted| wanted.profile.is_none() || wanted.basis.is_some())
                 && cargo.wanted.iter().any(|wanted| wanted.basis.is_some());
         reach(if is_repeat { Reached::Staged } else { Reached::Checked }).await?;
-        // No guest can start without its kernel.
-        kernels.await?;
         nearly_staged.cancelled().await;
         reach(Reached::Staged).await
     };
@@ -68,6 +66,12 @@ pub async fn prepare(
     let warmed = async {
         prewarm(runner, job, transfer, cargo).await;
         Ok(())
+    };
+    // No guest can start without its kernel, so a late one holds up the stop, whereas a late boot set
+    // crosses during the shutdown. Beside boot sets, a kernel would get one link node's share of the link.
+    let brought = async {
+        kernels.await?;
+        tokio::try_join!(staged, warmed)
     };
     let mapping = async {
         _ = Box::pin(link.bring_maps(transfer, &cargo.wanted)).await;
@@ -80,7 +84,7 @@ pub async fn prepare(
         }
     };
     tokio::select! {
-        done = async { tokio::try_join!(checked, staged, warmed) } => done?,
+        done = async { tokio::try_join!(checked, brought) } => done?,
         never = mapping => never,
         never = reporting => never,
     };

@@ -16,6 +16,7 @@ mod job_commands;
 mod link_bytes;
 mod move_commands;
 mod move_faults;
+mod move_kernels;
 mod nbd_tools;
 mod node_folders;
 mod release_fixture;
