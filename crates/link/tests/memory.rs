@@ -8,6 +8,7 @@ use std::time::Duration;
 
 use common::*;
 use format::{BLOCK_BYTES, Root, SPAN_BYTES};
+use link::Class;
 use link::testing::{Options, Pair, Side};
 use rpc::{Listener, Network, Stream, Tcp};
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
@@ -112,6 +113,35 @@ async fn dam_a_copy(noise_bytes: usize, is_full: impl Fn(u64, f64) -> bool) -> (
     dammed
 }
 
+/// Fills bulk's rooms. Guests must read on, and a job that is given up must leave nothing in them.
+async fn abandon_a_dammed_copy() {
+    let opened = CancellationToken::new();
+    let network = Arc::new(Dam(opened.clone()));
+    let Pair { east, west, wire } =
+        Pair::with_options(Options { link_nodes: 1, network, ..Options::default() }).await;
+    let root = store_spans(&east, BLOCK_BYTES).await;
+    let (transfer, all) = (west.transfer_from(&east, "job").await, [wanted(root)]);
+    west.link().stage(&transfer, &all).await.unwrap();
+    let copy = start_pull(&west, &transfer, &all);
+    until(async || held_bytes(&["unstored"]) >= 64 << 20 && held_bytes(&["raw"]) > 0).await;
+
+    // Some of these chunks are stuck in each room, and some have not been asked for.
+    let guest = west.link().source(&transfer, Class::Demand);
+    let reads = (0..DISK_BYTES / SPAN_BYTES).step_by(10).map(async |number| {
+        let read = tree::read(&guest, root, number * SPAN_BYTES..number * SPAN_BYTES + 4096);
+        assert!(read.await.unwrap() == span(number, BLOCK_BYTES)[..4096], "span {number} differs");
+    });
+    soon(futures::future::join_all(reads)).await;
+    assert!(held_bytes(&["unstored"]) >= 64 << 20, "the guest waited for bulk to give up");
+
+    drop(copy);
+    wire.cut();
+    opened.cancel();
+    until(async || held_bytes(&["surveyed", "coded", "raw", "unstored", "read"]) == 0).await;
+    wire.heal();
+    pull(&west, &transfer, &all).await;
+}
+
 /// One test, since the metrics are the whole process's.
 #[tokio::test(flavor = "multi_thread")]
 async fn stalled_storage_stops_the_link_and_thin_data_waits_packed() {
@@ -122,4 +152,6 @@ async fn stalled_storage_stops_the_link_and_thin_data_waits_packed() {
 
     let (crossed, held) = dam_a_copy(128, |_, verified| verified >= 1.0).await;
     assert!((crossed / 2..2 * crossed).contains(&held), "{crossed} crossed, {held} held");
+
+    abandon_a_dammed_copy().await;
 }
