@@ -141,3 +141,34 @@ is told the outages, and excuses nothing else. Its first run on rented machines 
 run on one machine had met: both sites lost power just after `move --detach` had queued its job, the command
 said `failed`, and the move went on. The client believed it, and waited for a flock that had left. The command
 was fixed.
+
+## Paths that small flocks never take
+
+The checker's disks hold under 10 MB, and its link carries 100 Mbit/s. So no run had filled one of a link node's rooms,
+brought a large disk's leaves early, sent a file in a miss's own round trip, or cut the power on an index that saved
+checkpoints under load. Larger flocks would have meant fewer faults. `checker/tight/` lowers the limits instead.
+
+A room of one byte is a lock, so a cycle of waits among rooms would stall a job at once. On processes none did.
+On emulated machines, with both patches on e29cf53, seed 42 **failed** the trial of P5 and nothing else: 5.57 MB crossed where
+4.35 MB remained and 5.19 MB were allowed. With one piece in flight the rest of the copy took 54 s. The job counted
+8.44 MB for its 8.39 MB of data, and no chunk twice. A capped copy on processes showed probes of 5.5 kB/s before TCP's
+headers, which the trial also counts on machines, so the excess was most likely probes. The limit stayed, and the
+patch for rooms is now used on processes only.
+
+## Two pacers in a mixed site
+
+Release 0.2.0 refuses `link.compare.v1`. A newer link node took that for a failure, passed the pacer over and lent credit to
+itself. One copy of 40 MiB in four disks for each mix of the destination's three link nodes, capped at 20 Mbit/s:
+
+| Releases, the pacer first | Without a6aad20 | With it |
+|---|--:|--:|
+| old, old, old | 19.5 | 19.3 |
+| old, old, new | 26.1 | 19.4 |
+| old, new, new | 26.4 | 18.4 |
+| new, new, new | 19.7 | 18.4 |
+| new, old, new | 19.7 | 19.9 |
+| new, old, old | 19.6 | 19.3 |
+
+The build without it also had `sizes.patch`. `crates/link/tests/mixed_releases.rs` ran at 1.99 to 2.04 times the cap without the
+fix. Its first form stood in for the old node with a handler that panicked, and failed with the fix too: a panic reaches the
+caller as a lost connection, not as a refusal.
