@@ -27,6 +27,7 @@ pub struct Metrics {
     sent: ByClass,
     chunks: ByClass,
     pub chunks_again: Counter,
+    pub chunks_early: Counter,
     pub bad_pieces: Counter,
     pub peer_failures: Counter,
     pub demand_seconds: Histogram,
@@ -45,6 +46,11 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
     chunks_again: register(
         "link_chunks_again",
         "Chunks that an unconfirmed attempt had asked for",
+        Counter::default(),
+    ),
+    chunks_early: register(
+        "link_chunks_early",
+        "Chunks that came ahead of their piece, for a guest",
         Counter::default(),
     ),
     bad_pieces: register("link_bad_pieces", "Replies that failed verification", Counter::default()),

@@ -8,6 +8,7 @@ use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use format::Fingerprint;
 use parking_lot::Mutex;
 use rpc::{Connection, Endpoint, Method, Peer, RpcError};
 use tokio_util::sync::CancellationToken;
@@ -15,8 +16,8 @@ use tokio_util::sync::CancellationToken;
 use crate::LANE;
 use crate::metrics::{METRICS, timed};
 use crate::pace::Flow;
-use crate::pace::gate::{GateId, Paced, Steer};
-use crate::wire::{Ask, Probe, Stamp};
+use crate::pace::gate::{GateId, Overtake, Paced, Steer};
+use crate::wire::{Ask, Piece, Probe, Stamp};
 
 /// Silence is counted in ticks, so that a pause of this process is not taken for the peer's.
 const TICK: Duration = Duration::from_millis(500);
@@ -124,6 +125,18 @@ impl Remote {
             }
         };
         timed(paced.ask.class, "ask", self.watch(Some(connection), call)).await
+    }
+
+    /// `None` if it is too late, or the peer runs a release without this call.
+    pub async fn overtake(
+        self: &Arc<Self>,
+        connection: &Connection,
+        turn: u32,
+        position: u16,
+        id: Fingerprint,
+    ) -> Option<Piece> {
+        let overtake = Overtake { gate: self.gate, turn, position, id };
+        self.watch(Some(connection), connection.call(&overtake)).await.ok()?
     }
 
     /// `None` if the peer has no gates.

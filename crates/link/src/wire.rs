@@ -48,6 +48,12 @@ pub struct Ask {
     pub items: Vec<Item>,
 }
 
+impl Ask {
+    pub fn alone(class: Class, items: Vec<Item>) -> Ask {
+        Ask { class, turn: None, budget_bytes: u32::MAX, disk: None, items }
+    }
+}
+
 /// A request's place in its connection's stream.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Turn {

@@ -2,52 +2,19 @@
 
 mod common;
 
-use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
+use common::dam::{Dam, UNDAMMED_BYTES};
 use common::*;
 use format::{BLOCK_BYTES, Root, SPAN_BYTES};
 use link::Class;
 use link::testing::{Options, Pair, Side};
-use rpc::{Listener, Network, Stream, Tcp};
-use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio_util::sync::CancellationToken;
 
 const DISK_BYTES: u64 = 400 << 20;
 /// The rooms for coded, raw and unstored bulk, and one piece over each.
 const DESTINATION_BYTES_MAX: u64 = (96 + 32 + 64 + 3 * 3) << 20;
-/// A connection that stores chunks soon sends this much. One that asks questions does not.
-const UNDAMMED_BYTES: u64 = 3 << 20;
-
-/// Holds back what each connection sends after its first bytes, until it is cancelled.
-struct Dam(CancellationToken);
-
-#[async_trait::async_trait]
-impl Network for Dam {
-    async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
-        let (mut from_far, mut to_far) = tokio::io::split(Tcp.connect(address).await?);
-        let ((near, relayed), opened) = (tokio::io::duplex(64 << 10), self.0.clone());
-        let (mut from_near, mut to_near) = tokio::io::split(relayed);
-        tokio::spawn(async move {
-            _ = tokio::io::copy(&mut from_far, &mut to_near).await;
-            to_near.shutdown().await
-        });
-        tokio::spawn(async move {
-            let mut first = (&mut from_near).take(UNDAMMED_BYTES);
-            if tokio::io::copy(&mut first, &mut to_far).await? == UNDAMMED_BYTES {
-                opened.cancelled().await;
-                tokio::io::copy(&mut from_near, &mut to_far).await?;
-            }
-            to_far.shutdown().await
-        });
-        Ok(Box::new(near))
-    }
-
-    async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
-        Tcp.listen(address).await
-    }
-}
 
 /// Each block begins with this much noise, and is otherwise zero.
 fn span(number: u64, noise_bytes: usize) -> Vec<u8> {
@@ -82,7 +49,7 @@ fn held_bytes(stages: &[&str]) -> u64 {
 /// the bytes that had crossed by then, and those that the destination held.
 async fn dam_a_copy(noise_bytes: usize, is_full: impl Fn(u64, f64) -> bool) -> (u64, u64) {
     let opened = CancellationToken::new();
-    let network = Arc::new(Dam(opened.clone()));
+    let network = Arc::new(Dam::Requests(opened.clone()));
     let Pair { east, west, wire } =
         Pair::with_options(Options { link_nodes: 1, network, ..Options::default() }).await;
     let root = store_spans(&east, noise_bytes).await;
@@ -116,7 +83,7 @@ async fn dam_a_copy(noise_bytes: usize, is_full: impl Fn(u64, f64) -> bool) -> (
 /// Fills bulk's rooms. Guests must read on, and a job that is given up must leave nothing in them.
 async fn abandon_a_dammed_copy() {
     let opened = CancellationToken::new();
-    let network = Arc::new(Dam(opened.clone()));
+    let network = Arc::new(Dam::Requests(opened.clone()));
     let Pair { east, west, wire } =
         Pair::with_options(Options { link_nodes: 1, network, ..Options::default() }).await;
     let root = store_spans(&east, BLOCK_BYTES).await;

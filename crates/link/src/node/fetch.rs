@@ -169,13 +169,7 @@ impl LinkNode {
         let connection = remote.shared().await.map_err(|error| job.pairing.unreachable(error))?;
         let mut flight = Flight::board(self, job, class, wants, needs_bytes).await?;
         if !flight.wants.is_empty() {
-            let ask = Ask {
-                class,
-                turn: None,
-                budget_bytes: u32::MAX,
-                disk: None,
-                items: flight.depart(),
-            };
+            let ask = Ask::alone(class, flight.depart());
             let asked = postcard::to_stdvec(&ask).map_or(0, |bytes| bytes.len());
             let reply = remote.ask(&connection, true, ask, Vec::new()).await;
             let piece = reply

@@ -14,6 +14,7 @@ use parking_lot::Mutex;
 use site::{Claims, Holder, Verdict};
 use tokio::sync::watch;
 
+use super::overtake::Overtaker;
 use super::{Job, LinkNode};
 use crate::calls::Join;
 use crate::code::{Decoder, Entry, hashed_bytes};
@@ -58,7 +59,7 @@ impl Want {
 }
 
 type Arrived = Arc<Vec<(Fingerprint, Packed)>>;
-type Listed = (Class, watch::Receiver<Option<Arrived>>);
+type Listed = (Class, watch::Receiver<Option<Arrived>>, Arc<Overtaker>);
 
 /// This node's trips, for those who wait on their claims.
 #[derive(Clone, Default)]
@@ -66,7 +67,7 @@ pub struct Flights(Arc<Mutex<HashMap<u64, Listed>>>);
 
 impl Flights {
     pub async fn join(&self, join: Join) -> Vec<(Fingerprint, Packed)> {
-        let Some((class, mut arrived)) = self.0.lock().get(&join.flight).cloned() else {
+        let Some((class, mut arrived, overtaker)) = self.0.lock().get(&join.flight).cloned() else {
             return Vec::new();
         };
         if join.urgent.is_empty() {
@@ -74,7 +75,13 @@ impl Flights {
             return Vec::new();
         }
         let patience = if class == Class::Demand { Duration::MAX } else { PROMOTED_WAIT_MAX };
-        _ = tokio::time::timeout(patience, arrived.wait_for(Option::is_some)).await;
+        tokio::select! {
+            biased;
+            _ = tokio::time::timeout(patience, arrived.wait_for(Option::is_some)) => {}
+            Some(early) = overtaker.get(&join.urgent) => {
+                return early.iter().map(|chunk| (chunk.id(), chunk.pack())).collect();
+            }
+        }
         let chunks = arrived.borrow().clone().unwrap_or_default();
         chunks.iter().filter(|(id, _)| join.urgent.contains(id)).cloned().collect()
     }
@@ -99,6 +106,7 @@ pub struct Flight {
     class: Class,
     claims: Claims,
     listing: Listing,
+    pub overtaker: Arc<Overtaker>,
     again: HashSet<Fingerprint>,
     /// What to ask for.
     pub wants: Vec<Want>,
@@ -123,7 +131,8 @@ impl Flight {
     ) -> Result<Flight, LinkError> {
         let (arrived, receiver) = watch::channel(None);
         let listing = Listing { flights: node.flights.clone(), number: rand::random(), arrived };
-        node.flights.0.lock().insert(listing.number, (class, receiver));
+        let overtaker = Arc::<Overtaker>::default();
+        node.flights.0.lock().insert(listing.number, (class, receiver, overtaker.clone()));
 
         let bids = wants.iter().map(|want| (want.id, want.holder.clone())).collect();
         let site = site_for(&node.site, class);
@@ -165,6 +174,7 @@ impl Flight {
             class,
             claims,
             listing,
+            overtaker,
             again,
             wants,
             later,
@@ -253,14 +263,20 @@ impl Flight {
             }))
         });
         let (mut chunks, mut arrived) = (Vec::new(), Vec::new());
-        for (chunk, want) in opened.await {
+        let (mut opened, early) = tokio::join!(opened, self.overtaker.close());
+        let came_early = |want: &Want| early.get(&want.id).and_then(Option::as_ref);
+        let left_off = self.wants.extract_if(.., |want| came_early(want).is_some());
+        opened.extend(left_off.map(|want| (None, want)));
+        for (chunk, want) in opened {
+            let chunk =
+                chunk.or_else(|| came_early(&want).map(|chunk| (chunk.pack(), chunk.clone())));
             match (chunk, &want.against) {
                 (Some((packed, chunk)), _) => {
                     arrived.push((want.id, packed));
                     chunks.push(chunk);
                 }
-                (None, Against::Nothing) => return Err(bad()),
-                // Perhaps this site has lost the basis.
+                (None, Against::Nothing) if !early.contains_key(&want.id) => return Err(bad()),
+                // Perhaps this site has lost the basis, or the chunk was to come early and did not.
                 (None, _) => self.later.push(Want { bytes: want.bytes, ..Want::by_id(want.id) }),
             }
         }

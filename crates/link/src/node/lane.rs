@@ -13,6 +13,7 @@ use tokio::sync::oneshot;
 use super::Pairing;
 use super::fetch::Errand;
 use super::flight::Flight;
+use super::overtake::Request;
 use crate::LinkError;
 use crate::code::Decoder;
 use crate::metrics::{CALL_OVERHEAD_BYTES, timed};
@@ -106,6 +107,12 @@ impl Lane {
             disk,
             items: flight.depart(),
         };
+        flight.overtaker.open(Request {
+            remote: self.remote.clone(),
+            connection: self.connection.clone(),
+            turn: turn.number,
+            ids: flight.wants.iter().map(|want| want.id).collect(),
+        });
         let reply = self.remote.ask(&self.connection, errand.tier.leads(), ask, held).await;
         {
             let mut state = self.state.lock();

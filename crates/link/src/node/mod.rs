@@ -7,6 +7,7 @@ mod flight;
 mod job;
 mod lane;
 mod lanes;
+mod overtake;
 mod pairing;
 mod path;
 mod queue;

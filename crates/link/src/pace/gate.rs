@@ -10,7 +10,7 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use format::{Fingerprint, Name};
 use parking_lot::Mutex;
-use rpc::{Method, Router};
+use rpc::{Call, Method, Router};
 use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
 
@@ -18,7 +18,7 @@ use super::turnstile::{Flow, Rank, Turnstile};
 use crate::crew::Crew;
 use crate::metrics::{CALL_OVERHEAD_BYTES, timed};
 use crate::source::Source;
-use crate::wire::{Ask, Stamp};
+use crate::wire::{Ask, Item, Piece, Stamp};
 use crate::{Class, handle};
 
 /// Names a destination at its source's gates.
@@ -46,6 +46,20 @@ pub struct Paced {
 impl Method for Paced {
     const NAME: &str = "link.wan.paced.v1";
     type Reply = <Ask as Method>::Reply;
+}
+
+/// Asks for one chunk of an earlier request on this connection now, and not in that request's piece.
+#[derive(Serialize, Deserialize)]
+pub struct Overtake {
+    pub gate: GateId,
+    pub turn: u32,
+    pub position: u16,
+    pub id: Fingerprint,
+}
+
+impl Method for Overtake {
+    const NAME: &str = "link.wan.overtake.v1";
+    type Reply = Option<Piece>;
 }
 
 /// A probe that also sets a gate's rate.
@@ -99,20 +113,26 @@ impl Gates {
             let flow = gates.call_keeper(&SetRate(steer)).await;
             (gates.source.stamp(), flow)
         });
-        handle(wan, &gates, |gates, call, Paced { gate, leads, ask, held }| async move {
-            let (rank, source) = (Rank { class: ask.class, leads }, gates.source.clone());
-            let piece = source.answer(call, ask, held).await?;
-            let bytes = (piece.bytes.len() as u64 + CALL_OVERHEAD_BYTES) as u32;
-            let turn = async move { _ = gates.call_keeper(&Pass { gate, rank, bytes }).await };
-            match rank.class {
-                Class::Demand => drop(tokio::spawn(turn)),
-                Class::Boot | Class::Bulk => {
-                    source.await_turn(timed(rank.class, "gate", turn)).await
-                }
-            }
-            Ok(piece)
+        handle(wan, &gates, |gates, call, paced| gates.answer(call, paced));
+        handle(wan, &gates, |gates, call, Overtake { gate, turn, position, id }| async move {
+            gates.source.streams.withdraw(&call, turn, position).then_some(())?;
+            let ask = Ask::alone(Class::Demand, vec![Item::Id(id)]);
+            gates.answer(call, Paced { gate, leads: true, ask, held: Vec::new() }).await.ok()
         });
         gates
+    }
+
+    async fn answer(self: Arc<Self>, call: Call, paced: Paced) -> Result<Piece, String> {
+        let Paced { gate, leads, ask, held } = paced;
+        let (rank, source) = (Rank { class: ask.class, leads }, self.source.clone());
+        let piece = source.answer(call, ask, held).await?;
+        let bytes = (piece.bytes.len() as u64 + CALL_OVERHEAD_BYTES) as u32;
+        let turn = async move { _ = self.call_keeper(&Pass { gate, rank, bytes }).await };
+        match rank.class {
+            Class::Demand => drop(tokio::spawn(turn)),
+            Class::Boot | Class::Bulk => source.await_turn(timed(rank.class, "gate", turn)).await,
+        }
+        Ok(piece)
     }
 
     /// Opens the gates on time. Never returns.

@@ -10,6 +10,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use catalog::Role;
+use format::{BLOCK_BYTES, Chunk};
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use rpc::{Call, Peer, Router};
@@ -137,7 +138,8 @@ impl Source {
                     }
                 }
                 let before = timed(ask.class, "stream", OptionFuture::from(place.before)).await;
-                let coding = self.code(&ask, before.and_then(Result::ok), inputs);
+                let withdrawn = || self.streams.begin_coding(&call, turn.number);
+                let coding = self.code(&ask, before.and_then(Result::ok), inputs, withdrawn);
                 let (stream, piece) = timed(ask.class, "code", coding).await;
                 _ = place.after.send(stream);
                 piece
@@ -148,7 +150,13 @@ impl Source {
     }
 
     /// Codes the next piece of a stream, in a new frame if its level or its reach should change.
-    async fn code(&self, ask: &Ask, stream: Option<Stream>, inputs: Vec<Input>) -> (Stream, Piece) {
+    async fn code(
+        &self,
+        ask: &Ask,
+        stream: Option<Stream>,
+        mut inputs: Vec<Input>,
+        withdrawn: impl FnOnce() -> Vec<u16>,
+    ) -> (Stream, Piece) {
         let now = || self.clock.1.elapsed().as_secs_f64();
         let choose =
             if ask.class == Class::Bulk { Effort::choose } else { Effort::choose_for_boot };
@@ -164,6 +172,11 @@ impl Source {
         let reach = if long.is_some() { Reach::Long } else { Reach::Short };
         let (starts_frame, budget_bytes) = (encoder.is_none(), ask.budget_bytes as usize);
         let _core = if ask.class == Class::Bulk { self.coding.acquire().await.ok() } else { None };
+        for position in withdrawn() {
+            if let Some(input) = inputs.get_mut(usize::from(position)) {
+                *input = (Chunk::data(Bytes::from_static(&[0; BLOCK_BYTES])), None);
+            }
+        }
         let began = now();
         let (encoder, (count, bytes), raw_bytes) = blocking(move || {
             let mut encoder = encoder.unwrap_or_else(|| Encoder::new(step, reach));

@@ -29,6 +29,15 @@ struct Session {
     disk: Option<Disk>,
     encoder: Option<(oneshot::Receiver<Stream>, Instant)>,
     last_in_line: Option<oneshot::Receiver<()>>,
+    /// The first turn whose coding has not begun.
+    uncoded_turn: u32,
+    /// The turns and positions of chunks that were sent ahead of their pieces.
+    withdrawn: Vec<(u32, u16)>,
+}
+
+/// Turns wrap around.
+fn is_before(turn: u32, other: u32) -> bool {
+    turn.wrapping_sub(other).cast_signed() < 0
 }
 
 /// A stream's pieces take memory in their order, or later ones could hold all that an earlier one
@@ -81,6 +90,26 @@ impl Streams {
         let (_behind, last) = oneshot::channel();
         let line = Line { ahead: session.last_in_line.replace(last), _behind };
         Some(Place { disk: session.disk, before: before.map(|(encoder, _)| encoder), after, line })
+    }
+
+    /// Takes a chunk out of a piece, unless the piece's coding has begun.
+    pub fn withdraw(&self, call: &Call, turn: u32, position: u16) -> bool {
+        let mut sessions = self.0.lock();
+        let session = sessions.get_mut(&call.connection);
+        let session = session.filter(|session| !is_before(turn, session.uncoded_turn));
+        session.map(|session| session.withdrawn.push((turn, position))).is_some()
+    }
+
+    /// Returns the positions that were withdrawn from this piece.
+    pub fn begin_coding(&self, call: &Call, turn: u32) -> Vec<u16> {
+        let mut sessions = self.0.lock();
+        let Some(session) = sessions.get_mut(&call.connection) else { return Vec::new() };
+        if !is_before(turn, session.uncoded_turn) {
+            session.uncoded_turn = turn.wrapping_add(1);
+        }
+        // An earlier piece that failed leaves its own behind.
+        let due = session.withdrawn.extract_if(.., |(other, _)| !is_before(turn, *other));
+        due.filter(|(other, _)| *other == turn).map(|(_, position)| position).collect()
     }
 
     pub fn drop_idle_encoders(&self) {

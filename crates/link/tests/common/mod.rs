@@ -1,6 +1,8 @@
 //! Disks to send, and ways to check what arrived.
 #![allow(dead_code)]
 
+pub mod dam;
+
 use std::time::Duration;
 
 use bytes::Bytes;

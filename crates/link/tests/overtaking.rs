@@ -1,0 +1,84 @@
+//! Guests that want chunks which bulk has asked for, while the source's reads for bulk are stuck.
+
+mod common;
+
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use common::dam::Dam;
+use common::*;
+use futures::future::join_all;
+use link::Class;
+use link::testing::{Options, Pair};
+use tokio_util::sync::CancellationToken;
+
+const DISK_BYTES: usize = 24 * MIB;
+
+/// The request for a chunk ahead of its piece, as a peer that ignores what is asked sees it.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct AnyOvertake;
+
+impl rpc::Method for AnyOvertake {
+    const NAME: &str = "link.wan.overtake.v1";
+    type Reply = Option<(bool, u32, Bytes)>;
+}
+
+/// Checks every read and then the whole disk. Returns the chunks sent again and the link's bytes.
+async fn read_beside_stuck_bulk(source_lies: bool) -> (u64, u64) {
+    let opened = CancellationToken::new();
+    let network = Arc::new(Dam::Replies(opened.clone()));
+    let options = Options { link_nodes: 1, network, ..Options::default() };
+    let Pair { east, west, wire } = Pair::with_options(options).await;
+    if source_lies {
+        let entry = [&postcard::to_stdvec(&8192u32).unwrap()[..], &noise(2, 4096)].concat();
+        let piece = Bytes::from(zstd::encode_all(&entry[..], 1).unwrap());
+        let lie = move |_, AnyOvertake| std::future::ready(Some((true, 1, piece.clone())));
+        east.link_node(0).wan_router.handle(lie);
+    }
+    let disk = noise(1, DISK_BYTES);
+    let root = store(&east, &disk).await;
+    let (transfer, all) = (west.transfer_from(&east, "job").await, [wanted(root)]);
+    west.link().stage(&transfer, &all).await.unwrap();
+    let (done, _) = start_pull(&west, &transfer, &all);
+    until(async || {
+        let before = wire.bytes();
+        tokio::time::sleep(Duration::from_millis(300)).await;
+        before > MIB as u64 && wire.bytes() - before < 16 << 10
+    })
+    .await;
+
+    // Bulk is stuck on what follows the chunks that it has stored.
+    let (site, whole) = (west.site(), 0..DISK_BYTES as u64);
+    let extents = tree::extents(&site, root, std::slice::from_ref(&whole)).await.unwrap();
+    let found = site.find(&Vec::from_iter(extents.iter().map(|extent| extent.chunk))).await;
+    let stuck = extents.iter().zip(found.unwrap()).skip_while(|(_, chunk)| chunk.is_none());
+    let stuck =
+        stuck.filter(|(_, chunk)| chunk.is_none()).map(|(extent, _)| extent.offset as usize);
+    // Two guests want each chunk, and few enough that their replies do not reach the dam.
+    let offsets = stuck.take(12).flat_map(|offset| [offset; 2]);
+    let guest = west.link().source(&transfer, Class::Demand);
+    soon(join_all(offsets.map(async |offset| {
+        let read = tree::read(&guest, root, offset as u64..offset as u64 + 4096).await;
+        assert!(read.unwrap() == disk[offset..][..4096], "the bytes at {offset} differ");
+    })))
+    .await;
+
+    opened.cancel();
+    done.await;
+    assert_holds(&west, root, &disk).await;
+    (west.link().stats("job").await.chunks_sent_again, wire.bytes())
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_guests_chunk_overtakes_its_piece_and_crosses_once() {
+    let (again, crossed) = read_beside_stuck_bulk(false).await;
+    assert_eq!(again, 0);
+    assert!(crossed < (DISK_BYTES + DISK_BYTES / 100) as u64, "{crossed} bytes crossed");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn wrong_bytes_ahead_of_a_piece_are_dropped_and_the_guest_asks_again() {
+    let (again, _) = read_beside_stuck_bulk(true).await;
+    assert!(again > 0, "no guest wanted a chunk that bulk had asked for");
+}

@@ -1,0 +1,41 @@
+# A guest's chunk that bulk has asked for
+
+## The problem
+
+At 1 Gbit/s the slowest hundredth of misses took 9 to 19 round trips, and for two releases the cause was not known. One cluster alone
+with a small flock had a p99 of 2.1. The tail came back with 640 MB disks on eight cores, where the source cannot code as fast as the link carries.
+
+Nothing waits at the gate then, so the pacer widens its window to the limit, and over a second of pieces queue to be coded. Their chunks are
+claimed. A guest that wants one waits for its piece, since asking again would send it twice.
+
+## What was tried
+
+`flockshift bench --link 1gbit --nodes 4 --hosts 1 --data 640MB`, with both sites on eight cores and the data in memory. Each figure is
+one run. Seeds are 31, 32 and 33, in turn with the row above.
+
+| | Running, s | Boot misses' p99, round trips | Later misses' p99 | Complete, s |
+|---|--:|--:|--:|--:|
+| As it was | 5.2, 3.4 | 11.5, 2.8 | 19, 3.7 | 17.8, 14.3 |
+| Bulk coded and decoded at nice 10 (`overtaking/nice.patch`) | 5.5, 4.5 | 9.0, 16 | 14, 22 | 17.6, 17.8 |
+| At nice 19 | 5.5, 4.1 | 23, 9.4 | 16, 13 | 19.0, 18.6 |
+| As it was, again | 4.5, 4.8, 4.4 | 14, 7.0, 11 | 9.1, 7.3, 2.9 | 16.5, 15.8, 16.0 |
+| **The chunk overtakes its piece** | 3.4, 3.9, 3.4 | 4.5, 4.2, 2.7 | 3.5, 3.7, 3.9 | 15.6, 17.2, 15.6 |
+
+- I first guessed that bulk took the processors that misses needed. A lower priority did nothing for the tail, which showed that the
+  guests were waiting for bulk itself.
+- **A narrower window** was not built. The pacer cannot tell a queue at the coder from the delay of a large site's
+  [gathered calls](calls-on-a-beat.md), which it must cover. On paper, halving its limit still leaves seven round trips.
+- **Asking again at once** would be as quick as overtaking, and would break the promise that a chunk crosses once.
+
+## Chosen
+
+The link node that holds the claim asks the source for that one chunk, by its piece's turn and its position. If the piece's coding has
+not begun, the source sends the chunk alone and puts a block of zeros in its place. Otherwise it refuses, and the piece is about a round trip away.
+So it costs nothing where the link is the limit. Link bytes rose by 0.1 to 0.4% of the minimum in the runs above.
+
+The piece's format is unchanged, since the destination knows which positions it asked for. A source of release 0.2.0 refuses the call.
+
+## What remains
+
+The p99 is still over 2.5. A piece that is waiting to be decoded at the destination cannot be overtaken, and the guesses around a miss
+skip claimed chunks, so each read of such a file takes a trip of its own. Neither was measured apart.
