@@ -26,3 +26,9 @@ spreads them, and the powers of two make patient questions ride with less patien
   nodes. Hosts now have machines of their own.
 - I gave the long wait to every bulk caller. An import keeps too little in flight for that, and 6 TB took about seven minutes against
   four. Only transfers have it now. The import was not timed again at that size.
+
+## What it costs
+
+A small copy pays each wait in full. In the sweep on one machine, a 2 GB flock at 1 Gbit/s completed after 8.3 s among 1,000 nodes,
+where [release 0.2.0](hundreds-of-nodes/sweep-0.2.0.csv) took 5.4 s. It ran as soon as before. Among 10 nodes it also completed later, 3.1 against 2.4 s,
+which the beat cannot explain. The likely cause is that [a short copy now keeps its zstd level](link-level.md). Neither was tested apart.

@@ -98,11 +98,10 @@ runs of different sizes. The simulation fills 99% from 5 Mbit/s to 10 Gbit/s.
 
 ### What is left
 
-- The median miss is 96 to 100 ms where the target is 96. About 7 ms is the link's queue and the chunk's own time. Lowering
-  the queue's target from 5 to 3 ms hardly moved it. The rest is about ten hops between processes on a
-  machine with a load over 100, and was not broken down.
-- Five minutes of misses at 25 Mbit/s, on shared cores, took 1.53 and 3.3 round trips. The fifth minute was no
-  worse than the whole, so the queue does not creep, but the target is missed.
+- The median miss is 98 ms where the target is 96, with the cluster on eight cores of its own. About 7 ms is the link's queue and the
+  chunk's own time. Lowering the queue's target from 5 to 3 ms hardly moved it. The rest is about ten hops between processes, and was not broken down.
+- Over five minutes the median is the same, and the fifth minute is no worse than the whole, so the queue does not creep. Earlier runs that missed the
+  p99 too had shared their cores.
 - On a machine short of CPU, probes wait too. That ends the start early and holds the rate near what the CPUs
   happened to deliver.
 - A chunk is never divided, so at 5 Mbit/s the queue cannot be under about 13 ms. Slices were not built.

@@ -72,7 +72,21 @@ with 6.4 GB disks and `--squeeze 5`. The 640 MB column had `--squeeze 2`.
 | Source: chunks read for requests | 10 to 25 | 14 to 63 |
 | Either: the index's cache | 4 at most | 13 to 26 |
 
-Streams and the index are at their bounds. The largest growth is in unpacked pieces. The likely cause, not tested,
-is that credit counts bytes on the wire, so better compression lets more be in memory.
+Streams and the index are at their bounds. The largest growth is in unpacked pieces. Credit counts bytes on the wire, so better
+compression let more be in memory.
+
+## A bound for each stage
+
+Chunks now stay compressed while they wait for storage, and [each stage has a bound](../docs/link.md#memory) that all jobs share. Bulk has 16 streams
+instead of 32, and the cache of pages is halved. A test stalls storage and counts what is held, for noise and for data that is nearly all zeros.
+
+| Peak MB of the busiest node, `--squeeze 5`, one run each | 64 MB disks | 640 MB | 6.4 GB |
+|---|--:|--:|--:|
+| Before | 224 | 318 | 703 |
+| After | 226 | 320 | 424 |
+
+**The limit.** Memory is bounded, but a small flock does not reach the bounds, so it is still not the same at ten times the size. To make it
+so, the bounds would have to fall to what the smallest flock uses. They hold 0.4 s of a node that carries 150 MB/s, and on separate machines
+a claim alone has taken 0.65 s. The bounds have not run on a real 10 Gbit/s link.
 
 [Performance](../docs/performance.md#memory) has the present figures.

@@ -96,7 +96,7 @@ distinct chunk once, and took 44 s.
 - **With the bases held the launch took 10.6 s.** The estimate of room is the likely cause, and was not timed.
 - **Fill, 84% and then less.** The gate did not limit. While the bases crossed, pieces waited 170 to 275 ms for the source's
   processors. Then the link nearly emptied for 25 s, probably because the elders were done and 47 younger clones began by
-  comparing leaves that lack nothing. Their own data then came at 500 to 890 MB/s.
+  comparing leaves that lack nothing. Their own data then came at 500 to 890 MB/s. [Starting them sooner](follow-the-elder.md) was tried on one machine.
 - **A killed node and collection added 4 s to the moves and 9 s to the clones,** against an aim of 2. The two were not run apart.
 - **The pacing node answered 995,000 calls** in one move. That follows pieces and probes, not chunks or reads, and it used at
   most half a core.

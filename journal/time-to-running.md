@@ -90,6 +90,18 @@ changed some verdicts. [The raw lines](time-to-running/e2870c6.txt) are kept. No
   A second run on the same four cores, with less other work, took 1.33 and 2.7.
 - **Real-sized boots** (`large`) ran 10.01 s after a local boot, of which 9.3 s came after the launch.
 
+## At `4cc464c`, with cores for each case
+
+[The raw lines](time-to-running/4cc464c.txt) are kept, and so are [those of `055c926`](time-to-running/055c926.txt), whose twelve clusters still shared the cores.
+
+- **Much of what had been missed was the harness.** Eleven other clusters compress at level 16 or 19 whenever they have a core. Alone, the 1 Gbit/s case ran
+  after 2.1 s instead of 3.5, and release 0.2.0 gained as much. What was left of its slow misses led to [overtaking](overtaking.md).
+- **A held base is missed by 0.1 to 0.4 s.** The link is full from the first data to the last read, as above. [Smaller guesses](read-around.md#how-much-goes-ahead-of-boot-sets)
+  won about 0.2 s, and no setting won more.
+- **Fill at 1 Gbit/s is 60%,** of a copy that lasts 5 s. The first second goes on the offer and the rate's climb, and bulk begins only after the hand-over.
+- **Just after a tenfold fall ours is 41 to 44%,** of a copy of 19 s that includes the pacer finding the new rate.
+- **A killed link node or leader has 70 to 130 chunks sent again.** They were in flight, which the promise allows.
+
 ## Not built
 
 - **A missed page and its chunks in one trip.** The destination cannot know what it lacks until it has the page,

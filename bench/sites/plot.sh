@@ -1,5 +1,6 @@
 #!/usr/bin/env bash
-# Draws docs/scale.svg from docs/scale.csv, which is sweep.sh's output. Needs gnuplot.
+# Draws docs/scale.svg from docs/scale.csv, which is the output of several runs of sweep.sh.
+# A point is one run, and a line joins their means. Needs gnuplot.
 set -euo pipefail
 cd "$(dirname "$0")/../../docs"
 gnuplot <<'END'
@@ -14,17 +15,19 @@ set xlabel "storage nodes in both sites"
 set yrange [0:*]
 set offsets 0, 0, graph 0.3, 0
 set key top left Left reverse
-set style data linespoints
-set title "Time to running, s"
-plot "scale.csv" using "nodes":"move_running_s" title "move", "" using "nodes":"storm_running_s" title "boot storm"
+panel(columns, titles) = sprintf("c = '%s'; t = \"%s\"; ", columns, titles) . \
+  "plot for [i=1:words(c)] 'scale.csv' using 'nodes':word(c, i) smooth unique linecolor i title word(t, i), " . \
+  "for [i=1:words(c)] '' using 'nodes':word(c, i) with points linecolor i pointtype 7 pointsize 0.4 notitle"
+set title "Seconds from the request"
+eval panel("move_running_s storm_running_s move_complete_s", "'move running' 'boot storm running' 'move complete'")
 set title "Import, MB/s"
-plot "scale.csv" using "nodes":"import_mb_s" notitle
+eval panel("import_mb_s", "")
 set title "Catalog calls during the move"
-plot "scale.csv" using "nodes":"catalog_reads" title "reads", "" using "nodes":"catalog_commits" title "commits"
+eval panel("catalog_reads catalog_commits", "reads commits")
 set title "Connections"
-plot "scale.csv" using "nodes":"link_connections" title "busiest link node", "" using "nodes":"storage_connections" title "median storage node"
+eval panel("link_connections storage_connections", "'busiest link node' 'median storage node'")
 set title "Peak memory, MiB"
-plot "scale.csv" using "nodes":"link_peak_mib" title "busiest link node", "" using "nodes":"storage_peak_mib" title "median storage node"
+eval panel("link_peak_mib storage_peak_mib", "'busiest link node' 'median storage node'")
 set title "Processor time of the move, all nodes, s"
-plot "scale.csv" using "nodes":"move_cpu_s" notitle
+eval panel("move_cpu_s", "")
 END
