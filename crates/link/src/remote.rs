@@ -136,7 +136,14 @@ impl Remote {
         id: Fingerprint,
     ) -> Option<Piece> {
         let overtake = Overtake { gate: self.gate, turn, position, id };
-        self.watch(Some(connection), connection.call(&overtake)).await.ok()?
+        // A refusal is a sign of life, and must not mark the peer down.
+        let call = async {
+            match connection.call(&overtake).await {
+                Err(RpcError::Refused(_)) => Ok(None),
+                reply => reply,
+            }
+        };
+        self.watch(Some(connection), call).await.ok()?
     }
 
     /// `None` if the peer has no gates.

@@ -24,13 +24,41 @@ impl rpc::Method for AnyOvertake {
     type Reply = Option<(bool, u32, Bytes)>;
 }
 
+/// The same request in a form that nothing fits, so that it is refused as by release 0.2.0.
+#[derive(serde::Serialize, serde::Deserialize)]
+enum NoOvertake {}
+
+impl rpc::Method for NoOvertake {
+    const NAME: &str = AnyOvertake::NAME;
+    type Reply = ();
+}
+
+#[derive(PartialEq)]
+enum Source {
+    Sound,
+    Lying,
+    Old,
+}
+
+/// The metrics are the whole process's.
+static ALONE: tokio::sync::Mutex<()> = tokio::sync::Mutex::const_new(());
+
+fn peer_failures() -> String {
+    let is_count = |line: &&str| line.starts_with("flockshift_link_peer_failures_total ");
+    rpc::metrics::encode().lines().find(is_count).unwrap().into()
+}
+
 /// Checks every read and then the whole disk. Returns the chunks sent again and the link's bytes.
-async fn read_beside_stuck_bulk(source_lies: bool) -> (u64, u64) {
+async fn read_beside_stuck_bulk(source: Source) -> (u64, u64) {
+    let _alone = ALONE.lock().await;
     let opened = CancellationToken::new();
     let network = Arc::new(Dam::Replies(opened.clone()));
     let options = Options { link_nodes: 1, network, ..Options::default() };
     let Pair { east, west, wire } = Pair::with_options(options).await;
-    if source_lies {
+    if source == Source::Old {
+        east.link_node(0).wan_router.handle(|_, _: NoOvertake| async {});
+    }
+    if source == Source::Lying {
         let entry = [&postcard::to_stdvec(&8192u32).unwrap()[..], &noise(2, 4096)].concat();
         let piece = Bytes::from(zstd::encode_all(&entry[..], 1).unwrap());
         let lie = move |_, AnyOvertake| std::future::ready(Some((true, 1, piece.clone())));
@@ -58,11 +86,13 @@ async fn read_beside_stuck_bulk(source_lies: bool) -> (u64, u64) {
     // Two guests want each chunk, and few enough that their replies do not reach the dam.
     let offsets = stuck.take(12).flat_map(|offset| [offset; 2]);
     let guest = west.link().source(&transfer, Class::Demand);
+    let failures = peer_failures();
     soon(join_all(offsets.map(async |offset| {
         let read = tree::read(&guest, root, offset as u64..offset as u64 + 4096).await;
         assert!(read.unwrap() == disk[offset..][..4096], "the bytes at {offset} differ");
     })))
     .await;
+    assert_eq!(peer_failures(), failures, "the source was taken to be down");
 
     opened.cancel();
     done.await;
@@ -72,13 +102,19 @@ async fn read_beside_stuck_bulk(source_lies: bool) -> (u64, u64) {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_guests_chunk_overtakes_its_piece_and_crosses_once() {
-    let (again, crossed) = read_beside_stuck_bulk(false).await;
+    let (again, crossed) = read_beside_stuck_bulk(Source::Sound).await;
     assert_eq!(again, 0);
     assert!(crossed < (DISK_BYTES + DISK_BYTES / 100) as u64, "{crossed} bytes crossed");
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn wrong_bytes_ahead_of_a_piece_are_dropped_and_the_guest_asks_again() {
-    let (again, _) = read_beside_stuck_bulk(true).await;
+    let (again, _) = read_beside_stuck_bulk(Source::Lying).await;
+    assert!(again > 0, "no guest wanted a chunk that bulk had asked for");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_source_that_lacks_the_call_is_not_taken_to_be_down() {
+    let (again, _) = read_beside_stuck_bulk(Source::Old).await;
     assert!(again > 0, "no guest wanted a chunk that bulk had asked for");
 }
