@@ -37,6 +37,20 @@ The chosen row is `8528f7d` itself. Cells are seconds from the request to the la
 At 100 Mbit/s the launch now comes with 40 MB sent, where it was 72. The other 32 MB, which is 2.6 s of the link, cross during a real
 guest's shutdown, or while its kernel starts.
 
+## With real guests
+
+`bench/real-boots.sh` with the base missing, at 100 Mbit/s, taking turns. [Real guests](../docs/real-flock.md) has the method. A compiler shared
+the cores in the runs marked \*.
+
+| Seconds | To the stop | From the stop to the launch | To the launch | Longest disk wait |
+|---|---|---|---|---|
+| `whole` | 6.0, 6.3 \*, 6.4 \*, 5.3 | 8.8, 9.5, 7.1, 8.5 | 14.8, 15.8, 13.5, 13.8 | 0.18, 0.28, 0.41, 0.12 |
+| **Chosen** | 3.7, 3.8, 3.7 \*, 4.0 \* | 11.1, 6.7, 5.8, 11.0 | 14.8, 10.5, 9.5, 15.0 | 0.20, 0.34, 0.12, 0.30 |
+| `parts`, once | 5.6 | 8.8 | 14.4 | 0.14 |
+
+The stop comes about 2.4 s sooner, and the boots wait no longer for their disks. The downtime is nearly all the emulated shutdown, which
+varies by more than that gain: the mean is 8.5 s before and 8.7 s after. So the runs with no shutdown are the better measure of it.
+
 ## Choice
 
 - **`parts` gained nothing**, though it was the favourite. The guess was that a link node already puts a kernel first, and that the
