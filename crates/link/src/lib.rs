@@ -30,9 +30,11 @@ mod walk;
 mod wire;
 
 use std::sync::Arc;
+use std::time::{Duration, Instant};
 
 pub use client::{Link, LinkSource};
 pub use node::start;
+use parking_lot::Mutex;
 use rpc::{Call, Method, Router};
 use site::Site;
 pub use types::*;
@@ -72,8 +74,17 @@ async fn unsealed(
     Ok(pages.into_iter().zip(sealed).filter(|(_, sealed)| !sealed).map(|(page, _)| page).collect())
 }
 
-async fn blocking<T: Send + 'static>(work: impl FnOnce() -> T + Send + 'static) -> T {
-    match rpc::spawn_blocking(work).await {
+/// While this node carries guests' misses, bulk gets the processor time that they leave. At other
+/// times a low priority would only slow it.
+async fn blocking<T: Send + 'static>(class: Class, work: impl FnOnce() -> T + Send + 'static) -> T {
+    const YIELDING: Duration = Duration::from_millis(500);
+    static LAST_MISS: Mutex<Option<Instant>> = Mutex::new(None);
+    if class == Class::Demand {
+        *LAST_MISS.lock() = Some(Instant::now());
+    }
+    let yields = class == Class::Bulk && LAST_MISS.lock().is_some_and(|at| at.elapsed() < YIELDING);
+    let task = if yields { rpc::spawn_background(work) } else { rpc::spawn_blocking(work) };
+    match task.await {
         Ok(result) => result,
         Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
         // The runtime is shutting down, and is about to drop this task.

@@ -73,3 +73,20 @@ pub fn spawn_blocking<T: Send + 'static>(
     }
     tokio::task::spawn_blocking(work)
 }
+
+/// As [`spawn_blocking`], on threads that get a tenth of the others' share of a busy processor.
+pub fn spawn_background<T: Send + 'static>(
+    work: impl FnOnce() -> T + Send + 'static,
+) -> tokio::task::JoinHandle<T> {
+    // A thread may not raise its priority again, so these have a pool of their own.
+    static POOL: std::sync::LazyLock<tokio::runtime::Runtime> = std::sync::LazyLock::new(|| {
+        let mut pool = tokio::runtime::Builder::new_current_thread();
+        pool.thread_name("background").on_thread_start(|| _ = rustix::process::nice(10));
+        pool.build().expect("a runtime without drivers takes nothing from the system")
+    });
+    #[cfg(feature = "sim")]
+    if turmoil::in_simulation() {
+        return spawn_blocking(work);
+    }
+    POOL.spawn_blocking(work)
+}

@@ -239,7 +239,7 @@ impl Flight {
         let raw_bytes = self.wants[..count].iter().map(Want::bytes_to_open).sum();
         let mut raw = timed(class, "raw", rooms.raw.take(raw_bytes)).await;
         let (entries, decoder) =
-            blocking(move || (decoder.piece(&piece.bytes, count), decoder)).await;
+            blocking(class, move || (decoder.piece(&piece.bytes, count), decoder)).await;
         let entries = entries.ok_or_else(bad)?;
         pass_on(decoder);
         self.room = None;
@@ -255,7 +255,7 @@ impl Flight {
         let bases =
             maps::bases(&site_for(&self.node.site, self.class), &self.node.pages, basis, &against)
                 .await;
-        let opened = blocking(move || {
+        let opened = blocking(class, move || {
             let each = sent.into_iter().zip(entries).zip(bases);
             Vec::from_iter(each.map(|((want, entry), basis)| {
                 let chunk = entry.open(want.id, basis.as_deref());

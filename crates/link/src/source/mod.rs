@@ -117,7 +117,7 @@ impl Source {
         let piece = match ask.turn {
             None => {
                 let (inputs, _room) = read(ask.disk, None).await.map_err(at_source)?;
-                let (count, bytes) = blocking(move || {
+                let (count, bytes) = blocking(ask.class, move || {
                     Encoder::new(Step::QUICK, Reach::Piece(raw_bytes(&inputs)))
                         .piece(&inputs, usize::MAX)
                 })
@@ -178,7 +178,7 @@ impl Source {
             }
         }
         let began = now();
-        let (encoder, (count, bytes), raw_bytes) = blocking(move || {
+        let (encoder, (count, bytes), raw_bytes) = blocking(ask.class, move || {
             let mut encoder = encoder.unwrap_or_else(|| Encoder::new(step, reach));
             let coded = encoder.piece(&inputs, budget_bytes);
             let raw_bytes = raw_bytes(&inputs[..coded.0]);
@@ -199,7 +199,7 @@ impl Source {
             .await
             .map_err(|error| error.to_string())?;
         let _core = self.coding.acquire().await;
-        let coding = blocking(move || {
+        let coding = blocking(Class::Bulk, move || {
             let (count, bytes) = Encoder::new(Step::USUAL, Reach::Long).piece(&inputs, usize::MAX);
             Weight {
                 raw_bytes: raw_bytes(&inputs[..count]) as u64,
