@@ -115,8 +115,9 @@ class Machine:
 
     async def dial(self, path: str) -> tuple[asyncio.StreamReader, asyncio.StreamWriter]:
         """Connects to a Unix socket inside the machine."""
-        connecting = asyncio.open_connection(f"{self.lan}.2", _RELAY_PORT)
-        reader, writer = await asyncio.wait_for(connecting, 3)
+        # Python 3.11's `wait_for` drops a cancellation that comes just as the connection is made.
+        async with asyncio.timeout(3):
+            reader, writer = await asyncio.open_connection(f"{self.lan}.2", _RELAY_PORT)
         self._relayed = [writer, *(w for w in self._relayed if not w.is_closing())]
         writer.write(f"{path}\n".encode())
         return reader, writer
