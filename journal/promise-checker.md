@@ -153,7 +153,18 @@ On emulated machines, with both patches on e29cf53, seed 42 **failed** the trial
 4.35 MB remained and 5.19 MB were allowed. With one piece in flight the rest of the copy took 54 s. The job counted
 8.44 MB for its 8.39 MB of data, and no chunk twice. A capped copy on processes showed probes of 5.5 kB/s before TCP's
 headers, which the trial also counts on machines, so the excess was most likely probes. The limit stayed, and the
-patch for rooms is now used on processes only.
+patch for rooms is now used on processes only. With `sizes.patch` alone the same seed passed.
+
+A guest's chunk overtook its piece 8 times in two runs with those patches, and 5,162 times in two with `slow-source.patch`.
+Reading that code found what no run had: a refusal by a 0.2.0 source marked the source as down. 883b6a8 fixed it.
+
+## A client that was stuck in the checker
+
+On emulated machines, seed 51 of 883b6a8 **failed** with a client that never finished a move. The job was done, every block
+had been read, and the new guest wrote on for ten minutes. All that the client still waited for was the end of an old guest's writer,
+which it had cancelled while that writer kept dialling. Python 3.11's `wait_for` drops a cancellation that comes just as its
+connection is made: a loop around the checker's `dial` lost 34 of 200, and none of 200 with `asyncio.timeout`. The record does not
+show the lost cancellation itself. No rule or limit changed.
 
 ## Two pacers in a mixed site
 
