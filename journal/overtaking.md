@@ -21,7 +21,7 @@ one run. Seeds are 31, 32 and 33, in turn with the row above.
 | As it was, again | 4.5, 4.8, 4.4 | 14, 7.0, 11 | 9.1, 7.3, 2.9 | 16.5, 15.8, 16.0 |
 | **The chunk overtakes its piece** | 3.4, 3.9, 3.4 | 4.5, 4.2, 2.7 | 3.5, 3.7, 3.9 | 15.6, 17.2, 15.6 |
 
-- I first guessed that bulk took the processors that misses needed. A lower priority did nothing for the tail, which showed that the
+- I first guessed that bulk took the processors that misses needed. A lower priority alone did nothing for the tail, which showed that the
   guests were waiting for bulk itself.
 - **A narrower window** was not built. The pacer cannot tell a queue at the coder from the delay of a large site's
   [gathered calls](calls-on-a-beat.md), which it must cover. On paper, halving its limit still leaves seven round trips.
@@ -34,6 +34,25 @@ not begun, the source sends the chunk alone and puts a block of zeros in its pla
 So it costs nothing where the link is the limit. Link bytes rose by 0.1 to 0.4% of the minimum in the runs above.
 
 The piece's format is unchanged, since the destination knows which positions it asked for. A source of release 0.2.0 refuses the call.
+The first version took that refusal for a failed peer, which an independent review found.
+
+## A low priority after all
+
+With the tail gone, boots of a real size were still slow: in `bench/moves.sh large` the median miss took over two round trips, and each VM has about 60 in a
+chain. So I tried the lower priority again, on twelve cores. Seeds are 31, 32 and 33. The last two rows took turns later, when the machine was busier.
+
+| | Running, s | Median miss, round trips | Complete, s |
+|---|--:|--:|--:|
+| Overtaking alone | 11.7, 14.1, 17.7 | 2.0, 2.2, 2.4 | 15.9, 15.4, 21.2 |
+| Bulk at nice 5 | 11.1, 13.3, 16.4 | 2.0, 2.0, 2.1 | 16.9, 16.3, 25.1 |
+| Bulk at nice 10 | 9.3, 11.5, 12.9 | 1.5, 1.5, 1.5 | 18.5, 18.5, 26.6 |
+| Overtaking alone, again | 16.8, 18.7 | 2.6, 2.1 | 21.6, 21.6 |
+| **Nice 10 for half a second after each miss** | 11.6, 13.4 | 1.5, 1.5 | 23.4, 23.1 |
+
+It is a trade: guests run a fifth to a third sooner, and the copy takes 7 to 25% longer while they miss. So bulk yields only on a node that is carrying
+misses. The nodes that carry bulk in a large site carry none. This benchmark's readers miss until the copy ends, so it does not show what that saves.
+
+Such a boot still misses its target of 10 s. Its 60 to 75 misses would take 5 to 6 s at a bare round trip, and both sites and the guests share these cores.
 
 ## What remains
 
