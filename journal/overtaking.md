@@ -30,8 +30,8 @@ one run. Seeds are 31, 32 and 33, in turn with the row above.
 ## Chosen
 
 The link node that holds the claim asks the source for that one chunk, by its piece's turn and its position. If the piece's coding has
-not begun, the source sends the chunk alone and puts a block of zeros in its place. Otherwise it refuses, and the piece is about a round trip away.
-So it costs nothing where the link is the limit. Link bytes rose by 0.1 to 0.4% of the minimum in the runs above.
+not begun, the source sends the chunk alone and puts a block of zeros in its place. Otherwise it refuses, which is the usual answer where the link is the limit.
+Link bytes rose by 0.1 to 0.4% of the minimum in the runs above.
 
 The piece's format is unchanged, since the destination knows which positions it asked for. A source of release 0.2.0 refuses the call.
 The first version took that refusal for a failed peer, which an independent review found.
@@ -53,6 +53,20 @@ It is a trade: guests run a fifth to a third sooner, and the copy takes 7 to 25%
 misses. The nodes that carry bulk in a large site carry none. This benchmark's readers miss until the copy ends, so it does not show what that saves.
 
 Such a boot still misses its target of 10 s. Its 60 to 75 misses would take 5 to 6 s at a bare round trip, and both sites and the guests share these cores.
+
+## A piece that is coded already
+
+With 1,000 clones on 100 Mbit/s, 42 to 79 chunks still crossed twice, and the p99 miss was the whole 2.5 s that a guest waits. Guests' own
+reads filled the link there, and since they never wait at the gate, coded pieces waited for seconds. Raising the wait from 1 s had only made fewer of them.
+
+A refusal now lets that piece, and those before it in its stream, leave at once. They still use up their turns, so the others make up for them.
+
+| The storm of `bench/moves.sh many`, seed 51, on ten cores | Chunks sent again | Boot misses' p99, round trips | Running, median and worst flock |
+|---|--:|--:|--:|
+| The piece waits for its turn | 72 | 33 | 5.9, 6.1 |
+| **It leaves at once** | 0 | 12 | 5.8, 5.8 |
+
+In one run each, a held base and a flock that never booted ran as soon as before. Beside other traffic the boot's p99 fell from 6.3 to 3.8.
 
 ## What remains
 

@@ -1,7 +1,7 @@
 //! The source's half of pacing. A coded piece waits at the site's gate for its turn on the link.
 //!
 //! The first link node that is up keeps one gate for each destination, whose pacer sets its rate.
-//! Only sizes go to that node, and a piece whose gate does not answer goes without a turn.
+//! Only sizes go to that node. A piece goes without a turn if its gate does not answer, or a guest needs it.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -9,6 +9,8 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use format::{Fingerprint, Name};
+use futures::FutureExt;
+use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use rpc::{Call, Method, Router};
 use serde::{Deserialize, Serialize};
@@ -115,7 +117,7 @@ impl Gates {
         });
         handle(wan, &gates, |gates, call, paced| gates.answer(call, paced));
         handle(wan, &gates, |gates, call, Overtake { gate, turn, position, id }| async move {
-            gates.source.streams.withdraw(&call, turn, position).then_some(())?;
+            gates.source.streams.withdraw(call.connection, turn, position).then_some(())?;
             let ask = Ask::alone(Class::Demand, vec![Item::Id(id)]);
             gates.answer(call, Paced { gate, leads: true, ask, held: Vec::new() }).await.ok()
         });
@@ -125,12 +127,18 @@ impl Gates {
     async fn answer(self: Arc<Self>, call: Call, paced: Paced) -> Result<Piece, String> {
         let Paced { gate, leads, ask, held } = paced;
         let (rank, source) = (Rank { class: ask.class, leads }, self.source.clone());
+        let (connection, number) = (call.connection, ask.turn.map(|turn| turn.number));
         let piece = source.answer(call, ask, held).await?;
         let bytes = (piece.bytes.len() as u64 + CALL_OVERHEAD_BYTES) as u32;
         let turn = async move { _ = self.call_keeper(&Pass { gate, rank, bytes }).await };
-        match rank.class {
-            Class::Demand => drop(tokio::spawn(turn)),
-            Class::Boot | Class::Bulk => source.await_turn(timed(rank.class, "gate", turn)).await,
+        // A piece that does not wait for its turn still uses it up.
+        let turn = tokio::spawn(turn).map(drop);
+        if rank.class != Class::Demand {
+            let awaited = OptionFuture::from(number.map(|n| source.streams.awaited(connection, n)));
+            tokio::select! {
+                () = source.await_turn(timed(rank.class, "gate", turn)) => {}
+                Some(()) = awaited => {}
+            }
         }
         Ok(piece)
     }

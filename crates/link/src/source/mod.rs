@@ -138,7 +138,7 @@ impl Source {
                     }
                 }
                 let before = timed(ask.class, "stream", OptionFuture::from(place.before)).await;
-                let withdrawn = || self.streams.begin_coding(&call, turn.number);
+                let withdrawn = || self.streams.begin_coding(call.connection, turn.number);
                 let coding = self.code(&ask, before.and_then(Result::ok), inputs, withdrawn);
                 let (stream, piece) = timed(ask.class, "code", coding).await;
                 _ = place.after.send(stream);

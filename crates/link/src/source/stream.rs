@@ -33,6 +33,8 @@ struct Session {
     uncoded_turn: u32,
     /// The turns and positions of chunks that were sent ahead of their pieces.
     withdrawn: Vec<(u32, u16)>,
+    /// The latest turn that a guest is waiting for and could not overtake.
+    awaited_turn: watch::Sender<Option<u32>>,
 }
 
 /// Turns wrap around.
@@ -92,18 +94,34 @@ impl Streams {
         Some(Place { disk: session.disk, before: before.map(|(encoder, _)| encoder), after, line })
     }
 
-    /// Takes a chunk out of a piece, unless the piece's coding has begun.
-    pub fn withdraw(&self, call: &Call, turn: u32, position: u16) -> bool {
+    /// Takes a chunk out of a piece, unless the piece's coding has begun. The piece is then awaited.
+    pub fn withdraw(&self, connection: u64, turn: u32, position: u16) -> bool {
         let mut sessions = self.0.lock();
-        let session = sessions.get_mut(&call.connection);
-        let session = session.filter(|session| !is_before(turn, session.uncoded_turn));
-        session.map(|session| session.withdrawn.push((turn, position))).is_some()
+        let Some(session) = sessions.get_mut(&connection) else { return false };
+        let is_coded = is_before(turn, session.uncoded_turn);
+        if !is_coded {
+            session.withdrawn.push((turn, position));
+        } else if session.awaited_turn.borrow().is_none_or(|latest| is_before(latest, turn)) {
+            session.awaited_turn.send_replace(Some(turn));
+        }
+        !is_coded
+    }
+
+    /// Returns when a guest is waiting for this piece, or for one that is decoded after it.
+    pub async fn awaited(&self, connection: u64, turn: u32) {
+        let awaited =
+            self.0.lock().get(&connection).map(|session| session.awaited_turn.subscribe());
+        if let Some(mut awaited) = awaited {
+            _ = awaited
+                .wait_for(|latest| latest.is_some_and(|latest| !is_before(latest, turn)))
+                .await;
+        }
     }
 
     /// Returns the positions that were withdrawn from this piece.
-    pub fn begin_coding(&self, call: &Call, turn: u32) -> Vec<u16> {
+    pub fn begin_coding(&self, connection: u64, turn: u32) -> Vec<u16> {
         let mut sessions = self.0.lock();
-        let Some(session) = sessions.get_mut(&call.connection) else { return Vec::new() };
+        let Some(session) = sessions.get_mut(&connection) else { return Vec::new() };
         if !is_before(turn, session.uncoded_turn) {
             session.uncoded_turn = turn.wrapping_add(1);
         }
@@ -116,5 +134,27 @@ impl Streams {
         for session in self.0.lock().values_mut() {
             session.encoder.take_if(|(_, used)| used.elapsed() > ENCODER_IDLE_MAX);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[test]
+    fn a_chunk_leaves_an_uncoded_piece_and_hurries_a_coded_one_with_those_before_it() {
+        let (streams, first) = (Streams::default(), u32::MAX - 1);
+        streams.0.lock().insert(7, Session { uncoded_turn: first, ..Session::default() });
+        let turns = [first, u32::MAX, 0];
+        let awaited = || turns.map(|turn| streams.awaited(7, turn).now_or_never().is_some());
+
+        assert!(streams.withdraw(7, 0, 5) && streams.withdraw(7, first, 3));
+        assert_eq!(turns.map(|turn| streams.begin_coding(7, turn)), [vec![3], vec![], vec![5]]);
+        assert_eq!(awaited(), [false; 3]);
+        assert!(!streams.withdraw(7, u32::MAX, 1) && !streams.withdraw(7, first, 1));
+        assert_eq!(awaited(), [true, true, false]);
+        assert!(!streams.withdraw(8, 1, 1));
     }
 }
