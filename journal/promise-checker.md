@@ -164,7 +164,7 @@ On emulated machines, seed 51 of 883b6a8 **failed** with a client that never fin
 had been read, and the new guest wrote on for ten minutes. All that the client still waited for was the end of an old guest's writer,
 which it had cancelled while that writer kept dialling. Python 3.11's `wait_for` drops a cancellation that comes just as its
 connection is made: a loop around the checker's `dial` lost 34 of 200, and none of 200 with `asyncio.timeout`. The record does not
-show the lost cancellation itself. No rule or limit changed.
+show the lost cancellation itself. No rule or limit changed, and the same seed then passed on 4a6d417.
 
 ## Two pacers in a mixed site
 
