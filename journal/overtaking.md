@@ -72,3 +72,5 @@ In one run each, a held base and a flock that never booted ran as soon as before
 
 The p99 is still over 2.5. A piece that is waiting to be decoded at the destination cannot be overtaken, and the guesses around a miss
 skip claimed chunks, so each read of such a file takes a trip of its own. Neither was measured apart.
+
+Reads beside 20 moves had a p99 of 2.4 to 11 round trips, from about 100 reads a run. They were not measured again once coded pieces could pass the gate.

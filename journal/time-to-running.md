@@ -58,7 +58,7 @@ unless it lists more. Gaps under 0.4 s are noise.
   Its batches then waited to the end, the caches stayed cold, and running took 5.3 s. It now follows 3 MiB behind,
   which with two fixes to the pacer gave 4.1 s.
 
-## Still missed
+## Missed at that point
 
 - **A killed link node** added 2.03 s. The guests were launched 0.8 s sooner than without the kill, and had 693
   misses against 432. The forecast probably stops counting the dead node's tasks, and a new pacer starts from
@@ -96,7 +96,7 @@ changed some verdicts. [The raw lines](time-to-running/e2870c6.txt) are kept. No
 
 - **Much of what had been missed was the harness.** Eleven other clusters compress at level 16 or 19 whenever they have a core. Alone, the 1 Gbit/s case ran
   after 2.1 s instead of 3.5, and release 0.2.0 gained as much. What was left of its slow misses led to [overtaking](overtaking.md).
-- **A held base is missed by 0.1 to 0.4 s.** The link is full from the first data to the last read, as above. [Smaller guesses](read-around.md#how-much-goes-ahead-of-boot-sets)
+- **A held base is missed by about 0.25 s, and at worst 0.6.** The link is full from the first data to the last read, as above. [Smaller guesses](read-around.md#how-much-goes-ahead-of-boot-sets)
   won about 0.2 s, and no setting won more.
 - **Fill at 1 Gbit/s is 60%,** of a copy that lasts 5 s. The first second goes on the offer and the rate's climb, and bulk begins only after the hand-over.
 - **Just after a tenfold fall ours is 41 to 44%,** of a copy of 19 s that includes the pacer finding the new rate.
