@@ -5,7 +5,7 @@ mod common;
 use common::*;
 use format::profile::Profile;
 use link::testing::{Options, Pair};
-use link::{Class, PairedSite, Wanted};
+use link::{Class, Wanted};
 
 /// At the cap, this would take five times the tests' deadline.
 const BOOT_BYTES: usize = 8 * MIB;
@@ -19,10 +19,7 @@ async fn a_prefetch_overtakes_a_capped_copy_of_its_own_profile() {
     let (root, profile) = (store(&east, &disk).await, store(&east, &profile).await);
     let all = [Wanted { root, basis: None, profile: Some(profile) }];
     let site = west.site();
-    let pair = site.catalog().get::<PairedSite>("east").await.unwrap().unwrap();
-    let capped = PairedSite { cap_bits_per_s: Some(100_000), ..pair };
-    site.catalog().put("east", &capped).await.unwrap();
-    until(async || west.link().estimate(&east.name, &all).await.unwrap().seconds.is_some()).await;
+    cap(&west, &east, 100_000, &all).await;
 
     let transfer = west.transfer_from(&east, "job").await;
     let _copy = start_pull(&west, &transfer, &all);

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use common::*;
 use format::{Chunk, Fingerprint, Root};
 use link::testing::{Pair, Side};
-use link::{Class, LinkError, PairedSite};
+use link::{Class, LinkError};
 use tree::{ChunkSource, ReadError};
 
 const DISK_BYTES: usize = 24 * MIB;
@@ -204,16 +204,7 @@ async fn a_cap_holds_back_bulk_and_not_a_guest() {
     let disk = noise(1, DISK_BYTES);
     let root = store(&east, &disk).await;
     let site = west.site();
-    let pair = site.catalog().get::<PairedSite>("east").await.unwrap().unwrap();
-    site.catalog()
-        .put("east", &PairedSite { cap_bits_per_s: Some(100_000), ..pair.clone() })
-        .await
-        .unwrap();
-    // The estimate knows a rate only once the node that paces has the cap.
-    until(async || {
-        west.link().estimate(&east.name, &[wanted(root)]).await.unwrap().seconds.is_some()
-    })
-    .await;
+    let pair = cap(&west, &east, 100_000, &[wanted(root)]).await;
     let transfer = west.transfer_from(&east, "job").await;
     let (done, _) = start_pull(&west, &transfer, &[wanted(root)]);
     until(async || west.link().stats("job").await.chunks_sent > 7).await;

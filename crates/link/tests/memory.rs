@@ -61,12 +61,7 @@ async fn dam_a_copy(noise_bytes: usize, is_full: impl Fn(u64, f64) -> bool) -> (
     let (done, _) = start_pull(&west, &transfer, &all);
     let verified = async || west.link().stats("job").await.chunks_sent as f64 / chunks.len() as f64;
     until(async || is_full(wire.bytes(), verified().await)).await;
-    until(async || {
-        let before = wire.bytes();
-        tokio::time::sleep(Duration::from_millis(700)).await;
-        wire.bytes() - before < 64 << 10
-    })
-    .await;
+    until_quiet(&wire, Duration::from_millis(700), 64 << 10).await;
     let dammed = (wire.bytes(), held_bytes(&["coded", "raw", "unstored"]));
 
     opened.cancel();

@@ -5,7 +5,6 @@ mod common;
 use std::time::Instant;
 
 use common::*;
-use link::PairedSite;
 use link::testing::Pair;
 
 const CAP_BYTES_PER_S: usize = 2 * MIB;
@@ -38,11 +37,7 @@ async fn the_cap_holds_while_the_node_that_paces_refuses_a_newer_call() {
     for disk in &disks {
         all.push(wanted(store(&east, disk).await));
     }
-    let site = west.site();
-    let pair = site.catalog().get::<PairedSite>("east").await.unwrap().unwrap();
-    let capped = PairedSite { cap_bits_per_s: Some(8 * CAP_BYTES_PER_S as u64), ..pair };
-    site.catalog().put("east", &capped).await.unwrap();
-    until(async || west.link().estimate(&east.name, &all).await.unwrap().seconds.is_some()).await;
+    cap(&west, &east, 8 * CAP_BYTES_PER_S as u64, &all).await;
 
     let transfer = west.transfer_from(&east, "job").await;
     let (began, before) = (Instant::now(), wire.bytes());

@@ -69,12 +69,8 @@ async fn read_beside_stuck_bulk(source: Source) -> (u64, u64) {
     let (transfer, all) = (west.transfer_from(&east, "job").await, [wanted(root)]);
     west.link().stage(&transfer, &all).await.unwrap();
     let (done, _) = start_pull(&west, &transfer, &all);
-    until(async || {
-        let before = wire.bytes();
-        tokio::time::sleep(Duration::from_millis(300)).await;
-        before > MIB as u64 && wire.bytes() - before < 16 << 10
-    })
-    .await;
+    until(async || wire.bytes() > MIB as u64).await;
+    until_quiet(&wire, Duration::from_millis(300), 16 << 10).await;
 
     // Bulk is stuck on what follows the chunks that it has stored.
     let (site, whole) = (west.site(), 0..DISK_BYTES as u64);

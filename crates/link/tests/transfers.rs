@@ -259,12 +259,7 @@ async fn a_map_comes_without_its_data_and_a_guess_with_what_follows_the_read() {
     until(async || next().await.is_ok()).await;
     assert!(next().await.unwrap() == disk[16 * MIB..][..256 << 10]);
     // The guess runs by itself, and has ended only when the link has gone quiet.
-    until(async || {
-        let before = wire.bytes();
-        tokio::time::sleep(std::time::Duration::from_secs(1)).await;
-        wire.bytes() - before < 64 << 10
-    })
-    .await;
+    until_quiet(&wire, std::time::Duration::from_secs(1), 64 << 10).await;
     assert!(tree::read(&site, root, 20 << 20..21 << 20).await.is_err());
 }
 

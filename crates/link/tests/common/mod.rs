@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use format::{Fingerprint, Root};
-use link::testing::Side;
-use link::{Progress, Transfer, Wanted};
+use link::testing::{Side, Wire};
+use link::{PairedSite, Progress, Transfer, Wanted};
 use rand::{Rng, SeedableRng, rngs::StdRng};
 use tokio::sync::watch;
 
@@ -64,6 +64,27 @@ pub async fn until(mut condition: impl AsyncFnMut() -> bool) {
         }
     })
     .await;
+}
+
+/// Waits for a `period` in which fewer than `bytes` cross.
+pub async fn until_quiet(wire: &Wire, period: Duration, bytes: u64) {
+    until(async || {
+        let before = wire.bytes();
+        tokio::time::sleep(period).await;
+        wire.bytes() - before < bytes
+    })
+    .await;
+}
+
+/// Caps bulk from `source`, waits until the cap is in force, and returns the record as it was.
+pub async fn cap(side: &Side, source: &Side, bits_per_s: u64, all: &[Wanted]) -> PairedSite {
+    let (site, name) = (side.site(), &source.name);
+    let pair = site.catalog().get::<PairedSite>(name.as_str()).await.unwrap().unwrap();
+    let capped = PairedSite { cap_bits_per_s: Some(bits_per_s), ..pair.clone() };
+    site.catalog().put(name.as_str(), &capped).await.unwrap();
+    // The estimate knows a rate only once the node that paces has the cap.
+    until(async || side.link().estimate(name, all).await.unwrap().seconds.is_some()).await;
+    pair
 }
 
 /// Checks that the site by itself holds the disk, and has sealed it.
