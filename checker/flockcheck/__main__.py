@@ -19,7 +19,7 @@ from pathlib import Path
 from . import races, rules
 from .client import Client, World
 from .cluster import Cluster, delete
-from .history import Call, Crossing, History
+from .history import Call, Crossing, CutShort, History
 from .load import FULL, LIGHT
 from .machines import Machines
 from .processes import Processes
@@ -60,7 +60,9 @@ def check(path: Path, outages: Path | None) -> Verdict:
             lines += [f"BROKEN {promise} (1 of {len(found)}): {evidence}"]
     if (missing := races.missing(history)) and not broken:
         lines += [f"NEVER HAPPENED: {'; '.join(missing)}"]
-    return Verdict(not broken and not missing, counts, lines)
+    if cut_short := history.all(CutShort):
+        lines += ["CUT SHORT: the record has been checked, but the run did not reach its end"]
+    return Verdict(not broken and not missing and not cut_short, counts, lines)
 
 
 def _enter_own_network() -> None:
@@ -79,6 +81,8 @@ def run(args: argparse.Namespace, seed: int) -> Verdict:
     config, load = args.config or folder / "lab/config.toml", LIGHT if args.machines else FULL
     world = World(args.binary.resolve(), config, folder, seed, load)
     print(f"seed {seed}: recording in {folder}", flush=True)
+    overtime = load.overtime_seconds if args.overtime is None else args.overtime
+    options = Options(args.seconds, overtime, args.patience, args.limit, args.stop_early)
     cluster: Cluster | None = None
     trouble = []
     try:
@@ -88,7 +92,7 @@ def run(args: argparse.Namespace, seed: int) -> Verdict:
             cluster = Machines(Client(world, "lab"))
         elif not args.config:
             cluster = Processes(Client(world, "lab"), args.nodes, args.link_nodes)
-        asyncio.run(record(world, cluster, Options(args.seconds, args.patience, args.stop_early)))
+        asyncio.run(record(world, cluster, options))
     except Exception:
         trouble = [traceback.format_exc()]
     finally:
@@ -145,6 +149,8 @@ def main() -> bool:
     add("--runs", type=int, default=1, help="how many seeds")
     add("--jobs", type=int, default=1, help="how many of them run side by side")
     add("--seconds", type=float, default=60, help="the least time under load and faults")
+    add("--overtime", type=float, help="the most time after that for the intended races to happen")
+    add("--limit", type=float, help="seconds after which the run is cut short, checked and failed")
     add("--patience", type=float, default=180, help="seconds to finish once the faults stop")
     add("--nodes", type=int, default=5, help="storage nodes in each site of processes")
     add("--link-nodes", type=int, default=3, help="how many of those are link nodes too")

@@ -166,6 +166,13 @@ class Crash:
     evidence: str
 
 
+@dataclass(slots=True)
+class CutShort:
+    """The run was interrupted or out of time, so its record lacks the last looks."""
+
+    at: float
+
+
 Event = (
     Start
     | Call
@@ -182,6 +189,7 @@ Event = (
     | Crossing
     | Stuck
     | Crash
+    | CutShort
 )
 E = TypeVar("E", bound=Event)
 

@@ -10,7 +10,7 @@ from functools import partial
 from . import faults, races, rules, trials, workload
 from .client import Client, World
 from .cluster import Cluster
-from .history import SITES, VERSION, Dropped, Saved, Start, Stuck, now
+from .history import SITES, VERSION, CutShort, Dropped, Saved, Start, Stuck, now
 from .machines import Machines
 
 Work = Callable[[Client], Coroutine[None, None, None]]
@@ -19,7 +19,9 @@ Work = Callable[[Client], Coroutine[None, None, None]]
 @dataclass
 class Options:
     seconds: float
+    overtime: float
     patience: float
+    limit: float | None
     stop_early: bool
 
 
@@ -58,14 +60,24 @@ async def record(world: World, cluster: Cluster | None, options: Options) -> Non
     kinds = faults.kinds(isinstance(cluster, Machines), options.seconds) if cluster else []
     world.history.add(Start(VERSION, world.seed, bool(cluster), kinds, time.time() - now()))
     if not cluster:
-        await _phases(world, None, options)
+        await _within_limit(world, None, options)
         return
     try:
         await asyncio.wait_for(cluster.up(), 2 * options.patience)
-        await _phases(world, cluster, options)
+        await _within_limit(world, cluster, options)
         cluster.note_crashes()
     finally:
         await cluster.down()
+
+
+async def _within_limit(world: World, cluster: Cluster | None, options: Options) -> None:
+    try:
+        async with asyncio.timeout(options.limit) as limit:
+            await _phases(world, cluster, options)
+    except BaseException:
+        world.history.add(CutShort(now()))
+        if not limit.expired():
+            raise
 
 
 async def _phases(world: World, cluster: Cluster | None, options: Options) -> None:
@@ -82,7 +94,11 @@ async def _phases(world: World, cluster: Cluster | None, options: Options) -> No
         if not await _load(actors, cluster, options):
             return
         world.calm.set()
+        if not cluster:
+            print(f"load has ended at {time.time():.0f}", flush=True)
         if await actors.finish(options.patience):
+            if not cluster:
+                print(f"all was read back and deleted at {time.time():.0f}", flush=True)
             for task in collectors.tasks:
                 task.cancel()
             await _look_at_space(actors, options)
@@ -123,7 +139,7 @@ async def _load(actors: Actors, cluster: Cluster | None, options: Options) -> bo
             actors.start(f"faults at {site}", work)
     else:
         print(f"load has begun; end your faults by {time.time() + options.seconds:.0f}", flush=True)
-    latest = end + world.load.overtime_seconds
+    latest = end + options.overtime
     while now() < end or (now() < latest and races.missing(world.history)):
         await asyncio.sleep(5)
         for task in actors.tasks:
