@@ -16,6 +16,7 @@ use super::{Job, LinkNode};
 use crate::calls::{Complete, Completed, Leafage, Order, Part, Task};
 use crate::maps::{self, Against, Placed};
 use crate::metrics::timed;
+use crate::walk::Kind;
 use crate::wire::{Disk, Item};
 use crate::{Class, LinkError, site_for};
 
@@ -25,6 +26,8 @@ const LOOKED_UP_PER_LEAF: usize = 4;
 /// The memory that it takes to look a chunk up, and a usual leaf's chunks.
 const CHUNK_SURVEY_BYTES: usize = 512;
 const LEAF_SURVEY_BYTES: usize = 128 * CHUNK_SURVEY_BYTES;
+/// A task looks up this many chunks at a time, since it may hand the rest back.
+const LOOKED_UP_AT_ONCE: usize = 8192;
 const EXPRESS_PAGES_MAX: usize = 4;
 /// How often a host's prefetch looks whether staging has come to its last chunk.
 const FOLLOW_EVERY: Duration = Duration::from_millis(30);
@@ -57,10 +60,10 @@ impl LinkNode {
         Task { order, part }: Task,
     ) -> Result<u64, LinkError> {
         let job = self.take_on(&order).await?;
-        let errand = |tier, disk: Option<Disk>| {
-            disk.inspect(|disk| job.note_basis(*disk));
-            Errand { job: job.clone(), class: order.class, tier, disk }
-        };
+        let errand = |tier, disk| Errand { job: job.clone(), class: order.class, tier, disk };
+        if let Part::Map(disk, _) | Part::Ranges(disk, _) = &part {
+            job.note_basis(*disk);
+        }
         match part {
             Part::Chunks(ids) => {
                 self.bring(&errand(Tier::Profile, None), ids.into_iter().map(Want::by_id).collect())
@@ -298,13 +301,35 @@ impl LinkNode {
         Ok(wants_of(errand, &leaves, ranges))
     }
 
+    /// As [`Self::lacking`] for wants in order of span, but may leave out the spans after the one
+    /// in which they come to `bytes`.
+    async fn first_lacking(
+        &self,
+        errand: &Errand,
+        mut wants: Vec<Want>,
+        bytes: u64,
+    ) -> Result<Vec<Want>, LinkError> {
+        let (mut lacking, mut seen) = (Vec::new(), HashSet::new());
+        wants.retain(|want| seen.insert(want.id));
+        while !wants.is_empty() && total_bytes(&lacking) < bytes.max(1) {
+            let starts_span = |at: &usize| span_of(&wants[*at]) != span_of(&wants[at - 1]);
+            let end = (LOOKED_UP_AT_ONCE..wants.len()).find(starts_span).unwrap_or(wants.len());
+            let rest = wants.split_off(end);
+            lacking.extend(self.lacking(errand, std::mem::replace(&mut wants, rest)).await?);
+        }
+        Ok(lacking)
+    }
+
     /// Seals leaves, once every chunk below them is durable at the transfer's floor.
     pub(super) async fn complete(
         self: &Arc<Self>,
         Complete { order, disk, leaves: mut taken, lacking_bytes_max, basis_is_sibling }: Complete,
     ) -> Result<Completed, LinkError> {
         let job = self.take_on(&order).await?;
-        job.note_basis(disk);
+        // Guesses go anywhere on the disk, and an elder is only known to have arrived here.
+        if !basis_is_sibling {
+            job.note_basis(disk);
+        }
         let errand = &mut Errand { job, class: order.class, tier: Tier::Sweep, disk: Some(disk) };
         let mut leaves = self.unsealed(errand, taken.clone()).await?;
         self.store_pages(errand, Tier::Pages, 0, &leaves).await?;
@@ -327,7 +352,7 @@ impl LinkNode {
         }
         drop((pages, vouchers));
         room.resize(wants.len() * CHUNK_SURVEY_BYTES);
-        let mut wants = self.lacking(errand, wants).await?;
+        let mut wants = self.first_lacking(errand, wants, lacking_bytes_max).await?;
         // A chunk is wanted where it first appears, so the leaves that stay keep all of theirs.
         if let Some(last) = span_reaching(&wants, lacking_bytes_max) {
             wants.retain(|want| span_of(want) <= Some(last));
@@ -344,6 +369,9 @@ impl LinkNode {
         let data_bytes: u64 = taken.iter().map(|(_, leaf)| leaf.blocks * BLOCK).sum();
         let (lacking_bytes, mut ahead) = (total_bytes(&wants), Ahead(&errand.job, 0));
         ahead.add(data_bytes.saturating_sub(lacking_bytes));
+        // Scattered chunks hardly take the link from dense ones, and so need not wait for them.
+        let due = u64::from(Kind::of(lacking_bytes, data_bytes) == Kind::Dense);
+        wants.iter_mut().for_each(|want| want.due = due);
         self.fetch(errand, wants, |bytes| ahead.add(bytes.min(data_bytes - ahead.1))).await?;
         site_for(&self.site, errand.class).seal(&maps::ids(&leaves), errand.job.floor()).await?;
         Ok(Completed { leaves: taken.len(), lacking_bytes })

@@ -2,7 +2,9 @@
 
 mod families;
 mod leafage;
+mod pool;
 mod profile;
+mod role;
 mod sweep;
 mod team;
 
@@ -14,6 +16,7 @@ use format::{Root, SPAN_BYTES};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
+pub use self::pool::Kind;
 use self::profile::STAGED_LEAVES_MAX;
 use self::sweep::Sweep;
 use self::team::Team;

@@ -5,9 +5,10 @@
 
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap, HashSet};
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use format::{BLOCK_BYTES, Fingerprint, Root};
+use format::{BLOCK_BYTES, FANOUT, Fingerprint, Root};
 use futures::future::BoxFuture;
 use futures::{TryStreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
@@ -16,6 +17,8 @@ use tokio_util::sync::CancellationToken;
 use tree::ChunkSource;
 
 use super::families::{self, Family};
+use super::pool::{Kind, Pools, Recent};
+use super::role::{Role, Trail};
 use super::team::Team;
 use crate::calls::Part;
 use crate::client::LinkSource;
@@ -23,35 +26,44 @@ use crate::maps::{self, Pages, Placed};
 use crate::wire::Disk;
 use crate::{Class, LinkError};
 
-/// A task is sized to lack about this much, going by the tasks before it.
-const TASK_LACKING_BYTES: f64 = (64 << 20) as f64;
 /// A link node hands back the rest of a task that turns out to lack more than this.
 const TASK_LACKING_BYTES_MAX: u64 = 128 << 20;
 /// A link node holds a task's leaves in memory, and those of their basis.
 const TASK_LEAVES_MAX: usize = 256;
-const TASKS_PER_NODE: usize = 24;
-/// These two bound the walk's memory: it holds the children of this many lowest branches.
+/// Bounds the walk's memory: it holds the children of this many lowest branches.
+const BRANCHES_MAX: usize = 2048;
 const BRANCHES_PER_BATCH: usize = 16;
-const BATCHES_MAX: usize = 64;
+/// A disk of a family is walked in about this many batches, so that the younger follow closely.
+const FAMILY_BATCHES: usize = 16;
+/// A batch counts for at least this many branches, since it also makes calls of its own.
+const BATCH_WEIGHT_MIN: usize = 8;
 
 pub struct Sweep<'a> {
     team: &'a Team,
     /// The data below no seal and no finished task.
     pub left_bytes: AtomicU64,
-    /// Of the data in recent tasks: how much the site lacked, and how much there was.
-    recent: Mutex<(f64, f64)>,
-    slots: Semaphore,
-    batches: Semaphore,
+    recent: OnceLock<Recent>,
+    pools: OnceLock<Pools>,
+    /// Held by the batch whose dense tasks are being handed out. If batches advanced side by side,
+    /// none of an elder's would be complete until all were.
+    dense_turn: tokio::sync::Mutex<()>,
+    branches: Semaphore,
     /// The branches of the disks' bases, which clones share.
     basis_pages: Pages,
-    /// The disks whose basis is an elder.
-    younger: Mutex<HashSet<Root>>,
     /// The lowest branches that some disk's walk has taken on.
     seen: Mutex<HashSet<Fingerprint>>,
     /// The higher branches by level, which are sealed last.
     upper: Mutex<BTreeMap<u8, Vec<Fingerprint>>>,
     /// Leaves that are being completed, so that clones of one base leave them to the first.
     taken: Mutex<HashMap<Fingerprint, CancellationToken>>,
+}
+
+/// The disk that some leaves belong to.
+#[derive(Clone, Copy)]
+struct Work {
+    disk: Disk,
+    /// Whether its basis is an elder.
+    follows: bool,
 }
 
 fn data_bytes(pages: &[Placed]) -> u64 {
@@ -63,11 +75,11 @@ impl<'a> Sweep<'a> {
         Sweep {
             team,
             left_bytes: AtomicU64::new(logical_bytes),
-            recent: Mutex::new((1.0, 1.0)),
-            slots: Semaphore::new(0),
-            batches: Semaphore::new(BATCHES_MAX),
+            recent: OnceLock::new(),
+            pools: OnceLock::new(),
+            dense_turn: Default::default(),
+            branches: Semaphore::new(BRANCHES_MAX),
             basis_pages: Pages::new(team.site.clone()),
-            younger: Mutex::default(),
             seen: Mutex::default(),
             upper: Mutex::default(),
             taken: Mutex::default(),
@@ -75,20 +87,20 @@ impl<'a> Sweep<'a> {
     }
 
     pub fn lacking_share(&self) -> f64 {
-        let (lacking, all) = *self.recent.lock();
-        lacking / all
+        self.recent.get().map_or(1.0, Recent::lacking_share)
     }
 
     pub async fn run(&self, disks: &[Disk]) -> Result<(), LinkError> {
         self.left_bytes.store(disks.iter().map(|disk| disk.root.data_bytes()).sum(), Relaxed);
-        if disks.iter().any(|disk| disk.basis.is_some()) {
-            *self.recent.lock() = (1.0, 4.0);
-        }
-        self.slots.add_permits(TASKS_PER_NODE * self.team.size().await?);
+        let has_basis = disks.iter().any(|disk| disk.basis.is_some());
+        _ = self.recent.set(Recent::expecting(if has_basis { Kind::Sparse } else { Kind::Dense }));
+        _ = self.pools.set(Pools::new(self.team.size().await?));
         let (groups, others) = families::by_size(disks);
         tokio::try_join!(
             try_join_all(Vec::from_iter(groups.iter().map(|roots| self.walk_alike(roots)))),
-            try_join_all(Vec::from_iter(others.into_iter().map(|disk| self.walk(disk)))),
+            try_join_all(Vec::from_iter(
+                others.into_iter().map(|disk| self.walk(disk, Role::Alone))
+            )),
         )?;
         // Lowest first: a crash must never leave a seal above a page that has none.
         let upper = std::mem::take(&mut *self.upper.lock());
@@ -100,31 +112,28 @@ impl<'a> Sweep<'a> {
 
     /// Walks disks of one size that have no basis. The first need not wait to learn its family.
     async fn walk_alike(&self, roots: &[Root]) -> Result<(), LinkError> {
-        let first_done = &CancellationToken::new();
-        let first = async {
-            self.walk(Disk { root: roots[0], basis: None }).await.map(|()| first_done.cancel())
+        let first_trail = &Trail::default();
+        let lead = async |root, trail: &Trail| {
+            self.walk(Disk { root, basis: None }, Role::Elder(trail)).await
         };
         let family = |Family { elder, younger }| async move {
-            if elder == roots[0] {
-                first_done.cancelled().await;
-            } else {
-                self.walk(Disk { root: elder, basis: None }).await?;
-            }
-            self.younger.lock().extend(&younger);
-            let walks =
-                younger.into_iter().map(|root| self.walk(Disk { root, basis: Some(elder) }));
-            try_join_all(Vec::from_iter(walks)).await
+            let (own_trail, is_first) = (&Trail::default(), elder == roots[0]);
+            let trail = if is_first { first_trail } else { own_trail };
+            let leading = async { if is_first { Ok(()) } else { lead(elder, trail).await } };
+            let follow = |root| self.walk(Disk { root, basis: Some(elder) }, Role::Younger(trail));
+            tokio::try_join!(leading, try_join_all(Vec::from_iter(younger.into_iter().map(follow))))
         };
         let rest = async {
             let families = families::find(&self.source(Class::Bulk), roots).await;
             try_join_all(Vec::from_iter(families.into_iter().map(family))).await
         };
-        tokio::try_join!(first, rest).map(drop)
+        tokio::try_join!(lead(roots[0], first_trail), rest).map(drop)
     }
 
     /// Seals the disk's leaves and lowest branches, apart from those that another disk's walk has
     /// taken on.
-    async fn walk(&self, disk: Disk) -> Result<(), LinkError> {
+    async fn walk(&self, disk: Disk, role: Role<'_>) -> Result<(), LinkError> {
+        role.begin().await;
         let mut levels = self.descend(disk).await?;
         let (lowest, mut pages) = levels.pop().expect("the top is a level");
         for (level, pages) in levels {
@@ -133,9 +142,22 @@ impl<'a> Sweep<'a> {
         let repeats: Vec<_> =
             pages.extract_if(.., |(_, page)| !self.seen.lock().insert(page.page)).collect();
         self.pass(data_bytes(&repeats));
-        let batches = pages.chunks(BRANCHES_PER_BATCH).map(|batch| async move {
-            let _room = self.batches.acquire().await;
-            self.batch(disk, lowest, batch).await
+        let size = match role {
+            Role::Alone => BRANCHES_PER_BATCH,
+            _ => pages.len().div_ceil(FAMILY_BATCHES).clamp(1, BRANCHES_PER_BATCH),
+        };
+        // From the end, where a clone tends to have data of its own. That is then at hand to fill
+        // the link for as long as the rest is being compared.
+        let batches = Vec::from_iter(pages.rchunks(size));
+        // Disks take turns at the room.
+        let door = &tokio::sync::Mutex::new(());
+        let batches = batches.iter().zip(role.plan(&batches)).map(|(batch, sealed)| async move {
+            role.follow(batch).await;
+            let turn = door.lock().await;
+            let _room = self.branches.acquire_many(batch.len().max(BATCH_WEIGHT_MIN) as u32).await;
+            drop(turn);
+            let work = Work { disk, follows: matches!(role, Role::Younger(_)) };
+            self.batch(work, lowest, batch).await.map(|()| sealed.cancel())
         });
         try_join_all(Vec::from_iter(batches)).await.map(drop)
     }
@@ -156,9 +178,10 @@ impl<'a> Sweep<'a> {
     }
 
     /// The link nodes look the leaves up, so this node's calls do not grow with their number.
-    async fn batch(&self, disk: Disk, level: u8, pages: &[Placed]) -> Result<(), LinkError> {
+    async fn batch(&self, work: Work, level: u8, pages: &[Placed]) -> Result<(), LinkError> {
+        let disk = work.disk;
         if level == 0 {
-            return self.complete(disk, pages.to_vec()).await;
+            return self.complete(work, Kind::Sparse, pages.to_vec()).await;
         }
         let (leaves, vouched) =
             tokio::join!(self.children(disk, level, pages), self.vouched_for(disk, pages));
@@ -166,9 +189,14 @@ impl<'a> Sweep<'a> {
             .into_iter()
             .flatten()
             .partition(|(position, leaf)| vouched.get(position) == Some(&leaf.page));
-        drop(vouched);
+        let covered: HashSet<_> = vouched.into_keys().map(|position| position / FANOUT).collect();
         self.pass(data_bytes(&held));
-        self.complete(disk, leaves).await?;
+        let (sparse, dense) =
+            leaves.into_iter().partition(|(position, _)| covered.contains(&(position / FANOUT)));
+        tokio::try_join!(
+            self.complete(work, Kind::Dense, dense),
+            self.complete(work, Kind::Sparse, sparse),
+        )?;
         self.seal(&maps::ids(pages)).await
     }
 
@@ -203,7 +231,7 @@ impl<'a> Sweep<'a> {
     }
 
     /// Returns once the leaves are sealed, by these tasks or by those of another branch.
-    async fn complete(&self, disk: Disk, leaves: Vec<Placed>) -> Result<(), LinkError> {
+    async fn complete(&self, work: Work, kind: Kind, leaves: Vec<Placed>) -> Result<(), LinkError> {
         let (done, mut own, mut others) = (CancellationToken::new(), Vec::new(), Vec::new());
         for leaf in leaves {
             match self.taken.lock().entry(leaf.1.page) {
@@ -217,7 +245,7 @@ impl<'a> Sweep<'a> {
                 }
             }
         }
-        self.share_out(disk, &own, TASK_LEAVES_MAX).await?;
+        self.share_out(work, kind, kind == Kind::Dense, &own, TASK_LEAVES_MAX).await?;
         own.iter().for_each(|(_, leaf)| _ = self.taken.lock().remove(&leaf.page));
         done.cancel();
         for other in others {
@@ -229,39 +257,40 @@ impl<'a> Sweep<'a> {
     /// Cuts the leaves into tasks of at most `leaves_max`, and returns when all are done.
     fn share_out<'f>(
         &'f self,
-        disk: Disk,
+        work: Work,
+        kind: Kind,
+        waits_turn: bool,
         leaves: &'f [Placed],
         leaves_max: usize,
     ) -> BoxFuture<'f, Result<(), LinkError>> {
+        let pools = self.pools.get().expect("set before any walk");
         // Each task is cut only when there is a slot for it, and so by the latest experience.
-        let tasks = stream::unfold(leaves, move |rest| async move {
+        let tasks = stream::unfold((leaves, None), move |(rest, mut turn)| async move {
             rest.first()?;
-            let slot = self.slots.acquire().await;
-            let mut room = TASK_LACKING_BYTES / self.lacking_share();
+            if waits_turn && turn.is_none() {
+                turn = Some(self.dense_turn.lock().await);
+            }
+            let (slot, mut room) = pools.admit(kind, data_bytes(rest)).await;
             let fitting = rest.iter().take(leaves_max).take_while(|leaf| {
                 let fits = room > 0.0;
                 room -= data_bytes(&[**leaf]) as f64;
                 fits
             });
             let (task, rest) = rest.split_at(fitting.count());
-            Some((Ok((slot, task)), rest))
+            Some((Ok((slot, task)), (rest, turn)))
         });
         Box::pin(tasks.try_for_each_concurrent(None, move |(slot, leaves)| async move {
-            let sibling = self.younger.lock().contains(&disk.root);
-            let done = self.team.complete(disk, leaves, TASK_LACKING_BYTES_MAX, sibling).await?;
+            let Work { disk, follows } = work;
+            let done = self.team.complete(disk, leaves, TASK_LACKING_BYTES_MAX, follows).await?;
             let (sealed, rest) = leaves.split_at(done.leaves.min(leaves.len()));
             self.pass(data_bytes(sealed));
-            {
-                let mut recent = self.recent.lock();
-                // The block added keeps a run of held leaves from making the share zero.
-                *recent = (
-                    recent.0 * 0.9 + (done.lacking_bytes + BLOCK_BYTES as u64) as f64,
-                    recent.1 * 0.9 + data_bytes(sealed) as f64,
-                );
-            }
+            self.recent.get().inspect(|all| all.note(done.lacking_bytes, data_bytes(sealed)));
+            pools.note(kind, done.lacking_bytes, data_bytes(sealed));
             drop(slot);
             // What follows leaves that lacked much probably does too.
-            self.share_out(disk, rest, (sealed.len() / 2).max(1)).await
+            let next = Kind::of(done.lacking_bytes, data_bytes(sealed));
+            let waits_turn = (kind, next) == (Kind::Sparse, Kind::Dense);
+            self.share_out(work, next, waits_turn, rest, (sealed.len() / 2).max(1)).await
         }))
     }
 
