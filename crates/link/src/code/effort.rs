@@ -6,17 +6,20 @@
 
 /// Each level worth using, with the bytes a second that one idle core codes at it.
 const LEVELS: [(i32, f64); 5] = [(3, 300e6), (6, 120e6), (9, 80e6), (16, 8e6), (19, 3e6)];
-/// While the link is full. The node has other work, and must be able to catch up.
-const CORES_SHARE_MAX: f64 = 0.75;
+/// While the link is full again. Reading, checking and sending take about as much as this, and a
+/// node that has once been the limit must not climb back to the edge of that.
+const CORES_SHARE_MAX: f64 = 0.35;
 /// While the link has room. Streams are spread unevenly, so coding is the limit well before
 /// every core is busy.
 const CORES_SHARE_WITH_ROOM: f64 = 0.2;
 /// A piece whose turn took longer than this was held back by the link.
 const TURN_S_MAX: f64 = 0.008;
-/// The level does not fall until this much has been coded for a link with room: 20 s of one core.
-/// A shorter transfer would save seconds for up to a tenth more bytes. It is counted in bytes so
+/// The level does not fall until the site has coded about this much for a link with room. A
+/// shorter transfer would save seconds for up to a tenth more bytes. It is counted in bytes so
 /// that what a transfer sends does not depend on how busy the machine is.
-const PATIENCE_BYTES: f64 = 1.6e9;
+const SITE_PATIENCE_BYTES: f64 = 3.2e9;
+/// One node's part of that: from a few tasks to 20 s of one core.
+const PATIENCE_BYTES: (f64, f64) = (0.2e9, 1.6e9);
 /// How long the sums remember, and the pause that ends a spell of work.
 const MEMORY_S: f64 = 4.0;
 /// Above the usual level, one stream alone must outrun the link by this much. The last run of a
@@ -57,6 +60,15 @@ pub struct Effort {
     roomy_bytes: f64,
 }
 
+/// What there is to code with.
+#[derive(Clone, Copy)]
+pub struct Means {
+    /// This node's.
+    pub cores: usize,
+    /// The site's.
+    pub link_nodes: usize,
+}
+
 impl Effort {
     /// `took_s` includes the wait for a core, which is how a busy machine shows.
     pub fn record(&mut self, now: f64, step: Step, bytes: usize, took_s: f64) {
@@ -85,21 +97,23 @@ impl Effort {
         (2.0 * self.free_turns / (self.turns + 1.0)).min(1.0)
     }
 
-    pub fn choose_for_boot(&self, now: f64, cores: usize) -> Step {
-        self.choose(now, cores).min(Step::USUAL)
+    pub fn choose_for_boot(&self, now: f64, means: Means) -> Step {
+        self.choose(now, means).min(Step::USUAL)
     }
 
-    pub fn choose(&self, now: f64, cores: usize) -> Step {
+    pub fn choose(&self, now: f64, Means { cores, link_nodes }: Means) -> Step {
         if self.busy_s < 1.0 || now - self.at > 1.0 {
             return Step::USUAL;
         }
         let demand = self.bytes / self.busy_s * self.took_s / self.idle_core_s;
         let share = CORES_SHARE_MAX + (CORES_SHARE_WITH_ROOM - CORES_SHARE_MAX) * self.room();
+        let patience =
+            (SITE_PATIENCE_BYTES / link_nodes as f64).clamp(PATIENCE_BYTES.0, PATIENCE_BYTES.1);
         let fits = |step: &Step| {
             let cores_needed = demand / LEVELS[step.0].1;
             match *step > Step::USUAL {
                 true => cores_needed * LONE_STREAM_MARGIN <= 1.0,
-                false => self.roomy_bytes < PATIENCE_BYTES || cores_needed <= cores as f64 * share,
+                false => self.roomy_bytes < patience || cores_needed <= cores as f64 * share,
             }
         };
         (0..LEVELS.len()).map(Step).rfind(fits).unwrap_or(Step::QUICK)
@@ -115,20 +129,23 @@ mod tests {
         effort: Effort,
         now: f64,
         cores: usize,
+        link_nodes: usize,
         /// How much longer coding takes than on an idle core.
         slowdown: f64,
     }
 
     impl Source {
         fn new(cores: usize, slowdown: f64) -> Self {
-            Self { effort: Effort::default(), now: 0.0, cores, slowdown }
+            Self { effort: Effort::default(), now: 0.0, cores, link_nodes: 2, slowdown }
         }
 
         /// Returns the lowest level used, the last, and the share of the link that was filled.
         fn send(&mut self, bytes: f64, link_bytes_per_s: f64) -> (i32, i32, f64) {
             let (began, mut sent, mut lowest, mut last) = (self.now, 0.0, i32::MAX, 0);
             while sent < bytes {
-                let step = self.effort.choose(self.now, self.cores);
+                let step = self
+                    .effort
+                    .choose(self.now, Means { cores: self.cores, link_nodes: self.link_nodes });
                 let speed = LEVELS[step.0].1 / self.slowdown;
                 let rate = link_bytes_per_s.min(speed * self.cores as f64 / 2.0);
                 let piece = rate / 150.0;
@@ -146,6 +163,14 @@ mod tests {
         let (lowest, _, fill) = Source::new(4, 1.0).send(100e9, 400e6);
         assert_eq!(lowest, 3);
         assert!(fill > 0.9, "{fill}");
+    }
+
+    #[test]
+    fn a_large_crew_of_slow_nodes_speeds_up_within_seconds_and_stays_fast() {
+        let mut source = Source { link_nodes: 32, ..Source::new(4, 2.0) };
+        assert_eq!(source.send(0.4e9, 120e6).1, 3);
+        let (_, last, fill) = source.send(10e9, 120e6);
+        assert!(last == 3 && fill > 0.99, "level {last}, {fill}");
     }
 
     #[test]

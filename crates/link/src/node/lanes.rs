@@ -19,7 +19,7 @@ use super::queue::{LEAD_LANE, Owner, Piece, Queue, Queued, Tier};
 use super::{LinkNode, Pairing};
 use crate::metrics::timed;
 use crate::pace::Borrow;
-use crate::room::Held;
+use crate::room::{self, Held};
 use crate::wire::{PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX};
 use crate::{Class, LinkError};
 
@@ -180,6 +180,9 @@ impl Lanes {
         let is_bulk = self.class == Class::Bulk;
         let grants_max = if is_bulk { BULK_GRANTS_AT_ONCE_MAX } else { BOOT_GRANTS_AT_ONCE_MAX };
         loop {
+            let depth = room::depth(&node.site, self.class);
+            node.rooms[self.class as usize].set_depth(depth);
+            self.queue.lock().depth = depth;
             // While this site's stores are behind, the rooms fill and the link slows to suit.
             node.rooms[self.class as usize].coded.take(0).await;
             pairing.path.has_room(self.class).await;

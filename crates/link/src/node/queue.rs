@@ -24,17 +24,11 @@ const LEAD_LOAD_MAX: Load = Load { pieces: 256, ..LOAD_MAX };
 /// Credit counts coded bytes, which can be a thousandth of these. This bounds what is claimed.
 const IN_FLIGHT_BYTES_MAX: usize = 192 << 20;
 
-/// What a lane has in flight. The bytes are raw.
+/// What a lane has in flight. The bytes are raw. Limits are for a queue of depth one.
 #[derive(Clone, Copy, Default)]
 struct Load {
     pieces: usize,
     bytes: usize,
-}
-
-impl Load {
-    fn room(self, limit: Load) -> usize {
-        if self.bytes < limit.bytes { limit.pieces.saturating_sub(self.pieces) } else { 0 }
-    }
 }
 
 fn load_max(lane: usize) -> Load {
@@ -100,6 +94,8 @@ pub struct Piece<O, T> {
 pub struct Queue<O, T> {
     runs: Vec<Run<O, T>>,
     loads: Vec<Load>,
+    /// See [`crate::room::depth`].
+    pub depth: usize,
     split_items_min: usize,
     runs_made: u64,
     picks: u64,
@@ -112,6 +108,7 @@ impl<O: Owner, T: Queued> Queue<O, T> {
         Queue {
             runs: Vec::new(),
             loads,
+            depth: 1,
             split_items_min,
             runs_made: 0,
             picks: 0,
@@ -125,21 +122,32 @@ impl<O: Owner, T: Queued> Queue<O, T> {
         self.runs.push(Run { owner, items, number: self.runs_made, lane });
     }
 
+    /// How many more pieces a lane may take.
+    fn room(&self, lane: usize, limit: Load) -> usize {
+        let Load { pieces, bytes } = self.loads[lane];
+        let has_room = bytes < limit.bytes * self.depth;
+        if has_room { (limit.pieces * self.depth).saturating_sub(pieces) } else { 0 }
+    }
+
     /// About how many pieces could be picked now. Zero only if none could.
     pub fn pickable(&mut self) -> usize {
         self.runs.retain(|run| !run.items.is_empty() && !run.owner.is_gone());
         if self.runs.is_empty() {
             self.last_pick.clear();
         }
-        if self.loads.iter().map(|load| load.bytes).sum::<usize>() >= IN_FLIGHT_BYTES_MAX {
+        if self.loads.iter().map(|load| load.bytes).sum::<usize>()
+            >= IN_FLIGHT_BYTES_MAX * self.depth
+        {
             return 0;
         }
-        let spare =
-            self.loads[LEAD_LANE + 1..].iter().map(|load| load.room(LOAD_USUAL)).max().unwrap_or(0);
+        let spare = (LEAD_LANE + 1..self.loads.len())
+            .map(|lane| self.room(lane, LOAD_USUAL))
+            .max()
+            .unwrap_or(0);
         let lightest = self.lightest_lane();
         let room = |run: &Run<O, T>| {
             let lane = run.lane.or(lightest.filter(|_| spare == 0));
-            let own = lane.map_or(0, |lane| self.loads[lane].room(load_max(lane)));
+            let own = lane.map_or(0, |lane| self.room(lane, load_max(lane)));
             let movable = run.lane.is_none() || run.items.len() >= self.split_items_min;
             (own + if movable { spare } else { 0 }).min(run.items.len())
         };
@@ -151,7 +159,7 @@ impl<O: Owner, T: Queued> Queue<O, T> {
     pub fn wanted(&mut self) -> (usize, u64) {
         let pickable = self.pickable();
         let leading = || self.runs.iter().filter(|run| run.lane == Some(LEAD_LANE));
-        let lead_room = self.loads[LEAD_LANE].room(LEAD_LOAD_MAX).min(pickable);
+        let lead_room = self.room(LEAD_LANE, LEAD_LOAD_MAX).min(pickable);
         let bytes = |items: &mut dyn Iterator<Item = &T>| {
             items.take(PIECE_CHUNKS_MAX).map(|item| item.bytes() as u64).sum::<u64>()
         };
@@ -203,8 +211,7 @@ impl<O: Owner, T: Queued> Queue<O, T> {
             |i: &usize| self.runs[*i].owner.job() == job && self.runs[*i].owner.tier() == tier;
         let mut group: Vec<usize> = (0..self.runs.len()).filter(in_group).collect();
         group.sort_by_key(|i| self.runs[*i].items[0].due());
-        let room =
-            |i: usize, limit| self.runs[i].lane.map_or(0, |lane| self.loads[lane].room(limit));
+        let room = |i: usize, limit| self.runs[i].lane.map_or(0, |lane| self.room(lane, limit));
         let spare = self.spare_lane();
         let open = spare.or_else(|| self.lightest_lane());
         let ready = |i: &usize| {
@@ -233,14 +240,14 @@ impl<O: Owner, T: Queued> Queue<O, T> {
         let mut runs = vec![0; self.loads.len()];
         self.runs.iter().filter_map(|run| run.lane).for_each(|lane| runs[lane] += 1);
         (LEAD_LANE + 1..runs.len())
-            .filter(|lane| self.loads[*lane].room(LOAD_USUAL) > 0)
+            .filter(|lane| self.room(*lane, LOAD_USUAL) > 0)
             .min_by_key(|lane| runs[*lane] / RUNS_USUAL)
     }
 
     /// Where a new run goes when every lane has its usual load, so that it does not wait for old ones.
     fn lightest_lane(&self) -> Option<usize> {
         (LEAD_LANE + 1..self.loads.len())
-            .filter(|lane| self.loads[*lane].room(LOAD_MAX) > 0)
+            .filter(|lane| self.room(*lane, LOAD_MAX) > 0)
             .min_by_key(|lane| self.loads[*lane].bytes)
     }
 

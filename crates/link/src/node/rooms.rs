@@ -34,4 +34,10 @@ impl Rooms {
             unstored: Room::new(class, "unstored", UNSTORED_BYTES_MAX),
         }
     }
+
+    pub fn set_depth(&self, depth: usize) {
+        for room in [&self.surveyed, &self.coded, &self.raw, &self.unstored] {
+            room.set_depth(depth);
+        }
+    }
 }

@@ -18,7 +18,7 @@ use site::Site;
 use tokio::sync::Semaphore;
 
 use self::stream::{Stream, Streams};
-use crate::code::effort::{Effort, Step};
+use crate::code::effort::{Effort, Means, Step};
 use crate::code::{Basis, Encoder, Input, Reach};
 use crate::maps::Pages;
 use crate::metrics::{CALL_OVERHEAD_BYTES, METRICS, Traffic, timed};
@@ -160,7 +160,8 @@ impl Source {
         let now = || self.clock.1.elapsed().as_secs_f64();
         let choose =
             if ask.class == Class::Bulk { Effort::choose } else { Effort::choose_for_boot };
-        let step = choose(&self.effort.lock(), now(), self.cores);
+        let link_nodes = self.site.catalog().members().borrow().with_role(Role::Link).count();
+        let step = choose(&self.effort.lock(), now(), Means { cores: self.cores, link_nodes });
         let (mut encoder, mut long) = stream.map_or((None, None), |s| (Some(s.encoder), s.long));
         encoder.take_if(|old| {
             old.step != step && (old.history_bytes >= FRAME_BYTES_MIN || old.step.must_become(step))

@@ -11,7 +11,7 @@ use super::{Source, raw_bytes};
 use crate::Class;
 use crate::code::{Basis, Input};
 use crate::maps::{self, Against};
-use crate::room::Held;
+use crate::room::{self, Held};
 use crate::wire::{Disk, Item, PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX};
 
 /// A basis that takes longer to read is done without.
@@ -36,6 +36,7 @@ impl Source {
         let ((ids, against, bytes), basis) = (located?, disk.and_then(|disk| disk.basis));
         let has_bases = basis.is_some() || matches!(against[0], Against::Page(_));
         let copies = 1 + usize::from(has_bases);
+        self.rooms[class as usize].set_depth(room::depth(&self.site, class));
         let mut room = self.rooms[class as usize].take(copies * bytes).await;
         drop(line);
 
