@@ -5,7 +5,7 @@
 //! not, the link has room, and the coder is held to blame if it takes a fair share of the cores.
 
 /// Each level worth using, with the bytes a second that one idle core codes at it.
-const LEVELS: [(i32, f64); 5] = [(3, 300e6), (6, 120e6), (9, 80e6), (16, 8e6), (19, 3e6)];
+const LEVELS: [(i32, f64); 5] = [(1, 600e6), (3, 160e6), (9, 80e6), (16, 8e6), (19, 3e6)];
 /// While the link is full again. Reading, checking and sending take about as much as this, and a
 /// node that has once been the limit must not climb back to the edge of that.
 const CORES_SHARE_MAX: f64 = 0.35;
@@ -15,7 +15,7 @@ const CORES_SHARE_WITH_ROOM: f64 = 0.2;
 /// A piece whose turn took longer than this was held back by the link.
 const TURN_S_MAX: f64 = 0.008;
 /// The level does not fall until the site has coded about this much for a link with room. A
-/// shorter transfer would save seconds for up to a tenth more bytes. It is counted in bytes so
+/// shorter transfer would save seconds for up to a sixth more bytes. It is counted in bytes so
 /// that what a transfer sends does not depend on how busy the machine is.
 const SITE_PATIENCE_BYTES: f64 = 3.2e9;
 /// One node's part of that: from a few tasks to 20 s of one core.
@@ -31,8 +31,10 @@ const LONE_STREAM_MARGIN: f64 = 1.5;
 pub struct Step(usize);
 
 impl Step {
+    /// For a node that cannot fill its link otherwise.
+    pub const LEAST: Step = Step(0);
     /// For replies that a guest is waiting for.
-    pub const QUICK: Step = Step(0);
+    pub const QUICK: Step = Step(1);
     /// Where streams start, and the most that a boot set is worth waiting for.
     pub const USUAL: Step = Step(2);
 
@@ -116,7 +118,7 @@ impl Effort {
                 false => self.roomy_bytes < patience || cores_needed <= cores as f64 * share,
             }
         };
-        (0..LEVELS.len()).map(Step).rfind(fits).unwrap_or(Step::QUICK)
+        (0..LEVELS.len()).map(Step).rfind(fits).unwrap_or(Step::LEAST)
     }
 }
 
@@ -161,16 +163,16 @@ mod tests {
     #[test]
     fn a_coder_that_leaves_the_link_idle_for_long_speeds_up() {
         let (lowest, _, fill) = Source::new(4, 1.0).send(100e9, 400e6);
-        assert_eq!(lowest, 3);
+        assert_eq!(lowest, 1);
         assert!(fill > 0.9, "{fill}");
     }
 
     #[test]
     fn a_large_crew_of_slow_nodes_speeds_up_within_seconds_and_stays_fast() {
         let mut source = Source { link_nodes: 32, ..Source::new(4, 2.0) };
-        assert_eq!(source.send(0.4e9, 120e6).1, 3);
+        assert_eq!(source.send(0.4e9, 120e6).1, 1);
         let (_, last, fill) = source.send(10e9, 120e6);
-        assert!(last == 3 && fill > 0.99, "level {last}, {fill}");
+        assert!(last == 1 && fill > 0.99, "level {last}, {fill}");
     }
 
     #[test]
@@ -185,6 +187,11 @@ mod tests {
     }
 
     #[test]
+    fn the_level_falls_no_further_than_it_must() {
+        assert_eq!(Source::new(8, 1.0).send(100e9, 330e6).1, 3);
+    }
+
+    #[test]
     fn a_full_link_keeps_its_level() {
         assert_eq!(Source::new(4, 1.0).send(100e9, 150e6).0, 9);
     }
@@ -192,7 +199,7 @@ mod tests {
     #[test]
     fn the_level_comes_back_when_the_link_slows() {
         let mut source = Source::new(4, 1.0);
-        assert_eq!(source.send(10e9, 1e9).1, 3);
+        assert_eq!(source.send(10e9, 1e9).1, 1);
         assert_eq!(source.send(2e9, 100e6).1, 9);
     }
 

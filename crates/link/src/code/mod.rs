@@ -62,15 +62,17 @@ impl Encoder {
         let tables = |hash, chain| [CParameter::HashLog(hash), CParameter::ChainLog(chain)];
         let window_log = match reach {
             Reach::Piece(bytes) => bytes.next_power_of_two().ilog2().clamp(12, WINDOW_LOG),
-            Reach::Short => SHORT_WINDOW_LOG,
-            Reach::Long => WINDOW_LOG,
+            Reach::Long if step > Step::LEAST => WINDOW_LOG,
+            Reach::Short | Reach::Long => SHORT_WINDOW_LOG,
         };
         let mut parameters = vec![CParameter::WindowLog(window_log)];
         match reach {
             Reach::Piece(_) => parameters.extend(tables(window_log.min(17), window_log.min(16))),
+            // It is fast because its own table fits in a core's cache.
+            _ if step == Step::LEAST => {}
             Reach::Short => parameters.extend(tables(18, 17)),
-            // The tables of these levels forget most of the window.
-            Reach::Long if (Step::QUICK..Step::USUAL).contains(&step) => {
+            // The tables of this level forget most of the window.
+            Reach::Long if step == Step::QUICK => {
                 parameters.push(CParameter::EnableLongDistanceMatching(true));
             }
             // Left alone, these levels take up to 80 MiB of tables.

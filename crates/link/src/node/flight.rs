@@ -38,6 +38,8 @@ pub struct Want {
     pub bytes: usize,
     /// About how many bytes a guest will read before it needs this one.
     pub due: u64,
+    /// Whether it is one of a few among many that the site has. Those mostly code to very little.
+    pub is_scattered: bool,
     /// Who held its claim at the last try.
     pub holder: Option<Holder>,
 }
@@ -54,7 +56,15 @@ impl Want {
 
     pub fn by_id(id: Fingerprint) -> Want {
         let bytes = if id.is_page() { 8 << 10 } else { 32 << 10 };
-        Want { id, item: Item::Id(id), against: Against::Nothing, bytes, due: 0, holder: None }
+        Want {
+            id,
+            item: Item::Id(id),
+            against: Against::Nothing,
+            bytes,
+            due: 0,
+            is_scattered: false,
+            holder: None,
+        }
     }
 }
 

@@ -99,8 +99,14 @@ impl Queued for Want {
 struct Slot {
     /// Locked while it is being opened.
     lane: tokio::sync::Mutex<Option<Arc<Lane>>>,
-    /// Raw bytes for each byte on the link, of late.
-    ratio: Mutex<f64>,
+    /// Raw bytes for each byte on the link, of late: of other chunks, and of scattered ones.
+    ratios: [Mutex<f64>; 2],
+}
+
+impl Slot {
+    fn ratio(&self, first: &Want) -> &Mutex<f64> {
+        &self.ratios[usize::from(first.is_scattered)]
+    }
 }
 
 pub struct Lanes {
@@ -114,7 +120,7 @@ impl Lanes {
     pub fn new(class: Class) -> Arc<Lanes> {
         let split_chunks_min =
             if class == Class::Bulk { BULK_SPLIT_CHUNKS_MIN } else { BOOT_SPLIT_CHUNKS_MIN };
-        let slot = |_| Slot { lane: Default::default(), ratio: Mutex::new(RATIO_START) };
+        let slot = |_| Slot { lane: Default::default(), ratios: [RATIO_START; 2].map(Mutex::new) };
         let queue = Mutex::new(Queue::new(LANES, split_chunks_min));
         Arc::new(Lanes {
             class,
@@ -208,7 +214,7 @@ impl Lanes {
 
     fn spend(self: &Arc<Self>, node: &Arc<LinkNode>, credit: Credit) {
         let fits = |lane: usize, wants: &VecDeque<Want>| {
-            let mut left = (credit.bytes as f64 * *self.slots[lane].ratio.lock())
+            let mut left = (credit.bytes as f64 * *self.slots[lane].ratio(&wants[0]).lock())
                 .min(PIECE_RAW_BYTES_MAX as f64);
             // A chunk goes in if at least half of it fits, so that pieces are right on average.
             let fitting = wants.iter().take(PIECE_CHUNKS_MAX).take_while(|want| {
@@ -229,7 +235,7 @@ impl Lanes {
     /// What these chunks will take on the link, going by the lane's last pieces.
     fn coded_bytes(&self, lane: usize, wants: &[Want]) -> u64 {
         let raw_bytes: usize = wants.iter().map(|want| want.bytes).sum();
-        (raw_bytes as f64 / *self.slots[lane].ratio.lock()) as u64
+        (raw_bytes as f64 / *self.slots[lane].ratio(&wants[0]).lock()) as u64
     }
 
     async fn carry(
@@ -272,7 +278,7 @@ impl Lanes {
         if !flight.wants.is_empty() {
             // Only now is the size known: clones' boot sets are mostly each other's chunks.
             credit.expect(self.coded_bytes(index, &flight.wants));
-            let mut coded_bytes = 1;
+            let (mut coded_bytes, ratio) = (1, self.slots[index].ratio(&flight.wants[0]));
             flight.room = Some(room);
             let raw_bytes = lane
                 .carry(errand, &mut flight, budget_bytes(credit.bytes), |bytes| {
@@ -281,7 +287,7 @@ impl Lanes {
                 })
                 .await?;
             // Slow to rise and quick to fall, because too large a piece is what builds a queue.
-            let mut ratio = self.slots[index].ratio.lock();
+            let mut ratio = ratio.lock();
             *ratio = (raw_bytes as f64 / coded_bytes as f64).min(*ratio * 1.5).max(1.0);
         }
         Ok(flight)

@@ -16,8 +16,9 @@ const SLOTS_PER_NODE: usize = 48;
 const TASK_SLOTS: u32 = 2;
 /// What a node has queued when the walk runs out is the copy's tail, which no other node can share.
 const LONG_TASK_SLOTS: u32 = 3;
-/// Comparing need only keep up with the link, and must leave it processors.
-const YIELDING_TASK_SLOTS: u32 = 4;
+/// Comparing need only keep up with the link. While it does, it leaves the processors to that.
+const YIELDING_TASK_SLOTS: u32 = 6;
+const LAG_MAX: f64 = 0.01;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Kind {
@@ -54,35 +55,56 @@ impl Recent {
     }
 }
 
-pub struct Pools {
-    slots_max: usize,
-    slots: [Semaphore; 2],
-    recent: [Recent; 2],
+struct Pool {
+    slots: Semaphore,
+    recent: Recent,
+    /// The data of finished tasks, and all that is known of.
+    progress: Mutex<(u64, u64)>,
 }
+
+impl Pool {
+    fn done_share(&self) -> f64 {
+        let (done, all) = *self.progress.lock();
+        (done + 1) as f64 / (all + 1) as f64
+    }
+}
+
+pub struct Pools([Pool; 2]);
 
 impl Pools {
     pub fn new(nodes: usize) -> Pools {
-        let (slots_max, kinds) = (SLOTS_PER_NODE * nodes, [Kind::Dense, Kind::Sparse]);
-        let slots = kinds.map(|_| Semaphore::new(slots_max));
-        Pools { slots_max, slots, recent: kinds.map(Recent::expecting) }
+        Pools([Kind::Dense, Kind::Sparse].map(|kind| Pool {
+            slots: Semaphore::new(SLOTS_PER_NODE * nodes),
+            recent: Recent::expecting(kind),
+            progress: Mutex::default(),
+        }))
+    }
+
+    /// Announces data that is about to be cut into tasks.
+    pub fn expect(&self, kind: Kind, data_bytes: u64) {
+        self.0[kind as usize].progress.lock().1 += data_bytes;
     }
 
     /// Waits until a task may start on some of `data_bytes`, and says on about how many.
     pub async fn admit(&self, kind: Kind, data_bytes: u64) -> (SemaphorePermit<'_>, f64) {
-        let has_dense = self.slots[Kind::Dense as usize].available_permits() < self.slots_max / 2;
+        let ([dense, sparse], own) = (&self.0, &self.0[kind as usize]);
+        let keeps_up = dense.done_share() < (sparse.done_share() + LAG_MAX).min(1.0);
         let slots = match kind {
             Kind::Dense if data_bytes as f64 >= TASK_LACKING_BYTES => LONG_TASK_SLOTS,
-            Kind::Sparse if has_dense => YIELDING_TASK_SLOTS,
+            Kind::Sparse if keeps_up => YIELDING_TASK_SLOTS,
             Kind::Dense | Kind::Sparse => TASK_SLOTS,
         };
-        let slots = self.slots[kind as usize].acquire_many(slots).await.expect("never closed");
-        (slots, TASK_LACKING_BYTES / self.recent[kind as usize].lacking_share())
+        let slots = own.slots.acquire_many(slots).await.expect("never closed");
+        (slots, TASK_LACKING_BYTES / own.recent.lacking_share())
     }
 
-    /// A sparse task that met dense data says nothing of the next. It hands that data back.
-    pub fn note(&self, kind: Kind, lacking_bytes: u64, data_bytes: u64) {
+    /// Of a task's `given_bytes` of data, it finished `data_bytes` and handed the rest back.
+    pub fn note(&self, kind: Kind, given_bytes: u64, data_bytes: u64, lacking_bytes: u64) {
+        let own = &self.0[kind as usize];
+        own.progress.lock().0 += given_bytes;
+        // A sparse task that met dense data says nothing of the next.
         if kind == Kind::Dense || Kind::of(lacking_bytes, data_bytes) == Kind::Sparse {
-            self.recent[kind as usize].note(lacking_bytes, data_bytes);
+            own.recent.note(lacking_bytes, data_bytes);
         }
     }
 }
@@ -98,19 +120,25 @@ mod tests {
     }
 
     #[test]
-    fn comparing_never_keeps_dense_tasks_waiting_and_makes_way_for_them() {
+    fn comparing_never_keeps_dense_tasks_waiting_and_hurries_only_when_it_is_behind() {
         let pools = Pools::new(1);
         let (sparse, dense) = (fill(&pools, Kind::Sparse), fill(&pools, Kind::Dense));
         assert_eq!((sparse.len(), dense.len()), (24, 16));
         drop(sparse);
-        assert_eq!(fill(&pools, Kind::Sparse).len(), 12);
+        pools.expect(Kind::Dense, 10 << 30);
+        pools.expect(Kind::Sparse, 100 << 30);
+        assert_eq!(fill(&pools, Kind::Sparse).len(), 8);
+        pools.note(Kind::Dense, 1 << 30, 1 << 30, 1 << 30);
+        assert_eq!(fill(&pools, Kind::Sparse).len(), 24);
+        pools.note(Kind::Sparse, 10 << 30, 10 << 30, 0);
+        assert_eq!(fill(&pools, Kind::Sparse).len(), 8);
     }
 
     #[test]
     fn each_kind_is_sized_by_its_own_experience() {
         let pools = Pools::new(1);
-        pools.note(Kind::Sparse, 16 << 20, 1 << 30);
-        pools.note(Kind::Sparse, 128 << 20, 128 << 20);
+        pools.note(Kind::Sparse, 1 << 30, 1 << 30, 16 << 20);
+        pools.note(Kind::Sparse, 1 << 30, 128 << 20, 128 << 20);
         let mib = |kind| (pools.admit(kind, 0).now_or_never().unwrap().1 / 1048576.0).round();
         assert_eq!([Kind::Dense, Kind::Sparse].map(mib), [64.0, 4095.0]);
     }

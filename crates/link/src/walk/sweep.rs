@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use format::{BLOCK_BYTES, FANOUT, Fingerprint, Root};
+use format::{BLOCK_BYTES, Fingerprint, Root};
 use futures::future::BoxFuture;
 use futures::{TryStreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
@@ -30,6 +30,8 @@ use crate::{Class, LinkError};
 const TASK_LACKING_BYTES_MAX: u64 = 128 << 20;
 /// A link node holds a task's leaves in memory, and those of their basis.
 const TASK_LEAVES_MAX: usize = 256;
+/// Fewer new leaves than this stay with their neighbours, to be coded in the same stream.
+const DENSE_LEAVES_MIN: usize = 32;
 /// Bounds the walk's memory: it holds the children of this many lowest branches.
 const BRANCHES_MAX: usize = 2048;
 const BRANCHES_PER_BATCH: usize = 16;
@@ -68,6 +70,17 @@ struct Work {
 
 fn data_bytes(pages: &[Placed]) -> u64 {
     pages.iter().map(|(_, page)| page.blocks * BLOCK_BYTES as u64).sum()
+}
+
+/// The leaves that are probably dense, since the basis has nothing there, and the others.
+fn by_kind(leaves: &[Placed], basis: &HashMap<u64, Fingerprint>) -> (Vec<Placed>, Vec<Placed>) {
+    let is_new = |(position, _): &Placed| !basis.contains_key(position);
+    let (mut dense, mut sparse) = (Vec::new(), Vec::new());
+    for run in leaves.chunk_by(|a, b| is_new(a) == is_new(b)) {
+        let is_dense = is_new(&run[0]) && run.len() >= DENSE_LEAVES_MIN.min(leaves.len());
+        if is_dense { &mut dense } else { &mut sparse }.extend(run);
+    }
+    (dense, sparse)
 }
 
 impl<'a> Sweep<'a> {
@@ -189,10 +202,9 @@ impl<'a> Sweep<'a> {
             .into_iter()
             .flatten()
             .partition(|(position, leaf)| vouched.get(position) == Some(&leaf.page));
-        let covered: HashSet<_> = vouched.into_keys().map(|position| position / FANOUT).collect();
         self.pass(data_bytes(&held));
-        let (sparse, dense) =
-            leaves.into_iter().partition(|(position, _)| covered.contains(&(position / FANOUT)));
+        let (dense, sparse) = by_kind(&leaves, &vouched);
+        drop((held, leaves, vouched));
         tokio::try_join!(
             self.complete(work, Kind::Dense, dense),
             self.complete(work, Kind::Sparse, sparse),
@@ -264,6 +276,7 @@ impl<'a> Sweep<'a> {
         leaves_max: usize,
     ) -> BoxFuture<'f, Result<(), LinkError>> {
         let pools = self.pools.get().expect("set before any walk");
+        pools.expect(kind, data_bytes(leaves));
         // Each task is cut only when there is a slot for it, and so by the latest experience.
         let tasks = stream::unfold((leaves, None), move |(rest, mut turn)| async move {
             rest.first()?;
@@ -285,12 +298,11 @@ impl<'a> Sweep<'a> {
             let (sealed, rest) = leaves.split_at(done.leaves.min(leaves.len()));
             self.pass(data_bytes(sealed));
             self.recent.get().inspect(|all| all.note(done.lacking_bytes, data_bytes(sealed)));
-            pools.note(kind, done.lacking_bytes, data_bytes(sealed));
+            pools.note(kind, data_bytes(leaves), data_bytes(sealed), done.lacking_bytes);
             drop(slot);
             // What follows leaves that lacked much probably does too.
-            let next = Kind::of(done.lacking_bytes, data_bytes(sealed));
-            let waits_turn = (kind, next) == (Kind::Sparse, Kind::Dense);
-            self.share_out(work, next, waits_turn, rest, (sealed.len() / 2).max(1)).await
+            let (waits_turn, leaves_max) = (kind == Kind::Sparse, (sealed.len() / 2).max(1));
+            self.share_out(work, Kind::Dense, waits_turn, rest, leaves_max).await
         }))
     }
 
@@ -309,5 +321,21 @@ impl<'a> Sweep<'a> {
 
     fn pass(&self, bytes: u64) {
         _ = self.left_bytes.fetch_update(Relaxed, Relaxed, |left| Some(left.saturating_sub(bytes)));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use format::PageRef;
+
+    use super::*;
+
+    #[test]
+    fn only_a_long_run_that_the_basis_lacks_is_dense() {
+        let page = Fingerprint::of_page(b"");
+        let leaves = Vec::from_iter((0..100).map(|at| (at, PageRef { page, blocks: 1 })));
+        let basis = HashMap::from_iter((0..10).chain(20..50).map(|at| (at, page)));
+        assert_eq!(by_kind(&leaves, &basis), (leaves[50..].to_vec(), leaves[..50].to_vec()));
+        assert_eq!(by_kind(&leaves[..3], &HashMap::new()), (leaves[..3].to_vec(), vec![]));
     }
 }
