@@ -72,7 +72,9 @@ impl Shared {
         let source = match need {
             Need::Foreseen => self.link.source(transfer, Class::Demand),
             Need::Fault(read, guide) => {
-                self.link.source(transfer, Class::Demand).near(*root, read.clone(), guide)
+                let (source, cache) =
+                    (self.link.source(transfer, Class::Demand), self.cache.clone());
+                source.near(*root, read.clone(), guide, move |chunk| cache.keep(chunk))
             }
             Need::Ahead => self.link.source(transfer, Class::Boot),
             Need::Profile(bytes) => self.link.source(transfer, Class::Boot).along_profile(bytes),

@@ -30,19 +30,32 @@ impl Method for Demand {
     type Reply = Result<Vec<Packed>, LinkError>;
 }
 
-/// Says where a guest has just missed, so that the data around it comes next.
+/// Where a guest has missed.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Miss {
-    pub transfer: Transfer,
     /// The disk's root as it arrived.
     pub root: Root,
     pub read: Range<u64>,
     pub guide: Guide,
 }
 
-impl Method for Miss {
-    const NAME: &str = "link.miss.v1";
-    type Reply = ();
+/// As [`Demand`], and has the data around the miss come next.
+#[derive(Serialize, Deserialize)]
+pub struct Fault {
+    pub demand: Demand,
+    pub miss: Miss,
+}
+
+#[derive(Serialize, Deserialize)]
+pub struct Brought {
+    pub demanded: Vec<Packed>,
+    /// What crossed in the same trip, and will probably be read next.
+    pub following: Vec<(Fingerprint, Packed)>,
+}
+
+impl Method for Fault {
+    const NAME: &str = "link.fault.v1";
+    type Reply = Result<Brought, LinkError>;
 }
 
 /// Names for each disk another that has most of its chunks, though it may not be here yet either.
@@ -201,5 +214,14 @@ pub struct GetRate(pub Name);
 
 impl Method for GetRate {
     const NAME: &str = "link.rate.v1";
+    type Reply = Option<f64>;
+}
+
+/// As [`GetRate`], for one of the boot sets that are being staged.
+#[derive(Serialize, Deserialize)]
+pub struct GetBootRate(pub Name);
+
+impl Method for GetBootRate {
+    const NAME: &str = "link.boot-rate.v1";
     type Reply = Option<f64>;
 }

@@ -2,10 +2,11 @@
 
 use std::collections::HashMap;
 use std::ops::Range;
+use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::CatalogError;
-use format::{Chunk, Fingerprint, Name, Root, SPAN_BYTES};
+use format::{Chunk, Fingerprint, Name, Packed, Root, SPAN_BYTES};
 use futures::future::try_join_all;
 use rpc::{Method, RpcError};
 use site::Site;
@@ -13,7 +14,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 use tree::{ChunkSource, ReadError};
 
-use crate::calls::{Demand, GetUsage, Miss, Order, Part, Poll, Relay, Task};
+use crate::calls::{Brought, Demand, Fault, GetUsage, Miss, Order, Part, Poll, Relay, Task};
 use crate::crew::Crew;
 use crate::node::StatsRecord;
 use crate::{
@@ -81,6 +82,12 @@ impl Link {
     /// What pulling `wanted` from the site `from` would cost. Stores nothing.
     pub async fn estimate(&self, from: &Name, wanted: &[Wanted]) -> Result<Estimate, LinkError> {
         crate::survey::estimate(&self.crew, from, wanted).await
+    }
+
+    /// Whether what this site lacks of `wanted` would fit in `room` bytes even uncompressed, going by
+    /// a sample. It is much quicker than [`Link::estimate`].
+    pub async fn fits(&self, from: &Name, wanted: &[Wanted], room: u64) -> Result<bool, LinkError> {
+        Ok(crate::survey::missing_bytes(&self.crew, from, wanted).await? <= room)
     }
 
     /// A link node that dies takes up to two seconds of its counts with it.
@@ -172,16 +179,18 @@ impl Crew {
 }
 
 /// Sends misses in one span to one link node, which acts on the first.
-fn span_key(root: Root, offset: u64) -> u64 {
-    root.top.map_or(0, |top| top.page.prefix()).wrapping_add(offset / SPAN_BYTES)
+fn span_key(Miss { root, read, .. }: &Miss) -> u64 {
+    root.top.map_or(0, |top| top.page.prefix()).wrapping_add(read.start / SPAN_BYTES)
 }
+
+type Keep = Arc<dyn Fn(&Chunk) + Send + Sync>;
 
 /// Reads from this site, and then from the transfer's source.
 #[derive(Clone)]
 pub struct LinkSource {
     crew: Crew,
     order: Order,
-    near: Option<(Root, Range<u64>, Guide)>,
+    near: Option<(Miss, Keep)>,
     along_profile: Option<u64>,
 }
 
@@ -191,9 +200,15 @@ impl LinkSource {
     }
 
     /// Says where the guest is reading, so that a miss also brings the data around it.
-    /// `root` is the disk's root as it arrived.
-    pub fn near(&self, root: Root, read: Range<u64>, guide: Guide) -> LinkSource {
-        LinkSource { near: Some((root, read, guide)), ..self.clone() }
+    /// `root` is the disk's root as it arrived. `keep` is given the chunks that came with the read's own.
+    pub fn near(
+        &self,
+        root: Root,
+        read: Range<u64>,
+        guide: Guide,
+        keep: impl Fn(&Chunk) + Send + Sync + 'static,
+    ) -> LinkSource {
+        LinkSource { near: Some((Miss { root, read, guide }, Arc::new(keep))), ..self.clone() }
     }
 
     /// Says how far along a boot profile the reads are, so that they take their turn in its staging.
@@ -207,8 +222,10 @@ impl LinkSource {
     }
 
     async fn demand(&self, ids: &[Fingerprint]) -> Result<Vec<Chunk>, LinkError> {
-        let demand = Demand { transfer: self.order.transfer.clone(), ids: ids.to_vec() };
-        let packed = self.crew.call_any(Class::Demand, ids[0].prefix(), &demand).await??;
+        let packed = match self.fault(ids).await {
+            Some(packed) => packed?,
+            None => self.crew.call_any(Class::Demand, ids[0].prefix(), &self.ask(ids)).await??,
+        };
         let chunks: Vec<_> =
             ids.iter().zip(packed).filter_map(|(id, packed)| packed.open(*id).ok()).collect();
         if chunks.len() != ids.len() {
@@ -219,12 +236,20 @@ impl LinkSource {
         Ok(chunks)
     }
 
-    fn report_miss(&self) {
-        if let Some((root, read, guide)) = self.near.clone() {
-            let (crew, key) = (self.crew.clone(), span_key(root, read.start));
-            let miss = Miss { transfer: self.order.transfer.clone(), root, read, guide };
-            tokio::spawn(async move { crew.call_any(Class::Demand, key, &miss).await });
-        }
+    /// `None` if no guest's read is known, or the call failed, as it does on an earlier release.
+    async fn fault(&self, ids: &[Fingerprint]) -> Option<Result<Vec<Packed>, LinkError>> {
+        let (miss, keep) = self.near.as_ref()?;
+        let (key, fault) = (span_key(miss), Fault { demand: self.ask(ids), miss: miss.clone() });
+        let brought = self.crew.call_any(Class::Demand, key, &fault).await.ok()?;
+        Some(brought.map(|Brought { demanded, following }| {
+            let following = following.iter().filter_map(|(id, packed)| packed.open(*id).ok());
+            following.for_each(|chunk| keep(&chunk));
+            demanded
+        }))
+    }
+
+    fn ask(&self, ids: &[Fingerprint]) -> Demand {
+        Demand { transfer: self.order.transfer.clone(), ids: ids.to_vec() }
     }
 }
 
@@ -260,7 +285,6 @@ impl ChunkSource for LinkSource {
         if absent.is_empty() {
             return Ok(maps::fill(found, Vec::new()));
         }
-        self.report_miss();
         let demands = Vec::from_iter(absent.chunks(DEMAND_CHUNKS_MAX).map(|ids| self.demand(ids)));
         Ok(maps::fill(found, try_join_all(demands).await.map_err(unavailable)?.concat()))
     }

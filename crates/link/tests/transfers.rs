@@ -70,9 +70,10 @@ async fn two_transfers_and_a_reader_that_share_a_base_send_it_once() {
     let reader = west.link().source(&transfers[0], Class::Demand);
     for offset in (0..24 * MIB).step_by(MIB) {
         let range = offset as u64..offset as u64 + 70_000;
-        let read = tree::read(&reader.near(roots[0], range.clone(), Guide::Lost), roots[0], range)
-            .await
-            .unwrap();
+        let read =
+            tree::read(&reader.near(roots[0], range.clone(), Guide::Lost, |_| ()), roots[0], range)
+                .await
+                .unwrap();
         assert!(read == disks[0][offset..][..70_000]);
     }
     futures::future::join_all(pulls).await;
@@ -233,7 +234,8 @@ async fn a_fault_brings_the_data_after_it() {
     let root = store(&east, &noise(1, 40 * MIB)).await;
     let transfer = west.transfer_from(&east, "job").await;
     let read = 16 << 20..(16 << 20) + 4096;
-    let source = west.link().source(&transfer, Class::Demand).near(root, read.clone(), Guide::Lost);
+    let source =
+        west.link().source(&transfer, Class::Demand).near(root, read.clone(), Guide::Lost, |_| ());
     tree::read(&source, root, read).await.unwrap();
     until(async || tree::read(&west.site(), root, 15 << 20..22 << 20).await.is_ok()).await;
     assert!(tree::read(&west.site(), root, 32 << 20..33 << 20).await.is_err());
@@ -252,8 +254,12 @@ async fn a_map_comes_without_its_data_and_a_guess_with_what_follows_the_read() {
     assert!(site.find(&ids).await.unwrap().iter().all(Option::is_none));
 
     let read = (16 << 20) - 4096..16 << 20;
-    let source =
-        west.link().source(&transfer, Class::Demand).near(root, read.clone(), Guide::Strayed);
+    let source = west.link().source(&transfer, Class::Demand).near(
+        root,
+        read.clone(),
+        Guide::Strayed,
+        |_| (),
+    );
     tree::read(&source, root, read).await.unwrap();
     let next = async || tree::read(&site, root, 16 << 20..(16 << 20) + (256 << 10)).await;
     until(async || next().await.is_ok()).await;
@@ -286,8 +292,12 @@ async fn of_large_clones_one_brings_its_leaves_early_and_a_large_crew_sends_each
     assert!(tree::extents(&site, roots[1], &whole).await.is_err());
 
     let read = 100 * SPAN_BYTES..100 * SPAN_BYTES + 200_000;
-    let source =
-        west.link().source(&transfer, Class::Demand).near(roots[1], read.clone(), Guide::Strayed);
+    let source = west.link().source(&transfer, Class::Demand).near(
+        roots[1],
+        read.clone(),
+        Guide::Strayed,
+        |_| (),
+    );
     assert!(tree::read(&source, roots[1], read).await.unwrap() == disk[100 * span..][..200_000]);
     pull(&west, &transfer, &all).await;
     assert_holds(&west, roots[1], &disk).await;

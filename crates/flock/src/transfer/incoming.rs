@@ -36,6 +36,7 @@ pub async fn step(runner: &Runner) -> Result<()> {
         &runner.update(|tx, job: Received| async move { Ok((job.cargo(&tx).await?, job)) }).await?;
     let transfer =
         job.task.transfer.as_ref().expect("a job's cargo is deleted when its transfer closes");
+    tracing::debug!(job = job.id, reached = ?job.task.reached, ?job.task.arrival, "receiving");
     let launching = async {
         match is_launching(&job.task) {
             true => runner.persist(|| launch(runner)).await,
@@ -73,6 +74,7 @@ async fn launch(runner: &Runner) -> Result<()> {
         Err(error) if error.is_transient() => return Err(error),
         launched => launched.and_then(|started| started),
     };
+    tracing::debug!(job = runner.id, "launched");
     let record = |tx: Txn, mut job: Received| async move {
         let mut flock = job.find_flock(&tx).await?;
         job.unlock(&tx, flock.as_mut());

@@ -32,6 +32,7 @@ const HEARD_AGE_MAX: Duration = Duration::from_secs(1);
 type Sent = Job<Outgoing>;
 
 pub async fn step(runner: &Runner, job: &Outgoing) -> Result<()> {
+    tracing::debug!(job = runner.id, step = ?job.step, "sending");
     match (job.step, &job.moving) {
         (Step::Begin, moving) => begin(runner, moving.as_ref()).await,
         (Step::Stopping, Some(moving)) => stop(runner, moving).await,

@@ -51,6 +51,7 @@ pub async fn prepare(
     let nearly_staged = &CancellationToken::new();
     let checked = async {
         Box::pin(require_room(&runner.flocks, transfer, cargo)).await?;
+        tracing::debug!(job = job.id, "there is room");
         // A repeat move lacks little of its boot set, so waiting for it would mostly add round trips.
         let is_repeat =
             cargo.wanted.iter().all(|wanted| wanted.profile.is_none() || wanted.basis.is_some())
@@ -100,7 +101,9 @@ fn stop_lead(boot_ranges: usize) -> Duration {
 /// Only a site too full for the flock's whole size pays the round trips that an estimate takes.
 async fn require_room(flocks: &Flocks, transfer: &Transfer, cargo: &Cargo) -> Result<()> {
     let Some(room) = flocks.site.room().await else { return Ok(()) };
-    if cargo.description.logical_bytes() <= room {
+    if cargo.description.logical_bytes() <= room
+        || flocks.link.fits(&transfer.from, &cargo.wanted, room).await?
+    {
         return Ok(());
     }
     let needed = flocks.link.estimate(&transfer.from, &cargo.wanted).await?.link_bytes;

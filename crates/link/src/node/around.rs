@@ -4,18 +4,22 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Instant;
 
 use format::{Chunk, Fingerprint, Root, SPAN_BYTES};
 use futures::future::OptionFuture;
+use tokio::sync::mpsc;
+use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tree::{ChunkSource, ReadError};
 
 use super::fetch::Errand;
-use super::flight::Want;
+use super::flight::{Arrived, Want};
 use super::queue::Tier;
 use super::task::wants_of;
 use super::{Job, LinkNode};
-use crate::calls::Miss;
+use crate::calls::{Brought, Fault, Miss};
+use crate::metrics::timed;
 use crate::wire::Disk;
 use crate::{Class, Guide, LinkError};
 
@@ -24,6 +28,10 @@ const BEHIND_WEIGHT: u64 = 4;
 /// As much as the link carries in this time crosses with the read itself, if that covers what comes next.
 const AT_ONCE_S: f64 = 0.003;
 const AT_ONCE_BYTES_MAX: u64 = 384 << 10;
+/// It goes in pieces of this many chunks, which are coded side by side.
+const HURRIED_CHUNKS_MAX: usize = 5;
+/// Once its own chunks are here, a read waits for those pieces for this share of the time so far.
+const FOLLOWING_WAIT_SHARE: f64 = 0.25;
 /// What follows a read this closely is probably the rest of its file.
 const NEXT_BYTES: u64 = 256 << 10;
 /// As much of that as the link carries in this time goes ahead of boot sets. Every guest that waits
@@ -41,11 +49,21 @@ const FAULT_CELL_BYTES: u64 = 1 << 20;
 /// Of one job. Any more unforeseen reads get only what they ask for.
 pub const GUESSES_MAX: usize = 256;
 
+/// An unforeseen read, and what was to cross with it.
+#[derive(Clone)]
+pub struct Hurried {
+    root: Root,
+    range: Range<u64>,
+    lacked_leaf: bool,
+}
+
+type Arrivals = mpsc::UnboundedSender<Arrived>;
+
 /// Reads pages as quickly as a guest would get them.
-struct Hurried<'a>(&'a Arc<LinkNode>, &'a Arc<Job>);
+struct Urgently<'a>(&'a Arc<LinkNode>, &'a Arc<Job>);
 
 #[async_trait::async_trait]
-impl ChunkSource for Hurried<'_> {
+impl ChunkSource for Urgently<'_> {
     async fn get(&self, ids: &[Fingerprint]) -> Result<Vec<Chunk>, ReadError> {
         let pages = self.0.read_pages(self.1, ids).await;
         pages.map_err(|error| ReadError::Unavailable(error.to_string()))
@@ -53,38 +71,67 @@ impl ChunkSource for Hurried<'_> {
 }
 
 impl LinkNode {
+    pub(super) async fn fault(
+        self: Arc<Self>,
+        Fault { demand, miss }: Fault,
+    ) -> Result<Brought, LinkError> {
+        let (began, job) = (Instant::now(), self.job(&demand.transfer).await?);
+        let (sender, mut arrivals) = mpsc::unbounded_channel();
+        self.spawn(self.clone().guess(job.clone(), miss, demand.ids.clone(), sender));
+        let demanded = self.demand(&job, &demand.ids).await?.iter().map(Chunk::pack).collect();
+        let mut following = Vec::new();
+        let gather = async {
+            while let Some(arrived) = arrivals.recv().await {
+                following.extend(arrived.iter().cloned());
+            }
+        };
+        let gather = timeout(began.elapsed().mul_f64(FOLLOWING_WAIT_SHARE), gather);
+        _ = timed(Class::Demand, "following", gather).await;
+        Ok(Brought { demanded, following })
+    }
+
     /// Nothing here can fail the guest, and the walk brings these chunks anyway.
-    pub(super) async fn miss(self: Arc<Self>, Miss { transfer, root, read, guide }: Miss) {
-        let Ok(job) = self.job(&transfer).await else { return };
+    async fn guess(
+        self: Arc<Self>,
+        job: Arc<Job>,
+        Miss { root, read, guide }: Miss,
+        demanded: Vec<Fingerprint>,
+        arrivals: Arrivals,
+    ) {
         let rate = self.rate(&job.pairing).await;
         let at_once = match (rate * AT_ONCE_S) as u64 {
             bytes if bytes < NEXT_BYTES => 0,
             bytes => bytes.min(AT_ONCE_BYTES_MAX),
         };
-        let hurried = read.start..read.end.saturating_add(at_once);
-        {
-            // A read that lacks its leaf misses twice, and the next reads miss what is not yet stored.
+        let range = read.start..read.end.saturating_add(at_once);
+        let hurried = Hurried { root, range, lacked_leaf: demanded.iter().any(|id| id.is_page()) };
+        let is_first = {
+            // A read that lacks its leaf may miss twice, and the next reads miss what came too late.
             let mut latest = job.hurried.lock();
-            let covers = |(other, range): &(Root, Range<u64>)| {
+            let earlier = latest.iter().find(|earlier| {
+                let Hurried { root: other, range, .. } = earlier;
                 *other == root && range.start <= read.start && read.end <= range.end
-            };
-            if latest.iter().any(covers) {
+            });
+            if earlier.is_some_and(|earlier| hurried.lacked_leaf || !earlier.lacked_leaf) {
                 return;
             }
+            let is_first = earlier.is_none();
             latest.truncate(GUESSES_MAX);
-            latest.push_front((root, hurried.clone()));
-        }
+            latest.push_front(hurried.clone());
+            is_first
+        };
         let Ok(slot) = job.guesses.clone().try_acquire_owned() else { return };
-        self.clone().spawn(async move {
-            let with_read = (at_once > 0).then(|| self.with_read(&job, root, hurried));
-            let further =
-                (guide == Guide::Lost).then(|| self.further(job.clone(), root, read.start));
-            let beside = async {
+        let with_read = (at_once > 0).then_some(arrivals);
+        let with_read = with_read.map(|to| self.with_read(&job, hurried, &demanded, to));
+        let further =
+            (is_first && guide == Guide::Lost).then(|| self.further(job.clone(), root, read.start));
+        let beside = async {
+            if is_first {
                 _ = self.beside(&job, root, &read, at_once..reach(guide, rate), rate).await;
-                drop(slot);
-            };
-            tokio::join!(OptionFuture::from(with_read), beside, OptionFuture::from(further));
-        });
+            }
+            drop(slot);
+        };
+        tokio::join!(OptionFuture::from(with_read), beside, OptionFuture::from(further));
     }
 
     /// In the boot class, for these distances from the read.
@@ -102,7 +149,7 @@ impl LinkNode {
         let behind = if reach > NEXT_BYTES { reach / BEHIND_WEIGHT } else { 0 };
         let errand = errand(job.clone(), Class::Boot, Tier::Next, root);
         let ranges = either_side(read, behind, reach);
-        let leaves = tree::leaves(&Hurried(self, job), root, &ranges).await?.into_iter().collect();
+        let leaves = tree::leaves(&Urgently(self, job), root, &ranges).await?.into_iter().collect();
         let mut next = by_distance(read, wants_of(&errand, &leaves, &ranges));
         next.retain(|want| want.due >= hurried);
         let leading = ((rate * LEADING_S) as u64).clamp(LEADING_BYTES_MIN, NEXT_BYTES);
@@ -112,25 +159,24 @@ impl LinkNode {
     }
 
     /// Has a range cross in the same round trip as the read that begins it.
-    async fn with_read(self: &Arc<Self>, job: &Arc<Job>, root: Root, range: Range<u64>) {
-        let chunks = async |source: &dyn ChunkSource, root| {
-            let extents = tree::extents(source, root, std::slice::from_ref(&range)).await;
-            Some(Vec::from_iter(extents.ok()?.iter().map(|extent| extent.chunk)))
-        };
-        if let Some(ids) = chunks(&self.pages, root).await {
-            _ = self.hurry(job, ids).await;
-            return;
-        }
+    async fn with_read(
+        self: &Arc<Self>,
+        job: &Arc<Job>,
+        Hurried { root, range, lacked_leaf }: Hurried,
+        demanded: &[Fingerprint],
+        arrivals: Arrivals,
+    ) {
         // While the leaf crosses, so does what a like disk has in that place, which is mostly the same.
-        let like = job.likes.lock().get(&root).copied();
-        let guessed = OptionFuture::from(like.map(|like| chunks(&self.pages, like))).await;
-        let guessed = guessed.flatten().unwrap_or_default();
-        let rest = async {
-            let mut ids = chunks(&Hurried(self, job), root).await.unwrap_or_default();
-            ids.retain(|id| !guessed.contains(id));
-            self.hurry(job, ids).await
-        };
-        _ = tokio::join!(self.hurry(job, guessed.clone()), rest);
+        let root = if lacked_leaf { job.likes.lock().get(&root).copied() } else { Some(root) };
+        let Some(root) = root else { return };
+        let extents = tree::extents(&self.pages, root, &[range]).await.unwrap_or_default();
+        let mut ids = Vec::from_iter(extents.iter().map(|extent| extent.chunk));
+        ids.retain(|id| !demanded.contains(id));
+        for ids in ids.chunks(HURRIED_CHUNKS_MAX) {
+            let (node, job, ids, to) = (self.clone(), job.clone(), ids.to_vec(), arrivals.clone());
+            let show = move |arrived| _ = to.send(arrived);
+            self.spawn(async move { _ = node.hurry(&job, ids, show).await });
+        }
     }
 
     /// As bulk.

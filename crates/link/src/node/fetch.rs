@@ -8,7 +8,7 @@ use format::{Chunk, Fingerprint};
 use futures::future::join_all;
 use site::Holder;
 
-use super::flight::{Flight, Want};
+use super::flight::{Arrived, Flight, Want};
 use super::queue::Tier;
 use super::{Job, LinkNode};
 use crate::calls::Join;
@@ -96,13 +96,16 @@ impl LinkNode {
     }
 
     /// Makes one trip, as quick as a guest's, for those of the chunks that nobody has or is fetching.
+    /// `show` gets them before they are durable.
     pub(super) async fn hurry(
         self: &Arc<Self>,
         job: &Arc<Job>,
         ids: Vec<Fingerprint>,
+        show: impl FnOnce(Arrived),
     ) -> Result<(), LinkError> {
         let wants = distinct(ids.into_iter().map(Want::by_id));
         let flight = self.fly_alone(job, Class::Demand, wants, false).await?;
+        show(flight.arrived.clone());
         flight.land().await.map(drop)
     }
 

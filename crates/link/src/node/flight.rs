@@ -68,7 +68,7 @@ impl Want {
     }
 }
 
-type Arrived = Arc<Vec<(Fingerprint, Packed)>>;
+pub type Arrived = Arc<Vec<(Fingerprint, Packed)>>;
 type Listed = (Class, watch::Receiver<Option<Arrived>>, Arc<Overtaker>);
 
 /// This node's trips, for those who wait on their claims.
@@ -124,7 +124,7 @@ pub struct Flight {
     pub later: Vec<Want>,
     /// For a demand, the chunks that turned out to be in the site, and those that have arrived.
     pub found: Vec<Chunk>,
-    arrived: Arrived,
+    pub arrived: Arrived,
     /// The room for the coded piece, and later for the packed chunks.
     pub room: Option<Held>,
 }

@@ -1,7 +1,6 @@
 //! What a link node knows of one transfer, and how its counts outlive the node.
 
 use std::collections::{HashMap, VecDeque};
-use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -14,7 +13,7 @@ use site::HoldRecord;
 use tokio::sync::Semaphore;
 use tokio_util::sync::DropGuard;
 
-use super::around::GUESSES_MAX;
+use super::around::{GUESSES_MAX, Hurried};
 use super::shares::Shares;
 use super::{LinkNode, Pairing};
 use crate::calls::Standing;
@@ -60,8 +59,8 @@ pub struct Job {
     pub likes: Mutex<HashMap<Root, Root>>,
     /// The latest faults by root and cell, newest last. Dropping one ends the fetch around it.
     pub faults: Mutex<VecDeque<(Root, u64, DropGuard)>>,
-    /// The latest unforeseen reads with what crossed with them, newest first.
-    pub hurried: Mutex<VecDeque<(Root, Range<u64>)>>,
+    /// The latest unforeseen reads, newest first.
+    pub hurried: Mutex<VecDeque<Hurried>>,
     pub guesses: Arc<Semaphore>,
 }
 

@@ -21,7 +21,7 @@ use std::time::Duration;
 
 use format::Name;
 use parking_lot::Mutex;
-use rpc::{Endpoint, Router, RpcError};
+use rpc::{Call, Endpoint, Router, RpcError};
 use site::Site;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
@@ -43,8 +43,7 @@ use crate::{Class, LinkError, handle};
 
 /// A request may be quicker than this node's view of a pairing that was just recorded.
 const PAIRING_WAIT_MAX: Duration = Duration::from_secs(2);
-/// A hand-over restarts the job that is staging. Its tasks keep the link busy until it is back.
-const BOOT_LINGER: Duration = Duration::from_millis(300);
+const STAGING_LINGER: Duration = Duration::from_millis(300);
 const UPKEEP_EVERY: Duration = Duration::from_secs(1);
 
 pub struct LinkNode {
@@ -112,28 +111,25 @@ fn serve(router: &Router, node: &Arc<LinkNode>) {
         let chunks = node.demand(&node.job(&demand.transfer).await?, &demand.ids).await?;
         Ok(chunks.iter().map(format::Chunk::pack).collect())
     });
-    handle(router, node, |node, _, miss| node.miss(miss));
+    handle(router, node, |node, _, fault| node.fault(fault));
     handle(router, node, |node, _, Likeness { transfer, likes }| async move {
         if let Ok(job) = node.job(&transfer).await {
             job.likes.lock().extend(likes);
         }
     });
     handle(router, node, |node, call, task: Task| async move {
-        let linger = if task.order.class == Class::Boot { BOOT_LINGER } else { Duration::ZERO };
-        let abandoned = async {
-            call.closed.cancelled().await;
-            tokio::time::sleep(linger).await;
-        };
-        tokio::select! {
-            done = node.run(task) => done,
-            () = abandoned => caller_gone(),
+        if task.order.class == Class::Boot {
+            let transfer = task.order.transfer.id.clone();
+            return node.while_staging(&call, &transfer, node.run(task)).await;
         }
+        call.closed.run_until_cancelled(node.run(task)).await.unwrap_or_else(caller_gone)
     });
     handle(router, node, |node, call, request| async move {
         call.closed.run_until_cancelled(node.complete(request)).await.unwrap_or_else(caller_gone)
     });
-    handle(router, node, |node, call, request| async move {
-        call.closed.run_until_cancelled(node.leafage(request)).await.unwrap_or_else(caller_gone)
+    handle(router, node, |node, call, request: Leafage| async move {
+        let transfer = request.order.transfer.id.clone();
+        node.while_staging(&call, &transfer, node.leafage(request)).await
     });
     handle(router, node, |node, _, poll: Poll| async move {
         let job = node.jobs.lock().get(&poll.transfer).cloned();
@@ -171,6 +167,10 @@ fn serve(router: &Router, node: &Arc<LinkNode>) {
     handle(router, node, |node, _, GetRate(from)| async move {
         node.pairing(&from).await.ok()?.pacer.rate()
     });
+    handle(router, node, |node, _, GetBootRate(from)| async move {
+        let rate = node.pairing(&from).await.ok()?.pacer.rate()?;
+        Some(rate / node.jobs.lock().values().filter(|job| job.is_staging()).count().max(1) as f64)
+    });
     handle(router, node, |node, _, GetUsage| async move {
         let round_trip = node
             .pairings
@@ -191,6 +191,29 @@ fn caller_gone<T>() -> Result<T, LinkError> {
 impl LinkNode {
     fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
         tokio::spawn(self.stop.clone().run_until_cancelled_owned(work));
+    }
+
+    /// A hand-over restarts the job that is staging, just as its guests start. So the work goes on
+    /// without its caller for as long as anyone stages for that transfer.
+    async fn while_staging<T>(
+        &self,
+        call: &Call,
+        transfer: &str,
+        work: impl Future<Output = Result<T, LinkError>>,
+    ) -> Result<T, LinkError> {
+        let abandoned = async {
+            call.closed.cancelled().await;
+            loop {
+                tokio::time::sleep(STAGING_LINGER).await;
+                if !self.jobs.lock().get(transfer).is_some_and(|job| job.is_staging()) {
+                    break;
+                }
+            }
+        };
+        tokio::select! {
+            done = work => done,
+            () = abandoned => caller_gone(),
+        }
     }
 
     async fn pairing(&self, site: &Name) -> Result<Arc<Pairing>, LinkError> {

@@ -1,8 +1,8 @@
 //! A dry run. It follows a sample of each level down, so it costs little for a flock of any size.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::HashSet;
 
-use format::{BLOCK_BYTES, Chunk, Fingerprint, Name};
+use format::{BLOCK_BYTES, Chunk, Extent, Fingerprint, Name};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use tree::{ChunkSource, ReadError};
@@ -65,16 +65,13 @@ impl ChunkSource for Peek<'_> {
 }
 
 pub async fn estimate(crew: &Crew, from: &Name, wanted: &[Wanted]) -> Result<Estimate, LinkError> {
-    let (peek, seen) = (Peek { crew, from }, Mutex::default());
-    let mut disks: Vec<_> =
-        wanted.iter().map(|wanted| Disk { root: wanted.root, basis: wanted.basis }).collect();
+    let (peek, mut disks) = (Peek { crew, from }, disks(wanted));
     basis::infer(crew, from, &peek, &mut disks).await;
-    let large = disks.iter().filter(|disk| disk.root.level() > 0).count().max(1);
-    let each = Vec::from_iter(disks.iter().map(|disk| survey(&peek, *disk, large, &seen)));
-    let (missing, coded) = try_join_all(each)
-        .await?
-        .iter()
-        .fold((0.0, 0.0), |sum, disk| (sum.0 + disk.0, sum.1 + disk.1));
+    let samples = sample_all(&peek, &disks).await?;
+    let runs = WEIGHED_RUNS.div_ceil(large(&disks));
+    let each = disks.iter().zip(&samples).map(|(disk, sample)| sample.weigh(&peek, *disk, runs));
+    let coded: f64 = try_join_all(Vec::from_iter(each)).await?.iter().sum();
+    let missing: f64 = samples.iter().map(|sample| sample.chunk_bytes).sum();
     let rate = crew.call_first(&GetRate(from.clone())).await?.1;
     Ok(Estimate {
         logical_bytes: wanted.iter().map(|wanted| wanted.root.data_bytes()).sum(),
@@ -82,6 +79,25 @@ pub async fn estimate(crew: &Crew, from: &Name, wanted: &[Wanted]) -> Result<Est
         link_bytes: coded as u64,
         seconds: rate.map(|rate| coded / rate).or((coded == 0.0).then_some(0.0)),
     })
+}
+
+/// The chunks and pages that this site lacks, uncompressed.
+pub async fn missing_bytes(crew: &Crew, from: &Name, wanted: &[Wanted]) -> Result<u64, LinkError> {
+    let samples = sample_all(&Peek { crew, from }, &disks(wanted)).await?;
+    Ok(samples.iter().map(|sample| sample.chunk_bytes + sample.page_bytes).sum::<f64>() as u64)
+}
+
+fn disks(wanted: &[Wanted]) -> Vec<Disk> {
+    wanted.iter().map(|wanted| Disk { root: wanted.root, basis: wanted.basis }).collect()
+}
+
+fn large(disks: &[Disk]) -> usize {
+    disks.iter().filter(|disk| disk.root.level() > 0).count().max(1)
+}
+
+async fn sample_all(peek: &Peek<'_>, disks: &[Disk]) -> Result<Vec<Sample>, LinkError> {
+    let (seen, large) = (Mutex::default(), large(disks));
+    try_join_all(Vec::from_iter(disks.iter().map(|disk| sample(peek, *disk, large, &seen)))).await
 }
 
 /// Every disk prefers the same positions, spread evenly. Clones that were sampled in different
@@ -95,13 +111,20 @@ fn at_common_places<T: Clone>(pages: &[(u64, T)], count: usize) -> Vec<(u64, T)>
     pages
 }
 
-/// One disk's missing bytes and link bytes. `seen` has what other disks have counted.
-async fn survey(
+/// Some of the chunks that one disk lacks, and the bytes of all that it lacks.
+struct Sample {
+    chunks: Vec<(Item, Extent)>,
+    chunk_bytes: f64,
+    page_bytes: f64,
+}
+
+/// `seen` has what other disks have counted.
+async fn sample(
     peek: &Peek<'_>,
     disk: Disk,
     disks: usize,
     seen: &Mutex<HashSet<Fingerprint>>,
-) -> Result<(f64, f64), LinkError> {
+) -> Result<Sample, LinkError> {
     let site = peek.crew.site.bulk();
     let (mut frontier, mut scale) = (Vec::from_iter(disk.root.top.map(|top| (0, top))), 1.0);
     let (mut chunks, mut page_bytes) = (Vec::new(), 0.0);
@@ -126,28 +149,34 @@ async fn survey(
             }
         }
     }
+    let extents = chunks.len().max(1);
+    chunks.retain(|(_, extent)| seen.lock().insert(extent.chunk));
     let ids: Vec<_> = chunks.iter().map(|(_, extent)| extent.chunk).collect();
-    let held: HashMap<_, _> = ids.iter().zip(site.have(&ids, FLOOR).await?).collect();
-    chunks.retain(|(_, extent)| !held[&extent.chunk] && seen.lock().insert(extent.chunk));
+    let mut held = site.have(&ids, FLOOR).await?.into_iter();
+    chunks.retain(|_| held.next() == Some(false));
     let missing: usize =
         chunks.iter().map(|(_, extent)| usize::from(extent.chunk_blocks) * BLOCK_BYTES).sum();
     if disk.basis.is_some() {
         // Against a basis, a page costs about what its new entries do.
-        page_bytes *= chunks.len() as f64 / ids.len().max(1) as f64;
+        page_bytes *= chunks.len() as f64 / extents as f64;
     }
+    Ok(Sample { chunks, chunk_bytes: scale * missing as f64, page_bytes })
+}
 
-    let runs =
-        spread(&Vec::from_iter(chunks.chunks(WEIGHED_RUN_CHUNKS)), WEIGHED_RUNS.div_ceil(disks));
-    let weigh = |run: &[(Item, format::Extent)]| {
-        let weigh = Weigh { disk, items: run.iter().map(|(item, _)| *item).collect() };
-        async move { peek.crew.relay(peek.from, &weigh).await?.map_err(LinkError::Unavailable) }
-    };
-    let weights = try_join_all(Vec::from_iter(runs.into_iter().map(weigh))).await?;
-    let (raw, coded) = weights
-        .iter()
-        .fold((1, 0), |sum, weight| (sum.0 + weight.raw_bytes, sum.1 + weight.coded_bytes));
-    let missing = scale * missing as f64;
-    Ok((missing, missing * coded as f64 / raw as f64 + page_bytes))
+impl Sample {
+    /// The disk's link bytes, from how the source codes this many runs of its chunks.
+    async fn weigh(&self, peek: &Peek<'_>, disk: Disk, runs: usize) -> Result<f64, LinkError> {
+        let runs = spread(&Vec::from_iter(self.chunks.chunks(WEIGHED_RUN_CHUNKS)), runs);
+        let weigh = |run: &[(Item, Extent)]| {
+            let weigh = Weigh { disk, items: run.iter().map(|(item, _)| *item).collect() };
+            async move { peek.crew.relay(peek.from, &weigh).await?.map_err(LinkError::Unavailable) }
+        };
+        let weights = try_join_all(Vec::from_iter(runs.into_iter().map(weigh))).await?;
+        let (raw, coded) = weights
+            .iter()
+            .fold((1, 0), |sum, weight| (sum.0 + weight.raw_bytes, sum.1 + weight.coded_bytes));
+        Ok(self.chunk_bytes * coded as f64 / raw as f64 + self.page_bytes)
+    }
 }
 
 #[cfg(test)]

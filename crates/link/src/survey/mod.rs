@@ -3,7 +3,7 @@
 pub mod basis;
 mod estimate;
 
-pub use estimate::estimate;
+pub use estimate::{estimate, missing_bytes};
 
 /// At most `count` of `items`, evenly spaced.
 fn spread<T: Clone>(items: &[T], count: usize) -> Vec<T> {

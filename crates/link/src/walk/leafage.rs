@@ -48,6 +48,7 @@ pub async fn bring(team: &Team, entries: &[Entry]) -> Result<(), LinkError> {
             spans: at * FANOUT..(at + 1) * FANOUT,
         }));
     }
+    tracing::debug!(transfer = transfer.id, branches = parts.len(), "bringing leaves early");
     team.crew.call_all(&Likeness { transfer, likes: likes.into_iter().collect() }).await;
     let (parts, at_once) =
         (stream::iter(parts.into_iter().map(Ok)), TASKS_PER_NODE * team.size().await?);

@@ -45,7 +45,9 @@ pub async fn stage(
 ) -> Result<(), LinkError> {
     let team = Team::new(crew, transfer, Class::Boot, Some(STAGE_PATIENCE));
     let entries = unsealed(&team, wanted.iter().map(entry).collect()).await?;
-    profile::stage(&team, &entries, lead, notice).await
+    profile::stage(&team, &entries, lead, notice).await?;
+    tracing::debug!(transfer = transfer.id, "the boot sets are here");
+    Ok(())
 }
 
 pub async fn maps(crew: &Crew, transfer: &Transfer, wanted: &[Wanted]) -> Result<(), LinkError> {
@@ -53,7 +55,9 @@ pub async fn maps(crew: &Crew, transfer: &Transfer, wanted: &[Wanted]) -> Result
     let is_large =
         |wanted: &&Wanted| wanted.root.data_bytes() > u64::from(STAGED_LEAVES_MAX) * SPAN_BYTES;
     let entries = unsealed(team, wanted.iter().filter(is_large).map(entry).collect()).await?;
-    leafage::bring(team, &entries).await
+    leafage::bring(team, &entries).await?;
+    tracing::debug!(transfer = transfer.id, "the early leaves are here");
+    Ok(())
 }
 
 pub async fn pull(

@@ -1,6 +1,6 @@
 //! Brings what boots read, in the order that they read it.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::convert::Infallible;
 use std::ops::Range;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
@@ -9,12 +9,13 @@ use std::time::{Duration, Instant};
 use format::Root;
 use format::profile::Profile;
 use futures::future::try_join_all;
+use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 
 use super::Entry;
 use super::team::Team;
-use crate::calls::{Part, Task, Unasked};
+use crate::calls::{GetBootRate, Part, Task, Unasked};
 use crate::client::LinkSource;
 use crate::{Class, Lead, LinkError};
 
@@ -42,6 +43,8 @@ struct Tally {
     disks: AtomicUsize,
     /// Of any one of them.
     ranges_max: AtomicUsize,
+    /// All their ranges, each with its disk's size. Disks that agree in both are probably clones.
+    places: Mutex<HashSet<(u64, Range<u64>)>>,
 }
 
 /// Brings the ranges that a launch waits for, and cancels `notice` about `lead` before the end.
@@ -77,6 +80,7 @@ async fn each(team: &Team, disks: &[Entry], tally: &Tally) -> Result<(), LinkErr
         let (_, ranges) = tokio::try_join!(map, read(team, profile))?;
         let _slot = slots.acquire().await;
         tally.ranges_max.fetch_max(ranges.len(), Relaxed);
+        tally.places.lock().extend(ranges.iter().map(|range| (disk.root.size, range.clone())));
         tally.disks.fetch_add(1, Relaxed);
         let hands = deal(disk.root, ranges, nodes).into_iter().map(|(home, ranges)| async move {
             for ranges in split(ranges) {
@@ -109,8 +113,14 @@ async fn forecast(
         if !is_assigned {
             continue;
         }
+        let lead = lead(tally.ranges_max.load(Relaxed)).as_secs_f64();
         unasked.total_bytes = answers.into_iter().sum::<Option<u64>>().filter(|_| nodes > 0);
-        let Some(left) = unasked.total_bytes else { continue };
+        let Some(left) = unasked.total_bytes else {
+            if !notice.is_cancelled() && all_would_cross_in(team, tally, lead).await {
+                notice.cancel();
+            }
+            continue;
+        };
         history.push_back((Instant::now(), left));
         if history.len() > FORECAST_SAMPLES {
             history.pop_front();
@@ -118,11 +128,19 @@ async fn forecast(
         let (since, before) = history[0];
         let per_s = before.saturating_sub(left) as f64
             / since.elapsed().max(FORECAST_SPAN_MIN).as_secs_f64();
-        let lead = lead(tally.ranges_max.load(Relaxed));
-        if left as f64 <= per_s * lead.as_secs_f64() {
+        tracing::debug!(left, per_s, "staging");
+        if left as f64 <= per_s * lead {
             notice.cancel();
         }
     }
+}
+
+/// On a fast link, learning what the boot set lacks takes longer than sending it.
+async fn all_would_cross_in(team: &Team, tally: &Tally, seconds: f64) -> bool {
+    let rate = team.crew.call_first(&GetBootRate(team.order.transfer.from.clone())).await;
+    let bytes: u64 = tally.places.lock().iter().map(|(_, range)| range.end - range.start).sum();
+    tracing::debug!(bytes, ?rate, "the boot set's bound");
+    rate.ok().and_then(|(_, rate)| rate).is_some_and(|rate| bytes as f64 <= rate * seconds)
 }
 
 pub async fn read(team: &Team, profile: Option<Root>) -> Result<Vec<Range<u64>>, LinkError> {
