@@ -23,7 +23,7 @@ mkdir -p reports "$run"
 
 now() { date +%s.%N; }
 sample() { "$here/sample.sh" <nodes >"$run/$1.json"; }
-roles() { jq -cs -f "$here/roles.jq" "$run/$1.json" "$run/$2.json"; }
+roles() { for table in roles steps; do jq -cs -f "$here/$table.jq" "$run/$1.json" "$run/$2.json"; done; }
 vms() { flockshift show "$1" --json | jq '.vms | length'; }
 reports() { find reports -type f -newer "$run/start" -size +0 "$@"; }
 # COUNT: waits for that many reports, and fails if any is an error.
