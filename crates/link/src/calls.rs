@@ -112,6 +112,15 @@ impl Method for Leafage {
     type Reply = Result<(), LinkError>;
 }
 
+/// As [`Leafage`], for a disk whose basis may be a clone of which only the leaves are here.
+#[derive(Serialize, Deserialize)]
+pub struct LateLeafage(pub Leafage);
+
+impl Method for LateLeafage {
+    const NAME: &str = "link.late-leafage.v1";
+    type Reply = Result<(), LinkError>;
+}
+
 /// As [`Part::Leaves`], but only for as many of the first leaves as it takes to lack `lacking_bytes_max`.
 /// Nobody knows what a leaf lacks until it is here, and one node must not be left with gigabytes.
 #[derive(Serialize, Deserialize)]

@@ -57,14 +57,15 @@ impl Link {
         walk::stage(&self.crew, transfer, wanted, lead, notice).await
     }
 
-    /// Brings those leaves of large disks that let most misses cost one round trip. A small disk's
-    /// come with its boot set.
+    /// Brings the leaves of large disks. A small disk's come with its boot set. `likeliest_here` is
+    /// cancelled once those have come that let most misses cost one round trip.
     pub async fn bring_maps(
         &self,
         transfer: &Transfer,
         wanted: &[Wanted],
+        likeliest_here: &CancellationToken,
     ) -> Result<(), LinkError> {
-        walk::maps(&self.crew, transfer, wanted).await
+        walk::maps(&self.crew, transfer, wanted, likeliest_here).await
     }
 
     /// Returns when every root and profile is sealed at the transfer's floor. Drop it to stop, and
@@ -85,9 +86,15 @@ impl Link {
     }
 
     /// Whether what this site lacks of `wanted` would fit in `room` bytes even uncompressed, going by
-    /// a sample. It is much quicker than [`Link::estimate`].
-    pub async fn fits(&self, from: &Name, wanted: &[Wanted], room: u64) -> Result<bool, LinkError> {
-        Ok(crate::survey::missing_bytes(&self.crew, from, wanted).await? <= room)
+    /// a sample. It is much quicker than [`Link::estimate`], and keeps the pages that it reads.
+    pub async fn fits(
+        &self,
+        transfer: &Transfer,
+        wanted: &[Wanted],
+        room: u64,
+    ) -> Result<bool, LinkError> {
+        let pages = self.source(transfer, Class::Demand);
+        Ok(crate::survey::missing_bytes(&self.crew.site, &pages, wanted).await? <= room)
     }
 
     /// A link node that dies takes up to two seconds of its counts with it.
@@ -222,29 +229,29 @@ impl LinkSource {
     }
 
     async fn demand(&self, ids: &[Fingerprint]) -> Result<Vec<Chunk>, LinkError> {
-        let packed = match self.fault(ids).await {
-            Some(packed) => packed?,
-            None => self.crew.call_any(Class::Demand, ids[0].prefix(), &self.ask(ids)).await??,
-        };
-        let chunks: Vec<_> =
-            ids.iter().zip(packed).filter_map(|(id, packed)| packed.open(*id).ok()).collect();
-        if chunks.len() != ids.len() {
-            return Err(LinkError::Unavailable(
-                "a link node of this site sent bytes that fail verification".into(),
-            ));
-        }
-        Ok(chunks)
+        open(ids, self.crew.call_any(Class::Demand, ids[0].prefix(), &self.ask(ids)).await??)
     }
 
-    /// `None` if no guest's read is known, or the call failed, as it does on an earlier release.
-    async fn fault(&self, ids: &[Fingerprint]) -> Option<Result<Vec<Packed>, LinkError>> {
-        let (miss, keep) = self.near.as_ref()?;
-        let (key, fault) = (span_key(miss), Fault { demand: self.ask(ids), miss: miss.clone() });
-        let brought = self.crew.call_any(Class::Demand, key, &fault).await.ok()?;
-        Some(brought.map(|Brought { demanded, following }| {
+    /// Reads for a guest that has left its profile. Each such miss holds up the next, so this asks
+    /// as few nodes in turn as it can, and leaves it to a link node to look properly.
+    ///
+    /// `None` if no link node took the call, as one of an earlier release does not.
+    async fn fault(&self, ids: &[Fingerprint]) -> Option<Result<Vec<Chunk>, LinkError>> {
+        let (miss, keep) = self.near.as_ref().filter(|_| ids.len() <= DEMAND_CHUNKS_MAX)?;
+        let found = match ids.first()?.is_page() {
+            true => vec![None; ids.len()],
+            false => self.crew.site.hasty().find(ids).await.unwrap_or(vec![None; ids.len()]),
+        };
+        let absent = maps::absent(ids, &found);
+        if absent.is_empty() {
+            return Some(Ok(maps::fill(found, Vec::new())));
+        }
+        let fault = Fault { demand: self.ask(&absent), miss: miss.clone() };
+        let brought = self.crew.call_any(Class::Demand, span_key(miss), &fault).await.ok()?;
+        Some(brought.and_then(|Brought { demanded, following }| {
             let following = following.iter().filter_map(|(id, packed)| packed.open(*id).ok());
             following.for_each(|chunk| keep(&chunk));
-            demanded
+            Ok(maps::fill(found, open(&absent, demanded)?))
         }))
     }
 
@@ -253,10 +260,24 @@ impl LinkSource {
     }
 }
 
+fn open(ids: &[Fingerprint], packed: Vec<Packed>) -> Result<Vec<Chunk>, LinkError> {
+    let chunks: Vec<_> =
+        ids.iter().zip(packed).filter_map(|(id, packed)| packed.open(*id).ok()).collect();
+    if chunks.len() != ids.len() {
+        return Err(LinkError::Unavailable(
+            "a link node of this site sent bytes that fail verification".into(),
+        ));
+    }
+    Ok(chunks)
+}
+
 #[async_trait::async_trait]
 impl ChunkSource for LinkSource {
     async fn get(&self, ids: &[Fingerprint]) -> Result<Vec<Chunk>, ReadError> {
         let unavailable = |error: LinkError| ReadError::Unavailable(error.to_string());
+        if let Some(read) = self.fault(ids).await {
+            return read.map_err(unavailable);
+        }
         let task = async |part| {
             let task = Task { order: self.order.clone(), part };
             self.crew

@@ -36,6 +36,11 @@ impl Pages {
         Pages { site, cache: Arc::new(Cache::with_weighter(4096, CACHE_BYTES, ByLength)) }
     }
 
+    /// The same cache, in front of [`Site::hasty`].
+    pub fn hasty(&self) -> Pages {
+        Pages { site: self.site.hasty(), cache: self.cache.clone() }
+    }
+
     /// Copies the page, so that the cache does not keep alive the piece that it is a slice of.
     pub fn remember(&self, page: &Chunk) {
         if let Ok(copy) = Chunk::verify(page.id(), Bytes::copy_from_slice(page.bytes())) {

@@ -118,7 +118,7 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
                 staged.cancel();
             };
             let mapping = async {
-                _ = Box::pin(link.bring_maps(transfer, wanted)).await;
+                _ = Box::pin(link.bring_maps(transfer, wanted, &mapped)).await;
                 mapped.cancel();
             };
             tokio::join!(staging, mapping);

@@ -75,7 +75,11 @@ pub async fn prepare(
         tokio::try_join!(staged, warmed)
     };
     let mapping = async {
-        _ = Box::pin(link.bring_maps(transfer, &cargo.wanted)).await;
+        // The rest would take processors from the boot sets.
+        let enough = CancellationToken::new();
+        enough
+            .run_until_cancelled(Box::pin(link.bring_maps(transfer, &cargo.wanted, &enough)))
+            .await;
         std::future::pending().await
     };
     let reporting = async {
@@ -101,8 +105,9 @@ fn stop_lead(boot_ranges: usize) -> Duration {
 /// Only a site too full for the flock's whole size pays the round trips that an estimate takes.
 async fn require_room(flocks: &Flocks, transfer: &Transfer, cargo: &Cargo) -> Result<()> {
     let Some(room) = flocks.site.room().await else { return Ok(()) };
+    tracing::debug!(job = transfer.id, room, "the site's room is known");
     if cargo.description.logical_bytes() <= room
-        || flocks.link.fits(&transfer.from, &cargo.wanted, room).await?
+        || flocks.link.fits(transfer, &cargo.wanted, room).await?
     {
         return Ok(());
     }

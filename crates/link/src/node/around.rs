@@ -4,36 +4,25 @@
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
 
 use format::{Chunk, Fingerprint, Root, SPAN_BYTES};
 use futures::future::OptionFuture;
-use tokio::sync::mpsc;
-use tokio::time::timeout;
 use tokio_util::sync::CancellationToken;
 use tree::{ChunkSource, ReadError};
 
 use super::fetch::Errand;
-use super::flight::{Arrived, Want};
+use super::flight::Want;
 use super::queue::Tier;
 use super::task::wants_of;
 use super::{Job, LinkNode};
-use crate::calls::{Brought, Fault, Miss};
-use crate::metrics::timed;
+use crate::calls::Miss;
 use crate::wire::Disk;
 use crate::{Class, Guide, LinkError};
 
 /// Guests read forwards more than backwards, so distance behind a read counts this many times.
 const BEHIND_WEIGHT: u64 = 4;
-/// As much as the link carries in this time crosses with the read itself, if that covers what comes next.
-const AT_ONCE_S: f64 = 0.003;
-const AT_ONCE_BYTES_MAX: u64 = 384 << 10;
-/// It goes in pieces of this many chunks, which are coded side by side.
-const HURRIED_CHUNKS_MAX: usize = 5;
-/// Once its own chunks are here, a read waits for those pieces for this share of the time so far.
-const FOLLOWING_WAIT_SHARE: f64 = 0.25;
 /// What follows a read this closely is probably the rest of its file.
-const NEXT_BYTES: u64 = 256 << 10;
+pub const NEXT_BYTES: u64 = 256 << 10;
 /// As much of that as the link carries in this time goes ahead of boot sets. Every guest that waits
 /// for its boot set pays for a wrong guess, and only one gains by a right one.
 const LEADING_S: f64 = 0.005;
@@ -49,16 +38,6 @@ const FAULT_CELL_BYTES: u64 = 1 << 20;
 /// Of one job. Any more unforeseen reads get only what they ask for.
 pub const GUESSES_MAX: usize = 256;
 
-/// An unforeseen read, and what was to cross with it.
-#[derive(Clone)]
-pub struct Hurried {
-    root: Root,
-    range: Range<u64>,
-    lacked_leaf: bool,
-}
-
-type Arrivals = mpsc::UnboundedSender<Arrived>;
-
 /// Reads pages as quickly as a guest would get them.
 struct Urgently<'a>(&'a Arc<LinkNode>, &'a Arc<Job>);
 
@@ -71,67 +50,27 @@ impl ChunkSource for Urgently<'_> {
 }
 
 impl LinkNode {
-    pub(super) async fn fault(
-        self: Arc<Self>,
-        Fault { demand, miss }: Fault,
-    ) -> Result<Brought, LinkError> {
-        let (began, job) = (Instant::now(), self.job(&demand.transfer).await?);
-        let (sender, mut arrivals) = mpsc::unbounded_channel();
-        self.spawn(self.clone().guess(job.clone(), miss, demand.ids.clone(), sender));
-        let demanded = self.demand(&job, &demand.ids).await?.iter().map(Chunk::pack).collect();
-        let mut following = Vec::new();
-        let gather = async {
-            while let Some(arrived) = arrivals.recv().await {
-                following.extend(arrived.iter().cloned());
-            }
-        };
-        let gather = timeout(began.elapsed().mul_f64(FOLLOWING_WAIT_SHARE), gather);
-        _ = timed(Class::Demand, "following", gather).await;
-        Ok(Brought { demanded, following })
-    }
-
-    /// Nothing here can fail the guest, and the walk brings these chunks anyway.
-    async fn guess(
-        self: Arc<Self>,
-        job: Arc<Job>,
-        Miss { root, read, guide }: Miss,
-        demanded: Vec<Fingerprint>,
-        arrivals: Arrivals,
+    /// Leaves out the first `hurried` bytes after the read. Nothing here can fail the guest, and the
+    /// walk brings these chunks anyway.
+    pub(super) fn bring_around(
+        self: &Arc<Self>,
+        job: &Arc<Job>,
+        miss: &Miss,
+        hurried: u64,
+        rate: f64,
     ) {
-        let rate = self.rate(&job.pairing).await;
-        let at_once = match (rate * AT_ONCE_S) as u64 {
-            bytes if bytes < NEXT_BYTES => 0,
-            bytes => bytes.min(AT_ONCE_BYTES_MAX),
-        };
-        let range = read.start..read.end.saturating_add(at_once);
-        let hurried = Hurried { root, range, lacked_leaf: demanded.iter().any(|id| id.is_page()) };
-        let is_first = {
-            // A read that lacks its leaf may miss twice, and the next reads miss what came too late.
-            let mut latest = job.hurried.lock();
-            let earlier = latest.iter().find(|earlier| {
-                let Hurried { root: other, range, .. } = earlier;
-                *other == root && range.start <= read.start && read.end <= range.end
-            });
-            if earlier.is_some_and(|earlier| hurried.lacked_leaf || !earlier.lacked_leaf) {
-                return;
-            }
-            let is_first = earlier.is_none();
-            latest.truncate(GUESSES_MAX);
-            latest.push_front(hurried.clone());
-            is_first
-        };
+        let Miss { root, read, guide } = miss.clone();
         let Ok(slot) = job.guesses.clone().try_acquire_owned() else { return };
-        let with_read = (at_once > 0).then_some(arrivals);
-        let with_read = with_read.map(|to| self.with_read(&job, hurried, &demanded, to));
-        let further =
-            (is_first && guide == Guide::Lost).then(|| self.further(job.clone(), root, read.start));
-        let beside = async {
-            if is_first {
-                _ = self.beside(&job, root, &read, at_once..reach(guide, rate), rate).await;
-            }
-            drop(slot);
-        };
-        tokio::join!(OptionFuture::from(with_read), beside, OptionFuture::from(further));
+        let (node, job) = (self.clone(), job.clone());
+        self.spawn(async move {
+            let further =
+                (guide == Guide::Lost).then(|| node.further(job.clone(), root, read.start));
+            let beside = async {
+                _ = node.beside(&job, root, &read, hurried..reach(guide, rate), rate).await;
+                drop(slot);
+            };
+            tokio::join!(beside, OptionFuture::from(further));
+        });
     }
 
     /// In the boot class, for these distances from the read.
@@ -156,27 +95,6 @@ impl LinkNode {
         let rest = next.split_off(next.partition_point(|want| want.due < leading));
         let later = Errand { tier: Tier::Beside, ..errand.clone() };
         tokio::try_join!(self.bring(&errand, next), self.bring(&later, rest)).map(drop)
-    }
-
-    /// Has a range cross in the same round trip as the read that begins it.
-    async fn with_read(
-        self: &Arc<Self>,
-        job: &Arc<Job>,
-        Hurried { root, range, lacked_leaf }: Hurried,
-        demanded: &[Fingerprint],
-        arrivals: Arrivals,
-    ) {
-        // While the leaf crosses, so does what a like disk has in that place, which is mostly the same.
-        let root = if lacked_leaf { job.likes.lock().get(&root).copied() } else { Some(root) };
-        let Some(root) = root else { return };
-        let extents = tree::extents(&self.pages, root, &[range]).await.unwrap_or_default();
-        let mut ids = Vec::from_iter(extents.iter().map(|extent| extent.chunk));
-        ids.retain(|id| !demanded.contains(id));
-        for ids in ids.chunks(HURRIED_CHUNKS_MAX) {
-            let (node, job, ids, to) = (self.clone(), job.clone(), ids.to_vec(), arrivals.clone());
-            let show = move |arrived| _ = to.send(arrived);
-            self.spawn(async move { _ = node.hurry(&job, ids, show).await });
-        }
     }
 
     /// As bulk.

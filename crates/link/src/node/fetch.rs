@@ -65,8 +65,12 @@ impl LinkNode {
         let began = Instant::now();
         let mut wants = distinct(ids.iter().copied().map(Want::by_id));
         let (mut got, mut rounds, mut failures) = (HashMap::new(), Rounds::default(), 0);
+        // The first round only glances at the site, which takes one call and not three in turn.
+        let mut needs_bytes = false;
         while rounds.go_on(&wants)? {
-            let mut flight = match self.fly_alone(job, Class::Demand, wants.clone(), true).await {
+            let needs_bytes = std::mem::replace(&mut needs_bytes, true);
+            let flown = self.fly_alone(job, Class::Demand, wants.clone(), needs_bytes).await;
+            let mut flight = match flown {
                 Ok(flight) => flight,
                 Err(error) if failures == DEMAND_FAILURES_MAX => return Err(error),
                 Err(_) => {
@@ -75,8 +79,8 @@ impl LinkNode {
                 }
             };
             got.extend(flight.found.drain(..).map(|chunk| (chunk.id(), chunk)));
-            wants = std::mem::take(&mut flight.later);
-            wants.append(&mut flight.wants);
+            wants = distinct(flight.later.drain(..).chain(wants));
+            wants.retain(|want| !got.contains_key(&want.id));
             self.spawn(async move {
                 if let Err(error) = flight.land().await {
                     tracing::warn!(%error, "a guest was given chunks that could not be stored");
@@ -104,7 +108,8 @@ impl LinkNode {
         show: impl FnOnce(Arrived),
     ) -> Result<(), LinkError> {
         let wants = distinct(ids.into_iter().map(Want::by_id));
-        let flight = self.fly_alone(job, Class::Demand, wants, false).await?;
+        let mut flight = self.fly_alone(job, Class::Demand, wants, false).await?;
+        flight.found.clear();
         show(flight.arrived.clone());
         flight.land().await.map(drop)
     }
@@ -168,10 +173,11 @@ impl LinkNode {
         wants: Vec<Want>,
         needs_bytes: bool,
     ) -> Result<Flight, LinkError> {
-        let remote = job.pairing.remote(0)?;
-        let connection = remote.shared().await.map_err(|error| job.pairing.unreachable(error))?;
         let mut flight = Flight::board(self, job, class, wants, needs_bytes).await?;
         if !flight.wants.is_empty() {
+            let remote = job.pairing.remote(0)?;
+            let connection =
+                remote.shared().await.map_err(|error| job.pairing.unreachable(error))?;
             let ask = Ask::alone(class, flight.depart());
             let asked = postcard::to_stdvec(&ask).map_or(0, |bytes| bytes.len());
             let reply = remote.ask(&connection, true, ask, Vec::new()).await;
@@ -183,9 +189,7 @@ impl LinkNode {
                 asked as u64 + CALL_OVERHEAD_BYTES,
             );
             let chunks = flight.arrive(&remote, None, Decoder::default(), piece, drop).await?;
-            if needs_bytes {
-                flight.found.extend(chunks);
-            }
+            flight.found.extend(chunks);
         }
         Ok(flight)
     }

@@ -27,6 +27,8 @@ use crate::{Class, LinkError, blocking, site_for};
 
 /// A guest waits this long for a slower class to bring a chunk, and then has it sent again.
 const PROMOTED_WAIT_MAX: Duration = Duration::from_millis(2500);
+/// A site that is slower than this to say what it lacks is asked for the bytes instead.
+const GLANCE_PATIENCE: Duration = Duration::from_secs(1);
 
 /// A chunk that this site lacks.
 #[derive(Clone, Debug)]
@@ -149,6 +151,10 @@ impl Flight {
         let claim = async {
             match needs_bytes {
                 true => Ok(site.claim(listing.number, bids).await),
+                // No guest relies on a stamp, and raising one would make it wait for a sync.
+                false if class == Class::Demand => {
+                    site.with_patience(GLANCE_PATIENCE).claim_lacking(listing.number, bids, 0).await
+                }
                 false => site.claim_lacking(listing.number, bids, job.floor()).await,
             }
         };
@@ -321,8 +327,9 @@ impl Flight {
             let site = match self.class {
                 Class::Bulk if !self.arrived[0].0.is_page() => self.node.site.unhurried(),
                 Class::Bulk => self.node.site.streaming(),
+                Class::Boot => self.node.site.gathering(),
                 // Guests have their bytes already.
-                Class::Demand | Class::Boot => self.node.site.gathering(),
+                Class::Demand => self.node.site.unhurried(),
             };
             let store = site.put_packed(self.arrived.to_vec(), self.job.floor());
             timed(self.class, "store", store).await?;

@@ -13,7 +13,8 @@ use site::HoldRecord;
 use tokio::sync::Semaphore;
 use tokio_util::sync::DropGuard;
 
-use super::around::{GUESSES_MAX, Hurried};
+use super::around::GUESSES_MAX;
+use super::fault::Hurried;
 use super::shares::Shares;
 use super::{LinkNode, Pairing};
 use crate::calls::Standing;

@@ -2,6 +2,7 @@
 
 mod around;
 mod credit;
+mod fault;
 mod fetch;
 mod flight;
 mod job;
@@ -128,8 +129,12 @@ fn serve(router: &Router, node: &Arc<LinkNode>) {
         call.closed.run_until_cancelled(node.complete(request)).await.unwrap_or_else(caller_gone)
     });
     handle(router, node, |node, call, request: Leafage| async move {
-        let transfer = request.order.transfer.id.clone();
-        node.while_staging(&call, &transfer, node.leafage(request)).await
+        let job = node.job(&request.order.transfer).await?;
+        job.note_basis(request.disk);
+        node.while_staging(&call, &job.transfer.id, node.leafage(request)).await
+    });
+    handle(router, node, |node, call, LateLeafage(request)| async move {
+        call.closed.run_until_cancelled(node.leafage(request)).await.unwrap_or_else(caller_gone)
     });
     handle(router, node, |node, _, poll: Poll| async move {
         let job = node.jobs.lock().get(&poll.transfer).cloned();

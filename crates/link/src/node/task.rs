@@ -178,7 +178,6 @@ impl LinkNode {
         Leafage { order, disk, spans }: Leafage,
     ) -> Result<(), LinkError> {
         let job = self.take_on(&order).await?;
-        job.note_basis(disk);
         let errand = &Errand { job, class: order.class, tier: Tier::Map, disk: Some(disk) };
         let overlaps = |below: Range<u64>| below.start < spans.end && spans.start < below.end;
         self.store_pages(errand, Tier::Map, 0, &self.leaves_in(errand, disk, overlaps).await?).await

@@ -5,6 +5,7 @@ use std::collections::HashSet;
 use format::{BLOCK_BYTES, Chunk, Extent, Fingerprint, Name};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
+use site::Site;
 use tree::{ChunkSource, ReadError};
 
 use super::{basis, spread};
@@ -67,7 +68,7 @@ impl ChunkSource for Peek<'_> {
 pub async fn estimate(crew: &Crew, from: &Name, wanted: &[Wanted]) -> Result<Estimate, LinkError> {
     let (peek, mut disks) = (Peek { crew, from }, disks(wanted));
     basis::infer(crew, from, &peek, &mut disks).await;
-    let samples = sample_all(&peek, &disks).await?;
+    let samples = sample_all(&crew.site.bulk(), &peek, &disks).await?;
     let runs = WEIGHED_RUNS.div_ceil(large(&disks));
     let each = disks.iter().zip(&samples).map(|(disk, sample)| sample.weigh(&peek, *disk, runs));
     let coded: f64 = try_join_all(Vec::from_iter(each)).await?.iter().sum();
@@ -81,9 +82,13 @@ pub async fn estimate(crew: &Crew, from: &Name, wanted: &[Wanted]) -> Result<Est
     })
 }
 
-/// The chunks and pages that this site lacks, uncompressed.
-pub async fn missing_bytes(crew: &Crew, from: &Name, wanted: &[Wanted]) -> Result<u64, LinkError> {
-    let samples = sample_all(&Peek { crew, from }, &disks(wanted)).await?;
+/// The chunks and pages that this site lacks, uncompressed. `source` reads the disks' pages.
+pub async fn missing_bytes(
+    site: &Site,
+    source: &dyn ChunkSource,
+    wanted: &[Wanted],
+) -> Result<u64, LinkError> {
+    let samples = sample_all(site, source, &disks(wanted)).await?;
     Ok(samples.iter().map(|sample| sample.chunk_bytes + sample.page_bytes).sum::<f64>() as u64)
 }
 
@@ -95,9 +100,14 @@ fn large(disks: &[Disk]) -> usize {
     disks.iter().filter(|disk| disk.root.level() > 0).count().max(1)
 }
 
-async fn sample_all(peek: &Peek<'_>, disks: &[Disk]) -> Result<Vec<Sample>, LinkError> {
+async fn sample_all(
+    site: &Site,
+    source: &dyn ChunkSource,
+    disks: &[Disk],
+) -> Result<Vec<Sample>, LinkError> {
     let (seen, large) = (Mutex::default(), large(disks));
-    try_join_all(Vec::from_iter(disks.iter().map(|disk| sample(peek, *disk, large, &seen)))).await
+    try_join_all(Vec::from_iter(disks.iter().map(|disk| sample(site, source, *disk, large, &seen))))
+        .await
 }
 
 /// Every disk prefers the same positions, spread evenly. Clones that were sampled in different
@@ -120,16 +130,16 @@ struct Sample {
 
 /// `seen` has what other disks have counted.
 async fn sample(
-    peek: &Peek<'_>,
+    site: &Site,
+    source: &dyn ChunkSource,
     disk: Disk,
     disks: usize,
     seen: &Mutex<HashSet<Fingerprint>>,
 ) -> Result<Sample, LinkError> {
-    let site = peek.crew.site.bulk();
     let (mut frontier, mut scale) = (Vec::from_iter(disk.root.top.map(|top| (0, top))), 1.0);
     let (mut chunks, mut page_bytes) = (Vec::new(), 0.0);
     for level in (0..=disk.root.level()).rev() {
-        let unsealed = crate::unsealed(&site, std::mem::take(&mut frontier), FLOOR).await?;
+        let unsealed = crate::unsealed(site, std::mem::take(&mut frontier), FLOOR).await?;
         let mut sample =
             at_common_places(&unsealed, (PAGES_PER_LEVEL / disks).max(PAGES_PER_DISK_MIN));
         let blocks = |pages: &[Placed]| {
@@ -137,7 +147,7 @@ async fn sample(
         };
         scale *= blocks(&unsealed) / blocks(&sample);
         sample.retain(|(_, page)| seen.lock().insert(page.page));
-        for (page, (position, _)) in peek.pages(&maps::ids(&sample)).await?.iter().zip(sample) {
+        for (page, (position, _)) in source.get(&maps::ids(&sample)).await?.iter().zip(sample) {
             page_bytes += scale * page.bytes().len() as f64;
             if level > 0 {
                 frontier.extend(maps::children(page, level, position)?);

@@ -10,11 +10,13 @@ use std::ops::Range;
 use format::{FANOUT, Root, SPAN_BYTES};
 use futures::future::{join_all, try_join_all};
 use futures::{TryStreamExt, stream};
+use rpc::Method;
+use tokio_util::sync::CancellationToken;
 use tree::ChunkSource;
 
 use super::team::Team;
 use super::{Entry, families, profile};
-use crate::calls::{Leafage, Likeness};
+use crate::calls::{LateLeafage, Leafage, Likeness};
 use crate::client::LinkSource;
 use crate::survey::basis;
 use crate::wire::Disk;
@@ -25,7 +27,11 @@ const TASKS_PER_NODE: usize = 48;
 const BUSY_TIMES: u64 = 2;
 const BUSY_BRANCHES_MAX: usize = 8;
 
-pub async fn bring(team: &Team, entries: &[Entry]) -> Result<(), LinkError> {
+pub async fn bring(
+    team: &Team,
+    entries: &[Entry],
+    likeliest_here: &CancellationToken,
+) -> Result<(), LinkError> {
     let transfer = team.order.transfer.clone();
     let source = LinkSource::new(team.crew.clone(), transfer.clone(), Class::Demand);
     let mut disks = Vec::from_iter(entries.iter().map(|(disk, _)| *disk));
@@ -36,25 +42,42 @@ pub async fn bring(team: &Team, entries: &[Entry]) -> Result<(), LinkError> {
     let profiles = entries.iter().map(|(_, profile)| profile::read(team, *profile));
     let (likes, profiles) = tokio::join!(likes, try_join_all(Vec::from_iter(profiles)));
 
-    let mut parts = Vec::new();
+    let (mut early, mut late) = (Vec::new(), Vec::new());
     for (disk, profile) in disks.iter().zip(profiles?) {
-        let branches = match likes.contains_key(&disk.root) {
-            true => busy_branches(disk.root, &profile),
-            false => (0..disk.root.spans().div_ceil(FANOUT)).collect(),
-        };
-        parts.extend(branches.into_iter().map(|at| Leafage {
-            order: team.order.clone(),
-            disk: *disk,
-            spans: at * FANOUT..(at + 1) * FANOUT,
-        }));
+        let (like, busy) = (likes.get(&disk.root).copied(), busy_branches(disk.root, &profile));
+        for at in 0..disk.root.spans().div_ceil(FANOUT) {
+            let spans = at * FANOUT..(at + 1) * FANOUT;
+            let part = Leafage { order: team.order.clone(), disk: *disk, spans };
+            if like.is_none() || busy.contains(&at) {
+                early.push((None, part));
+            } else {
+                // At one link node, clones find the leaves that they are coded against in its cache.
+                let disk = Disk { basis: like, ..*disk };
+                late.push((Some(at), LateLeafage(Leafage { disk, ..part })));
+            }
+        }
     }
-    tracing::debug!(transfer = transfer.id, branches = parts.len(), "bringing leaves early");
-    team.crew.call_all(&Likeness { transfer, likes: likes.into_iter().collect() }).await;
-    let (parts, at_once) =
-        (stream::iter(parts.into_iter().map(Ok)), TASKS_PER_NODE * team.size().await?);
-    parts
-        .try_for_each_concurrent(at_once, |part| async move { team.run_at(None, &part).await })
-        .await
+    let (id, likes) = (transfer.id.clone(), likes.into_iter().collect());
+    team.crew.call_all(&Likeness { transfer, likes }).await;
+    tracing::debug!(transfer = id, branches = early.len(), "bringing leaves early");
+    run_all(team, early).await?;
+    tracing::debug!(transfer = id, "the early leaves are here");
+    likeliest_here.cancel();
+    if std::env::var_os("NO_LATE").is_some() {
+        return Ok(());
+    }
+    run_all(team, late).await?;
+    tracing::debug!(transfer = id, "all leaves are here");
+    Ok(())
+}
+
+async fn run_all<M>(team: &Team, parts: Vec<(Option<u64>, M)>) -> Result<(), LinkError>
+where
+    M: Method<Reply = Result<(), LinkError>>,
+{
+    let at_once = TASKS_PER_NODE * team.size().await?;
+    let run = |(home, part)| async move { team.run_at(home, &part).await };
+    stream::iter(parts.into_iter().map(Ok)).try_for_each_concurrent(at_once, run).await
 }
 
 /// Each disk's basis, or else the elder that the sweep will give it.

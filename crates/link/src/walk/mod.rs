@@ -50,14 +50,17 @@ pub async fn stage(
     Ok(())
 }
 
-pub async fn maps(crew: &Crew, transfer: &Transfer, wanted: &[Wanted]) -> Result<(), LinkError> {
+pub async fn maps(
+    crew: &Crew,
+    transfer: &Transfer,
+    wanted: &[Wanted],
+    likeliest_here: &CancellationToken,
+) -> Result<(), LinkError> {
     let team = &Team::new(crew, transfer, Class::Bulk, Some(STAGE_PATIENCE));
     let is_large =
         |wanted: &&Wanted| wanted.root.data_bytes() > u64::from(STAGED_LEAVES_MAX) * SPAN_BYTES;
     let entries = unsealed(team, wanted.iter().filter(is_large).map(entry).collect()).await?;
-    leafage::bring(team, &entries).await?;
-    tracing::debug!(transfer = transfer.id, "the early leaves are here");
-    Ok(())
+    leafage::bring(team, &entries, likeliest_here).await
 }
 
 pub async fn pull(

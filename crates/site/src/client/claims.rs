@@ -84,7 +84,8 @@ impl Site {
         let traffic = Traffic { kind: Kind::Index, urgent: self.urgent };
         let ids: Vec<_> = bids.iter().map(|(id, _)| *id).collect();
         let linger = self.linger().max(WAIT_MIN);
-        let bidding = self.bid(flight, &bids, traffic, linger, CLAIM_WAIT_MAX).await;
+        let patience = if self.linger_per_node.is_zero() { GUEST_WAIT_MAX } else { CLAIM_WAIT_MAX };
+        let bidding = self.bid(flight, &bids, traffic, linger, patience).await;
         let ((claims, answers), glances) =
             tokio::join!(bidding.answers(), self.ask(Goal::Glance, &ids, Question::Have(floor)));
 

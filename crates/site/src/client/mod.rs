@@ -42,6 +42,7 @@ const WARMING_AT_ONCE: usize = 4;
 pub struct Site {
     shared: Arc<Shared>,
     urgent: bool,
+    hasty: bool,
     linger_per_node: Duration,
     patience: Duration,
 }
@@ -85,6 +86,7 @@ impl Site {
         Self {
             shared: Arc::new(Shared { catalog, dialer, views }),
             urgent: true,
+            hasty: false,
             linger_per_node: Duration::ZERO,
             patience: PATIENCE,
         }
@@ -110,6 +112,11 @@ impl Site {
     /// second longer. Its questions mostly ride in calls that others cause.
     pub fn unhurried(&self) -> Self {
         Self { linger_per_node: UNHURRIED_LINGER_PER_NODE, ..self.bulk() }
+    }
+
+    /// A handle whose [`Site::find`] takes one holder's "no" for an answer, and so may miss a chunk.
+    pub fn hasty(&self) -> Self {
+        Self { hasty: true, ..self.clone() }
     }
 
     /// A handle whose calls fail after this long without progress, instead of 20 seconds.

@@ -50,9 +50,13 @@ impl Traffic {
         self.kind as usize * 2 + usize::from(self.urgent)
     }
 
-    /// Reads cannot share a call with changes, and urgent questions never wait behind bulk.
+    /// Only bulk's look-ups share calls with writes, whose answers wait for a sync.
     fn lobby(self) -> usize {
-        2 * usize::from(self.kind == Kind::Read) + usize::from(self.urgent)
+        match self {
+            Traffic { kind: Kind::Index, urgent: false } => Traffic { kind: Kind::Write, ..self },
+            _ => self,
+        }
+        .index()
     }
 
     /// Chunks going out get connections of their own, so that no question waits behind them.
@@ -199,7 +203,7 @@ pub(crate) struct Remote {
     dialer: Arc<Dialer>,
     status: Mutex<Status>,
     beat: Beat,
-    lobbies: [Mutex<Lobby>; 4],
+    lobbies: [Mutex<Lobby>; Traffic::COUNT],
     queues: [Mutex<Queue>; Traffic::COUNT],
 }
 

@@ -180,7 +180,12 @@ impl<'a> Round<'a> {
                 self.ballots[item].set(member, Vote::Waiting);
                 asks.entry(member).or_default().push(item);
             };
+            let is_denied = self.goal == Goal::Read && before.voters(Vote::No).next().is_some();
             match before.step(self.goal) {
+                Step::AskAll(_) if self.site.hasty && is_denied => {
+                    self.items[item].verdict = Some(Verdict::No);
+                    self.open -= 1;
+                }
                 Step::Done(Verdict::Full) => return Err(self.full(&before)),
                 Step::Done(verdict) => {
                     self.items[item].verdict = Some(verdict);

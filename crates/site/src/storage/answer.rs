@@ -97,6 +97,9 @@ impl Service {
             // No client sends such a batch, unless empty, and one that did would take this for a failure.
             return (self.version(), Vec::new());
         }
+        if urgent && questions.iter().all(|(_, question)| !matches!(question, Question::Put(..))) {
+            self.copier.note_guest();
+        }
         // Whether "no" counts is judged before the look-up too, or a catch-up could finish in between.
         let ids: Vec<Fingerprint> = questions.iter().map(|(id, _)| *id).collect();
         let sure_before = self.sure_of(&ids);
@@ -105,7 +108,7 @@ impl Service {
             let _turn = if urgent { &self.turns.guest_changes } else { &self.turns.bulk_changes }
                 .acquire()
                 .await;
-            self.on_disk(move |service| service.change(&questions)).await
+            self.on_disk_for(urgent, move |service| service.change(&questions)).await
         } else {
             let parts: Vec<_> = questions
                 .chunks(READS_PER_THREAD)
@@ -154,12 +157,22 @@ impl Service {
         urgent: bool,
         questions: Vec<(Fingerprint, Question)>,
     ) -> Vec<Answer> {
-        if urgent {
-            self.copier.note_guest();
-        }
         let _turn =
             if urgent { &self.turns.guest_reads } else { &self.turns.bulk_reads }.acquire().await;
-        self.on_disk(move |service| service.read(&questions)).await
+        self.on_disk_for(urgent, move |service| service.read(&questions)).await
+    }
+
+    /// While guests are asking, bulk gets the processor time that they leave.
+    async fn on_disk_for<T: Send + 'static>(
+        self: &Arc<Self>,
+        urgent: bool,
+        work: impl FnOnce(&Self) -> T + Send + 'static,
+    ) -> T {
+        if urgent || !self.copier.has_guests() {
+            return self.on_disk(work).await;
+        }
+        let service = Arc::clone(self);
+        crate::joined(rpc::spawn_background(move || work(&service))).await
     }
 
     fn read(&self, questions: &[(Fingerprint, Question)]) -> Vec<Answer> {

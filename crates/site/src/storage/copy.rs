@@ -23,7 +23,7 @@ const FETCH_CHUNKS: usize = 64;
 /// Fetches in flight from all peers together, and from one. They bound repair's memory.
 const FETCHES_MAX: usize = 8;
 const FETCHES_PER_PEER: usize = 3;
-/// Repair makes way for this long after a guest's read.
+/// Repair and bulk make way for this long after a guest's read or look-up.
 const GUEST_WINDOW: Duration = Duration::from_millis(100);
 /// While it makes way, repair rests this many times as long as it works.
 const REST_FACTOR: u32 = 3;
@@ -55,9 +55,13 @@ impl Copier {
         *self.last_guest.lock() = Some(Instant::now());
     }
 
+    pub fn has_guests(&self) -> bool {
+        self.last_guest.lock().is_some_and(|asked| asked.elapsed() < GUEST_WINDOW)
+    }
+
     /// Runs disk work for repair. While guests are reading, one piece runs at a time and a rest follows it.
     async fn politely<T, F: Future<Output = T>>(&self, work: impl FnOnce() -> F) -> T {
-        if !self.last_guest.lock().is_some_and(|read| read.elapsed() < GUEST_WINDOW) {
+        if !self.has_guests() {
             return work().await;
         }
         let _turn = self.turn.lock().await;
