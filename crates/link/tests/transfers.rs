@@ -284,7 +284,7 @@ async fn of_large_clones_one_brings_its_leaves_early_and_a_large_crew_sends_each
     }
     let (all, site) = (Vec::from_iter(roots.iter().copied().map(wanted)), west.site());
     let transfer = west.transfer_from(&east, "job").await;
-    west.link().bring_maps(&transfer, &all).await.unwrap();
+    west.link().bring_maps(&transfer, &all, &Default::default()).await.unwrap();
     let whole = 0..roots[0].size;
     let whole = [whole];
     let extents = tree::extents(&site, roots[0], &whole).await.unwrap();

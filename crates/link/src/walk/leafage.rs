@@ -63,9 +63,6 @@ pub async fn bring(
     run_all(team, early).await?;
     tracing::debug!(transfer = id, "the early leaves are here");
     likeliest_here.cancel();
-    if std::env::var_os("NO_LATE").is_some() {
-        return Ok(());
-    }
     run_all(team, late).await?;
     tracing::debug!(transfer = id, "all leaves are here");
     Ok(())
