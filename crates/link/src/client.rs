@@ -248,11 +248,16 @@ impl LinkSource {
         }
         let fault = Fault { demand: self.ask(&absent), miss: miss.clone() };
         let brought = self.crew.call_any(Class::Demand, span_key(miss), &fault).await.ok()?;
-        Some(brought.and_then(|Brought { demanded, following }| {
-            let following = following.iter().filter_map(|(id, packed)| packed.open(*id).ok());
-            following.for_each(|chunk| keep(&chunk));
-            Ok(maps::fill(found, open(&absent, demanded)?))
-        }))
+        let Brought { demanded, following } = match brought {
+            Ok(brought) => brought,
+            // A link node that cannot reach the source may not have looked in the site.
+            Err(error) => {
+                return Some(self.find(ids).await.into_iter().collect::<Option<_>>().ok_or(error));
+            }
+        };
+        let following = following.iter().filter_map(|(id, packed)| packed.open(*id).ok());
+        following.for_each(|chunk| keep(&chunk));
+        Some(open(&absent, demanded).map(|chunks| maps::fill(found, chunks)))
     }
 
     fn ask(&self, ids: &[Fingerprint]) -> Demand {

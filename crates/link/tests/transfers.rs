@@ -271,7 +271,7 @@ async fn a_map_comes_without_its_data_and_a_guess_with_what_follows_the_read() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn of_large_clones_one_brings_its_leaves_early_and_a_large_crew_sends_each_chunk_once() {
-    let Pair { east, west, .. } =
+    let Pair { east, west, wire } =
         Pair::with_options(Options { link_nodes: 8, ..Options::default() }).await;
     let (span, mut roots) = (SPAN_BYTES as usize, Vec::new());
     let mut disk = noise(1, span).repeat(260);
@@ -284,7 +284,8 @@ async fn of_large_clones_one_brings_its_leaves_early_and_a_large_crew_sends_each
     }
     let (all, site) = (Vec::from_iter(roots.iter().copied().map(wanted)), west.site());
     let transfer = west.transfer_from(&east, "job").await;
-    west.link().bring_maps(&transfer, &all, &Default::default()).await.unwrap();
+    let (link, likeliest_here) = (west.link(), tokio_util::sync::CancellationToken::new());
+    likeliest_here.run_until_cancelled(link.bring_maps(&transfer, &all, &likeliest_here)).await;
     let whole = 0..roots[0].size;
     let whole = [whole];
     let extents = tree::extents(&site, roots[0], &whole).await.unwrap();
@@ -299,6 +300,13 @@ async fn of_large_clones_one_brings_its_leaves_early_and_a_large_crew_sends_each
         |_| (),
     );
     assert!(tree::read(&source, roots[1], read).await.unwrap() == disk[100 * span..][..200_000]);
+
+    until_quiet(&wire, std::time::Duration::from_millis(500), 64 << 10).await;
+    let before = wire.bytes();
+    link.bring_maps(&transfer, &all, &Default::default()).await.unwrap();
+    let extents = tree::extents(&site, roots[1], &whole).await.unwrap();
+    let (sent, uncoded) = (wire.bytes() - before, extents.len() as u64 * 32);
+    assert!(sent < uncoded / 4, "{sent} bytes crossed for {uncoded} of fingerprints");
     pull(&west, &transfer, &all).await;
     assert_holds(&west, roots[1], &disk).await;
     assert_eq!(west.link().stats("job").await.chunks_sent_again, 0);
@@ -313,6 +321,11 @@ async fn an_estimate_stores_nothing_and_is_close() {
     assert_eq!((estimate.logical_bytes, estimate.missing_bytes), (48 << 20, 24 << 20));
     assert!((12 << 20..14 << 20).contains(&estimate.link_bytes), "{estimate:?}");
     assert!(west.site().find(&[root.top.unwrap().page]).await.unwrap()[0].is_none());
+
+    let (link, transfer) = (west.link(), west.transfer_from(&east, "job").await);
+    let fits =
+        async |room| link.fits(&transfer, &[wanted(root), wanted(root)], room).await.unwrap();
+    assert_eq!((fits(23 << 20).await, fits(25 << 20).await), (false, true));
 }
 
 #[derive(Serialize, Deserialize)]

@@ -327,9 +327,9 @@ impl Flight {
             let site = match self.class {
                 Class::Bulk if !self.arrived[0].0.is_page() => self.node.site.unhurried(),
                 Class::Bulk => self.node.site.streaming(),
-                Class::Boot => self.node.site.gathering(),
-                // Guests have their bytes already.
-                Class::Demand => self.node.site.unhurried(),
+                // Guests have their bytes already, but staging may be waiting for a page.
+                Class::Demand if !self.arrived[0].0.is_page() => self.node.site.unhurried(),
+                Class::Demand | Class::Boot => self.node.site.gathering(),
             };
             let store = site.put_packed(self.arrived.to_vec(), self.job.floor());
             timed(self.class, "store", store).await?;

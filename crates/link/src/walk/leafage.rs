@@ -1,7 +1,7 @@
-//! Brings the leaves of large disks that guests are likeliest to miss.
+//! Brings the leaves of large disks, first those that guests are likeliest to miss.
 //!
-//! With its leaf here a miss costs one round trip, and so it does with the leaf of a like disk. So a
-//! disk that has no such disk brings all its leaves, and any other only those that its boot reads most.
+//! With its leaf here a miss costs one round trip, and mostly so with the leaf of a like disk. So a
+//! disk that has no such disk brings all its leaves early, and any other those that its boot reads most.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;

@@ -24,6 +24,7 @@ async fn sites_of_every_small_size_store_and_return_chunks() {
         assert_eq!(site.find(&[]).await.unwrap(), []);
 
         assert_fully_stored(&cluster, &ids(&stored), 4).await;
+        assert_eq!(site.hasty().find(&asked).await.unwrap(), expected);
         assert_eq!(
             site.copies(&ids(&stored)).await.unwrap(),
             vec![nodes.min(3) as u8; stored.len()]
