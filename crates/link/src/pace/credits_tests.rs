@@ -23,6 +23,8 @@ struct Path {
     foreign_queue: f64,
     cap_bits_per_s: Option<f64>,
     has_gate: bool,
+    /// How long a question to storage waits for company.
+    linger: f64,
     /// The seconds to report on.
     report: (f64, f64),
 }
@@ -42,6 +44,7 @@ const IDLE: Path = Path {
     foreign_queue: 0.0,
     cap_bits_per_s: None,
     has_gate: true,
+    linger: 0.0,
     report: (21.0, 31.0),
 };
 
@@ -50,6 +53,7 @@ fn simulate(path: Path) -> Outcome {
     let (mut rng, one_way) = (StdRng::seed_from_u64(1), path.round_trip / 2.0);
     let mut credits =
         Credits { cap_bytes_per_s: path.cap_bits_per_s.map(|cap| cap / 8.0), ..Credits::default() };
+    credits.rate.linger_s = path.linger;
     let mut gate = Turnstile::default();
     let mut at_source: Vec<(f64, Grant)> = Vec::new();
     let mut on_link: VecDeque<(f64, u64, u64)> = VecDeque::new();
@@ -64,7 +68,8 @@ fn simulate(path: Path) -> Outcome {
         };
         let rate = path.bits_per_s / 8.0 * path.resized;
         while let Ok(grant) = credits.lend(now, Class::Bulk, u64::MAX) {
-            at_source.push((now + one_way + rng.random_range(0.002..0.04), grant));
+            let ready = now + one_way + 1.7 * path.linger + rng.random_range(0.002..0.04);
+            at_source.push((ready, grant));
         }
         free_at = free_at.max(now - STEP_S + path.foreign_queue) + path.others * STEP_S;
         for (_, grant) in at_source.extract_if(.., |(ready, _)| *ready <= now) {
@@ -123,6 +128,14 @@ fn fills_links_of_any_speed_behind_a_short_queue() {
     for bits_per_s in [5e6, 20e6, 100e6, 1e9, 10e9] {
         let Outcome { fill, queue_median, queue_p99 } = simulate(Path { bits_per_s, ..IDLE });
         assert!(fill > 0.97 && queue_median < 0.016 && queue_p99 < 0.04);
+    }
+}
+
+#[test]
+fn fills_the_link_between_sites_whose_calls_linger() {
+    for linger in [0.06, 0.18] {
+        let outcome = simulate(Path { bits_per_s: 10e9, linger, report: (4.0, 31.0), ..IDLE });
+        assert!(outcome.fill > 0.95 && outcome.queue_p99 < 0.04);
     }
 }
 

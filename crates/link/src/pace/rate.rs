@@ -235,8 +235,10 @@ impl Rate {
         let backlog = (f64::from(flow.waiting_bytes) - CHUNK_BYTES) / self.share;
         // A piece waits for company in a call at each site.
         let lingers_s = 2.0 * self.linger_s;
-        if backlog > BACKLOG_S {
-            self.slack -= (backlog - BACKLOG_S) * step_s / (3.0 * self.round_trip + REACTION_S);
+        // So pieces come in clumps, and a change of the window takes that much longer to show.
+        let surplus = backlog - BACKLOG_S - lingers_s / 3.0;
+        if surplus > 0.0 {
+            self.slack -= surplus * step_s / (3.0 * (self.round_trip + lingers_s) + REACTION_S);
         } else if window_was_full && !sample.limited {
             self.slack += step_s * (0.3 + 2.0 * lingers_s);
         }

@@ -15,6 +15,7 @@ const DEBT_S_MAX: f64 = 0.25;
 /// A piece goes ahead of those in the next line that came up to this much earlier. No more, since
 /// its chunks are claimed and a guest may have come to wait for them.
 const HEAD_START_S: f64 = 0.04;
+const EXTRA_S_MAX: f64 = 0.3;
 /// A rate that has not been renewed for this long has lost its author, and holds nothing back.
 const RATE_LIFE_S: f64 = 1.0;
 
@@ -80,7 +81,16 @@ impl<T> Turnstile<T> {
     pub fn join(&mut self, now: f64, rank: Rank, bytes: u32, ticket: T) {
         self.flow.waiting_bytes = self.flow.waiting_bytes.wrapping_add(bytes);
         let due = if rank.line() == 0 { 0.0 } else { now + HEAD_START_S * rank.line() as f64 };
-        self.waiting[rank.line()].push_back((due, bytes, ticket));
+        // A large site keeps more bulk waiting, which must not be a longer wait for the other lines.
+        let line = &mut self.waiting[rank.line()];
+        let ahead_s =
+            line.iter().map(|(_, bytes, _)| f64::from(*bytes)).sum::<f64>() / self.bytes_per_s;
+        let extra_s = if rank.line() == LINES - 1 {
+            (ahead_s - HEAD_START_S).clamp(0.0, EXTRA_S_MAX)
+        } else {
+            0.0
+        };
+        line.push_back((due + extra_s, bytes, ticket));
     }
 
     /// The next that may go, or when to ask again if any is waiting.
@@ -108,6 +118,20 @@ mod tests {
 
     fn plain(class: Class) -> Rank {
         Rank { class, leads: false }
+    }
+
+    #[test]
+    fn a_long_backlog_of_bulk_does_not_hold_a_boot_set_back() {
+        let mut gate = Turnstile::default();
+        gate.set_rate(0.0, 1.28e6);
+        // Each piece takes 8 ms, and waits 156.
+        (0..20).for_each(|_| gate.join(0.0, plain(Class::Bulk), 10_000, Class::Bulk));
+        for now in (0..64).map(|step| f64::from(step) / 128.0) {
+            gate.join(now, plain(Class::Bulk), 10_000, Class::Bulk);
+            assert_eq!(gate.next(now), Ok(Class::Bulk));
+        }
+        gate.join(0.5, plain(Class::Boot), 10_000, Class::Boot);
+        assert!([0.5, 0.51].map(|now| gate.next(now)).contains(&Ok(Class::Boot)));
     }
 
     #[test]
