@@ -7,13 +7,19 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use format::{BLOCK_BYTES, Chunk, Extent, FANOUT, Fingerprint, Page, PageRef, Root, SPAN_BYTES};
-use quick_cache::{Weighter, sync::Cache};
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{OptionsBuilder, Weighter};
 use site::Site;
 use tree::{ChunkSource, ReadError};
 
+use crate::{Class, room};
+
 const CACHE_BYTES: u64 = 32 << 20;
+/// The rest is for pages that have been used once. A copy uses a leaf again a second later.
+const CACHE_HOT_SHARE: f64 = 0.3;
 /// No guest waits for this many pages, so they can share calls with others.
 const GATHERED_PAGES_MIN: usize = 12;
+const BULK_GATHERED_PAGES_MIN: usize = 3;
 
 #[derive(Clone)]
 struct ByLength;
@@ -28,12 +34,30 @@ impl Weighter<Fingerprint, Chunk> for ByLength {
 #[derive(Clone)]
 pub struct Pages {
     site: Site,
+    is_bulk: bool,
     cache: Arc<Cache<Fingerprint, Chunk, ByLength>>,
 }
 
 impl Pages {
     pub fn new(site: Site) -> Pages {
-        Pages { site, cache: Arc::new(Cache::with_weighter(4096, CACHE_BYTES, ByLength)) }
+        let options = OptionsBuilder::new()
+            .estimated_items_capacity(4096)
+            .weight_capacity(CACHE_BYTES)
+            .hot_allocation(CACHE_HOT_SHARE)
+            .build()
+            .expect("the options are in range");
+        let cache =
+            Cache::with_options(options, ByLength, Default::default(), DefaultLifecycle::default());
+        Pages { site, is_bulk: false, cache: Arc::new(cache) }
+    }
+
+    /// The same cache. Bulk's reads ride in the calls that its chunks cause, and not in guests'.
+    pub fn for_class(&self, class: Class) -> Pages {
+        let bytes = CACHE_BYTES * room::depth(&self.site, class) as u64;
+        if self.cache.capacity() < bytes {
+            self.cache.set_capacity(bytes);
+        }
+        Pages { is_bulk: class == Class::Bulk, ..self.clone() }
     }
 
     /// The same cache, in front of [`Site::hasty`].
@@ -56,6 +80,7 @@ impl ChunkSource for Pages {
         let absent = absent(ids, &cached);
         let read = match absent.len() {
             0 => Vec::new(),
+            BULK_GATHERED_PAGES_MIN.. if self.is_bulk => self.site.streaming().get(&absent).await?,
             1..GATHERED_PAGES_MIN => self.site.get(&absent).await?,
             _ => self.site.gathering().get(&absent).await?,
         };
@@ -139,7 +164,19 @@ pub async fn sealed_at(
     let positions = like.iter().map(|(position, _)| *position).collect();
     let placed = pages_at(pages, basis, level, &positions).await.unwrap_or_default();
     let ids = ids(&placed);
-    let (sealed, read) = tokio::join!(site.sealed(&ids, floor), pages.get(&ids));
+    // One seal above many leaves vouches for them all.
+    let sealed = async {
+        if level == 0 && ids.len() >= GATHERED_PAGES_MIN {
+            let above = positions.iter().map(|position| position / FANOUT).collect();
+            let branches = self::ids(&pages_at(pages, basis, 1, &above).await.unwrap_or_default());
+            let sealed = site.sealed(&branches, floor).await?;
+            if !sealed.is_empty() && !sealed.contains(&false) {
+                return Ok(vec![true; ids.len()]);
+            }
+        }
+        site.sealed(&ids, floor).await
+    };
+    let (sealed, read) = tokio::join!(sealed, pages.get(&ids));
     let each = placed.into_iter().zip(read.unwrap_or_default()).zip(sealed.unwrap_or_default());
     each.filter(|(_, sealed)| *sealed).map(|(((position, _), page), _)| (position, page)).collect()
 }

@@ -110,6 +110,65 @@ async fn clones_of_a_missing_base_are_coded_against_the_first_of_their_kind() {
     assert!(wire.bytes() - before < 19 * MIB as u64, "{}", wire.bytes() - before);
 }
 
+/// The disks have a few leaves in each of six branches, and so are walked in several batches.
+#[tokio::test(flavor = "multi_thread")]
+async fn clones_that_follow_their_elder_send_only_what_it_lacks() {
+    let Pair { east, west, wire } = Pair::start().await;
+    let site = east.site();
+    let writer = site.writer(&site.open_hold("clones", "import").await.unwrap());
+    let mut disks = Vec::new();
+    for clone in 0..3 {
+        let mut spans = Vec::from_iter((0..4).map(|branch| (branch * 256, noise(branch, MIB))));
+        // The first branch is the same in all, and the elder has nothing in the last.
+        for (_, bytes) in &mut spans[1..] {
+            bytes[clone * 8192] ^= 1;
+        }
+        spans.push((4 * 256, noise(10 + clone as u64, MIB)));
+        spans.extend((clone > 0).then(|| (5 * 256, noise(20 + clone as u64, MIB))));
+        let mut leaves = Vec::new();
+        for (span, bytes) in &spans {
+            let leaf = tree::write_span(&writer, bytes.clone().into()).await.unwrap();
+            leaves.push((*span, leaf.unwrap()));
+        }
+        disks.push((tree::build(&writer, 6 << 30, leaves).await.unwrap(), spans));
+    }
+    let (transfer, before) = (west.transfer_from(&east, "job").await, wire.bytes());
+    pull(&west, &transfer, &Vec::from_iter(disks.iter().map(|(root, _)| wanted(*root)))).await;
+    let (carried, site) = (wire.bytes() - before, west.site());
+    for (root, spans) in disks {
+        assert!(site.sealed(&[root.top.unwrap().page], 1).await.unwrap()[0]);
+        for (span, bytes) in spans {
+            let at = span * SPAN_BYTES;
+            assert!(tree::read(&site, root, at..at + MIB as u64).await.unwrap() == bytes);
+        }
+    }
+    assert!(carried < 9 * MIB as u64 + 300_000, "{carried}");
+    assert_eq!(west.link().stats("job").await.chunks_sent_again, 0);
+}
+
+/// The basis's one branch is sealed only after it has arrived whole.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_branch_vouches_for_its_many_leaves_only_once_it_is_sealed() {
+    let Pair { east, west, .. } = Pair::start().await;
+    let disk = |version: u8| {
+        let mut bytes = vec![0; 16 * SPAN_BYTES as usize];
+        for (seed, span) in (0..).zip(bytes.chunks_mut(SPAN_BYTES as usize)) {
+            span[..256 << 10].copy_from_slice(&noise(seed, 256 << 10));
+            span[0] ^= version;
+        }
+        bytes
+    };
+    let (basis, transfer) = (store(&east, &disk(0)).await, west.transfer_from(&east, "job").await);
+    let pages = west.link().source(&transfer, Class::Boot);
+    tree::leaves(&pages, basis, std::slice::from_ref(&(0..basis.size))).await.unwrap();
+    for version in [1, 2] {
+        let root = store(&east, &disk(version)).await;
+        pull(&west, &transfer, &[Wanted { root, basis: Some(basis), profile: None }]).await;
+        assert_holds(&west, root, &disk(version)).await;
+        pull(&west, &transfer, &[wanted(basis)]).await;
+    }
+}
+
 /// A basis makes the walk expect little, so its first task is 256 MiB.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_task_that_lacks_far_more_than_expected_is_still_done_whole() {

@@ -268,9 +268,9 @@ impl Flight {
         };
         let against: Vec<_> = sent.iter().zip(&entries).map(needed).collect();
         let basis = disk.and_then(|disk| disk.basis);
+        let pages = self.node.pages.for_class(class);
         let bases =
-            maps::bases(&site_for(&self.node.site, self.class), &self.node.pages, basis, &against)
-                .await;
+            maps::bases(&site_for(&self.node.site, self.class), &pages, basis, &against).await;
         let opened = blocking(class, move || {
             let each = sent.into_iter().zip(entries).zip(bases);
             Vec::from_iter(each.map(|((want, entry), basis)| {

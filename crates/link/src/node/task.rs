@@ -246,7 +246,8 @@ impl LinkNode {
     async fn vouchers(&self, errand: &Errand, leaves: &[Placed]) -> HashMap<u64, Chunk> {
         let Some(basis) = errand.disk.and_then(|disk| disk.basis) else { return HashMap::new() };
         let (site, floor) = (site_for(&self.site, errand.class), errand.job.floor());
-        maps::sealed_at(&site, &self.pages, basis, 0, leaves, floor).await.into_iter().collect()
+        let pages = self.pages.for_class(errand.class);
+        maps::sealed_at(&site, &pages, basis, 0, leaves, floor).await.into_iter().collect()
     }
 
     async fn unsealed(
@@ -334,9 +335,13 @@ impl LinkNode {
         self.store_pages(errand, Tier::Pages, 0, &leaves).await?;
         let room = self.rooms[order.class as usize].surveyed.take(leaves.len() * LEAF_SURVEY_BYTES);
         let mut room = timed(order.class, "survey", room).await;
-        let vouchers = self.vouchers(errand, &leaves).await;
+        let (ids, for_class) = (maps::ids(&leaves), self.pages.for_class(errand.class));
+        let (vouchers, pages) = tokio::join!(self.vouchers(errand, &leaves), for_class.get(&ids));
+        let pages = match pages {
+            Err(ReadError::Missing(_)) => self.read_pages(&errand.job, &ids).await?,
+            pages => pages?,
+        };
         let (mut wants, mut alike) = (Vec::new(), BTreeSet::new());
-        let pages = self.read_pages(&errand.job, &maps::ids(&leaves)).await?;
         for (page, (span, _)) in pages.iter().zip(&leaves) {
             let voucher = vouchers.get(span).and_then(|page| maps::extents(page).ok());
             let voucher = Leaf { extents: voucher.unwrap_or_default() };

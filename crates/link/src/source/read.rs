@@ -10,7 +10,7 @@ use super::stream::Line;
 use super::{Source, raw_bytes};
 use crate::Class;
 use crate::code::{Basis, Input};
-use crate::maps::{self, Against};
+use crate::maps::{self, Against, Pages};
 use crate::room::{self, Held};
 use crate::wire::{Disk, Item, PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX};
 
@@ -29,7 +29,8 @@ impl Source {
         items: &[Item],
         mut line: Option<Line>,
     ) -> Result<(Vec<Input>, Held), ReadError> {
-        let located = self.locate(disk, items).await;
+        let pages = self.pages.for_class(class);
+        let located = locate(&pages, disk, items).await;
         if let Some(line) = &mut line {
             line.reach_front().await;
         }
@@ -41,9 +42,9 @@ impl Source {
         drop(line);
 
         let site = crate::site_for(&self.site, class);
-        let bases = maps::bases(&site, &self.pages, basis, &against);
+        let bases = maps::bases(&site, &pages, basis, &against);
         let chunks =
-            if ids.iter().all(|id| id.is_page()) { self.pages.get(&ids) } else { site.get(&ids) };
+            if ids.iter().all(|id| id.is_page()) { pages.get(&ids) } else { site.get(&ids) };
         let (chunks, bases) = tokio::join!(chunks, tokio::time::timeout(BASIS_TIME_MAX, bases));
         let bases = bases.unwrap_or_default().into_iter().map(|basis| basis.map(Basis::Bytes));
         let inputs =
@@ -51,47 +52,46 @@ impl Source {
         room.resize(copies * raw_bytes(&inputs));
         Ok((inputs, room))
     }
+}
 
-    async fn locate(&self, disk: Option<Disk>, items: &[Item]) -> Result<Located, ReadError> {
-        let bad = |what: &str| {
-            ReadError::Unavailable(format!(
-                "a request named {what}; check that both sites run the same release"
-            ))
-        };
-        if !(1..=PIECE_CHUNKS_MAX).contains(&items.len()) {
-            return Err(bad("no chunks or too many"));
-        }
-        let spans = items.iter().filter_map(|item| match item {
-            Item::At { span, .. } => Some(maps::span_range(*span)),
-            _ => None,
-        });
-        let leaves: HashMap<_, _> = match disk {
-            Some(disk) => tree::leaves(&self.pages, disk.root, &Vec::from_iter(spans))
-                .await?
-                .into_iter()
-                .collect(),
-            None => HashMap::new(),
-        };
-        let (mut ids, mut against, mut bytes_max) = (Vec::new(), Vec::new(), 0);
-        for item in items {
-            let (id, basis, bytes) = match *item {
-                Item::Id(id) => (id, Against::Nothing, CHUNK_BYTES_MAX / 8),
-                Item::Like { id, basis } => (id, Against::Page(basis), CHUNK_BYTES_MAX / 8),
-                Item::At { span, extent } => {
-                    let extent =
-                        leaves.get(&span).and_then(|leaf| leaf.extents.get(usize::from(extent)));
-                    let extent = extent.ok_or_else(|| bad("a place that holds no data"))?;
-                    let range = Against::Range(maps::basis_range(span, extent));
-                    (extent.chunk, range, usize::from(extent.chunk_blocks) * format::BLOCK_BYTES)
-                }
-            };
-            ids.push(id);
-            against.push(basis);
-            bytes_max += bytes;
-            if bytes_max >= PIECE_RAW_BYTES_MAX {
-                break;
-            }
-        }
-        Ok((ids, against, bytes_max))
+async fn locate(pages: &Pages, disk: Option<Disk>, items: &[Item]) -> Result<Located, ReadError> {
+    let bad = |what: &str| {
+        ReadError::Unavailable(format!(
+            "a request named {what}; check that both sites run the same release"
+        ))
+    };
+    if !(1..=PIECE_CHUNKS_MAX).contains(&items.len()) {
+        return Err(bad("no chunks or too many"));
     }
+    let spans = items.iter().filter_map(|item| match item {
+        Item::At { span, .. } => Some(maps::span_range(*span)),
+        _ => None,
+    });
+    let leaves: HashMap<_, _> = match disk {
+        Some(disk) => {
+            tree::leaves(pages, disk.root, &Vec::from_iter(spans)).await?.into_iter().collect()
+        }
+        None => HashMap::new(),
+    };
+    let (mut ids, mut against, mut bytes_max) = (Vec::new(), Vec::new(), 0);
+    for item in items {
+        let (id, basis, bytes) = match *item {
+            Item::Id(id) => (id, Against::Nothing, CHUNK_BYTES_MAX / 8),
+            Item::Like { id, basis } => (id, Against::Page(basis), CHUNK_BYTES_MAX / 8),
+            Item::At { span, extent } => {
+                let extent =
+                    leaves.get(&span).and_then(|leaf| leaf.extents.get(usize::from(extent)));
+                let extent = extent.ok_or_else(|| bad("a place that holds no data"))?;
+                let range = Against::Range(maps::basis_range(span, extent));
+                (extent.chunk, range, usize::from(extent.chunk_blocks) * format::BLOCK_BYTES)
+            }
+        };
+        ids.push(id);
+        against.push(basis);
+        bytes_max += bytes;
+        if bytes_max >= PIECE_RAW_BYTES_MAX {
+            break;
+        }
+    }
+    Ok((ids, against, bytes_max))
 }
