@@ -62,7 +62,7 @@ impl Pages {
 
     /// The same cache, in front of [`Site::hasty`].
     pub fn hasty(&self) -> Pages {
-        Pages { site: self.site.hasty(), cache: self.cache.clone() }
+        Pages { site: self.site.hasty(), ..self.clone() }
     }
 
     /// Copies the page, so that the cache does not keep alive the piece that it is a slice of.
