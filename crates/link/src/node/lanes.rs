@@ -94,6 +94,10 @@ impl Queued for Want {
     fn due(&self) -> u64 {
         self.due
     }
+
+    fn is_scattered(&self) -> bool {
+        self.is_scattered
+    }
 }
 
 struct Slot {

@@ -73,6 +73,11 @@ pub trait Queued {
     fn bytes(&self) -> usize;
     /// Of a job's runs in one tier, the one whose next chunk has the least goes first.
     fn due(&self) -> u64;
+    /// Among equals, runs of scattered chunks take turns with the others. They need the processors
+    /// and the others the link, so neither may wait until the other kind is through.
+    fn is_scattered(&self) -> bool {
+        false
+    }
 }
 
 struct Run<O, T> {
@@ -99,6 +104,7 @@ pub struct Queue<O, T> {
     split_items_min: usize,
     runs_made: u64,
     picks: u64,
+    picked_scattered: bool,
     last_pick: HashMap<u64, u64>,
 }
 
@@ -112,6 +118,7 @@ impl<O: Owner, T: Queued> Queue<O, T> {
             split_items_min,
             runs_made: 0,
             picks: 0,
+            picked_scattered: false,
             last_pick: HashMap::new(),
         }
     }
@@ -196,6 +203,9 @@ impl<O: Owner, T: Queued> Queue<O, T> {
 
         let run = &mut self.runs[index];
         let lane = run.lane.expect("just placed");
+        if run.owner.tier() == Tier::Sweep {
+            self.picked_scattered = run.items[0].is_scattered();
+        }
         let count = take(lane, &run.items).clamp(1, run.items.len());
         let items: Vec<_> = run.items.drain(..count).collect();
         let bytes = items.iter().map(T::bytes).sum();
@@ -210,7 +220,10 @@ impl<O: Owner, T: Queued> Queue<O, T> {
         let in_group =
             |i: &usize| self.runs[*i].owner.job() == job && self.runs[*i].owner.tier() == tier;
         let mut group: Vec<usize> = (0..self.runs.len()).filter(in_group).collect();
-        group.sort_by_key(|i| self.runs[*i].items[0].due());
+        group.sort_by_key(|i| {
+            let next = &self.runs[*i].items[0];
+            (next.due(), next.is_scattered() == self.picked_scattered)
+        });
         let room = |i: usize, limit| self.runs[i].lane.map_or(0, |lane| self.room(lane, limit));
         let spare = self.spare_lane();
         let open = spare.or_else(|| self.lightest_lane());

@@ -18,12 +18,18 @@ impl Owner for Fixed {
     }
 }
 
+/// From here up items are all due at once, and those above it are scattered.
+const SWEPT: u32 = 1 << 20;
+
 impl Queued for u32 {
     fn bytes(&self) -> usize {
         1
     }
     fn due(&self) -> u64 {
-        u64::from(*self)
+        if *self < SWEPT { u64::from(*self) } else { 0 }
+    }
+    fn is_scattered(&self) -> bool {
+        *self > SWEPT
     }
 }
 
@@ -52,6 +58,15 @@ fn profiles_go_before_what_is_nearest_a_fault_and_then_the_sweep() {
         queue.submit(Fixed(1, tier), [item].into());
     }
     assert_eq!([(); 4].map(|()| next(&mut queue)), [9, 2, 3, 0]);
+}
+
+#[test]
+fn scattered_and_dense_runs_take_turns_whichever_came_first() {
+    for items in [[SWEPT, SWEPT, SWEPT + 1], [SWEPT + 1, SWEPT + 1, SWEPT]] {
+        let mut queue = Queue::new(4, 100);
+        items.iter().for_each(|item| queue.submit(Fixed(1, Tier::Sweep), [*item; 10].into()));
+        assert_eq!((0..10).filter(|_| next(&mut queue) == SWEPT).count(), 5);
+    }
 }
 
 #[test]

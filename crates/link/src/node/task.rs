@@ -373,11 +373,8 @@ impl LinkNode {
         let data_bytes: u64 = taken.iter().map(|(_, leaf)| leaf.blocks * BLOCK).sum();
         let (lacking_bytes, mut ahead) = (total_bytes(&wants), Ahead(&errand.job, 0));
         ahead.add(data_bytes.saturating_sub(lacking_bytes));
-        // Scattered chunks hardly take the link from dense ones, and so need not wait for them.
         let is_scattered = Kind::of(lacking_bytes, data_bytes) == Kind::Sparse;
-        for want in &mut wants {
-            (want.is_scattered, want.due) = (is_scattered, u64::from(!is_scattered));
-        }
+        wants.iter_mut().for_each(|want| want.is_scattered = is_scattered);
         self.fetch(errand, wants, |bytes| ahead.add(bytes.min(data_bytes - ahead.1))).await?;
         site_for(&self.site, errand.class).seal(&maps::ids(&leaves), errand.job.floor()).await?;
         Ok(Completed { leaves: taken.len(), lacking_bytes })

@@ -12,7 +12,7 @@ use format::{BLOCK_BYTES, Fingerprint, Root};
 use futures::future::BoxFuture;
 use futures::{TryStreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{MutexGuard, Semaphore};
 use tokio_util::sync::CancellationToken;
 use tree::ChunkSource;
 
@@ -81,6 +81,22 @@ fn by_kind(leaves: &[Placed], basis: &HashMap<u64, Fingerprint>) -> (Vec<Placed>
         if is_dense { &mut dense } else { &mut sparse }.extend(run);
     }
     (dense, sparse)
+}
+
+/// Splits off a task of about `bytes`. Sparse ones come from the end: where the basis is another
+/// clone, nothing but a look shows that the disk's own data lies there, and the link needs it early.
+fn cut(kind: Kind, leaves: &[Placed], leaves_max: usize, mut bytes: f64) -> (&[Placed], &[Placed]) {
+    let fits = |leaf: &&Placed| {
+        let fits = bytes > 0.0;
+        bytes -= data_bytes(&[**leaf]) as f64;
+        fits
+    };
+    if kind == Kind::Dense {
+        return leaves.split_at(leaves.iter().take(leaves_max).take_while(fits).count());
+    }
+    let count = leaves.iter().rev().take(leaves_max).take_while(fits).count();
+    let (rest, task) = leaves.split_at(leaves.len() - count);
+    (task, rest)
 }
 
 impl<'a> Sweep<'a> {
@@ -163,14 +179,16 @@ impl<'a> Sweep<'a> {
         // the link for as long as the rest is being compared.
         let batches = Vec::from_iter(pages.rchunks(size));
         // Disks take turns at the room.
+        let last = pages.last();
         let door = &tokio::sync::Mutex::new(());
         let batches = batches.iter().zip(role.plan(&batches)).map(|(batch, sealed)| async move {
             role.follow(batch).await;
             let turn = door.lock().await;
             let _room = self.branches.acquire_many(batch.len().max(BATCH_WEIGHT_MIN) as u32).await;
-            drop(turn);
+            // Every disk's end is reached before the slots fill with the rest of the first few.
+            let turn = Some(turn).filter(|_| batch.last() == last);
             let work = Work { disk, follows: matches!(role, Role::Younger(_)) };
-            self.batch(work, lowest, batch).await.map(|()| sealed.cancel())
+            self.batch(work, lowest, batch, turn).await.map(|()| sealed.cancel())
         });
         try_join_all(Vec::from_iter(batches)).await.map(drop)
     }
@@ -191,7 +209,14 @@ impl<'a> Sweep<'a> {
     }
 
     /// The link nodes look the leaves up, so this node's calls do not grow with their number.
-    async fn batch(&self, work: Work, level: u8, pages: &[Placed]) -> Result<(), LinkError> {
+    /// `turn` is dropped once the leaves are known.
+    async fn batch(
+        &self,
+        work: Work,
+        level: u8,
+        pages: &[Placed],
+        turn: Option<MutexGuard<'_, ()>>,
+    ) -> Result<(), LinkError> {
         let disk = work.disk;
         if level == 0 {
             return self.complete(work, Kind::Sparse, pages.to_vec()).await;
@@ -204,7 +229,7 @@ impl<'a> Sweep<'a> {
             .partition(|(position, leaf)| vouched.get(position) == Some(&leaf.page));
         self.pass(data_bytes(&held));
         let (dense, sparse) = by_kind(&leaves, &vouched);
-        drop((held, leaves, vouched));
+        drop((held, leaves, vouched, turn));
         tokio::try_join!(
             self.complete(work, Kind::Dense, dense),
             self.complete(work, Kind::Sparse, sparse),
@@ -283,13 +308,8 @@ impl<'a> Sweep<'a> {
             if waits_turn && turn.is_none() {
                 turn = Some(self.dense_turn.lock().await);
             }
-            let (slot, mut room) = pools.admit(kind, data_bytes(rest)).await;
-            let fitting = rest.iter().take(leaves_max).take_while(|leaf| {
-                let fits = room > 0.0;
-                room -= data_bytes(&[**leaf]) as f64;
-                fits
-            });
-            let (task, rest) = rest.split_at(fitting.count());
+            let (slot, bytes) = pools.admit(kind, data_bytes(rest)).await;
+            let (task, rest) = cut(kind, rest, leaves_max, bytes);
             Some((Ok((slot, task)), (rest, turn)))
         });
         Box::pin(tasks.try_for_each_concurrent(None, move |(slot, leaves)| async move {
@@ -329,6 +349,14 @@ mod tests {
     use format::PageRef;
 
     use super::*;
+
+    #[test]
+    fn comparing_begins_at_the_end() {
+        let page = PageRef { page: Fingerprint::of_page(b""), blocks: 1 };
+        let leaves = Vec::from_iter((0..10).map(|at| (at, page)));
+        assert_eq!(cut(Kind::Dense, &leaves, 4, 1e9), (&leaves[..4], &leaves[4..]));
+        assert_eq!(cut(Kind::Sparse, &leaves, 4, 5000.0), (&leaves[8..], &leaves[..8]));
+    }
 
     #[test]
     fn only_a_long_run_that_the_basis_lacks_is_dense() {
