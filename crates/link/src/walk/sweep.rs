@@ -28,6 +28,9 @@ use crate::{Class, LinkError};
 
 /// A link node hands back the rest of a task that turns out to lack more than this.
 const TASK_LACKING_BYTES_MAX: u64 = 128 << 20;
+/// A short sparse task that meets dense data does so sooner, since it keeps a slot from comparing.
+const SPARSE_LACKING_BYTES_MIN: u64 = 32 << 20;
+const SPARSE_LACKING_PARTS: u64 = 8;
 /// A link node holds a task's leaves in memory, and those of their basis.
 const TASK_LEAVES_MAX: usize = 256;
 /// Fewer new leaves than this stay with their neighbours, to be coded in the same stream.
@@ -314,7 +317,13 @@ impl<'a> Sweep<'a> {
         });
         Box::pin(tasks.try_for_each_concurrent(None, move |(slot, leaves)| async move {
             let Work { disk, follows } = work;
-            let done = self.team.complete(disk, leaves, TASK_LACKING_BYTES_MAX, follows).await?;
+            let lacking_max = match kind {
+                Kind::Dense => TASK_LACKING_BYTES_MAX,
+                Kind::Sparse => {
+                    (data_bytes(leaves) / SPARSE_LACKING_PARTS).max(SPARSE_LACKING_BYTES_MIN)
+                }
+            };
+            let done = self.team.complete(disk, leaves, lacking_max, follows).await?;
             let (sealed, rest) = leaves.split_at(done.leaves.min(leaves.len()));
             self.pass(data_bytes(sealed));
             self.recent.get().inspect(|all| all.note(done.lacking_bytes, data_bytes(sealed)));
