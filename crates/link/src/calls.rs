@@ -54,7 +54,7 @@ pub struct Brought {
 }
 
 impl Method for Fault {
-    const NAME: &str = "link.fault.v1";
+    const NAME: &str = "link.fault.v2";
     type Reply = Result<Brought, LinkError>;
 }
 

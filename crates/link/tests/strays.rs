@@ -26,7 +26,7 @@ impl rpc::Method for GetRate {
 enum Fault {}
 
 impl rpc::Method for Fault {
-    const NAME: &str = "link.fault.v1";
+    const NAME: &str = "link.fault.v2";
     type Reply = ();
 }
 
