@@ -18,6 +18,7 @@ core, and was chosen knowing that the real flock's first night gives each of two
 size, from a source that cannot fill its link, does pay the 5%.
 
 Level 1 is gone. It sends 8% more than level 3, and was reached only when level 3 took three quarters of a node's cores.
+[It came back](level-one.md) when level 3 proved slower than is assumed here.
 
 ## Bytes
 
