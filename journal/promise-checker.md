@@ -183,3 +183,22 @@ itself. One copy of 40 MiB in four disks for each mix of the destination's three
 The build without it also had `sizes.patch`. `crates/link/tests/mixed_releases.rs` ran at 1.99 to 2.04 times the cap without the
 fix. Its first form stood in for the old node with a handler that panicked, and failed with the fix too: a panic reaches the
 caller as a lost connection, not as a refusal.
+
+## The walk of large flocks
+
+Between release 0.3.0 and 5dd1d0e the walk and a guest's miss were largely rewritten. Reading that found one fault: the new call
+for a miss had taken `link.fault.v1`, the name of another message in release 0.2.0. It is now `v2`. No run could have shown it,
+since the upgrade check begins at the last release.
+
+`walks.patch` makes the checker's flocks take the paths that cut a task short and that trust a branch's seal. A mistake in either
+would seal a leaf over a missing chunk. No limit makes its disks into clones of several branches, so those were tried by hand: two
+synthetic flocks of three 3 GB disks on one base moved in turn while `gc` ran, with a link node killed or the link cut every few
+seconds. Then the source was killed, `gc` ran three times, and `verify` and every byte were checked. Four runs passed, on 0623dd3
+and 5dd1d0e with and without the patches. They met 7, 3, 5 and 1 faults.
+
+## Beside other people's data
+
+`--config` had only met empty sites. A dead host keeps a site from being `healthy`, for which the checker waits first. A
+missing race could add seven minutes, and an interrupted run left a record that passed `check`, since it lacked only the last looks.
+So a run now takes `--overtime` and `--limit`, and a record that was cut short fails. Old garbage in the first look makes the
+rule on freed space too kind, so run `gc` twice beforehand.
