@@ -12,6 +12,7 @@ use rpc::{Method, RpcError};
 use site::Site;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
+use tokio_util::task::AbortOnDropHandle;
 use tree::{ChunkSource, ReadError};
 
 use crate::calls::{Brought, Demand, Fault, GetUsage, Miss, Order, Part, Poll, Relay, Task};
@@ -65,7 +66,12 @@ impl Link {
         wanted: &[Wanted],
         likeliest_here: &CancellationToken,
     ) -> Result<(), LinkError> {
-        walk::maps(&self.crew, transfer, wanted, likeliest_here).await
+        // Comparing many disks with many bases takes seconds of a core, and a launch must not wait.
+        let (crew, transfer, wanted) = (self.crew.clone(), transfer.clone(), wanted.to_vec());
+        let likeliest_here = likeliest_here.clone();
+        let maps = async move { walk::maps(&crew, &transfer, &wanted, &likeliest_here).await };
+        let stopped = |_| Err(LinkError::Unavailable("this node is stopping".into()));
+        AbortOnDropHandle::new(tokio::spawn(maps)).await.unwrap_or_else(stopped)
     }
 
     /// Returns when every root and profile is sealed at the transfer's floor. Drop it to stop, and

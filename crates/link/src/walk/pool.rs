@@ -18,7 +18,8 @@ const TASK_SLOTS: u32 = 2;
 const LONG_TASK_SLOTS: u32 = 3;
 /// Comparing need only keep up with the link. While it does, it leaves the processors to that.
 const YIELDING_TASK_SLOTS: u32 = 6;
-const LAG_MAX: f64 = 0.01;
+/// Comparing is to be through well before the link is, or its last tasks would leave that idle.
+const LEAD: f64 = 1.3;
 /// Until this much has been compared, dense data may be about to turn up.
 const SCOUTED_SHARE: f64 = 0.02;
 
@@ -90,8 +91,8 @@ impl Pools {
     /// Waits until a task may start on some of `data_bytes`, and says on about how many.
     pub async fn admit(&self, kind: Kind, data_bytes: u64) -> (SemaphorePermit<'_>, f64) {
         let ([dense, sparse], own) = (&self.0, &self.0[kind as usize]);
-        let keeps_up = dense.done_share() < (sparse.done_share() + LAG_MAX).min(1.0)
-            || sparse.done_share() < SCOUTED_SHARE;
+        let keeps_up =
+            dense.done_share() * LEAD < sparse.done_share() || sparse.done_share() < SCOUTED_SHARE;
         let slots = match kind {
             Kind::Dense if data_bytes as f64 >= TASK_LACKING_BYTES => LONG_TASK_SLOTS,
             Kind::Sparse if keeps_up => YIELDING_TASK_SLOTS,
@@ -135,7 +136,9 @@ mod tests {
         assert_eq!(fill(&pools, Kind::Sparse).len(), 8);
         pools.note(Kind::Sparse, 6 << 30, 6 << 30, 0);
         assert_eq!(fill(&pools, Kind::Sparse).len(), 24);
-        pools.note(Kind::Sparse, 10 << 30, 10 << 30, 0);
+        pools.note(Kind::Sparse, 6 << 30, 6 << 30, 0);
+        assert_eq!(fill(&pools, Kind::Sparse).len(), 24);
+        pools.note(Kind::Sparse, 2 << 30, 2 << 30, 0);
         assert_eq!(fill(&pools, Kind::Sparse).len(), 8);
     }
 

@@ -19,6 +19,12 @@ use crate::{Class, LinkError, Transfer, site_for};
 
 const RETRY_WAIT_MIN: Duration = Duration::from_millis(25);
 const RETRY_WAIT_MAX: Duration = Duration::from_secs(1);
+/// A task this old is given to a second node too, if one has this many times fewer than the busiest.
+const RELIEF_AFTER: Duration = Duration::from_secs(4);
+const RELIEF_TIMES: usize = 3;
+const RELIEF_EVERY: Duration = Duration::from_millis(300);
+/// In a smaller crew a slow node's queue is a small part of a copy, and runs that stay whole code better.
+const RELIEF_NODES_MIN: usize = 6;
 
 #[derive(Default)]
 struct Member {
@@ -94,17 +100,44 @@ impl Team {
             lacking_bytes_max,
             basis_is_sibling,
         };
-        self.persist(|| async {
-            match self.assign(None, &request).await? {
-                // The node is of release 0.1.0.
-                Err(RpcError::Refused(_)) => {
-                    let lacking_bytes = self.run(Part::Leaves(disk, leaves.to_vec())).await?;
-                    Ok(Completed { leaves: leaves.len(), lacking_bytes })
+        let attempt = || {
+            self.persist(|| async {
+                match self.assign(None, &request).await? {
+                    // The node is of release 0.1.0.
+                    Err(RpcError::Refused(_)) => {
+                        let lacking_bytes = self.run(Part::Leaves(disk, leaves.to_vec())).await?;
+                        Ok(Completed { leaves: leaves.len(), lacking_bytes })
+                    }
+                    reply => reply?,
                 }
-                reply => reply?,
+            })
+        };
+        // Claims keep two attempts from asking for the same chunk, so the faster node does most.
+        let relief = async {
+            self.has_stragglers().await;
+            attempt().await
+        };
+        tokio::select! {
+            done = attempt() => done,
+            done = relief => done,
+        }
+    }
+
+    /// Returns after a while, once some node of a large crew has few tasks and another has many more.
+    async fn has_stragglers(&self) {
+        tokio::time::sleep(RELIEF_AFTER).await;
+        loop {
+            let nodes = self.crew.nodes_for(self.order.class).await.unwrap_or_default();
+            let tasks = |node: &Peer| self.members.lock().get(&node.name).map_or(0, |it| it.tasks);
+            let tasks = Vec::from_iter(nodes.iter().map(tasks));
+            let (least, most) = (tasks.iter().min(), tasks.iter().max());
+            let is_uneven =
+                least.zip(most).is_some_and(|(least, most)| least * RELIEF_TIMES < *most);
+            if nodes.len() >= RELIEF_NODES_MIN && is_uneven {
+                return;
             }
-        })
-        .await
+            tokio::time::sleep(RELIEF_EVERY).await;
+        }
     }
 
     /// Repeats a step while it fails in a way that may pass.
