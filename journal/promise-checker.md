@@ -199,6 +199,6 @@ and 5dd1d0e with and without the patches. They met 7, 3, 5 and 1 faults.
 ## Beside other people's data
 
 `--config` had only met empty sites. A dead host keeps a site from being `healthy`, for which the checker waits first. A
-missing race could add seven minutes, and an interrupted run left a record that passed `check`, since it lacked only the last looks.
+missing race could add seven minutes, and an interrupted run left a record that could pass `check`, since it lacked only the last looks.
 So a run now takes `--overtime` and `--limit`, and a record that was cut short fails. Old garbage in the first look makes the
 rule on freed space too kind, so run `gc` twice beforehand.
