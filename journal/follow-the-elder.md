@@ -27,3 +27,4 @@ The patched build was compiled with less optimisation, which counts against it.
 
 It showed no gain on what could be measured here. It should matter only where link nodes have idle cores while the elder crosses, and it was not run on such a cluster.
 It was [adopted later](mixed-copies.md), once a large site's waits were imitated.
+[Mixed copies](mixed-copies.md) later found a way to measure it, and adopted it.

@@ -60,3 +60,4 @@ bytes, so it starts at four.
 
 A VM still has 67 to 103 misses in a chain, so 5 to 8 s of round trips. They are reads of files that no recorded boot touched.
 To remove them the destination would need the data they might touch, and the flock's own data alone is 46 GB, or 37 s of the link.
+[One call for a miss](one-call-a-miss.md) cuts what each costs beyond its trip, and brings the clones' other leaves after all.

@@ -55,9 +55,9 @@ That copy took 119 s, where it had taken 143.
 
 ## What remains
 
-- **Comparing can finish after the link.** Six VMs of 40 GB (`--squeeze 3`, 80 Mbit/s, another clone held, launched meanwhile) filled 81% in 77.5 s,
-  and the last 8 s were idle. `mixed-copies/lead.patch` keeps comparing 1.3 times ahead, and gave 88% in 71.2 s. It came after the code for
-  the large run was fixed.
+- **Comparing could finish after the link.** Six VMs of 40 GB (`--squeeze 3`, 80 Mbit/s, another clone held, launched meanwhile) filled 81% in 77.5 s,
+  and the last 8 s were idle. Keeping comparing 1.3 times ahead gave 88% in 71.2 s, and `82ea4b3` does that.
+- At full size the link [was not filled](six-hundred-machines.md#the-third-run).
 - Where the basis is another clone that was held already, the source reads that clone's own data as a basis, and gains nothing.
 - A link node of 0.3.0 takes an unfinished elder as the basis of its guesses. In a site of mixed releases some of those may cross twice.
 

@@ -1,6 +1,6 @@
 # What separate machines showed
 
-[Scale](../docs/scale.md) has the present figures. There were two runs, with time for about one try of each case.
+[Scale](../docs/scale.md) has the present figures. There were three runs, with time for about one try of each case.
 Every problem below had passed all the tests on one machine.
 
 | | Release 0.2.0, on 565 machines | `7ed1806`, on 673 |
@@ -14,7 +14,7 @@ Every problem below had passed all the tests on one machine.
 
 The second run also had hosts of their own and nearly twice the link nodes, so not all of the gain is the code's.
 [Misses on large disks](large-misses.md), [Slow pairs](slow-pairs.md) and [Calls on a beat](calls-on-a-beat.md) have what
-changed between them, and [the last section](#what-the-second-run-left) what remains. The rest is of the first run.
+changed between them. The last two sections are of [the second run](#what-the-second-run-left) and [the third](#the-third-run), and the rest of the first.
 
 ## A move that said `failed` and then moved
 
@@ -100,3 +100,36 @@ distinct chunk once, and took 44 s.
 - **A killed node and collection added 4 s to the moves and 9 s to the clones,** against an aim of 2. The two were not run apart.
 - **The pacing node answered 995,000 calls** in one move. That follows pieces and probes, not chunks or reads, and it used at
   most half a core.
+
+## The third run
+
+[One call for a miss](one-call-a-miss.md) and [mixed copies](mixed-copies.md) had taken a quarter-size cluster to about 15 s and 96% fill. I expected about the same
+at full size, since each storage node has less to do there. **It was no better than the second run, and the storm was worse.**
+
+| | `7ed1806` | `82ea4b3` |
+|---|--:|--:|
+| VMs started, bases missing, s | 6.0 | 3.2 |
+| Running, bases missing, s | 23.4 | 25.2 |
+| Running, bases held, s | 23.9 | 22.1, at `5dd1d0e` |
+| Complete, bases missing and held, s | 166, 106 | 161, and 139 at `5dd1d0e` |
+| Processor seconds of a source link node | 250 | 123 |
+| Twenty moves and 1,000 clones, s | 31, 24 | 37, 35 |
+| With kills and collection | 35, 33 | 41, 40 |
+| A boot from local files, s | 2.4 | 2.9 |
+
+The machines were as many but not the same, and the old code did not run on the new ones. So the table cannot part the code from the machines.
+Local boots were a fifth slower, and several link machines lost a sixth to a quarter of their time to others.
+
+- **Running.** The median VM waited 14.6 s and the worst 21.6. Of 85,000 reads, 3,010 took one trip, at a mean of 128 ms. Another 744 took two or three, and
+  207 took longer, at a mean of 650 ms. Those 207 are 18% of all waiting. On the small cluster such reads were waiting for leaves that bulk had claimed.
+  The late leaves took 11 s here, against 6 to 9, so they may cost more than they save.
+- **Fill.** The dip is gone and the source has processors to spare, yet the link carried no more. [The pacer never saw its queue](hidden-queues.md).
+- **The tail.** [A few slow link nodes](stragglers.md) held each copy open.
+- **With the bases held, the launch took 6.4 s.** Choosing a basis compares each of 50 disks with 50 candidates. That took 2 to 3 s, is done
+  three times, and shared a task with the check for room. It now has a task of its own. The held case was not run again.
+- **The storm.** In the calm run some reads stalled for 9 s, and a flock was down for 12. The run with kills had no such stall. Its cause was not found.
+- **The commit of a 3 TB import took 66 to 73 s,** once 900 disks had boot profiles. With none it takes under a second at a quarter of the size. Borrowing
+  profiles is the likely cause. It was not profiled.
+
+Mistakes in running it cost a quarter of the cluster's time, and with it the repeats. One move overlapped a storm whose command had timed out. After a restart
+the hosts did not come back, and `measure.sh` waited six minutes for boots of moves that had failed. It now stops when a move fails.

@@ -26,9 +26,12 @@ sample() { "$here/sample.sh" <nodes >"$run/$1.json"; }
 roles() { for table in roles steps; do jq -cs -f "$here/$table.jq" "$run/$1.json" "$run/$2.json"; done; }
 vms() { flockshift show "$1" --json | jq '.vms | length'; }
 reports() { find reports -type f -newer "$run/start" -size +0 "$@"; }
-# COUNT: waits for that many reports, and fails if any is an error.
+# COUNT: waits for that many reports, and fails if any is an error or a move has failed.
 await() {
-  until (($(reports | wc -l) >= $1)); do sleep 0.5; done
+  until (($(reports | wc -l) >= $1)); do
+    if [[ -e $run/failed ]]; then exit 1; fi
+    sleep 0.5
+  done
   reports -exec cat {} + >"$run/reports.json"
   if grep -m3 '"error"' "$run/reports.json" >&2; then exit 1; fi
 }
@@ -88,7 +91,9 @@ storm() {
   watch_link &
   # shellcheck disable=SC2064
   trap "kill $!" EXIT
-  for flock; do flockshift move "east:$flock" west --disks-only --json >"$run/job-$flock.json" & done
+  for flock; do
+    flockshift move "east:$flock" west --disks-only --json >"$run/job-$flock.json" || touch "$run/failed" &
+  done
   if ((clones)); then
     flockshift copy "east:$storm@storm" west --detach --json >"$run/job-$storm.json"
     for clone in $(seq "$clones"); do

@@ -1,0 +1,39 @@
+//! A link node that is alive, and far slower than the rest.
+
+mod common;
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+
+use common::*;
+use link::testing::{Options, Pair};
+
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Complete;
+
+impl rpc::Method for Complete {
+    const NAME: &str = "link.complete.v1";
+    type Reply = ();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_large_crew_finishes_the_tasks_that_one_node_sits_on() {
+    let Pair { east, west, .. } =
+        Pair::with_options(Options { link_nodes: 8, ..Options::default() }).await;
+    let taken = Arc::new(AtomicUsize::new(0));
+    let count = taken.clone();
+    west.link_node(7).router.handle(move |_, Complete| {
+        count.fetch_add(1, Relaxed);
+        std::future::pending()
+    });
+    let (disks, mut all) = (Vec::from_iter((0..48).map(|seed| noise(seed, MIB / 4))), Vec::new());
+    for disk in &disks {
+        all.push(wanted(store(&east, disk).await));
+    }
+    pull(&west, &west.transfer_from(&east, "job").await, &all).await;
+    assert!(taken.load(Relaxed) > 0, "the slow node was given nothing");
+    for (wanted, disk) in all.iter().zip(&disks) {
+        assert_holds(&west, wanted.root, disk).await;
+    }
+    assert_eq!(west.link().stats("job").await.chunks_sent_again, 0);
+}
