@@ -24,7 +24,7 @@ Both patches apply to `cbfae10`. The flock is 12 VMs of 60 GB on a missing base,
 ## Not adopted
 
 Neither emptied the sockets, both cost fill, and no boot ended sooner. The signal reaches the pacer through another node and a filter, so it is probably
-too late to steer by.
+too late to steer by. The second run also counted 39 chunks as sent again, probably claims left by a move that had been cancelled before it.
 
 That choice was made where TCP filled the link regardless. At full size it did not: the copy carried 700 to 1,080 MB/s of 1,250, with the source's
 processors under half busy. Whether these losses are the cause was not tested. The next try should measure the bytes that stand in the source's sockets, and

@@ -25,7 +25,7 @@ on one missing base. Each row is one run, with other files missed in each. Times
 Release 0.3.0 took 20.6 and 18.0 s on a later cluster with 30 storage machines at the source and 50 at the destination. The present code was
 to run in turn with it there, but the script restarted the nodes wrongly, so the two never met on the same machines.
 
-With the base held, the last two rows took 15.3 s, and then 12.1 and 10.7. Besides mixed copies and more storage machines, the later runs read a miss's own chunks
+With the base held, the last two rows took 15.3 s, and then 12.1, or 10.7 with [another pacer](hidden-queues.md). Besides mixed copies and more storage machines, the later runs read a miss's own chunks
 beside the claims for its file, and replied at once if the site had them.
 
 At full size these gains [did not show](six-hundred-machines.md#the-third-run).

@@ -2,8 +2,8 @@
 
 ## The problem
 
-At [full size](six-hundred-machines.md#the-third-run), two copies ended with 35 and 50 s at under 50 MB/s. Three of the 24 bulk nodes
-had carried less than half of the median's bytes. Their machines had lost 17 to 25% of their time to others.
+At [full size](six-hundred-machines.md#the-third-run), two copies ended with 27 and 40 s at under 50 MB/s. Three of the 24 bulk nodes
+had carried half of the median's bytes or less. In an earlier sample, those of the second copy had lost 17 to 25% of their time to other machines.
 
 Tasks go to the node with the fewest, so every node has the same number queued when the walk runs out. A node that is four times slower then takes four
 times as long over its share. [Deeper queues](mixed-copies.md) had just made that share larger. Six bulk nodes on a smaller cluster had shown no tail.
