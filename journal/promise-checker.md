@@ -193,8 +193,8 @@ since the upgrade check begins at the last release.
 `walks.patch` makes the checker's flocks take the paths that cut a task short and that trust a branch's seal. A mistake in either
 would seal a leaf over a missing chunk. No limit makes its disks into clones of several branches, so those were tried by hand: two
 synthetic flocks of three 3 GB disks on one base moved in turn while `gc` ran, with a link node killed or the link cut every few
-seconds. Then the source was killed, `gc` ran three times, and `verify` and every byte were checked. Four runs passed, on 0623dd3
-and 5dd1d0e with and without the patches. They met 7, 3, 5 and 1 faults.
+seconds. Then the source was killed, `gc` ran three times, and `verify` and every byte were checked. Six runs passed, on 0623dd3,
+5dd1d0e and 82ea4b3, each with and without the patches. They met 7, 3, 5, 1, 6 and 1 faults.
 
 ## Beside other people's data
 
@@ -202,3 +202,6 @@ and 5dd1d0e with and without the patches. They met 7, 3, 5 and 1 faults.
 missing race could add seven minutes, and an interrupted run left a record that could pass `check`, since it lacked only the last looks.
 So a run now takes `--overtime` and `--limit`, and a record that was cut short fails. Old garbage in the first look makes the
 rule on freed space too kind, so run `gc` twice beforehand.
+
+Its run on 15 machines, seed 51 of 883b6a8, had passed with 96,629 writes, 56 moves, and three power cuts of whole sites.
+On 673 it passed at the first try. The rehearsal, on 82 local nodes a site with `gc` slowed to 20 s, took 253 s against the real 234.
