@@ -205,3 +205,11 @@ rule on freed space too kind, so run `gc` twice beforehand.
 
 Its run on 15 machines, seed 51 of 883b6a8, had passed with 96,629 writes, 56 moves, and three power cuts of whole sites.
 On 673 it passed at the first try. The rehearsal, on 82 local nodes a site with `gc` slowed to 20 s, took 253 s against the real 234.
+
+## An emulated card that hung
+
+On emulated machines, seed 73 of 82ea4b3 **failed** with four clients stuck, all waiting for one host. Its process was alive and
+retrying, but its kernel logged `virtio_net eth0: NETDEV WATCHDOG: transmit queue 0 timed out` for the last five minutes. The
+emulator had stopped taking its packets under a minute after it booted, so the machine was cut off for good, and no fault of the
+checker's was there to heal. No other machine logged that. Why QEMU 7.2 did so is not known. A lost notification of the queue is a guess.
+No rule was changed and the seed was not run again. The checker should name such a hang as its own fault, and does not yet.
