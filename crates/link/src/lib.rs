@@ -83,11 +83,5 @@ async fn blocking<T: Send + 'static>(class: Class, work: impl FnOnce() -> T + Se
         *LAST_MISS.lock() = Some(Instant::now());
     }
     let yields = class == Class::Bulk && LAST_MISS.lock().is_some_and(|at| at.elapsed() < YIELDING);
-    let task = if yields { rpc::spawn_background(work) } else { rpc::spawn_blocking(work) };
-    match task.await {
-        Ok(result) => result,
-        Err(error) if error.is_panic() => std::panic::resume_unwind(error.into_panic()),
-        // The runtime is shutting down, and is about to drop this task.
-        Err(_) => std::future::pending().await,
-    }
+    rpc::joined(if yields { rpc::spawn_background(work) } else { rpc::spawn_blocking(work) }).await
 }

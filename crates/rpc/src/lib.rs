@@ -90,3 +90,13 @@ pub fn spawn_background<T: Send + 'static>(
     }
     POOL.spawn_blocking(work)
 }
+
+/// The result of such work. Its panic becomes the caller's.
+pub async fn joined<T>(task: tokio::task::JoinHandle<T>) -> T {
+    match task.await.map_err(tokio::task::JoinError::try_into_panic) {
+        Ok(value) => value,
+        Err(Ok(panic)) => std::panic::resume_unwind(panic),
+        // The runtime is shutting down, and is about to drop this task too.
+        Err(Err(_)) => std::future::pending().await,
+    }
+}

@@ -172,7 +172,7 @@ impl Service {
             return self.on_disk(work).await;
         }
         let service = Arc::clone(self);
-        crate::joined(rpc::spawn_background(move || work(&service))).await
+        rpc::joined(rpc::spawn_background(move || work(&service))).await
     }
 
     fn read(&self, questions: &[(Fingerprint, Question)]) -> Vec<Answer> {
