@@ -109,7 +109,7 @@ impl LinkNode {
         true
     }
 
-    /// None if a page is not here.
+    /// Empty if a page is not here.
     async fn extents_in(&self, root: Root, range: &Range<u64>) -> Vec<Mapped> {
         let (pages, ranges) = (self.pages.hasty(), std::slice::from_ref(range));
         tree::extents(&pages, root, ranges).await.unwrap_or_default()

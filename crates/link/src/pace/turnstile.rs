@@ -83,10 +83,9 @@ impl<T> Turnstile<T> {
         let due = if rank.line() == 0 { 0.0 } else { now + HEAD_START_S * rank.line() as f64 };
         // A large site keeps more bulk waiting, which must not be a longer wait for the other lines.
         let line = &mut self.waiting[rank.line()];
-        let ahead_s =
-            line.iter().map(|(_, bytes, _)| f64::from(*bytes)).sum::<f64>() / self.bytes_per_s;
         let extra_s = if rank.line() == LINES - 1 {
-            (ahead_s - HEAD_START_S).clamp(0.0, EXTRA_S_MAX)
+            let ahead_bytes: f64 = line.iter().map(|(_, bytes, _)| f64::from(*bytes)).sum();
+            (ahead_bytes / self.bytes_per_s - HEAD_START_S).clamp(0.0, EXTRA_S_MAX)
         } else {
             0.0
         };
