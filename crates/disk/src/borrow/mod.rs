@@ -3,16 +3,25 @@
 //! Files sit at different offsets on different disks, so a profile is carried over by content: a
 //! donor's boot read these chunks, and the new disk has the same chunks at those offsets.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+mod search;
+#[cfg(test)]
+mod tests;
+
+use std::collections::BTreeSet;
 use std::ops::Range;
+use std::sync::Arc;
 
 use catalog::Txn;
+use foldhash::{HashMap, HashSet};
 use format::profile::Profile;
-use format::{BLOCK_BYTES, Fingerprint, Root, SPAN_BYTES};
+use format::{BLOCK_BYTES, Root};
+use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
+use quick_cache::sync::Cache;
 use site::{Hold, Site};
 use tree::{ChunkSource, Mapped};
 
+use self::search::Searcher;
 use crate::record::DiskRecord;
 use crate::{DiskError, DiskId, boot};
 
@@ -22,8 +31,9 @@ const DONORS_MAX: usize = 3;
 const SHARED_MIN: usize = 3;
 /// A guess comes this share of a boot later than a read that matched.
 const GUESS_DELAY: f64 = 0.5;
-const SCAN_SPANS: usize = 256;
 const DISKS_IN_FLIGHT: usize = 8;
+/// A donor's reads take up to 4 MB.
+const DONORS_REMEMBERED: usize = 32;
 
 /// The lowest fingerprints of a boot set. The share of them that a disk has estimates the share
 /// of the whole set that it has.
@@ -45,47 +55,70 @@ pub async fn borrow_profiles(
     let read = |tx: Txn| async move { tx.get_many::<DiskRecord>(lenders).await };
     let records = site.catalog().transact(read).await?.into_iter().flatten();
     let donors: Vec<_> = records.filter(|donor| !donor.boot_sample.is_empty()).collect();
-    let (site, donors) = (&site.bulk(), &donors);
+    let site = &site.bulk();
+    let library = &Library::new(Arc::new(site.clone()), donors);
     let borrow = |root| async move {
-        let profile = borrow(site, donors, root).await?;
+        let profile = library.borrow(root).await?;
         if profile.is_empty() {
-            return Ok(None);
+            return Ok((root, None));
         }
-        Ok(Some(tree::write_blob(&site.writer(hold), profile.encode().into()).await?))
+        let stored = tree::write_blob(&site.writer(hold), profile.encode().into()).await?;
+        Ok::<_, DiskError>((root, Some(stored)))
     };
-    stream::iter(roots.to_vec()).map(borrow).buffered(DISKS_IN_FLIGHT).try_collect().await
+    let each = stream::iter(BTreeSet::from_iter(roots.iter().copied())).map(borrow);
+    let profiles: HashMap<_, _> = each.buffer_unordered(DISKS_IN_FLIGHT).try_collect().await?;
+    Ok(roots.iter().map(|root| profiles[root]).collect())
 }
 
-async fn borrow(
-    source: &dyn ChunkSource,
-    donors: &[DiskRecord],
-    root: Root,
-) -> Result<Profile, DiskError> {
-    let sampled: HashSet<u64> = donors.iter().flat_map(|d| &d.boot_sample).copied().collect();
-    if sampled.is_empty() {
-        return Ok(Profile::default());
-    }
-    let held = scan(source, root, |chunk| sampled.contains(&chunk.prefix())).await?;
-    let held: HashSet<u64> = held.keys().map(Fingerprint::prefix).collect();
-    let mut ranked = Vec::new();
-    for donor in donors {
-        let shared = donor.boot_sample.iter().filter(|prefix| held.contains(prefix)).count();
-        if shared >= SHARED_MIN.min(donor.boot_sample.len()) {
-            ranked.push((shared, donor));
-        }
-    }
-    ranked.sort_by_key(|(shared, _)| std::cmp::Reverse(*shared));
+/// The donors, and what has been read so far for the disks of one import.
+struct Library {
+    source: Arc<dyn ChunkSource>,
+    searcher: Searcher,
+    donors: Vec<DiskRecord>,
+    /// The chunks of all their samples.
+    sampled: Arc<HashSet<u64>>,
+    /// By place in `donors`.
+    reads: Cache<usize, Arc<[Mapped]>>,
+}
 
-    let mut touched = Vec::new();
-    for (_, donor) in ranked.into_iter().take(DONORS_MAX) {
-        // Nothing pins a donor while it is read, so one may be gone. The others still serve.
-        touched.push(boot_reads(source, donor).await.unwrap_or_default());
+impl Library {
+    fn new(source: Arc<dyn ChunkSource>, donors: Vec<DiskRecord>) -> Self {
+        let sampled = Arc::new(donors.iter().flat_map(|d| &d.boot_sample).copied().collect());
+        let (searcher, reads) = (Searcher::new(source.clone()), Cache::new(DONORS_REMEMBERED));
+        Self { source, searcher, donors, sampled, reads }
     }
-    let wanted: HashSet<_> = touched.iter().flatten().map(|read| read.chunk).collect();
-    if wanted.is_empty() {
-        return Ok(Profile::default());
+
+    async fn borrow(&self, root: Root) -> Result<Profile, DiskError> {
+        if self.sampled.is_empty() {
+            return Ok(Profile::default());
+        }
+        let disk = self.searcher.open(root).await?;
+        let held = disk.first_spans(self.sampled.clone()).await?;
+        let mut ranked = Vec::new();
+        for (index, DiskRecord { boot_sample, .. }) in self.donors.iter().enumerate() {
+            let shared = boot_sample.iter().filter(|prefix| held.contains_key(prefix)).count();
+            if shared >= SHARED_MIN.min(boot_sample.len()) {
+                ranked.push((shared, index));
+            }
+        }
+        ranked.sort_by_key(|(shared, _)| std::cmp::Reverse(*shared));
+
+        let best = ranked.into_iter().take(DONORS_MAX).map(|(_, index)| self.reads_of(index));
+        let touched = join_all(Vec::from_iter(best)).await;
+        let wanted = touched.iter().flat_map(|reads| reads.iter().map(|read| read.chunk.prefix()));
+        let places = disk.first_places(Arc::new(wanted.collect())).await?;
+        Ok(carry_over(&touched, &places, root))
     }
-    let places = scan(source, root, |chunk| wanted.contains(chunk)).await?;
+
+    /// Nothing pins a donor while it is read, so one may be gone. The others still serve.
+    async fn reads_of(&self, index: usize) -> Arc<[Mapped]> {
+        let read = async { boot_reads(&self.source, &self.donors[index]).await.ok_or(()) };
+        self.reads.get_or_insert_async(&index, read).await.unwrap_or_default()
+    }
+}
+
+/// `touched` has each donor's reads, best donor first, and `places` where `root` has their chunks.
+fn carry_over(touched: &[Arc<[Mapped]>], places: &HashMap<u64, Mapped>, root: Root) -> Profile {
     let mut ranges = Vec::new();
     for (rank, reads) in touched.iter().enumerate() {
         // Where the disks differ, as in file system metadata, the best donor's layout is the
@@ -93,7 +126,7 @@ async fn borrow(
         let mut shift = 0;
         for (index, read) in reads.iter().enumerate() {
             let when = index as f64 / reads.len() as f64;
-            match places.get(&read.chunk) {
+            match places.get(&read.chunk.prefix()) {
                 Some(place) => {
                     let chunk_start = place.offset.wrapping_sub(place.chunk_offset as u64);
                     let start = chunk_start.wrapping_add(read.chunk_offset as u64);
@@ -110,7 +143,7 @@ async fn borrow(
     }
     // The donors' boots are laid side by side, since the guest reads early what any of them did.
     ranges.sort_by(|a, b| a.0.total_cmp(&b.0));
-    Ok(Profile::from_ranges(ranges.into_iter().map(|(_, range)| range)))
+    Profile::from_ranges(ranges.into_iter().map(|(_, range)| range))
 }
 
 fn span_of(start: u64, read: &Mapped, root: Root) -> Range<u64> {
@@ -118,26 +151,7 @@ fn span_of(start: u64, read: &Mapped, root: Root) -> Range<u64> {
     start.min(end)..start.saturating_add(read.length as u64).min(end)
 }
 
-async fn boot_reads(source: &dyn ChunkSource, donor: &DiskRecord) -> Option<Vec<Mapped>> {
+async fn boot_reads(source: &dyn ChunkSource, donor: &DiskRecord) -> Option<Arc<[Mapped]>> {
     let ranges: Vec<_> = boot::load(source, donor.profile?).await.ok()?.boot_ranges().collect();
-    tree::extents(source, donor.root, &ranges).await.ok()
-}
-
-/// Where each wanted chunk first appears on the disk.
-async fn scan(
-    source: &dyn ChunkSource,
-    root: Root,
-    wanted: impl Fn(&Fingerprint) -> bool,
-) -> Result<HashMap<Fingerprint, Mapped>, DiskError> {
-    let mut places = HashMap::new();
-    let leaves = tree::leaf_refs(source, root, std::slice::from_ref(&(0..root.size))).await?;
-    let spans: Vec<_> = leaves.iter().map(|(n, _)| n * SPAN_BYTES..(n + 1) * SPAN_BYTES).collect();
-    for window in spans.chunks(SCAN_SPANS) {
-        for extent in tree::extents(source, root, window).await? {
-            if wanted(&extent.chunk) {
-                places.entry(extent.chunk).or_insert(extent);
-            }
-        }
-    }
-    Ok(places)
+    tree::extents(source, donor.root, &ranges).await.ok().map(Arc::from)
 }
