@@ -5,15 +5,15 @@
 //! site's pinned roots of the same size, and the best has the most chunks in the same place in a few
 //! sampled leaves. Only those leaves cross the link, and they would have crossed anyway.
 
-use std::collections::{BTreeSet, HashMap, HashSet};
+use std::collections::{BTreeSet, HashMap};
 
 use format::{Extent, Name, Root};
-use futures::future::{join_all, ready};
-use futures::{StreamExt, stream};
+use futures::future::join_all;
 use site::{Pin, Site};
 use tree::{ChunkSource, ReadError};
 
-use super::spread;
+use super::at_common_places;
+use super::likeness::{self, Sample};
 use crate::crew::Crew;
 use crate::maps::{self, Pages, Placed};
 use crate::wire::{Disk, Holds};
@@ -22,9 +22,6 @@ const SAMPLED_LEAVES: usize = 24;
 const SAMPLED_BRANCHES: usize = 4;
 /// Of each size. With more, the search may miss the best.
 const CANDIDATES_MAX: usize = 128;
-const CANDIDATES_AT_ONCE: usize = 8;
-/// A candidate must share one part in this many of the sampled blocks.
-const SHARE_MIN: u64 = 50;
 
 /// Gives a basis to each disk that has none, if there is a good one. `source` reads their pages.
 pub async fn infer(crew: &Crew, from: &Name, source: &dyn ChunkSource, disks: &mut [Disk]) {
@@ -33,12 +30,27 @@ pub async fn infer(crew: &Crew, from: &Name, source: &dyn ChunkSource, disks: &m
     if orphans.is_empty() {
         return;
     }
+    let pinned = pinned(&crew.site).await;
+    orphans.retain(|disk| !alike(&pinned, disk.root).is_empty());
     let sizes = orphans.iter().map(|disk| disk.root.size).collect();
-    let (candidates, pages) = (candidates(crew, from, sizes).await, Pages::new(crew.site.bulk()));
-    let searches = orphans.iter_mut().map(|disk| async {
-        disk.basis = best(source, &pages, disk.root, &alike(&candidates, disk.root)).await;
+    // With no candidate these branches are not wasted: the search for families reads them next.
+    let chosen = orphans.iter().map(|disk| sampled_leaves(source, disk.root, SAMPLED_LEAVES));
+    let (candidates, chosen) =
+        tokio::join!(candidates(crew, from, pinned, sizes), join_all(Vec::from_iter(chosen)));
+    let samples = orphans.iter().zip(chosen).map(|(disk, leaves)| {
+        let (candidates, leaves) = (alike(&candidates, disk.root), leaves.unwrap_or_default());
+        async move {
+            let extents = match candidates.is_empty() {
+                true => Vec::new(),
+                false => read_leaves(source, leaves).await.unwrap_or_default(),
+            };
+            Sample { extents, candidates }
+        }
     });
-    join_all(Vec::from_iter(searches)).await;
+    let samples = join_all(Vec::from_iter(samples)).await;
+    for (disk, basis) in orphans.into_iter().zip(likeness::closest(&crew.site, &samples).await) {
+        disk.basis = basis;
+    }
 }
 
 /// The complete roots that are pinned here, by size and then the likeliest base first.
@@ -62,9 +74,13 @@ pub fn alike(roots: &[Root], root: Root) -> Vec<Root> {
     alike.take(CANDIDATES_MAX).copied().collect()
 }
 
-/// Complete roots of these sizes that are pinned here and that the source has too.
-async fn candidates(crew: &Crew, from: &Name, sizes: BTreeSet<u64>) -> Vec<Root> {
-    let mut roots = pinned(&crew.site).await;
+/// Those of `roots` that have one of these sizes and that the source has too.
+async fn candidates(
+    crew: &Crew,
+    from: &Name,
+    mut roots: Vec<Root>,
+    sizes: BTreeSet<u64>,
+) -> Vec<Root> {
     roots.retain(|root| sizes.contains(&root.size));
     let shared = roots.chunk_by(|a, b| a.size == b.size).map(|alike| async move {
         let alike = &alike[..alike.len().min(CANDIDATES_MAX)];
@@ -75,33 +91,10 @@ async fn candidates(crew: &Crew, from: &Name, sizes: BTreeSet<u64>) -> Vec<Root>
     join_all(Vec::from_iter(shared)).await.concat()
 }
 
-async fn best(
-    source: &dyn ChunkSource,
-    pages: &Pages,
-    root: Root,
-    candidates: &[Root],
-) -> Option<Root> {
-    candidates.first()?;
-    closest(pages, &sample(source, root, SAMPLED_LEAVES).await.ok()?, candidates).await
-}
-
 /// The candidate that has the most of the sampled extents in the same place, and the first of equals.
 pub async fn closest(pages: &Pages, sample: &[(u64, Extent)], candidates: &[Root]) -> Option<Root> {
-    let spans: BTreeSet<_> = sample.iter().map(|(span, _)| *span).collect();
-    let spans = &Vec::from_iter(spans.into_iter().map(maps::span_range));
-    let places: &HashSet<_> = &sample.iter().map(|(span, extent)| place(*span, extent)).collect();
-    let share = |candidate: Root| async move {
-        let leaves = tree::leaves(pages, candidate, spans).await.unwrap_or_default();
-        let extents = leaves
-            .iter()
-            .flat_map(|(span, leaf)| leaf.extents.iter().map(move |extent| (*span, extent)));
-        let shared = extents.filter(|(span, extent)| places.contains(&place(*span, extent)));
-        (shared.map(|(_, extent)| u64::from(extent.blocks)).sum::<u64>(), Some(candidate))
-    };
-    let least = sample.iter().map(|(_, extent)| u64::from(extent.blocks)).sum::<u64>() / SHARE_MIN;
-    let shares = stream::iter(Vec::from_iter(candidates.iter().copied().map(share)));
-    let better = |best: (u64, _), next: (u64, _)| ready(if next.0 > best.0 { next } else { best });
-    shares.buffered(CANDIDATES_AT_ONCE).fold((least, None), better).await.1
+    let sample = Sample { extents: sample.to_vec(), candidates: candidates.to_vec() };
+    likeness::closest(pages, &[sample]).await[0]
 }
 
 /// Equal for two slices of one chunk that lies at one place.
@@ -109,22 +102,42 @@ pub fn place(span: u64, extent: &Extent) -> (u64, u64) {
     (maps::basis_range(span, extent).start, extent.chunk.prefix())
 }
 
-/// The extents of some leaves spread over the disk's data, with their spans.
+/// The extents of some leaves spread over the disk's data, with their spans. Disks are sampled in
+/// the same places as far as they can be, and a smaller sample is part of a larger one.
 pub async fn sample(
     source: &dyn ChunkSource,
     root: Root,
     count: usize,
 ) -> Result<Vec<(u64, Extent)>, ReadError> {
+    read_leaves(source, sampled_leaves(source, root, count).await?).await
+}
+
+async fn sampled_leaves(
+    source: &dyn ChunkSource,
+    root: Root,
+    count: usize,
+) -> Result<Vec<Placed>, ReadError> {
     let mut frontier: Vec<Placed> = Vec::from_iter(root.top.map(|top| (0, top)));
     for level in (1..=root.level()).rev() {
-        let branches = spread(&std::mem::take(&mut frontier), SAMPLED_BRANCHES);
+        let branches = at_common_places(&std::mem::take(&mut frontier), SAMPLED_BRANCHES);
         for (page, (position, _)) in source.get(&maps::ids(&branches)).await?.iter().zip(branches) {
             frontier.extend(maps::children(page, level, position)?);
         }
     }
-    let (leaves, mut extents) = (spread(&frontier, count), Vec::new());
+    Ok(at_common_places(&frontier, count))
+}
+
+async fn read_leaves(
+    source: &dyn ChunkSource,
+    leaves: Vec<Placed>,
+) -> Result<Vec<(u64, Extent)>, ReadError> {
+    let mut extents = Vec::new();
     for (page, (span, _)) in source.get(&maps::ids(&leaves)).await?.iter().zip(leaves) {
         extents.extend(maps::extents(page)?.into_iter().map(|extent| (span, extent)));
     }
     Ok(extents)
 }
+
+#[cfg(test)]
+#[path = "basis_tests.rs"]
+mod tests;
