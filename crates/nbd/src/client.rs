@@ -19,7 +19,7 @@ use self::negotiate::Terms;
 use self::replies::{Pending, Reply};
 use crate::outbox::Outbox;
 use crate::wire::{Request, can, command};
-use crate::{Address, Errno, Extent, Uri};
+use crate::{Address, Errno, Extent, Socket, Uri};
 
 const QUEUED_REQUESTS_MAX: usize = 64;
 /// The span of one request that carries no payload.
@@ -61,7 +61,9 @@ impl Client {
         let Uri { address, export } = uri.parse()?;
         let connect = async {
             match address {
-                Address::Unix(path) => Self::over(UnixStream::connect(path).await?, &export).await,
+                Address::Unix(path) => {
+                    Self::over(Socket::new(UnixStream::connect(path).await?)?, &export).await
+                }
                 Address::Tcp(address) => {
                     let stream = TcpStream::connect(address).await?;
                     stream.set_nodelay(true)?;

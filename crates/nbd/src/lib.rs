@@ -5,11 +5,13 @@ mod export;
 mod handshake;
 mod outbox;
 mod server;
+mod socket;
 mod uri;
 mod wire;
 
 pub use client::{Client, ClientError};
 pub use export::{Errno, Export, Exports, Extent, Piece};
 pub use server::serve;
+pub use socket::Socket;
 pub use uri::{Address, Uri};
 pub use wire::PAYLOAD_BYTES_MAX;

@@ -166,8 +166,8 @@ impl Door {
                     let process = Process::behind(&stream);
                     let caller = Caller { door: door.clone(), process, tickets: Mutex::default() };
                     tokio::spawn(async move {
-                        let served =
-                            caller.door.stop.run_until_cancelled(nbd::serve(stream, &caller)).await;
+                        let serve = async { nbd::serve(nbd::Socket::new(stream)?, &caller).await };
+                        let served = caller.door.stop.run_until_cancelled(serve).await;
                         if let Some(Err(error)) = served {
                             tracing::debug!(%error, "an NBD connection broke");
                         }
