@@ -244,11 +244,11 @@ async fn prefetch(
 ) -> Result<(), ReadError> {
     let (mut seen, mut bytes) = (HashSet::new(), 0);
     let mut batches: Vec<(u64, Vec<Fingerprint>)> = Vec::new();
-    let reader = |bytes| shared.reader(arriving, Need::Profile(bytes));
+    let reader = shared.reader(arriving, Need::Profile(0));
     let largest =
         (shared.site.storage_nodes().len() * BATCH_CHUNKS_PER_NODE).min(PREFETCHED_CHUNKS_MAX / 2);
     let room = |number: usize| (BATCH_CHUNKS << (2 * number.min(4))).min(largest).max(BATCH_CHUNKS);
-    for extent in tree::extents(&reader(0), root, ranges).await? {
+    for extent in tree::extents(&reader, root, ranges).await? {
         if seen.insert(extent.chunk) {
             let room = room(batches.len().saturating_sub(1));
             match batches.last_mut() {
@@ -266,8 +266,7 @@ async fn prefetch(
         Some((Ok((preceded_by, batch)), (rest, progress)))
     });
     let fetch = |(preceded_by, batch): (u64, Vec<Fingerprint>)| async move {
-        let _slot = shared.prefetches.acquire_many(batch.len() as u32).await;
-        reader(preceded_by).warm(&batch).await
+        shared.prefetch(arriving, preceded_by, &batch).await
     };
     due.boxed().try_for_each_concurrent(BATCHES_IN_FLIGHT, fetch).await
 }

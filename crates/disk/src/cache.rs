@@ -2,7 +2,7 @@
 //!
 //! Everything in it is named by content, so disks share it and nothing in it is ever stale.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use async_trait::async_trait;
@@ -10,9 +10,13 @@ use bytes::Bytes;
 use format::{Chunk, Extent, Fingerprint, Leaf, Root};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
+use link::LinkSource;
 use parking_lot::Mutex;
 use quick_cache::{OptionsBuilder, Weighter};
+use tokio::sync::Semaphore;
 use tree::{ChunkSource, ReadError};
+
+use crate::metrics::timed;
 
 /// What an item costs beyond its bytes.
 const ITEM_BYTES: usize = 160;
@@ -54,7 +58,14 @@ type Flight = Shared<BoxFuture<'static, Result<Arc<Vec<Chunk>>, ReadError>>>;
 #[derive(Clone, PartialEq, Eq, Hash)]
 pub(crate) enum Route {
     Site,
-    Link { transfer: Arc<str>, urgent: bool },
+    Link {
+        transfer: Arc<str>,
+        urgent: bool,
+    },
+    /// Brings chunks as far as the site, and so carries none.
+    Summons {
+        transfer: Arc<str>,
+    },
 }
 
 pub(crate) struct Cache {
@@ -92,6 +103,74 @@ impl Cache {
             Item::Leaf(_) => None,
         }
     }
+
+    fn absent(&self, ids: &[Fingerprint]) -> Vec<Fingerprint> {
+        ids.iter().copied().filter(|id| !self.items.contains_key(&Key::Chunk(*id))).collect()
+    }
+
+    /// How many of the chunks are neither here nor on their way.
+    fn unasked(&self, route: &Route, ids: &[Fingerprint]) -> usize {
+        let (absent, flights) = (self.absent(ids), self.flights.lock());
+        absent.into_iter().filter(|id| !flights.contains_key(&(route.clone(), *id))).count()
+    }
+
+    /// Waits until the site has those of the chunks that are not here.
+    pub async fn summon(
+        self: &Arc<Self>,
+        transfer: &str,
+        source: LinkSource,
+        ids: &[Fingerprint],
+    ) -> Result<(), ReadError> {
+        let summon = |ids| async move {
+            let summoned = source.summon(ids).await;
+            summoned.map(|()| Vec::new()).map_err(|error| ReadError::Unavailable(error.to_string()))
+        };
+        let route = Route::Summons { transfer: transfer.into() };
+        timed("prefetch_link", land(self.board(&route, self.absent(ids), summon))).await.0
+    }
+
+    /// A place on a flight for each id, starting one flight for those that are on none.
+    fn board<F>(
+        self: &Arc<Self>,
+        route: &Route,
+        ids: Vec<Fingerprint>,
+        fly: impl FnOnce(Vec<Fingerprint>) -> F,
+    ) -> Vec<(Flight, usize)>
+    where
+        F: Future<Output = Result<Vec<Chunk>, ReadError>> + Send + 'static,
+    {
+        if ids.is_empty() {
+            return Vec::new();
+        }
+        let key = |id: &Fingerprint| (route.clone(), *id);
+        let mut flights = self.flights.lock();
+        let mut seen = HashSet::new();
+        let is_new = |id: &Fingerprint| !flights.contains_key(&key(id)) && seen.insert(*id);
+        let new: Vec<_> = ids.iter().copied().filter(is_new).collect();
+        if !new.is_empty() {
+            let (cache, flying) = (self.clone(), fly(new.clone()));
+            let keys: Vec<_> = new.iter().map(key).collect();
+            let task = tokio::spawn(async move {
+                let fetched = flying.await;
+                let mut flights = cache.flights.lock();
+                keys.iter().for_each(|key| _ = flights.remove(key));
+                fetched.map(Arc::new)
+            });
+            let stopped = |_| Err(ReadError::Unavailable("this host is shutting down".into()));
+            let flight = task.map(move |done| done.unwrap_or_else(stopped)).boxed().shared();
+            for (seat, id) in new.iter().enumerate() {
+                flights.insert(key(id), (flight.clone(), seat));
+            }
+        }
+        ids.iter().map(|id| flights[&key(id)].clone()).collect()
+    }
+}
+
+async fn land(flights: Vec<(Flight, usize)>) -> Result<(), ReadError> {
+    for (flight, _) in flights {
+        flight.await?;
+    }
+    Ok(())
 }
 
 /// Reads through the cache.
@@ -116,46 +195,37 @@ impl Reader {
 
     /// Brings chunks into the cache without counting as a use of those already there.
     pub async fn warm(&self, ids: &[Fingerprint]) -> Result<(), ReadError> {
-        let misses = ids.iter().filter(|id| !self.cache.items.contains_key(&Key::Chunk(**id)));
-        for (flight, _) in self.board(misses.copied().collect()) {
-            flight.await?;
-        }
-        Ok(())
+        land(self.board(self.cache.absent(ids))).await
     }
 
-    /// A place on a flight for each id, starting one flight for those that are on none.
+    /// As [`Self::warm`], with one of `slots` for each chunk that nobody else is reading.
+    pub async fn warm_in_turn(
+        &self,
+        ids: &[Fingerprint],
+        slots: &Arc<Semaphore>,
+    ) -> Result<(), ReadError> {
+        let unasked = self.cache.unasked(&self.route, ids);
+        let turn = slots.clone().acquire_many_owned(unasked as u32);
+        let mut taken = timed("prefetch_turn", turn).await.0.expect("it is never closed");
+        let flights = self.cache.board(&self.route, self.cache.absent(ids), |ids| {
+            let needed = taken.split(ids.len().min(taken.num_permits()));
+            self.clone().fly(ids).inspect(|_| drop(needed))
+        });
+        drop(taken);
+        timed("prefetch_read", land(flights)).await.0
+    }
+
     fn board(&self, ids: Vec<Fingerprint>) -> Vec<(Flight, usize)> {
-        if ids.is_empty() {
-            return Vec::new();
-        }
-        let key = |id: &Fingerprint| (self.route.clone(), *id);
-        let mut flights = self.cache.flights.lock();
-        let mut new: Vec<_> = ids.iter().filter(|id| !flights.contains_key(&key(id))).collect();
-        new.sort_unstable();
-        new.dedup();
-        if !new.is_empty() {
-            let task = tokio::spawn(self.clone().fly(new.iter().map(|id| **id).collect()));
-            let stopped = |_| Err(ReadError::Unavailable("this host is shutting down".into()));
-            let flight = task.map(move |done| done.unwrap_or_else(stopped)).boxed().shared();
-            for (seat, id) in new.into_iter().enumerate() {
-                flights.insert(key(id), (flight.clone(), seat));
-            }
-        }
-        ids.iter().map(|id| flights[&key(id)].clone()).collect()
+        self.cache.board(&self.route, ids, |ids| self.clone().fly(ids))
     }
 
-    async fn fly(self, ids: Vec<Fingerprint>) -> Result<Arc<Vec<Chunk>>, ReadError> {
-        let fetched = self.origin.get(&ids).await;
-        if let Ok(chunks) = &fetched {
-            assert!(chunks.iter().map(Chunk::id).eq(ids.iter().copied()), "answers are in order");
-            for chunk in chunks {
-                let item = Item::Chunk(chunk.bytes().clone());
-                self.cache.items.insert(Key::Chunk(chunk.id()), item);
-            }
+    async fn fly(self, ids: Vec<Fingerprint>) -> Result<Vec<Chunk>, ReadError> {
+        let chunks = self.origin.get(&ids).await?;
+        assert!(chunks.iter().map(Chunk::id).eq(ids), "answers are in order");
+        for chunk in &chunks {
+            self.cache.items.insert(Key::Chunk(chunk.id()), Item::Chunk(chunk.bytes().clone()));
         }
-        let mut flights = self.cache.flights.lock();
-        ids.into_iter().for_each(|id| _ = flights.remove(&(self.route.clone(), id)));
-        fetched.map(Arc::new)
+        Ok(chunks)
     }
 
     /// The leaf of one span, empty if the span is all zeros.

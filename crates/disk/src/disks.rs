@@ -4,11 +4,12 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use catalog::{CatalogError, Txn};
-use format::{Name, Root};
+use format::{Fingerprint, Name, Root};
 use futures::FutureExt;
 use link::{Class, Guide, Link, Transfer};
 use site::{Hold, Site};
 use tokio::sync::Semaphore;
+use tree::ReadError;
 
 use crate::cache::{Cache, Reader, Route};
 use crate::fold::Batches;
@@ -16,7 +17,7 @@ use crate::journal::{Nodes, recover};
 use crate::record::{Arriving, DiskRecord, close_fold_hold};
 use crate::{DiskError, LiveDisk, boot};
 
-/// Chunks that a host's prefetches keep in flight: about 128 MiB.
+/// Chunks that a host's prefetches read from the site at once: about 128 MiB.
 pub(crate) const PREFETCHED_CHUNKS_MAX: usize = 4096;
 /// Guesses in flight, which must not wait for those.
 const GUESSES_MAX: usize = 64;
@@ -33,7 +34,7 @@ pub(crate) struct Shared {
     pub link: Link,
     pub nodes: Arc<Nodes>,
     pub cache: Arc<Cache>,
-    pub prefetches: Semaphore,
+    pub prefetches: Arc<Semaphore>,
     pub guesses: Semaphore,
     from_site: Reader,
 }
@@ -55,13 +56,13 @@ impl Shared {
         let cache = Cache::new(cache_bytes);
         let origin = Arc::new(site.clone());
         let from_site = Reader { cache: cache.clone(), route: Route::Site, origin };
-        let (nodes, prefetches) = (Nodes::new(site.clone()), Semaphore::new(PREFETCHED_CHUNKS_MAX));
+        let nodes = Nodes::new(site.clone());
         Arc::new(Self {
             site,
             link,
             nodes,
             cache,
-            prefetches,
+            prefetches: Arc::new(Semaphore::new(PREFETCHED_CHUNKS_MAX)),
             guesses: Semaphore::new(GUESSES_MAX),
             from_site,
         })
@@ -82,6 +83,26 @@ impl Shared {
         let urgent = matches!(need, Need::Foreseen | Need::Fault(..));
         let route = Route::Link { transfer: transfer.id.as_str().into(), urgent };
         Reader { cache: self.cache.clone(), route, origin: Arc::new(source) }
+    }
+
+    /// Brings chunks that lie `bytes` along a boot profile into the cache.
+    ///
+    /// Waiting for the link takes no turn, or a few disks whose boot sets are late would hold up
+    /// all the rest. What is then read from the site is read once, whichever transfers name it.
+    pub async fn prefetch(
+        &self,
+        arriving: Option<&Arriving>,
+        bytes: u64,
+        ids: &[Fingerprint],
+    ) -> Result<(), ReadError> {
+        let from_site = self.from_site.warm_in_turn(ids, &self.prefetches);
+        let Some(Arriving { transfer, .. }) = arriving else { return from_site.await };
+        let source = self.link.source(transfer, Class::Boot).along_profile(bytes);
+        if self.cache.summon(&transfer.id, source, ids).await.is_ok() && from_site.await.is_ok() {
+            return Ok(());
+        }
+        // This way needs no link node for what the site has, and brings back what it has lost.
+        self.reader(arriving, Need::Profile(bytes)).warm_in_turn(ids, &self.prefetches).await
     }
 
     /// A fold that someone is waiting for does not queue behind the site's bulk traffic.

@@ -20,6 +20,7 @@ mod fence;
 mod fold;
 pub mod journal;
 mod live;
+mod metrics;
 mod overlay;
 mod read;
 mod record;

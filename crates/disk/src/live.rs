@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
 use format::Root;
@@ -16,10 +17,11 @@ use tree::ReadError;
 use crate::ahead::Streak;
 use crate::boot::{self, Boot};
 use crate::cache::Reader;
-use crate::disks::Shared;
+use crate::disks::{Need, Shared};
 use crate::entry::Entry;
 use crate::error::Backoff;
 use crate::journal::{Durability, Writer};
+use crate::metrics::timed;
 use crate::overlay::{Overlay, Part};
 use crate::record::{Arriving, DiskRecord, Lease};
 use crate::upkeep::{FOLD_BYTES, Goal};
@@ -31,6 +33,7 @@ const UNFOLDED_BYTES_MAX: usize = 64 << 20;
 const ENTRY_BYTES_MAX: usize = 1 << 20;
 /// What an entry costs in memory beyond its data.
 const ENTRY_OVERHEAD_BYTES: usize = 256;
+const SLOW_READ: Duration = Duration::from_secs(1);
 
 /// A disk that this host is the one writer of.
 ///
@@ -291,8 +294,14 @@ impl Attached {
                     let parts = state.overlay.parts(range.clone());
                     View { root: state.root, arriving: state.arriving.clone(), parts }
                 };
-                let reader = self.shared.reader(view.arriving.as_deref(), self.need(range));
-                match attempt(reader, view).await.map_err(DiskError::from) {
+                let need = self.need(range);
+                let cause = if matches!(need, Need::Foreseen) { "foreseen" } else { "unforeseen" };
+                let reader = self.shared.reader(view.arriving.as_deref(), need);
+                let (done, waited) = timed(cause, attempt(reader, view)).await;
+                if waited > SLOW_READ {
+                    tracing::debug!(disk = self.lease.disk, ?range, cause, ?waited, "a slow read");
+                }
+                match done.map_err(DiskError::from) {
                     Err(error @ DiskError::Unavailable(_)) => {
                         backoff.after(&self.lease.disk, "a read", &error).await;
                     }

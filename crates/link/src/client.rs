@@ -229,6 +229,14 @@ impl LinkSource {
         LinkSource { along_profile: Some(bytes), ..self.clone() }
     }
 
+    /// Returns once the chunks are in this site, and reads none of them.
+    pub async fn summon(&self, ids: Vec<Fingerprint>) -> Result<(), LinkError> {
+        let Some(key) = ids.first().map(|id| id.prefix()) else { return Ok(()) };
+        let part = Part::Ahead(ids, self.along_profile.unwrap_or(0));
+        let task = Task { order: self.order.clone(), part };
+        self.crew.call_any(self.order.class, key, &task).await.flatten().map(drop)
+    }
+
     /// A site that cannot answer is no reason not to ask the source.
     async fn find(&self, ids: &[Fingerprint]) -> Vec<Option<Chunk>> {
         self.crew.site.find(ids).await.unwrap_or_else(|_| vec![None; ids.len()])

@@ -4,9 +4,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use disk::{Disks, testing};
+use format::Root;
+use futures::future::try_join_all;
 use link::testing::{Options, Pair};
 use link::{Progress, Wanted};
-use site::Pin;
+use site::{Pin, Site};
 use tokio::time::timeout;
 
 use crate::{MIB, assert_same, eventually, noise, read_all};
@@ -57,4 +59,45 @@ async fn reads_stall_on_a_cut_link_while_writes_and_folds_need_no_data() {
     assert!(testing::state(&site, "d").await.arriving.is_none());
     assert_same(&read_all(&disk).await, &model, "the arrived disk");
     assert_same(&testing::settled_bytes(&site, "d").await, &model, "its root");
+}
+
+/// Stores a disk whose profile is all of it.
+async fn with_profile(site: &Site, id: &str, seed: u64) -> (Root, Root) {
+    let mut recorder = format::profile::Recorder::default();
+    recorder.touch(Duration::ZERO, 0..12 << 20);
+    let profile =
+        testing::create(site, &format!("{id}-profile"), recorder.profile().encode()).await;
+    (testing::create(site, id, noise(seed, 12 * MIB)).await, profile)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn clones_that_wait_for_the_link_hold_up_no_other_prefetch() {
+    let site =
+        site::testing::Options { hook: Arc::new(testing::serve_journal), ..Default::default() };
+    let Pair { east, mut west, wire } =
+        Pair::with_options(Options { site, ..Options::default() }).await;
+    let (site, transfer) = (west.site(), &west.transfer_from(&east, "job").await);
+    let (far, far_profile) = with_profile(&east.site(), "far", 1).await;
+    let (near, near_profile) = with_profile(&site, "near", 2).await;
+    let create =
+        |tx| async move { disk::create(&tx, "far", far, None, Some(transfer.clone())).await };
+    site.catalog().transact(create).await.unwrap();
+    let host = Disks::new(site.clone(), west.link(), "host".parse().unwrap(), 256 << 20);
+
+    wire.shape(Duration::ZERO, 1e6);
+    let clones = try_join_all((0..64).map(|_| host.prewarm(far, far_profile, Some(transfer))));
+    let other = async {
+        eventually("data on the link", async || wire.bytes() > 200_000).await;
+        let prewarm = timeout(Duration::from_secs(15), host.prewarm(near, near_profile, None));
+        prewarm.await.expect("it needs nothing from the link").unwrap();
+        wire.shape(Duration::ZERO, 1e9);
+    };
+    tokio::join!(clones, other).0.unwrap();
+
+    let disk = host.attach("far").await.unwrap();
+    wire.cut();
+    for node in 0..Options::default().storage_nodes {
+        west.cluster.stop(node).await;
+    }
+    assert_same(&read_all(&disk).await, &noise(1, 12 * MIB), "what was prefetched");
 }
