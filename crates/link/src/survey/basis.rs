@@ -7,8 +7,8 @@
 
 use std::collections::{BTreeSet, HashMap};
 
-use format::{Extent, Name, Root};
-use futures::future::join_all;
+use format::{Chunk, Extent, Fingerprint, Name, Root};
+use futures::future::{join_all, try_join_all};
 use site::{Pin, Site};
 use tree::{ChunkSource, ReadError};
 
@@ -22,6 +22,7 @@ const SAMPLED_LEAVES: usize = 24;
 const SAMPLED_BRANCHES: usize = 4;
 /// Of each size. With more, the search may miss the best.
 const CANDIDATES_MAX: usize = 128;
+const PROMPT_PAGES_MAX: usize = 8;
 
 /// Gives a basis to each disk that has none, if there is a good one. `source` reads their pages.
 pub async fn infer(crew: &Crew, from: &Name, source: &dyn ChunkSource, disks: &mut [Disk]) {
@@ -94,7 +95,19 @@ async fn candidates(
 /// The candidate that has the most of the sampled extents in the same place, and the first of equals.
 pub async fn closest(pages: &Pages, sample: &[(u64, Extent)], candidates: &[Root]) -> Option<Root> {
     let sample = Sample { extents: sample.to_vec(), candidates: candidates.to_vec() };
-    likeness::closest(pages, &[sample]).await[0]
+    likeness::closest(&Promptly(pages), &[sample]).await[0]
+}
+
+/// Reads in parts, all at once. In a large, busy site [`Pages`] lets a long read wait for company,
+/// and three such waits would use up the time that a piece has to find its kin.
+struct Promptly<'a>(&'a Pages);
+
+#[async_trait::async_trait]
+impl ChunkSource for Promptly<'_> {
+    async fn get(&self, ids: &[Fingerprint]) -> Result<Vec<Chunk>, ReadError> {
+        let parts = ids.chunks(PROMPT_PAGES_MAX).map(|part| self.0.get(part));
+        Ok(try_join_all(Vec::from_iter(parts)).await?.concat())
+    }
 }
 
 /// Equal for two slices of one chunk that lies at one place.

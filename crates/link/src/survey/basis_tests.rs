@@ -1,7 +1,7 @@
 use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
-use format::{Chunk, Fingerprint, Leaf, SPAN_BYTES};
+use format::{Leaf, SPAN_BYTES};
 use parking_lot::Mutex;
 use tree::{ChunkSink, Memory};
 use xxhash_rust::xxh3::xxh3_64;
