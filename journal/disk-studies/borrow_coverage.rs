@@ -1,5 +1,5 @@
 //! How much of a real boot a borrowed profile covers. Include it as a test module of
-//! `crates/disk/src/borrow.rs`, and set `IMAGES` and `TRACES` to the folders.
+//! `crates/disk/src/borrow.rs` as it was then, and set `IMAGES` and `TRACES` to the folders.
 
 use std::os::unix::fs::FileExt;
 
