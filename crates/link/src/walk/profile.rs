@@ -10,7 +10,7 @@ use format::Root;
 use format::profile::Profile;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use tokio::sync::Semaphore;
+use tokio::sync::{Semaphore, watch};
 use tokio_util::sync::CancellationToken;
 
 use super::Entry;
@@ -21,6 +21,8 @@ use crate::{Class, Lead, LinkError};
 
 /// A disk that lacks no more leaves than this has them all staged: about a megabyte at most.
 pub const STAGED_LEAVES_MAX: u32 = 256;
+/// About the most that is staged of one map.
+const MAP_BYTES: u64 = 1 << 20;
 /// More than a link node's part of a boot, which it then orders.
 const TASK_BYTES: u64 = 256 << 20;
 const DISKS_PER_NODE_MAX: usize = 128;
@@ -41,6 +43,8 @@ const FORECAST_SPAN_MIN: Duration = Duration::from_millis(150);
 #[derive(Default)]
 struct Tally {
     disks: AtomicUsize,
+    /// Those whose profiles have been read, which comes sooner.
+    profiles: watch::Sender<usize>,
     /// Of any one of them.
     ranges_max: AtomicUsize,
     /// All their ranges, each with its disk's size. Disks that agree in both are probably clones.
@@ -55,7 +59,17 @@ pub async fn stage(
     notice: &CancellationToken,
 ) -> Result<(), LinkError> {
     let tally = Tally::default();
+    // Where the link is fast enough, the profiles alone show it, well before the maps are here.
+    let at_a_glance = async {
+        _ = tally.profiles.subscribe().wait_for(|read| *read == disks.len()).await;
+        let lead = lead(tally.ranges_max.load(Relaxed)).as_secs_f64();
+        if all_would_cross_in(team, &tally, disks.len() as u64 * MAP_BYTES, lead).await {
+            notice.cancel();
+        }
+        std::future::pending().await
+    };
     tokio::select! {
+        never = at_a_glance => never,
         done = each(team, disks, &tally) => done.inspect(|()| notice.cancel()),
         never = forecast(team, disks.len(), &tally, lead, notice) => match never {},
     }
@@ -77,10 +91,15 @@ async fn each(team: &Team, disks: &[Entry], tally: &Tally) -> Result<(), LinkErr
                 _ => Ok(0),
             }
         };
-        let (_, ranges) = tokio::try_join!(map, read(team, profile))?;
+        let ranges = async {
+            let ranges = read(team, profile).await?;
+            tally.ranges_max.fetch_max(ranges.len(), Relaxed);
+            tally.places.lock().extend(ranges.iter().map(|range| (disk.root.size, range.clone())));
+            tally.profiles.send_modify(|read| *read += 1);
+            Ok(ranges)
+        };
+        let (_, ranges) = tokio::try_join!(map, ranges)?;
         let _slot = slots.acquire().await;
-        tally.ranges_max.fetch_max(ranges.len(), Relaxed);
-        tally.places.lock().extend(ranges.iter().map(|range| (disk.root.size, range.clone())));
         tally.disks.fetch_add(1, Relaxed);
         let hands = deal(disk.root, ranges, nodes).into_iter().map(|(home, ranges)| async move {
             for ranges in split(ranges) {
@@ -116,7 +135,7 @@ async fn forecast(
         let lead = lead(tally.ranges_max.load(Relaxed)).as_secs_f64();
         unasked.total_bytes = answers.into_iter().sum::<Option<u64>>().filter(|_| nodes > 0);
         let Some(left) = unasked.total_bytes else {
-            if !notice.is_cancelled() && all_would_cross_in(team, tally, lead).await {
+            if !notice.is_cancelled() && all_would_cross_in(team, tally, 0, lead).await {
                 notice.cancel();
             }
             continue;
@@ -136,11 +155,13 @@ async fn forecast(
 }
 
 /// On a fast link, learning what the boot set lacks takes longer than sending it.
-async fn all_would_cross_in(team: &Team, tally: &Tally, seconds: f64) -> bool {
+async fn all_would_cross_in(team: &Team, tally: &Tally, map_bytes: u64, seconds: f64) -> bool {
     let rate = team.crew.call_first(&GetBootRate(team.order.transfer.from.clone())).await;
     let bytes: u64 = tally.places.lock().iter().map(|(_, range)| range.end - range.start).sum();
     tracing::debug!(bytes, ?rate, "the boot set's bound");
-    rate.ok().and_then(|(_, rate)| rate).is_some_and(|rate| bytes as f64 <= rate * seconds)
+    rate.ok()
+        .and_then(|(_, rate)| rate)
+        .is_some_and(|rate| (bytes + map_bytes) as f64 <= rate * seconds)
 }
 
 pub async fn read(team: &Team, profile: Option<Root>) -> Result<Vec<Range<u64>>, LinkError> {
