@@ -74,6 +74,10 @@ pub fn settle(home: &Path) -> anyhow::Result<()> {
     let Ok(last) = fs::read_to_string(home.join("pid")) else { return Ok(()) };
     let status = fs::read_to_string(format!("/proc/{last}/status")).unwrap_or_default();
     let field = |name: &str| status.lines().find_map(|line| line.strip_prefix(name)).map(str::trim);
+    // After a reboot the number may be a kernel thread's, which has no memory either.
+    if matches!(field("PPid:"), Some("2")) || last == "2" {
+        return Ok(());
+    }
     let pending = field("ShdPnd:").and_then(|mask| u64::from_str_radix(mask, 16).ok());
     let killed = pending.is_some_and(|mask| mask & (1 << (Signal::KILL.as_raw() - 1)) != 0);
     if killed || field("VmSize:").is_none() { wait_for_exit(last.parse()?) } else { Ok(()) }
