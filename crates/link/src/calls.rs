@@ -1,11 +1,13 @@
 //! What a site's own nodes ask of its link nodes.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use format::{Fingerprint, Name, Packed, Root};
 use rpc::{Method, RpcError};
 use serde::{Deserialize, Serialize};
+use site::Holder;
 
 use crate::maps::Placed;
 use crate::wire::Disk;
@@ -46,15 +48,25 @@ pub struct Fault {
     pub miss: Miss,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Default, Serialize, Deserialize)]
 pub struct Brought {
     pub demanded: Vec<Packed>,
-    /// What crossed in the same trip, and will probably be read next.
+    /// The data that the read will need once it has the page that it demanded.
     pub following: Vec<(Fingerprint, Packed)>,
+    pub behind: Vec<Behind>,
+    /// The link's, or zero if it is not known.
+    pub round_trip: Duration,
+}
+
+/// Chunks that cross in the same trip as a read's own, and may be read next.
+#[derive(Serialize, Deserialize)]
+pub struct Behind {
+    pub holder: Holder,
+    pub ids: Vec<Fingerprint>,
 }
 
 impl Method for Fault {
-    const NAME: &str = "link.fault.v2";
+    const NAME: &str = "link.fault.v3";
     type Reply = Result<Brought, LinkError>;
 }
 
@@ -112,18 +124,9 @@ impl Method for Leafage {
     type Reply = Result<(), LinkError>;
 }
 
-/// As [`Leafage`], for a disk whose basis may be a clone of which only the leaves are here.
-#[derive(Serialize, Deserialize)]
-pub struct LateLeafage(pub Leafage);
-
-impl Method for LateLeafage {
-    const NAME: &str = "link.late-leafage.v1";
-    type Reply = Result<(), LinkError>;
-}
-
 /// As [`Part::Leaves`], but only for as many of the first leaves as it takes to lack `lacking_bytes_max`.
 /// Nobody knows what a leaf lacks until it is here, and one node must not be left with gigabytes.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Complete {
     pub order: Order,
     pub disk: Disk,
@@ -144,6 +147,15 @@ pub struct Completed {
 impl Method for Complete {
     const NAME: &str = "link.complete.v1";
     type Reply = Result<Completed, LinkError>;
+}
+
+/// As [`Complete`], for a node that is kept for guests. It gives the task up once they need it.
+#[derive(Serialize, Deserialize)]
+pub struct Spare(pub Complete);
+
+impl Method for Spare {
+    const NAME: &str = "link.spare.v1";
+    type Reply = Option<Result<Completed, LinkError>>;
 }
 
 /// Asks how a transfer stands at one link node.

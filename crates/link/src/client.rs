@@ -16,6 +16,7 @@ use tokio_util::task::AbortOnDropHandle;
 use tree::{ChunkSource, ReadError};
 
 use crate::calls::{Brought, Demand, Fault, GetUsage, Miss, Order, Part, Poll, Relay, Task};
+use crate::coming::Coming;
 use crate::crew::Crew;
 use crate::node::StatsRecord;
 use crate::{
@@ -28,16 +29,18 @@ const DEMAND_CHUNKS_MAX: usize = 48;
 #[derive(Clone)]
 pub struct Link {
     crew: Crew,
+    coming: Coming,
 }
 
 impl Link {
     pub fn connect(site: Site) -> Link {
-        Link { crew: Crew::new(site) }
+        Link { crew: Crew::new(site), coming: Coming::default() }
     }
 
     /// Reads fail with [`ReadError::Unavailable`] within seconds while the link is cut.
     pub fn source(&self, transfer: &Transfer, class: Class) -> LinkSource {
-        LinkSource::new(self.crew.clone(), transfer.clone(), class)
+        let source = LinkSource::new(self.crew.clone(), transfer.clone(), class);
+        LinkSource { coming: Some(self.coming.clone()), ..source }
     }
 
     /// Returns when the boot sets are in this site: each profile, and the pages and chunks that it
@@ -66,12 +69,17 @@ impl Link {
         wanted: &[Wanted],
         likeliest_here: &CancellationToken,
     ) -> Result<(), LinkError> {
-        // Comparing many disks with many bases takes seconds of a core, and a launch must not wait.
+        // Comparing many disks with many bases keeps a core busy, and a launch must not wait.
         let (crew, transfer, wanted) = (self.crew.clone(), transfer.clone(), wanted.to_vec());
         let likeliest_here = likeliest_here.clone();
         let maps = async move { walk::maps(&crew, &transfer, &wanted, &likeliest_here).await };
         let stopped = |_| Err(LinkError::Unavailable("this node is stopping".into()));
         AbortOnDropHandle::new(tokio::spawn(maps)).await.unwrap_or_else(stopped)
+    }
+
+    /// Returns once the guests of a large flock have stopped missing all the time, or after some seconds.
+    pub async fn await_lull(&self, transfer: &Transfer, wanted: &[Wanted]) {
+        walk::lull::wait(&self.crew, transfer, wanted).await;
     }
 
     /// Returns when every root and profile is sealed at the transfer's floor. Drop it to stop, and
@@ -204,12 +212,19 @@ pub struct LinkSource {
     crew: Crew,
     order: Order,
     near: Option<(Miss, Keep)>,
+    coming: Option<Coming>,
     along_profile: Option<u64>,
 }
 
 impl LinkSource {
     pub(crate) fn new(crew: Crew, transfer: Transfer, class: Class) -> LinkSource {
-        LinkSource { crew, order: Order { transfer, class }, near: None, along_profile: None }
+        LinkSource {
+            crew,
+            order: Order { transfer, class },
+            near: None,
+            coming: None,
+            along_profile: None,
+        }
     }
 
     /// Says where the guest is reading, so that a miss also brings the data around it.
@@ -252,17 +267,22 @@ impl LinkSource {
     /// `None` if no link node took the call, as one of an earlier release does not.
     async fn fault(&self, ids: &[Fingerprint]) -> Option<Result<Vec<Chunk>, LinkError>> {
         let (miss, keep) = self.near.as_ref().filter(|_| ids.len() <= DEMAND_CHUNKS_MAX)?;
-        let found = match ids.first()?.is_page() {
-            true => vec![None; ids.len()],
-            false => self.crew.site.hasty().find(ids).await.unwrap_or(vec![None; ids.len()]),
-        };
+        let (coming, is_page) = (self.coming.as_ref()?, ids.first()?.is_page());
+        let came = coming.take(&self.crew, ids).await;
+        came.iter().filter(|chunk| !ids.contains(&chunk.id())).for_each(|chunk| keep(chunk));
+        let among = |id: &Fingerprint| came.iter().find(|chunk| chunk.id() == *id).cloned();
+        let mut found = Vec::from_iter(ids.iter().map(among));
+        if !is_page {
+            let held = self.crew.site.hasty().find(&maps::absent(ids, &found)).await;
+            maps::fill_some(&mut found, held.unwrap_or_default());
+        }
         let absent = maps::absent(ids, &found);
         if absent.is_empty() {
             return Some(Ok(maps::fill(found, Vec::new())));
         }
         let fault = Fault { demand: self.ask(&absent), miss: miss.clone() };
-        let brought = self.crew.call_any(Class::Demand, span_key(miss), &fault).await.ok()?;
-        let Brought { demanded, following } = match brought {
+        let brought = self.crew.fault(span_key(miss), &fault).await.ok()?;
+        let Brought { demanded, following, behind, .. } = match brought {
             Ok(brought) => brought,
             // A link node that cannot reach the source may not have looked in the site.
             Err(error) => {
@@ -271,6 +291,7 @@ impl LinkSource {
         };
         let following = following.iter().filter_map(|(id, packed)| packed.open(*id).ok());
         following.for_each(|chunk| keep(&chunk));
+        behind.into_iter().for_each(|piece| coming.note(piece));
         Some(open(&absent, demanded).map(|chunks| maps::fill(found, chunks)))
     }
 
@@ -315,11 +336,7 @@ impl ChunkSource for LinkSource {
         if self.order.class != Class::Demand && !absent.is_empty() {
             ahead?;
             task(Part::Chunks(absent.clone())).await?;
-            let mut brought = self.find(&absent).await.into_iter();
-            found
-                .iter_mut()
-                .filter(|slot| slot.is_none())
-                .for_each(|slot| *slot = brought.next().flatten());
+            maps::fill_some(&mut found, self.find(&absent).await);
             absent = maps::absent(ids, &found);
         }
         if absent.is_empty() {

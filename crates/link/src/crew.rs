@@ -14,6 +14,8 @@ use rpc::{Connection, Method, Peer, RpcError};
 use serde::{Deserialize, Serialize};
 use site::Site;
 
+use crate::calls::{Brought, Fault};
+use crate::lags::{LAG_MAX, Lags};
 use crate::{Class, LANE, LinkError};
 
 const PING_EVERY: Duration = Duration::from_millis(500);
@@ -34,11 +36,12 @@ impl Method for Ping {
 pub struct Crew {
     pub site: Site,
     failed_at: Arc<Mutex<HashMap<Name, Instant>>>,
+    lags: Arc<Mutex<Lags>>,
 }
 
 impl Crew {
     pub fn new(site: Site) -> Crew {
-        Crew { site, failed_at: Arc::default() }
+        Crew { site, failed_at: Arc::default(), lags: Arc::default() }
     }
 
     /// The link nodes worth calling, in order of name; or all of them, if none seems so.
@@ -66,8 +69,8 @@ impl Crew {
         Ok(all.iter().filter(|peer| doubt(peer) <= least).cloned().collect())
     }
 
-    /// Those of them that work for a class. In a large crew the first few carry no bulk, so that a
-    /// guest's miss meets idle processors and no queue but the shared link's.
+    /// Those of them that work for a class. In a large crew the first few are kept for guests, so that a
+    /// miss meets idle processors and no queue but the shared link's.
     pub async fn nodes_for(&self, class: Class) -> Result<Vec<Peer>, LinkError> {
         let mut nodes = self.nodes().await?;
         let quiet =
@@ -91,15 +94,40 @@ impl Crew {
         key: u64,
         request: &M,
     ) -> Result<M::Reply, LinkError> {
+        Ok(self.call_one(class, key, request).await?.1)
+    }
+
+    /// As [`Self::call_any`], and learns how slow the node is.
+    pub async fn fault(
+        &self,
+        key: u64,
+        fault: &Fault,
+    ) -> Result<Result<Brought, LinkError>, LinkError> {
+        let began = Instant::now();
+        let (node, brought) = self.call_one(Class::Demand, key, fault).await?;
+        let (now, took) = (Instant::now(), began.elapsed());
+        let lag = |brought: &Brought| took.checked_sub(brought.round_trip).unwrap_or(took);
+        self.lags.lock().note(now, &node.name, brought.as_ref().map_or(LAG_MAX, lag));
+        Ok(brought)
+    }
+
+    async fn call_one<M: Method>(
+        &self,
+        class: Class,
+        key: u64,
+        request: &M,
+    ) -> Result<(Peer, M::Reply), LinkError> {
         let mut tries = 0;
         loop {
-            let nodes = self.nodes_for(class).await?;
-            match self
-                .call(&nodes[((key % nodes.len() as u64) as usize + tries) % nodes.len()], request)
-                .await
-            {
+            let mut nodes = self.nodes_for(class).await?;
+            let mut home = (key % nodes.len() as u64) as usize;
+            if class == Class::Demand {
+                home = self.lags.lock().choose(Instant::now(), &nodes, home);
+            }
+            let node = nodes.swap_remove((home + tries) % nodes.len());
+            match self.call(&node, request).await {
                 Err(_) if tries < 2 => tries += 1,
-                reply => return Ok(reply?),
+                reply => return Ok((node, reply?)),
             }
         }
     }

@@ -11,10 +11,12 @@
 mod calls;
 mod client;
 mod code;
+mod coming;
 mod crew;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod kin;
+mod lags;
 mod maps;
 mod metrics;
 mod node;

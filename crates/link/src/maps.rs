@@ -6,11 +6,14 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use format::{BLOCK_BYTES, Chunk, Extent, FANOUT, Fingerprint, Page, PageRef, Root, SPAN_BYTES};
+use format::{
+    BLOCK_BYTES, Chunk, Extent, FANOUT, Fingerprint, Leaf, Page, PageRef, Root, SPAN_BYTES,
+};
+use futures::future::join_all;
 use quick_cache::sync::{Cache, DefaultLifecycle};
 use quick_cache::{OptionsBuilder, Weighter};
 use site::Site;
-use tree::{ChunkSource, ReadError};
+use tree::{ChunkSource, Mapped, ReadError};
 
 use crate::{Class, room};
 
@@ -22,12 +25,22 @@ const GATHERED_PAGES_MIN: usize = 12;
 const BULK_GATHERED_PAGES_MIN: usize = 3;
 
 #[derive(Clone)]
-struct ByLength;
+pub struct ByLength;
 
 impl Weighter<Fingerprint, Chunk> for ByLength {
     fn weight(&self, _: &Fingerprint, page: &Chunk) -> u64 {
         page.bytes().len() as u64 + 128
     }
+}
+
+pub fn cache(bytes: u64) -> Cache<Fingerprint, Chunk, ByLength> {
+    let options = OptionsBuilder::new()
+        .estimated_items_capacity((bytes >> 13) as usize)
+        .weight_capacity(bytes)
+        .hot_allocation(CACHE_HOT_SHARE)
+        .build()
+        .expect("the options are in range");
+    Cache::with_options(options, ByLength, Default::default(), DefaultLifecycle::default())
 }
 
 /// This site's pages, behind a small cache.
@@ -40,15 +53,7 @@ pub struct Pages {
 
 impl Pages {
     pub fn new(site: Site) -> Pages {
-        let options = OptionsBuilder::new()
-            .estimated_items_capacity(4096)
-            .weight_capacity(CACHE_BYTES)
-            .hot_allocation(CACHE_HOT_SHARE)
-            .build()
-            .expect("the options are in range");
-        let cache =
-            Cache::with_options(options, ByLength, Default::default(), DefaultLifecycle::default());
-        Pages { site, is_bulk: false, cache: Arc::new(cache) }
+        Pages { site, is_bulk: false, cache: Arc::new(cache(CACHE_BYTES)) }
     }
 
     /// The same cache. Bulk's reads ride in the calls that its chunks cause, and not in guests'.
@@ -98,6 +103,11 @@ pub fn absent(ids: &[Fingerprint], slots: &[Option<Chunk>]) -> Vec<Fingerprint> 
 pub fn fill(slots: Vec<Option<Chunk>>, rest: Vec<Chunk>) -> Vec<Chunk> {
     let mut rest = rest.into_iter();
     slots.into_iter().map(|slot| slot.or_else(|| rest.next()).expect("one for each gap")).collect()
+}
+
+/// As [`fill`], from what may have gaps too.
+pub fn fill_some(slots: &mut [Option<Chunk>], rest: Vec<Option<Chunk>>) {
+    slots.iter_mut().filter(|slot| slot.is_none()).zip(rest).for_each(|(slot, got)| *slot = got);
 }
 
 /// A page, and its position among the pages of its level.
@@ -181,6 +191,21 @@ pub async fn sealed_at(
     each.filter(|(_, sealed)| *sealed).map(|(((position, _), page), _)| (position, page)).collect()
 }
 
+/// The leaves of a short range. Empty if a branch is not here.
+pub async fn leaves_in(pages: &Pages, root: Root, range: &Range<u64>) -> Vec<Placed> {
+    tree::leaf_refs(pages, root, std::slice::from_ref(range)).await.unwrap_or_default()
+}
+
+/// The extents of a short range, from those of its leaves that are here.
+pub async fn extents_in(pages: &Pages, root: Root, range: &Range<u64>) -> Vec<Mapped> {
+    let read = |(span, leaf): Placed| async move {
+        let leaf = Leaf { extents: extents(pages.get(&[leaf.page]).await.ok()?.first()?).ok()? };
+        Some(Vec::from_iter(tree::map_leaf(span, &leaf, range.clone())))
+    };
+    let read = join_all(leaves_in(pages, root, range).await.into_iter().map(read)).await;
+    read.into_iter().flatten().flatten().collect()
+}
+
 pub fn span_range(span: u64) -> Range<u64> {
     span.saturating_mul(SPAN_BYTES)..span.saturating_add(1).saturating_mul(SPAN_BYTES)
 }
@@ -213,7 +238,7 @@ pub async fn read_basis(
     let found = site.find(&Vec::from_iter(ids)).await?;
     let chunks: HashMap<_, _> =
         found.into_iter().flatten().map(|chunk| (chunk.id(), chunk)).collect();
-    let assemble = |(range, parts): (&Range<u64>, &Vec<tree::Mapped>)| {
+    let assemble = |(range, parts): (&Range<u64>, &Vec<Mapped>)| {
         parts.first()?;
         let mut bytes = vec![0; (range.end - range.start) as usize];
         for part in parts {

@@ -109,6 +109,13 @@ impl Remote {
         self.watch(Some(&connection), connection.call(request)).await
     }
 
+    /// For advice, which an earlier release refuses.
+    pub async fn advise<M: Method>(self: &Arc<Self>, request: &M) {
+        if let Ok(connection) = self.shared().await {
+            _ = tokio::time::timeout(PROBE_TIME_MAX, connection.call(request)).await;
+        }
+    }
+
     /// Asks for a piece over one of this peer's connections.
     pub async fn ask(
         self: &Arc<Self>,

@@ -1,5 +1,7 @@
 //! What crosses the link. The destination asks and the source answers.
 
+use std::ops::Range;
+
 use bytes::Bytes;
 use format::{Fingerprint, Root};
 use rpc::{Method, Peer};
@@ -11,6 +13,8 @@ use crate::Class;
 pub const PIECE_CHUNKS_MAX: usize = 1024;
 /// The source ends a piece once its chunks add up to this much.
 pub const PIECE_RAW_BYTES_MAX: usize = 2 << 20;
+/// Both ends size a piece of pages by this, or the source would send part of each back.
+pub const PAGE_BYTES_USUAL: usize = 8 << 10;
 
 /// How a request names a chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -75,6 +79,20 @@ pub struct Piece {
 impl Method for Ask {
     const NAME: &str = "link.wan.ask.v1";
     type Reply = Result<Piece, String>;
+}
+
+/// Says where a guest has missed, so that the source reads while the destination learns what it lacks.
+#[derive(Serialize, Deserialize)]
+pub struct Expect {
+    pub root: Root,
+    pub range: Range<u64>,
+    /// What the guest waits for. It can be read before the map is.
+    pub ids: Vec<Fingerprint>,
+}
+
+impl Method for Expect {
+    const NAME: &str = "link.wan.expect.v1";
+    type Reply = ();
 }
 
 /// Shows that the other end lives, and how long the queue towards us is.

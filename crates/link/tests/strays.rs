@@ -4,11 +4,12 @@ mod common;
 
 use std::collections::HashSet;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use common::*;
-use format::{Chunk, Fingerprint, Root};
-use link::testing::{Pair, Side};
-use link::{Class, Guide, Transfer};
+use format::{Chunk, Fingerprint, PageRef, Root};
+use link::testing::Pair;
+use link::{Class, Guide, Link, Stats, Transfer};
 use parking_lot::Mutex;
 
 const READ_BYTES: usize = 4096;
@@ -21,12 +22,12 @@ impl rpc::Method for GetRate {
     type Reply = Option<f64>;
 }
 
-/// The call that release 0.3.0 lacks, in a form that no request fits.
+/// The call that release 0.4.0 lacks, in a form that no request fits.
 #[derive(serde::Serialize, serde::Deserialize)]
 enum Fault {}
 
 impl rpc::Method for Fault {
-    const NAME: &str = "link.fault.v2";
+    const NAME: &str = "link.fault.v3";
     type Reply = ();
 }
 
@@ -41,7 +42,7 @@ async fn moving() -> (Pair, Vec<u8>, Root, Transfer) {
 
 /// Checks a read, and returns the chunks that came with it.
 async fn stray(
-    west: &Side,
+    link: &Link,
     transfer: &Transfer,
     root: Root,
     disk: &[u8],
@@ -50,24 +51,32 @@ async fn stray(
     let (kept, read) = (Arc::new(Mutex::new(HashSet::new())), at as u64..(at + READ_BYTES) as u64);
     let keeping = kept.clone();
     let keep = move |chunk: &Chunk| _ = keeping.lock().insert(chunk.id());
-    let source = west.link().source(transfer, Class::Demand);
+    let source = link.source(transfer, Class::Demand);
     let source = source.near(root, read.clone(), Guide::Strayed, keep);
     assert!(tree::read(&source, root, read).await.unwrap() == disk[at..][..READ_BYTES]);
     kept.lock().clone()
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn the_reply_to_a_miss_has_what_follows_it_and_nothing_crosses_twice() {
+async fn the_rest_of_a_file_crosses_with_a_miss_and_is_not_in_its_reply() {
     let (Pair { east, west, wire }, disk, root, transfer) = moving().await;
-    // A trip so long that no piece can fall a quarter of it behind.
-    wire.shape(std::time::Duration::from_secs(1), 1e10);
-    west.link().stage(&transfer, &[wanted(root)]).await.unwrap();
-    let kept = stray(&west, &transfer, root, &disk, 17 * MIB).await;
+    let link = west.link();
+    link.stage(&transfer, &[wanted(root)]).await.unwrap();
+    let staged = link.stats("job").await.chunks_sent;
     let file = 17 << 20..(17 << 20) + READ_BYTES as u64 + (384 << 10);
     let file = tree::extents(&east.site(), root, &[file]).await.unwrap();
-    assert_eq!(kept, HashSet::from_iter(file.iter().map(|extent| extent.chunk)));
 
-    wire.shape(std::time::Duration::ZERO, 1e10);
+    let kept = stray(&link, &transfer, root, &disk, 17 * MIB).await;
+    assert_eq!(kept, HashSet::from([file[0].chunk]));
+    while link.stats("job").await.chunks_sent < staged + file.len() as u64 {
+        tokio::task::yield_now().await;
+    }
+    wire.cut();
+    for extent in &file {
+        soon(stray(&link, &transfer, root, &disk, extent.offset as usize)).await;
+    }
+
+    wire.heal();
     pull(&west, &transfer, &[wanted(root)]).await;
     assert_holds(&west, root, &disk).await;
     assert_eq!(west.link().stats("job").await.chunks_sent_again, 0);
@@ -80,12 +89,38 @@ async fn what_the_site_holds_is_read_with_the_link_cut() {
     let source = west.link().source(&transfer, Class::Boot);
     tree::read(&source, root, 9 << 20..(9 << 20) + READ_BYTES as u64).await.unwrap();
     wire.cut();
-    soon(stray(&west, &transfer, root, &disk, 9 * MIB)).await;
+    soon(stray(&west.link(), &transfer, root, &disk, 9 * MIB)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn link_nodes_of_an_earlier_release_serve_a_miss_alone() {
     let (Pair { west, east: _east, .. }, disk, root, transfer) = moving().await;
     (0..2).for_each(|node| west.link_node(node).router.handle(|_, _: Fault| async {}));
-    assert_eq!(stray(&west, &transfer, root, &disk, 17 * MIB).await, HashSet::new());
+    assert_eq!(stray(&west.link(), &transfer, root, &disk, 17 * MIB).await, HashSet::new());
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Poll(String, Option<u64>);
+
+impl rpc::Method for Poll {
+    const NAME: &str = "link.poll.v1";
+    type Reply = (u64, Stats, u64);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn only_a_large_flocks_bulk_waits_and_only_while_its_guests_miss() {
+    let (Pair { west, east: _east, .. }, _, small, transfer) = moving().await;
+    let polls = Arc::new(AtomicU64::new(0));
+    let count = polls.clone();
+    // The guests miss through the first eight polls.
+    west.link_node(0).router.handle(move |_, _: Poll| {
+        let chunks_sent = 1000 * count.fetch_add(1, Relaxed).min(8);
+        async move { (0, Stats { chunks_sent, ..Stats::default() }, 0) }
+    });
+    west.link().await_lull(&transfer, &[wanted(small)]).await;
+    assert_eq!(polls.load(Relaxed), 0);
+
+    let top = small.top.map(|top| PageRef { blocks: 1 << 30, ..top });
+    west.link().await_lull(&transfer, &[wanted(Root { size: 1 << 42, top })]).await;
+    assert_eq!(polls.load(Relaxed), 13);
 }

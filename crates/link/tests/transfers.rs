@@ -360,9 +360,15 @@ async fn of_large_clones_one_brings_its_leaves_early_and_a_large_crew_sends_each
     );
     assert!(tree::read(&source, roots[1], read).await.unwrap() == disk[100 * span..][..200_000]);
 
-    until_quiet(&wire, std::time::Duration::from_millis(500), 64 << 10).await;
-    let before = wire.bytes();
     link.bring_maps(&transfer, &all, &Default::default()).await.unwrap();
+    assert!(tree::extents(&site, roots[1], &whole).await.is_err());
+
+    // Against a basis that is here, all of them come.
+    pull(&west, &transfer, &all[..1]).await;
+    until_quiet(&wire, std::time::Duration::from_millis(500), 64 << 10).await;
+    let (before, clone) =
+        (wire.bytes(), link::Wanted { basis: Some(roots[0]), ..wanted(roots[1]) });
+    link.bring_maps(&transfer, &[clone], &Default::default()).await.unwrap();
     let extents = tree::extents(&site, roots[1], &whole).await.unwrap();
     let (sent, uncoded) = (wire.bytes() - before, extents.len() as u64 * 32);
     assert!(sent < uncoded / 4, "{sent} bytes crossed for {uncoded} of fingerprints");

@@ -127,8 +127,9 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
     };
     let fetching = async {
         if is_in_use {
-            nearly_staged.cancelled().await;
-            mapped.cancelled().await;
+            let lull = link.await_lull(transfer, &cargo.wanted);
+            tokio::join!(nearly_staged.cancelled(), mapped.cancelled(), lull);
+            tracing::debug!(job = job.id, "the walk begins");
         }
         Box::pin(link.pull(transfer, &cargo.wanted, sender)).await
     };

@@ -1,33 +1,32 @@
-//! Answers a read that no profile foresaw. On a fast link, the rest of its file comes in the same reply.
+//! Answers a read that no profile foresaw. On a fast link, the rest of its file crosses in the same trip.
 //!
 //! A boot's misses come one after another, so every call that one waits for in the site counts a
-//! hundred times. Here it waits for two: its leaf, and its claims.
+//! hundred times. Here it waits for two, its leaf and its claims, and the source reads meanwhile.
 
 use std::ops::Range;
 use std::sync::Arc;
-use std::time::Instant;
 
 use format::{Chunk, Fingerprint, Packed, Root};
-use futures::future::OptionFuture;
-use futures::stream::{FuturesUnordered, StreamExt};
+use futures::future::{OptionFuture, join_all};
+use site::Holder;
 use tokio::sync::oneshot;
-use tokio::time::timeout;
+use tokio::sync::oneshot::error::TryRecvError;
 use tree::{ChunkSource, Mapped};
 
 use super::around::{GUESSES_MAX, NEXT_BYTES};
 use super::flight::Arrived;
 use super::{Job, LinkNode};
-use crate::calls::{Brought, Fault, Miss};
+use crate::calls::{Behind, Brought, Fault, Miss};
+use crate::maps::Placed;
 use crate::metrics::timed;
-use crate::{Class, LinkError};
+use crate::wire::Expect;
+use crate::{Class, LinkError, maps};
 
 /// As much as the link carries in this time crosses with the read itself, if that covers what comes next.
 const AT_ONCE_S: f64 = 0.003;
 const AT_ONCE_BYTES_MAX: u64 = 384 << 10;
 /// It goes in pieces of this many chunks, which are claimed and coded side by side.
 const PIECE_CHUNKS: usize = 5;
-/// Once its own chunks are here, a read waits for the rest for this share of its time so far.
-const FOLLOWING_WAIT_SHARE: f64 = 0.25;
 
 /// An unforeseen read, and what was to cross with it.
 pub struct Hurried {
@@ -37,53 +36,90 @@ pub struct Hurried {
     is_guess: bool,
 }
 
-/// Pieces on their way. One that fails gives nothing.
-type Coming = FuturesUnordered<oneshot::Receiver<Arrived>>;
+/// A piece on its way. One that fails gives nothing.
+type Sent = (Behind, oneshot::Receiver<Arrived>);
 
 impl LinkNode {
     pub(super) async fn fault(
         self: Arc<Self>,
         Fault { demand, miss }: Fault,
     ) -> Result<Brought, LinkError> {
-        let (began, job, ids) = (Instant::now(), &self.job(&demand.transfer).await?, &demand.ids);
+        self.rush.note_miss();
+        let (job, ids) = (&self.job(&demand.transfer).await?, &demand.ids);
         let rate = self.rate(&job.pairing).await;
         let at_once = match (rate * AT_ONCE_S) as u64 {
             bytes if bytes < NEXT_BYTES => 0,
             bytes => bytes.min(AT_ONCE_BYTES_MAX),
         };
-        let range = miss.read.start..miss.read.end.saturating_add(at_once);
+        let range = &(miss.read.start..miss.read.end.saturating_add(at_once));
+        let remote = job.pairing.remote(0).ok();
+        let round_trip = remote.as_ref().and_then(|remote| remote.round_trip()).unwrap_or_default();
+        if let Some(remote) = remote.filter(|_| at_once > 0) {
+            let expect = Expect { root: miss.root, range: range.clone(), ids: ids.clone() };
+            self.spawn(async move { remote.advise(&expect).await });
+        }
 
-        // While a leaf crosses, so does what a like disk has in that place, which is mostly the same.
-        let (pages, wants_page) = (self.pages.hasty(), ids.iter().any(|id| id.is_page()));
-        let like = job.likes.lock().get(&miss.root).copied().filter(|_| wants_page && at_once > 0);
-        let alike = OptionFuture::from(like.map(|like| self.extents_in(like, &range)));
+        let (pages, wants_page) = (&self.pages.hasty(), ids.iter().any(|id| id.is_page()));
+        let around = (wants_page && at_once > 0).then(|| self.look_around(job, miss.root, range));
         let here = OptionFuture::from(wants_page.then(|| pages.get(ids)));
-        let (alike, here) = timed(Class::Demand, "leaf", async { tokio::join!(alike, here) }).await;
-        let here = here.and_then(Result::ok);
+        let look = async { tokio::join!(OptionFuture::from(around), here) };
+        let (around, here) = timed(Class::Demand, "leaf", look).await;
+        let ((alike, leaves), here) = (around.unwrap_or_default(), here.and_then(Result::ok));
         let mut brought =
-            Brought { demanded: packed(here.iter().flatten()), following: Vec::new() };
+            Brought { demanded: packed(here.iter().flatten()), round_trip, ..Brought::default() };
         if here.is_some() && at_once == 0 {
             return Ok(brought);
         }
 
         let is_guess = wants_page && here.is_none();
         let hurried = Hurried { root: miss.root, range: range.clone(), is_guess };
-        let mut extents = match self.note(job, hurried, &miss, at_once, rate) && at_once > 0 {
-            true if is_guess => alike.unwrap_or_default(),
-            true => self.extents_in(miss.root, &range).await,
-            false => Vec::new(),
+        let is_new = self.note(job, hurried, &miss, at_once, rate) && at_once > 0;
+        let send = async {
+            let extents = match is_new {
+                true if is_guess => alike,
+                true => maps::extents_in(pages, miss.root, range).await,
+                false => return Default::default(),
+            };
+            let (own, rest) =
+                extents.split_at(extents.partition_point(|at| at.offset < miss.read.end));
+            let [own, mut rest] =
+                [own, rest].map(|extents| Vec::from_iter(extents.iter().map(|at| at.chunk)));
+            // The file may run on into the next span.
+            rest.extend(maps::ids(&leaves));
+            [own, rest].map(|mut chunks| {
+                chunks.retain(|chunk| !ids.contains(chunk));
+                self.send_for(job, &chunks)
+            })
         };
-        extents.retain(|extent| !ids.contains(&extent.chunk));
-        let (own, rest) = self.send_for(job, &extents, miss.read.end);
-        if here.is_none() {
-            brought.demanded = packed(&self.demand(job, ids).await?);
-        } else if let Some(held) = self.held(&extents, miss.read.end).await {
-            return Ok(Brought { following: held, ..brought });
-        }
-        gather(own, &mut brought).await;
-        let patience = began.elapsed().mul_f64(FOLLOWING_WAIT_SHARE);
-        _ = timed(Class::Demand, "following", timeout(patience, gather(rest, &mut brought))).await;
+        let demand = OptionFuture::from(here.is_none().then(|| self.demand(job, ids)));
+        let ([own, rest], demanded) = tokio::join!(send, demand);
+        let held = match demanded {
+            Some(demanded) => {
+                brought.demanded = packed(&demanded?);
+                None
+            }
+            None => self.held(&own).await,
+        };
+        brought.following = match held {
+            Some(held) => held,
+            None => timed(Class::Demand, "following", gather(own)).await,
+        };
+        brought.behind = rest.into_iter().filter_map(worth_asking_for).collect();
         Ok(brought)
+    }
+
+    /// What a like disk has in `range`, and this disk's leaves there. While a leaf crosses so do the
+    /// like disk's chunks, which are mostly the same.
+    async fn look_around(
+        &self,
+        job: &Job,
+        root: Root,
+        range: &Range<u64>,
+    ) -> (Vec<Mapped>, Vec<Placed>) {
+        let (pages, like) = (&self.pages.hasty(), job.likes.lock().get(&root).copied());
+        let alike = OptionFuture::from(like.map(|like| maps::extents_in(pages, like, range)));
+        let (alike, leaves) = tokio::join!(alike, maps::leaves_in(pages, root, range));
+        (alike.unwrap_or_default(), leaves)
     }
 
     /// Starts the wider guesses around a new miss. Returns false if an earlier one has brought what this would.
@@ -109,42 +145,41 @@ impl LinkNode {
         true
     }
 
-    /// Empty if a page is not here.
-    async fn extents_in(&self, root: Root, range: &Range<u64>) -> Vec<Mapped> {
-        let (pages, ranges) = (self.pages.hasty(), std::slice::from_ref(range));
-        tree::extents(&pages, root, ranges).await.unwrap_or_default()
-    }
-
-    /// The chunks that begin before `end`, if the site has them all.
-    async fn held(&self, extents: &[Mapped], end: u64) -> Option<Vec<(Fingerprint, Packed)>> {
-        let ids = Vec::from_iter(extents.iter().filter(|at| at.offset < end).map(|at| at.chunk));
+    /// The pieces' chunks, if the site has them all.
+    async fn held(&self, pieces: &[Sent]) -> Option<Vec<(Fingerprint, Packed)>> {
+        let ids = Vec::from_iter(pieces.iter().flat_map(|(piece, _)| &piece.ids).copied());
         let found = self.site.hasty().find_packed(&ids).await.ok()?;
         ids.into_iter().zip(found).map(|(id, packed)| Some((id, packed?))).collect()
     }
 
-    /// Returns the pieces that begin before `end`, and the rest.
-    fn send_for(
-        self: &Arc<Self>,
-        job: &Arc<Job>,
-        extents: &[Mapped],
-        end: u64,
-    ) -> (Coming, Coming) {
-        let (own, rest) = (Coming::new(), Coming::new());
-        for piece in extents.chunks(PIECE_CHUNKS) {
-            let Ok(slot) = job.guesses.clone().try_acquire_owned() else { break };
-            let (node, job, (sender, arrival)) = (self.clone(), job.clone(), oneshot::channel());
-            let ids = piece.iter().map(|extent| extent.chunk).collect();
+    /// Sends for as many pieces as the job has room to guess at.
+    fn send_for(self: &Arc<Self>, job: &Arc<Job>, ids: &[Fingerprint]) -> Vec<Sent> {
+        let send = |ids: &[Fingerprint]| {
+            let slot = job.guesses.clone().try_acquire_owned().ok()?;
+            let (ids, flight, (sender, arrival)) =
+                (ids.to_vec(), rand::random(), oneshot::channel());
+            let piece =
+                Behind { holder: Holder { node: self.me.clone(), flight }, ids: ids.clone() };
+            let (node, job) = (self.clone(), job.clone());
             let show = move |arrived| drop((sender.send(arrived), slot));
-            self.spawn(async move { _ = node.hurry(&job, ids, show).await });
-            if piece[0].offset < end { &own } else { &rest }.push(arrival);
-        }
-        (own, rest)
+            self.spawn(async move { _ = node.hurry(&job, flight, ids, show).await });
+            Some((piece, arrival))
+        };
+        ids.chunks(PIECE_CHUNKS).map_while(send).collect()
     }
 }
 
-async fn gather(mut coming: Coming, brought: &mut Brought) {
-    while let Some(arrived) = coming.next().await {
-        brought.following.extend(arrived.unwrap_or_default().iter().cloned());
+async fn gather(pieces: Vec<Sent>) -> Vec<(Fingerprint, Packed)> {
+    let arrived = join_all(pieces.into_iter().map(|(_, arrival)| arrival)).await;
+    arrived.iter().flatten().flat_map(|piece| piece.iter().cloned()).collect()
+}
+
+/// `None` if it has ended with nothing, as when the site has its chunks.
+fn worth_asking_for((piece, mut arrival): Sent) -> Option<Behind> {
+    match arrival.try_recv() {
+        Ok(arrived) => (!arrived.is_empty()).then_some(piece),
+        Err(TryRecvError::Empty) => Some(piece),
+        Err(TryRecvError::Closed) => None,
     }
 }
 

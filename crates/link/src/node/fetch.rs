@@ -69,7 +69,9 @@ impl LinkNode {
         let mut needs_bytes = false;
         while rounds.go_on(&wants)? {
             let needs_bytes = std::mem::replace(&mut needs_bytes, true);
-            let flown = self.fly_alone(job, Class::Demand, wants.clone(), needs_bytes).await;
+            let flown = self
+                .fly_alone(job, Class::Demand, rand::random(), wants.clone(), needs_bytes)
+                .await;
             let mut flight = match flown {
                 Ok(flight) => flight,
                 Err(error) if failures == DEMAND_FAILURES_MAX => return Err(error),
@@ -104,11 +106,12 @@ impl LinkNode {
     pub(super) async fn hurry(
         self: &Arc<Self>,
         job: &Arc<Job>,
+        flight: u64,
         ids: Vec<Fingerprint>,
         show: impl FnOnce(Arrived),
     ) -> Result<(), LinkError> {
         let wants = distinct(ids.into_iter().map(Want::by_id));
-        let mut flight = self.fly_alone(job, Class::Demand, wants, false).await?;
+        let mut flight = self.fly_alone(job, Class::Demand, flight, wants, false).await?;
         flight.found.clear();
         show(flight.arrived.clone());
         flight.land().await.map(drop)
@@ -145,7 +148,8 @@ impl LinkNode {
         let mut rounds = Rounds::default();
         while rounds.go_on(&wants)? {
             let later = if errand.tier == Tier::Express {
-                let mut flight = self.fly_alone(&errand.job, errand.class, wants, false).await?;
+                let mut flight =
+                    self.fly_alone(&errand.job, errand.class, rand::random(), wants, false).await?;
                 let left_off = std::mem::take(&mut flight.wants);
                 [flight.land().await?, left_off].concat()
             } else {
@@ -170,10 +174,11 @@ impl LinkNode {
         self: &Arc<Self>,
         job: &Arc<Job>,
         class: Class,
+        number: u64,
         wants: Vec<Want>,
         needs_bytes: bool,
     ) -> Result<Flight, LinkError> {
-        let mut flight = Flight::board(self, job, class, wants, needs_bytes).await?;
+        let mut flight = Flight::board(self, job, class, number, wants, needs_bytes).await?;
         if !flight.wants.is_empty() {
             let remote = job.pairing.remote(0)?;
             let connection =

@@ -22,7 +22,7 @@ use crate::maps::{self, Against};
 use crate::metrics::{METRICS, timed};
 use crate::remote::Remote;
 use crate::room::Held;
-use crate::wire::{Disk, Item, Piece};
+use crate::wire::{Disk, Item, PAGE_BYTES_USUAL, Piece};
 use crate::{Class, LinkError, blocking, site_for};
 
 /// A guest waits this long for a slower class to bring a chunk, and then has it sent again.
@@ -57,7 +57,7 @@ impl Want {
     }
 
     pub fn by_id(id: Fingerprint) -> Want {
-        let bytes = if id.is_page() { 8 << 10 } else { 32 << 10 };
+        let bytes = if id.is_page() { PAGE_BYTES_USUAL } else { 32 << 10 };
         Want {
             id,
             item: Item::Id(id),
@@ -138,11 +138,12 @@ impl Flight {
         node: &Arc<LinkNode>,
         job: &Arc<Job>,
         class: Class,
+        number: u64,
         wants: Vec<Want>,
         needs_bytes: bool,
     ) -> Result<Flight, LinkError> {
         let (arrived, receiver) = watch::channel(None);
-        let listing = Listing { flights: node.flights.clone(), number: rand::random(), arrived };
+        let listing = Listing { flights: node.flights.clone(), number, arrived };
         let overtaker = Arc::<Overtaker>::default();
         node.flights.0.lock().insert(listing.number, (class, receiver, overtaker.clone()));
 

@@ -278,7 +278,8 @@ impl Lanes {
         room: Held,
     ) -> Result<Flight, LinkError> {
         let lane = self.lane(&errand.job.pairing, index).await?;
-        let mut flight = Flight::board(node, &errand.job, self.class, wants, false).await?;
+        let mut flight =
+            Flight::board(node, &errand.job, self.class, rand::random(), wants, false).await?;
         if !flight.wants.is_empty() {
             // Only now is the size known: clones' boot sets are mostly each other's chunks.
             credit.expect(self.coded_bytes(index, &flight.wants));

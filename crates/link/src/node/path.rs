@@ -1,6 +1,6 @@
 //! Watches the path to this node's partner while it holds credit, and keeps to what that path carries.
 
-use std::sync::Arc;
+use std::sync::{Arc, LazyLock};
 use std::time::{Duration, Instant};
 
 use futures::{StreamExt, stream};
@@ -25,9 +25,14 @@ pub struct Path {
 /// Counts against the path until it is dropped.
 pub struct Taken(Arc<Path>, Class, u64);
 
+fn now() -> f64 {
+    static ORIGIN: LazyLock<Instant> = LazyLock::new(Instant::now);
+    ORIGIN.elapsed().as_secs_f64()
+}
+
 impl Drop for Taken {
     fn drop(&mut self) {
-        self.0.pair.send_modify(|pair| pair.held.remove(self.1, self.2));
+        self.0.pair.send_modify(|pair| pair.give_back(now(), self.1, self.2));
     }
 }
 
@@ -51,7 +56,7 @@ impl Path {
 impl LinkNode {
     /// Never returns.
     pub(super) async fn watch_path(&self, pairing: &Pairing) {
-        let (path, origin) = (&pairing.path, Instant::now());
+        let path = &pairing.path;
         let ticks = stream::repeat(()).then(|()| async {
             tokio::time::sleep(PROBE_EVERY).await;
             _ = path.pair.subscribe().wait_for(|pair| !pair.is_idle()).await;
@@ -62,8 +67,7 @@ impl LinkNode {
             let round_trip = path.change(|pair| pair.on_probe(taken));
             let compare = Compare { from: pairing.from.clone(), node: self.me.clone(), round_trip };
             let least = self.crew.call_first(&compare).await.ok()?.1?;
-            let now = origin.elapsed().as_secs_f64();
-            pairing.pacer.discount(path.change(|pair| pair.on_compared(now, round_trip - least)));
+            pairing.pacer.discount(path.change(|pair| pair.on_compared(now(), round_trip - least)));
             Some(())
         };
         ticks.for_each_concurrent(None, |()| async { _ = probe().await }).await;

@@ -155,7 +155,10 @@ impl LinkNode {
         disk: Disk,
         leaves_max: u32,
     ) -> Result<(), LinkError> {
-        let mut leaves = self.leaves_in(errand, disk, |_| true).await?;
+        let mut leaves = Vec::from_iter(disk.root.top.map(|top| (0, top)));
+        for level in (1..=disk.root.level()).rev() {
+            leaves = children(self.bring_unsealed(errand, level, leaves).await?, level)?;
+        }
         let same: HashSet<_> = self
             .basis_pages(errand, 0, &leaves)
             .await
@@ -218,6 +221,43 @@ impl LinkNode {
         self.read_pages(&errand.job, &maps::ids(pages)).await
     }
 
+    /// As [`Self::bring_pages`], for those that are not sealed.
+    async fn bring_unsealed(
+        self: &Arc<Self>,
+        errand: &Errand,
+        level: u8,
+        pages: Vec<Placed>,
+    ) -> Result<Vec<(Placed, Chunk)>, LinkError> {
+        let pages = self.unsealed(errand, pages).await?;
+        let read = self.bring_pages(errand, level, &pages).await?;
+        Ok(pages.into_iter().zip(read).collect())
+    }
+
+    /// As [`Self::bring_unsealed`] in one step and not three, if the branches can be read already.
+    /// It may be left to staging and the walk to make them durable.
+    async fn open_branches(
+        self: &Arc<Self>,
+        errand: &Errand,
+        level: u8,
+        branches: Vec<Placed>,
+    ) -> Result<Vec<(Placed, Chunk)>, LinkError> {
+        // The seals below a lone upper branch say as much as its own.
+        let unsealed = async {
+            match level > 1 && branches.len() == 1 {
+                true => Ok(branches.clone()),
+                false => self.unsealed(errand, branches.clone()).await,
+            }
+        };
+        let (pages, ids) = (self.pages.hasty(), maps::ids(&branches));
+        match tokio::join!(unsealed, pages.get(&ids)) {
+            (Ok(unsealed), Ok(read)) => {
+                let all = branches.into_iter().zip(read);
+                Ok(all.filter(|(branch, _)| unsealed.contains(branch)).collect())
+            }
+            _ => self.bring_unsealed(errand, level, branches).await,
+        }
+    }
+
     /// From this site, or failing that as a guest would get them.
     pub(super) async fn read_pages(
         self: &Arc<Self>,
@@ -258,7 +298,7 @@ impl LinkNode {
         crate::unsealed(&site_for(&self.site, errand.class), pages, errand.job.floor()).await
     }
 
-    /// The leaves whose spans are wanted and whose branches are not sealed. Brings those branches.
+    /// The leaves whose spans are wanted and whose branches are not sealed.
     async fn leaves_in(
         self: &Arc<Self>,
         errand: &Errand,
@@ -267,15 +307,9 @@ impl LinkNode {
     ) -> Result<Vec<Placed>, LinkError> {
         let mut frontier = Vec::from_iter(disk.root.top.map(|top| (0, top)));
         for level in (1..=disk.root.level()).rev() {
-            frontier = self.unsealed(errand, frontier).await?;
-            let (width, mut below) = (FANOUT.pow(u32::from(level) - 1), Vec::new());
-            for (page, (position, _)) in
-                self.bring_pages(errand, level, &frontier).await?.iter().zip(frontier)
-            {
-                below.extend(maps::children(page, level, position)?);
-            }
-            below.retain(|(position, _)| is_wanted(position * width..(position + 1) * width));
-            frontier = below;
+            let width = FANOUT.pow(u32::from(level) - 1);
+            frontier = children(self.open_branches(errand, level, frontier).await?, level)?;
+            frontier.retain(|(position, _)| is_wanted(position * width..(position + 1) * width));
         }
         Ok(frontier)
     }
@@ -292,10 +326,13 @@ impl LinkNode {
         let spans: BTreeSet<u64> = ranges.iter().flat_map(spans_of).collect();
         let frontier =
             self.leaves_in(errand, disk, |below| spans.range(below).next().is_some()).await?;
-        let frontier = self.unsealed(errand, frontier).await?;
-        let mut leaves = HashMap::new();
-        for (page, (span, _)) in self.bring_pages(errand, 0, &frontier).await?.iter().zip(frontier)
-        {
+        let (unsealed, ()) = tokio::try_join!(
+            self.unsealed(errand, frontier.clone()),
+            self.store_pages(errand, Tier::Pages, 0, &frontier),
+        )?;
+        let (pages, mut leaves) =
+            (self.read_pages(&errand.job, &maps::ids(&unsealed)).await?, HashMap::new());
+        for (page, (span, _)) in pages.iter().zip(unsealed) {
             leaves.insert(span, Leaf { extents: maps::extents(page)? });
         }
         Ok(wants_of(errand, &leaves, ranges))
@@ -379,6 +416,11 @@ impl LinkNode {
         site_for(&self.site, errand.class).seal(&maps::ids(&leaves), errand.job.floor()).await?;
         Ok(Completed { leaves: taken.len(), lacking_bytes })
     }
+}
+
+fn children(branches: Vec<(Placed, Chunk)>, level: u8) -> Result<Vec<Placed>, ReadError> {
+    let below = branches.iter().map(|((position, _), page)| maps::children(page, level, *position));
+    Ok(below.collect::<Result<Vec<_>, _>>()?.concat())
 }
 
 fn spans_of(range: &Range<u64>) -> Range<u64> {

@@ -2,6 +2,7 @@
 //!
 //! It keeps nothing but each connection's zstd stream, so any link node can answer any request.
 
+mod expected;
 mod read;
 mod stream;
 
@@ -17,6 +18,7 @@ use rpc::{Call, Peer, Router};
 use site::Site;
 use tokio::sync::Semaphore;
 
+use self::expected::Expected;
 use self::stream::{Stream, Streams};
 use crate::code::effort::{Effort, Means, Step};
 use crate::code::{Basis, Encoder, Input, Reach};
@@ -36,6 +38,7 @@ const READ_BYTES_PER_STREAM: usize = 4 * PIECE_RAW_BYTES_MAX;
 pub struct Source {
     site: Site,
     pages: Pages,
+    expected: Expected,
     traffic: Arc<Traffic>,
     pub streams: Streams,
     effort: Mutex<Effort>,
@@ -60,6 +63,7 @@ impl Source {
         let long_streams = cores.clamp(LONG_STREAMS_MIN, LONG_STREAMS_MAX);
         let room = |class| Room::new(class, "read", long_streams * READ_BYTES_PER_STREAM);
         let source = Arc::new(Source {
+            expected: Expected::new(site.clone()),
             site,
             pages,
             traffic,
@@ -79,6 +83,9 @@ impl Source {
             &source,
             |source, _, weigh| async move { source.weigh(weigh).await },
         );
+        crate::handle(wan_router, &source, |source, _, expect| async move {
+            timed(Class::Demand, "expect", source.expected.prepare(&source.pages, expect)).await;
+        });
         crate::handle(wan_router, &source, |source, _, Probe| async move { source.stamp() });
         crate::handle(wan_router, &source, |source, _, Roster| async move {
             let members = source.site.catalog().members().borrow().clone();

@@ -12,7 +12,7 @@ use crate::Class;
 use crate::code::{Basis, Input};
 use crate::maps::{self, Against, Pages};
 use crate::room::{self, Held};
-use crate::wire::{Disk, Item, PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX};
+use crate::wire::{Disk, Item, PAGE_BYTES_USUAL, PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX};
 
 /// A basis that takes longer to read is done without.
 const BASIS_TIME_MAX: Duration = Duration::from_secs(2);
@@ -43,8 +43,13 @@ impl Source {
 
         let site = crate::site_for(&self.site, class);
         let bases = maps::bases(&site, &pages, basis, &against);
-        let chunks =
-            if ids.iter().all(|id| id.is_page()) { pages.get(&ids) } else { site.get(&ids) };
+        let chunks = async {
+            match class {
+                _ if ids.iter().all(|id| id.is_page()) => pages.get(&ids).await,
+                Class::Demand => self.expected.get(&ids).await,
+                Class::Boot | Class::Bulk => site.get(&ids).await,
+            }
+        };
         let (chunks, bases) = tokio::join!(chunks, tokio::time::timeout(BASIS_TIME_MAX, bases));
         let bases = bases.unwrap_or_default().into_iter().map(|basis| basis.map(Basis::Bytes));
         let inputs =
@@ -76,8 +81,9 @@ async fn locate(pages: &Pages, disk: Option<Disk>, items: &[Item]) -> Result<Loc
     let (mut ids, mut against, mut bytes_max) = (Vec::new(), Vec::new(), 0);
     for item in items {
         let (id, basis, bytes) = match *item {
+            Item::Id(id) if id.is_page() => (id, Against::Nothing, PAGE_BYTES_USUAL),
             Item::Id(id) => (id, Against::Nothing, CHUNK_BYTES_MAX / 8),
-            Item::Like { id, basis } => (id, Against::Page(basis), CHUNK_BYTES_MAX / 8),
+            Item::Like { id, basis } => (id, Against::Page(basis), PAGE_BYTES_USUAL),
             Item::At { span, extent } => {
                 let extent =
                     leaves.get(&span).and_then(|leaf| leaf.extents.get(usize::from(extent)));

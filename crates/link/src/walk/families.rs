@@ -9,7 +9,6 @@ use format::Root;
 use futures::future::join_all;
 use tree::ChunkSource;
 
-use crate::maps;
 use crate::survey::basis::{place, sample};
 use crate::wire::Disk;
 
@@ -38,18 +37,12 @@ pub fn by_size(disks: &[Disk]) -> (Vec<Vec<Root>>, Vec<Disk>) {
 /// Puts each root in one family. The first root is the elder of the first family. A root whose
 /// leaves cannot be read is alone in its own.
 pub async fn find(source: &dyn ChunkSource, roots: &[Root]) -> Vec<Family> {
-    let mut spans = Vec::new();
-    if roots.len() > 1 {
-        let extents = sample(source, roots[0], SAMPLED_LEAVES).await.unwrap_or_default();
-        spans.extend(extents.into_iter().map(|(span, _)| maps::span_range(span)));
-        spans.dedup();
+    if let [elder] = *roots {
+        return vec![Family { elder, younger: Vec::new() }];
     }
     let places = roots.iter().map(|root| async {
-        let leaves = tree::leaves(source, *root, &spans).await.unwrap_or_default();
-        let each = leaves
-            .iter()
-            .flat_map(|(span, leaf)| leaf.extents.iter().map(move |extent| place(*span, extent)));
-        (*root, each.collect())
+        let extents = sample(source, *root, SAMPLED_LEAVES).await.unwrap_or_default();
+        (*root, extents.iter().map(|(span, extent)| place(*span, extent)).collect())
     });
     group(join_all(Vec::from_iter(places)).await)
 }

@@ -2,6 +2,7 @@
 //!
 //! With its leaf here a miss costs one round trip, and mostly so with the leaf of a like disk. So a
 //! disk that has no such disk brings all its leaves early, and any other those that its boot reads most.
+//! If the site holds its basis the rest follow, since with them most misses need no trip at all.
 
 use std::cmp::Reverse;
 use std::collections::HashMap;
@@ -10,19 +11,18 @@ use std::ops::Range;
 use format::{FANOUT, Root, SPAN_BYTES};
 use futures::future::{join_all, try_join_all};
 use futures::{TryStreamExt, stream};
-use rpc::Method;
 use tokio_util::sync::CancellationToken;
 use tree::ChunkSource;
 
 use super::team::Team;
 use super::{Entry, families, profile};
-use crate::calls::{LateLeafage, Leafage, Likeness};
+use crate::calls::{Leafage, Likeness};
 use crate::client::LinkSource;
 use crate::survey::basis;
 use crate::wire::Disk;
 use crate::{Class, LinkError};
 
-const TASKS_PER_NODE: usize = 48;
+const TASKS_PER_NODE: usize = 128;
 /// A lowest branch is busy if the profile reads it this many times as often as the disk's average.
 const BUSY_TIMES: u64 = 2;
 const BUSY_BRANCHES_MAX: usize = 8;
@@ -50,10 +50,9 @@ pub async fn bring(
             let part = Leafage { order: team.order.clone(), disk: *disk, spans };
             if like.is_none() || busy.contains(&at) {
                 early.push((None, part));
-            } else {
+            } else if disk.basis.is_some() {
                 // At one link node, clones find the leaves that they are coded against in its cache.
-                let disk = Disk { basis: like, ..*disk };
-                late.push((Some(at), LateLeafage(Leafage { disk, ..part })));
+                late.push((Some(at), part));
             }
         }
     }
@@ -68,10 +67,7 @@ pub async fn bring(
     Ok(())
 }
 
-async fn run_all<M>(team: &Team, parts: Vec<(Option<u64>, M)>) -> Result<(), LinkError>
-where
-    M: Method<Reply = Result<(), LinkError>>,
-{
+async fn run_all(team: &Team, parts: Vec<(Option<u64>, Leafage)>) -> Result<(), LinkError> {
     let at_once = TASKS_PER_NODE * team.size().await?;
     let run = |(home, part)| async move { team.run_at(home, &part).await };
     stream::iter(parts.into_iter().map(Ok)).try_for_each_concurrent(at_once, run).await

@@ -2,6 +2,7 @@
 
 mod families;
 mod leafage;
+pub mod lull;
 mod pool;
 mod profile;
 mod role;

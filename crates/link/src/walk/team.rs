@@ -1,6 +1,7 @@
 //! Hands one walk's tasks to the link nodes, and tries each until it is done.
 //!
-//! A task goes to the node with the fewest, so work flows to those that finish sooner.
+//! A task goes to the node with the fewest, so work flows to those that finish sooner. Nodes that are
+//! kept for guests take the walk's tasks too, for as long as few guests miss.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -11,7 +12,7 @@ use parking_lot::Mutex;
 use rpc::{Connection, Method, Peer, RpcError};
 use site::Site;
 
-use crate::calls::{Complete, Completed, Order, Part, Task};
+use crate::calls::{Complete, Completed, Order, Part, Spare, Task};
 use crate::crew::Crew;
 use crate::maps::Placed;
 use crate::wire::Disk;
@@ -25,10 +26,14 @@ const RELIEF_TIMES: usize = 3;
 const RELIEF_EVERY: Duration = Duration::from_millis(300);
 /// In a smaller crew a slow node's queue is a small part of a copy, and runs that stay whole code better.
 const RELIEF_NODES_MIN: usize = 6;
+/// A node that guests need is offered no bulk for this long.
+const RUSH_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct Member {
     tasks: usize,
+    /// When it last gave a task up for its guests.
+    rushed: Option<Instant>,
     /// The walk's own, so that dropping the walk ends its tasks.
     connection: Arc<tokio::sync::Mutex<Option<Connection>>>,
 }
@@ -70,7 +75,28 @@ impl Team {
 
     /// How many link nodes share the tasks.
     pub async fn size(&self) -> Result<usize, LinkError> {
-        Ok(self.persist(|| self.crew.nodes_for(self.order.class)).await?.len())
+        Ok(self.persist(|| self.nodes()).await?.len())
+    }
+
+    async fn nodes(&self) -> Result<Vec<Peer>, LinkError> {
+        self.crew.nodes_for(self.order.class).await
+    }
+
+    /// The nodes that are kept for guests and have not lately been needed, but for the one that paces.
+    async fn spares(&self) -> Result<Vec<Peer>, LinkError> {
+        let (mut nodes, usual) = (self.crew.nodes().await?, self.nodes().await?);
+        nodes.remove(0);
+        let members = self.members.lock();
+        let rushed = |node: &Peer| members.get(&node.name).and_then(|member| member.rushed);
+        nodes.retain(|node| {
+            !usual.contains(node) && rushed(node).is_none_or(|at| at.elapsed() > RUSH_FOR)
+        });
+        Ok(nodes)
+    }
+
+    /// How many link nodes may share a walk.
+    pub async fn size_with_spares(&self) -> Result<usize, LinkError> {
+        Ok(self.size().await? + self.persist(|| self.spares()).await?.len())
     }
 
     pub async fn run(&self, part: Part) -> Result<u64, LinkError> {
@@ -82,7 +108,8 @@ impl Team {
     where
         M: Method<Reply = Result<T, LinkError>>,
     {
-        self.persist(|| async { self.assign(home, task).await?? }).await
+        self.persist(|| async { self.call(&self.assign(home, self.nodes().await?), task).await?? })
+            .await
     }
 
     /// Has the first of the leaves sealed, and more until they have lacked `lacking_bytes_max`.
@@ -100,18 +127,7 @@ impl Team {
             lacking_bytes_max,
             basis_is_sibling,
         };
-        let attempt = || {
-            self.persist(|| async {
-                match self.assign(None, &request).await? {
-                    // The node is of release 0.1.0.
-                    Err(RpcError::Refused(_)) => {
-                        let lacking_bytes = self.run(Part::Leaves(disk, leaves.to_vec())).await?;
-                        Ok(Completed { leaves: leaves.len(), lacking_bytes })
-                    }
-                    reply => reply?,
-                }
-            })
-        };
+        let attempt = || self.persist(|| self.try_complete(&request));
         // Claims keep two attempts from asking for the same chunk, so the faster node does most.
         let relief = async {
             self.has_stragglers().await;
@@ -123,16 +139,44 @@ impl Team {
         }
     }
 
+    async fn try_complete(&self, request: &Complete) -> Result<Completed, LinkError> {
+        loop {
+            let (usual, spares) = (self.nodes().await?, self.spares().await?);
+            let assigned = self.assign(None, [usual, spares.clone()].concat());
+            if !spares.contains(&assigned.1) {
+                return match self.call(&assigned, request).await? {
+                    // The node is of release 0.1.0.
+                    Err(RpcError::Refused(_)) => {
+                        let all = Part::Leaves(request.disk, request.leaves.clone());
+                        let lacking_bytes = self.run(all).await?;
+                        Ok(Completed { leaves: request.leaves.len(), lacking_bytes })
+                    }
+                    reply => reply?,
+                };
+            }
+            match self.call(&assigned, &Spare(request.clone())).await? {
+                Ok(None) | Err(RpcError::Refused(_)) => {
+                    let mut members = self.members.lock();
+                    members.entry(assigned.1.name.clone()).or_default().rushed =
+                        Some(Instant::now());
+                }
+                Ok(Some(done)) => return done,
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
     /// Returns after a while, once some node of a large crew has few tasks and another has many more.
     async fn has_stragglers(&self) {
         tokio::time::sleep(RELIEF_AFTER).await;
         loop {
-            let nodes = self.crew.nodes_for(self.order.class).await.unwrap_or_default();
-            let tasks = |node: &Peer| self.members.lock().get(&node.name).map_or(0, |it| it.tasks);
-            let tasks = Vec::from_iter(nodes.iter().map(tasks));
-            let (least, most) = (tasks.iter().min(), tasks.iter().max());
-            let is_uneven =
-                least.zip(most).is_some_and(|(least, most)| least * RELIEF_TIMES < *most);
+            let nodes = self.nodes().await.unwrap_or_default();
+            let is_uneven = {
+                let members = self.members.lock();
+                let tasks = |node: &Peer| members.get(&node.name).map_or(0, |member| member.tasks);
+                let most = members.values().map(|member| member.tasks).max().unwrap_or(0);
+                nodes.iter().map(tasks).min().is_some_and(|least| least * RELIEF_TIMES < most)
+            };
             if nodes.len() >= RELIEF_NODES_MIN && is_uneven {
                 return;
             }
@@ -166,26 +210,27 @@ impl Team {
         }
     }
 
-    async fn assign<M: Method>(
-        &self,
-        home: Option<u64>,
-        task: &M,
-    ) -> Result<Result<M::Reply, RpcError>, LinkError> {
-        let mut nodes = self.crew.nodes_for(self.order.class).await?;
+    fn assign(&self, home: Option<u64>, mut nodes: Vec<Peer>) -> Assigned<'_> {
         // Walks start from different nodes, or every small one would fall on the first.
         let start = home.unwrap_or_else(rand::random) % nodes.len() as u64;
         nodes.rotate_left(start as usize);
         if home.is_some() {
             nodes.truncate(1);
         }
-        let (assigned, kept) = {
-            let mut members = self.members.lock();
-            let tasks = |node: &Peer| members.get(&node.name).map_or(0, |member| member.tasks);
-            let node = nodes.into_iter().min_by_key(tasks).expect("there is a link node");
-            let member = members.entry(node.name.clone()).or_default();
-            member.tasks += 1;
-            (Assigned(self, node), member.connection.clone())
-        };
+        let mut members = self.members.lock();
+        let tasks = |node: &Peer| members.get(&node.name).map_or(0, |member| member.tasks);
+        let node = nodes.into_iter().min_by_key(tasks).expect("there is a link node");
+        members.entry(node.name.clone()).or_default().tasks += 1;
+        Assigned(self, node)
+    }
+
+    async fn call<M: Method>(
+        &self,
+        assigned: &Assigned<'_>,
+        task: &M,
+    ) -> Result<Result<M::Reply, RpcError>, LinkError> {
+        let kept =
+            self.members.lock().entry(assigned.1.name.clone()).or_default().connection.clone();
         let connection = {
             let mut kept = kept.lock().await;
             // Those who queued behind a failed attempt to connect do not each repeat it.
