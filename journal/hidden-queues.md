@@ -29,3 +29,5 @@ too late to steer by. The second run also counted 39 chunks as sent again, proba
 That choice was made where TCP filled the link regardless. At full size it did not: the copy carried 700 to 1,080 MB/s of 1,250, with the source's
 processors under half busy. Whether these losses are the cause was not tested. The next try should measure the bytes that stand in the source's sockets, and
 count them as waiting at the gate.
+
+At full size the losses [were not the cause](spare-link-nodes.md#wrong-guesses). A bound on each pair's credit by its own rate halved what stands in the sockets.

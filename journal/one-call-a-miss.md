@@ -52,3 +52,22 @@ At full size these gains [did not show](six-hundred-machines.md#the-third-run).
 | A longer guess than 384 KiB | In the generator's boots it leaves 1.025 trips a file. 256 KiB leaves 1.07, and none 1.6 |
 | Asking while the claim is under way, and confirming after | It overlaps only the source's read, about 5 ms |
 | Having the source add the chunks in which a clone differs from its elder | The destination may hold them |
+
+## At full size
+
+Timing each miss's steps on an idle site showed where 24 ms went. A call in the site took 3 ms, and a miss waited for four in turn. Its reply of 180 kB
+took 4.5 ms more than a small one, and the guest read about half of that.
+
+| Change | Why |
+|---|---|
+| The link node tells the source of a miss at once, and the source reads while the destination looks and claims | The source's read fell from 6 ms to 2, and the whole request from 90 to 86 |
+| The branch is read beside the leaf | It is seldom in a link node's cache |
+| The reply has only the read's own chunks. The host takes the rest from the link node if the guest reads on | Nothing waits for the slowest of three pieces. A later read of the file costs about 5 ms |
+| The next span's leaf crosses too, if the file may reach it | By arithmetic, 3% of files do |
+| Clones of a missing base bring no late leaves | They took until 20 s, and spare only a tenth of the misses a second trip |
+
+A miss now takes 96 ms at the link node and 103 at the guest, against 118 for release 0.4.0 on the same machines. [Holding bulk back](bulk-after-boots.md) is part of that.
+
+The notice does what "asking while the claim is under way" would have, with no promise at stake: the source still sends nothing until it is asked.
+
+Sending the stored form of a chunk unchanged, and keeping elders' leaves in the quiet nodes' memory, might each save 2 or 3 ms more. Neither was built.

@@ -1,6 +1,6 @@
 # What separate machines showed
 
-[Scale](../docs/scale.md) has the present figures. There were three runs, with time for about one try of each case.
+[Scale](../docs/scale.md) has the present figures. There were four runs, with time for about one try of each case.
 Every problem below had passed all the tests on one machine.
 
 | | Release 0.2.0, on 565 machines | `7ed1806`, on 673 |
@@ -14,7 +14,7 @@ Every problem below had passed all the tests on one machine.
 
 The second run also had hosts of their own and nearly twice the link nodes, so not all of the gain is the code's.
 [Misses on large disks](large-misses.md), [Slow pairs](slow-pairs.md) and [Calls on a beat](calls-on-a-beat.md) have what
-changed between them. The last two sections are of [the second run](#what-the-second-run-left) and [the third](#the-third-run), and the rest of the first.
+changed between them. The last three sections are of [the second run](#what-the-second-run-left), [the third](#the-third-run) and [the fourth](#the-fourth-run), and the rest of the first.
 
 ## A move that said `failed` and then moved
 
@@ -134,3 +134,27 @@ Local boots were a fifth slower, and several link machines lost a sixth to a qua
 
 Mistakes in running it cost a quarter of the cluster's time, and with it the repeats. One move overlapped a storm whose command had timed out. After a restart
 the hosts did not come back, and `measure.sh` waited six minutes for boots of moves that had failed. It now stops when a move fails.
+
+## The fourth run
+
+A quarter-size cluster had misled me, so this time nearly all the work was done at full size. One build read its settings while it ran, and every link machine's counters were
+tabled every two seconds. Release 0.4.0 then ran on the same machines.
+
+| | 0.4.0, third run | 0.4.0, these machines | Now |
+|---|--:|--:|--:|
+| Running, bases missing, s | 25.2 | 20.7, 20.8 | 18.0, 18.3 |
+| Running, bases held, s | 22.1 | 17.2 | 14.2 |
+| While dense data crosses, MB/s | 1,040 | 1,040 | 1,200 |
+| Complete, bases missing and held, s | 161, 139 | | 130, 76 |
+| Twenty moves and 1,000 clones, s | 37, 36 | | 24, 24 |
+
+So more than half of the gain in running over the third run is the machines, or the method. Then the held case had a sibling flock at the destination, and now it has the base images.
+The rest is [shorter misses](one-call-a-miss.md#at-full-size), [bulk that waits for them](bulk-after-boots.md), [bulk on the quiet nodes](spare-link-nodes.md) and [the hosts' prefetch](boot-storms.md).
+
+- **Where 18 s goes.** The VMs start after 3.5 s. The unluckiest then makes 93 reads of one trip, in 9.5 s, and 12 of two, in 2.5 s. It loses 1.1 s to [a late boot set](slow-link-nodes.md), and all its other reads take 1.2 s.
+  The aim is 12.9 s, and those 117 trips are 9.4 s at a bare 80 ms. So with these boots it leaves 3.5 s for all else. Recorded Debian boots have a quarter as many reads outside their profiles, but were not run at this size.
+- **Other moves on these machines,** with experimental builds, ran after 17.6 to 23.7 s with the bases missing and 14.1 to 19.9 s with them held. The worst had a quiet node that had turned slow, and a sounding that left out the wrong nodes.
+- **Repeated moves flatter.** Each try moved a new clone of one flock, so hosts and link nodes kept parts of it in their caches. I noticed only when the storm with kills ran faster than the calm one.
+  The figures in the table follow a restart of both, except that the copy of 130 s had warm caches. One with cold hosts took 129 s.
+- **Two chunks crossed twice** in each of the three whole copies, and both copies with the bases missing sent exactly as many chunks. So it is not a race. False matches of the three-byte block hashes would do that, but it was not looked into.
+- **A killed machine also held a host,** so east never became healthy and its repair was not timed. West's took 1.4 s, with little data.
