@@ -6,7 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
-use format::{Chunk, Fingerprint, Packed, Root};
+use format::{Chunk, Fingerprint, Packed, Root, SPAN_BYTES};
 use futures::future::{OptionFuture, join_all};
 use site::Holder;
 use tokio::sync::oneshot;
@@ -85,7 +85,8 @@ impl LinkNode {
             let [own, mut rest] =
                 [own, rest].map(|extents| Vec::from_iter(extents.iter().map(|at| at.chunk)));
             // The file may run on into the next span.
-            rest.extend(maps::ids(&leaves));
+            let is_later = |(span, _): &&Placed| span * SPAN_BYTES >= miss.read.end;
+            rest.extend(leaves.iter().filter(is_later).map(|(_, leaf)| leaf.page));
             [own, rest].map(|mut chunks| {
                 chunks.retain(|chunk| !ids.contains(chunk));
                 self.send_for(job, &chunks)
