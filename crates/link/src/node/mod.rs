@@ -9,6 +9,7 @@ mod job;
 mod lane;
 mod lanes;
 mod overtake;
+mod pages;
 mod pairing;
 mod path;
 mod queue;

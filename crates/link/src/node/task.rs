@@ -6,14 +6,14 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use format::{BLOCK_BYTES, Chunk, Extent, FANOUT, Fingerprint, Leaf, SPAN_BYTES};
+use format::{BLOCK_BYTES, Chunk, Extent, Leaf, SPAN_BYTES};
 use tree::{ChunkSource, ReadError};
 
 use super::fetch::Errand;
 use super::flight::Want;
 use super::queue::Tier;
 use super::{Job, LinkNode};
-use crate::calls::{Complete, Completed, Leafage, Order, Part, Task};
+use crate::calls::{Complete, Completed, Order, Part, Task};
 use crate::maps::{self, Against, Placed};
 use crate::metrics::timed;
 use crate::walk::Kind;
@@ -21,14 +21,11 @@ use crate::wire::{Disk, Item};
 use crate::{Class, LinkError, site_for};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
-/// For each leaf that a small map may lack, this many are looked up to see whether it is small.
-const LOOKED_UP_PER_LEAF: usize = 4;
 /// The memory that it takes to look a chunk up, and a usual leaf's chunks.
 const CHUNK_SURVEY_BYTES: usize = 512;
 const LEAF_SURVEY_BYTES: usize = 128 * CHUNK_SURVEY_BYTES;
 /// A task looks up this many chunks at a time, since it may hand the rest back.
 const LOOKED_UP_AT_ONCE: usize = 8192;
-const EXPRESS_PAGES_MAX: usize = 4;
 /// How often a host's prefetch looks whether staging has come to its last chunk.
 const FOLLOW_EVERY: Duration = Duration::from_millis(30);
 
@@ -49,7 +46,7 @@ impl Drop for Ahead<'_> {
 }
 
 impl LinkNode {
-    async fn take_on(&self, order: &Order) -> Result<Arc<Job>, LinkError> {
+    pub(super) async fn take_on(&self, order: &Order) -> Result<Arc<Job>, LinkError> {
         let job = self.job(&order.transfer).await?;
         job.pairing.lanes(order.class).warm(self, &job.pairing, self.crew.nodes().await?.len());
         Ok(job)
@@ -148,139 +145,6 @@ impl LinkNode {
         self.bring_shared(errand, wants, None).await
     }
 
-    /// With its leaf here, a guest's miss costs one round trip and not two.
-    async fn map(
-        self: &Arc<Self>,
-        errand: &Errand,
-        disk: Disk,
-        leaves_max: u32,
-    ) -> Result<(), LinkError> {
-        let mut leaves = Vec::from_iter(disk.root.top.map(|top| (0, top)));
-        for level in (1..=disk.root.level()).rev() {
-            leaves = children(self.bring_unsealed(errand, level, leaves).await?, level)?;
-        }
-        let same: HashSet<_> = self
-            .basis_pages(errand, 0, &leaves)
-            .await
-            .into_iter()
-            .map(|(_, leaf)| leaf.page)
-            .collect();
-        leaves.retain(|(_, leaf)| !same.contains(&leaf.page));
-        // A launch waits for this, so it must not look up a large disk's leaves one by one.
-        if leaves.len() <= LOOKED_UP_PER_LEAF * leaves_max as usize {
-            let leaves = self.unsealed(errand, leaves).await?;
-            if leaves.len() <= leaves_max as usize {
-                self.store_pages(errand, Tier::Pages, 0, &leaves).await?;
-            }
-        }
-        Ok(())
-    }
-
-    pub(super) async fn leafage(
-        self: &Arc<Self>,
-        Leafage { order, disk, spans }: Leafage,
-    ) -> Result<(), LinkError> {
-        let job = self.take_on(&order).await?;
-        let errand = &Errand { job, class: order.class, tier: Tier::Map, disk: Some(disk) };
-        let overlaps = |below: Range<u64>| below.start < spans.end && spans.start < below.end;
-        self.store_pages(errand, Tier::Map, 0, &self.leaves_in(errand, disk, overlaps).await?).await
-    }
-
-    /// Makes pages of one level durable, each coded against the basis's page at its position.
-    async fn store_pages(
-        self: &Arc<Self>,
-        errand: &Errand,
-        tier: Tier,
-        level: u8,
-        pages: &[Placed],
-    ) -> Result<(), LinkError> {
-        let like: HashMap<_, _> =
-            self.basis_pages(errand, level, pages).await.into_iter().collect();
-        let want = |&(position, page): &Placed| match like.get(&position) {
-            Some(basis) => Want {
-                item: Item::Like { id: page.page, basis: basis.page },
-                against: Against::Page(basis.page),
-                ..Want::by_id(page.page)
-            },
-            None => Want::by_id(page.page),
-        };
-        let wants = pages.iter().map(want).collect();
-        self.bring(&Errand { tier, disk: None, ..errand.clone() }, wants).await.map(drop)
-    }
-
-    /// Makes pages of one level durable, and reads them.
-    async fn bring_pages(
-        self: &Arc<Self>,
-        errand: &Errand,
-        level: u8,
-        pages: &[Placed],
-    ) -> Result<Vec<Chunk>, LinkError> {
-        let express = errand.class == Class::Boot && level > 0 && pages.len() <= EXPRESS_PAGES_MAX;
-        let tier = if express { Tier::Express } else { Tier::Pages };
-        self.store_pages(errand, tier, level, pages).await?;
-        self.read_pages(&errand.job, &maps::ids(pages)).await
-    }
-
-    /// As [`Self::bring_pages`], for those that are not sealed.
-    async fn bring_unsealed(
-        self: &Arc<Self>,
-        errand: &Errand,
-        level: u8,
-        pages: Vec<Placed>,
-    ) -> Result<Vec<(Placed, Chunk)>, LinkError> {
-        let pages = self.unsealed(errand, pages).await?;
-        let read = self.bring_pages(errand, level, &pages).await?;
-        Ok(pages.into_iter().zip(read).collect())
-    }
-
-    /// As [`Self::bring_unsealed`] in one step and not three, if the branches can be read already.
-    /// It may be left to staging and the walk to make them durable.
-    async fn open_branches(
-        self: &Arc<Self>,
-        errand: &Errand,
-        level: u8,
-        branches: Vec<Placed>,
-    ) -> Result<Vec<(Placed, Chunk)>, LinkError> {
-        // The seals below a lone upper branch say as much as its own.
-        let unsealed = async {
-            match level > 1 && branches.len() == 1 {
-                true => Ok(branches.clone()),
-                false => self.unsealed(errand, branches.clone()).await,
-            }
-        };
-        let (pages, ids) = (self.pages.hasty(), maps::ids(&branches));
-        match tokio::join!(unsealed, pages.get(&ids)) {
-            (Ok(unsealed), Ok(read)) => {
-                let all = branches.into_iter().zip(read);
-                Ok(all.filter(|(branch, _)| unsealed.contains(branch)).collect())
-            }
-            _ => self.bring_unsealed(errand, level, branches).await,
-        }
-    }
-
-    /// From this site, or failing that as a guest would get them.
-    pub(super) async fn read_pages(
-        self: &Arc<Self>,
-        job: &Arc<Job>,
-        ids: &[Fingerprint],
-    ) -> Result<Vec<Chunk>, LinkError> {
-        match self.pages.get(ids).await {
-            Err(ReadError::Missing(_)) => {
-                let pages = self.demand(job, ids).await?;
-                pages.iter().for_each(|page| self.pages.remember(page));
-                Ok(pages)
-            }
-            pages => Ok(pages?),
-        }
-    }
-
-    /// The pages that the basis has at the same positions as `pages`, if it can be read.
-    async fn basis_pages(&self, errand: &Errand, level: u8, pages: &[Placed]) -> Vec<Placed> {
-        let Some(basis) = errand.disk.and_then(|disk| disk.basis) else { return Vec::new() };
-        let positions = pages.iter().map(|(position, _)| *position).collect();
-        maps::pages_at(&self.pages, basis, level, &positions).await.unwrap_or_default()
-    }
-
     /// The basis's leaves where these lie, by span, if they are sealed at the transfer's floor. Their
     /// chunks need no look-up, and after a small change those are nearly all of a leaf's.
     async fn vouchers(&self, errand: &Errand, leaves: &[Placed]) -> HashMap<u64, Chunk> {
@@ -288,30 +152,6 @@ impl LinkNode {
         let (site, floor) = (site_for(&self.site, errand.class), errand.job.floor());
         let pages = self.pages.for_class(errand.class);
         maps::sealed_at(&site, &pages, basis, 0, leaves, floor).await.into_iter().collect()
-    }
-
-    async fn unsealed(
-        &self,
-        errand: &Errand,
-        pages: Vec<Placed>,
-    ) -> Result<Vec<Placed>, LinkError> {
-        crate::unsealed(&site_for(&self.site, errand.class), pages, errand.job.floor()).await
-    }
-
-    /// The leaves whose spans are wanted and whose branches are not sealed.
-    async fn leaves_in(
-        self: &Arc<Self>,
-        errand: &Errand,
-        disk: Disk,
-        is_wanted: impl Fn(Range<u64>) -> bool,
-    ) -> Result<Vec<Placed>, LinkError> {
-        let mut frontier = Vec::from_iter(disk.root.top.map(|top| (0, top)));
-        for level in (1..=disk.root.level()).rev() {
-            let width = FANOUT.pow(u32::from(level) - 1);
-            frontier = children(self.open_branches(errand, level, frontier).await?, level)?;
-            frontier.retain(|(position, _)| is_wanted(position * width..(position + 1) * width));
-        }
-        Ok(frontier)
     }
 
     /// The chunks in `ranges` that no seal covers, in that order and each with its offset.
@@ -416,11 +256,6 @@ impl LinkNode {
         site_for(&self.site, errand.class).seal(&maps::ids(&leaves), errand.job.floor()).await?;
         Ok(Completed { leaves: taken.len(), lacking_bytes })
     }
-}
-
-fn children(branches: Vec<(Placed, Chunk)>, level: u8) -> Result<Vec<Placed>, ReadError> {
-    let below = branches.iter().map(|((position, _), page)| maps::children(page, level, *position));
-    Ok(below.collect::<Result<Vec<_>, _>>()?.concat())
 }
 
 fn spans_of(range: &Range<u64>) -> Range<u64> {
