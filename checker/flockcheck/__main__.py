@@ -82,7 +82,9 @@ def run(args: argparse.Namespace, seed: int) -> Verdict:
     world = World(args.binary.resolve(), config, folder, seed, load)
     print(f"seed {seed}: recording in {folder}", flush=True)
     overtime = load.overtime_seconds if args.overtime is None else args.overtime
-    options = Options(args.seconds, overtime, args.patience, args.limit, args.stop_early)
+    options = Options(
+        args.seconds, overtime, args.patience, args.limit, args.stop_early, args.fast_link
+    )
     cluster: Cluster | None = None
     trouble = []
     try:
@@ -158,10 +160,13 @@ def main() -> bool:
     add("--keep", action="store_true", help="keep that folder whole, even after a pass")
     add("--stop-early", action="store_true", help="end the load at the first violation")
     add = running.add_mutually_exclusive_group().add_argument
+    add("--fast-link", action="store_true", help="after the trials, 10 Gbit/s and large copies")
     add("--machines", action="store_true", help="give each node an emulated machine of its own")
     add("--config", type=Path, help="use these sites, named east and west, and inject no faults")
     args = parser.parse_args()
     if args.command == "run":
+        if args.link_nodes >= args.nodes:
+            parser.error("--nodes must be above --link-nodes, since only other nodes are drained")
         return run_all(args)
     verdict = check(args.record, args.outages)
     print(*verdict.lines, sep="\n")

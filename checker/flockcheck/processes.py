@@ -10,7 +10,8 @@ from .client import Client
 from .cluster import Cluster, Node, delete, shell
 from .history import Crash, Json
 
-_LAB = ("--rtt", "20ms", "--link", "100mbit", "--cache", "32MiB")
+_RTT = ("--rtt", "20ms")
+_LAB = (*_RTT, "--link", "100mbit", "--cache", "32MiB")
 
 
 def _alive(pid: int) -> bool:
@@ -104,6 +105,9 @@ class Processes(Cluster):
 
     async def heal_link(self) -> None:
         await self._dev("link", "heal")
+
+    async def widen_link(self) -> None:
+        await self._dev("link", "set", *_RTT, "--link", "10gbit")
 
     async def link_bytes(self) -> int:
         return int((await self._dev("status"))["link"]["bytes"])

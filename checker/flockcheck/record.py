@@ -12,6 +12,7 @@ from .client import Client, World
 from .cluster import Cluster
 from .history import SITES, VERSION, CutShort, Dropped, Saved, Start, Stuck, now
 from .machines import Machines
+from .processes import Processes
 
 Work = Callable[[Client], Coroutine[None, None, None]]
 
@@ -23,6 +24,7 @@ class Options:
     patience: float
     limit: float | None
     stop_early: bool
+    fast_link: bool
 
 
 class Actors:
@@ -116,9 +118,20 @@ async def _trials(actors: Actors, cluster: Cluster, options: Options) -> bool:
         actors.start(f"trial {trial.__name__}", partial(trial, cluster=cluster))
         if not await actors.finish(options.patience):
             return False
+    if options.fast_link and isinstance(cluster, Processes):
+        await cluster.widen_link()
+        actors.start("trial on a fast link", partial(_once_at_speed, cluster=cluster))
+        if not await actors.finish(options.patience):
+            return False
     if options.stop_early and rules.violations(actors.world.history):
         return False
     return await _look_at_space(actors, options)
+
+
+async def _once_at_speed(client: Client, cluster: Cluster) -> None:
+    for site in SITES:
+        await workload.send_freight(client, site)
+    await trials.once(client, cluster)
 
 
 async def _load(actors: Actors, cluster: Cluster | None, options: Options) -> bool:
@@ -130,6 +143,8 @@ async def _load(actors: Actors, cluster: Cluster | None, options: Options) -> bo
         tenant = partial(workload.tenant, site=home, shared=shared, rest=rest, actions=actions)
         actors.start(f"tenant {number}", tenant)
     actors.start("churn", partial(workload.churn, shared=shared))
+    for site in SITES if options.fast_link else ():
+        actors.start(f"freight from {site}", partial(workload.freight, site=site))
     end = now() + options.seconds
     if cluster:
         deck = faults.Deck(Client(world, "deck"), world.history.all(Start)[0].faults)

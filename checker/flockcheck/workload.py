@@ -12,6 +12,7 @@ from .history import SITES, now
 
 _SNAPSHOTS_KEPT = 3
 _FORGOTTEN_KEPT = 2
+_FREIGHT_BLOCKS = 32768
 
 
 def make_disks(client: Client, shared: range) -> Disks:
@@ -228,6 +229,32 @@ async def churn(client: Client, shared: range) -> None:
             await twin.export(place, twin_snapshot)
         await twin.destroy()
         await client.nap(client.random.uniform(0, 1))
+
+
+async def send_freight(client: Client, site: str) -> None:
+    """A copy large enough for the sites to learn that the link is fast, read while it arrives."""
+    flock = Flock(client, site, "freight")
+    snapshot = await flock.load({"a/root": list(client.world.numbers(_FREIGHT_BLOCKS))})
+
+    async def read_early() -> None:
+        while not (clone := await flock.clone(other(site), snapshot)):
+            await client.nap(0.05)
+        guest = await clone.launch()
+        try:
+            await guest.scan()
+        finally:
+            await guest.close()
+        await clone.destroy()
+
+    await asyncio.gather(flock.copy(snapshot), read_early())
+    await flock.export(other(site), snapshot)
+    await flock.destroy()
+
+
+async def freight(client: Client, site: str) -> None:
+    while not client.world.calm.is_set():
+        await send_freight(client, site)
+        await client.nap(client.random.uniform(0, 20))
 
 
 async def collect(client: Client, site: str) -> None:
