@@ -128,7 +128,7 @@ Local boots were a fifth slower, and several link machines lost a sixth to a qua
 - **With the bases held, the launch took 6.4 s.** Choosing a basis compares each of 50 disks with 50 candidates. That took 2 to 3 s, is done
   three times, and shared a task with the check for room. It now has a task of its own. The held case was not run again.
 - **The storm.** In the calm run some reads stalled for 9 s, and a flock was down for 12. The run with kills had no such stall. Its cause was not found.
-  On one machine, [the two builds take the same time](../docs/performance.md#beside-release-030) over a smaller storm.
+  On one machine, the two builds take the same time over a smaller storm: 5.6 s for the moves, and 5.5 against 5.4 for the clones.
 - **The commit of a 3 TB import took 66 to 73 s,** once 900 disks had boot profiles. With none it takes under a second at a quarter of the size. Borrowing
   profiles is the likely cause. It was not profiled.
 
