@@ -213,3 +213,23 @@ retrying, but its kernel logged `virtio_net eth0: NETDEV WATCHDOG: transmit queu
 emulator had stopped taking its packets under a minute after it booted, so the machine was cut off for good, and no fault of the
 checker's was there to heal. No other machine logged that. Why QEMU 7.2 did so is not known. A lost notification of the queue is a guess.
 No rule was changed and the seed was not run again. The checker should name such a hang as its own fault, and does not yet.
+
+## Misses, spare nodes and a fast link
+
+Release 0.5.0 changed a guest's miss again, and let the nodes kept for guests carry bulk. Reading 744c81b to cb033d8 found no way to break a promise:
+
+- A chunk from a piece behind a miss, or from the source's cache, is checked against its name like any other.
+- A spare node that gives a task up drops only what it has not asked for. Pieces in flight are tasks of their own, and land under their claims.
+- A branch that `open_branches` reads may not be durable, but only guesses and staging use it. The walk stores each branch before it seals it.
+
+The checker took few of those paths. A link of 10 Gbit/s would not have been enough, since the pacer goes by what it has seen carried, and
+the trial of P5 needs a slow link to stop a copy part way. So `--fast-link` widens the link after the trials and adds large copies.
+`guests.patch` lowers the other limits, and `trace.patch` shows that the paths are taken. The thinnest is a read from a piece
+behind a miss, 38 times in seven runs. The likely reason is that such a piece is stored within milliseconds on one machine.
+
+Seeds 911, 912 and 921 to 923 first **failed** with an `IndexError` in the checker. They had been given as many link nodes as nodes, and it
+drains no link node. It now refuses those options. The records broke no rule up to there, and the same seeds passed with two more nodes.
+
+In that first run of seed 923, with `relief.patch`, the trial of P5 came within 70 kB of its limit: 13.48 MB crossed where the job said that 10.19 MB remained.
+The other runs carried 13.1 to 14.3 MB too, so the job's figure was low, and probably nothing was sent again. Both nodes that work on a relieved
+task count its bytes as progress, which would explain it. That is from reading: the record was not kept.
