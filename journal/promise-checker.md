@@ -225,7 +225,7 @@ Release 0.5.0 changed a guest's miss again, and let the nodes kept for guests ca
 The checker took few of those paths. A link of 10 Gbit/s would not have been enough, since the pacer goes by what it has seen carried, and
 the trial of P5 needs a slow link to stop a copy part way. So `--fast-link` widens the link after the trials and adds large copies.
 `guests.patch` lowers the other limits, and `trace.patch` shows that the paths are taken. The thinnest is a read from a piece
-behind a miss, 38 times in seven runs. The likely reason is that such a piece is stored within milliseconds on one machine.
+behind a miss, 57 times in nine runs. The likely reason is that such a piece is stored within milliseconds on one machine.
 
 Seeds 911, 912 and 921 to 923 first **failed** with an `IndexError` in the checker. They had been given as many link nodes as nodes, and it
 drains no link node. It now refuses those options. The records broke no rule up to there, and the same seeds passed with two more nodes.
