@@ -16,7 +16,8 @@ if echo "$running" | grep -qxF "$name"; then exit; fi
 
 work=$(mktemp -d)
 trap 'rm -r "$work"' EXIT
-libvirt=$(virsh version | sed -n 's/^Using library: libvirt //p')
+# The bare number, because `virsh version` answers in the host's language.
+libvirt=$(virsh --version)
 if printf '%s\n' 9.2 "$libvirt" | sort -CV; then old=; else old=--no-reconnect; fi
 flockshift libvirt ${old:+"$old"} --disks "$@" >"$work/disks"
 sed -e "s/@NAME@/$name/" -e "/@DISKS@/{r $work/disks" -e 'd}' "$template" >"$work/domain.xml"
