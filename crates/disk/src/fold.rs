@@ -1,33 +1,40 @@
 //! Turning a root and a run of journal entries into a new root.
 //!
-//! Only the blocks that changed are cut into new chunks. The rest of each span keeps its slices
-//! of the parent's chunks, which are neither read nor checked.
+//! The blocks that changed are cut into new chunks, with any that [`crate::compact`] chooses. The
+//! rest of each span keeps its slices of the parent's chunks, which are neither read nor checked.
 
-use std::collections::{BTreeMap, HashMap};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering};
+use std::sync::atomic::{AtomicUsize, Ordering};
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use format::{BLOCK_BYTES, Chunk, Fingerprint, Leaf, PageRef, Root, SPAN_BLOCKS, SPAN_BYTES};
+use format::{
+    BLOCK_BYTES, Chunk, Extent, Fingerprint, Leaf, PageRef, Root, SPAN_BLOCKS, SPAN_BYTES,
+};
 use futures::{StreamExt, stream};
 use parking_lot::Mutex;
 use rangemap::RangeSet;
+use tokio::time::timeout;
 use tokio_util::task::AbortOnDropHandle;
 use tree::{ChunkSink, WriteError};
 
 use crate::DiskError;
 use crate::cache::{Cache, Reader};
+use crate::compact::worth_recutting;
 use crate::entry::Entry;
+use crate::live::whole_sectors;
 use crate::overlay::{Overlay, Part};
 use crate::read::{read, spans};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
-const SPANS_IN_FLIGHT: usize = 16;
+const GROUPS_IN_FLIGHT: usize = 16;
+/// The writes that make a group of spans. It is at most 256 spans, and so about as much in leaves.
+const GROUP_BYTES: usize = 1 << 20;
 const PUT_BYTES: usize = 2 << 20;
-/// Freshly cut, a span has about 128 extents and never more than 512.
-const EXTENTS_MAX: usize = SPAN_BLOCKS * 5 / 8;
+const COMPACTION_READ_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// Gathers a fold's chunks, so that a small fold waits for one round of fsyncs and not one per
 /// level of the map. Nothing given to it is durable before [`Self::finish`].
@@ -73,43 +80,78 @@ struct Fold {
     sink: Arc<Batches>,
     parent: Root,
     overlay: Overlay,
-    rewrites_left: AtomicU64,
+    compaction_blocks_left: AtomicUsize,
 }
 
-/// `parent` with `entries` applied. Up to `rewrites_max` fragmented spans are cut afresh.
+/// What a fold does to one span.
+struct Edit {
+    span: u64,
+    /// The extents that stay.
+    leaf: Leaf,
+    /// The blocks to cut into new chunks, from their present bytes.
+    dirty: RangeSet<usize>,
+}
+
+/// `parent` with `entries` applied. Up to `compaction_bytes` of unchanged data are cut afresh too.
 pub(crate) async fn fold(
     reader: &Reader,
     sink: &Arc<Batches>,
-    parent: Root,
+    mut parent: Root,
     entries: &[Arc<Entry>],
-    rewrites_max: u64,
+    compaction_bytes: u64,
 ) -> Result<Root, DiskError> {
-    if entries.iter().any(|entry| entry.range.end > parent.size) {
-        return Err(DiskError::Damaged("the journal writes past the end of its disk".into()));
+    for entry in entries {
+        if entry.range.end > whole_sectors(parent.size) {
+            return Err(DiskError::Damaged("the journal writes past the end of its disk".into()));
+        }
+        // The map's last block is padded with zeros already, so only the length changes.
+        if entry.range.end > parent.size && entry.data.is_some() {
+            parent.size = whole_sectors(parent.size);
+        }
     }
     let overlay: Overlay = entries.iter().cloned().collect();
-    let (mut touched, mut zeroed) = (Vec::new(), Vec::new());
+    let (mut written_bytes, mut zeroed) = (BTreeMap::new(), Vec::new());
     for (range, part) in overlay.parts(0..parent.size) {
         match part {
-            Part::Written(_) => touched.extend(spans(&range)),
+            Part::Written(bytes) => {
+                spans(&range)
+                    .for_each(|span| *written_bytes.entry(span).or_default() += bytes.len());
+            }
             Part::Zeroed => zeroed.push(range),
             Part::Inherited => {}
         }
     }
     // Zeroing a huge range costs only as much as the data that was in it.
-    touched.extend(tree::leaf_refs(reader, parent, &zeroed).await?.iter().map(|(span, _)| span));
-    touched.sort_unstable();
-    touched.dedup();
-
-    let (reader, rewrites_left) = (reader.clone(), AtomicU64::new(rewrites_max));
-    let fold = Arc::new(Fold { reader, sink: sink.clone(), parent, overlay, rewrites_left });
-    let start = |span| AbortOnDropHandle::new(tokio::spawn(fold.clone().span(span)));
-    let mut leaves = stream::iter(touched).map(start).buffer_unordered(SPANS_IN_FLIGHT);
-    let mut changed = BTreeMap::new();
-    while let Some(leaf) = leaves.next().await {
-        changed.extend([leaf.map_err(stopped)??]);
+    for (span, _) in tree::leaf_refs(reader, parent, &zeroed).await? {
+        written_bytes.entry(span).or_default();
     }
-    Ok(tree::update(&fold.reader, &**sink, parent, changed).await?)
+
+    let (reader, sink) = (reader.clone(), sink.clone());
+    let compaction_blocks_left = AtomicUsize::new((compaction_bytes / BLOCK) as usize);
+    let fold = Arc::new(Fold { reader, sink, parent, overlay, compaction_blocks_left });
+    let start = |spans| AbortOnDropHandle::new(tokio::spawn(fold.clone().group(spans)));
+    let mut done =
+        stream::iter(groups(written_bytes)).map(start).buffer_unordered(GROUPS_IN_FLIGHT);
+    let mut changed = BTreeMap::new();
+    while let Some(leaves) = done.next().await {
+        changed.extend(leaves.map_err(stopped)??);
+    }
+    Ok(tree::update(&fold.reader, &*fold.sink, parent, changed).await?)
+}
+
+/// Neighbouring spans share a walk down the map, a round of reads and a turn on a thread.
+fn groups(written_bytes: BTreeMap<u64, usize>) -> Vec<Vec<u64>> {
+    let (mut groups, mut group, mut group_bytes) = (Vec::new(), Vec::new(), 0);
+    for (span, bytes) in written_bytes {
+        group.push(span);
+        group_bytes += BLOCK_BYTES.max(bytes);
+        if group_bytes >= GROUP_BYTES {
+            groups.push(std::mem::take(&mut group));
+            group_bytes = 0;
+        }
+    }
+    groups.extend((!group.is_empty()).then_some(group));
+    groups
 }
 
 fn stopped(error: tokio::task::JoinError) -> DiskError {
@@ -117,69 +159,90 @@ fn stopped(error: tokio::task::JoinError) -> DiskError {
 }
 
 impl Fold {
-    async fn span(self: Arc<Self>, span: u64) -> Result<(u64, Option<PageRef>), DiskError> {
-        let start = span * SPAN_BYTES;
-        let whole = start..self.parent.size.min(start + SPAN_BYTES);
-        let parts = self.overlay.parts(whole.clone());
-        let mut leaf = Leaf::default();
-        if parts.iter().any(|(_, part)| matches!(part, Part::Inherited)) {
-            leaf.clone_from(&*self.reader.leaf(self.parent, span).await?);
-        }
+    /// Stores the new leaves of these spans, and their chunks.
+    async fn group(
+        self: Arc<Self>,
+        spans: Vec<u64>,
+    ) -> Result<Vec<(u64, Option<PageRef>)>, DiskError> {
+        let inherits = |bytes: &Range<u64>| {
+            self.overlay
+                .parts(bytes.clone())
+                .iter()
+                .any(|(_, part)| matches!(part, Part::Inherited))
+        };
+        let wholes = spans.iter().map(|span| self.bytes_of(*span, &(0..SPAN_BLOCKS)));
+        let inheriting: Vec<_> = wholes.filter(inherits).collect();
+        let mut leaves =
+            BTreeMap::from_iter(tree::leaves(&self.reader, self.parent, &inheriting).await?);
+        let edit = |span| self.edit(span, leaves.remove(&span).unwrap_or_default());
+        let mut edits: Vec<_> = spans.into_iter().map(edit).collect();
+        self.compact(&mut edits).await;
 
-        let mut dirty = RangeSet::new();
-        for (range, part) in parts {
-            let (from, to) = (range.start - start, range.end - start);
+        let mut reads = Vec::new();
+        for Edit { span, dirty, .. } in &edits {
+            let parts = dirty.iter().map(|blocks| self.overlay.parts(self.bytes_of(*span, blocks)));
+            reads.extend(parts.map(|parts| read(&self.reader, self.parent, parts)));
+        }
+        let mut runs = futures::future::try_join_all(reads).await?.into_iter();
+        let cut = move || {
+            let (mut pages, mut chunks) = (Vec::new(), Vec::new());
+            for Edit { span, mut leaf, dirty } in edits {
+                for (blocks, slices) in dirty.into_iter().zip(&mut runs) {
+                    chunks.extend(leaf.overwrite(blocks.start, join(slices, blocks.len())));
+                }
+                let (page, encoded) = leaf.encode().unzip();
+                pages.push((span, page));
+                chunks.extend(encoded);
+            }
+            (pages, chunks)
+        };
+        let (pages, chunks) = rpc::spawn_blocking(cut).await.map_err(stopped)?;
+        self.sink.put(chunks).await?;
+        Ok(pages)
+    }
+
+    fn bytes_of(&self, span: u64, blocks: &Range<usize>) -> Range<u64> {
+        let offset = |block: usize| self.parent.size.min(span * SPAN_BYTES + block as u64 * BLOCK);
+        offset(blocks.start)..offset(blocks.end)
+    }
+
+    fn edit(&self, span: u64, mut leaf: Leaf) -> Edit {
+        let (whole, mut dirty) = (self.bytes_of(span, &(0..SPAN_BLOCKS)), RangeSet::new());
+        for (range, part) in self.overlay.parts(whole.clone()) {
+            let (from, to) = (range.start - whole.start, range.end - whole.start);
+            let touched = (from / BLOCK) as usize..to.div_ceil(BLOCK) as usize;
             let covered = from.div_ceil(BLOCK) as usize..(to / BLOCK) as usize;
             if !matches!(part, Part::Inherited) {
-                dirty.insert((from / BLOCK) as usize..to.div_ceil(BLOCK) as usize);
+                leaf.zero(touched.clone());
+                dirty.insert(touched);
             }
             if matches!(part, Part::Zeroed) && !covered.is_empty() {
-                leaf.zero(covered.clone());
                 dirty.remove(covered);
             }
         }
-        let (mut leaf, mut chunks) = self.overwrite(leaf, &whole, dirty).await?;
-
-        let take_one = |left: u64| left.checked_sub(1);
-        if is_fragmented(&leaf)
-            && self.rewrites_left.try_update(Ordering::Relaxed, Ordering::Relaxed, take_one).is_ok()
-        {
-            let blocks = 0..(whole.end - start).div_ceil(BLOCK) as usize;
-            // Tidying is optional, so an unreadable neighbour must not hold up the new writes.
-            if let Ok(tidy) = self.overwrite(Leaf::default(), &whole, [blocks]).await {
-                (leaf, chunks) = tidy;
-            }
-        }
-        let (page, encoded) = leaf.encode().unzip();
-        chunks.extend(encoded);
-        self.sink.put(chunks).await?;
-        Ok((span, page))
+        Edit { span, leaf, dirty }
     }
 
-    /// Cuts these runs of the span's blocks from their present bytes.
-    async fn overwrite(
-        &self,
-        mut leaf: Leaf,
-        span: &Range<u64>,
-        runs: impl IntoIterator<Item = Range<usize>>,
-    ) -> Result<(Leaf, Vec<Chunk>), DiskError> {
-        let offset = |block: usize| span.end.min(span.start + block as u64 * BLOCK);
-        let mut reads = Vec::new();
-        for blocks in runs {
-            let parts = self.overlay.parts(offset(blocks.start)..offset(blocks.end));
-            reads.push(async move {
-                read(&self.reader, self.parent, parts).await.map(|slices| (blocks, slices))
-            });
-        }
-        let runs = futures::future::try_join_all(reads).await?;
-        let cut = move || {
-            let mut chunks = Vec::new();
-            for (blocks, slices) in runs {
-                chunks.extend(leaf.overwrite(blocks.start, join(slices, blocks.len())));
+    /// Adds the extents that are worth cutting afresh. That is optional, so a chunk that is slow or
+    /// unreadable must not hold up the new writes.
+    async fn compact(&self, edits: &mut [Edit]) {
+        let mut chosen = Vec::new();
+        for edit in edits {
+            let extents = worth_recutting(&edit.leaf, &edit.dirty);
+            let blocks = extents.iter().map(|extent| usize::from(extent.blocks)).sum();
+            let (left, order) = (&self.compaction_blocks_left, Ordering::Relaxed);
+            if blocks > 0 && left.try_update(order, order, |left| left.checked_sub(blocks)).is_ok()
+            {
+                chosen.push((edit, extents));
             }
-            (leaf, chunks)
-        };
-        rpc::spawn_blocking(cut).await.map_err(stopped)
+        }
+        let ids = chosen.iter().flat_map(|(_, extents)| extents).map(|extent| extent.chunk);
+        let ids: Vec<_> = ids.collect();
+        if let Ok(Ok(())) = timeout(COMPACTION_READ_TIMEOUT, self.reader.warm(&ids)).await {
+            for (edit, extents) in chosen {
+                edit.dirty.extend(extents.iter().map(Extent::block_range));
+            }
+        }
     }
 }
 
@@ -195,11 +258,4 @@ fn join(slices: Vec<Bytes>, blocks: usize) -> Bytes {
     slices.iter().for_each(|slice| joined.extend_from_slice(slice));
     joined.resize(length, 0);
     joined.into()
-}
-
-/// Whether reading the span takes far more chunks, or far more bytes, than it would if cut afresh.
-fn is_fragmented(leaf: &Leaf) -> bool {
-    let chunks: HashMap<_, _> = leaf.extents.iter().map(|e| (e.chunk, e.chunk_blocks)).collect();
-    let fetched_blocks: u64 = chunks.values().map(|blocks| u64::from(*blocks)).sum();
-    leaf.extents.len() > EXTENTS_MAX || fetched_blocks > 2 * leaf.blocks() + SPAN_BLOCKS as u64 / 8
 }

@@ -12,6 +12,7 @@ mod ahead;
 mod boot;
 mod borrow;
 mod cache;
+mod compact;
 mod cut;
 mod disks;
 mod entry;

@@ -34,6 +34,12 @@ const ENTRY_BYTES_MAX: usize = 1 << 20;
 /// What an entry costs in memory beyond its data.
 const ENTRY_OVERHEAD_BYTES: usize = 256;
 const SLOW_READ: Duration = Duration::from_secs(1);
+const SECTOR_BYTES: u64 = 512;
+
+/// The length that a guest sees, since it cannot address part of a sector.
+pub(crate) fn whole_sectors(size: u64) -> u64 {
+    size.checked_next_multiple_of(SECTOR_BYTES).unwrap_or(size)
+}
 
 /// A disk that this host is the one writer of.
 ///
@@ -145,8 +151,15 @@ impl LiveDisk {
         Arc::new(Self { _stop: disk.ended.clone().drop_guard(), disk })
     }
 
+    /// The exact length when it was attached.
     pub fn size(&self) -> u64 {
         self.disk.size
+    }
+
+    /// The length in whole sectors, all of which may be read and written. The bytes past
+    /// [`Self::size`] are zeros, and a write to them lengthens the disk to this, as it would a file.
+    pub fn capacity(&self) -> u64 {
+        whole_sectors(self.disk.size)
     }
 
     pub fn attachment(&self) -> u64 {
@@ -251,7 +264,7 @@ impl LiveDisk {
     }
 
     fn range(&self, offset: u64, len: u64) -> Result<Range<u64>, DiskError> {
-        let end = offset.checked_add(len).filter(|end| *end <= self.disk.size);
+        let end = offset.checked_add(len).filter(|end| *end <= self.capacity());
         Ok(offset..end.ok_or(DiskError::OutOfRange)?)
     }
 }

@@ -19,6 +19,8 @@ use crate::record::{DiskRecord, Kept, close_fold_hold, open_fold_hold};
 pub(crate) const FOLD_BYTES: u64 = 16 << 20;
 /// It also starts at this age, which frees an idle disk's memory. Each costs two catalog writes.
 const FOLD_AGE: Duration = Duration::from_secs(30);
+/// The unchanged data that even a small fold may cut afresh.
+const COMPACTION_BYTES: u64 = 2 * SPAN_BYTES;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Goal<'a> {
@@ -141,12 +143,16 @@ impl Attached {
             state.entries.iter().take_while(|entry| entry.position < position).cloned().collect()
         };
         let in_background = matches!(goal, Goal::Background);
-        // Rewriting needs the span's data, and must not make a fold cost much more than its writes.
-        let may_rewrite = in_background && parent.arriving.is_none();
-        let rewrites = if may_rewrite { 2 + (position - parent_position) / SPAN_BYTES } else { 0 };
+        // Compaction must not wait for the link, lengthen a stop, or cost much more than the writes.
+        let compaction_bytes = match goal {
+            _ if parent.arriving.is_some() => 0,
+            Goal::Background => COMPACTION_BYTES + 2 * (position - parent_position),
+            Goal::Cut { .. } => COMPACTION_BYTES,
+            Goal::Checkpoint | Goal::Detach => 0,
+        };
         let reader = self.shared.reader(parent.arriving.as_ref(), Need::Ahead);
         let sink = self.shared.sink(hold, !in_background);
-        outcome.root = fold(&reader, &sink, parent.root, &entries, rewrites).await?;
+        outcome.root = fold(&reader, &sink, parent.root, &entries, compaction_bytes).await?;
         if let Some((profile, sample)) = profile {
             let stored = tree::write_blob(&*sink, profile.encode().into()).await?;
             outcome.profile = Some((stored, sample));

@@ -5,6 +5,7 @@ mod boots;
 mod copies;
 mod cuts;
 mod faults;
+mod folds;
 mod random;
 mod space;
 

@@ -136,7 +136,8 @@ async fn a_huge_sparse_disk_costs_only_its_data() {
     let runs = disk.block_status(4096, size - 4096).await.unwrap();
     assert_eq!(runs[0], disk::Run { len: (1 << 40) - 4096, zero: true });
     assert_eq!(runs.len(), 4);
-    assert_eq!(disk.write(size, noise(0, 1), false).await, Err(disk::DiskError::OutOfRange));
+    let past_the_end = disk.write(disk.capacity(), noise(0, 1), false).await;
+    assert_eq!(past_the_end, Err(disk::DiskError::OutOfRange));
     assert_eq!(disk.read(u64::MAX, 2).await, Err(disk::DiskError::OutOfRange));
 
     disk.zero(10, size - 20, false).await.unwrap();

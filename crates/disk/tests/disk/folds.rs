@@ -1,0 +1,55 @@
+//! What a fold makes of a disk's map.
+
+use std::collections::HashMap;
+
+use disk::{DiskError, testing};
+use rand::RngExt;
+
+use crate::{MIB, assert_same, noise, seeded};
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_write_to_the_last_sector_of_an_odd_disk_lengthens_it() {
+    let cluster = testing::cluster(3).await;
+    let (site, host, mut model) =
+        (cluster.site(), testing::host(&cluster, "host"), noise(1, 5000).to_vec());
+    testing::create(&site, "d", model.clone()).await;
+    let disk = host.attach("d").await.unwrap();
+    model.resize(5120, 0);
+    assert_same(&disk.read(0, disk.capacity()).await.unwrap().concat(), &model, "the padding");
+    disk.write(4999, "x".into(), false).await.unwrap();
+    assert_eq!(disk.checkpoint().await.unwrap().root.size, 5000);
+
+    model[4608..].copy_from_slice(&noise(2, 512));
+    disk.write(4608, noise(2, 512), true).await.unwrap();
+    assert_eq!(disk.write(5120, "x".into(), false).await, Err(DiskError::OutOfRange));
+    drop(disk);
+    assert_same(&testing::settled_bytes(&site, "d").await, &model, "the lengthened disk");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_old_disk_names_few_dead_blocks() {
+    const BLOCKS: usize = 2048;
+    let (cluster, mut rng) = (testing::cluster(3).await, seeded(1));
+    let (site, mut model) = (cluster.site(), noise(1, 8 * MIB).to_vec());
+    testing::create(&site, "d", model.clone()).await;
+    let disk = testing::host(&cluster, "host").attach("d").await.unwrap();
+    let hold = site.open_hold("snapshot", "snapshot").await.unwrap();
+    for _ in 0..15 {
+        for _ in 0..BLOCKS / 25 {
+            let data = noise(rng.random(), rng.random_range(1..=4) * 4096);
+            let at = rng.random_range(0..BLOCKS - 4) * 4096;
+            model[at..at + data.len()].copy_from_slice(&data);
+            disk.write(at as u64, data, false).await.unwrap();
+        }
+        disk.hold_writes().release().root(&hold).await.unwrap();
+    }
+    let root = disk.detach().await.unwrap().root;
+    assert_same(&tree::read_blob(&site, root).await.unwrap(), &model, "the old disk");
+    let whole = 0..root.size;
+    let leaves = tree::leaves(&site, root, &[whole]).await.unwrap();
+    let extents = leaves.iter().flat_map(|(_, leaf)| &leaf.extents);
+    let chunks: HashMap<_, _> =
+        extents.map(|at| (at.chunk, usize::from(at.chunk_blocks))).collect();
+    let named: usize = chunks.values().sum();
+    assert!(named <= BLOCKS * 5 / 4, "its chunks hold {named} blocks");
+}
