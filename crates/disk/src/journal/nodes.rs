@@ -29,6 +29,10 @@ const LANE: u8 = 50;
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// Once enough nodes have answered, the rest get this long, or twice what those took if longer.
 const LAG_MIN: Duration = Duration::from_secs(1);
+/// Shorter lags add up to [`LAG_MIN`] too. A node is forgiven this share of the time that passes.
+const LAG_FORGIVEN: f64 = 0.25;
+/// Any node is the last by this much now and then, so it does not count.
+const LAG_IGNORED: Duration = Duration::from_millis(50);
 /// A node that failed is chosen only as a last resort for this long.
 const SUSPICION: Duration = Duration::from_secs(20);
 /// The same for one that hung up. Trying it costs a writer no wait, and it may be back already.
@@ -46,16 +50,24 @@ pub(super) enum Fault {
     Absent(String),
 }
 
+/// How long a node has lately kept writers waiting, as of its last late answer.
+#[derive(Clone, Copy)]
+struct Lag {
+    total: Duration,
+    at: Instant,
+}
+
 /// Shared by all of a host's disks, so that one disk's discovery spares the others.
 pub(crate) struct Nodes {
     site: Site,
     /// Until when each is suspected.
     suspects: Mutex<HashMap<Name, Instant>>,
+    lags: Mutex<HashMap<Name, Lag>>,
 }
 
 impl Nodes {
     pub fn new(site: Site) -> Arc<Self> {
-        Arc::new(Self { site, suspects: Mutex::default() })
+        Arc::new(Self { site, suspects: Mutex::default(), lags: Mutex::default() })
     }
 
     pub(super) fn catalog(&self) -> &Catalog {
@@ -153,13 +165,17 @@ impl Nodes {
         }
         let mut outcomes: Vec<Option<Result<(), Fault>>> = vec![None; nodes.len()];
         while !calls.is_empty() {
-            let next = if outcomes.iter().flatten().flatten().count() < enough {
-                calls.next().await
-            } else {
-                let deadline = Instant::now() + LAG_MIN.max(2 * began.elapsed());
-                timeout_at(deadline, calls.next()).await.ok().flatten()
-            };
-            let Some((index, outcome)) = next else { break };
+            let (now, usual) = (Instant::now(), 2 * began.elapsed());
+            if outcomes.iter().flatten().flatten().count() < enough {
+                let Some((index, outcome)) = calls.next().await else { break };
+                outcomes[index] = Some(outcome);
+                continue;
+            }
+            let next = timeout_at(now + LAG_MIN.max(usual), calls.next()).await;
+            let Ok(Some((index, mut outcome))) = next else { break };
+            if outcome.is_ok() && self.keeps_lagging(&nodes[index], now + LAG_IGNORED.max(usual)) {
+                outcome = Err(Fault::Silent("it keeps lagging the others".into()));
+            }
             outcomes[index] = Some(outcome);
         }
         let (mut done, mut faults) = (Vec::new(), Vec::new());
@@ -180,6 +196,19 @@ impl Nodes {
             }
         }
         (done, faults)
+    }
+
+    /// Notes an answer that was `due` then. Waits that overlap count once, however many disks share them.
+    fn keeps_lagging(&self, node: &Peer, due: Instant) -> bool {
+        let now = Instant::now();
+        if now <= due {
+            return false;
+        }
+        let mut lags = self.lags.lock();
+        let lag = lags.entry(node.name.clone()).or_insert(Lag { total: Duration::ZERO, at: due });
+        let remembered = lag.total.saturating_sub((now - lag.at).mul_f64(LAG_FORGIVEN));
+        *lag = Lag { total: remembered + (now - due.max(lag.at)), at: now };
+        lag.total > LAG_MIN
     }
 
     /// Storage nodes in order of preference, and how many of the first are believed fit.

@@ -134,6 +134,27 @@ async fn the_writer_leaves_a_paused_node_behind() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn the_writer_leaves_a_node_that_keeps_pausing_briefly() {
+    let (mut cluster, disk) = attached(4).await;
+    write(&disk, 0..1).await;
+    let first = holders(&cluster);
+    let spare = (0..4).find(|node| !first.contains(node)).unwrap();
+    let mut written = 1;
+    while segments(&cluster, spare).is_empty() {
+        assert!(written < 8, "the journal stayed on the slow node");
+        cluster.pause(first[0]).await;
+        let resume = async {
+            tokio::time::sleep(std::time::Duration::from_millis(800)).await;
+            cluster.resume(first[0]);
+        };
+        tokio::join!(write(&disk, written..written + 1), resume);
+        written += 1;
+    }
+    drop(disk);
+    expect(&cluster, written).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_superseded_writer_is_refused() {
     let (cluster, first) = attached(3).await;
     write(&first, 0..3).await;
