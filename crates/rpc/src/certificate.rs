@@ -5,8 +5,8 @@ use rcgen::{
     BasicConstraints, CertificateParams, DnType, ExtendedKeyUsagePurpose, IsCa, Issuer, KeyPair,
     KeyUsagePurpose, PublicKeyData, SubjectPublicKeyInfo,
 };
-use rustls::pki_types::SubjectPublicKeyInfoDer;
 use rustls::pki_types::pem::PemObject;
+use rustls::pki_types::{CertificateDer, SubjectPublicKeyInfoDer};
 use serde::{Deserialize, Serialize};
 use time::{Duration, OffsetDateTime};
 
@@ -147,9 +147,9 @@ pub(crate) fn tls_name(name: &Name) -> String {
 }
 
 /// The node at the other end of a finished handshake, and its key.
-pub(crate) fn holder(session: &rustls::CommonState) -> std::io::Result<(Name, KeyId)> {
+pub(crate) fn holder(chain: Option<&[CertificateDer]>) -> std::io::Result<(Name, KeyId)> {
     let read = || {
-        let cert = webpki::EndEntityCert::try_from(session.peer_certificates()?.first()?).ok()?;
+        let cert = webpki::EndEntityCert::try_from(chain?.first()?).ok()?;
         let name = Name::new(cert.valid_dns_names().next()?.strip_suffix(NODE_SUFFIX)?).ok()?;
         Some((name, KeyId::of(&cert.subject_public_key_info())))
     };

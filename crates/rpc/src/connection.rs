@@ -6,6 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::time::Duration;
 
+use arc_swap::ArcSwap;
 use format::Name;
 use parking_lot::Mutex;
 use tokio::io::AsyncRead;
@@ -14,8 +15,9 @@ use tokio_rustls::client::TlsStream;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use crate::frame::{self, Header};
+use crate::tls::{Revoked, Tls};
 use crate::wire::{Meter, Metered, Outbox};
-use crate::{Method, RpcError, Traffic};
+use crate::{Method, Peer, Release, RpcError, Traffic, quic};
 
 /// Calls that await a reply's tag and payload. `None` once the connection has ended.
 type Waiting = Mutex<Option<BTreeMap<u32, oneshot::Sender<(u32, Vec<u8>)>>>>;
@@ -26,7 +28,9 @@ pub struct Connection(Arc<Inner>);
 
 struct Inner {
     peer: Name,
+    release: Release,
     outbox: Outbox,
+    quic: Arc<quic::Path>,
     waiting: Arc<Waiting>,
     next_call: AtomicU32,
     meter: Arc<Meter>,
@@ -39,6 +43,7 @@ struct Inner {
 impl Connection {
     pub(crate) fn spawn(
         peer: Name,
+        release: Release,
         stream: TlsStream<Metered>,
         closed: CancellationToken,
         shut_out: CancellationToken,
@@ -62,7 +67,9 @@ impl Connection {
         });
         Self(Arc::new(Inner {
             peer,
+            release,
             outbox,
+            quic: Arc::default(),
             waiting,
             next_call: AtomicU32::new(0),
             meter,
@@ -70,6 +77,17 @@ impl Connection {
             closed,
             shut_out,
         }))
+    }
+
+    /// From now on calls take QUIC whenever it is up. It ends with this connection.
+    pub(crate) fn keep_quic(&self, peer: Peer, tls: Arc<ArcSwap<Tls>>, revoked: Revoked) {
+        let (path, closed) = (self.0.quic.clone(), self.0.closed.clone());
+        tokio::spawn(async move { path.keep(&peer, &tls, &revoked, closed).await });
+    }
+
+    /// The newest release that both ends speak.
+    pub fn release(&self) -> Release {
+        self.0.release
     }
 
     /// Waits for as long as the connection lasts. Dropping the future forgets the reply, but does
@@ -92,20 +110,18 @@ impl Connection {
         method: &str,
         encode: impl FnOnce(u32, u32) -> Option<Vec<u8>>,
     ) -> Result<Vec<u8>, RpcError> {
-        let Inner { peer, outbox, waiting, next_call, .. } = &*self.0;
+        let Inner { peer, next_call, quic, meter, .. } = &*self.0;
         let refused = |why| self.refused(method, why);
-        let unsent = || RpcError::Unreachable(format!("{peer}: the connection is closed"));
 
         let call = next_call.fetch_add(1, Relaxed);
         let frame = encode(call, frame::method_tag(method))
             .ok_or_else(|| refused("the request is too large"))?;
-        let (sender, reply) = oneshot::channel();
-        waiting.lock().as_mut().ok_or_else(unsent)?.insert(call, sender);
-        let _forget = Forget { waiting, call };
-        if !outbox.send(frame).await {
-            return Err(unsent());
-        }
-        let (tag, payload) = reply.await.map_err(|_| RpcError::Lost(peer.clone()))?;
+        let (tag, payload) = match quic.stream().await {
+            Some(stream) => {
+                stream.exchange(frame, meter).await.map_err(|_| RpcError::Lost(peer.clone()))?
+            }
+            None => self.exchange_on_tcp(call, frame).await?,
+        };
         match tag {
             frame::ANSWERED => Ok(payload),
             frame::UNKNOWN_METHOD => {
@@ -119,6 +135,18 @@ impl Connection {
             frame::TOO_LARGE => Err(refused("the reply is too large")),
             _ => Err(RpcError::Lost(peer.clone())),
         }
+    }
+
+    async fn exchange_on_tcp(&self, call: u32, frame: Vec<u8>) -> Result<(u32, Vec<u8>), RpcError> {
+        let Inner { peer, outbox, waiting, .. } = &*self.0;
+        let unsent = || RpcError::Unreachable(format!("{peer}: the connection is closed"));
+        let (sender, reply) = oneshot::channel();
+        waiting.lock().as_mut().ok_or_else(unsent)?.insert(call, sender);
+        let _forget = Forget { waiting, call };
+        if !outbox.send(frame).await {
+            return Err(unsent());
+        }
+        reply.await.map_err(|_| RpcError::Lost(peer.clone()))
     }
 
     fn refused(&self, method: &str, why: &str) -> RpcError {

@@ -12,14 +12,16 @@ use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use tokio::time::{Instant, timeout, timeout_at};
+use tokio_rustls::TlsConnector;
 use tokio_util::sync::CancellationToken;
 
+use crate::network::LongTcp;
 use crate::server::{self, HANDSHAKE_TIME_MAX};
 use crate::tls::{Revoked, Tls};
 use crate::wire::Metered;
 use crate::{
-    CertificateError, Connection, Identity, KeyId, Method, Network, Peer, Router, RpcError, Tcp,
-    certificate,
+    CertificateError, Connection, Identity, KeyId, Method, Network, Peer, Release, Router,
+    RpcError, Tcp, certificate, quic,
 };
 
 /// A pooled connection that was silent for this long, and all through a call that timed out, is
@@ -39,6 +41,7 @@ struct Inner {
     revoked: Revoked,
     shut_out: CancellationToken,
     network: Arc<dyn Network>,
+    has_quic: bool,
     pool: Mutex<HashMap<(Peer, u8), Dial>>,
     closed: CancellationToken,
 }
@@ -49,7 +52,20 @@ impl Endpoint {
         Self::on(Arc::new(Tcp), identity)
     }
 
+    /// For the link to other sites. It listens for TCP and for QUIC, on the same port.
+    pub fn between_sites(identity: Identity) -> Result<Self, CertificateError> {
+        Self::build(Arc::new(LongTcp), true, identity)
+    }
+
     pub fn on(network: Arc<dyn Network>, identity: Identity) -> Result<Self, CertificateError> {
+        Self::build(network, false, identity)
+    }
+
+    fn build(
+        network: Arc<dyn Network>,
+        has_quic: bool,
+        identity: Identity,
+    ) -> Result<Self, CertificateError> {
         Ok(Self(Arc::new(Inner {
             name: identity.name.clone(),
             tls: Arc::new(ArcSwap::from_pointee(Tls::new(identity, Vec::new())?)),
@@ -57,6 +73,7 @@ impl Endpoint {
             revoked: Revoked::default(),
             shut_out: CancellationToken::new(),
             network,
+            has_quic,
             pool: Mutex::default(),
             closed: CancellationToken::new(),
         })))
@@ -98,8 +115,11 @@ impl Endpoint {
     /// Answers calls at `address` until [`Self::close`]. Returns the address that was bound.
     pub async fn listen(&self, address: &str, router: Router) -> io::Result<String> {
         let listener = self.0.network.listen(address).await?;
-        let bound = listener.address()?.to_string();
-        let Inner { tls, revoked, closed, .. } = &*self.0;
+        let bound = listener.address()?;
+        let Inner { tls, revoked, closed, has_quic, .. } = &*self.0;
+        if *has_quic {
+            quic::listen(bound, tls.clone(), revoked.clone(), router.clone(), closed.clone())?;
+        }
         tokio::spawn(server::accept(
             listener,
             tls.clone(),
@@ -107,7 +127,7 @@ impl Endpoint {
             router,
             closed.clone(),
         ));
-        Ok(bound)
+        Ok(bound.to_string())
     }
 
     /// Ends every listener and connection for good, as the death of the process would.
@@ -173,6 +193,19 @@ impl Endpoint {
         self.dial(peer.clone()).await
     }
 
+    /// As [`Self::connect`], for small calls that someone waits for. Between sites they take QUIC
+    /// whenever that gets through, so they meet no slow start and none waits for another's lost
+    /// packet. That takes four times the processor time of TCP for each byte.
+    ///
+    /// The peer sees the two transports as two connections.
+    pub async fn connect_prompt(&self, peer: &Peer) -> Result<Connection, RpcError> {
+        let connection = self.connect(peer).await?;
+        if self.0.has_quic && connection.release() >= Release::V0_6 {
+            connection.keep_quic(peer.clone(), self.0.tls.clone(), self.0.revoked.clone());
+        }
+        Ok(connection)
+    }
+
     fn dial(&self, peer: Peer) -> impl Future<Output = Result<Connection, RpcError>> + use<> {
         let (network, tls) = (self.0.network.clone(), self.0.tls.load_full());
         let closed = self.0.closed.child_token();
@@ -185,14 +218,15 @@ impl Endpoint {
                 let name = ServerName::try_from(certificate::tls_name(&peer.name))
                     .map_err(io::Error::other)?;
                 let stream = Metered::new(network.connect(&peer.address).await?);
-                let stream = tls.connector.connect(name, stream).await?;
-                match revoked.includes(&certificate::holder(stream.get_ref().1)?.1) {
-                    true => Err(io::Error::other("it was removed from its site")),
-                    false => Ok(stream),
-                }
+                let stream = TlsConnector::from(tls.client.clone()).connect(name, stream).await?;
+                let session = stream.get_ref().1;
+                revoked.admit(session.peer_certificates())?;
+                Ok((Release::agreed(session.alpn_protocol())?, stream))
             };
             match timeout(HANDSHAKE_TIME_MAX, handshake).await {
-                Ok(Ok(stream)) => Ok(Connection::spawn(peer.name, stream, closed, shut_out)),
+                Ok(Ok((release, stream))) => {
+                    Ok(Connection::spawn(peer.name, release, stream, closed, shut_out))
+                }
                 Ok(Err(error)) => Err(unreachable(&peer, error)),
                 Err(_) => Err(unreachable(&peer, "no answer")),
             }

@@ -6,7 +6,7 @@ use format::Name;
 use serde::{Deserialize, Serialize};
 
 use crate::wire::Outbox;
-use crate::{Call, Method, Peer, Router, frame, server};
+use crate::{Call, Method, Peer, Release, Router, frame, server};
 
 /// Has the shapes that real requests are made of.
 #[derive(Serialize, Deserialize)]
@@ -25,7 +25,7 @@ pub fn requests(bytes: &[u8]) {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
     for input in [bytes, &[&header, bytes].concat()] {
         let caller = Name::new("caller").unwrap();
-        let call = Call { caller, connection: 0, closed: Default::default() };
+        let call = Call::new(caller, Release::CURRENT, Default::default());
         runtime.block_on(async {
             let (outbox, drain) = Outbox::new(tokio::io::sink());
             tokio::spawn(drain);

@@ -3,6 +3,9 @@
 //! A request is a [`Method`]. An [`Endpoint`] sends it, and a [`Router`] at the other end answers.
 //! Many calls share a connection and may be answered in any order. A call is sent at most once:
 //! whether to repeat it is the caller's decision.
+//!
+//! Connections are TCP. Between sites, calls that someone waits for can take QUIC beside it; see
+//! [`Endpoint::connect_prompt`].
 
 mod certificate;
 mod connection;
@@ -12,6 +15,8 @@ mod frame;
 pub mod fuzzing;
 pub mod metrics;
 mod network;
+mod quic;
+mod release;
 mod router;
 mod server;
 #[cfg(feature = "sim")]
@@ -25,6 +30,7 @@ pub use endpoint::Endpoint;
 use format::Name;
 pub use frame::PAYLOAD_BYTES_MAX;
 pub use network::{Listener, Network, Stream, Tcp};
+pub use release::Release;
 pub use router::{Call, Router};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};

@@ -11,8 +11,8 @@ use tokio::net::{TcpListener, TcpSocket, TcpStream};
 
 /// A peer that vanishes without closing is noticed by the kernel after this long, which ends the
 /// claims and long polls that it left behind.
-const SILENCE_MAX: Duration = Duration::from_secs(30);
-const KEEPALIVE_AFTER: Duration = Duration::from_secs(20);
+pub(crate) const SILENCE_MAX: Duration = Duration::from_secs(30);
+pub(crate) const KEEPALIVE_AFTER: Duration = Duration::from_secs(20);
 const KEEPALIVE_EVERY: Duration = Duration::from_secs(3);
 /// Every node of a large site may connect at once.
 const BACKLOG: u32 = 4096;
@@ -35,6 +35,29 @@ pub trait Listener: Send + Sync {
 
 pub struct Tcp;
 
+/// TCP for a long link. Under BBR a connection keeps its rate at 1% of random loss, where CUBIC
+/// keeps a twelfth (journal/transport.md). BBR hardly yields, so callers must pace what they ask.
+pub(crate) struct LongTcp;
+
+#[async_trait]
+impl Network for LongTcp {
+    async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
+        let stream = TcpStream::connect(address).await?;
+        // The listener warns if this machine has no BBR.
+        _ = SockRef::from(&stream).set_tcp_congestion(b"bbr");
+        tuned(stream)
+    }
+
+    /// Accepted connections inherit the listener's congestion control.
+    async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
+        let listener = bind(address).await?;
+        if let Err(error) = SockRef::from(&listener).set_tcp_congestion(b"bbr") {
+            tracing::warn!(%error, "packet loss will slow transfers: load the module tcp_bbr");
+        }
+        Ok(Box::new(listener))
+    }
+}
+
 #[async_trait]
 impl Network for Tcp {
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>> {
@@ -42,13 +65,21 @@ impl Network for Tcp {
     }
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
-        let address = tokio::net::lookup_host(address).await?.next();
-        let address = address.ok_or(io::ErrorKind::AddrNotAvailable)?;
-        let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
-        socket.set_reuseaddr(true)?;
-        socket.bind(address)?;
-        Ok(Box::new(socket.listen(BACKLOG)?))
+        Ok(Box::new(bind(address).await?))
     }
+}
+
+pub(crate) async fn resolve(address: &str) -> io::Result<SocketAddr> {
+    let address = tokio::net::lookup_host(address).await?.next();
+    Ok(address.ok_or(io::ErrorKind::AddrNotAvailable)?)
+}
+
+async fn bind(address: &str) -> io::Result<TcpListener> {
+    let address = resolve(address).await?;
+    let socket = if address.is_ipv4() { TcpSocket::new_v4() } else { TcpSocket::new_v6() }?;
+    socket.set_reuseaddr(true)?;
+    socket.bind(address)?;
+    socket.listen(BACKLOG)
 }
 
 #[async_trait]

@@ -3,6 +3,7 @@
 use std::collections::HashMap;
 use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use format::Name;
 use futures::FutureExt;
@@ -10,19 +11,27 @@ use futures::future::BoxFuture;
 use parking_lot::RwLock;
 use tokio_util::sync::CancellationToken;
 
-use crate::Method;
 use crate::frame::{self, Header};
 use crate::metrics::WIRE;
+use crate::{Method, Release};
 
 /// Where a request came from.
 #[derive(Debug, Clone)]
 pub struct Call {
     /// The name in the caller's certificate.
     pub caller: Name,
+    pub release: Release,
     /// Unique among this process's connections.
     pub connection: u64,
     /// Cancelled when the connection ends. A handler that may wait for long should watch it.
     pub closed: CancellationToken,
+}
+
+impl Call {
+    pub(crate) fn new(caller: Name, release: Release, closed: CancellationToken) -> Self {
+        static CONNECTIONS: AtomicU64 = AtomicU64::new(0);
+        Self { caller, release, connection: CONNECTIONS.fetch_add(1, Relaxed), closed }
+    }
 }
 
 /// Takes the call's number and payload, and gives the reply's frame.

@@ -2,20 +2,20 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use tokio::io::AsyncRead;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
+use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use crate::frame::{self, Header, PAYLOAD_BYTES_MAX};
 use crate::metrics::WIRE;
 use crate::tls::{Revoked, Tls};
 use crate::wire::{Metered, Outbox};
-use crate::{Call, Listener, Router, Stream, certificate};
+use crate::{Call, Listener, Release, Router, Stream, certificate};
 
 pub(crate) const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
 /// A connection is not read while its unanswered requests add up to this much.
@@ -60,11 +60,11 @@ async fn serve(
     router: Router,
     closed: CancellationToken,
 ) -> io::Result<()> {
-    static CONNECTIONS: AtomicU64 = AtomicU64::new(0);
-
-    let stream = timeout(HANDSHAKE_TIME_MAX, tls.acceptor.accept(Metered::new(stream))).await??;
-    let (caller, key) = certificate::holder(stream.get_ref().1)?;
-    let call = Call { caller, connection: CONNECTIONS.fetch_add(1, Relaxed), closed };
+    let handshake = TlsAcceptor::from(tls.server.clone()).accept(Metered::new(stream));
+    let stream = timeout(HANDSHAKE_TIME_MAX, handshake).await??;
+    let session = stream.get_ref().1;
+    let (caller, key) = certificate::holder(session.peer_certificates())?;
+    let call = Call::new(caller, Release::agreed(session.alpn_protocol())?, closed);
     let (reader, writer) = tokio::io::split(stream);
     let (outbox, drain) = Outbox::new(writer);
     tokio::select! {
@@ -81,22 +81,57 @@ pub(crate) async fn dispatch(
     call: Call,
     is_revoked: impl Fn() -> bool,
 ) -> io::Result<()> {
-    let room = Arc::new(Semaphore::new(UNANSWERED_BYTES_MAX));
+    let unanswered = Unanswered::default();
     loop {
-        let header = Header::read(&mut reader).await?;
+        let request = unanswered.read(&mut reader).await?;
+        let answer = request.answer(router.clone(), call.clone(), is_revoked());
+        let outbox = outbox.clone();
+        tokio::spawn(async move {
+            let (reply, _room) = answer.await;
+            outbox.send(reply).await
+        });
+    }
+}
+
+/// Bounds the memory and the tasks of one connection's requests.
+#[derive(Clone)]
+pub(crate) struct Unanswered(Arc<Semaphore>);
+
+impl Default for Unanswered {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(UNANSWERED_BYTES_MAX)))
+    }
+}
+
+impl Unanswered {
+    pub async fn read(&self, reader: &mut (impl AsyncRead + Unpin)) -> io::Result<Request> {
+        let header = Header::read(reader).await?;
         let cost = (header.length + REQUEST_OVERHEAD_BYTES) as u32;
-        let room = room.clone().acquire_many_owned(cost).await.expect("never closed");
-        let payload = header.payload(&mut reader).await?;
-        // For each request, so that it reaches open connections and the caller learns the cause.
-        if is_revoked() {
-            outbox.send(frame::refusal(header.call, frame::REVOKED)).await;
-            continue;
+        let room = self.0.clone().acquire_many_owned(cost).await.expect("never closed");
+        let payload = header.payload(reader).await?;
+        Ok(Request { header, payload, room })
+    }
+}
+
+pub(crate) struct Request {
+    header: Header,
+    payload: Vec<u8>,
+    room: OwnedSemaphorePermit,
+}
+
+impl Request {
+    /// The reply's frame, and the request's room, to be kept until that is queued. Revocation is
+    /// judged for each request, so that it reaches open connections and the caller learns the cause.
+    pub async fn answer(
+        self,
+        router: Router,
+        call: Call,
+        revoked: bool,
+    ) -> (Vec<u8>, OwnedSemaphorePermit) {
+        if revoked {
+            return (frame::refusal(self.header.call, frame::REVOKED), self.room);
         }
         WIRE.requests.inc();
-        let (outbox, router, call) = (outbox.clone(), router.clone(), call.clone());
-        tokio::spawn(async move {
-            outbox.send(router.answer(call, header, payload).await).await;
-            drop(room);
-        });
+        (router.answer(call, self.header, self.payload).await, self.room)
     }
 }

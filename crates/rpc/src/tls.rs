@@ -1,6 +1,7 @@
 //! Both sides' TLS settings for one identity and one set of trusted authorities.
 
 use std::collections::BTreeSet;
+use std::io;
 use std::sync::Arc;
 
 use arc_swap::ArcSwap;
@@ -9,12 +10,8 @@ use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::WebPkiClientVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig, version};
-use tokio_rustls::{TlsAcceptor, TlsConnector};
 
-use crate::{CertificateError, Identity, KeyId};
-
-/// The version of the framing. Nodes that share none fail the handshake.
-const PROTOCOL: &[u8] = b"flockshift/1";
+use crate::{CertificateError, Identity, KeyId, Release, certificate};
 
 /// Keys that are refused although their certificates are good.
 #[derive(Clone, Default)]
@@ -28,13 +25,21 @@ impl Revoked {
     pub fn includes(&self, key: &KeyId) -> bool {
         self.0.load().contains(key)
     }
+
+    /// Checks the node that was dialled.
+    pub fn admit(&self, chain: Option<&[CertificateDer]>) -> io::Result<()> {
+        match self.includes(&certificate::holder(chain)?.1) {
+            true => Err(io::Error::other("it was removed from its site")),
+            false => Ok(()),
+        }
+    }
 }
 
 pub(crate) struct Tls {
     pub identity: Identity,
     pub also_trusted: Vec<String>,
-    pub connector: TlsConnector,
-    pub acceptor: TlsAcceptor,
+    pub client: Arc<ClientConfig>,
+    pub server: Arc<ServerConfig>,
 }
 
 impl Tls {
@@ -55,7 +60,7 @@ impl Tls {
             .with_protocol_versions(&[&version::TLS13])?
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
-        client.alpn_protocols = vec![PROTOCOL.to_vec()];
+        client.alpn_protocols = Release::protocols();
         client.resumption = rustls::client::Resumption::disabled();
 
         let verifier =
@@ -64,14 +69,9 @@ impl Tls {
             .with_protocol_versions(&[&version::TLS13])?
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain, key)?;
-        server.alpn_protocols = vec![PROTOCOL.to_vec()];
+        server.alpn_protocols = Release::protocols();
         server.send_tls13_tickets = 0;
 
-        Ok(Self {
-            identity,
-            also_trusted,
-            connector: Arc::new(client).into(),
-            acceptor: Arc::new(server).into(),
-        })
+        Ok(Self { identity, also_trusted, client: Arc::new(client), server: Arc::new(server) })
     }
 }

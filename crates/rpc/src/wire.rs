@@ -39,6 +39,17 @@ impl Meter {
         Traffic { sent: self.sent.load(Relaxed), received: self.received.load(Relaxed) }
     }
 
+    pub fn count_sent(&self, bytes: usize) {
+        self.sent.fetch_add(bytes as u64, Relaxed);
+        WIRE.sent.inc_by(bytes as u64);
+    }
+
+    pub fn count_received(&self, bytes: usize) {
+        self.received.fetch_add(bytes as u64, Relaxed);
+        self.heard_after_us.store(self.opened.elapsed().as_micros() as u64, Relaxed);
+        WIRE.received.inc_by(bytes as u64);
+    }
+
     pub fn idle_for(&self) -> Duration {
         let heard_after = Duration::from_micros(self.heard_after_us.load(Relaxed));
         self.opened.elapsed().saturating_sub(heard_after)
@@ -59,9 +70,7 @@ impl Metered {
     }
 
     fn count_sent(&self, written: io::Result<usize>) -> Poll<io::Result<usize>> {
-        let bytes = *written.as_ref().unwrap_or(&0) as u64;
-        self.meter.sent.fetch_add(bytes, Relaxed);
-        WIRE.sent.inc_by(bytes);
+        self.meter.count_sent(*written.as_ref().unwrap_or(&0));
         Poll::Ready(written)
     }
 }
@@ -80,10 +89,7 @@ impl AsyncRead for Metered {
     ) -> Poll<io::Result<()>> {
         let before = buffer.filled().len();
         ready!(Pin::new(&mut self.stream).poll_read(cx, buffer))?;
-        let bytes = (buffer.filled().len() - before) as u64;
-        self.meter.received.fetch_add(bytes, Relaxed);
-        self.meter.heard_after_us.store(self.meter.opened.elapsed().as_micros() as u64, Relaxed);
-        WIRE.received.inc_by(bytes);
+        self.meter.count_received(buffer.filled().len() - before);
         Poll::Ready(Ok(()))
     }
 }

@@ -1,7 +1,9 @@
 use std::time::Duration;
 
 use format::Name;
-use rpc::{Authority, Endpoint, Method, PAYLOAD_BYTES_MAX, Peer, Router, RpcError};
+use rpc::{
+    Authority, Connection, Endpoint, Method, PAYLOAD_BYTES_MAX, Peer, Release, Router, RpcError,
+};
 use serde::{Deserialize, Serialize};
 use tokio::sync::mpsc;
 
@@ -124,4 +126,89 @@ async fn a_renewal_does_not_undo_a_change_of_trust() {
         });
         paired.connect(&peer).await.unwrap().call(&Echo(String::new())).await.unwrap();
     }
+}
+
+#[derive(Serialize, Deserialize)]
+struct WhichConnection;
+
+impl Method for WhichConnection {
+    const NAME: &str = "test.which.v1";
+    type Reply = u64;
+}
+
+fn between_sites(site: &Authority, node: &str) -> Endpoint {
+    Endpoint::between_sites(site.identity(&name(node), &[]).unwrap()).unwrap()
+}
+
+async fn serve_between_sites(site: &Authority) -> (Endpoint, Router, Peer) {
+    let (server, router) = (between_sites(site, "server"), Router::new());
+    router.handle(|call: rpc::Call, echo: Echo| async move { (call.caller, echo.0) });
+    router.handle(|call: rpc::Call, _: WhichConnection| async move { call.connection });
+    let address = server.listen("127.0.0.1:0", router.clone()).await.unwrap();
+    (server, router, Peer { name: name("server"), address })
+}
+
+/// On one thread the first call leaves before QUIC is dialled, so a change shows that it is up.
+async fn over_quic(client: &Endpoint, peer: &Peer) -> Connection {
+    let connection = client.connect_prompt(peer).await.unwrap();
+    let tcp = connection.call(&WhichConnection).await.unwrap();
+    let switched = async { while connection.call(&WhichConnection).await.unwrap() == tcp {} };
+    tokio::time::timeout(LIMIT, switched).await.unwrap();
+    connection
+}
+
+#[tokio::test]
+async fn prompt_calls_take_quic_and_get_their_own_replies() {
+    let site = Authority::generate(&name("east")).unwrap();
+    let (_server, _, peer) = serve_between_sites(&site).await;
+    let connection = over_quic(&between_sites(&site, "client"), &peer).await;
+    assert_eq!(connection.release(), Release::CURRENT);
+    let calls = (0..200).map(async |n| {
+        let text = n.to_string().repeat(n * n);
+        assert_eq!(connection.call(&Echo(text.clone())).await, Ok((name("client"), text)));
+    });
+    futures::future::join_all(calls).await;
+    assert!(connection.bytes().received > 7_000_000);
+    assert!(matches!(connection.call(&Hang).await, Err(RpcError::Refused(_))));
+}
+
+#[tokio::test]
+async fn prompt_calls_take_tcp_where_udp_does_not_get_through() {
+    let site = Authority::generate(&name("east")).unwrap();
+    let (_server, _, peer) = serve(&site).await;
+    let connection = between_sites(&site, "client").connect_prompt(&peer).await.unwrap();
+    for text in ["first", "second"] {
+        assert_eq!(connection.call(&Echo(text.into())).await.unwrap().1, text);
+    }
+}
+
+#[tokio::test]
+async fn a_call_on_quic_ends_with_its_tcp_connection() {
+    let site = Authority::generate(&name("east")).unwrap();
+    let (_server, router, peer) = serve_between_sites(&site).await;
+    let (arrived, mut arrivals) = mpsc::unbounded_channel();
+    router.handle(move |call: rpc::Call, _: Hang| {
+        arrived.send(call.closed).unwrap();
+        std::future::pending()
+    });
+    let connection = over_quic(&between_sites(&site, "client"), &peer).await;
+    let (lost, ()) = tokio::join!(connection.call(&Hang), async {
+        let closed = arrivals.recv().await.unwrap();
+        connection.close();
+        closed.cancelled().await;
+    });
+    assert_eq!(lost, Err(RpcError::Lost(name("server"))));
+}
+
+#[tokio::test]
+async fn a_revoked_key_is_refused_on_quic() {
+    let site = Authority::generate(&name("east")).unwrap();
+    let (server, _, peer) = serve_between_sites(&site).await;
+    let identity = site.identity(&name("client"), &[]).unwrap();
+    let key = rpc::NodeKey::from_pem(&identity.key_pem).unwrap();
+    let client = Endpoint::between_sites(identity).unwrap();
+    let connection = over_quic(&client, &peer).await;
+    server.set_revoked([rpc::KeyId::of_pem(&key.public_pem).unwrap()].into());
+    assert!(matches!(connection.call(&WhichConnection).await, Err(RpcError::Refused(_))));
+    client.revoked().await;
 }

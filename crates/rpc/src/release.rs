@@ -1,0 +1,42 @@
+//! Which release the two ends of a connection speak, agreed in the TLS handshake.
+
+use std::{fmt, io};
+
+/// A release works beside the one before it, and both ends then speak the older one.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Release {
+    V0_5,
+    V0_6,
+}
+
+impl Release {
+    pub const CURRENT: Self = Self::V0_6;
+    /// In the order of preference.
+    const SPOKEN: [Self; 2] = [Self::V0_6, Self::V0_5];
+
+    fn protocol(self) -> &'static [u8] {
+        match self {
+            Self::V0_5 => b"flockshift/1",
+            Self::V0_6 => b"flockshift/0.6",
+        }
+    }
+
+    /// What to offer. Nodes that share none fail the handshake.
+    pub(crate) fn protocols() -> Vec<Vec<u8>> {
+        Self::SPOKEN.map(|release| release.protocol().to_vec()).into()
+    }
+
+    pub(crate) fn agreed(protocol: Option<&[u8]>) -> io::Result<Self> {
+        let release = Self::SPOKEN.into_iter().find(|release| Some(release.protocol()) == protocol);
+        release.ok_or_else(|| io::Error::other("it named no release in the handshake"))
+    }
+}
+
+impl fmt::Display for Release {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        f.write_str(match self {
+            Self::V0_5 => "0.5.0",
+            Self::V0_6 => "0.6.0",
+        })
+    }
+}
