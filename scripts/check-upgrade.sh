@@ -125,7 +125,7 @@ load+=($!)
 
 for site in east west; do
   for node in $("$old" node ls $site --json | jq -r '.nodes[].name'); do
-    await "$new" node ok-to-stop $site "$node"
+    await "$new" node ok-to-stop $site "$node" --restart
     "$new" node maintenance $site "$node" on >/dev/null
     kill "$(<"lab/$node/pid")"
     await is_gone "$node"

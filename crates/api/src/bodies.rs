@@ -13,6 +13,7 @@ pub struct Empty {}
 /// Picks one of a flock's snapshots.
 #[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 pub struct Which {
     /// By default, the flock's present state.
     #[schema(value_type = Option<String>)]

@@ -94,6 +94,7 @@ pub type NewBranch = Vec<(u8, Receipt)>;
 
 /// Ends an import.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
 pub struct Commit {
     #[schema(value_type = Object)]
     pub description: Description,
@@ -136,6 +137,7 @@ pub fn roots(description: &Description) -> impl Iterator<Item = Root> {
 /// Whether a commit may hold this. Only the roots' sizes matter, so a client can ask first.
 pub fn check(description: &Description) -> Result<(), Problem> {
     description.check()?;
+    description.check_runnable()?;
     for flock::Vm { spec, disks } in &description.vms {
         let mut files = spec.blobs().chain(disks.iter().filter_map(|image| image.profile));
         let what = if disks.iter().any(|image| image.root.size > DISK_BYTES_MAX) {

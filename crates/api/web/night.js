@@ -32,10 +32,14 @@ async function get(path) {
   return body;
 }
 
+function drawState(state) {
+  document.title = `${document.getElementById("site")?.textContent}: ${state.replace("_", " ")} · Flockshift`;
+  fill("state", [make("b", { class: state === "unknown" ? "at_risk" : state }, state.replace("_", " "))]);
+}
+
 function drawNodes({ site, state, problems, nodes, collection }) {
-  document.title = `${site}: ${state.replace("_", " ")} · Flockshift`;
   fill("site", [site]);
-  fill("state", [make("b", { class: state }, state.replace("_", " "))]);
+  drawState(state);
   fill("problems", [...problems, collection.error].filter(Boolean).map((text) => make("li", {}, text)));
   fill("nodes", nodes.map((node) => {
     const notes = [node.catching_up && "catching up", node.full && "full", node.state !== "active" && node.state];
@@ -161,11 +165,13 @@ async function drawMaps(jobs) {
 const failures = new Map();
 async function repeat(pause_ms, work) {
   await work().then(() => failures.delete(work), (error) => failures.set(work, error.message));
+  // The last state that was heard says nothing of a site that no longer answers.
+  if (failures.has(refreshSite)) drawState("unknown");
   fill("offline", [...new Set(failures.values())].map((cause) => `Not up to date: ${cause}. `));
   setTimeout(() => repeat(pause_ms, work), pause_ms);
 }
 
-repeat(3000, async () => {
+async function refreshSite() {
   const [status, all] = await Promise.all([get("/v1/status"), get("/v1/jobs")]);
   const isRecent = (job) => !job.ended || Date.now() - Date.parse(job.ended) < DAY_S * 1000;
   const urgency = (job) => ["stalled", "failed", "running", "queued", "done", "cancelled"].indexOf(job.state);
@@ -173,7 +179,8 @@ repeat(3000, async () => {
   drawNodes(status);
   drawJobs(jobs);
   await drawMaps(jobs.filter((job) => job.to === status.site && ["running", "stalled"].includes(job.state)));
-});
+}
+repeat(3000, refreshSite);
 
 const refreshLink = async () => drawLink(await get("/v1/link/history"));
 rangeMenu.addEventListener("change", refreshLink);

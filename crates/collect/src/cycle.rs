@@ -51,6 +51,9 @@ impl Cycle {
             // Frees the nodes' memory and temporary files.
             cycle.ask_all(&End { cycle: cycle.number, sweep: None }).await;
         }
+        if let Err(Error::DamagedMap { .. }) = marked {
+            site.suspect_loss().await?;
+        }
         marked.map(|()| cycle)
     }
 
@@ -100,7 +103,8 @@ impl Cycle {
         self.sweep = catalog.transact(|tx| finish(tx, finished, below)).await?;
         if !confirmed {
             let warning = "some pinned chunks were found on no node, so no map was resealed; \
-                           run `flockshift verify` on each snapshot";
+                           `status` names the damaged snapshots";
+            site.suspect_loss().await?;
             self.report.warnings.push(warning.into());
         }
         let reseal = Reseal { cycle: self.number, stamp: confirmed.then_some(generation), below };
@@ -118,9 +122,12 @@ impl Cycle {
             layout.members().iter().filter_map(|m| Some(members.get(&m.name)?.peer())).collect();
         let answers = self.ask_all(&Begin { cycle: self.number, keep }).await;
         let stamps = self.warn_of_faults(answers, "took no part");
+        // Read again, since a loss moves the generation too.
+        let read = |tx| async move { Generation::read(&tx).await };
+        let Generation { g: generation } = self.site.catalog().transact(read).await?;
         let mut joined = Vec::new();
         for (peer, stamp) in self.nodes.iter().zip(stamps) {
-            let (Some(stamp), generation) = (stamp, self.report.generation) else { continue };
+            let Some(stamp) = stamp else { continue };
             if stamp > generation {
                 return Err(Error::CatalogBehind { node: peer.name.clone(), stamp, generation });
             }

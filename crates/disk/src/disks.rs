@@ -13,7 +13,7 @@ use tree::ReadError;
 
 use crate::cache::{Cache, Reader, Route};
 use crate::fold::Batches;
-use crate::journal::{Nodes, recover};
+use crate::journal::{Nodes, Unreadable, recover};
 use crate::record::{Arriving, DiskRecord, close_fold_hold};
 use crate::{DiskError, LiveDisk, boot};
 
@@ -183,6 +183,12 @@ impl Shared {
             Err(error @ DiskError::Damaged(_)) if record.journal.from_backup => {
                 tracing::warn!(disk = id, %error, "going back to the root in the catalog's backup");
                 Ok(Vec::new())
+            }
+            Err(DiskError::Damaged(problem)) => {
+                let segments = record.journal.segments.iter().map(|segment| segment.id).collect();
+                let unreadable = Unreadable { problem: problem.clone(), segments };
+                self.site.catalog().put(id, &unreadable).await?;
+                Err(DiskError::Damaged(problem))
             }
             recovered => recovered,
         }

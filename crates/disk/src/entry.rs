@@ -64,15 +64,20 @@ impl Entry {
         out[start..start + SUM_BYTES].copy_from_slice(&sum.to_le_bytes());
     }
 
-    /// The entries of `stream`, which begins at `position`, up to the first torn or damaged one.
-    pub fn decode_all(mut position: u64, mut stream: Bytes) -> Vec<Entry> {
-        let mut entries = Vec::new();
-        while let Some(entry) = Self::decode(position, &stream) {
-            stream.advance((entry.end() - position) as usize);
+    /// The entries of a stream that begins at `start`, each from any copy that has it sound, up to
+    /// the first that is torn or damaged in all.
+    pub fn decode_all(start: u64, copies: &[Bytes]) -> Vec<Entry> {
+        let (mut entries, mut position) = (Vec::new(), start);
+        loop {
+            let at = (position - start) as usize;
+            let mut rests =
+                copies.iter().filter(|copy| at < copy.len()).map(|copy| copy.slice(at..));
+            let Some(entry) = rests.find_map(|rest| Self::decode(position, &rest)) else {
+                return entries;
+            };
             position = entry.end();
             entries.push(entry);
         }
-        entries
     }
 
     fn decode(position: u64, stream: &Bytes) -> Option<Entry> {
@@ -113,8 +118,18 @@ mod tests {
 
     #[test]
     fn an_entry_is_valid_only_at_its_own_position() {
-        assert_eq!(Entry::decode_all(7, two_entries().into()).len(), 2);
-        assert!(Entry::decode_all(8, two_entries().into()).is_empty());
+        assert_eq!(Entry::decode_all(7, &[two_entries().into()]).len(), 2);
+        assert!(Entry::decode_all(8, &[two_entries().into()]).is_empty());
+    }
+
+    #[test]
+    fn copies_that_are_damaged_in_different_entries_make_a_whole() {
+        let copies = [3, 40].map(|at| {
+            let mut stream = two_entries();
+            stream[at] ^= 1;
+            Bytes::from(stream)
+        });
+        assert_eq!(Entry::decode_all(7, &copies).len(), 2);
     }
 
     proptest! {
@@ -122,9 +137,9 @@ mod tests {
         fn damage_ends_the_stream_at_the_entry_before(at in 0..53usize, flip in 1..=255u8) {
             let mut stream = two_entries();
             let whole = usize::from(at >= HEADER_BYTES + 3);
-            prop_assert_eq!(Entry::decode_all(7, stream[..at].to_vec().into()).len(), whole);
+            prop_assert_eq!(Entry::decode_all(7, &[stream[..at].to_vec().into()]).len(), whole);
             stream[at] ^= flip;
-            prop_assert_eq!(Entry::decode_all(7, stream.into()).len(), whole);
+            prop_assert_eq!(Entry::decode_all(7, &[stream.into()]).len(), whole);
         }
     }
 }

@@ -11,6 +11,12 @@ use crate::{DiskView, Error, Result, VmView};
 /// The most VMs in one flock, and disks in one VM. They keep a snapshot within one catalog record.
 pub const VMS_MAX: usize = 1024;
 pub const DISKS_PER_VM_MAX: usize = 26;
+const CPUS_MAX: u32 = 255;
+/// The root bus has 32, less the host bridge, the chipset and a screen.
+const PCI_SLOTS: usize = 29;
+const CMDLINE_BYTES_MAX: usize = 2047;
+/// virtio-blk cuts a disk's name to this for its serial number.
+const SERIAL_BYTES: usize = 20;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Description {
@@ -83,6 +89,35 @@ impl Description {
         }
     }
 
+    /// Refuses to replace `present` if a VM, a disk or the end of a disk would go.
+    pub(crate) fn require_covers(&self, present: &[VmSpec]) -> Result<()> {
+        let mut losses = Vec::new();
+        for vm in present {
+            if self.specs().all(|spec| spec.name != vm.name) {
+                losses.push(format!("remove VM {}", vm.name));
+                continue;
+            }
+            for disk in &vm.disks {
+                let (vm, name) = (&vm.name, &disk.name);
+                match self.image(vm, name).map(|image| image.root.size) {
+                    None => losses.push(format!("remove disk {vm}/{name}")),
+                    Some(size) if size < disk.size => losses.push(format!(
+                        "shrink disk {vm}/{name} from {} to {size} bytes",
+                        disk.size
+                    )),
+                    Some(_) => {}
+                }
+            }
+        }
+        if losses.is_empty() {
+            return Ok(());
+        }
+        Err(Error::Conflict(format!(
+            "this update would {}; list everything that the flock should keep, or add --discard",
+            losses.join(", ")
+        )))
+    }
+
     /// Refuses a flock that could not be stored or launched.
     pub fn check(&self) -> Result<()> {
         if self.vms.is_empty() || self.vms.len() > VMS_MAX {
@@ -98,6 +133,18 @@ impl Description {
             vm.check().map_err(|fault| Error::Invalid(format!("VM {}: {fault}", vm.spec.name)))?;
         }
         self.check_order().map_err(Error::Invalid)
+    }
+
+    /// Refuses what QEMU or Linux could not run. It is apart from [`Self::check`] because flocks
+    /// that are stored already must still move, and may run under another hypervisor.
+    pub fn check_runnable(&self) -> Result<()> {
+        for spec in self.specs() {
+            let fault = unrunnable(spec);
+            fault.map_or(Ok(()), |fault| {
+                Err(Error::Invalid(format!("VM {}: {fault}", spec.name)))
+            })?;
+        }
+        Ok(())
     }
 
     fn check_order(&self) -> Result<(), String> {
@@ -182,7 +229,31 @@ impl Vm {
     }
 }
 
-fn repeated<'a>(mut names: impl Iterator<Item = &'a Name>) -> Option<&'a Name> {
+fn unrunnable(spec: &VmSpec) -> Option<String> {
+    let disks = || spec.disks.iter().filter(|disk| spec.firmware_vars.as_ref() != Some(&disk.name));
+    let is_ragged = |disk: &&host::DiskSpec| {
+        spec.large_sectors.contains(&disk.name) && !disk.size.is_multiple_of(4096)
+    };
+    if spec.cpus > CPUS_MAX {
+        Some(format!("QEMU's machine takes {CPUS_MAX} `cpus` at most"))
+    } else if disks().count() + spec.nics.len() > PCI_SLOTS {
+        Some(format!("its disks and network cards need more than the {PCI_SLOTS} PCI slots"))
+    } else if spec.cmdline.as_ref().is_some_and(|line| line.len() > CMDLINE_BYTES_MAX) {
+        Some(format!("Linux takes a `cmdline` of {CMDLINE_BYTES_MAX} bytes at most"))
+    } else if let Some(serial) =
+        repeated(disks().map(|disk| &disk.name[..disk.name.len().min(SERIAL_BYTES)]))
+    {
+        Some(format!(
+            "two disks would both have the serial number {serial}; make their first {SERIAL_BYTES} characters differ"
+        ))
+    } else {
+        disks()
+            .find(is_ragged)
+            .map(|disk| format!("disk {} is not a whole number of sectors", disk.name))
+    }
+}
+
+fn repeated<T: Ord + Copy>(mut names: impl Iterator<Item = T>) -> Option<T> {
     let mut seen = BTreeSet::new();
     names.find(|name| !seen.insert(*name))
 }
@@ -212,6 +283,28 @@ pub(crate) fn idle_view(spec: &VmSpec) -> VmView {
 mod tests {
     use super::*;
     use crate::samples::{name, root, vm};
+
+    #[test]
+    fn what_qemu_or_linux_cannot_run_is_named() {
+        let fault = |change: fn(&mut VmSpec)| {
+            let mut spec = vm("db").spec;
+            assert_eq!(unrunnable(&spec), None);
+            change(&mut spec);
+            unrunnable(&spec).unwrap()
+        };
+        assert!(fault(|db| db.cpus = 256).contains("`cpus`"));
+        assert!(fault(|db| db.cmdline = Some("x".repeat(2048))).contains("`cmdline`"));
+        assert!(
+            fault(|db| db.nics = vec![Nic { mac: "".into(), bridge: "".into() }; 29])
+                .contains("PCI")
+        );
+        let alike = |db: &mut VmSpec| {
+            let disk =
+                |last| host::DiskSpec { name: name(&format!("{}{last}", "d".repeat(20))), size: 0 };
+            db.disks = vec![disk(1), disk(2)];
+        };
+        assert!(fault(alike).contains("serial number"));
+    }
 
     #[test]
     fn a_flock_that_could_not_launch_is_refused_with_its_fault() {

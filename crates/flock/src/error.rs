@@ -6,7 +6,7 @@ use host::HostError;
 use link::LinkError;
 use serde::{Deserialize, Serialize};
 use site::HoldError;
-use tree::ReadError;
+use tree::{ReadError, WriteError};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[serde(rename_all = "snake_case")]
@@ -128,5 +128,11 @@ impl From<ReadError> for Error {
                 Self::Unavailable(error.to_string())
             }
         }
+    }
+}
+
+impl From<WriteError> for Error {
+    fn from(error: WriteError) -> Self {
+        DiskError::from(error).into()
     }
 }

@@ -4,16 +4,33 @@
 //! site its writer. Each flock that lived here is stopped, and stays unusable until every paired
 //! site has said that it knows of no later term, or an operator promotes it.
 
-use catalog::{CatalogError, Dump, Txn};
+use catalog::{CatalogError, Dump, Record, Txn};
+use format::Name;
+use link::PairedSite;
+use serde::{Deserialize, Serialize};
 
 use crate::commands::promote::tell_all;
 use crate::records::{Flock, Halt, Job, Outcome, Run, Task};
 use crate::runner::Runner;
 use crate::{Result, vms};
 
+/// A site that this one has been paired with, though the backup does not say so. Keyed by its name.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ForgottenSite {}
+
+impl Record for ForgottenSite {
+    const TABLE: &str = "forgotten_site";
+}
+
 /// Edits a backup that is about to become a site's catalog. The caller also drops the hosts'
 /// assignments, so that no VM starts by itself.
-pub fn after_restore(dump: &mut Dump) -> Result<(), CatalogError> {
+///
+/// `ever_paired` must come from outside the backup, which may be older than a pairing.
+pub fn after_restore(dump: &mut Dump, ever_paired: &[Name]) -> Result<(), CatalogError> {
+    let known = dump.list::<PairedSite>()?;
+    for site in ever_paired.iter().filter(|site| known.iter().all(|known| known.1.name != **site)) {
+        dump.put(site, &ForgottenSite {});
+    }
     for (path, mut flock) in
         dump.list::<Flock>()?.into_iter().filter(|(_, flock)| flock.standing.live)
     {

@@ -214,6 +214,7 @@ pub struct JobView {
     pub chunks_sent: Option<u64>,
     pub chunks_sent_again: Option<u64>,
     /// From asking the guests to stop until they were launched, less one trip over the link.
+    /// Their boot comes on top.
     pub downtime_s: Option<f64>,
     #[schema(value_type = String, format = DateTime)]
     pub created: Timestamp,
@@ -229,7 +230,7 @@ pub struct JobList {
 
 /// How many jobs a site runs at once. The rest are queued, and their guests keep running.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
-#[serde(default)]
+#[serde(default, deny_unknown_fields)]
 pub struct Limits {
     /// Moves between leaving the queue and launching at their destination.
     pub moves: u32,

@@ -14,6 +14,9 @@ pub struct ImportRequest {
     pub snapshot: Option<String>,
     /// Adds a snapshot to an existing, stopped flock.
     pub update: bool,
+    /// Lets an update leave out VMs and disks that the flock has, and make disks smaller.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub discard: bool,
     pub request_id: Option<String>,
 }
 
@@ -122,6 +125,12 @@ pub struct EstimateRequest {
     /// By default, the flock's present state.
     #[serde(default)]
     pub snapshot: Option<String>,
+    /// Refuses what a move would refuse, and not only what a copy would.
+    #[serde(default, rename = "move", skip_serializing_if = "std::ops::Not::not")]
+    pub is_move: bool,
+    /// The move would start no hypervisor.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub disks_only: bool,
 }
 
 /// Makes a complete copy the live flock, when its home site is lost.

@@ -28,7 +28,7 @@ pub fn vm(vm: &str) -> Vm {
 }
 
 pub fn label(id: &str) -> Label {
-    Label { name: name(id), id: id.into(), created: time() }
+    Label { name: name(id), id: id.into(), sorts_at: None, created: time() }
 }
 
 /// A flock that was made at east.

@@ -8,7 +8,7 @@ use jiff::{SignedDuration, Timestamp};
 
 use crate::commands::lease::{self, Lease, Purpose};
 use crate::flocks::heir;
-use crate::records::{Horizon, Job, Placed, Progress, Receipt, Run, Task};
+use crate::records::{Horizon, Incoming, Job, Placed, Progress, Receipt, Run, Task};
 use crate::{Flocks, Result};
 
 const PERIOD: Duration = Duration::from_secs(15 * 60);
@@ -53,7 +53,9 @@ impl Flocks {
             jobs.iter().filter(|(id, job)| job.ended.is_some_and(is_old) && !running.contains(id))
         {
             // Until the source has parted, it may still need to hear who has the flock.
-            if !matches!(&job.task, Task::Receive(incoming) if !incoming.parted) {
+            // A time from a clock that was ahead would make the horizon refuse every new job.
+            let is_needed = |incoming: &Incoming| !incoming.parted || !is_old(job.created);
+            if !matches!(&job.task, Task::Receive(incoming) if is_needed(incoming)) {
                 self.link.forget(id).await;
                 self.transact(|tx| async move { delete_job(&tx, job).await }).await?;
             }

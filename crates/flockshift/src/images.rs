@@ -27,17 +27,26 @@ pub struct Import {
     /// Add a snapshot to the stopped flock of that name, storing only the blocks that differ
     #[arg(long)]
     update: bool,
+    /// Let the update remove VMs and disks that the file leaves out, and shrink disks
+    #[arg(long, requires = "update")]
+    discard: bool,
 }
 
 impl Import {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         let client = session.client(&self.site)?;
         let snapshot = self.snapshot.map(|name| name.to_string());
-        let request = ImportRequest { snapshot, update: self.update, request_id: None };
+        let request = ImportRequest {
+            snapshot,
+            update: self.update,
+            discard: self.discard,
+            request_id: None,
+        };
         let progress = Arc::<Progress>::default();
         let import =
             image::import_file(&client, &self.file, &request, progress.clone(), interrupt()?);
         let flock::Committed { flock, snapshot } = watch("importing", &progress, import).await?;
+        progress.notices.lock().iter().for_each(|notice| eprintln!("{notice}"));
         let sent = progress.transferred.get();
         session.print(
             &json!({ "flock": flock, "snapshot": snapshot, "sent_bytes": sent }),

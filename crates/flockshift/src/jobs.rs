@@ -102,7 +102,7 @@ impl Copy {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         let (to, snapshot) = (self.sending.to.to_string(), self.target.snapshot());
         let request = CopyRequest { to, snapshot, detach: self.sending.detach, request_id: None };
-        self.sending.send(session, &self.target, "copy", &request, Until::Ended).await
+        self.sending.send(session, &self.target, "copy", &request, Until::Ended, false).await
     }
 }
 
@@ -117,7 +117,9 @@ impl Move {
             timeout_s: self.shutdown.timeout_s(),
             request_id: None,
         };
-        self.sending.send(session, &self.target, "move", &request, Until::Launched).await
+        self.sending
+            .send(session, &self.target, "move", &request, Until::Launched, self.disks_only)
+            .await
     }
 }
 
@@ -129,10 +131,16 @@ impl Sending {
         action: &str,
         request: &impl serde::Serialize,
         until: Until,
+        disks_only: bool,
     ) -> anyhow::Result<()> {
         let source = session.client(&target.site)?;
         if self.dry_run {
-            let request = EstimateRequest { to: self.to.to_string(), snapshot: target.snapshot() };
+            let request = EstimateRequest {
+                to: self.to.to_string(),
+                snapshot: target.snapshot(),
+                is_move: action == "move",
+                disks_only,
+            };
             let estimate =
                 spin("estimating", source.post(&target.route("estimate"), &request)).await?;
             return session.print(&estimate, describe_estimate(&estimate));
@@ -360,7 +368,7 @@ fn describe(job: &JobView) -> String {
         let [all, sent, left] = [job.logical_bytes, sent, left].map(bytes);
         lines.push(format!("Of {all}, {left} has yet to arrive. {sent} crossed the link."));
     }
-    lines.extend(job.downtime_s.map(|seconds| format!("The guests were down for {seconds:.1} s.")));
+    lines.extend(job.downtime_s.map(|seconds| format!("From their stop to their start took {seconds:.1} s. The guests are down until they have booted too.")));
     lines.extend((!job.vms.is_empty()).then(|| text::vms(&job.vms).trim_end().into()));
     lines.extend(job.depends_on_source.then(|| {
         format!(

@@ -89,8 +89,14 @@ pub enum NodeCommand {
         #[arg(long)]
         force: bool,
     },
-    /// Succeed only if a node can be stopped now with no data at risk
-    OkToStop(OneNode),
+    /// Succeed only if a node's machine can be stopped now with no data, guest or command at risk
+    OkToStop {
+        #[command(flatten)]
+        node: OneNode,
+        /// Ask about a restart of its Flockshift service alone, which guests outlive
+        #[arg(long)]
+        restart: bool,
+    },
     /// Let a node be down without its data being moved. `off` also calls off a drain
     Maintenance {
         #[command(flatten)]
@@ -102,7 +108,7 @@ pub enum NodeCommand {
 
 #[derive(clap::Subcommand)]
 pub enum LinkCommand {
-    /// Limit bulk traffic between two sites, each way. Reads that guests wait for are not capped
+    /// Limit traffic between two sites, each way. Reads that guests wait for are not capped
     Cap {
         #[command(flatten)]
         sites: TwoSites,
@@ -237,10 +243,10 @@ impl NodeCommand {
                 .await?;
                 node.report(session, "removed")
             }
-            Self::OkToStop(node) => {
-                let route = format!("/v1/nodes/{}/ok-to-stop", node.node);
+            Self::OkToStop { node, restart } => {
+                let route = format!("/v1/nodes/{}/ok-to-stop?restart={restart}", node.node);
                 session.client(&node.site)?.get::<Empty>(&route).await?;
-                node.report(session, "safe to stop")
+                node.report(session, if restart { "safe to restart" } else { "safe to stop" })
             }
             Self::Maintenance { node, mode } => {
                 let (action, state) = match mode.as_str() {
@@ -273,6 +279,12 @@ impl OneNode {
                 self.node
             );
             if node.partitions == 0 && !health.rebalancing {
+                anyhow::ensure!(
+                    node.vms == 0,
+                    "{} takes no new VMs but still serves {}; `stop` and `launch` their flocks to move them",
+                    self.node,
+                    node.vms
+                );
                 return Ok(());
             }
             tokio::time::sleep(Duration::from_millis(500)).await;

@@ -42,9 +42,14 @@ impl Chunk {
         &self.bytes
     }
 
+    /// A frame is used only if it gives the bytes back, since all copies are made from this one.
     pub fn pack(&self) -> Packed {
+        let gives_back = |frame: &[u8]| {
+            let mut bytes = Vec::with_capacity(self.bytes.len());
+            codec::decompress(frame, &mut bytes).is_some() && bytes == self.bytes
+        };
         let packed = codec::compress(&self.bytes, |frame| {
-            if frame.len() < self.bytes.len() {
+            if frame.len() < self.bytes.len() && gives_back(frame) {
                 [&[ZSTD], frame].concat()
             } else {
                 [&[RAW], &self.bytes[..]].concat()

@@ -24,7 +24,7 @@ use std::sync::Arc;
 pub use agent::{kill_guests, start};
 pub use client::{Hosts, Warm};
 pub use config::Config;
-pub use record::{Assignment, Mode, after_restore, assign, assignments, unassign};
+pub use record::{Assignment, Mode, after_restore, assign, assignments, unassign, vm_counts};
 pub use sockets::Sockets;
 pub use spec::{DiskSpec, Nic, VmSpec, waves};
 pub use status::{CutDisk, DiskStatus, HostError, VmState, VmStatus};

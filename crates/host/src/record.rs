@@ -5,11 +5,12 @@
 
 use std::path::PathBuf;
 
-use catalog::{CatalogError, Dump, Record, Txn};
+use catalog::{Catalog, CatalogError, Dump, Record, Txn};
 use disk::DiskId;
 use format::Name;
 use link::Transfer;
 use serde::{Deserialize, Serialize};
+use std::collections::BTreeMap;
 
 use crate::paths::RunDir;
 use crate::{Sockets, VmSpec, sockets};
@@ -127,6 +128,15 @@ pub fn unassign(tx: &Txn, vm: &Assignment) {
 pub async fn assignments(tx: &Txn, flock: &str) -> Result<Vec<Assignment>, CatalogError> {
     let found = tx.list::<Assignment>(&format!("{flock}\n")).await?;
     Ok(found.into_iter().map(|(_, vm)| vm).collect())
+}
+
+/// How many VMs each host has been given.
+pub async fn vm_counts(catalog: &Catalog) -> Result<BTreeMap<Name, u64>, CatalogError> {
+    let mut counts = BTreeMap::new();
+    for (_, load) in catalog.list::<Load>("").await? {
+        *counts.entry(load.host).or_default() += 1;
+    }
+    Ok(counts)
 }
 
 /// Withdraws every assignment from a catalog backup that is about to be restored. The VMs may have

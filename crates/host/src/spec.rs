@@ -1,6 +1,6 @@
 //! What a VM is, apart from the bytes on its disks. Stored with each snapshot.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use format::{Name, Root};
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,9 @@ pub struct VmSpec {
     /// disk like any other and fall in the same cut, but QEMU presents them as flash.
     #[serde(default)]
     pub firmware_vars: Option<Name>,
+    /// The entries of `disks` whose sectors have 4,096 bytes and not 512.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub large_sectors: BTreeSet<Name>,
     #[serde(default)]
     pub nics: Vec<Nic>,
     /// Small files that travel with the VM and are never interpreted, by file name.
@@ -62,6 +65,7 @@ impl VmSpec {
             initrd: None,
             cmdline: None,
             firmware_vars: None,
+            large_sectors: BTreeSet::new(),
             nics: Vec::new(),
             files: BTreeMap::new(),
         }

@@ -47,6 +47,8 @@ pub struct DiskEntry {
     pub image: String,
     /// By default the image's extension decides. Its content never does.
     pub format: Option<Format>,
+    /// The size of sector that the guest sees: 512 unless it is 4096.
+    pub sector_size: Option<u32>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

@@ -27,6 +27,8 @@ pub struct Progress {
     pub done: Counter,
     /// Compressed chunks that crossed the network.
     pub transferred: Counter,
+    /// What the user should know although the import goes on.
+    pub notices: parking_lot::Mutex<Vec<String>>,
 }
 
 #[derive(Debug, Default)]

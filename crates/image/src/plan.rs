@@ -8,8 +8,8 @@ use flock::{Committed, Description, Image, ImportRequest, Vm};
 use format::{Name, Root};
 use host::{DiskSpec, Nic, VmSpec};
 
-use crate::source::open_plain;
-use crate::{Begun, Error, FlockFile, Import, Progress, Upload, VmEntry, open};
+use crate::source::{needs_large_sectors, open_plain};
+use crate::{Begun, Error, FlockFile, Import, Progress, Source, Upload, VmEntry, blocking, open};
 
 /// The disk that holds a VM's UEFI variables.
 pub const FIRMWARE_VARS: &str = "firmware-vars";
@@ -37,6 +37,11 @@ pub async fn import_file(
         uploads.extend(open_all(folder, vm).await?);
     }
     check(&describe(&file, uploads.iter().map(|upload| Root::zeros(upload.source.size())))?)?;
+
+    let notices = uploads.iter().filter_map(|Upload { source, .. }| {
+        Some(format!("Of {}, {} are not imported.", source.name(), source.left_behind()?))
+    });
+    progress.notices.lock().extend(notices);
 
     let client = client.clone().with_all_nodes().await?;
     let import = match Import::begin(&client, &file.name, request).await? {
@@ -69,6 +74,9 @@ async fn open_all(folder: &Path, vm: &VmEntry) -> Result<Vec<Upload>, Error> {
     let mut uploads = Vec::new();
     for disk in &vm.disks {
         let source = open(folder, &disk.image, disk.format).await?;
+        if disk.sector_size.is_none() {
+            require_small_sectors(source.clone()).await?;
+        }
         uploads.push(Upload { source, disk: named(&disk.name) });
     }
     let vars = vm.firmware_vars.iter().map(|path| (path, named(&firmware_vars())));
@@ -77,6 +85,17 @@ async fn open_all(folder: &Path, vm: &VmEntry) -> Result<Vec<Upload>, Error> {
         uploads.push(Upload { source: open_plain(&folder.join(path))?, disk });
     }
     Ok(uploads)
+}
+
+async fn require_small_sectors(source: Arc<dyn Source>) -> Result<(), Error> {
+    let name = source.name();
+    match blocking(move || needs_large_sectors(&*source)).await.map_err(Error::reading(&name))? {
+        false => Ok(()),
+        true => Err(Error::Invalid(format!(
+            "{name} seems to have 4,096-byte sectors, and a guest with others would find no \
+             partition; add sector_size = 4096 to the disk, or sector_size = 512 if it has not"
+        ))),
+    }
 }
 
 fn describe(file: &FlockFile, mut roots: impl Iterator<Item = Root>) -> Result<Description, Error> {
@@ -99,6 +118,16 @@ fn describe(file: &FlockFile, mut roots: impl Iterator<Item = Root>) -> Result<D
         spec.initrd = vm.initrd.as_ref().map(|_| root());
         spec.cmdline = vm.cmdline.clone();
         spec.firmware_vars = firmware_vars;
+        for disk in &vm.disks {
+            match disk.sector_size {
+                None | Some(512) => {}
+                Some(4096) => _ = spec.large_sectors.insert(disk.name.clone()),
+                Some(_) => {
+                    let (vm, disk) = (&vm.name, &disk.name);
+                    return Err(Error::Invalid(format!("{vm}/{disk}: sector_size is 512 or 4096")));
+                }
+            }
+        }
         let nic = |nic: &crate::NicEntry| Nic { mac: nic.mac.clone(), bridge: nic.bridge.clone() };
         spec.nics = vm.nics.iter().map(nic).collect();
         for path in &vm.files {

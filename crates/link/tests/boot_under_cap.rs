@@ -1,4 +1,4 @@
-//! The boot class does not obey the cap, so it must not wait for bulk that does.
+//! Only what a guest waits for may pass the cap, and that must not wait for what obeys it.
 
 mod common;
 
@@ -11,7 +11,7 @@ use link::{Class, Wanted};
 const BOOT_BYTES: usize = 8 * MIB;
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_prefetch_overtakes_a_capped_copy_of_its_own_profile() {
+async fn a_guest_overtakes_a_capped_prefetch_and_a_capped_copy() {
     let Pair { east, west, .. } =
         Pair::with_options(Options { link_nodes: 1, ..Options::default() }).await;
     let (disk, boot) = (noise(1, 2 * BOOT_BYTES), 0..BOOT_BYTES as u64);
@@ -25,5 +25,17 @@ async fn a_prefetch_overtakes_a_capped_copy_of_its_own_profile() {
     let _copy = start_pull(&west, &transfer, &all);
     until(async || tree::read(&site, root, 0..4096).await.is_ok()).await;
     let prefetch = west.link().source(&transfer, Class::Boot).along_profile(0);
-    assert!(soon(tree::read(&prefetch, root, boot)).await.unwrap() == disk[..BOOT_BYTES]);
+    let guest = async {
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        let last = boot.end - 4096..boot.end;
+        assert!(tree::read(&site, root, last).await.is_err());
+        let demand = west.link().source(&transfer, Class::Demand);
+        soon(tree::read(&demand, root, boot.clone())).await.unwrap()
+    };
+    let prefetched = async {
+        tree::read(&prefetch, root, boot.clone()).await.unwrap();
+        std::future::pending().await
+    };
+    let read = tokio::select! { read = guest => read, read = prefetched => read };
+    assert!(read == disk[..BOOT_BYTES]);
 }

@@ -1,11 +1,13 @@
 //! The node's own folder. Every file in it is replaced whole, and only its owner can read it.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use format::Name;
 use rpc::{Identity, NodeKey, Peer};
 
 use crate::Settings;
@@ -16,6 +18,7 @@ const KEY: &str = "key.pem";
 const CERTIFICATE: &str = "cert.pem";
 const AUTHORITY: &str = "ca.pem";
 const REFUSED: &str = "revoked-keys.json";
+const PAIRED: &str = "paired-sites.json";
 const SEEDS: &str = "catalog-nodes.json";
 
 #[derive(Debug, Clone)]
@@ -78,6 +81,21 @@ impl Folder {
 
     pub(crate) fn save_refused(&self, refused: &Refused) -> anyhow::Result<()> {
         write(&self.0.join(REFUSED), &serde_json::to_string_pretty(refused)?)
+    }
+
+    /// Every site that this node has seen paired with its own.
+    pub(crate) fn ever_paired(&self) -> anyhow::Result<BTreeSet<Name>> {
+        let Some(text) = self.read(PAIRED)? else { return Ok(BTreeSet::new()) };
+        serde_json::from_str(&text).with_context(|| self.invalid(PAIRED))
+    }
+
+    pub(crate) fn add_paired(&self, sites: impl Iterator<Item = Name>) -> anyhow::Result<()> {
+        let known = self.ever_paired()?;
+        let all: BTreeSet<_> = sites.chain(known.iter().cloned()).collect();
+        if all == known {
+            return Ok(());
+        }
+        write(&self.0.join(PAIRED), &serde_json::to_string_pretty(&all)?)
     }
 
     pub(crate) fn save_certificate(&self, cert_pem: &str) -> anyhow::Result<()> {

@@ -87,11 +87,11 @@ pub fn restore(folder: &Folder, backup: &Path) -> anyhow::Result<usize> {
         backup.display()
     );
     data::claim(&settings)?;
-    let records = dump.records();
+    let (records, ever_paired) = (dump.records(), Vec::from_iter(folder.ever_paired()?));
     catalog::restore(&data::catalog_dir(&settings), settings.peer(), dump, |dump, _| {
         disk::after_restore(dump)?;
         host::after_restore(dump)?;
-        flock::after_restore(dump)
+        flock::after_restore(dump, &ever_paired)
     })?;
     folder.save_seeds(&[settings.peer()])?;
     Ok(records)

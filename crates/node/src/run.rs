@@ -82,6 +82,9 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
     }
     let catalog = Catalog::connect(endpoint.clone(), seeds);
     tokio::spawn(remember_voters(folder.clone(), catalog.clone()));
+    if settings.has(Role::Catalog) {
+        tokio::spawn(remember_pairings(folder.clone(), catalog.clone()));
+    }
     let site = Site::connect(catalog.clone(), endpoint.clone());
     let mut node = Node { settings, site, router, stop, vital };
 
@@ -223,6 +226,21 @@ async fn remember_voters(folder: Folder, catalog: Catalog) {
             tracing::warn!("cannot record the catalog's voters: {error:#}");
         }
         if voters.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+/// A backup from before a pairing cannot say where its flocks may have gone, so `site restore` asks
+/// the node's own folder.
+async fn remember_pairings(folder: Folder, catalog: Catalog) {
+    let mut paired = catalog.mirror::<link::PairedSite>("").await;
+    loop {
+        let sites = paired.borrow_and_update().clone();
+        if let Err(error) = folder.add_paired(sites.values().map(|site| site.name.clone())) {
+            tracing::warn!("cannot record the paired sites: {error:#}");
+        }
+        if paired.changed().await.is_err() {
             return;
         }
     }

@@ -25,7 +25,7 @@ pub fn requests(bytes: &[u8]) {
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
     for input in [bytes, &[&header, bytes].concat()] {
         let caller = Name::new("caller").unwrap();
-        let call = Call::new(caller, Release::CURRENT, Default::default());
+        let call = Call::new(caller, None, Release::CURRENT, Default::default());
         runtime.block_on(async {
             let (outbox, drain) = Outbox::new(tokio::io::sink());
             tokio::spawn(drain);

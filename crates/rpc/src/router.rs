@@ -21,6 +21,8 @@ pub struct Call {
     /// The name in the caller's certificate.
     pub caller: Name,
     pub release: Release,
+    /// The certificate of the authority that signed the caller's, if that is another site's.
+    authority: Option<Arc<str>>,
     /// Unique among this process's connections.
     pub connection: u64,
     /// Cancelled when the connection ends. A handler that may wait for long should watch it.
@@ -28,9 +30,19 @@ pub struct Call {
 }
 
 impl Call {
-    pub(crate) fn new(caller: Name, release: Release, closed: CancellationToken) -> Self {
+    /// Whether the caller is a node of the other site that has this authority.
+    pub fn is_signed_by(&self, ca_pem: &str) -> bool {
+        self.authority.as_deref() == Some(ca_pem)
+    }
+
+    pub(crate) fn new(
+        caller: Name,
+        authority: Option<Arc<str>>,
+        release: Release,
+        closed: CancellationToken,
+    ) -> Self {
         static CONNECTIONS: AtomicU64 = AtomicU64::new(0);
-        Self { caller, release, connection: CONNECTIONS.fetch_add(1, Relaxed), closed }
+        Self { caller, authority, release, connection: CONNECTIONS.fetch_add(1, Relaxed), closed }
     }
 }
 

@@ -64,7 +64,12 @@ async fn serve(
     let stream = timeout(HANDSHAKE_TIME_MAX, handshake).await??;
     let session = stream.get_ref().1;
     let (caller, key) = certificate::holder(session.peer_certificates())?;
-    let call = Call::new(caller, Release::agreed(session.alpn_protocol())?, closed);
+    let call = Call::new(
+        caller,
+        tls.authority_of(session.peer_certificates()),
+        Release::agreed(session.alpn_protocol())?,
+        closed,
+    );
     let (reader, writer) = tokio::io::split(stream);
     let (outbox, drain) = Outbox::new(writer);
     tokio::select! {

@@ -7,8 +7,9 @@ use std::sync::Arc;
 use arc_swap::ArcSwap;
 use rustls::crypto::aws_lc_rs;
 use rustls::pki_types::pem::PemObject;
-use rustls::pki_types::{CertificateDer, PrivateKeyDer};
+use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
+use rustls::server::danger::ClientCertVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig, version};
 
 use crate::{CertificateError, Identity, KeyId, Release, certificate};
@@ -38,11 +39,23 @@ impl Revoked {
 pub(crate) struct Tls {
     pub identity: Identity,
     pub also_trusted: Vec<String>,
+    /// Each of `also_trusted`, with a verifier that trusts it alone.
+    others: Vec<(Arc<str>, Arc<dyn ClientCertVerifier>)>,
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
 }
 
 impl Tls {
+    /// Which other site's authority signed a caller's certificate. Names prove nothing, since any
+    /// authority can use another's.
+    pub fn authority_of(&self, chain: Option<&[CertificateDer]>) -> Option<Arc<str>> {
+        let (own, rest) = chain?.split_first()?;
+        let mut others = self.others.iter();
+        let signer =
+            others.find(|other| other.1.verify_client_cert(own, rest, UnixTime::now()).is_ok());
+        Some(signer?.0.clone())
+    }
+
     pub fn new(identity: Identity, also_trusted: Vec<String>) -> Result<Self, CertificateError> {
         let mut roots = RootCertStore::empty();
         for pem in also_trusted.iter().chain([&identity.ca_pem]) {
@@ -55,6 +68,14 @@ impl Tls {
             cipher_suites: vec![aws_lc_rs::cipher_suite::TLS13_AES_128_GCM_SHA256],
             ..aws_lc_rs::default_provider()
         });
+
+        let mut others = Vec::new();
+        for pem in &also_trusted {
+            let mut root = RootCertStore::empty();
+            root.add(CertificateDer::from_pem_slice(pem.as_bytes())?)?;
+            let alone = WebPkiClientVerifier::builder_with_provider(root.into(), provider.clone());
+            others.push((pem.as_str().into(), alone.build()?));
+        }
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&version::TLS13])?
@@ -72,6 +93,12 @@ impl Tls {
         server.alpn_protocols = Release::protocols();
         server.send_tls13_tickets = 0;
 
-        Ok(Self { identity, also_trusted, client: Arc::new(client), server: Arc::new(server) })
+        Ok(Self {
+            identity,
+            also_trusted,
+            others,
+            client: Arc::new(client),
+            server: Arc::new(server),
+        })
     }
 }

@@ -212,3 +212,20 @@ async fn a_revoked_key_is_refused_on_quic() {
     assert!(matches!(connection.call(&WhichConnection).await, Err(RpcError::Refused(_))));
     client.revoked().await;
 }
+
+#[tokio::test]
+async fn an_authority_that_takes_anothers_name_is_told_from_it() {
+    let [east, west, other] =
+        ["east", "west", "west"].map(|site| Authority::generate(&name(site)).unwrap());
+    let (server, router, peer) = serve(&east).await;
+    server.set_trust(vec![other.cert_pem.clone(), west.cert_pem.clone()]).unwrap();
+    let wests = west.cert_pem.clone();
+    router.handle(move |call: rpc::Call, _: WhichConnection| {
+        std::future::ready(u64::from(call.is_signed_by(&wests)))
+    });
+    for (site, is_west) in [(&west, 1), (&other, 0), (&east, 0)] {
+        let client = endpoint(site, "client");
+        client.set_trust(vec![east.cert_pem.clone()]).unwrap();
+        assert_eq!(client.call(&peer, &WhichConnection, LIMIT).await, Ok(is_west));
+    }
+}

@@ -70,6 +70,7 @@ impl Site {
                     "{name} still keeps data; drain it and wait for that to finish, or use --force if it is lost for good"
                 )));
             }
+            crate::loss::set_emptied(&tx, name, true).await?;
             tx.delete::<Node>(name);
             Ok(())
         };

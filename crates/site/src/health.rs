@@ -34,6 +34,9 @@ pub struct Health {
     pub state: State,
     /// What is wrong, and what to do about it.
     pub problems: Vec<String>,
+    /// Snapshots that have lost chunks, as `PROJECT/FLOCK@SNAPSHOT`, and flocks whose present state has.
+    #[serde(default)]
+    pub damaged: Vec<String>,
     /// The full count: three, or the number of storage nodes if that is less.
     pub copies: usize,
     /// Compressed bytes of all copies on the nodes that answered.
@@ -63,6 +66,9 @@ pub struct NodeHealth {
     pub up: bool,
     /// The partitions that it owns. A draining node can be removed when this is zero.
     pub partitions: u64,
+    /// The VMs that it serves as a host. A draining node can be removed when this is zero too.
+    #[serde(default)]
+    pub vms: u64,
     pub catching_up: bool,
     pub chunks: u64,
     pub stored_bytes: u64,
@@ -194,6 +200,7 @@ fn assess(
             state: node.state,
             up,
             partitions: owned.get(&node.name).copied().unwrap_or(0),
+            vms: 0,
             catching_up,
             chunks: report.chunks,
             stored_bytes: report.live_bytes,
@@ -233,7 +240,7 @@ fn assess(
     name_nodes(|node| node.catching_up, "catching up; wait");
     name_nodes(
         |node| node.lost_chunks > 0,
-        "no good copy of some chunks is left; run `verify` on the snapshots",
+        "no good copy of some chunks is left; snapshots that need them are named here",
     );
     let (repair_chunks, repair_partitions) =
         (sum(|node| node.repair_chunks), sum(|node| node.repair_partitions));
@@ -259,6 +266,7 @@ fn assess(
         healthy,
         state,
         problems,
+        damaged: Vec::new(),
         copies,
         stored_bytes: sum(|node| node.stored_bytes),
         capacity_bytes: sum(|node| node.capacity_bytes),

@@ -144,6 +144,7 @@ async fn list_jobs(State(api): State<Api>, Extension(caller): Extension<Caller>)
 
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
 struct Wait {
     /// Holds the reply for up to this long, a minute at most.
     wait_ms: Option<u64>,

@@ -9,14 +9,16 @@ use link::{Class, PairedSite};
 use rpc::Peer;
 use rustls::pki_types::CertificateDer;
 use rustls::pki_types::pem::PemObject;
+use serde::Deserialize;
 use serde_json::Value;
 use site::AdminError;
+use utoipa::IntoParams;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Api;
 use super::auth::Caller;
-use super::extract::{Json, Path, Reply, reply};
+use super::extract::{Json, Path, Query, Reply, reply};
 use super::once::once;
 use crate::{
     CapRequest, ClassUse, Code, Collected, Empty, LimitsRequest, LinkStatus, NodeAction,
@@ -103,7 +105,11 @@ pub async fn status(api: &Api) -> Result<Status, Problem> {
         round_trip_ms: usage.round_trip_ms,
         classes: Class::ALL.into_iter().enumerate().map(class).collect(),
     };
-    Ok(Status { site: api.name.to_string(), health: health?, link, collection: collection? })
+    let mut health = health?;
+    let vms = host::vm_counts(api.site.catalog()).await?;
+    health.nodes.iter_mut().for_each(|node| node.vms = vms.get(&node.name).copied().unwrap_or(0));
+    api.flocks.add_problems(&mut health).await?;
+    Ok(Status { site: api.name.to_string(), health, link, collection: collection? })
 }
 
 /// Runs one whole collection cycle.
@@ -228,21 +234,54 @@ async fn change_node(
             NodeAction::Drain => api.site.drain(&node).await,
             NodeAction::Maintain => api.site.set_maintenance(&node, true).await,
             NodeAction::Activate => api.site.set_maintenance(&node, false).await,
-            NodeAction::Remove => api.site.remove(&node, false).await,
+            NodeAction::Remove => {
+                require_no_vms(&api, &node, "use --force if it is lost for good").await?;
+                api.site.remove(&node, false).await
+            }
             NodeAction::ForceRemove => api.site.remove(&node, true).await,
         }?)
     };
     once(&api, request_id.as_deref(), ("node", &node, action), change).await
 }
 
-/// Succeeds if the site would lose nothing by a node's stopping now, and otherwise says why not.
+/// Succeeds if the site would lose nothing by a node's machine stopping now, and otherwise says why not.
 #[utoipa::path(get, path = "/v1/nodes/{node}/ok-to-stop", tag = "nodes",
-    params(("node" = String, Path)), responses((status = OK, body = Empty)))]
+    params(("node" = String, Path), Stopping), responses((status = OK, body = Empty)))]
 async fn ok_to_stop(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     Path(node): Path<Name>,
+    Query(Stopping { restart }): Query<Stopping>,
 ) -> Reply<Empty> {
+    const RESTART: &str = "add --restart if only its Flockshift service will restart";
     caller.whole_site(Role::ReadOnly)?;
+    let members = api.site.catalog().members().borrow().clone();
+    if !restart && members.is_up(&node) {
+        require_no_vms(&api, &node, RESTART).await?;
+        if members.up_with_role(catalog::Role::Link).all(|link| link.name == node) {
+            return Err(Code::Conflict.because(format!(
+                "{node} is the only link node that is up, so commands, jobs and the reads of \
+                 arriving flocks would stop; start another, or {RESTART}"
+            )));
+        }
+    }
     reply(disk::journal::ok_to_stop(&api.site, &node).await.map(|()| Empty {}))
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
+struct Stopping {
+    /// Only the node's process stops, and starts again at once. Guests outlive that.
+    #[param(required = false)]
+    restart: bool,
+}
+
+async fn require_no_vms(api: &Api, node: &Name, otherwise: &str) -> Result<(), Problem> {
+    match host::vm_counts(api.site.catalog()).await?.get(node) {
+        None => Ok(()),
+        Some(vms) => Err(Code::Conflict.because(format!(
+            "{node} serves {vms} VMs; drain it, then `stop` and `launch` their flocks, or {otherwise}"
+        ))),
+    }
 }

@@ -1,8 +1,9 @@
 //! How many copies of each journal are within reach, for `status` and `ok-to-stop`.
 
-use catalog::{CatalogError, NodeState, Role};
+use catalog::{CatalogError, NodeState, Record, Role};
 use format::Name;
 use futures::{StreamExt, stream};
+use serde::{Deserialize, Serialize};
 use site::{AdminError, Health, Site, State};
 
 use super::nodes::{COPIES, COPIES_MIN, Nodes};
@@ -21,10 +22,28 @@ struct Copies {
     sound: Vec<Name>,
 }
 
+/// A journal that could not be recovered, keyed by its disk. It counts while the disk lists them all.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Unreadable {
+    pub problem: String,
+    pub segments: Vec<u64>,
+}
+
+impl Record for Unreadable {
+    const TABLE: &str = "journal_unreadable";
+}
+
 /// As [`Site::health`], with the journals of live disks counted too.
 pub async fn health(site: &Site) -> Result<Health, CatalogError> {
     let nodes = Nodes::new(site.clone());
     let (mut health, members) = (site.health().await?, nodes.members().await);
+    for (disk, Unreadable { problem, segments }) in site.catalog().list("").await? {
+        let record = site.catalog().get::<DiskRecord>(&disk).await?;
+        if record.is_some_and(|record| segments.iter().all(|id| record.journal.lists(*id))) {
+            (health.healthy, health.state) = (false, State::AtRisk);
+            health.problems.insert(0, problem);
+        }
+    }
     let takers = members.with_role(Role::Storage).filter(|node| node.state == NodeState::Active);
     let full_count = takers.count().min(COPIES);
     let is_short = |copies: &Copies| copies.sound.len() < full_count;

@@ -1,7 +1,11 @@
 //! One segment on one node's disk.
 //!
-//! The file is `FSJ1`, the label's length (4 bytes), the label (postcard), an XXH3 of the label
-//! (8 bytes), and then the journal's bytes from the label's start onward.
+//! The file is `FSJ2`, the label's length (4 bytes), the label (postcard), an XXH3 of the label
+//! (8 bytes), the mark, and then the journal's bytes from the label's start onward. `FSJ1` has no mark.
+//!
+//! The mark is a position (8 bytes) and its XXH3 (8 bytes). All before that position has been synced,
+//! so a bad entry there is damage and not a torn tail. It is written after each sync and made durable
+//! by the next, so after a power cut it may be one sync behind.
 //!
 //! Only the process that made a file appends to it. One that finds a file cannot tell whether its
 //! disk was rolled back, so it serves the bytes and does not vouch for their length. That is also
@@ -21,7 +25,9 @@ use xxhash_rust::xxh3::xxh3_64;
 use super::wire::{Refusal, SLICE_BYTES, Slice};
 use crate::DiskId;
 
-const MAGIC: &[u8; 4] = b"FSJ1";
+const MAGIC: &[u8; 4] = b"FSJ2";
+const MAGIC_WITHOUT_MARK: &[u8; 4] = b"FSJ1";
+const MARK_BYTES: usize = 16;
 const LABEL_BYTES_MAX: usize = 64 << 10;
 /// An earlier append that takes longer than this was lost with its connection.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(10);
@@ -58,7 +64,9 @@ impl SegmentFile {
     pub fn create(path: PathBuf, label: Label) -> io::Result<Self> {
         let encoded = postcard::to_stdvec(&label).map_err(io::Error::other)?;
         let length = (encoded.len() as u32).to_le_bytes();
-        let header = [MAGIC, &length, &encoded[..], &xxh3_64(&encoded).to_le_bytes()].concat();
+        let header =
+            [MAGIC, &length, &encoded[..], &xxh3_64(&encoded).to_le_bytes(), &mark(label.start)]
+                .concat();
         let mut file = File::create_new(&path)?;
         if let Err(error) = file.write_all(&header) {
             fs::remove_file(&path)?;
@@ -72,7 +80,7 @@ impl SegmentFile {
         let file = File::open(&path)?;
         let mut head = Vec::new();
         (&file).take(LABEL_BYTES_MAX as u64).read_to_end(&mut head)?;
-        if head.starts_with(&MAGIC[..3]) && head.get(3).is_some_and(|v| (b'2'..=b'9').contains(v)) {
+        if head.starts_with(&MAGIC[..3]) && head.get(3).is_some_and(|v| (b'3'..=b'9').contains(v)) {
             let message = format!("{} is from a later release; run that release", path.display());
             return Err(io::Error::new(io::ErrorKind::Unsupported, message));
         }
@@ -138,8 +146,21 @@ impl SegmentFile {
             self.close(&mut tail);
         }
         outcome?;
+        self.file.write_all_at(&mark(end), self.header_bytes - MARK_BYTES as u64)?;
         *synced = Some(end);
         Ok(())
+    }
+
+    /// A position up to which this copy is known to have been synced. It may have been further.
+    pub fn synced_to(&self) -> Result<u64, Refusal> {
+        let mut head = vec![0; self.header_bytes as usize];
+        self.file.read_exact_at(&mut head, 0)?;
+        let found = head.last_chunk::<MARK_BYTES>().filter(|_| head.starts_with(MAGIC));
+        let position = |found: &[u8; MARK_BYTES]| {
+            let position = u64::from_le_bytes(*found.first_chunk()?);
+            (mark(position) == *found).then_some(position)
+        };
+        Ok(found.and_then(position).unwrap_or(self.label.start))
     }
 
     pub fn fence_and_read(&self, position: u64) -> Result<Slice, Refusal> {
@@ -181,12 +202,21 @@ impl SegmentFile {
     }
 }
 
+fn mark(position: u64) -> [u8; MARK_BYTES] {
+    (u128::from(xxh3_64(&position.to_le_bytes())) << 64 | u128::from(position)).to_le_bytes()
+}
+
 pub(super) fn parse_header(head: &[u8]) -> Option<(Label, u64)> {
-    let (length, rest) = head.strip_prefix(MAGIC)?.split_first_chunk()?;
+    let (mark_bytes, rest) = match head.split_first_chunk()? {
+        (MAGIC, rest) => (MARK_BYTES, rest),
+        (MAGIC_WITHOUT_MARK, rest) => (0, rest),
+        _ => return None,
+    };
+    let (length, rest) = rest.split_first_chunk()?;
     let (label, rest) = rest.split_at_checked(u32::from_le_bytes(*length) as usize)?;
     let (sum, rest) = rest.split_first_chunk()?;
     (u64::from_le_bytes(*sum) == xxh3_64(label)).then_some(())?;
-    Some((postcard::from_bytes(label).ok()?, (head.len() - rest.len()) as u64))
+    Some((postcard::from_bytes(label).ok()?, (head.len() - rest.get(mark_bytes..)?.len()) as u64))
 }
 
 pub(super) fn sync_parent(path: &Path) -> io::Result<()> {

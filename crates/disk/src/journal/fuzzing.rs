@@ -18,7 +18,7 @@ pub fn segment(bytes: &[u8]) {
         summed.extend(entry);
     }
     for stream in [bytes, &summed] {
-        let (entries, mut encoded) = (Entry::decode_all(0, stream.to_vec().into()), Vec::new());
+        let (entries, mut encoded) = (Entry::decode_all(0, &[stream.to_vec().into()]), Vec::new());
         entries.iter().for_each(|entry| entry.encode(&mut encoded));
         assert!(stream.starts_with(&encoded));
         let overlay: Overlay = entries.into_iter().map(std::sync::Arc::new).collect();

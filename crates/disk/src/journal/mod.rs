@@ -21,6 +21,7 @@ mod wire;
 mod writer;
 
 pub(crate) use chain::Chain;
+pub(crate) use copies::Unreadable;
 pub use copies::{health, ok_to_stop};
 pub(crate) use nodes::Nodes;
 pub(crate) use recover::recover;

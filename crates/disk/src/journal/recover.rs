@@ -3,19 +3,22 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use format::Name;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
+use rpc::{Peer, RpcError};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
 use super::chain::{Chain, Found, Segment, Verdict, choose};
 use super::nodes::{Fault, Nodes, describe};
-use super::wire::{Fence, Refusal};
+use super::wire::{Fence, Refusal, SyncedTo};
 use crate::DiskError;
 use crate::entry::Entry;
 
 const THIRD_ANSWER_WAIT: Duration = Duration::from_secs(1);
+const MARK_TIMEOUT: Duration = Duration::from_secs(10);
 
 /// The entries that the root lacks. Once this returns, no more can be acknowledged in `chain`.
 pub(crate) async fn recover(
@@ -43,38 +46,35 @@ async fn recover_segment(
     for (index, node) in segment.nodes.iter().enumerate() {
         reads.push(async move { (index, read_copy(nodes, node, segment.id, from, turn).await) });
     }
-    let mut found = vec![None; segment.nodes.len()];
-    let mut copies: Vec<Vec<Entry>> = segment.nodes.iter().map(|_| Vec::new()).collect();
+    let mut copies: Vec<Option<Copy>> = segment.nodes.iter().map(|_| None).collect();
     let mut faults = Vec::new();
-    loop {
-        let next = match choose(&found, end) {
+    let (verdict, mut entries) = loop {
+        let (verdict, entries) = judge(&copies, from, end);
+        let is_doubted = |index: usize| copies[index].as_ref().is_some_and(|copy| !copy.is_whole);
+        let next = match verdict {
             Verdict::Wait => reads.next().await,
             // Two answers allow for one old disk. The third, if it is prompt, allows for two.
-            Verdict::Take(index)
-                if end.is_none() && matches!(found[index], Some(Found::Part { .. })) =>
-            {
+            Verdict::Take(index) if end.is_none() && is_doubted(index) => {
                 timeout(THIRD_ANSWER_WAIT, reads.next()).await.ok().flatten()
             }
             Verdict::Take(_) | Verdict::Lost => None,
         };
         match next {
-            Some((index, Ok((copy, entries)))) => {
-                (found[index], copies[index]) = (Some(copy), entries)
-            }
+            Some((index, Ok(copy))) => copies[index] = Some(copy),
             Some((index, Err(fault))) => faults.push((segment.nodes[index].clone(), fault)),
-            None => break,
+            None => break (verdict, entries),
         }
-    }
-    match choose(&found, end) {
-        Verdict::Take(index) => {
-            let mut entries = copies.swap_remove(index);
+    };
+
+    match verdict {
+        Verdict::Take(_) => {
             entries.retain(|entry| end.is_none_or(|end| entry.position < end));
             Ok(entries)
         }
         Verdict::Lost => {
             let nodes: Vec<&str> = segment.nodes.iter().map(Name::as_str).collect();
             Err(DiskError::Damaged(format!(
-                "recent writes to disk {disk} are gone from all of {}; bring back one of their \
+                "recent writes to disk {disk} are damaged or gone on all of {}; bring back one of their \
                  data folders, or `stop --force` the flock and `restore` a snapshot",
                 nodes.join(", ")
             )))
@@ -87,6 +87,34 @@ async fn recover_segment(
     }
 }
 
+/// One node's answer about a segment.
+#[derive(Default)]
+struct Copy {
+    /// `None` if the node has no copy.
+    stream: Option<Bytes>,
+    /// Its node vouches for it, and every entry checks out.
+    is_whole: bool,
+    /// A bad entry before this position is damage, and not a tail that a power cut tore.
+    sound_to: u64,
+}
+
+/// Pieces the entries together from all the copies so far, and says whether those are all.
+fn judge(copies: &[Option<Copy>], from: u64, end: Option<u64>) -> (Verdict, Vec<Entry>) {
+    let answered = || copies.iter().flatten();
+    let streams: Vec<_> = answered().filter_map(|copy| copy.stream.clone()).collect();
+    let entries = Entry::decode_all(from, &streams);
+    let reach = entries.last().map_or(from, Entry::end);
+    let found = |copy: &Copy| match copy {
+        Copy { stream: None, .. } => Found::Nothing,
+        Copy { is_whole: true, .. } => Found::Whole { end: reach },
+        _ => Found::Part { end: reach },
+    };
+    let found: Vec<_> = copies.iter().map(|copy| copy.as_ref().map(found)).collect();
+    let known_end = answered().map(|copy| copy.sound_to).max().filter(|&known| known > reach);
+    let known_end = known_end.filter(|_| !answered().any(|copy| copy.is_whole));
+    (choose(&found, end.or(known_end)), entries)
+}
+
 /// Long copies are read one at a time, by `turn`, because the first is nearly always enough.
 async fn read_copy(
     nodes: &Nodes,
@@ -94,8 +122,8 @@ async fn read_copy(
     segment: u64,
     from: u64,
     turn: &Mutex<()>,
-) -> Result<(Found, Vec<Entry>), Fault> {
-    let nothing = Ok((Found::Nothing, Vec::new()));
+) -> Result<Copy, Fault> {
+    let nothing = Ok(Copy::default());
     let Some(node) = nodes.members().await.get(node).map(catalog::Node::peer) else {
         // The list of members may lag, and only a node that has truly left counts as empty.
         return match nodes.catalog().get::<catalog::Node>(node).await {
@@ -113,13 +141,25 @@ async fn read_copy(
         vouched &= slice.vouched;
         stream.extend_from_slice(&slice.bytes);
         if slice.bytes.is_empty() || from + stream.len() as u64 >= slice.end {
-            let entries = Entry::decode_all(from, stream.into());
-            let end = entries.last().map_or(from, Entry::end);
-            let whole = vouched && end >= slice.end;
-            return Ok((if whole { Found::Whole { end } } else { Found::Part { end } }, entries));
+            let stream = Bytes::from(stream);
+            let entries = Entry::decode_all(from, std::slice::from_ref(&stream));
+            let is_whole = vouched && entries.last().map_or(from, Entry::end) >= slice.end;
+            let sound_to =
+                if vouched { slice.end } else { synced_to(nodes, &node, segment).await? };
+            return Ok(Copy { stream: Some(stream), is_whole, sound_to });
         }
         if own_turn.is_none() {
             own_turn = Some(turn.lock().await);
         }
+    }
+}
+
+async fn synced_to(nodes: &Nodes, node: &Peer, segment: u64) -> Result<u64, Fault> {
+    match nodes.catalog().endpoint().call(node, &SyncedTo { segment }, MARK_TIMEOUT).await {
+        Ok(Ok(position)) => Ok(position),
+        Ok(Err(refusal)) => Err(Fault::Refused(refusal)),
+        // A node of release 0.5.0 keeps no mark.
+        Err(RpcError::Refused(_)) => Ok(0),
+        Err(error) => Err(Fault::Silent(error.to_string())),
     }
 }

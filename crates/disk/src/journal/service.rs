@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::file::{SegmentFile, sync_parent};
 use super::janitor;
-use super::wire::{Append, Create, Delete, Fence, Probe, Refusal, Sync};
+use super::wire::{Append, Create, Delete, Fence, Probe, Refusal, Sync, SyncedTo};
 
 /// New segments are refused below this much free space, which is left for folds and collection.
 const FREE_BYTES_MIN: u64 = 64 << 20;
@@ -49,6 +49,7 @@ pub fn serve(
     route(router, &shelf, |shelf, Fence { segment, position }| {
         shelf.get(segment)?.fence_and_read(position)
     });
+    route(router, &shelf, |shelf, SyncedTo { segment }| shelf.get(segment)?.synced_to());
     route(router, &shelf, |shelf, Probe { segment }| Ok(shelf.get(segment)?.is_vouched()));
     route(router, &shelf, |shelf, Delete { segment }| Ok(shelf.delete(segment)?));
     tokio::spawn(stop.run_until_cancelled_owned(janitor::run(shelf, me, site)));

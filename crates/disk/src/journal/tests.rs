@@ -13,10 +13,11 @@ use crate::record::DiskRecord;
 use crate::{DiskError, testing};
 
 const SEGMENT_V1: &[u8] = include_bytes!("../../tests/golden/v1.segment");
+const SEGMENT_V2: &[u8] = include_bytes!("../../tests/golden/v2.segment");
 const RECORD_V1: &str = include_str!("../../tests/golden/record-v1.json");
 
 #[test]
-fn writes_and_opens_version_1_segments() {
+fn writes_version_2_segments_and_opens_both_versions() {
     let dir = tempfile::tempdir().unwrap();
     let path = dir.path().join("segment");
     let label = Label { disk: "shop/db/root".into(), ticket: 77, start: 1000 };
@@ -26,20 +27,23 @@ fn writes_and_opens_version_1_segments() {
     let file = SegmentFile::create(path.clone(), label.clone()).unwrap();
     file.append(1000, &encode(&[Arc::new(write), Arc::new(zero)])).unwrap();
     file.sync().unwrap();
-    assert_eq!(std::fs::read(&path).unwrap(), SEGMENT_V1);
+    assert_eq!(std::fs::read(&path).unwrap(), SEGMENT_V2);
 
-    let file = SegmentFile::open(path.clone()).unwrap().unwrap();
-    assert_eq!(file.label, label);
-    assert_eq!(file.append(1055, b"more"), Err(Refusal::Closed));
-    let slice = file.fence_and_read(1000).unwrap();
-    assert_eq!((slice.end, slice.vouched), (1055, false));
-    let entries = Entry::decode_all(1000, slice.bytes);
-    let found: Vec<_> = entries.into_iter().map(|entry| (entry.range, entry.data)).collect();
-    assert_eq!(found, [(513..518, Some(Bytes::from("hello"))), (0..1 << 40, None)]);
+    for (bytes, synced_to) in [(SEGMENT_V1, 1000), (SEGMENT_V2, 1055)] {
+        std::fs::write(&path, bytes).unwrap();
+        let file = SegmentFile::open(path.clone()).unwrap().unwrap();
+        assert_eq!((&file.label, file.synced_to()), (&label, Ok(synced_to)));
+        assert_eq!(file.append(1055, b"more"), Err(Refusal::Closed));
+        let slice = file.fence_and_read(1000).unwrap();
+        assert_eq!((slice.end, slice.vouched), (1055, false));
+        let entries = Entry::decode_all(1000, &[slice.bytes]);
+        let found: Vec<_> = entries.into_iter().map(|entry| (entry.range, entry.data)).collect();
+        assert_eq!(found, [(513..518, Some(Bytes::from("hello"))), (0..1 << 40, None)]);
+    }
 
     std::fs::write(&path, &SEGMENT_V1[..12]).unwrap();
     assert!(SegmentFile::open(path.clone()).unwrap().is_none());
-    std::fs::write(&path, b"FSJ2").unwrap();
+    std::fs::write(&path, b"FSJ3").unwrap();
     assert!(SegmentFile::open(path).is_err());
 }
 

@@ -69,6 +69,10 @@ method! {
 }
 
 method! {
+    /// Asks for a position up to which the node's copy is known to have been synced.
+    SyncedTo "journal.synced-to.v1" { segment: u64 } -> u64
+}
+method! {
     /// Asks whether the node can still vouch for the segment alone.
     Probe "journal.probe.v1" { segment: u64 } -> bool
 }

@@ -94,6 +94,9 @@ impl Flocks {
                 (None, Task::Fence | Task::Announce(_) | Task::Confirm) => {
                     "it keeps the flock from having two writers"
                 }
+                (None, Task::Snapshot { .. }) if job.snapshot.is_some() => {
+                    "its cut has been made; `rm` the snapshot if it is not wanted"
+                }
                 (None, _) if job.locked => "it is under way; wait for it, or use `stop --force`",
                 (None, _) => {
                     job.finish(&tx, None, Outcome::Cancelled);

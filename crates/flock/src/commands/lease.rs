@@ -6,11 +6,11 @@ use catalog::{Record, Txn};
 use format::Name;
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
-use site::{Hold, Pin};
+use site::{Hold, Loss, Pin};
 
 use crate::flocks::{Once, optional_name};
 use crate::handover::Standing;
-use crate::records::{Flock, Key, Receipt, random_id};
+use crate::records::{Flock, Key, Receipt, Rescue, random_id};
 use crate::{Committed, Description, Error, Flocks, ImportRequest, Result};
 
 pub const IDLE_MAX: SignedDuration = SignedDuration::from_hours(1);
@@ -61,6 +61,8 @@ pub enum Purpose {
         /// The lineage and present state of the flock that is being updated.
         parent: Option<(String, Description)>,
         receipt: Option<String>,
+        #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+        discard: bool,
     },
     /// Kept so that a repeated commit gets the same answer.
     Imported(Committed),
@@ -137,7 +139,7 @@ impl Flocks {
         let (key, snapshot) =
             (&Key::new(project, flock), &optional_name(request.snapshot.as_ref())?);
         let once = &Once::new("import", key, &request, request.request_id.as_ref())?;
-        let update = request.update;
+        let ImportRequest { update, discard, .. } = request;
         let begin = |tx: Txn| async move {
             let flock = self.import_target(&tx, key, update, snapshot.as_ref()).await?;
             let parent = match &flock.disks {
@@ -152,6 +154,7 @@ impl Flocks {
                 snapshot: snapshot.clone(),
                 parent,
                 receipt: once.key.clone(),
+                discard,
             };
             Ok(Lease::open(&tx, id, key, purpose, pinned.as_ref()).id)
         };
@@ -188,14 +191,27 @@ impl Flocks {
             tracing::warn!(%error, "could not borrow boot profiles for an import");
         }
         let description = &description;
+        let loss = self.transact(|tx| async move { Ok(Loss::read(&tx).await?) }).await?;
+        if loss.floor > import.hold.floor && !self.broken(description.roots()).await?.is_empty() {
+            self.import_abort(project, id).await?;
+            let text = "the site lost chunks that this import had counted on; import again";
+            return Err(Error::Failed(text.into()));
+        }
         self.transact(|tx| async move {
             let lease = Lease::find(&tx, project, id).await?.ok_or_else(|| ended(id))?;
-            let (hold, snapshot, parent) = match &lease.purpose {
-                Purpose::Import { hold, snapshot, parent, .. } => (hold, snapshot.as_ref(), parent),
+            let (hold, snapshot, parent, discard) = match &lease.purpose {
+                Purpose::Import { hold, snapshot, parent, discard, .. } => {
+                    (hold, snapshot.as_ref(), parent, *discard)
+                }
                 Purpose::Imported(committed) => return Ok(committed.clone()),
                 Purpose::Export { .. } => return Err(ended(id)),
             };
             hold.require(&tx).await?;
+            if Loss::read(&tx).await?.floor != loss.floor {
+                return Err(Error::Unavailable(
+                    "the site may just have lost chunks; try again".into(),
+                ));
+            }
             let mut flock =
                 self.import_target(&tx, &lease.flock, parent.is_some(), snapshot).await?;
             if parent.as_ref().is_some_and(|(lineage, _)| *lineage != flock.lineage) {
@@ -204,7 +220,10 @@ impl Flocks {
                     lease.flock
                 )));
             }
-            flock.save_later_writes(&tx, "before-import").await?;
+            if let Some(disks) = flock.disks.as_ref().filter(|_| !discard) {
+                description.require_covers(&disks.vms)?;
+            }
+            flock.save_later_writes(&tx, Rescue::BeforeImport).await?;
             let label = flock.label(snapshot, "import");
             flock.require_free(&label.name)?;
             flock.put_snapshot(&tx, &label, description, None);

@@ -7,11 +7,11 @@ use link::PairedSite;
 
 use crate::flocks::Once;
 use crate::handover::{Standing, Term};
-use crate::records::{Flock, Halt, Job, Key, Outcome, Remnant, Task, random_id};
+use crate::records::{Flock, Halt, Job, Key, Outcome, Remnant, Rescue, Task, random_id};
 use crate::runner::Runner;
 use crate::transfer::incoming;
 use crate::transfer::wire::{Body, Letter};
-use crate::{Error, Flocks, PromoteRequest, Restored, Result, vms};
+use crate::{Error, Flocks, ForgottenSite, PromoteRequest, Restored, Result, vms};
 
 impl Flocks {
     /// Makes a committed snapshot the live flock, stopped. A job tells the other sites when it can.
@@ -47,8 +47,10 @@ impl Flocks {
             flock.moving = None;
             let set_aside_as = self.set_aside(&tx, &mut flock).await?.map(|name| name.to_string());
             flock.require_idle()?;
-            let saved_as =
-                flock.save_later_writes(&tx, "before-promote").await?.map(|name| name.to_string());
+            let saved_as = flock
+                .save_later_writes(&tx, Rescue::BeforePromote)
+                .await?
+                .map(|name| name.to_string());
             flock.set_disks(&tx, &description, None).await?;
             self.raise_term(&tx, &mut flock, Some(name));
             flock.save(&tx);
@@ -141,10 +143,17 @@ pub async fn tell_all(runner: &Runner, job: &Job, term: &Term) -> Result<()> {
             false => Ok(()),
         }
     };
-    let sites = flocks.catalog().list::<PairedSite>("").await?;
+    let (paired, forgotten) = flocks.catalog().snapshot2::<PairedSite, ForgottenSite>().await?;
     let told =
-        join_all(sites.into_iter().map(|(_, site)| tell(site.name)).collect::<Vec<_>>()).await;
-    told.into_iter().collect()
+        join_all(Vec::from_iter(paired.iter().map(|(_, site)| tell(site.name.clone())))).await;
+    told.into_iter().collect::<Result<()>>()?;
+    match forgotten.iter().find(|(name, _)| paired.iter().all(|(other, _)| other != name)) {
+        None => Ok(()),
+        Some((site, _)) => Err(Error::Unavailable(format!(
+            "this site was paired with {site}, which the restored backup does not know and which may \
+             have the flock; `site pair` them again, or `promote` the flock if {site} is gone"
+        ))),
+    }
 }
 
 pub async fn announce(runner: &Runner, job: &Job, term: &Term) -> Result<()> {
@@ -161,7 +170,7 @@ pub async fn fence(runner: &Runner) -> Result<()> {
     vms::halt(runner, Halt::Force).await?;
     let finish = |tx: Txn, mut job: Job| async move {
         let mut flock = job.locked_flock(&tx).await?;
-        job.snapshot = flock.save_later_writes(&tx, "fenced").await?;
+        job.snapshot = flock.save_later_writes(&tx, Rescue::Fenced).await?;
         flock.remove_disks(&tx).await?;
         job.finish(&tx, Some(flock), Outcome::Done);
         Ok(())

@@ -8,13 +8,14 @@ use disk::{DiskError, DiskId};
 use format::Name;
 
 use crate::flocks::{Once, optional_name};
-use crate::records::{Disks, Flock, Job, Key, Outcome, Task};
+use crate::records::{Disks, Flock, Job, Key, Outcome, Rescue, Task};
 use crate::runner::Runner;
 use crate::transfer::incoming;
 use crate::{Committed, Flocks, RestoreRequest, Restored, Result, SnapshotRequest, vms};
 
 impl Flocks {
-    /// Cuts all the flock's disks at one instant. A flock that is still arriving does that first.
+    /// Cuts all the flock's disks at one instant. If the flock is still arriving, the cut is made now
+    /// and committed once the rest has arrived.
     pub async fn snapshot(
         &self,
         project: &Name,
@@ -50,9 +51,8 @@ impl Flocks {
             flock.require_idle()?;
             let entry = flock.entry(name)?.clone();
             let description = flock.contents_to_boot(&tx, &entry).await?;
-            // Disks that lost their last writes are not one cut, and the name must not suggest it.
-            let purpose = if is_salvage { "salvaged" } else { "before-restore" };
-            let saved_as = flock.save_disks(&tx, purpose).await?;
+            let why = if is_salvage { Rescue::Salvaged } else { Rescue::BeforeRestore };
+            let saved_as = flock.save_disks(&tx, why).await?;
             incoming::depend(&tx, entry.arriving.as_ref(), key).await?;
             flock.set_disks(&tx, &description, entry.arriving).await?;
             flock.save(&tx);
@@ -106,7 +106,7 @@ impl Flocks {
             flock.live()?;
             name.iter().try_for_each(|name| flock.require_free(name))?;
             let mut job = Job::new(&self.name, &flock, Task::Snapshot { name: name.clone() });
-            if flock.arriving().is_none() && job.try_lock(&mut flock) {
+            if job.try_lock(&mut flock) {
                 flock.save(&tx);
             }
             Ok(self.enqueue(&tx, &job, None))
@@ -123,21 +123,58 @@ async fn unsettled(tx: &Txn, disks: &Disks) -> Result<BTreeMap<DiskId, u64>> {
 }
 
 pub async fn run(runner: &Runner, name: Option<&Name>) -> Result<()> {
-    runner.arrived().await?;
+    take(runner, name, "snap").await?;
+    let finish = |tx: Txn, mut job: Job| async move {
+        job.finish(&tx, None, Outcome::Done);
+        Ok(())
+    };
+    runner.update(finish).await
+}
+
+/// Makes the job's snapshot unless it has one, and returns its name once it is committed.
+pub async fn take(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result<Name> {
+    let job: Job = runner.update(|_, job| async { Ok(job) }).await?;
+    let (name, is_whole) = match job.snapshot.clone() {
+        Some(name) => (name, false),
+        None => cut(runner, name, purpose).await?,
+    };
+    if !is_whole {
+        let (path, catalog) = (job.flock.path(), runner.flocks.catalog());
+        let is_over = |flock: Option<&Flock>| {
+            let entry = flock.and_then(|flock| flock.entry(&name).ok());
+            entry.is_none_or(|entry| entry.arriving.is_none())
+        };
+        let flock = runner.flocks.flock(&job.flock).await?;
+        let transfer = flock.arriving().map_or("", |transfer| &transfer.id);
+        let reason = format!("the rest of job {transfer}, to commit the cut {name}");
+        runner.wait_for(reason, catalog.wait(&path, is_over)).await?;
+        runner.flocks.flock(&job.flock).await?.whole(Some(&name))?;
+    }
+    Ok(name)
+}
+
+/// Lists a cut of the present state as a snapshot. Returns its name, and whether it is committed.
+async fn cut(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result<(Name, bool)> {
     runner.lock().await?;
     let (description, hold) = &vms::cut(runner, Duration::ZERO).await?;
-    let commit = |tx: Txn, mut job: Job| async move {
+    let record = |tx: Txn, mut job: Job| async move {
         let mut flock = job.locked_flock(&tx).await?;
-        flock.require_whole()?;
         if let Some(hold) = hold {
             hold.require(&tx).await?;
         }
-        let label = flock.label(name, "snap");
+        let (label, arriving) = (flock.label(name, purpose), flock.arriving().cloned());
         flock.require_free(&label.name)?;
-        job.logical_bytes = flock.put_snapshot(&tx, &label, description, None).logical_bytes;
-        job.snapshot = Some(label.name);
-        job.finish(&tx, Some(flock), Outcome::Done);
-        Ok(())
+        let is_whole = arriving.is_none();
+        job.logical_bytes = flock.put_snapshot(&tx, &label, description, arriving).logical_bytes;
+        job.snapshot = Some(label.name.clone());
+        if is_whole && matches!(job.task, Task::Snapshot { .. }) {
+            job.finish(&tx, Some(flock), Outcome::Done);
+        } else {
+            job.unlock(&tx, Some(&mut flock));
+            job.save(&tx);
+            flock.save(&tx);
+        }
+        Ok((label.name, is_whole))
     };
-    runner.update(commit).await
+    runner.update(record).await
 }

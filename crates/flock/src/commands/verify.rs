@@ -18,7 +18,7 @@ use site::Site;
 
 use crate::flocks::heir;
 use crate::records::Key;
-use crate::{Export, Flocks, Result, Verified};
+use crate::{Export, Flocks, Result, Verified, mend};
 
 /// Up to 64 MiB of data for one disk, and 256 MiB for many that share nothing, in all its copies.
 const PLACES_PER_CALL: usize = 16;
@@ -35,6 +35,21 @@ struct Check {
 impl Method for Check {
     const NAME: &str = "flock.verify.v1";
     type Reply = Result<Checked>;
+}
+
+/// As [`Check`], from the storage nodes' indexes alone.
+#[derive(Serialize, Deserialize)]
+struct LookUp(Check);
+
+impl Method for LookUp {
+    const NAME: &str = "flock.look-up.v1";
+    type Reply = Result<Checked>;
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Depth {
+    Index,
+    Bytes,
 }
 
 #[derive(Default, Serialize, Deserialize)]
@@ -57,11 +72,16 @@ pub fn serve(flocks: &Flocks, router: &Router) {
     let site = flocks.site.bulk();
     router.handle(move |_, request: Check| {
         let site = site.clone();
-        async move { check(&site, &request.pages).await }
+        async move { check(&site, &request.pages, Depth::Bytes).await }
+    });
+    let site = flocks.site.bulk();
+    router.handle(move |_, LookUp(request)| {
+        let site = site.clone();
+        async move { check(&site, &request.pages, Depth::Index).await }
     });
 }
 
-async fn check(site: &Site, ids: &[Fingerprint]) -> Result<Checked> {
+async fn check(site: &Site, ids: &[Fingerprint], depth: Depth) -> Result<Checked> {
     let found = site.find(ids).await?;
     let pages: Vec<_> = found.iter().map(|chunk| Page::decode(chunk.as_ref()?).ok()).collect();
     let mut sizes: BTreeMap<_, _> = ids.iter().map(|id| (*id, 0)).collect();
@@ -74,8 +94,11 @@ async fn check(site: &Site, ids: &[Fingerprint]) -> Result<Checked> {
         }
     }
     let all: Vec<_> = sizes.keys().copied().collect();
-    let copies: HashMap<_, _> =
-        site.copies(&all).await?.into_iter().zip(all).map(|(count, id)| (id, count)).collect();
+    let counts = match depth {
+        Depth::Bytes => site.copies(&all).await?,
+        Depth::Index => site.have(&all, 0).await?.into_iter().map(u8::from).collect(),
+    };
+    let copies: HashMap<_, _> = all.into_iter().zip(counts).collect();
     let judge = |page: Option<Page>| match page {
         Some(page @ Page::Branch(_)) => Found::Branch(page.children().into_iter().collect()),
         Some(Page::Leaf(leaf)) if leaf.extents.iter().all(|extent| copies[&extent.chunk] > 0) => {
@@ -121,7 +144,8 @@ impl Flocks {
         flock: &Name,
         snapshot: Option<&Name>,
     ) -> Result<Verified> {
-        let export = self.pin_state(&Key::new(project, flock), snapshot, false).await?;
+        let key = &Key::new(project, flock);
+        let export = self.pin_state(key, snapshot, false).await?;
         let (flocks, project, id) = (self.clone(), project.clone(), export.id.clone());
         let (walking, mut walked) = tokio::sync::oneshot::channel::<()>();
         // Apart from the walk, so that the pin goes even if the client does.
@@ -134,7 +158,17 @@ impl Flocks {
         let verified = self.verify_all(flock, &export).await;
         drop(walking);
         let _ = lease.await;
-        verified
+        let verified = verified?;
+        // With a node down, a chunk that has no copy within reach need not be lost.
+        if verified.ok
+            || self.members().with_role(Role::Storage).all(|node| self.members().is_up(&node.name))
+        {
+            let snapshot = &Name::new(&export.snapshot).ok();
+            let note =
+                |tx| async move { mend::note(&tx, key, snapshot.as_ref(), verified.ok).await };
+            self.transact(note).await?;
+        }
+        Ok(verified)
     }
 
     async fn verify_all(&self, flock: &Name, export: &Export) -> Result<Verified> {
@@ -159,7 +193,7 @@ impl Flocks {
             );
         }
         let tops = roots.iter().filter_map(|(_, root)| Some(root.top?.page)).collect();
-        let damaged = self.damaged_pages(tops, &mut report).await?;
+        let damaged = self.damaged_pages(tops, Depth::Bytes, &mut report).await?;
         roots.retain(|(_, root)| root.top.is_some_and(|top| damaged.contains(&top.page)));
         report.damaged = roots.into_iter().map(|(name, _)| name).collect();
         report.chunks = report.copies.iter().sum();
@@ -169,10 +203,21 @@ impl Flocks {
         Ok(report)
     }
 
+    /// Those of `roots` that lack a chunk, by the storage nodes' indexes. No data is read.
+    pub(crate) async fn broken(&self, mut roots: Vec<Root>) -> Result<Vec<Root>> {
+        roots.sort_unstable_by_key(|root| root.top.map(|top| top.page));
+        roots.dedup();
+        let tops = roots.iter().filter_map(|root| Some(root.top?.page)).collect();
+        let damaged = self.damaged_pages(tops, Depth::Index, &mut Verified::default()).await?;
+        roots.retain(|root| root.top.is_some_and(|top| damaged.contains(&top.page)));
+        Ok(roots)
+    }
+
     /// The pages that are damaged or have damage below them, among `tops` and their descendants.
     async fn damaged_pages(
         &self,
         tops: Vec<Fingerprint>,
+        depth: Depth,
         report: &mut Verified,
     ) -> Result<HashSet<Fingerprint>> {
         let (mut damaged, mut branches) = (HashSet::new(), Vec::new());
@@ -185,7 +230,7 @@ impl Flocks {
             level.dedup();
             let in_flight = self.members().up_with_role(Role::Link).count().max(1) * CALLS_PER_NODE;
             let calls = stream::iter(calls(&std::mem::take(&mut level)));
-            let mut replies = calls.map(|call| self.deal(call)).buffer_unordered(in_flight);
+            let mut replies = calls.map(|call| self.deal(call, depth)).buffer_unordered(in_flight);
             while let Some((call, checked)) = replies.next().await.transpose()? {
                 report.bytes += checked.bytes;
                 for (copies, count) in checked.copies {
@@ -219,15 +264,18 @@ impl Flocks {
     }
 
     /// Has some link node do the check, or this one if that node does not answer.
-    async fn deal(&self, call: Check) -> Result<(Check, Checked)> {
+    async fn deal(&self, call: Check, depth: Depth) -> Result<(Check, Checked)> {
         let peer = heir(&self.members(), &call.pages[0].to_string()).map(|node| node.peer());
         let reply = match peer.filter(|peer| peer.name != self.me) {
+            Some(peer) if depth == Depth::Index => {
+                self.site.endpoint().call(&peer, &LookUp(call.clone()), CALL_TIMEOUT).await.ok()
+            }
             Some(peer) => self.site.endpoint().call(&peer, &call, CALL_TIMEOUT).await.ok(),
             None => None,
         };
         let checked = match reply {
             Some(Ok(checked)) => checked,
-            _ => check(&self.site.bulk(), &call.pages).await?,
+            _ => check(&self.site.bulk(), &call.pages, depth).await?,
         };
         Ok((call, checked))
     }

@@ -15,7 +15,7 @@ use link::Transfer;
 use serde::{Deserialize, Serialize};
 use site::Pin;
 
-use super::random_id;
+use super::{Label, Rescue, random_id};
 use crate::handover::{Standing, Term};
 use crate::{Description, Error, Image, Result, Vm};
 
@@ -95,14 +95,6 @@ pub struct Disks {
     /// How the VMs were launched. `None` only while every disk is fenced and folded.
     pub mode: Option<Mode>,
     pub arriving: Option<Transfer>,
-}
-
-/// What names a snapshot at every site that holds it.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
-pub struct Label {
-    pub name: Name,
-    pub id: String,
-    pub created: Timestamp,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -415,19 +407,8 @@ impl Flock {
 
     /// A label for a new snapshot. With no `name`, one is made from `purpose` and the time.
     pub fn label(&self, name: Option<&Name>, purpose: &str) -> Label {
-        // A clock that steps back must not reorder the list.
-        let after_last = self
-            .snapshots
-            .last()
-            .map(|last| last.label.created + jiff::SignedDuration::from_micros(1));
-        let created = after_last.into_iter().fold(Timestamp::now(), Timestamp::max);
-        let id = random_id();
-        let made =
-            || Name::new(format!("{purpose}-{}-{}", created.strftime("%Y%m%d-%H%M%S"), &id[..6]));
-        let name = name
-            .cloned()
-            .unwrap_or_else(|| made().expect("a purpose, digits and dashes make a name"));
-        Label { name, id, created }
+        let last = self.snapshots.last().map(|last| &last.label);
+        Label::after(last, Timestamp::now(), name, purpose)
     }
 
     /// Records a snapshot with its pin, replacing an earlier record of the same snapshot.
@@ -450,7 +431,7 @@ impl Flock {
             .position(|entry| entry.label.id == label.id)
             .unwrap_or_else(|| {
                 let index =
-                    self.snapshots.partition_point(|entry| entry.label.created <= label.created);
+                    self.snapshots.partition_point(|entry| entry.label.order() <= label.order());
                 let entry = Entry {
                     label: label.clone(),
                     vm_count: description.vms.len(),
@@ -467,21 +448,24 @@ impl Flock {
     }
 
     /// Saves the present state of a stopped flock as a snapshot, and returns its name.
-    pub async fn save_disks(&mut self, tx: &Txn, purpose: &str) -> Result<Option<Name>> {
+    pub async fn save_disks(&mut self, tx: &Txn, why: Rescue) -> Result<Option<Name>> {
         let Some(disks) = self.disks.clone() else { return Ok(None) };
-        let label = self.label(None, purpose);
+        let label = self.label(None, why.purpose());
         self.put_snapshot(tx, &label, &disks.describe(tx).await?, disks.arriving);
         Ok(Some(label.name))
     }
 
     /// As [`Self::save_disks`], unless the newest snapshot holds that state already.
-    pub async fn save_later_writes(&mut self, tx: &Txn, purpose: &str) -> Result<Option<Name>> {
-        match &self.disks {
-            Some(disks) if !self.newest_holds(tx, &disks.describe(tx).await?).await? => {
-                self.save_disks(tx, purpose).await
-            }
-            _ => Ok(None),
+    pub async fn save_later_writes(&mut self, tx: &Txn, why: Rescue) -> Result<Option<Name>> {
+        let Some(disks) = &self.disks else { return Ok(None) };
+        // One that a job may yet delete saves nothing.
+        let is_lasting = |entry: &Entry| entry.arriving.is_none() && entry.interim_of.is_none();
+        if self.snapshots.last().is_some_and(is_lasting)
+            && self.newest_holds(tx, &disks.describe(tx).await?).await?
+        {
+            return Ok(None);
         }
+        self.save_disks(tx, why).await
     }
 
     /// Deletes the snapshots that `doomed` picks, with their pins, and returns them.

@@ -2,11 +2,13 @@
 
 mod flock;
 mod job;
+mod label;
 #[cfg(test)]
 mod tests;
 
 pub use flock::*;
 pub use job::*;
+pub use label::*;
 
 /// An id that no other site or process will draw.
 pub fn random_id() -> String {

@@ -106,7 +106,13 @@ fn the_first_releases_records_and_letters_open() {
     golden.holds("horizon", Horizon { created: time() });
     golden.holds("receipt", Receipt { request: "stop".into(), reply: "east-1".into(), at: time() });
     let purposes = [
-        Purpose::Import { hold, snapshot: None, parent: None, receipt: Some("acme/1".into()) },
+        Purpose::Import {
+            discard: false,
+            hold,
+            snapshot: None,
+            parent: None,
+            receipt: Some("acme/1".into()),
+        },
         Purpose::Imported(Committed { flock: "shop".into(), snapshot: "s1".into() }),
         Purpose::Export { snapshot: Some(name("s1")), description: Default::default() },
     ];
@@ -115,6 +121,7 @@ fn the_first_releases_records_and_letters_open() {
     golden.holds("leases", purposes.map(lease));
 
     let asked = JobLetter {
+        ending: None,
         id: "east-1".into(),
         created: time(),
         is_move: true,
@@ -126,7 +133,10 @@ fn the_first_releases_records_and_letters_open() {
         until: Want::Launched,
     };
     let (flock, lineage, body) = (shop.key, shop.lineage, Body::Job(Box::new(asked)));
-    golden.holds("letter", Letter { from: name("east"), flock, lineage, term: term.clone(), body });
+    golden.holds(
+        "letter",
+        Letter { trial: None, from: name("east"), flock, lineage, term: term.clone(), body },
+    );
     let report = Report {
         arrival: Some(Arrival::Refused),
         round: 2,

@@ -7,7 +7,7 @@ use jiff::Timestamp;
 use link::Transfer;
 use site::{Hold, Pin};
 
-use super::incoming::{abandon, close, is_settled};
+use super::incoming::abandon;
 use super::wire::{JobLetter, Letter, Report, Want};
 use crate::commands::launch::choose_mode;
 use crate::handover::{Arrival, Ask, Standing};
@@ -105,12 +105,13 @@ async fn apply(flocks: &Flocks, tx: &Txn, letter: &Letter, asked: &JobLetter) ->
     let is_free = job.task.target.is_none() || job.task.reached == Reached::Committed;
     let next = asked.cargo.as_ref().filter(|cargo| cargo.round > job.task.round && is_free);
     match (&asked.ask, next) {
-        (Ask::Withdraw, _) => drop(abandon(tx, id, Outcome::Cancelled).await?),
+        (Ask::Withdraw, _) => drop(abandon(tx, id, withdrawn(asked)).await?),
         (Ask::Offer, Some(cargo)) => {
             let lane = unload(tx, &mut job, &mut flock, cargo).await?;
             resume(tx, &job, &flock, lane).await?;
         }
         (Ask::Take(_), _) => {
+            job.task.disks_only = asked.disks_only;
             job.task.stopped =
                 asked.down_for.and_then(|time| Timestamp::now().checked_sub(time).ok());
             job.save(tx);
@@ -137,6 +138,10 @@ async fn apply(flocks: &Flocks, tx: &Txn, letter: &Letter, asked: &JobLetter) ->
     Received::load(tx, id).await
 }
 
+fn withdrawn(asked: &JobLetter) -> Outcome {
+    asked.ending.clone().unwrap_or(Outcome::Cancelled)
+}
+
 /// Saves a job whose work has changed, and has its runner start over.
 async fn resume(tx: &Txn, job: &Received, flock: &Flock, lane: Option<Lane>) -> Result<()> {
     job.save(tx);
@@ -156,11 +161,13 @@ async fn open(
 ) -> Result<Received> {
     let cargo = asked.cargo.as_ref().filter(|_| asked.ask == Ask::Offer);
     let refusal = match cargo {
-        None => Some(Outcome::Cancelled),
+        None => Some(withdrawn(asked)),
         Some(_) if is_foreign => Some(Outcome::Failed(other_lineage(flocks, &letter.flock))),
-        Some(cargo) => {
-            obstacle(flocks, tx, letter, asked, cargo, &flock).await?.map(Outcome::Failed)
+        Some(cargo) => match pruned(flocks, tx, letter, asked).await? {
+            None => obstacle(flocks, letter, asked.is_move, cargo, &flock)?,
+            refusal => refusal,
         }
+        .map(Outcome::Failed),
     };
     let arrival = asked
         .is_move
@@ -196,22 +203,17 @@ async fn open(
     let lane = unload(tx, &mut job, &mut flock, cargo).await?;
     flock.save(tx);
     flocks.enqueue(tx, &job, lane);
-    if is_settled(&job.task) {
-        close(tx, &mut job, Outcome::Done).await?;
-    }
     Ok(job)
 }
 
-/// Why a new job must be refused. One that only has to wait is an error, and is offered again.
-async fn obstacle(
+/// Refuses an offer that may be a repeat of one whose refusal has been pruned.
+async fn pruned(
     flocks: &Flocks,
     tx: &Txn,
     letter: &Letter,
     asked: &JobLetter,
-    cargo: &Cargo,
-    flock: &Flock,
 ) -> Result<Option<Error>> {
-    let (site, key) = (&flocks.name, &letter.flock);
+    let site = &flocks.name;
     if tx
         .get::<Horizon>(&letter.from)
         .await?
@@ -222,6 +224,18 @@ async fn obstacle(
         );
         return Ok(Some(Error::Conflict(text)));
     }
+    Ok(None)
+}
+
+/// Why a new job must be refused. One that only has to wait is an error, and is offered again.
+pub fn obstacle(
+    flocks: &Flocks,
+    letter: &Letter,
+    is_move: bool,
+    cargo: &Cargo,
+    flock: &Flock,
+) -> Result<Option<Error>> {
+    let (site, key) = (&flocks.name, &letter.flock);
     if let Err(error) = cargo.description.check() {
         return Ok(Some(error));
     }
@@ -231,7 +245,7 @@ async fn obstacle(
     {
         return Ok(Some(Error::Conflict(format!("at site {site}, {error}"))));
     }
-    if !asked.is_move {
+    if !is_move {
         return Ok(None);
     }
     if flock.standing.live && flock.standing.term >= letter.term {
@@ -287,17 +301,11 @@ async fn unload(
         (flock.origin, flock.isolated) = (cargo.origin.clone(), cargo.isolated);
     }
     let Some(label) = &cargo.snapshot else { return Ok(None) };
-    match flock.entry_by_id(&label.id) {
-        // A move takes nothing on trust: only its own hold keeps the data until the hand-over.
-        Some(entry) if entry.arriving.is_none() && task.arrival.is_none() => {
-            task.reached = Reached::Committed
-        }
-        Some(_) => {}
-        None => {
-            let entry = flock.put_snapshot(tx, label, &cargo.description, task.transfer.clone());
-            entry.shared.insert(task.from.clone());
-            entry.interim_of = task.arrival.map(|_| job.id.clone());
-        }
+    // One that is listed already is walked all the same. Only its seals say that it is still whole.
+    if flock.entry_by_id(&label.id).is_none() {
+        let entry = flock.put_snapshot(tx, label, &cargo.description, task.transfer.clone());
+        entry.shared.insert(task.from.clone());
+        entry.interim_of = task.arrival.map(|_| job.id.clone());
     }
     Ok((!cargo.urgent).then_some(Lane::Copies))
 }

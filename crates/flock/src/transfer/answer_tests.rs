@@ -27,6 +27,7 @@ impl West {
     fn letter(&self, term: Term) -> Letter {
         let shop = flock("shop");
         Letter {
+            trial: None,
             from: name("east"),
             flock: shop.key,
             lineage: shop.lineage,
@@ -49,6 +50,7 @@ impl West {
             round: cargo.round,
             cargo: Some(cargo),
             down_for: None,
+            ending: None,
             until: Want::Nothing,
         };
         answer::job(&self.flocks, &self.letter(term), &asked).await.unwrap().arrival.unwrap()

@@ -1,10 +1,14 @@
 //! Dry runs of `copy` and `move`. Neither site records anything.
 
 use format::Name;
+use host::Mode;
 
-use super::answer::other_lineage;
-use super::wire::{Body, Letter};
+use super::answer::{obstacle, other_lineage};
+use super::prepare::too_full;
+use super::require_movable;
+use super::wire::{Body, Letter, TrialMove};
 use crate::flocks::optional_name;
+use crate::handover::Standing;
 use crate::records::{Cargo, Flock, Key};
 use crate::{Error, EstimateRequest, Estimated, Flocks, Result};
 
@@ -18,17 +22,24 @@ impl Flocks {
     ) -> Result<Estimated> {
         let (key, to) = (&Key::new(project, flock), &Name::new(&request.to)?);
         let snapshot = &optional_name(request.snapshot.as_ref())?;
+        let EstimateRequest { is_move, disks_only, .. } = request;
         let write = |tx| async move {
             let flock = Flock::load(&tx, key).await?;
             self.require_destination(&tx, to).await?;
+            if is_move {
+                require_movable(&flock)?;
+            }
             let (description, entry) = flock.state(&tx, snapshot.as_ref()).await?;
-            match entry {
+            match &entry {
                 Some(entry) => drop(flock.whole(Some(&entry.label.name))?),
                 None => flock.require_whole()?,
             }
-            let (cargo, _) = Cargo::pack(&tx, &flock, to, 0, None, description).await?;
+            let label = entry.map(|entry| entry.label);
+            let (cargo, _) = Cargo::pack(&tx, &flock, to, 0, label, description).await?;
             let letter = |body| Letter::new(self, key, &flock.lineage, &flock.standing.term, body);
-            Ok((letter(Body::Notice), letter(Body::Estimate(Box::new(cargo)))))
+            let disks_only = disks_only || flock.mode() == Some(Mode::DisksOnly);
+            let trial = is_move.then_some(TrialMove { disks_only });
+            Ok((letter(Body::Notice), Letter { trial, ..letter(Body::Estimate(Box::new(cargo))) }))
         };
         let (notice, question) = self.transact(write).await?;
         // An estimate may take long, so a short letter finds out beside it whether anyone is there.
@@ -39,14 +50,21 @@ impl Flocks {
 
 pub async fn answer(flocks: &Flocks, letter: &Letter, cargo: &Cargo) -> Result<Estimated> {
     let unpack = |tx| async move {
-        match Flock::find(&tx, &letter.flock).await? {
-            Some(flock) if flock.lineage != letter.lineage => {
-                Err(other_lineage(flocks, &letter.flock))
-            }
-            _ => cargo.unpack(&tx, &letter.flock).await,
+        let standing = Standing::heard_of(letter.term.clone());
+        let unknown = || Flock::new(letter.flock.clone(), letter.lineage.clone(), standing);
+        let flock = Flock::find(&tx, &letter.flock).await?.unwrap_or_else(unknown);
+        if flock.lineage != letter.lineage {
+            return Err(other_lineage(flocks, &letter.flock));
+        }
+        match obstacle(flocks, letter, letter.trial.is_some(), cargo, &flock)? {
+            Some(refusal) => Err(refusal),
+            None => cargo.unpack(&tx, &letter.flock).await,
         }
     };
     let estimate = flocks.link.estimate(&letter.from, &flocks.transact(unpack).await?).await?;
+    if let Some(room) = flocks.site.room().await.filter(|room| estimate.link_bytes > *room) {
+        return Err(too_full(flocks, estimate.link_bytes, room));
+    }
     Ok(Estimated {
         flock: letter.flock.to_string(),
         logical_bytes: cargo.description.logical_bytes(),

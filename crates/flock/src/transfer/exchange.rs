@@ -47,6 +47,7 @@ pub async fn letter(
             .as_ref()
             .and_then(|moving| Some(Timestamp::now().duration_since(moving.stopped?))),
         until,
+        ending: task.ending.clone(),
     };
     let term = standing.map_or(&task.term, |standing| &standing.term);
     Ok(Letter::new(flocks, &job.flock, &job.lineage, term, Body::Job(Box::new(body))))
@@ -122,10 +123,6 @@ async fn hear(
             give(tx, job, flock).await?
         }
         (Step::Following, flock) if report.closed => {
-            // A copy that was cancelled while the link was cut may have been through already.
-            if job.task.moving.is_none() && report.outcome == Some(Outcome::Done) {
-                job.outcome = None;
-            }
             job.conclude(report.outcome.clone().unwrap_or(Outcome::Done));
             if let (Some(Outcome::Done), Some(flock)) = (&job.outcome, flock) {
                 flock.remove_snapshots(tx, |entry| entry.interim_of.as_ref() == Some(&job.id));

@@ -9,7 +9,7 @@ use catalog::Txn;
 
 use jiff::Timestamp;
 use link::Transfer;
-use site::Pin;
+use site::{Hold, Loss, Pin};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
@@ -17,11 +17,11 @@ use super::prepare::{prepare, prewarm};
 use crate::handover::{Arrival, Ask};
 use crate::records::{Cargo, Entry, Flock, Incoming, Job, Key, Outcome, Placed, Progress, Reached};
 use crate::runner::Runner;
-use crate::{Error, Result, vms};
+use crate::{Error, Result, mend, vms};
 
-pub const IN_USE: &str =
-    "VMs at the destination depend on it; wait for it, or `stop` and `rm` their flock there";
-
+pub const IN_USE: &str = "VMs at the destination depend on it, so wait for it. To give them up, `stop` \
+    and `rm` their flock there, which loses all that they have written there. A moved flock then runs \
+    at its source again only after `promote --force` of its last snapshot";
 pub const REPORT_PERIOD: Duration = Duration::from_millis(400);
 /// Figures are not worth holding a commit up for.
 const STATS_TIMEOUT: Duration = Duration::from_secs(1);
@@ -99,6 +99,10 @@ async fn launch(runner: &Runner) -> Result<()> {
 async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Cargo) -> Result<()> {
     let link = &runner.flocks.link;
     runner.take_turn().await;
+    // The hold keeps its floor, and so all that has arrived. The walk trusts and stamps at a higher one.
+    let loss = runner.flocks.transact(|tx| async move { Ok(Loss::read(&tx).await?) }).await?;
+    let hold = Hold { floor: transfer.hold.floor.max(loss.floor), ..transfer.hold.clone() };
+    let walked = &Transfer { hold, ..transfer.clone() };
     let (sender, pulled) = watch::channel(link::Progress::default());
     let [nearly_staged, staged, mapped] = [(); 3].map(|()| CancellationToken::new());
     let is_in_use = job.task.arrival == Some(Arrival::Taken);
@@ -131,7 +135,7 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
             tokio::join!(nearly_staged.cancelled(), mapped.cancelled(), lull);
             tracing::debug!(job = job.id, "the walk begins");
         }
-        Box::pin(link.pull(transfer, &cargo.wanted, sender)).await
+        Box::pin(link.pull(walked, &cargo.wanted, sender)).await
     };
     let reporting = async {
         loop {
@@ -156,7 +160,15 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
         prewarm(runner, job, transfer, cargo).await;
     }
     report(runner, |progress| (progress.stalled, progress.bytes_remaining) = (None, Some(0))).await;
-    runner.update(|tx, job| async move { commit(&tx, job, transfer, cargo).await }).await
+    let record = |tx: Txn, job| async move {
+        if Loss::read(&tx).await?.floor > walked.hold.floor {
+            let text =
+                "the destination may have lost chunks meanwhile, so it looks for all of them again";
+            return Err(Error::Unavailable(text.into()));
+        }
+        commit(&tx, job, transfer, cargo).await
+    };
+    runner.update(record).await
 }
 
 /// Notes what the job has cost so far, along with `change`.
@@ -184,6 +196,7 @@ async fn commit(tx: &Txn, mut job: Received, transfer: &Transfer, cargo: &Cargo)
         match flock.filter(is_ours) {
             Some(mut flock) => {
                 flock.put_snapshot(tx, label, &cargo.description, None);
+                mend::note(tx, &flock.key, Some(&label.name), true).await?;
                 flock.save(tx);
             }
             // It was listed under another job that brought it too, and went with that one.

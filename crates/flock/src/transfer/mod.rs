@@ -20,6 +20,7 @@ pub mod wire;
 
 use catalog::Txn;
 use format::Name;
+use host::Mode;
 use link::PairedSite;
 
 use self::wire::Want;
@@ -84,13 +85,9 @@ impl Flocks {
         let begin = |tx: Txn| async move {
             let (mut flock, ()) =
                 tokio::try_join!(Flock::load(&tx, key), self.require_destination(&tx, to))?;
-            flock.live()?;
-            if let Some(other) = &flock.moving {
-                return Err(Error::Conflict(format!(
-                    "job {other} is already moving {key}; wait for it, or cancel it"
-                )));
-            }
-            let job = self.outgoing(&flock, to, detach, Some(plan.clone()));
+            require_movable(&flock)?;
+            let disks_only = plan.disks_only || flock.mode() == Some(Mode::DisksOnly);
+            let job = self.outgoing(&flock, to, detach, Some(Move { disks_only, ..plan.clone() }));
             flock.moving = Some(job.id.clone());
             flock.save(&tx);
             Ok(self.enqueue(&tx, &job, outgoing::lane(plan).filter(|_| flock.arriving().is_none())))
@@ -126,6 +123,17 @@ impl Flocks {
             )));
         }
         tx.get::<PairedSite>(to).await?.map(drop).ok_or_else(|| wire::not_paired(to))
+    }
+}
+
+fn require_movable(flock: &Flock) -> Result<()> {
+    flock.live()?;
+    match &flock.moving {
+        None => Ok(()),
+        Some(other) => Err(Error::Conflict(format!(
+            "job {other} is already moving {}; wait for it, or cancel it",
+            flock.key
+        ))),
     }
 }
 

@@ -10,11 +10,13 @@
 use std::time::{Duration, Instant};
 
 use catalog::Txn;
+use host::Mode;
 use jiff::Timestamp;
 use site::Pin;
 
 use super::exchange;
 use super::wire::Want;
+use crate::commands::snapshot;
 use crate::handover::{Arrival, Departure};
 use crate::records::{Cargo, Flock, Job, Label, Lane, Move, Outcome, Outgoing, Reached, Step};
 use crate::runner::Runner;
@@ -59,6 +61,12 @@ pub fn lane(moving: &Move) -> Option<Lane> {
 
 /// Takes the present state, while the guests run, as the job's next round.
 async fn begin(runner: &Runner, moving: Option<&Move>) -> Result<()> {
+    let is_late = |tx: Txn, job: Sent| async move {
+        Ok(job.snapshot.is_some() || job.load_flock(&tx).await?.arriving().is_some())
+    };
+    if moving.is_none() && runner.update(is_late).await? {
+        return copy_arriving(runner).await;
+    }
     runner.arrived().await?;
     let lane = moving.and_then(lane);
     let is_preview = lane.is_some();
@@ -90,6 +98,20 @@ async fn begin(runner: &Runner, moving: Option<&Move>) -> Result<()> {
         job.unlock(&tx, Some(&mut flock));
         job.save(&tx);
         flock.save(&tx);
+        Ok(())
+    };
+    runner.update(record).await
+}
+
+/// Cuts a flock that is still arriving now, and sends that once it is whole.
+async fn copy_arriving(runner: &Runner) -> Result<()> {
+    let name = &snapshot::take(runner, None, "copy").await?;
+    let record = |tx: Txn, mut job: Sent| async move {
+        let flock = job.load_flock(&tx).await?;
+        let entry = flock.whole(Some(name))?;
+        let description = flock.contents(&tx, entry).await?;
+        load(&tx, &mut job, &flock, Some(entry.label.clone()), description).await?;
+        job.save(&tx);
         Ok(())
     };
     runner.update(record).await
@@ -199,6 +221,7 @@ pub async fn give(tx: &Txn, job: &mut Sent, flock: &mut Flock) -> Result<()> {
         )));
     }
     moving.was = flock.mode();
+    moving.disks_only |= moving.was == Some(Mode::DisksOnly);
     *step = Step::Following;
     let last = flock.snapshots.iter_mut().filter(|entry| sent.as_ref() == Some(&entry.label.id));
     last.for_each(|entry| entry.interim_of = None);

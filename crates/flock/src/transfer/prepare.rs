@@ -115,13 +115,17 @@ async fn require_room(flocks: &Flocks, transfer: &Transfer, cargo: &Cargo) -> Re
     if needed <= room {
         return Ok(());
     }
-    Err(Error::Full(format!(
+    Err(too_full(flocks, needed, room))
+}
+
+pub fn too_full(flocks: &Flocks, needed: u64, room: u64) -> Error {
+    Error::Full(format!(
         "site {} is too full: the flock needs about {} and there is room for {}; \
          delete snapshots there and run `gc`, or add storage nodes",
         flocks.name,
         ByteSize(needed),
         ByteSize(room)
-    )))
+    ))
 }
 
 /// Chooses the VMs' hosts and has them start filling their caches. A failure only costs time.

@@ -11,7 +11,7 @@ use bytes::Bytes;
 use format::Name;
 use jiff::{SignedDuration, Timestamp};
 use link::PairedSite;
-use rpc::{Method, Router};
+use rpc::{Call, Method, Router};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -43,6 +43,14 @@ pub struct Letter {
     pub lineage: String,
     pub term: Term,
     pub body: Body,
+    /// For [`Body::Estimate`] of a move.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub trial: Option<TrialMove>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct TrialMove {
+    pub disks_only: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -71,6 +79,9 @@ pub struct JobLetter {
     /// How long ago the source began to stop the guests.
     pub down_for: Option<SignedDuration>,
     pub until: Want,
+    /// Why the source withdraws. With none, the job was cancelled.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ending: Option<Outcome>,
 }
 
 /// What the destination waits for, briefly, before it answers. That saves a second round trip.
@@ -128,6 +139,7 @@ impl Letter {
             lineage: lineage.into(),
             term: term.clone(),
             body,
+            trial: None,
         }
     }
 
@@ -165,10 +177,25 @@ pub fn not_paired(site: &Name) -> Error {
 
 pub fn serve(flocks: &Flocks, wan: &Router) {
     let flocks = flocks.clone();
-    wan.handle(move |_, post: Post| {
+    wan.handle(move |call: Call, post: Post| {
         let flocks = flocks.clone();
-        async move { Ok(encode(&receive(&flocks, &decode(&post.0)?).await?)) }
+        async move {
+            let letter: Letter = decode(&post.0)?;
+            require_sender(&flocks, &call, &letter.from).await?;
+            Ok(encode(&receive(&flocks, &letter).await?))
+        }
     });
+}
+
+/// Any paired site can connect, so the certificate must be from the site that the letter names.
+async fn require_sender(flocks: &Flocks, call: &Call, from: &Name) -> Result<()> {
+    match flocks.catalog().get::<PairedSite>(from).await? {
+        Some(site) if call.is_signed_by(&site.ca_pem) => Ok(()),
+        _ => Err(Error::Invalid(format!(
+            "site {} refused a letter in the name of {from}, because that site did not send it",
+            flocks.name
+        ))),
+    }
 }
 
 async fn receive(flocks: &Flocks, letter: &Letter) -> Result<Answer> {

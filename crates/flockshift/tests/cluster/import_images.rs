@@ -198,8 +198,16 @@ async fn an_update_stores_only_the_blocks_that_differ() -> Result<()> {
         bytes.resize([0, 24 * MIB + 5, 23 * MIB + 777, 24 * MIB][night], 0);
         flock_of(dir, "shop", &bytes)?;
         let before = stored().await?;
-        lab.json(&["import", &file, "east", "--update", "--snapshot", &format!("n{night}")])
-            .await?;
+        lab.json(&[
+            "import",
+            &file,
+            "east",
+            "--update",
+            "--discard",
+            "--snapshot",
+            &format!("n{night}"),
+        ])
+        .await?;
         // Whole chunks in place of the 60 blocks would be over 2 MB.
         let grown = (stored().await? - before) / 3;
         assert!((200_000..400_000).contains(&grown), "night {night} stored {grown} bytes");

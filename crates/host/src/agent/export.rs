@@ -135,8 +135,8 @@ pub enum Guard {
     /// None of them knows it.
     Unneeded,
     Tickets(Arc<Clients>),
-    /// They may all dial it. It is kept for domain XML that names it, and so admits only a QEMU
-    /// that started once this launch was being served.
+    /// They may all dial it, and it lets nobody near a disk. A QEMU from before this launch gets
+    /// errors, since it would dial again for ever. Anyone else is told why.
     Retired {
         served_since: u64,
     },
@@ -205,7 +205,7 @@ impl Caller {
             }
             (Guard::Retired { served_since }, process) => {
                 let started = process.as_ref().and_then(Process::qemu_since).ok_or(RETIRED)?;
-                Ok(started < *served_since)
+                if started < *served_since { Ok(true) } else { Err(RETIRED.into()) }
             }
         }
     }

@@ -76,6 +76,10 @@ impl Machine<'_> {
                     "driver": "virtio-blk-pci", "drive": node, "serial": disk.name,
                     "rerror": "stop", "werror": "stop",
                 });
+                if spec.large_sectors.contains(&disk.name) {
+                    device["logical_block_size"] = 4096.into();
+                    device["physical_block_size"] = 4096.into();
+                }
                 if self.kernel.is_none() {
                     device["bootindex"] = i.into();
                 }

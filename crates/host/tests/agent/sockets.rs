@@ -110,7 +110,7 @@ async fn a_socket_stays_until_it_is_taken_from_under_a_client() {
 }
 
 #[tokio::test]
-async fn a_new_qemu_gets_in_by_any_retired_socket() {
+async fn a_new_qemu_gets_in_by_no_retired_socket() {
     let mut cluster = Cluster::start(4, Config::default()).await;
     let mut launches = vec![first(&cluster).await];
     for _ in 0..2 {
@@ -123,10 +123,11 @@ async fn a_new_qemu_gets_in_by_any_retired_socket() {
         let mut qemu = tokio::process::Command::new("qemu-io");
         qemu.args(["-f", "raw", "-c", &format!("write -P {pattern} 0 512"), uri(&launch.status)]);
         let output = qemu.output().await.unwrap();
-        assert!(output.status.success(), "{output:?}");
+        assert_eq!(output.status.success(), pattern == 3, "{output:?}");
         cluster.stop(0).await;
         cluster.restart(0).await;
-        assert_eq!(connect(&launches[2].status).await.read(0, 1).await.unwrap()[0], pattern);
+        let read = connect(&launches[2].status).await.read(0, 1).await.unwrap()[0];
+        assert_eq!(read, if pattern == 3 { 3 } else { 0 });
     }
 }
 

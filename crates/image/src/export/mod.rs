@@ -191,7 +191,13 @@ fn plan(
                 vm.firmware_vars = Some(path);
             } else {
                 let image = path.display().to_string();
-                vm.disks.push(DiskEntry { name: disk.name.clone(), image, format: None });
+                let sector_size = spec.large_sectors.contains(&disk.name).then_some(4096);
+                vm.disks.push(DiskEntry {
+                    name: disk.name.clone(),
+                    image,
+                    format: None,
+                    sector_size,
+                });
             }
         }
         vms.push(vm);

@@ -3,9 +3,11 @@
 //! A format is stated or follows from an extension, and is never guessed from content. A guest
 //! controls a raw disk's first bytes, and a header there could name any file on this machine.
 
+mod layer;
 mod qemu;
 mod raw;
 mod remote;
+mod unpack;
 
 use std::io;
 use std::ops::Range;
@@ -28,6 +30,21 @@ pub trait Source: Send + Sync + 'static {
     /// The first range at or after `offset` that may hold data. Everything before it is zeros.
     fn next_data(&self, offset: u64) -> io::Result<Option<Range<u64>>> {
         Ok((offset < self.size()).then(|| offset..self.size()))
+    }
+
+    /// What the image holds besides the disk, and the import leaves behind.
+    fn left_behind(&self) -> Option<String> {
+        None
+    }
+
+    /// Whether the image itself says that its sectors have 4,096 bytes.
+    fn has_large_sectors(&self) -> bool {
+        false
+    }
+
+    /// The first bytes, where a partition table would be.
+    fn head(&self) -> io::Result<Bytes> {
+        self.read(0..self.size().min(8192))
     }
 
     /// Exactly the bytes of `range`, which lies within one span.
@@ -55,35 +72,65 @@ pub enum Format {
     Qcow2,
     Vmdk,
     Vhdx,
+    Vhd,
+    Vdi,
 }
 
 impl Format {
-    /// Its name in QEMU, which is also its extension.
+    const ALL: [Self; 6] = [Self::Raw, Self::Qcow2, Self::Vmdk, Self::Vhdx, Self::Vhd, Self::Vdi];
+
+    /// Its name in a flock file, which is also its extension.
     pub fn as_str(self) -> &'static str {
         match self {
             Self::Raw => "raw",
             Self::Qcow2 => "qcow2",
             Self::Vmdk => "vmdk",
             Self::Vhdx => "vhdx",
+            Self::Vhd => "vhd",
+            Self::Vdi => "vdi",
         }
     }
 
+    fn in_qemu(self) -> &'static str {
+        if self == Self::Vhd { "vpc" } else { self.as_str() }
+    }
+
     fn named(name: &str) -> Option<Self> {
-        [Self::Raw, Self::Qcow2, Self::Vmdk, Self::Vhdx]
-            .into_iter()
-            .find(|format| name.eq_ignore_ascii_case(format.as_str()))
+        let name = name.to_ascii_lowercase();
+        Self::ALL.into_iter().find(|format| name == format.as_str() || name == format.in_qemu())
     }
 }
 
-/// The first bytes of formats that must not be mistaken for a raw disk.
-const SIGNATURES: [(&[u8], &str); 6] = [
-    (b"QFI\xfb", "qcow2"),
-    (b"KDMV", "vmdk"),
-    (b"# Disk DescriptorFile", "vmdk"),
-    (b"vhdxfile", "vhdx"),
-    (b"conectix", "vhd"),
-    (b"<<< ", "vdi"),
+/// Bytes, at their offsets, of what must not be mistaken for a raw disk.
+const SIGNATURES: [(usize, &[u8], &str); 21] = [
+    (0, b"QFI\xfb", "qcow2"),
+    (0, b"KDMV", "vmdk"),
+    (0, b"COWD", "vmdk"),
+    (0, b"# Disk DescriptorFile", "vmdk"),
+    (0, b"vhdxfile", "vhdx"),
+    (0, b"conectix", "vhd"),
+    (0, b"<<< ", "vdi"),
+    (64, b"\x7f\x10\xda\xbe", "vdi"),
+    (0, b"QED\0", "QED"),
+    (0, b"WithoutFreeSpace", "Parallels"),
+    (0, b"WithouFreSpacExt", "Parallels"),
+    (0, b"VMA\0", "Proxmox VMA"),
+    (0, b"\x1f\x8b\x08", "gz"),
+    (0, b"\xfd7zXZ\0", "xz"),
+    (4, b"1AY&SY", "bz2"),
+    (0, b"\x28\xb5\x2f\xfd", "zst"),
+    (0, b"PK\x03\x04", "zip"),
+    (257, b"ustar", "tar"),
+    (0, b"7z\xbc\xaf\x27\x1c", "7z"),
+    (0, b"\x04\x22\x4d\x18", "LZ4"),
+    (0, b"\x89LZO\0", "lzop"),
 ];
+/// The same for the last 512 bytes.
+const FOOTERS: [(&[u8], &str); 2] = [(b"conectix", "vhd"), (b"koly\0\0\0\x04", "DMG")];
+/// Extensions of files that describe a disk, or hold it in a way that is not read.
+const NOT_IMAGES: [&str; 11] =
+    ["ovf", "vmx", "vbox", "avhd", "avhdx", "rar", "lz", "lzma", "lz4", "7z", "xva"];
+const SECTOR_BYTES: u64 = 512;
 
 /// Opens `image`, an NBD URI or a path relative to `folder`, and keeps QEMU from writing to it.
 pub async fn open(
@@ -101,19 +148,57 @@ pub async fn open(
     }
     let path = folder.join(image);
     let path = std::path::absolute(&path).map_err(Error::reading(path.display()))?;
-    let file = raw::Raw::open(&path)?;
-    let by_extension = || Format::named(path.extension()?.to_str()?);
-    match format.or_else(by_extension) {
-        Some(Format::Raw) => Ok(Arc::new(file)),
-        Some(format) => Ok(Arc::new(qemu::Layered::open(&path, format, file).await?)),
-        None => {
-            let head = file.read(0..file.size().min(64)).map_err(Error::reading(path.display()))?;
-            match SIGNATURES.iter().find(|(signature, _)| head.starts_with(signature)) {
-                None => Ok(Arc::new(file)),
-                Some((_, looks)) => Err(ambiguous(&path, looks)),
-            }
-        }
+    if !unpack::is_packed(&path) {
+        return open_file(&path, format, None).await;
     }
+    let packed = path.clone();
+    let (folder, inner) = crate::blocking(move || unpack::unpack(&packed)).await?;
+    let inside = |error| Error::Invalid(format!("in {}: {error}", path.display()));
+    let source = open_file(&inner, format, Some(folder.path())).await.map_err(inside)?;
+    Ok(Arc::new(unpack::Unpacked { path, source, _folder: folder }))
+}
+
+/// An image that came `within` a download may name no file outside it.
+async fn open_file(
+    path: &Path,
+    format: Option<Format>,
+    within: Option<&Path>,
+) -> Result<Arc<dyn Source>, Error> {
+    let file = raw::Raw::open(path)?;
+    match format.or_else(|| Format::named(&extension(path))) {
+        Some(Format::Raw) => Ok(Arc::new(file)),
+        Some(format) => Ok(Arc::new(qemu::Layered::open(path, format, file, within).await?)),
+        None if NOT_IMAGES.contains(&&*extension(path)) => Err(Error::Invalid(format!(
+            "{} is not a kind of image that can be imported; name the disk that it holds or describes",
+            path.display()
+        ))),
+        None => match looks_like(&file).map_err(Error::reading(path.display()))? {
+            None => Ok(Arc::new(file)),
+            Some(looks) => Err(ambiguous(path, looks)),
+        },
+    }
+}
+
+fn extension(path: &Path) -> String {
+    path.extension().unwrap_or_default().to_string_lossy().to_ascii_lowercase()
+}
+
+fn looks_like(file: &dyn Source) -> io::Result<Option<&'static str>> {
+    let head = file.read(0..file.size().min(SECTOR_BYTES))?;
+    let has = |at: usize, bytes| head.get(at..).is_some_and(|rest| rest.starts_with(bytes));
+    if let Some((.., looks)) = SIGNATURES.iter().find(|(at, bytes, _)| has(*at, bytes)) {
+        return Ok(Some(looks));
+    }
+    let foot = file.read(file.size().saturating_sub(SECTOR_BYTES)..file.size())?;
+    Ok(FOOTERS.iter().find(|(bytes, _)| foot.starts_with(bytes)).map(|(_, looks)| *looks))
+}
+
+/// Whether the disk was partitioned for sectors of 4,096 bytes, and so would show a guest with
+/// smaller ones nothing. It may block.
+pub(crate) fn needs_large_sectors(disk: &dyn Source) -> io::Result<bool> {
+    let head = disk.head()?;
+    let has_table = |at: usize| head.get(at..).is_some_and(|rest| rest.starts_with(b"EFI PART"));
+    Ok(disk.has_large_sectors() || (has_table(4096) && !has_table(512)))
 }
 
 /// Opens a file that is stored as it is, such as a kernel.
@@ -124,10 +209,13 @@ pub(crate) fn open_plain(path: &Path) -> Result<Arc<dyn Source>, Error> {
 fn ambiguous(path: &Path, looks: &str) -> Error {
     let step = match Format::named(looks) {
         Some(_) => format!("add format = \"{looks}\" to the disk"),
-        None => "convert it with `qemu-img convert -O qcow2`".into(),
+        None if unpack::is_packed(&path.with_extension(looks)) => {
+            format!("end its name with .{looks}")
+        }
+        None => "unpack it, or convert it with `qemu-img convert -O qcow2`".into(),
     };
     Error::Invalid(format!(
-        "{} starts like a {looks} image, but a guest can write that into a raw disk. If it is \
+        "{} looks like a {looks} file, but a guest can write that into a raw disk. If it is \
          one, {step}; if it is a raw disk, add format = \"raw\"",
         path.display()
     ))

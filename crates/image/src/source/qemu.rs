@@ -1,18 +1,18 @@
-//! qcow2, VMDK and VHDX images, decoded by QEMU's own tools.
+//! qcow2, VMDK, VHD, VHDX and VDI images, decoded by QEMU's own tools.
 
 use std::ffi::OsStr;
 use std::io;
 use std::ops::Range;
-use std::path::{Path, PathBuf};
-use std::process::Stdio;
+use std::path::Path;
+use std::process::{Output, Stdio};
 
 use bytes::Bytes;
-use serde::Deserialize;
 use tokio::net::UnixStream;
 use tokio::process::Command;
 use tokio::runtime::Handle;
 use tokio::sync::OnceCell;
 
+use super::layer::{Layer, folder_of, open_named};
 use super::raw::Raw;
 use super::remote::Remote;
 use super::{Format, Source};
@@ -22,71 +22,90 @@ const LAYERS_MAX: usize = 256;
 
 /// An image and its backing files, flattened.
 pub(super) struct Layered {
-    path: PathBuf,
-    format: Format,
-    size: u64,
+    /// From the top down.
+    layers: Vec<Layer>,
     /// Started on first use, so that a flock of many disks runs few servers at a time.
     served: OnceCell<Remote>,
     runtime: Handle,
-    _locked: Vec<Raw>,
-}
-
-#[derive(Deserialize)]
-#[serde(rename_all = "kebab-case")]
-struct Info {
-    virtual_size: u64,
-    full_backing_filename: Option<PathBuf>,
-    backing_filename_format: Option<String>,
 }
 
 impl Layered {
     /// Follows the chain one layer at a time. QEMU would guess the format of a backing file
     /// whose overlay does not state it, so such a chain is refused before QEMU opens it.
-    pub async fn open(path: &Path, format: Format, top: Raw) -> Result<Self, Error> {
-        let mut locked = vec![top];
-        let mut overlay = path.to_owned();
-        let mut layer = info(path, format).await?;
-        let size = layer.virtual_size;
-        while let Some(backing) = layer.full_backing_filename {
+    pub async fn open(
+        path: &Path,
+        format: Format,
+        top: Raw,
+        within: Option<&Path>,
+    ) -> Result<Self, Error> {
+        let mut layers = vec![Layer::open(path, format, top, within).await?];
+        while let Some(overlay) = layers.last()
+            && let Some(backing) = &overlay.info.full_backing_filename
+        {
             let refuse = |why: &str| {
-                let (overlay, backing) = (overlay.display(), backing.display());
+                let (overlay, backing) = (overlay.path.display(), backing.display());
                 Err(Error::Invalid(format!("{overlay} is backed by {backing}, {why}")))
             };
             if !backing.is_absolute() {
                 return refuse("which is not a local file; flatten it with `qemu-img convert`");
             }
-            if locked.len() == LAYERS_MAX {
+            if layers.len() == LAYERS_MAX {
                 return refuse("in a chain that loops or has over 256 layers; flatten it");
             }
-            let Some(format) = layer.backing_filename_format.as_deref().and_then(Format::named)
+            let Some(format) =
+                overlay.info.backing_filename_format.as_deref().and_then(Format::named)
             else {
                 return refuse(
-                    "but does not say that it is raw, qcow2, vmdk or vhdx; record its format \
-                     with `qemu-img rebase -u -b BACKING -F FORMAT`",
+                    "but does not say that it is raw, qcow2, vmdk, vhdx, vpc or vdi; record its \
+                     format with `qemu-img rebase -u -b BACKING -F FORMAT`",
                 );
             };
-            locked.push(Raw::open(&backing)?);
-            layer = info(&backing, format).await?;
-            overlay = backing;
+            let file = open_named(&overlay.path, backing, within)?;
+            let parent = Layer::open(backing, format, file, within).await?;
+            if !overlay.matches(&parent) {
+                return refuse("which has changed since; find the parent as it was");
+            }
+            if parent.needs_own_folder() && folder_of(backing) != folder_of(path) {
+                return refuse("which has a data file in another folder; convert that first");
+            }
+            layers.push(parent);
         }
-        let (served, runtime) = (OnceCell::new(), Handle::current());
-        Ok(Self { path: path.into(), format, size, served, runtime, _locked: locked })
+        for layer in layers.iter().rev() {
+            layer.check().await?;
+        }
+        Ok(Self { layers, served: OnceCell::new(), runtime: Handle::current() })
+    }
+
+    fn top(&self) -> &Layer {
+        &self.layers[0]
     }
 
     fn served(&self) -> io::Result<&Remote> {
-        self.runtime.block_on(self.served.get_or_try_init(|| async {
-            Ok(Remote::new(self.name(), serve(&self.path, self.format).await?))
-        }))
+        self.runtime.block_on(self.served.get_or_try_init(|| self.serve()))
+    }
+
+    async fn serve(&self) -> io::Result<Remote> {
+        Ok(Remote::new(self.name(), serve(&self.top().path, self.top().format).await?))
     }
 }
 
 impl Source for Layered {
     fn name(&self) -> String {
-        self.path.display().to_string()
+        self.top().path.display().to_string()
     }
 
     fn size(&self) -> u64 {
-        self.size
+        self.top().info.virtual_size
+    }
+
+    /// From a server of its own, which ends at once.
+    fn head(&self) -> io::Result<Bytes> {
+        self.runtime.block_on(self.serve())?.head()
+    }
+
+    fn left_behind(&self) -> Option<String> {
+        let names: Vec<_> = self.top().info.snapshots.iter().map(|one| one.name.as_str()).collect();
+        (!names.is_empty()).then(|| format!("its internal snapshots ({})", names.join(", ")))
     }
 
     fn next_data(&self, offset: u64) -> io::Result<Option<Range<u64>>> {
@@ -96,15 +115,6 @@ impl Source for Layered {
     fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
         self.served()?.read(range)
     }
-}
-
-async fn info(path: &Path, format: Format) -> Result<Info, Error> {
-    let options = ["info", "--output=json", "-f", format.as_str()].map(OsStr::new);
-    let json = qemu_img(options.into_iter().chain([path.as_os_str()])).await;
-    json.and_then(|json| Ok(serde_json::from_slice(&json)?)).map_err(|error| {
-        let (path, format) = (path.display(), format.as_str());
-        Error::Invalid(format!("cannot open {path} as {format}: {error}"))
-    })
 }
 
 pub(crate) async fn qemu_img(args: impl IntoIterator<Item = &OsStr>) -> io::Result<Vec<u8>> {
@@ -117,16 +127,22 @@ async fn serve(path: &Path, format: Format) -> io::Result<nbd::Client> {
     let folder = tempfile::tempdir()?;
     let socket = folder.path().join("nbd");
     let mut command = Command::new("qemu-nbd");
-    command.args(["--fork", "--read-only", "--format", format.as_str(), "--socket"]).arg(&socket);
+    command.args(["--fork", "--read-only", "--format", format.in_qemu(), "--socket"]).arg(&socket);
+    // A qcow2's data file is looked for in the current folder.
+    command.current_dir(folder_of(path));
     run(command.arg(path)).await?;
     nbd::Client::over(UnixStream::connect(socket).await?, "").await.map_err(io::Error::other)
 }
 
-async fn run(command: &mut Command) -> io::Result<Vec<u8>> {
-    let output = command.stdin(Stdio::null()).output().await.map_err(|error| {
+pub(super) async fn output(command: &mut Command) -> io::Result<Output> {
+    command.stdin(Stdio::null()).output().await.map_err(|error| {
         let program = command.as_std().get_program().display();
         io::Error::other(format!("cannot run {program} ({error}); install qemu-utils"))
-    })?;
+    })
+}
+
+pub(super) async fn run(command: &mut Command) -> io::Result<Vec<u8>> {
+    let output = output(command).await?;
     if !output.status.success() {
         return Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim().to_owned()));
     }

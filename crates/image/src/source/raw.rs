@@ -82,6 +82,10 @@ fn exclude_qemu(file: &File) -> io::Result<bool> {
 }
 
 impl Source for Raw {
+    fn has_large_sectors(&self) -> bool {
+        self.is_device && rustix::fs::ioctl_blksszget(&self.file) == Ok(4096)
+    }
+
     fn name(&self) -> String {
         self.path.display().to_string()
     }

@@ -12,6 +12,8 @@ use super::Source;
 use crate::Error;
 
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(30);
+/// A server that has stopped must not hold the import, and so collection, for ever.
+const ANSWER_TIMEOUT: Duration = Duration::from_secs(60);
 /// How much of the disk one question about holes covers.
 const WINDOW_BYTES: u64 = 1 << 30;
 
@@ -35,6 +37,14 @@ impl Remote {
     pub fn new(name: String, client: nbd::Client) -> Self {
         Self { name, client, runtime: Handle::current(), window: Mutex::default() }
     }
+
+    fn ask<T>(&self, request: impl Future<Output = Result<T, nbd::ClientError>>) -> io::Result<T> {
+        let answer =
+            self.runtime.block_on(async { tokio::time::timeout(ANSWER_TIMEOUT, request).await });
+        let silent =
+            |_| io::Error::other(format!("its server gave no answer in {ANSWER_TIMEOUT:?}"));
+        answer.map_err(silent)?.map_err(io::Error::other)
+    }
 }
 
 impl Source for Remote {
@@ -51,10 +61,10 @@ impl Source for Remote {
         while offset < self.size() {
             if !asked.contains(&offset) {
                 let length = WINDOW_BYTES.min(self.size() - offset);
-                let extents = self.runtime.block_on(self.client.block_status(offset, length));
+                let extents = self.ask(self.client.block_status(offset, length));
                 data.clear();
                 let mut start = offset;
-                for extent in extents.map_err(io::Error::other)? {
+                for extent in extents? {
                     let end = start + u64::from(extent.len);
                     data.extend((!extent.zero).then_some(start..end));
                     start = end;
@@ -71,6 +81,6 @@ impl Source for Remote {
 
     fn read(&self, range: Range<u64>) -> io::Result<Bytes> {
         let read = self.client.read(range.start, (range.end - range.start) as usize);
-        self.runtime.block_on(read).map_err(io::Error::other)
+        self.ask(read)
     }
 }

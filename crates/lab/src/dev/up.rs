@@ -37,7 +37,7 @@ impl Plan {
         let cli = Cli::new(std::env::current_exe()?, self.config());
         for side in Side::BOTH {
             let what = format!("site {} to be healthy", side.name());
-            until(&what, READY_TIME_MAX, async || self.check_healthy(&cli, side).await).await?;
+            until(&what, READY_TIME_MAX, async || check_ready(&cli, side).await).await?;
         }
         cli.json(&["site", "pair", Side::East.name(), Side::West.name()]).await?;
         Ok(())
@@ -88,6 +88,16 @@ impl Plan {
         let args = ["dev", "link", "run"];
         start(&self.link_home(), &args, &self.dir, BUSY_THREADS, self.control.address).await
     }
+}
+
+/// Waiting would not mend snapshots that are damaged.
+async fn check_ready(cli: &Cli, site: Side) -> anyhow::Result<()> {
+    let status: api::Status = serde_json::from_value(cli.json(&["status", site.name()]).await?)?;
+    let health = &status.health;
+    let are_up = health.nodes.iter().all(|node| node.up && !node.catching_up);
+    let is_ready = health.healthy || (are_up && !health.damaged.is_empty());
+    ensure!(is_ready && !health.rebalancing, "its problems are {:?}", health.problems);
+    Ok(())
 }
 
 async fn start(

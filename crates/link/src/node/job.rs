@@ -22,7 +22,7 @@ use crate::wire::Disk;
 use crate::{Class, LinkError, Stats, Transfer};
 
 /// A node that dies takes this much of its counts with it.
-const RECORD_EVERY: Duration = Duration::from_secs(2);
+const RECORD_EVERY: Duration = Duration::from_millis(250);
 /// A boot set of unknown size waits behind those that are nearly through, whose guests have stopped.
 const UNKNOWN_BOOT_BYTES: u64 = 64 << 20;
 /// Staging asks every link node how it stands several times in this long.

@@ -9,7 +9,7 @@ use crate::Class;
 
 /// Credit held this long stops counting, so that a paused link node does not shrink the window.
 const LEASE_S: f64 = 4.0;
-/// Boot sets ignore the cap, and bulk makes up for at most this much of them.
+/// Pieces that turn out larger than their grants are made up for, up to this much.
 const CAP_DEBT_S_MAX: f64 = 2.0;
 
 /// Leave to ask for one piece of about this many bytes on the link.
@@ -80,7 +80,7 @@ impl Credits {
             let Lent { class, bytes, .. } = oldest.remove();
             self.lent_bytes.remove(class, bytes);
         }
-        if class == Class::Bulk && self.cap_bytes_per_s.is_some() && now < self.capped_until {
+        if self.cap_bytes_per_s.is_some() && now < self.capped_until {
             return Err(self.capped_until);
         }
         if let Some((_, oldest)) = self.lent.first_key_value()
@@ -94,9 +94,7 @@ impl Credits {
         }
         let mut bytes = self.rate.piece_bytes().min(wanted_bytes);
         if let Some(cap) = self.cap_bytes_per_s {
-            if class == Class::Bulk {
-                bytes = bytes.min(((cap / 50.0) as u64).max(8 * 1024));
-            }
+            bytes = bytes.min(((cap / 50.0) as u64).max(8 * 1024));
             self.charge_cap(now, bytes as f64 / cap);
         }
         self.active_at = now;

@@ -123,12 +123,13 @@ pub(crate) fn listen(
     tokio::spawn(async move {
         while let Some(Some(incoming)) = stop.run_until_cancelled(endpoint.accept()).await {
             // Certificates and trust change while the node runs.
-            let dialled = incoming.accept_with(Arc::new(server_config(&tls.load())));
+            let tls = tls.load_full();
+            let dialled = incoming.accept_with(Arc::new(server_config(&tls)));
             let (revoked, router, closed) = (revoked.clone(), router.clone(), stop.child_token());
             tokio::spawn(async move {
                 let _closing = closed.clone().drop_guard();
                 let connection = timeout(HANDSHAKE_TIME_MAX, dialled?).await??;
-                serve(connection, revoked, router, closed).await
+                serve(connection, tls, revoked, router, closed).await
             });
         }
         endpoint.close(0u32.into(), b"");
@@ -138,6 +139,7 @@ pub(crate) fn listen(
 
 async fn serve(
     connection: quinn::Connection,
+    tls: Arc<Tls>,
     revoked: Revoked,
     router: Router,
     closed: CancellationToken,
@@ -145,7 +147,12 @@ async fn serve(
     let (caller, key) = certificate::holder(chain(&connection).as_deref())?;
     let handshake = connection.handshake_data().and_then(|data| data.downcast().ok());
     let protocol = handshake.and_then(|data: Box<HandshakeData>| data.protocol);
-    let call = Call::new(caller, Release::agreed(protocol.as_deref())?, closed);
+    let call = Call::new(
+        caller,
+        tls.authority_of(chain(&connection).as_deref()),
+        Release::agreed(protocol.as_deref())?,
+        closed,
+    );
     let unanswered = Unanswered::default();
     loop {
         let (mut send, mut receive) = connection.accept_bi().await?;

@@ -229,6 +229,8 @@ impl Service {
         _: Call,
         request: Compare,
     ) -> (Version, Vec<Partition>) {
+        // Else an emptied peer could catch up from this one, and neither be seen to lack anything.
+        self.stop.run_until_cancelled(self.confessed.cancelled()).await;
         // Raised before the store is read: see `Version`.
         let version = self.raise(request.version);
         let differing = self.on_disk(move |service| {

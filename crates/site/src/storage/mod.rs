@@ -51,6 +51,8 @@ struct Service {
     site: Site,
     store: Store,
     caught_up_file: PathBuf,
+    /// Cancelled once the catalog knows that the node started empty, or at once if it did not.
+    confessed: CancellationToken,
     stop: CancellationToken,
     /// The highest version that any request has carried. It needs no file: a restart raises it anyway.
     version: Mutex<Version>,
@@ -93,7 +95,9 @@ pub fn serve_with(
 ) -> io::Result<Storage> {
     std::fs::create_dir_all(data_dir)?;
     let caught_up_file = data_dir.join(CAUGHT_UP_FILE);
+    let blank = !caught_up_file.try_exists()? || store.usage().chunks == 0;
     let service = Arc::new(Service {
+        confessed: CancellationToken::new(),
         chores: Mutex::new(Chores::new(me.clone(), !caught_up_file.try_exists()?)),
         me: me.clone(),
         site: site.clone(),
@@ -118,6 +122,7 @@ pub fn serve_with(
     service.route(router, Service::lend);
     service.route(router, Service::take_offer);
     service.route(router, Service::take_invitation);
+    service.spawn(upkeep::report_emptiness(Arc::clone(&service), blank));
     service.spawn(upkeep::run(Arc::clone(&service)));
     service.spawn(planner::run(site.clone(), me, settings));
     Ok(Storage(service))

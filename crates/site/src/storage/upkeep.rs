@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 use super::Service;
 use super::chores::Task;
 use crate::layout::{Layout, Partition};
+use crate::loss::{self, Loss};
 use crate::metrics::METRICS;
 use crate::wire::{READS_MAX, Version, Work};
 
@@ -37,7 +38,27 @@ struct Attempts {
     pause: Duration,
 }
 
+/// Keeps the catalog's record of whether this node has lost its copies.
+pub(super) async fn report_emptiness(service: Arc<Service>, is_empty: bool) {
+    let (catalog, me) = (service.site.catalog(), &service.me);
+    let report = async |emptied| {
+        let set = |tx| async move { loss::set_emptied(&tx, me, emptied).await };
+        while catalog.transact(set).await.is_err() {
+            sleep(RETRY_MIN).await;
+        }
+    };
+    if is_empty {
+        report(true).await;
+    }
+    service.confessed.cancel();
+    while !service.chores.lock().is_caught_up() {
+        sleep(TICK).await;
+    }
+    report(false).await;
+}
+
 pub(super) async fn run(service: Arc<Service>) {
+    service.confessed.cancelled().await;
     let epoch = loop {
         match service.site.catalog().tick().await {
             Ok(epoch) => break epoch,
@@ -234,7 +255,11 @@ impl Service {
         }
         let lost = self.chores.lock().give_up(&damaged, &unanswered, self.store.swept_below());
         if let Some(first) = lost.first() {
-            tracing::error!(chunks = lost.len(), %first, "no node has a good copy; run `verify` to see which snapshots need them");
+            tracing::error!(chunks = lost.len(), %first, "no node has a good copy; `status` will name the snapshots that need them");
+            let record = |tx| async move { Loss::record(&tx).await };
+            while self.site.catalog().transact(record).await.is_err() && !self.stop.is_cancelled() {
+                sleep(RETRY_MAX).await;
+            }
         }
         last_error
     }

@@ -1,0 +1,70 @@
+//! What `status` says of flocks, beside what it says of nodes.
+
+use std::collections::HashMap;
+
+use site::{Damage, Health, Loss, State};
+
+use crate::records::{Job, Progress, Reached, Run, Task};
+use crate::{Flocks, Result};
+
+impl Flocks {
+    /// Adds damaged snapshots, and VMs whose data cannot arrive.
+    pub async fn add_problems(&self, health: &mut Health) -> Result<()> {
+        let (losses, damage) = self.catalog().snapshot2::<Loss, Damage>().await?;
+        health.damaged = damage.iter().flat_map(|(flock, damage)| names(flock, damage)).collect();
+        let mut lost: Vec<_> =
+            damage.iter().map(|(flock, damage)| describe(flock, damage)).collect();
+        if losses.iter().any(|(_, loss)| loss.surveyed < loss.floor) {
+            lost.push("chunks may have been lost; wait while the snapshots are checked".into());
+        }
+        if !lost.is_empty() {
+            (health.healthy, health.state) = (false, State::AtRisk);
+            health.problems.splice(0..0, lost);
+        }
+
+        let (runs, progress) = self.catalog().snapshot2::<Run, Progress>().await?;
+        let mut progress: HashMap<_, _> = progress.into_iter().collect();
+        for (id, _) in runs {
+            let Some(cause) = progress.remove(&id).and_then(|progress| progress.stalled) else {
+                continue;
+            };
+            if let Some(job) = self.catalog().get::<Job>(&id).await?.filter(has_vms_waiting) {
+                let flock = job.flock.path();
+                health.problems.push(format!(
+                    "VMs of {flock} wait for data of job {id}, which is stalled: {cause}"
+                ));
+                if health.state == State::Ok {
+                    health.state = State::Degraded;
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+fn has_vms_waiting(job: &Job) -> bool {
+    match &job.task {
+        Task::Receive(task) => !task.dependents.is_empty() && task.reached != Reached::Committed,
+        Task::Send(task) => {
+            job.outcome.is_none()
+                && task
+                    .moving
+                    .as_ref()
+                    .is_some_and(|moving| moving.was.is_some() || moving.launched)
+        }
+        _ => false,
+    }
+}
+
+fn names(flock: &str, damage: &Damage) -> Vec<String> {
+    let snapshots = damage.snapshots.iter().map(|name| format!("{flock}@{name}"));
+    snapshots.chain(damage.present_state.then(|| flock.to_owned())).collect()
+}
+
+fn describe(flock: &str, damage: &Damage) -> String {
+    format!(
+        "{}: damaged, because every copy of some chunks is lost; they are fetched from a paired \
+         site that has them, or else import the same images again, or `rm` what is damaged",
+        names(flock, damage).join(", ")
+    )
+}

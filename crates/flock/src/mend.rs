@@ -1,0 +1,164 @@
+//! After a [`Loss`]: naming the snapshots that lack chunks, and fetching those from paired sites.
+//!
+//! One link node does this. It keeps nothing in memory, so any other can take over.
+
+use std::time::{Duration, Instant};
+
+use catalog::Txn;
+use format::{Name, Root};
+use futures::{StreamExt, stream};
+use link::{PairedSite, Transfer, Wanted};
+use site::{Damage, Loss};
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+
+use crate::flocks::heir;
+use crate::records::{Flock, Key, random_id};
+use crate::{Flocks, Result};
+
+/// Damage that stays is looked at again after this many times as long as the last look took.
+const REST_FACTOR: u32 = 10;
+const REST_MIN: Duration = Duration::from_secs(2);
+const REST_MAX: Duration = Duration::from_secs(600);
+/// A transfer waits for ever for a chunk that its source lacks too.
+const STALL_MAX: Duration = Duration::from_secs(3);
+const FETCHES_AT_ONCE: usize = 4;
+
+pub async fn run(flocks: Flocks) {
+    let catalog = flocks.catalog();
+    let (mut losses, damage, mut members) = tokio::join!(
+        catalog.mirror::<Loss>(""),
+        catalog.mirror::<Damage>(""),
+        catalog.members_loaded()
+    );
+    loop {
+        let loss = losses.borrow_and_update().get(Loss::KEY).copied().unwrap_or_default();
+        let is_due = loss.surveyed < loss.floor || !damage.borrow().is_empty();
+        let is_mine =
+            heir(&members.borrow_and_update(), "mend").is_some_and(|node| node.name == flocks.me);
+        let began = Instant::now();
+        if is_due
+            && is_mine
+            && let Err(error) = pass(&flocks, loss).await
+        {
+            tracing::warn!(%error, "could not look for damaged snapshots; trying again");
+        }
+        tokio::select! {
+            Ok(()) = losses.changed() => {}
+            Ok(()) = members.changed() => {}
+            () = sleep((began.elapsed() * REST_FACTOR).clamp(REST_MIN, REST_MAX)), if is_due => {}
+            else => return,
+        }
+    }
+}
+
+/// Surveys every flock after a new loss, and then mends those that are damaged.
+async fn pass(flocks: &Flocks, loss: Loss) -> Result<()> {
+    let catalog = flocks.catalog();
+    if loss.surveyed < loss.floor {
+        for (path, _) in catalog.list::<Flock>("").await? {
+            survey(flocks, &path).await?;
+        }
+        let done = |tx: Txn| async move {
+            let now = Loss::read(&tx).await?;
+            tx.put(Loss::KEY, &Loss { surveyed: now.surveyed.max(loss.floor), ..now });
+            Ok(())
+        };
+        flocks.transact(done).await?;
+    }
+    for (path, _) in catalog.list::<Damage>("").await? {
+        for (_, site) in catalog.list::<PairedSite>("").await? {
+            let broken = stream::iter(survey(flocks, &path).await?);
+            let fetches = broken.map(|root| fetch(flocks, &site.name, root));
+            fetches
+                .buffer_unordered(FETCHES_AT_ONCE)
+                .collect::<Vec<_>>()
+                .await
+                .into_iter()
+                .collect::<Result<()>>()?;
+        }
+        survey(flocks, &path).await?;
+    }
+    Ok(())
+}
+
+/// Records what is damaged in the flock at `path`, and returns the roots at fault.
+async fn survey(flocks: &Flocks, path: &str) -> Result<Vec<Root>> {
+    let read = |tx: Txn| async move {
+        let Some(flock) = tx.get::<Flock>(path).await? else { return Ok(Vec::new()) };
+        let mut states = Vec::new();
+        for entry in flock.committed() {
+            states
+                .push((Some(entry.label.name.clone()), flock.contents(&tx, entry).await?.roots()));
+        }
+        if let Some(disks) = flock.disks.as_ref().filter(|disks| disks.arriving.is_none()) {
+            states.push((None, disks.describe(&tx).await?.roots()));
+        }
+        Ok(states)
+    };
+    let states = flocks.transact(read).await?;
+    let broken = flocks.broken(states.iter().flat_map(|state| state.1.clone()).collect()).await?;
+    let mut damage = Damage::default();
+    for (name, _) in states.iter().filter(|state| state.1.iter().any(|root| broken.contains(root)))
+    {
+        mark(&mut damage, name.as_ref(), false);
+    }
+    let damage = &damage;
+    flocks.transact(|tx| async move { save(&tx, path, damage).await }).await?;
+    Ok(broken)
+}
+
+/// Brings what `root` lacks from the site `from`, as far as that site has it.
+async fn fetch(flocks: &Flocks, from: &Name, root: Root) -> Result<()> {
+    let id = format!("repair-{}", random_id());
+    let hold = flocks.site.open_hold(&id, "repair").await?;
+    let (transfer, wanted) =
+        (Transfer { id, from: from.clone(), hold }, [Wanted { root, basis: None, profile: None }]);
+    let (sender, mut progress) = watch::channel(link::Progress::default());
+    let stuck = async {
+        while progress.wait_for(|now| now.stalled.is_some()).await.is_ok() {
+            let goes_on = progress.wait_for(|now| now.stalled.is_none());
+            if timeout(STALL_MAX, async { goes_on.await.is_ok() }).await.is_err() {
+                return;
+            }
+        }
+    };
+    tokio::select! {
+        biased;
+        pulled = Box::pin(flocks.link.pull(&transfer, &wanted, sender)) => {
+            tracing::info!(%from, ?pulled, "fetched lost chunks again");
+        }
+        () = stuck => {}
+    }
+    flocks.link.forget(&transfer.id).await;
+    Ok(flocks.site.close_hold(&transfer.hold).await?)
+}
+
+/// Takes in that a snapshot, or else the present state, has just been found whole or damaged.
+pub async fn note(tx: &Txn, key: &Key, snapshot: Option<&Name>, is_whole: bool) -> Result<()> {
+    let known = tx.get::<Damage>(&key.path()).await?.unwrap_or_default();
+    let mut damage = known.clone();
+    mark(&mut damage, snapshot, is_whole);
+    if !is_whole && damage != known {
+        Loss::record(tx).await?;
+    }
+    save(tx, &key.path(), &damage).await
+}
+
+fn mark(damage: &mut Damage, snapshot: Option<&Name>, is_whole: bool) {
+    match snapshot {
+        None => damage.present_state = !is_whole,
+        Some(name) if is_whole => damage.snapshots.retain(|other| other != name),
+        Some(name) if !damage.snapshots.contains(name) => damage.snapshots.push(name.clone()),
+        Some(_) => {}
+    }
+}
+
+async fn save(tx: &Txn, path: &str, damage: &Damage) -> Result<()> {
+    match tx.get::<Damage>(path).await?.unwrap_or_default() {
+        known if known == *damage => {}
+        _ if *damage == Damage::default() => tx.delete::<Damage>(path),
+        _ => tx.put(path, damage),
+    }
+    Ok(())
+}

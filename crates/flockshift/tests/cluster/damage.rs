@@ -1,0 +1,133 @@
+//! Chunks and journals that are damaged in every copy.
+
+use std::fs;
+use std::os::unix::fs::FileExt;
+use std::path::Path;
+
+use anyhow::{Result, ensure};
+use futures::future::try_join_all;
+use lab::Role;
+use lab::emulator::Side;
+use lab::harness::{Lab, PATIENCE};
+use lab::wait::until;
+use serde_json::Value;
+
+use crate::flock_support::{refused, run, served};
+use crate::user::{MIB, first_disk, flock_of, noise, says, small_lab};
+
+/// Spoils `bytes` wherever they are in the files of `folder`, and counts the places.
+fn rot(folder: &Path, bytes: &[u8]) -> Result<usize> {
+    let mut places = 0;
+    for file in fs::read_dir(folder)? {
+        let path = file?.path();
+        if let Some(at) = fs::read(&path)?.windows(bytes.len()).position(|part| part == bytes) {
+            fs::File::options().write(true).open(path)?.write_all_at(&[!bytes[0]], at as u64)?;
+            places += 1;
+        }
+    }
+    Ok(places)
+}
+
+async fn rot_every_copy(lab: &Lab, site: Side, bytes: &[u8]) -> Result<()> {
+    lab.healthy(site).await?;
+    for node in lab.nodes(site, Role::Storage) {
+        ensure!(rot(&lab.node(&node)?.data_dir.join("store/packs"), bytes)? == 1);
+    }
+    Ok(())
+}
+
+async fn is_whole(lab: &Lab, snapshot: &str) -> Result<bool> {
+    Ok(lab.output(&["verify", snapshot]).await?.status.success())
+}
+
+async fn status_when(lab: &Lab, site: &str, problem: &str) -> Result<Value> {
+    until("a problem to show", PATIENCE, async || {
+        let status: Value =
+            serde_json::from_slice(&lab.output(&["status", site, "--json"]).await?.stdout)?;
+        ensure!(status["problems"].to_string().contains(problem), "it is {status}");
+        Ok(status)
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_rotten_chunk_is_named_and_an_import_mends_it() -> Result<()> {
+    let (lab, disk) = (&small_lab().await?, noise(1, 9 * MIB));
+    for name in ["one", "twin"] {
+        lab.json(&["import", &flock_of(lab.dir(), name, &disk)?, "east", "--snapshot", "s"])
+            .await?;
+    }
+    rot_every_copy(lab, Side::East, &disk[5 * MIB..][..64]).await?;
+    assert!(!is_whole(lab, "east:one@s").await?);
+    let status = status_when(lab, "east", "twin@s").await?;
+    assert_eq!((&status["healthy"], &status["state"]), (&false.into(), &"at_risk".into()));
+    says(&status["problems"].to_string(), &["one@s", "damaged"]);
+
+    lab.json(&["import", &flock_of(lab.dir(), "fresh", &disk)?, "east"]).await?;
+    for flock in ["east:fresh", "east:one@s"] {
+        assert!(first_disk(lab, lab.dir(), flock).await? == disk);
+    }
+    lab.healthy(Side::East).await
+}
+
+#[tokio::test]
+async fn a_site_mends_itself_from_its_pair() -> Result<()> {
+    let (lab, disk) = (&small_lab().await?, noise(1, 9 * MIB));
+    lab.json(&["import", &flock_of(lab.dir(), "f", &disk)?, "east", "--snapshot", "s"]).await?;
+    run(lab, "copy east:f@s west").await?;
+    rot_every_copy(lab, Side::West, &disk[5 * MIB..][..64]).await?;
+    assert!(!is_whole(lab, "west:f@s").await?);
+    lab.healthy(Side::West).await?;
+    assert!(first_disk(lab, lab.dir(), "west:f@s").await? == disk);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_move_onto_nodes_that_came_back_empty_brings_everything() -> Result<()> {
+    let lab =
+        &Lab::up(crate::user::BINARY, &["--nodes", "6", "--hosts", "1", "--rtt", "2ms"]).await?;
+    let disk = noise(1, 9 * MIB);
+    lab.json(&["import", &flock_of(lab.dir(), "f", &disk)?, "east", "--snapshot", "s"]).await?;
+    run(lab, "copy east:f@s west").await?;
+    // Most seals survive on the other nodes, over chunks that do not.
+    let emptied = &lab.nodes(Side::West, Role::Storage)[2..];
+    emptied.iter().try_for_each(|node| lab.kill(node))?;
+    for node in emptied {
+        fs::remove_dir_all(lab.node(node)?.data_dir.join("store"))?;
+    }
+    try_join_all(emptied.iter().map(|node| lab.start(node))).await?;
+    let uris = served(lab, "move east:f west --when complete --disks-only").await?;
+    lab.cut().await?;
+    assert!(nbd::Client::connect(&uris[0]).await?.read(0, disk.len()).await? == disk);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_journal_is_pieced_together_or_else_refused() -> Result<()> {
+    let lab = &small_lab().await?;
+    let (hosts, storage) =
+        (lab.nodes(Side::East, Role::Host), lab.nodes(Side::East, Role::Storage));
+    let writes = [1, 2, 3].map(|seed| noise(seed, 4096));
+    let mut uris = Vec::new();
+    for (name, writes) in [("spread", &writes[..]), ("last", &[noise(4, 4096)])] {
+        lab.json(&["import", &flock_of(lab.dir(), name, &noise(9, MIB))?, "east"]).await?;
+        uris.extend(served(lab, format!("launch east:{name} --disks-only")).await?);
+        let disk = nbd::Client::connect(&uris[uris.len() - 1]).await?;
+        for (at, write) in (0..).step_by(4096).zip(writes) {
+            disk.write(at, write.clone().into(), true).await?;
+        }
+    }
+    hosts.iter().chain(&storage).try_for_each(|node| lab.kill(node))?;
+    for (node, write) in storage.iter().zip(&writes) {
+        let journal = lab.node(node)?.data_dir.join("journal");
+        assert_eq!((rot(&journal, write)?, rot(&journal, &noise(4, 4096))?), (1, 1));
+    }
+    try_join_all(storage.iter().chain(&hosts).map(|node| lab.start(node))).await?;
+
+    let connect = async || Ok(nbd::Client::connect(&uris[0]).await?);
+    let disk = until("the disk", PATIENCE, connect).await?;
+    assert!(disk.read(0, 3 * 4096).await? == writes.concat());
+    refused(lab, "stop east:last --force", "damaged or gone").await?;
+    assert_eq!(status_when(lab, "east", "damaged or gone").await?["state"], "at_risk");
+    Ok(())
+}

@@ -1,0 +1,214 @@
+//! One file of an image's chain, and whether all of it is there.
+//!
+//! QEMU reads what lies past the end of a file as zeros, so a half-copied image would import as whole.
+
+use std::ffi::OsString;
+use std::io;
+use std::path::{Path, PathBuf};
+
+use serde::Deserialize;
+use serde::de::DeserializeOwned;
+use tokio::process::Command;
+
+use super::qemu::output;
+use super::raw::Raw;
+use super::unpack::is_vmdk_extent;
+use super::{Format, Source};
+use crate::Error;
+
+/// Where a VHD's header gives its kind, and the kind that needs a parent.
+const VHD_KIND: std::ops::Range<u64> = 60..64;
+const VHD_DIFFERENCING: [u8; 4] = [0, 0, 0, 4];
+
+pub(super) struct Layer {
+    pub path: PathBuf,
+    pub format: Format,
+    pub info: Info,
+    /// The layer's own file, and then the others that hold its data. All are locked.
+    files: Vec<Raw>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+pub(super) struct Info {
+    pub virtual_size: u64,
+    pub full_backing_filename: Option<PathBuf>,
+    pub backing_filename_format: Option<String>,
+    #[serde(default)]
+    pub snapshots: Vec<Snapshot>,
+    #[serde(default)]
+    encrypted: bool,
+    #[serde(default)]
+    format_specific: Specific,
+}
+
+#[derive(Deserialize)]
+pub(super) struct Snapshot {
+    pub name: String,
+}
+
+#[derive(Default, Deserialize)]
+struct Specific {
+    data: Details,
+}
+
+#[derive(Default, Deserialize)]
+#[serde(default, rename_all = "kebab-case")]
+struct Details {
+    data_file: Option<PathBuf>,
+    cid: Option<u64>,
+    parent_cid: Option<u64>,
+    extents: Vec<Extent>,
+}
+
+#[derive(Deserialize)]
+#[serde(rename_all = "kebab-case")]
+struct Extent {
+    filename: PathBuf,
+    virtual_size: u64,
+    /// Only a sparse extent has one.
+    cluster_size: Option<u64>,
+}
+
+#[derive(Deserialize)]
+struct Mapped {
+    length: u64,
+    depth: usize,
+    data: bool,
+    offset: Option<u64>,
+}
+
+impl Layer {
+    pub async fn open(
+        path: &Path,
+        format: Format,
+        file: Raw,
+        within: Option<&Path>,
+    ) -> Result<Self, Error> {
+        let refuse = |why: &str| Err(Error::Invalid(format!("{} {why}", path.display())));
+        let info: Info = match inspect("info", path, format).await {
+            Ok(info) => info,
+            Err(error) => {
+                let (kind, hint) = (format.as_str(), hint(path, format));
+                return refuse(&format!("cannot be opened as {kind}: {error}; {hint}"));
+            }
+        };
+        if info.encrypted {
+            return refuse("is encrypted; decrypt it with `qemu-img convert`");
+        }
+        if format == Format::Vhd
+            && file.read(0..8).is_ok_and(|magic| magic == "conectix")
+            && file.read(VHD_KIND).is_ok_and(|kind| kind[..] == VHD_DIFFERENCING)
+        {
+            return refuse("holds only the differences from a parent; merge the two first");
+        }
+
+        let mut files = vec![file];
+        let Details { data_file, extents, .. } = &info.format_specific.data;
+        if data_file.iter().any(|name| name.to_string_lossy().contains(':')) {
+            return refuse("has its data in something that is not a local file; convert it");
+        }
+        for name in data_file.iter().chain(extents.iter().map(|extent| &extent.filename)) {
+            files.push(open_named(path, &folder_of(path).join(name), within)?);
+        }
+        Ok(Self { path: path.into(), format, info, files })
+    }
+
+    /// Whether its data file is named by a path that QEMU takes from its own current folder.
+    pub fn needs_own_folder(&self) -> bool {
+        self.info.format_specific.data.data_file.as_deref().is_some_and(Path::is_relative)
+    }
+
+    /// Whether `parent` is as it was when this layer was made on it, as far as the format records that.
+    pub fn matches(&self, parent: &Self) -> bool {
+        let ids =
+            self.info.format_specific.data.parent_cid.zip(parent.info.format_specific.data.cid);
+        ids.is_none_or(|(expected, found)| expected == found)
+    }
+
+    /// Refuses a layer that is corrupt or cut short. Its backing files must be known to be safe to open.
+    pub async fn check(&self) -> Result<(), Error> {
+        let damaged = |why: &dyn std::fmt::Display| {
+            Error::Invalid(format!(
+                "{} is damaged or cut short ({why}); copy it again, or repair it with `qemu-img check -r all`",
+                self.path.display()
+            ))
+        };
+        if self.format == Format::Raw {
+            return Ok(());
+        }
+        if self.format != Format::Vhd {
+            let checked = output(&mut command("check", &self.path, self.format)).await;
+            let checked = checked.map_err(Error::reading(self.path.display()))?;
+            // 3 means leaked clusters, which only waste space.
+            if !matches!(checked.status.code(), Some(0 | 3)) {
+                let said = String::from_utf8_lossy(&checked.stderr);
+                return Err(damaged(&said.lines().next().unwrap_or("it fails `qemu-img check`")));
+            }
+        }
+        let extents = &self.info.format_specific.data.extents;
+        for (extent, file) in extents.iter().zip(&self.files[1..]) {
+            if extent.cluster_size.is_none() && file.size() < extent.virtual_size {
+                return Err(damaged(&format_args!("{} ends early", file.name())));
+            }
+        }
+        // The map's offsets do not say which of several extents they are in.
+        let file = self.files.last().expect("a layer has its own file");
+        let map: Vec<Mapped> =
+            inspect("map", &self.path, self.format).await.map_err(|e| damaged(&e))?;
+        let is_past_end = |part: &Mapped| {
+            part.depth == 0
+                && part.data
+                && part.offset.is_some_and(|at| at + part.length > file.size())
+        };
+        if extents.len() <= 1 && map.iter().any(is_past_end) {
+            return Err(damaged(&format_args!("{} ends early", file.name())));
+        }
+        Ok(())
+    }
+}
+
+/// Opens a file that the image at `by` names.
+pub(super) fn open_named(by: &Path, path: &Path, within: Option<&Path>) -> Result<Raw, Error> {
+    let is_inside = |folder: &Path| {
+        path.canonicalize()
+            .is_ok_and(|path| folder.canonicalize().is_ok_and(|it| path.starts_with(it)))
+    };
+    if !within.is_none_or(is_inside) {
+        return Err(Error::Invalid(format!(
+            "{} needs {}, which did not come with it; unpack it yourself if that is meant",
+            by.display(),
+            path.display()
+        )));
+    }
+    Raw::open(path)
+}
+
+pub(super) fn folder_of(path: &Path) -> &Path {
+    path.parent().unwrap_or(path)
+}
+
+/// QEMU's own words for these are "Invalid argument" and "Operation not supported".
+fn hint(path: &Path, format: Format) -> &'static str {
+    match format {
+        Format::Vmdk if is_vmdk_extent(&path.to_string_lossy().to_ascii_lowercase()) => {
+            "it is named like one extent of a disk, so name that disk's descriptor instead"
+        }
+        Format::Vhdx => {
+            "unless it is cut short, it has a parent, a log to replay or 4,096-byte sectors, and \
+             must be converted by Hyper-V"
+        }
+        _ => "it may be cut short, or of another format",
+    }
+}
+
+fn command(action: &str, path: &Path, format: Format) -> Command {
+    let mut command = Command::new("qemu-img");
+    let arguments = [action, "--output=json", "-f", format.in_qemu()].map(OsString::from);
+    command.args(arguments).arg(path).current_dir(folder_of(path));
+    command
+}
+
+async fn inspect<T: DeserializeOwned>(action: &str, path: &Path, format: Format) -> io::Result<T> {
+    Ok(serde_json::from_slice(&super::qemu::run(&mut command(action, path, format)).await?)?)
+}
