@@ -10,13 +10,13 @@ use std::time::{Duration, Instant};
 use bytes::Bytes;
 use format::Fingerprint;
 use parking_lot::Mutex;
-use rpc::{Connection, Endpoint, Method, Peer, RpcError};
+use rpc::{Connection, Endpoint, Method, Peer, Release, RpcError};
 use tokio_util::sync::CancellationToken;
 
 use crate::LANE;
 use crate::metrics::{METRICS, timed};
 use crate::pace::Flow;
-use crate::pace::gate::{GateId, Overtake, Paced, Steer};
+use crate::pace::gate::{Forwarding, GateId, Overtake, Paced, Steer};
 use crate::wire::{Ask, Piece, Probe, Stamp};
 
 /// Silence is counted in ticks, so that a pause of this process is not taken for the peer's.
@@ -33,8 +33,6 @@ struct Health {
     heard: Instant,
     round_trip: Option<Duration>,
     down: bool,
-    /// It runs release 0.1.0, which has no gates and takes no hashes.
-    gateless: bool,
     /// Cancelled when the peer goes down, which retires every connection made before that.
     era: CancellationToken,
 }
@@ -53,7 +51,6 @@ impl Remote {
             heard: Instant::now(),
             round_trip: None,
             down: false,
-            gateless: false,
             era: CancellationToken::new(),
         };
         Arc::new(Remote {
@@ -69,10 +66,6 @@ impl Remote {
         self.health.lock().down
     }
 
-    pub fn takes_hashes(&self) -> bool {
-        !self.health.lock().gateless
-    }
-
     pub fn round_trip(&self) -> Option<Duration> {
         self.health.lock().round_trip
     }
@@ -83,7 +76,7 @@ impl Remote {
             tracing::warn!(peer = %self.peer.name, %why, "passing over a link node of the other site");
             METRICS.peer_failures.inc();
         }
-        (health.round_trip, health.gateless) = (None, false);
+        health.round_trip = None;
     }
 
     /// The warm connection that demand reads, probes and control calls share.
@@ -109,7 +102,7 @@ impl Remote {
         self.watch(Some(&connection), connection.call(request)).await
     }
 
-    /// For advice, which an earlier release refuses.
+    /// For advice, whose failure says nothing of the peer.
     pub async fn advise<M: Method>(self: &Arc<Self>, request: &M) {
         if let Ok(connection) = self.shared().await {
             _ = tokio::time::timeout(PROBE_TIME_MAX, connection.call(request)).await;
@@ -124,17 +117,19 @@ impl Remote {
         ask: Ask,
         held: Vec<(u16, Bytes)>,
     ) -> Result<<Ask as Method>::Reply, RpcError> {
+        let (class, is_streamed) = (ask.class, ask.turn.is_some());
         let paced = Paced { gate: self.gate, leads, ask, held };
         let call = async {
-            match self.call_gated(connection, &paced).await? {
-                Some(reply) => Ok(reply),
-                None => connection.call(&paced.ask).await,
+            if !is_streamed || connection.release() < Release::V0_6 {
+                return connection.call(&paced).await;
             }
+            let reply = connection.call(&Forwarding(paced)).await?;
+            Ok(reply.map(|(forwarded, piece)| Piece { forwarded, ..piece }))
         };
-        timed(paced.ask.class, "ask", self.watch(Some(connection), call)).await
+        timed(class, "ask", self.watch(Some(connection), call)).await
     }
 
-    /// `None` if it is too late, or the peer runs a release without this call.
+    /// `None` if it is too late.
     pub async fn overtake(
         self: &Arc<Self>,
         connection: &Connection,
@@ -143,42 +138,13 @@ impl Remote {
         id: Fingerprint,
     ) -> Option<Piece> {
         let overtake = Overtake { gate: self.gate, turn, position, id };
-        // A refusal is a sign of life, and must not mark the peer down.
-        let call = async {
-            match connection.call(&overtake).await {
-                Err(RpcError::Refused(_)) => Ok(None),
-                reply => reply,
-            }
-        };
-        self.watch(Some(connection), call).await.ok()?
-    }
-
-    /// `None` if the peer has no gates.
-    async fn call_gated<M: Method>(
-        &self,
-        connection: &Connection,
-        request: &M,
-    ) -> Result<Option<M::Reply>, RpcError> {
-        if self.health.lock().gateless {
-            return Ok(None);
-        }
-        let reply = connection.call(request).await;
-        if let Err(RpcError::Refused(_)) = reply {
-            self.health.lock().gateless = true;
-            return Ok(None);
-        }
-        reply.map(Some)
+        self.watch(Some(connection), connection.call(&overtake)).await.ok()?
     }
 
     /// Sets the rate of this site's gate. Returns the peer's clock, the gate's state and the round trip.
     pub async fn steer(&self, bytes_per_s: u64) -> Option<(Stamp, Option<Flow>, Duration)> {
         let steer = &Steer { gate: self.gate, bytes_per_s };
-        let exchange = |connection: Connection| async move {
-            match self.call_gated(&connection, steer).await? {
-                Some(reply) => Ok(reply),
-                None => Ok((connection.call(&Probe).await?, None)),
-            }
-        };
+        let exchange = |connection: Connection| async move { connection.call(steer).await };
         self.time(STEER_LANE, exchange)
             .await
             .map(|((stamp, flow), round_trip)| (stamp, flow, round_trip))

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use format::{Fingerprint, Root};
+use format::{Fingerprint, Packed, Root};
 use rpc::{Method, Peer};
 use serde::{Deserialize, Serialize};
 
@@ -74,6 +74,17 @@ pub struct Piece {
     /// How many of the items, from the first, are here. At least one.
     pub count: u32,
     pub bytes: Bytes,
+    /// Empty, or for each item its stored form if that stands in for its entry in `bytes`. Only
+    /// the reply to a `Forwarding` carries it.
+    #[serde(skip)]
+    pub forwarded: Vec<Option<Packed>>,
+}
+
+impl Piece {
+    pub fn len(&self) -> usize {
+        self.bytes.len()
+            + self.forwarded.iter().flatten().map(|one| one.bytes().len()).sum::<usize>()
+    }
 }
 
 impl Method for Ask {

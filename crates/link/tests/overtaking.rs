@@ -24,20 +24,10 @@ impl rpc::Method for AnyOvertake {
     type Reply = Option<(bool, u32, Bytes)>;
 }
 
-/// The same request in a form that nothing fits, so that it is refused as by release 0.2.0.
-#[derive(serde::Serialize, serde::Deserialize)]
-enum NoOvertake {}
-
-impl rpc::Method for NoOvertake {
-    const NAME: &str = AnyOvertake::NAME;
-    type Reply = ();
-}
-
 #[derive(PartialEq)]
 enum Source {
     Sound,
     Lying,
-    Old,
 }
 
 /// The metrics are the whole process's.
@@ -55,9 +45,6 @@ async fn read_beside_stuck_bulk(source: Source) -> (u64, u64) {
     let network = Arc::new(Dam::Replies(opened.clone()));
     let options = Options { link_nodes: 1, network, ..Options::default() };
     let Pair { east, west, wire } = Pair::with_options(options).await;
-    if source == Source::Old {
-        east.link_node(0).wan_router.handle(|_, _: NoOvertake| async {});
-    }
     if source == Source::Lying {
         let entry = [&postcard::to_stdvec(&8192u32).unwrap()[..], &noise(2, 4096)].concat();
         let piece = Bytes::from(zstd::encode_all(&entry[..], 1).unwrap());
@@ -106,11 +93,5 @@ async fn a_guests_chunk_overtakes_its_piece_and_crosses_once() {
 #[tokio::test(flavor = "multi_thread")]
 async fn wrong_bytes_ahead_of_a_piece_are_dropped_and_the_guest_asks_again() {
     let (again, _) = read_beside_stuck_bulk(Source::Lying).await;
-    assert!(again > 0, "no guest wanted a chunk that bulk had asked for");
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_source_that_lacks_the_call_is_not_taken_to_be_down() {
-    let (again, _) = read_beside_stuck_bulk(Source::Old).await;
     assert!(again > 0, "no guest wanted a chunk that bulk had asked for");
 }

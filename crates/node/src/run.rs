@@ -95,7 +95,7 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
     }
     let link = Link::connect(node.site.clone());
     if node.settings.has(Role::Link) {
-        let wan = Endpoint::new(identity)?;
+        let wan = Endpoint::between_sites(identity)?;
         wan.set_revoked(refused.anywhere);
         endpoints.push(wan.clone());
         node.start_link(link.clone(), wan, presented.clone()).await?;

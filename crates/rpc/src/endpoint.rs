@@ -53,6 +53,11 @@ impl Endpoint {
     }
 
     /// For the link to other sites. It listens for TCP and for QUIC, on the same port.
+    ///
+    /// Its pooled connections are for small calls that someone waits for. Those take QUIC whenever
+    /// that gets through, so they meet no slow start and none waits for another's lost packet. The
+    /// peer sees that as a second connection. [`Self::connect`] gives TCP alone, which takes a
+    /// quarter of the processor time for each byte.
     pub fn between_sites(identity: Identity) -> Result<Self, CertificateError> {
         Self::build(Arc::new(LongTcp), true, identity)
     }
@@ -177,7 +182,7 @@ impl Endpoint {
                 }
                 Some((dial, None)) => dial.clone(),
                 _ => {
-                    let dial = self.dial(peer.clone()).boxed().shared();
+                    let dial = self.dial(peer.clone(), self.0.has_quic).boxed().shared();
                     // Spawned, so that a handshake outlives callers with short time limits.
                     tokio::spawn(dial.clone());
                     pool.insert(key, dial.clone());
@@ -190,25 +195,16 @@ impl Endpoint {
 
     /// A connection of the caller's own, outside the pool.
     pub async fn connect(&self, peer: &Peer) -> Result<Connection, RpcError> {
-        self.dial(peer.clone()).await
+        self.dial(peer.clone(), false).await
     }
 
-    /// As [`Self::connect`], for small calls that someone waits for. Between sites they take QUIC
-    /// whenever that gets through, so they meet no slow start and none waits for another's lost
-    /// packet. That takes four times the processor time of TCP for each byte.
-    ///
-    /// The peer sees the two transports as two connections.
-    pub async fn connect_prompt(&self, peer: &Peer) -> Result<Connection, RpcError> {
-        let connection = self.connect(peer).await?;
-        if self.0.has_quic && connection.release() >= Release::V0_6 {
-            connection.keep_quic(peer.clone(), self.0.tls.clone(), self.0.revoked.clone());
-        }
-        Ok(connection)
-    }
-
-    fn dial(&self, peer: Peer) -> impl Future<Output = Result<Connection, RpcError>> + use<> {
+    fn dial(
+        &self,
+        peer: Peer,
+        with_quic: bool,
+    ) -> impl Future<Output = Result<Connection, RpcError>> + use<> {
         let (network, tls) = (self.0.network.clone(), self.0.tls.load_full());
-        let closed = self.0.closed.child_token();
+        let (closed, renewed) = (self.0.closed.child_token(), self.0.tls.clone());
         let (revoked, shut_out) = (self.0.revoked.clone(), self.0.shut_out.clone());
         async move {
             let handshake = async {
@@ -225,7 +221,12 @@ impl Endpoint {
             };
             match timeout(HANDSHAKE_TIME_MAX, handshake).await {
                 Ok(Ok((release, stream))) => {
-                    Ok(Connection::spawn(peer.name, release, stream, closed, shut_out))
+                    let name = peer.name.clone();
+                    let connection = Connection::spawn(name, release, stream, closed, shut_out);
+                    if with_quic && release >= Release::V0_6 {
+                        connection.keep_quic(peer, renewed, revoked);
+                    }
+                    Ok(connection)
                 }
                 Ok(Err(error)) => Err(unreachable(&peer, error)),
                 Err(_) => Err(unreachable(&peer, "no answer")),

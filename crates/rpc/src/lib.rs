@@ -5,7 +5,7 @@
 //! whether to repeat it is the caller's decision.
 //!
 //! Connections are TCP. Between sites, calls that someone waits for can take QUIC beside it; see
-//! [`Endpoint::connect_prompt`].
+//! [`Endpoint::between_sites`].
 
 mod certificate;
 mod connection;

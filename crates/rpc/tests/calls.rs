@@ -150,7 +150,7 @@ async fn serve_between_sites(site: &Authority) -> (Endpoint, Router, Peer) {
 
 /// On one thread the first call leaves before QUIC is dialled, so a change shows that it is up.
 async fn over_quic(client: &Endpoint, peer: &Peer) -> Connection {
-    let connection = client.connect_prompt(peer).await.unwrap();
+    let connection = client.pooled(0, peer).await.unwrap();
     let tcp = connection.call(&WhichConnection).await.unwrap();
     let switched = async { while connection.call(&WhichConnection).await.unwrap() == tcp {} };
     tokio::time::timeout(LIMIT, switched).await.unwrap();
@@ -176,7 +176,7 @@ async fn prompt_calls_take_quic_and_get_their_own_replies() {
 async fn prompt_calls_take_tcp_where_udp_does_not_get_through() {
     let site = Authority::generate(&name("east")).unwrap();
     let (_server, _, peer) = serve(&site).await;
-    let connection = between_sites(&site, "client").connect_prompt(&peer).await.unwrap();
+    let connection = between_sites(&site, "client").pooled(0, &peer).await.unwrap();
     for text in ["first", "second"] {
         assert_eq!(connection.call(&Echo(text.into())).await.unwrap().1, text);
     }

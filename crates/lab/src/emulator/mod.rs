@@ -1,11 +1,13 @@
-//! A long, narrow link between two sides, as a TCP proxy.
+//! A long, narrow link between two sides, as a proxy for TCP and UDP.
 //!
 //! Each direction has one first-in, first-out queue that all connections share, drained at the
 //! link's rate and followed by half the round trip. A full queue stops the senders instead of
 //! dropping packets. Like real TCP, a connection takes a round trip to open and has a bounded
-//! window. Loss and slow start are not modelled.
+//! window. Loss and slow start are not modelled. Datagrams share the queue, and are dropped by a cut
+//! or when it is twice full.
 
 mod control;
+mod datagrams;
 mod pipe;
 
 use std::io;
@@ -115,6 +117,7 @@ impl Emulator {
     pub async fn front(&self, route: Route) -> io::Result<SocketAddr> {
         let listener = TcpListener::bind(route.listen).await?;
         let bound = listener.local_addr()?;
+        tokio::spawn(self.clone().relay_datagrams(datagrams::bind(bound)?, route.clone()));
         let this = self.clone();
         tokio::spawn(async move {
             while let Ok((near, _)) = listener.accept().await {

@@ -21,8 +21,10 @@ const TURN_BYTES: (f64, f64) = (1500.0, 262_144.0);
 pub struct Pipe {
     shape: parking_lot::Mutex<Shape>,
     cut: watch::Sender<bool>,
-    /// When the queue will be empty. Tokio's mutex is fair, so senders are admitted in turn.
-    busy_until: Mutex<Instant>,
+    /// When the queue will be empty.
+    busy_until: parking_lot::Mutex<Instant>,
+    /// Tokio's mutex is fair, so connections are admitted in turn.
+    admission: Mutex<()>,
     carried: AtomicU64,
 }
 
@@ -31,7 +33,8 @@ impl Pipe {
         Self {
             shape: shape.into(),
             cut: watch::Sender::new(false),
-            busy_until: Mutex::new(Instant::now()),
+            busy_until: Instant::now().into(),
+            admission: Mutex::default(),
             carried: AtomicU64::new(0),
         }
     }
@@ -94,13 +97,34 @@ impl Pipe {
 
     /// Waits for room in the queue, and returns when the bytes will arrive.
     async fn enqueue(&self, bytes: usize) -> Instant {
-        let mut busy_until = self.busy_until.lock().await;
+        let _turn = self.admission.lock().await;
         self.whole().await;
-        let Shape { rtt, rate } = *self.shape.lock();
-        let queued = busy_until.saturating_duration_since(Instant::now());
-        if let Some(excess) = queued.checked_sub(rtt.max(QUEUE_TIME_MIN)) {
+        if let Some(excess) = self.queued().checked_sub(self.queue_time_max()) {
             sleep(excess).await;
         }
+        self.append(bytes)
+    }
+
+    /// When a datagram will arrive, unless it is dropped. Connections keep the queue full, so
+    /// datagrams get as much room again.
+    pub fn offer(&self, bytes: usize) -> Option<Instant> {
+        if *self.cut.borrow() || self.queued() > 2 * self.queue_time_max() {
+            return None;
+        }
+        self.carried.fetch_add(bytes as u64, Relaxed);
+        Some(self.append(bytes))
+    }
+
+    fn queued(&self) -> Duration {
+        self.busy_until.lock().saturating_duration_since(Instant::now())
+    }
+
+    fn queue_time_max(&self) -> Duration {
+        self.shape.lock().rtt.max(QUEUE_TIME_MIN)
+    }
+
+    fn append(&self, bytes: usize) -> Instant {
+        let (Shape { rtt, rate }, mut busy_until) = (*self.shape.lock(), self.busy_until.lock());
         *busy_until =
             Instant::now().max(*busy_until) + Duration::from_secs_f64(bytes as f64 * 8.0 / rate.0);
         *busy_until + rtt / 2
@@ -119,7 +143,7 @@ impl Pipe {
 }
 
 /// A timer costs up to a millisecond even when its time has passed.
-async fn until(due: Instant) {
+pub(super) async fn until(due: Instant) {
     if due > Instant::now() {
         sleep_until(due).await;
     }

@@ -20,6 +20,11 @@ const TURN_S_MAX: f64 = 0.008;
 const SITE_PATIENCE_BYTES: f64 = 3.2e9;
 /// One node's part of that: from a few tasks to 20 s of one core.
 const PATIENCE_BYTES: (f64, f64) = (0.2e9, 1.6e9);
+/// A node forwards once it has coded this much for a fast link with room. Less is over in a moment
+/// either way. See journal/forwarding.md.
+const FORWARD_AFTER_BYTES: f64 = 32e6;
+/// A link is fast when 4 ms of it, which is a piece's budget, is this much: over 1 Gbit/s.
+const FAST_PIECE_BYTES: usize = 512 << 10;
 /// How long the sums remember, and the pause that ends a spell of work.
 const MEMORY_S: f64 = 4.0;
 /// Above the usual level, one stream alone must outrun the link by this much. The last run of a
@@ -97,6 +102,14 @@ impl Effort {
     /// From 0 for a full link to 1 for one that half of the pieces get onto without waiting.
     fn room(&self) -> f64 {
         (2.0 * self.free_turns / (self.turns + 1.0)).min(1.0)
+    }
+
+    /// Whether new data should cross as it is stored. That takes up to a fifth more bytes and a
+    /// tenth of the processor time, so it is for a fast link that coding has failed to fill.
+    pub fn forwards(&self, now: f64, budget_bytes: usize) -> bool {
+        budget_bytes >= FAST_PIECE_BYTES
+            && self.roomy_bytes >= FORWARD_AFTER_BYTES
+            && now - self.at <= MEMORY_S
     }
 
     pub fn choose_for_boot(&self, now: f64, means: Means) -> Step {
@@ -189,6 +202,16 @@ mod tests {
     #[test]
     fn the_level_falls_no_further_than_it_must() {
         assert_eq!(Source::new(8, 1.0).send(100e9, 330e6).1, 3);
+    }
+
+    #[test]
+    fn only_a_fast_link_with_room_gets_stored_chunks() {
+        let forwards = |link: f64| {
+            let mut source = Source::new(4, 1.0);
+            source.send(1e9, link);
+            source.effort.forwards(source.now, (link * 0.004) as usize)
+        };
+        assert_eq!([20e6, 125e6, 150e6, 1250e6].map(forwards), [false, false, false, true]);
     }
 
     #[test]

@@ -8,6 +8,9 @@
 //! piece = zstd(entry+)
 //! entry = (length * 2 + is_delta):varint body      a body is a chunk, or a delta against its basis
 //! ```
+//!
+//! On a link that is faster than the coder, a chunk with no delta is left out of the frame and
+//! **forwarded** as the source stores it. The destination checks it and stores it as it came.
 
 mod delta;
 pub mod effort;
@@ -15,12 +18,12 @@ pub mod effort;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use format::{CHUNK_BYTES_MAX, Chunk, Fingerprint};
+use format::{CHUNK_BYTES_MAX, Chunk, Fingerprint, Packed};
 use zstd::stream::raw::{self, CParameter, DParameter, InBuffer, Operation, OutBuffer};
 
 pub use self::delta::{block_hashes, hashed_bytes};
 use self::effort::Step;
-use crate::wire::{PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX};
+use crate::wire::{PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX, Piece};
 
 /// Both ends keep this much of each stream, as a power of two.
 const WINDOW_LOG: u32 = 23;
@@ -88,6 +91,18 @@ impl Encoder {
 
     /// Codes inputs until about `budget_bytes` have come out. Returns how many it took.
     pub fn piece(&mut self, inputs: &[Input], budget_bytes: usize) -> (usize, Bytes) {
+        let piece = self.piece_forwarding(inputs, Vec::new(), budget_bytes);
+        (piece.count as usize, piece.bytes)
+    }
+
+    /// As [`Self::piece`], forwarding each input that has a `stored` form and no delta.
+    pub fn piece_forwarding(
+        &mut self,
+        inputs: &[Input],
+        mut stored: Vec<Option<Packed>>,
+        budget_bytes: usize,
+    ) -> Piece {
+        let (starts_frame, mut forwarded_bytes) = (self.history_bytes == 0, 0);
         let began = Instant::now();
         let (mut out, mut count, mut raw_bytes, mut unflushed) = (Vec::new(), 0, 0, 0);
         for (chunk, basis) in inputs {
@@ -95,20 +110,26 @@ impl Encoder {
                 Basis::Bytes(basis) => delta::encode(chunk.bytes(), basis, chunk.id().is_page()),
                 Basis::Hashes(hashes) => delta::encode_by_hashes(chunk.bytes(), hashes),
             });
-            let body = delta.as_deref().unwrap_or(chunk.bytes());
-            let mut header = Vec::new();
-            delta::put_varint(&mut header, body.len() * 2 + usize::from(delta.is_some()));
-            self.feed(&header, &mut out);
-            self.feed(body, &mut out);
-            // zstd holds back up to 128 KiB, which on a slow link is many times the budget.
-            unflushed += body.len();
-            if unflushed / 4 >= budget_bytes {
-                self.flush(&mut out);
-                unflushed = 0;
+            stored.get_mut(count).map(|stored| stored.take_if(|_| delta.is_some()));
+            if let Some(Some(stored)) = stored.get(count) {
+                forwarded_bytes += stored.bytes().len();
+            } else {
+                let body = delta.as_deref().unwrap_or(chunk.bytes());
+                let mut header = Vec::new();
+                delta::put_varint(&mut header, body.len() * 2 + usize::from(delta.is_some()));
+                self.feed(&header, &mut out);
+                self.feed(body, &mut out);
+
+                // zstd holds back up to 128 KiB, which on a slow link is many times the budget.
+                unflushed += body.len();
+                if unflushed / 4 >= budget_bytes {
+                    self.flush(&mut out);
+                    unflushed = 0;
+                }
             }
             count += 1;
             raw_bytes += chunk.bytes().len();
-            if out.len() >= budget_bytes
+            if out.len() + forwarded_bytes >= budget_bytes
                 || raw_bytes >= PIECE_RAW_BYTES_MAX
                 || began.elapsed() > CODING_TIME_MAX
             {
@@ -118,7 +139,8 @@ impl Encoder {
         self.flush(&mut out);
         self.history_bytes += raw_bytes;
         out.shrink_to_fit();
-        (count, out.into())
+        stored.truncate(count);
+        Piece { starts_frame, count: count as u32, bytes: out.into(), forwarded: stored }
     }
 
     fn flush(&mut self, out: &mut Vec<u8>) {
@@ -144,6 +166,7 @@ fn room(out: &mut Vec<u8>) -> OutBuffer<'_, Vec<u8>> {
 pub struct Entry {
     body: Bytes,
     pub is_delta: bool,
+    is_stored: bool,
 }
 
 impl Entry {
@@ -156,6 +179,16 @@ impl Entry {
         let bytes =
             if self.is_delta { delta::decode(&self.body, basis?)?.into() } else { self.body };
         Chunk::verify(want, bytes).ok()
+    }
+
+    /// As [`Self::open`], with the form to store it in.
+    pub fn open_to_store(self, want: Fingerprint, basis: Option<&[u8]>) -> Option<(Packed, Chunk)> {
+        if !self.is_stored {
+            return self.open(want, basis).map(|chunk| (chunk.pack(), chunk));
+        }
+        let packed = Some(self.body).filter(|body| body.len() <= Packed::BYTES_MAX);
+        let packed = Packed::from_bytes(packed?);
+        packed.open(want).ok().map(|chunk| (packed, chunk))
     }
 }
 
@@ -171,6 +204,21 @@ impl Default for Decoder {
 }
 
 impl Decoder {
+    /// As [`Self::piece`], with the forwarded chunks in their places.
+    pub fn entries(&mut self, piece: Piece) -> Option<Vec<Entry>> {
+        let Piece { count, bytes, mut forwarded, .. } = piece;
+        forwarded.resize(count as usize, None);
+        let coded = forwarded.iter().filter(|stored| stored.is_none()).count();
+        let mut coded = self.piece(&bytes, coded)?.into_iter();
+        let entry = |stored: Option<Packed>| match stored {
+            Some(stored) => {
+                Some(Entry { body: stored.bytes().clone(), is_delta: false, is_stored: true })
+            }
+            None => coded.next(),
+        };
+        forwarded.into_iter().map(entry).collect()
+    }
+
     /// Splits a piece into `count` entries, in bounded memory whatever the bytes are. After `None`
     /// the decoder is of no further use.
     pub fn piece(&mut self, bytes: &[u8], count: usize) -> Option<Vec<Entry>> {
@@ -189,6 +237,7 @@ impl Decoder {
             Some(Entry {
                 body: plain.slice_ref(rest.split_off(..header / 2)?),
                 is_delta: header % 2 == 1,
+                is_stored: false,
             })
         });
         entries.collect::<Option<Vec<_>>>().filter(|_| rest.is_empty())

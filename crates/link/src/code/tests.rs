@@ -37,6 +37,31 @@ fn a_piece_is_coded_against_the_pieces_before_it() {
 }
 
 #[test]
+fn chunks_without_a_delta_are_forwarded_and_checked() {
+    let (mut encoder, mut decoder) = (Encoder::new(Step::USUAL, Reach::Long), Decoder::default());
+    let old = noise(1, 32 << 10);
+    let changed = [&old[..4096], &noise(2, 4096), &old[8192..]].concat();
+    let with_basis =
+        || (Chunk::data(changed.clone().into()), Some(Basis::Bytes(old.clone().into())));
+    // The first piece of the frame has nothing in it, and the stream must go on from that.
+    for inputs in [vec![plain(noise(3, 8192))], vec![plain(noise(4, 8192)), with_basis()]] {
+        let stored = inputs.iter().map(|(chunk, _)| Some(chunk.pack())).collect();
+        let piece = encoder.piece_forwarding(&inputs, stored, usize::MAX);
+        assert!(piece.forwarded[0].is_some() && piece.len() < 8192 + 4096 + 100);
+        for (entry, (chunk, _)) in decoder.entries(piece).unwrap().into_iter().zip(&inputs) {
+            assert_eq!(
+                entry.open_to_store(chunk.id(), Some(&old)),
+                Some((chunk.pack(), chunk.clone()))
+            );
+        }
+    }
+    let (wanted, other) = (plain(noise(5, 4096)), plain(noise(6, 4096)));
+    let id = wanted.0.id();
+    let piece = encoder.piece_forwarding(&[wanted], vec![Some(other.0.pack())], usize::MAX);
+    assert_eq!(decoder.entries(piece).unwrap().remove(0).open_to_store(id, None), None);
+}
+
+#[test]
 fn a_piece_ends_soon_after_its_budget() {
     let inputs: Vec<_> = (0..64).map(|seed| plain(noise(seed, 32 << 10))).collect();
     let (count, bytes) = round_trip(

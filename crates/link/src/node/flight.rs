@@ -255,8 +255,7 @@ impl Flight {
         let rooms = &node.rooms[class as usize];
         let raw_bytes = self.wants[..count].iter().map(Want::bytes_to_open).sum();
         let mut raw = timed(class, "raw", rooms.raw.take(raw_bytes)).await;
-        let (entries, decoder) =
-            blocking(class, move || (decoder.piece(&piece.bytes, count), decoder)).await;
+        let (entries, decoder) = blocking(class, move || (decoder.entries(piece), decoder)).await;
         let entries = entries.ok_or_else(bad)?;
         pass_on(decoder);
         self.room = None;
@@ -275,8 +274,7 @@ impl Flight {
         let opened = blocking(class, move || {
             let each = sent.into_iter().zip(entries).zip(bases);
             Vec::from_iter(each.map(|((want, entry), basis)| {
-                let chunk = entry.open(want.id, basis.as_deref());
-                (chunk.map(|chunk| (chunk.pack(), chunk)), want)
+                (entry.open_to_store(want.id, basis.as_deref()), want)
             }))
         });
         let (mut chunks, mut arrived) = (Vec::new(), Vec::new());

@@ -88,7 +88,7 @@ impl Lane {
         budget_bytes: u64,
         on_reply: impl FnOnce(u64),
     ) -> Result<usize, LinkError> {
-        let held = match errand.disk.filter(|_| self.remote.takes_hashes()) {
+        let held = match errand.disk {
             Some(disk) => timed(errand.class, "compare", flight.compare(disk)).await,
             None => Vec::new(),
         };
@@ -125,8 +125,8 @@ impl Lane {
         let piece = reply
             .map_err(|error| errand.job.pairing.unreachable(error))?
             .map_err(LinkError::Unavailable)?;
-        on_reply(piece.bytes.len() as u64 + CALL_OVERHEAD_BYTES);
-        flight.room.iter_mut().for_each(|room| room.resize(piece.bytes.len()));
+        on_reply(piece.len() as u64 + CALL_OVERHEAD_BYTES);
+        flight.room.iter_mut().for_each(|room| room.resize(piece.len()));
 
         let decoder = match before.filter(|_| !piece.starts_frame) {
             Some(before) => before.await.map_err(|_| {

@@ -8,7 +8,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use format::{Fingerprint, Name};
+use format::{Fingerprint, Name, Packed};
 use futures::FutureExt;
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
@@ -48,6 +48,15 @@ pub struct Paced {
 impl Method for Paced {
     const NAME: &str = "link.wan.paced.v1";
     type Reply = <Ask as Method>::Reply;
+}
+
+/// As [`Paced`], from a destination that takes [`Piece::forwarded`].
+#[derive(Serialize, Deserialize)]
+pub struct Forwarding(pub Paced);
+
+impl Method for Forwarding {
+    const NAME: &str = "link.wan.paced.v2";
+    type Reply = Result<(Vec<Option<Packed>>, Piece), String>;
 }
 
 /// Asks for one chunk of an earlier request on this connection now, and not in that request's piece.
@@ -115,21 +124,30 @@ impl Gates {
             let flow = gates.call_keeper(&SetRate(steer)).await;
             (gates.source.stamp(), flow)
         });
-        handle(wan, &gates, |gates, call, paced| gates.answer(call, paced));
+        handle(wan, &gates, |gates, call, paced| gates.answer(call, paced, false));
+        handle(wan, &gates, |gates, call, Forwarding(paced)| async move {
+            let mut piece = gates.answer(call, paced, true).await?;
+            Ok((std::mem::take(&mut piece.forwarded), piece))
+        });
         handle(wan, &gates, |gates, call, Overtake { gate, turn, position, id }| async move {
             gates.source.streams.withdraw(call.connection, turn, position).then_some(())?;
             let ask = Ask::alone(Class::Demand, vec![Item::Id(id)]);
-            gates.answer(call, Paced { gate, leads: true, ask, held: Vec::new() }).await.ok()
+            gates.answer(call, Paced { gate, leads: true, ask, held: Vec::new() }, false).await.ok()
         });
         gates
     }
 
-    async fn answer(self: Arc<Self>, call: Call, paced: Paced) -> Result<Piece, String> {
+    async fn answer(
+        self: Arc<Self>,
+        call: Call,
+        paced: Paced,
+        may_forward: bool,
+    ) -> Result<Piece, String> {
         let Paced { gate, leads, ask, held } = paced;
         let (rank, source) = (Rank { class: ask.class, leads }, self.source.clone());
         let (connection, number) = (call.connection, ask.turn.map(|turn| turn.number));
-        let piece = source.answer(call, ask, held).await?;
-        let bytes = (piece.bytes.len() as u64 + CALL_OVERHEAD_BYTES) as u32;
+        let piece = source.answer(call, ask, held, may_forward).await?;
+        let bytes = (piece.len() as u64 + CALL_OVERHEAD_BYTES) as u32;
         let turn = async move { _ = self.call_keeper(&Pass { gate, rank, bytes }).await };
         // A piece that does not wait for its turn still uses it up.
         let turn = tokio::spawn(turn).map(drop);

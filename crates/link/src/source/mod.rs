@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use catalog::Role;
-use format::{BLOCK_BYTES, Chunk};
+use format::{BLOCK_BYTES, Chunk, Packed};
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use rpc::{Call, Peer, Router};
@@ -76,7 +76,7 @@ impl Source {
             clock: (rand::random(), Instant::now()),
         });
         crate::handle(wan_router, &source, |source, call, ask| async move {
-            source.answer(call, ask, Vec::new()).await
+            source.answer(call, ask, Vec::new(), false).await
         });
         crate::handle(
             wan_router,
@@ -117,19 +117,23 @@ impl Source {
         call: Call,
         ask: Ask,
         held: Vec<(u16, Bytes)>,
+        may_forward: bool,
     ) -> Result<Piece, String> {
         let at_source = |error| format!("at the source, {error}");
-        let read =
-            |disk, line| timed(ask.class, "read", self.read(ask.class, disk, &ask.items, line));
+        let now = self.clock.1.elapsed().as_secs_f64();
+        let forwards = may_forward && self.effort.lock().forwards(now, ask.budget_bytes as usize);
+        let read = |disk, line| {
+            timed(ask.class, "read", self.read(ask.class, disk, &ask.items, line, forwards))
+        };
         let piece = match ask.turn {
             None => {
-                let (inputs, _room) = read(ask.disk, None).await.map_err(at_source)?;
+                let (inputs, _, _room) = read(ask.disk, None).await.map_err(at_source)?;
                 let (count, bytes) = blocking(ask.class, move || {
                     Encoder::new(Step::QUICK, Reach::Piece(raw_bytes(&inputs)))
                         .piece(&inputs, usize::MAX)
                 })
                 .await;
-                Piece { starts_frame: true, count: count as u32, bytes }
+                Piece { starts_frame: true, count: count as u32, bytes, forwarded: Vec::new() }
             }
             Some(turn) => {
                 let place = self
@@ -137,7 +141,7 @@ impl Source {
                     .place(&call, turn, ask.disk)
                     .await
                     .ok_or("the connection has closed")?;
-                let (mut inputs, _room) =
+                let (mut inputs, stored, _room) =
                     read(place.disk, Some(place.line)).await.map_err(at_source)?;
                 for (position, hashes) in held {
                     if let Some((_, basis)) = inputs.get_mut(usize::from(position)) {
@@ -146,13 +150,14 @@ impl Source {
                 }
                 let before = timed(ask.class, "stream", OptionFuture::from(place.before)).await;
                 let withdrawn = || self.streams.begin_coding(call.connection, turn.number);
-                let coding = self.code(&ask, before.and_then(Result::ok), inputs, withdrawn);
+                let coding =
+                    self.code(&ask, before.and_then(Result::ok), inputs, stored, withdrawn);
                 let (stream, piece) = timed(ask.class, "code", coding).await;
                 _ = place.after.send(stream);
                 piece
             }
         };
-        self.traffic.count(ask.class, 0, piece.bytes.len() as u64 + CALL_OVERHEAD_BYTES);
+        self.traffic.count(ask.class, 0, piece.len() as u64 + CALL_OVERHEAD_BYTES);
         Ok(piece)
     }
 
@@ -162,11 +167,15 @@ impl Source {
         ask: &Ask,
         stream: Option<Stream>,
         mut inputs: Vec<Input>,
+        mut stored: Vec<Option<Packed>>,
         withdrawn: impl FnOnce() -> Vec<u16>,
     ) -> (Stream, Piece) {
         let now = || self.clock.1.elapsed().as_secs_f64();
-        let choose =
-            if ask.class == Class::Bulk { Effort::choose } else { Effort::choose_for_boot };
+        let choose = if ask.class == Class::Bulk && stored.is_empty() {
+            Effort::choose
+        } else {
+            Effort::choose_for_boot
+        };
         let link_nodes = self.site.catalog().members().borrow().with_role(Role::Link).count();
         let step = choose(&self.effort.lock(), now(), Means { cores: self.cores, link_nodes });
         let (mut encoder, mut long) = stream.map_or((None, None), |s| (Some(s.encoder), s.long));
@@ -178,32 +187,33 @@ impl Source {
             encoder.take_if(|_| long.is_some());
         }
         let reach = if long.is_some() { Reach::Long } else { Reach::Short };
-        let (starts_frame, budget_bytes) = (encoder.is_none(), ask.budget_bytes as usize);
+        let budget_bytes = ask.budget_bytes as usize;
         let _core = if ask.class == Class::Bulk { self.coding.acquire().await.ok() } else { None };
         for position in withdrawn() {
             if let Some(input) = inputs.get_mut(usize::from(position)) {
                 *input = (Chunk::data(Bytes::from_static(&[0; BLOCK_BYTES])), None);
+                stored.get_mut(usize::from(position)).map(Option::take);
             }
         }
         let began = now();
-        let (encoder, (count, bytes), raw_bytes) = blocking(ask.class, move || {
+        let (encoder, piece, raw_bytes) = blocking(ask.class, move || {
             let mut encoder = encoder.unwrap_or_else(|| Encoder::new(step, reach));
-            let coded = encoder.piece(&inputs, budget_bytes);
-            let raw_bytes = raw_bytes(&inputs[..coded.0]);
-            (encoder, coded, raw_bytes)
+            let piece = encoder.piece_forwarding(&inputs, stored, budget_bytes);
+            let raw_bytes = raw_bytes(&inputs[..piece.count as usize]);
+            (encoder, piece, raw_bytes)
         })
         .await;
         // A frame's first piece also pays for clearing its tables.
-        if !starts_frame {
+        if !piece.starts_frame {
             self.effort.lock().record(now(), encoder.step, raw_bytes, now() - began);
         }
         METRICS.level.set(encoder.step.level().into());
-        (Stream { encoder, long }, Piece { starts_frame, count: count as u32, bytes })
+        (Stream { encoder, long }, piece)
     }
 
     async fn weigh(&self, weigh: Weigh) -> Result<Weight, String> {
-        let (inputs, _room) = self
-            .read(Class::Bulk, Some(weigh.disk), &weigh.items, None)
+        let (inputs, _, _room) = self
+            .read(Class::Bulk, Some(weigh.disk), &weigh.items, None, false)
             .await
             .map_err(|error| error.to_string())?;
         let _core = self.coding.acquire().await;

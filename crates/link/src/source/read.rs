@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use format::{CHUNK_BYTES_MAX, Fingerprint};
+use format::{CHUNK_BYTES_MAX, Fingerprint, Packed};
 use tree::{ChunkSource, ReadError};
 
 use super::stream::Line;
@@ -21,14 +21,16 @@ const BASIS_TIME_MAX: Duration = Duration::from_secs(2);
 type Located = (Vec<Fingerprint>, Vec<Against>, usize);
 
 impl Source {
-    /// The first of the items, as many as one piece can hold, with their bases.
+    /// The first of the items, as many as one piece can hold, with their bases. With `forwards`, data
+    /// comes with its stored form too.
     pub(super) async fn read(
         &self,
         class: Class,
         disk: Option<Disk>,
         items: &[Item],
         mut line: Option<Line>,
-    ) -> Result<(Vec<Input>, Held), ReadError> {
+        forwards: bool,
+    ) -> Result<(Vec<Input>, Vec<Option<Packed>>, Held), ReadError> {
         let pages = self.pages.for_class(class);
         let located = locate(&pages, disk, items).await;
         if let Some(line) = &mut line {
@@ -43,10 +45,17 @@ impl Source {
 
         let site = crate::site_for(&self.site, class);
         let bases = maps::bases(&site, &pages, basis, &against);
+        let mut stored = Vec::new();
         let chunks = async {
             match class {
                 _ if ids.iter().all(|id| id.is_page()) => pages.get(&ids).await,
                 Class::Demand => self.expected.get(&ids).await,
+                _ if forwards => {
+                    let both = site.get_with_stored(&ids).await?.into_iter();
+                    let chunks;
+                    (chunks, stored) = both.map(|(chunk, packed)| (chunk, Some(packed))).unzip();
+                    Ok(chunks)
+                }
                 Class::Boot | Class::Bulk => site.get(&ids).await,
             }
         };
@@ -55,7 +64,7 @@ impl Source {
         let inputs =
             Vec::from_iter(chunks?.into_iter().zip(bases.chain(std::iter::repeat_with(|| None))));
         room.resize(copies * raw_bytes(&inputs));
-        Ok((inputs, room))
+        Ok((inputs, stored, room))
     }
 }
 

@@ -6,6 +6,7 @@ mod claims;
 mod lobby;
 mod remote;
 mod round;
+mod stored;
 
 use std::sync::Arc;
 use std::time::Duration;
