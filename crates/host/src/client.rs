@@ -59,6 +59,55 @@ impl Hosts {
         vms: &[VmSpec],
         earlier: &BTreeMap<Name, Name>,
     ) -> Result<BTreeMap<Name, Name>, HostError> {
+        place(vms, earlier, self.candidates().await?, |_, _| true).ok_or(HostError::NoHosts)
+    }
+
+    /// As [`choose`](Self::choose), among the hosts that know of no obstacle to starting the VM.
+    /// The inner error says why some VM can start on none. A host that does not answer, such as one
+    /// of an earlier release, is taken to be able.
+    pub async fn choose_able(
+        &self,
+        vms: &[VmSpec],
+        earlier: &BTreeMap<Name, Name>,
+        mode: Mode,
+    ) -> Result<Result<BTreeMap<Name, Name>, String>, HostError> {
+        let Mode::Qemu { network } = mode else { return self.choose(vms, earlier).await.map(Ok) };
+        let hosts = self.candidates().await?;
+        let mut refusals = BTreeMap::<Name, BTreeMap<Name, String>>::new();
+        loop {
+            let fits = |vm: &VmSpec, host: &Name| {
+                refusals.get(&vm.name).is_none_or(|by_host| !by_host.contains_key(host))
+            };
+            let Some(placed) = place(vms, earlier, hosts.clone(), fits) else {
+                let homeless = refusals.iter().find(|(_, by_host)| by_host.len() == hosts.len());
+                let (vm, (host, cause)) = homeless
+                    .and_then(|(vm, by_host)| Some((vm, by_host.first_key_value()?)))
+                    .ok_or(HostError::NoHosts)?;
+                return Ok(Err(format!("no host can start VM {vm}; {host} says that {cause}")));
+            };
+            let mut checks = Vec::new();
+            for (host, vms) in by_host(vms, |vm| placed[&vm.name].clone()) {
+                checks.push(async move {
+                    let check = wire::CheckStart::new(&vms, network);
+                    let causes = self.call(&host, &check, SHORT_PATIENCE).await.unwrap_or_default();
+                    (host, vms, causes)
+                });
+            }
+            let mut is_agreed = true;
+            for (host, vms, causes) in join_all(checks).await {
+                for (vm, cause) in vms.iter().zip(causes) {
+                    let Some(cause) = cause else { continue };
+                    refusals.entry(vm.name.clone()).or_default().insert(host.clone(), cause);
+                    is_agreed = false;
+                }
+            }
+            if is_agreed {
+                return Ok(Ok(placed));
+            }
+        }
+    }
+
+    async fn candidates(&self) -> Result<Vec<Candidate>, HostError> {
         let catalog = self.site.catalog();
         let facts: BTreeMap<_, _> = catalog.list::<HostFacts>("").await?.into_iter().collect();
         let loads = self.loads.get_or_init(|| catalog.mirror("")).await.borrow().clone();
@@ -81,7 +130,7 @@ impl Hosts {
             .collect();
         // Flocks placed at the same moment see the same loads, and should not pick the same hosts.
         hosts.shuffle(&mut rand::rng());
-        place(vms, earlier, hosts).ok_or(HostError::NoHosts)
+        Ok(hosts)
     }
 
     /// Fills hosts' caches ahead of a launch. Failures only cost time, so none is reported.

@@ -7,7 +7,7 @@ use rpc::{Endpoint, Method, Peer};
 use serde::{Deserialize, Serialize};
 
 use crate::record::VmId;
-use crate::{HostError, VmState, Warm};
+use crate::{HostError, VmSpec, VmState, Warm};
 
 /// Nothing large travels to a host, so one lane serves all calls without delaying a cut.
 pub const LANE: u8 = 40;
@@ -56,6 +56,29 @@ pub struct Start(pub Vec<(VmId, bool)>);
 impl Method for Start {
     const NAME: &'static str = "host.start.v1";
     type Reply = Result<Vec<Report>, HostError>;
+}
+
+/// Answers, for each VM, why QEMU could not start it. Changes nothing, so it names no launch.
+#[derive(Serialize, Deserialize)]
+pub struct CheckStart {
+    /// JSON, because a [`VmSpec`] leaves fields out.
+    vms: String,
+    pub network: bool,
+}
+
+impl CheckStart {
+    pub fn new(vms: &[&VmSpec], network: bool) -> Self {
+        Self { vms: serde_json::json!(vms).to_string(), network }
+    }
+
+    pub fn vms(&self) -> Vec<VmSpec> {
+        serde_json::from_str(&self.vms).unwrap_or_default()
+    }
+}
+
+impl Method for CheckStart {
+    const NAME: &'static str = "host.check_start.v1";
+    type Reply = Vec<Option<String>>;
 }
 
 /// Fails if a shut-down is bound to be refused. Changes nothing.

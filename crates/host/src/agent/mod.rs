@@ -1,5 +1,6 @@
 //! The agent: keeps this host's launches in step with the catalog, and answers [`crate::Hosts`].
 
+mod ability;
 mod boot_files;
 mod clients;
 mod console;

@@ -9,8 +9,8 @@ use futures::future::join_all;
 use rpc::Router;
 use site::Hold;
 
-use super::Agent;
 use super::vm::Vm;
+use super::{Agent, ability};
 use crate::cut::{self, Writers};
 use crate::record::VmId;
 use crate::wire::{self, Report};
@@ -25,6 +25,10 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
         let (ids, run): (Vec<_>, Vec<_>) = vms.into_iter().unzip();
         let vms = agent.open(&ids).await?.into_iter().zip(run);
         all(vms.map(|(vm, run)| async move { vm.start(run).await.map(|()| vm.report()) })).await
+    });
+    handle(router, agent, |agent, _, check: wire::CheckStart| async move {
+        let obstacle = |vm| ability::obstacle(&agent.host.config, vm, check.network);
+        check.vms().iter().map(obstacle).collect()
     });
     handle(router, agent, |agent, _, wire::CheckShutDown(ids)| async move {
         let vms = agent.open(&ids).await?.into_iter();
