@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use catalog::{Mirror, Role, Txn};
-use futures::FutureExt;
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -16,7 +16,7 @@ use crate::commands::{launch, promote, snapshot, stop};
 use crate::flocks::heir;
 use crate::records::{Flock, Job, Kind, LIMITS_KEY, Lane, Outcome, Progress, Run, Task};
 use crate::transfer::{incoming, outgoing};
-use crate::{Error, Flocks, Limits, Result, recover};
+use crate::{Error, Flocks, Limits, Result, recover, vms};
 
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(25);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
@@ -137,7 +137,9 @@ impl Runner {
             Task::Announce(term) => promote::announce(self, &job, term).boxed(),
             Task::Confirm => recover::confirm(self, &job).boxed(),
             Task::Send(outgoing) => outgoing::step(self, outgoing).boxed(),
-            Task::Receive(_) => incoming::step(self).boxed(),
+            Task::Receive(task) => {
+                vms::reserve_hosts(self, task).and_then(|()| incoming::step(self)).boxed()
+            }
         };
         step.await
     }

@@ -8,10 +8,11 @@ use std::time::{Duration, Instant};
 
 use catalog::Txn;
 use futures::future::try_join_all;
-use host::{Assignment, HostError, VmState, VmStatus};
+use host::{Assignment, HostError, Mode, VmState, VmStatus};
 use site::Hold;
 
-use crate::records::{Disks, Flock, Halt, Job, random_id};
+use crate::handover::Arrival;
+use crate::records::{Disks, Flock, Halt, Incoming, Job, random_id};
 use crate::runner::Runner;
 use crate::{Description, DiskView, Error, Image, Result, VmView};
 
@@ -26,7 +27,8 @@ impl Halt {
         let timeout =
             timeout_s.map_or(Ok(SHUTDOWN_TIMEOUT_DEFAULT), Duration::try_from_secs_f64).ok();
         match timeout.filter(|timeout| *timeout <= SHUTDOWN_TIMEOUT_MAX) {
-            _ if force => Ok(Self::Force),
+            _ if force && timeout_s.is_none() => Ok(Self::Force),
+            Some(timeout) if force => Ok(Self::AskThenForce(timeout)),
             Some(timeout) => Ok(Self::Ask(timeout)),
             None => Err(Error::Invalid("the timeout must be from zero to a day".into())),
         }
@@ -84,6 +86,32 @@ pub async fn launch(runner: &Runner) -> Result<Result<Vec<VmView>>> {
         }
         return Ok(Err(error.into()));
     }
+}
+
+/// Chooses hosts that can start a flock which is about to move here, or fails the move while its
+/// guests still run at the source.
+pub async fn reserve_hosts(runner: &Runner, task: &Incoming) -> Result<()> {
+    if task.arrival != Some(Arrival::Expected) || task.disks_only {
+        return Ok(());
+    }
+    let reserve = |tx: Txn, job: Job| async move {
+        let (mut flock, cargo) = tokio::try_join!(job.load_flock(&tx), job.cargo(&tx))?;
+        let specs: Vec<_> = cargo.description.specs().cloned().collect();
+        let mode = Mode::Qemu { network: !cargo.isolated };
+        let hosts = match runner.flocks.hosts.choose_able(&specs, &flock.hosts, mode).await {
+            // The hand-over has its own patience with a site that has no host.
+            Err(HostError::NoHosts) => return Ok(()),
+            chosen => chosen?.map_err(|cause| {
+                Error::Conflict(format!("at site {}, {cause}", runner.flocks.name))
+            })?,
+        };
+        if hosts != flock.hosts {
+            flock.hosts = hosts;
+            flock.save(&tx);
+        }
+        Ok(())
+    };
+    runner.update(reserve).await
 }
 
 /// Undoes a [`halt`] that got any distance. A VM that was never halted stays where it is, even if
@@ -164,8 +192,13 @@ pub async fn halt(runner: &Runner, how: Halt) -> Result<()> {
         return Ok(());
     }
     if !assigned.is_empty() {
-        if let Halt::Ask(timeout) = how {
-            shut_down(runner, &assigned, timeout).await?;
+        match how {
+            Halt::Ask(timeout) => shut_down(runner, &assigned, timeout).await?,
+            Halt::AskThenForce(timeout) => {
+                let (reachable, _) = by_liveness(runner, &assigned);
+                runner.flocks.hosts.ask_to_shut_down(&reachable, timeout).await;
+            }
+            Halt::Force => {}
         }
         withdraw(runner, &assigned).await?;
     }

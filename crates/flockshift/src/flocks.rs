@@ -104,7 +104,7 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Shutdown {
-    /// Fence the disks instead of asking the guests. Every acknowledged write is kept
+    /// Fence the disks: at once, or with --timeout after asking the guests. Every acknowledged write is kept
     #[arg(long)]
     pub force: bool,
     /// How long the guests have to shut down [default: 2m]

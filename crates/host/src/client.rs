@@ -191,6 +191,19 @@ impl Hosts {
         Ok(())
     }
 
+    /// As [`shut_down`](Self::shut_down), but goes on past guests that stay, and starts none again.
+    /// Each step of the order gets an equal share of the time left, so that a deaf guest does not
+    /// use up the time of those that must wait for it.
+    pub async fn ask_to_shut_down(&self, vms: &[Assignment], timeout: Duration) {
+        let began = Instant::now();
+        for (later_steps, wave) in start_order(vms).iter().enumerate().rev() {
+            let timeout = timeout.saturating_sub(began.elapsed()) / (later_steps as u32 + 1);
+            if let Err(error) = self.ask(wave, |vms| wire::ShutDown { vms, timeout }).await {
+                tracing::info!(%error, "a guest will be stopped by force");
+            }
+        }
+    }
+
     /// As `start`, but one host's failure holds up no other VM.
     async fn restart(&self, vms: &[Assignment]) {
         for wave in start_order(vms) {

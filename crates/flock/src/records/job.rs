@@ -72,6 +72,8 @@ pub enum Task {
 #[serde(rename_all = "snake_case")]
 pub enum Halt {
     Ask(Duration),
+    /// Forces only the guests that have not gone in time.
+    AskThenForce(Duration),
     Force,
 }
 

@@ -109,3 +109,33 @@ async fn a_writing_guest_loses_nothing_to_a_killed_agent_or_a_forced_move() -> a
     assert!(writes(&at_west).next() > Some(confirmed), "east confirmed {confirmed}: {at_west}");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_flock_that_no_host_can_start_stays_at_its_source() -> anyhow::Result<()> {
+    let lab = crate::user::small_lab().await?;
+    let file = crate::user::flock_of(lab.dir(), "f", &[1; 4096])?;
+    let nic = "nics = [{ mac = '52:54:00:12:34:56', bridge = 'absent0' }]\n";
+    std::fs::write(&file, std::fs::read_to_string(&file)? + nic)?;
+    lab.json(&["import", &file, "east"]).await?;
+    for when in ["ready", "complete"] {
+        let refusal = lab.fails(&["move", "east:f", "west", "--when", when]).await?;
+        assert!(refusal.contains("has no bridge absent0"), "{refusal}");
+        assert_eq!(lab.json(&["show", "east:f"]).await?["home"], "east");
+    }
+    lab.json(&["move", "east:f", "west", "--disks-only"]).await.map(drop)
+}
+
+#[tokio::test]
+async fn force_with_a_timeout_asks_first_and_forces_only_a_deaf_guest() -> anyhow::Result<()> {
+    for (words, timeout, is_clean) in [("", "60s", true), ("flock=deaf", "1s", false)] {
+        let lab = crate::user::small_lab().await?;
+        import_tiny(&lab, words).await?;
+        let launched = lab.json(&["launch", "east:tiny"]).await?;
+        console(&lab, "east:tiny", "FLOCK-READY boot 1").await?;
+        lab.json(&["move", "east:tiny", "west", "--force", "--timeout", timeout]).await?;
+        let at_east =
+            std::fs::read_to_string(launched["vms"][0]["console"].as_str().context("no console")?)?;
+        assert_eq!(at_east.contains("Power down"), is_clean, "{at_east}");
+    }
+    Ok(())
+}
