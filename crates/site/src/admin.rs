@@ -4,7 +4,6 @@ use catalog::{CatalogError, Node, NodeState, Role, Txn};
 use format::Name;
 
 use crate::Site;
-use crate::health::NodeHealth;
 use crate::layout::{COPIES, Layout};
 
 #[derive(Debug, thiserror::Error)]
@@ -19,7 +18,7 @@ pub enum AdminError {
 }
 
 impl Site {
-    /// Starts moving the node's data to the others. It is done when [`NodeHealth::partitions`] is zero.
+    /// Starts moving the node's data to the others. It is done when [`crate::NodeHealth::partitions`] is zero.
     pub async fn drain(&self, name: &Name) -> Result<(), AdminError> {
         let drain = |tx: Txn| async move {
             let nodes = tx.list::<Node>("").await?;
@@ -97,28 +96,7 @@ impl Site {
         }
 
         let Some(layout) = layout else { return Ok(()) };
-        let is_whole = |node: &NodeHealth| {
-            node.up && !node.catching_up && node.repair_chunks + node.repair_partitions == 0
-        };
-        for partition in layout.held_by(name) {
-            if layout.owners(partition).len() < COPIES {
-                return refuse(format!(
-                    "some chunks have fewer than {COPIES} copies; join more nodes, or wait for repair"
-                ));
-            }
-            // What others owe a node that is down is no reason to keep it so.
-            let is_fit = |other: &NodeHealth| {
-                if node.up { is_whole(other) } else { other.up && !other.catching_up }
-            };
-            if let Some(other) = layout.holders(partition).find(|&other| {
-                !find(other).is_some_and(|found| other == name && !node.up || is_fit(found))
-            }) {
-                return refuse(format!(
-                    "{other}, which keeps some of the same chunks, is down or repairing; wait until `status` is healthy"
-                ));
-            }
-        }
-        Ok(())
+        self.can_spare(node, &layout, &health).await.or_else(refuse)
     }
 }
 

@@ -9,6 +9,7 @@ use base64::prelude::{BASE64_STANDARD, Engine};
 use catalog::Record;
 use format::{Fingerprint, Name};
 use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 const PARTITION_BITS: u32 = 12;
 /// Enough that each of 500 nodes has about 25, and so is within 4% of its fair share.
@@ -66,7 +67,7 @@ pub struct Member {
 }
 
 /// The members that keep one partition, as positions in [`Layout::members`].
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(crate) struct Row([u16; COPIES]);
 
 impl Row {
@@ -204,6 +205,28 @@ impl Layout {
         owners.iter().chain(
             self.next_owners(partition).iter().filter(move |&member| !owners.contains(member)),
         )
+    }
+
+    /// The members that take a partition's writes while too few of its holders answer.
+    ///
+    /// They are in different racks where there are that many, so that one outlives any rack. The
+    /// choice goes by names alone, so a change of layout seldom alters it.
+    pub(crate) fn stand_ins(&self, partition: Partition) -> Row {
+        let draw = |&member: &usize| {
+            xxh3_64_with_seed(self.members[member].name.as_str().as_bytes(), partition.0.into())
+        };
+        let mut others =
+            Vec::from_iter((0..self.members.len()).filter(|&other| !self.holds(other, partition)));
+        others.sort_by_cached_key(draw);
+        let mut chosen: Vec<usize> = Vec::new();
+        while chosen.len() < COPIES && !others.is_empty() {
+            let is_apart = |&other: &usize| {
+                let rack = &self.members[other].rack;
+                rack.is_empty() || chosen.iter().all(|&member| self.members[member].rack != *rack)
+            };
+            chosen.push(others.remove(others.iter().position(is_apart).unwrap_or(0)));
+        }
+        chosen.into_iter().collect()
     }
 
     /// The layout after every new owner has caught up.

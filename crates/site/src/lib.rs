@@ -13,6 +13,7 @@ mod loss;
 mod metrics;
 mod plan;
 mod records;
+mod spare;
 mod storage;
 #[cfg(feature = "testing")]
 pub mod testing;

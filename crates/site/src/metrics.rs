@@ -10,6 +10,7 @@ use rpc::metrics::register;
 pub(crate) struct Metrics {
     pub questions: Family<[(&'static str, &'static str); 1], Counter>,
     pub hedged: Counter,
+    pub handed_off: Counter,
     pub bad_copies: Counter,
     pub shed: Counter,
     pub rounds_repeated: Counter,
@@ -33,6 +34,10 @@ pub(crate) static METRICS: LazyLock<Metrics> = LazyLock::new(|| {
             Family::default(),
         ),
         hedged: counter("site_hedged_reads", "Chunks whose first copy was too slow to wait for"),
+        handed_off: counter(
+            "site_handed_off_chunks",
+            "Chunks sent to stand-ins because too few of their owners answered",
+        ),
         bad_copies: counter("site_bad_copies", "Copies received that failed their hash check"),
         shed: counter(
             "site_shed_batches",

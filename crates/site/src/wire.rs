@@ -238,6 +238,15 @@ pub(crate) struct Work {
     pub outgoing_partitions: u64,
 }
 
+/// Asks whether a node has nothing to repair, apart from what it owes to nodes that are down.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct IsInStep;
+
+impl Method for IsInStep {
+    const NAME: &str = "site.in_step.v1";
+    type Reply = bool;
+}
+
 impl Method for Inspect {
     const NAME: &str = "site.inspect.v1";
     type Reply = Report;

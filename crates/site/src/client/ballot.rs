@@ -1,22 +1,29 @@
-//! What the holders have said about one fingerprint, and what follows from it.
+//! What the nodes have said about one fingerprint, and what follows from it.
 //!
-//! Every vote on a ballot was given at one version. Time enters only as [`Vote::Late`], which
-//! decides whom to ask and how long to wait, and never makes a quorum.
+//! Every vote on a ballot was given at one version. Time enters only as [`Vote::Late`] and
+//! [`Vote::Silent`], which decide whom to ask and how long to wait, and never make a quorum.
+//!
+//! Where too few holders answer, the partition's stand-ins are called. A confirmed chunk is thus on
+//! two owners, or on one owner and a stand-in, which keeps it until every owner has it.
 
 use format::Fingerprint;
 
-use crate::layout::{COPIES, Layout, Partition, Row};
+use crate::layout::{COPIES, Layout, Partition, QUORUM, Row};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Goal {
-    /// Get one good copy.
+    /// Get one good copy, or be certain that there is none.
     Read,
+    /// Get one good copy if a node that answers has one.
+    Look,
     /// Count the good copies.
     Count,
     /// Have a quorum store it.
     Store,
-    /// Have a quorum stamp or seal what it has stored.
+    /// Have a quorum stamp what it has stored. A wrong "no" only makes a writer store it again.
     Confirm,
+    /// Have a quorum seal what it has stored, or be certain that it is not stored.
+    Seal,
     /// As `Confirm`, asking only a quorum of its owners.
     /// Anything but agreement is [`Verdict::Short`].
     Glance,
@@ -24,14 +31,24 @@ pub(super) enum Goal {
     Probe,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+impl Goal {
+    pub fn wants_bytes(self) -> bool {
+        matches!(self, Self::Read | Self::Look)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Vote {
     Unasked,
-    /// Not asked, and only to be asked if the others cannot settle it.
+    /// Not asked, and only to be asked if the other holders cannot settle it.
     Avoided,
+    /// Not asked, and only to be asked if the stand-ins cannot settle it either.
+    Down,
     Waiting,
-    /// Asked, and no longer worth waiting for if the others can settle it.
+    /// Asked, and no longer worth waiting for if the other holders can settle it.
     Late,
+    /// Asked, and has answered nobody for so long that it may be down.
+    Silent,
     /// Becomes `Unasked` after a pause.
     Failed,
     Yes,
@@ -41,11 +58,21 @@ pub(super) enum Vote {
     Full,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+impl Vote {
+    fn is_gone(self) -> bool {
+        matches!(self, Self::Down | Self::Silent | Self::Failed)
+    }
+
+    fn is_denial(self) -> bool {
+        matches!(self, Self::No | Self::Unsure)
+    }
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub(super) enum Verdict {
     Yes,
     No,
-    /// Some holders have it and others need a copy before there can be a quorum.
+    /// Some nodes have it and others need a copy before there can be a quorum.
     Short,
     Full,
     Counted(u8),
@@ -54,42 +81,52 @@ pub(super) enum Verdict {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Step {
     Done(Verdict),
-    /// Ask every holder whose vote is this.
+    /// Ask every node whose vote is this.
     AskAll(Vote),
-    /// Ask the least busy holder whose vote is this.
+    /// Ask the least busy node whose vote is this.
     AskOne(Vote),
+    /// Call [`Ballot::add_stand_ins`].
+    CallStandIns,
+    /// Call [`Ballot::recount`].
+    Recount,
     Wait,
 }
 
-#[derive(Clone, Debug)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub(super) struct Ballot {
     owners: Row,
     next: Row,
-    votes: [(u16, Vote); 2 * COPIES],
-    holders: usize,
+    /// None until they are called.
+    stand_ins: Option<Row>,
+    /// A stand-in has said no since the holders were asked. It may just have handed the chunk to them.
+    needs_recount: bool,
+    /// The holders' votes, then the stand-ins'.
+    votes: [(u16, Vote); 3 * COPIES],
+    voters: usize,
 }
 
 impl Ballot {
-    /// `avoid` says which members to leave alone at first.
+    /// `first_vote` says which members to leave alone at first, and is otherwise [`Vote::Unasked`].
     pub fn new(
         goal: Goal,
         layout: &Layout,
         id: Fingerprint,
-        mut avoid: impl FnMut(usize) -> bool,
+        mut first_vote: impl FnMut(usize) -> Vote,
     ) -> Self {
         let partition = Partition::of(id);
-        let (owners, next) = (layout.owners(partition), layout.next_owners(partition));
-        let mut ballot = Self { owners, next, votes: [(0, Vote::Unasked); 2 * COPIES], holders: 0 };
+        let mut ballot = Self::blank(layout.owners(partition), layout.next_owners(partition));
+        let owners = ballot.owners;
         for member in layout.holder_positions(partition) {
-            let still_receiving = goal == Goal::Read && !owners.contains(member);
-            let vote = if still_receiving || avoid(member) { Vote::Avoided } else { Vote::Unasked };
-            ballot.votes[ballot.holders] = (member as u16, vote);
-            ballot.holders += 1;
+            let still_receiving = goal.wants_bytes() && !owners.contains(member);
+            match first_vote(member) {
+                Vote::Unasked if still_receiving => ballot.add(member, Vote::Avoided),
+                vote => ballot.add(member, vote),
+            }
         }
         if goal == Goal::Glance {
             // The first keeps the chunk's claim, so one call serves for both.
             let willing = ballot.clone();
-            let asked = |&owner: &usize| willing.voters(Vote::Unasked).any(|other| other == owner);
+            let asked = |&owner: &usize| willing.vote(owner) == Some(Vote::Unasked);
             ballot.votes.iter_mut().for_each(|slot| slot.1 = Vote::Avoided);
             for owner in owners.in_order_for(id).filter(asked).take(owners.quorum()) {
                 ballot.set(owner, Vote::Unasked);
@@ -98,16 +135,51 @@ impl Ballot {
         ballot
     }
 
-    pub fn set(&mut self, member: usize, vote: Vote) {
+    fn blank(owners: Row, next: Row) -> Self {
+        let votes = [(0, Vote::Unasked); 3 * COPIES];
+        Self { owners, next, stand_ins: None, needs_recount: false, votes, voters: 0 }
+    }
+
+    fn add(&mut self, member: usize, vote: Vote) {
+        self.votes[self.voters] = (member as u16, vote);
+        self.voters += 1;
+    }
+
+    pub fn add_stand_ins(&mut self, stand_ins: Row, is_up: impl Fn(usize) -> bool) {
+        self.stand_ins = Some(stand_ins);
+        for member in stand_ins.iter() {
+            self.add(member, if is_up(member) { Vote::Unasked } else { Vote::Down });
+        }
+    }
+
+    /// Forgets the holders' denials, so that they are asked again.
+    pub fn recount(&mut self) {
+        self.needs_recount = false;
+        for (member, vote) in self.clone().votes() {
+            if vote.is_denial() && !self.stand_ins().contains(member) {
+                self.set(member, Vote::Unasked);
+            }
+        }
+    }
+
+    pub fn set(&mut self, member: usize, mut vote: Vote) {
+        // A node is never sure of a partition that it does not own.
+        if vote.is_denial() && self.stand_ins().contains(member) {
+            (vote, self.needs_recount) = (Vote::No, true);
+        }
         for slot in
-            self.votes[..self.holders].iter_mut().filter(|slot| usize::from(slot.0) == member)
+            self.votes[..self.voters].iter_mut().filter(|slot| usize::from(slot.0) == member)
         {
             slot.1 = vote;
         }
     }
 
+    pub fn vote(&self, member: usize) -> Option<Vote> {
+        self.votes().find(|&(voter, _)| voter == member).map(|(_, vote)| vote)
+    }
+
     pub fn votes(&self) -> impl Iterator<Item = (usize, Vote)> {
-        self.votes[..self.holders].iter().map(|&(member, vote)| (member.into(), vote))
+        self.votes[..self.voters].iter().map(|&(member, vote)| (member.into(), vote))
     }
 
     pub fn voters(&self, wanted: Vote) -> impl Iterator<Item = usize> {
@@ -115,54 +187,91 @@ impl Ballot {
     }
 
     pub fn step(&self, goal: Goal) -> Step {
-        use Vote::{Avoided, Full, Late, No, Unasked, Unsure, Waiting, Yes};
+        use Goal::{Confirm, Count, Glance, Look, Probe, Read, Seal, Store};
+        use Vote::{Avoided, Down, Full, Late, No, Silent, Unasked, Unsure, Waiting, Yes};
         let any = |vote| self.voters(vote).next().is_some();
         let missed = any(No) || any(Unsure);
         // One copy is enough for a read, until a miss suggests that there may be none.
         let ask = |vote| {
-            if goal == Goal::Read && !missed { Step::AskOne(vote) } else { Step::AskAll(vote) }
+            if goal.wants_bytes() && !missed { Step::AskOne(vote) } else { Step::AskAll(vote) }
         };
-        let patient = any(Waiting);
+        let (patient, uncalled) = (any(Waiting), self.stand_ins.is_none());
 
         match goal {
-            Goal::Read if any(Yes) => Step::Done(Verdict::Yes),
-            Goal::Read if patient => Step::Wait,
-            Goal::Store | Goal::Confirm | Goal::Glance | Goal::Probe
-                if self.quorum(|vote| vote == Yes) =>
-            {
+            Read | Look if any(Yes) => Step::Done(Verdict::Yes),
+            Read | Look if patient => Step::Wait,
+            Store | Confirm | Seal | Glance | Probe if self.quorum(|vote| vote == Yes) => {
                 Step::Done(Verdict::Yes)
             }
+            Store | Confirm | Seal | Probe if uncalled && !self.quorum(|vote| !vote.is_gone()) => {
+                Step::CallStandIns
+            }
             _ if any(Unasked) => ask(Unasked),
-            Goal::Glance if patient => Step::Wait,
-            Goal::Glance if self.absent() && !any(Yes) => Step::Done(Verdict::No),
-            Goal::Glance => Step::Done(Verdict::Short),
-            Goal::Count if patient || any(Late) => Step::Wait,
-            Goal::Count => Step::Done(Verdict::Counted(self.voters(Yes).count().min(COPIES) as u8)),
+            Glance if patient => Step::Wait,
+            Glance if self.is_denied() && !any(Yes) => Step::Done(Verdict::No),
+            Glance => Step::Done(Verdict::Short),
+            Count if patient || any(Late) || any(Silent) => Step::Wait,
+            Count if uncalled && self.voters(Yes).count() < QUORUM => Step::CallStandIns,
+            Count => Step::Done(Verdict::Counted(self.voters(Yes).count().min(COPIES) as u8)),
             _ if any(Full) && !self.quorum(|vote| vote != Full) => Step::Done(Verdict::Full),
-            Goal::Probe
-                if missed && !(patient && self.quorum(|vote| matches!(vote, Yes | Waiting))) =>
-            {
+            Probe if missed && !(patient && self.quorum(|vote| matches!(vote, Yes | Waiting))) => {
                 Step::Done(Verdict::No)
             }
             _ if patient => Step::Wait,
-            Goal::Confirm if any(Yes) && missed => Step::Done(Verdict::Short),
-            Goal::Read | Goal::Confirm if self.absent() => Step::Done(Verdict::No),
+            Confirm | Seal if any(Yes) && missed => Step::Done(Verdict::Short),
+            Look | Confirm if self.is_denied() || self.is_out_of_reach() => Step::Done(Verdict::No),
+            Read | Seal if uncalled && self.is_denied() => Step::CallStandIns,
+            Read | Seal if self.is_absent() && self.needs_recount => Step::Recount,
+            Read | Seal if self.is_absent() => Step::Done(Verdict::No),
             _ if any(Avoided) => ask(Avoided),
+            _ if uncalled && !any(Late) => Step::CallStandIns,
+            _ if any(Down) => ask(Down),
             _ => Step::Wait,
         }
     }
 
-    /// Whether votes of this kind are a quorum of the owners and a quorum of the next owners.
-    fn quorum(&self, counts: impl Fn(Vote) -> bool) -> bool {
-        self.holders > 0
-            && [self.owners, self.next].iter().all(|&row| self.count(row, &counts) >= row.quorum())
+    fn stand_ins(&self) -> Row {
+        self.stand_ins.unwrap_or(Row::EMPTY)
     }
 
-    /// Whether it was never confirmed (any quorum includes one of a quorum that says no), or nobody has it now.
-    fn absent(&self) -> bool {
-        let denied =
-            self.count(self.owners, |vote| vote == Vote::No) >= self.owners.quorum().max(1);
-        denied || self.votes().all(|(_, vote)| matches!(vote, Vote::No | Vote::Unsure))
+    /// Whether votes of this kind are a quorum of the owners and a quorum of the next owners.
+    /// Stand-ins can make up a quorum that has an owner in it.
+    fn quorum(&self, counts: impl Fn(Vote) -> bool) -> bool {
+        let stand_ins = self.count(self.stand_ins(), &counts);
+        let is_met = |row: Row| match self.count(row, &counts) {
+            0 => row.quorum() == 0,
+            owners => owners + stand_ins >= row.quorum(),
+        };
+        self.voters > 0 && is_met(self.owners) && is_met(self.next)
+    }
+
+    /// Whether no two owners can have confirmed it, or no holder has it now.
+    fn is_denied(&self) -> bool {
+        self.count(self.owners, |vote| vote == Vote::No) >= self.owners.quorum().max(1)
+            || self.no_holder_has_it()
+    }
+
+    fn no_holder_has_it(&self) -> bool {
+        self.all(self.owners, Vote::is_denial) && self.all(self.next, Vote::is_denial)
+    }
+
+    /// Whether it was never confirmed, or every copy is lost. A stand-in that is down may share the
+    /// chunk with an owner that is down, and so is passed over only if every holder has answered.
+    fn is_absent(&self) -> bool {
+        let excused = |vote: Vote| vote.is_gone() && self.no_holder_has_it();
+        self.stand_ins.is_some_and(|stand_ins| {
+            self.is_denied() && self.all(stand_ins, |vote| vote == Vote::No || excused(vote))
+        })
+    }
+
+    /// Whether every node that answers lacks it, in a site where a stand-in could take a new copy.
+    fn is_out_of_reach(&self) -> bool {
+        self.count(self.stand_ins(), Vote::is_denial) > 0
+            && self.votes().all(|(_, vote)| vote.is_denial() || vote.is_gone())
+    }
+
+    fn all(&self, row: Row, holds: impl Fn(Vote) -> bool) -> bool {
+        self.count(row, holds) == row.len()
     }
 
     fn count(&self, row: Row, counts: impl Fn(Vote) -> bool) -> usize {
@@ -173,3 +282,7 @@ impl Ballot {
 #[cfg(test)]
 #[path = "ballot_tests.rs"]
 mod tests;
+
+#[cfg(test)]
+#[path = "ballot_model.rs"]
+mod model;

@@ -1,19 +1,42 @@
 use super::Vote::*;
 use super::*;
 
-const VOTES: [Vote; 9] = [Unasked, Avoided, Waiting, Late, Failed, Yes, No, Unsure, Full];
+const VOTES: [Vote; 11] =
+    [Unasked, Avoided, Down, Waiting, Late, Silent, Failed, Yes, No, Unsure, Full];
 
 /// Members 0, 1 and 2 own the partition. With more votes than that, it is moving to the last three.
+/// The site has no other node to stand in.
 fn ballot(votes: &[Vote]) -> Ballot {
     let holders = votes.len();
-    let mut ballot = Ballot {
-        owners: (0..holders.min(COPIES)).collect(),
-        next: (holders.saturating_sub(COPIES)..holders).collect(),
-        votes: std::array::from_fn(|member| (member as u16, Unasked)),
-        holders,
-    };
-    votes.iter().enumerate().for_each(|(member, &vote)| ballot.set(member, vote));
+    let (owners, next) = (0..holders.min(COPIES), holders.saturating_sub(COPIES)..holders);
+    let mut ballot = Ballot::blank(owners.collect(), next.collect());
+    votes.iter().enumerate().for_each(|(member, &vote)| ballot.add(member, vote));
+    ballot.add_stand_ins(Row::EMPTY, |_| true);
     ballot
+}
+
+fn with_stand_ins(holders: &[Vote], stand_ins: &[Vote]) -> Ballot {
+    let (mut ballot, members) = (ballot(holders), holders.len()..holders.len() + stand_ins.len());
+    ballot.add_stand_ins(members.clone().collect(), |_| true);
+    members.zip(stand_ins).for_each(|(member, &vote)| ballot.set(member, vote));
+    ballot
+}
+
+#[test]
+fn stand_ins_make_up_a_quorum_only_with_an_owner_from_before_and_after_a_move() {
+    let stored = |holders: &[Vote]| {
+        with_stand_ins(holders, &[Yes, Yes]).step(Goal::Store) == Step::Done(Verdict::Yes)
+    };
+    assert!(stored(&[Yes, Down, Silent]) && stored(&[Yes, Failed, Failed, Yes]));
+    assert!(!stored(&[Failed; 3]) && !stored(&[Yes, Failed, Failed, Failed]));
+}
+
+#[test]
+fn stand_ins_are_not_called_for_owners_that_are_only_slow() {
+    let uncalled = |votes: &[Vote]| Ballot { stand_ins: None, ..ballot(votes) };
+    assert_eq!(uncalled(&[Yes, Late, Late]).step(Goal::Store), Step::Wait);
+    assert_eq!(uncalled(&[Unasked, Down, Silent]).step(Goal::Store), Step::CallStandIns);
+    assert_eq!(uncalled(&[No, No, Down]).step(Goal::Confirm), Step::Done(Verdict::No));
 }
 
 #[test]
@@ -29,25 +52,26 @@ fn no_combination_of_votes_gives_an_unfounded_verdict_or_a_dead_end() {
             let absent = count(old, No) >= holders.min(2)
                 || count(&votes, No) + count(&votes, Unsure) == holders;
 
-            for goal in [Goal::Read, Goal::Store, Goal::Confirm, Goal::Glance, Goal::Probe] {
+            use Goal::{Confirm, Glance, Look, Probe, Read, Seal, Store};
+            for goal in [Read, Look, Store, Confirm, Seal, Glance, Probe] {
                 match (goal, ballot(&votes).step(goal)) {
-                    (Goal::Read, Step::Done(Verdict::Yes)) => assert!(votes.contains(&Yes)),
+                    (Read | Look, Step::Done(Verdict::Yes)) => assert!(votes.contains(&Yes)),
                     (_, Step::Done(Verdict::Yes)) => assert!(confirmed, "{goal:?} {votes:?}"),
-                    (Goal::Read | Goal::Confirm | Goal::Glance, Step::Done(Verdict::No)) => {
+                    (Read | Look | Confirm | Seal | Glance, Step::Done(Verdict::No)) => {
                         assert!(absent && !votes.contains(&Yes), "{goal:?} {votes:?}");
                     }
                     (_, Step::AskAll(vote) | Step::AskOne(vote)) => assert!(votes.contains(&vote)),
                     // A put is never answered with a no, and a read never with "full".
-                    (Goal::Store, Step::Wait) if votes.contains(&No) || votes.contains(&Unsure) => {
-                    }
-                    (Goal::Read | Goal::Confirm, Step::Wait) if votes.contains(&Full) => {}
+                    (Store, Step::Wait) if votes.contains(&No) || votes.contains(&Unsure) => {}
+                    (Read | Look | Confirm | Seal, Step::Wait) if votes.contains(&Full) => {}
                     (_, Step::Wait) => {
                         assert!(
-                            [Waiting, Late, Failed].iter().any(|vote| votes.contains(vote)),
+                            [Waiting, Late, Silent, Failed].iter().any(|vote| votes.contains(vote)),
                             "{goal:?} {votes:?}"
                         );
                     }
                     (_, Step::Done(_)) => {}
+                    (_, step) => panic!("{step:?} with no stand-ins: {goal:?} {votes:?}"),
                 }
             }
         }
@@ -56,7 +80,7 @@ fn no_combination_of_votes_gives_an_unfounded_verdict_or_a_dead_end() {
 
 #[test]
 fn a_slow_or_dead_third_holds_nothing_up() {
-    for third in [Avoided, Late, Failed] {
+    for third in [Avoided, Down, Late, Silent, Failed] {
         assert_eq!(ballot(&[Yes, Yes, third]).step(Goal::Store), Step::Done(Verdict::Yes));
         assert_eq!(ballot(&[No, No, third]).step(Goal::Confirm), Step::Done(Verdict::No));
         assert_eq!(ballot(&[No, No, third]).step(Goal::Read), Step::Done(Verdict::No));

@@ -60,9 +60,9 @@ impl Site {
     }
 
     /// True means two durable copies stamped `floor` or later, raised or copied inside the site if need be.
-    /// False means that the chunk was never confirmed, or that no good copy is left.
+    /// False means that the caller should store it: it may yet be on nodes that are down.
     pub async fn have(&self, ids: &[Fingerprint], floor: u64) -> Result<Vec<bool>, WriteError> {
-        self.confirm(ids, Question::Have(floor), floor).await
+        self.confirm(Goal::Confirm, ids, Question::Have(floor), floor).await
     }
 
     /// As [`Site::have`], but asks a third owner only where two disagree. So it may miss a chunk that
@@ -85,7 +85,7 @@ impl Site {
 
     /// Records on two copies that everything below these stored pages is stamped `floor` or later.
     pub async fn seal(&self, pages: &[Fingerprint], floor: u64) -> Result<(), WriteError> {
-        let sealed = self.confirm(pages, Question::Seal(floor), floor).await?;
+        let sealed = self.confirm(Goal::Seal, pages, Question::Seal(floor), floor).await?;
         match sealed.iter().position(|sealed| !sealed) {
             Some(at) => Err(WriteError::Unavailable(format!(
                 "page {} is not stored, so it cannot be sealed",
@@ -102,13 +102,21 @@ impl Site {
     }
 
     /// Reads and verifies each chunk from one of its copies, trying another if that is slow or bad.
-    /// None is as certain as a false from [`Site::have`].
+    /// For chunks that can be had elsewhere: it does not wait for nodes that are down, so None is no
+    /// more certain than a false from [`Site::have`].
     pub async fn find(&self, ids: &[Fingerprint]) -> Result<Vec<Option<Chunk>>, ReadError> {
+        let items = self.ask(Goal::Look, ids, Question::Read).await.map_err(unavailable)?;
+        Ok(items.into_iter().map(|item| Some(item.found?.0)).collect())
+    }
+
+    /// As [`Site::find`], for chunks that should be here. None means that the chunk was never
+    /// confirmed, or that no good copy is left. It waits for nodes that are down and may have one.
+    pub async fn search(&self, ids: &[Fingerprint]) -> Result<Vec<Option<Chunk>>, ReadError> {
         let items = self.ask(Goal::Read, ids, Question::Read).await.map_err(unavailable)?;
         Ok(items.into_iter().map(|item| Some(item.found?.0)).collect())
     }
 
-    /// As [`Site::find`], but returns the stored form, having verified it.
+    /// As [`Site::search`], but returns the stored form, having verified it.
     pub async fn find_packed(&self, ids: &[Fingerprint]) -> Result<Vec<Option<Packed>>, ReadError> {
         let items = self.ask(Goal::Read, ids, Question::Read).await.map_err(unavailable)?;
         Ok(items.into_iter().map(|item| Some(item.found?.1)).collect())
@@ -140,7 +148,7 @@ impl Site {
     }
 
     async fn settle_in_windows(&self, goal: Goal, items: &mut [Item]) -> Result<(), WriteError> {
-        let window = if matches!(goal, Goal::Confirm | Goal::Glance | Goal::Probe) {
+        let window = if matches!(goal, Goal::Confirm | Goal::Seal | Goal::Glance | Goal::Probe) {
             WINDOW_FINGERPRINTS
         } else {
             WINDOW_CHUNKS.max(WINDOW_CHUNKS_PER_NODE * self.nodes())
@@ -153,6 +161,7 @@ impl Site {
     /// Gets a quorum to say yes, first copying any chunk that too few of the answering holders have.
     async fn confirm(
         &self,
+        goal: Goal,
         ids: &[Fingerprint],
         question: Question,
         floor: u64,
@@ -161,7 +170,7 @@ impl Site {
         let mut open: Vec<usize> = (0..ids.len()).collect();
         for _ in 0..REPAIRS_MAX {
             let asked: Vec<Fingerprint> = open.iter().map(|&at| ids[at]).collect();
-            let items = self.ask(Goal::Confirm, &asked, question.clone()).await?;
+            let items = self.ask(goal, &asked, question.clone()).await?;
             let mut short = Vec::new();
             for (at, item) in open.drain(..).zip(items) {
                 confirmed[at] = item.verdict == Some(Verdict::Yes);
@@ -204,7 +213,7 @@ fn unavailable(error: WriteError) -> ReadError {
 #[async_trait]
 impl ChunkSource for Site {
     async fn get(&self, ids: &[Fingerprint]) -> Result<Vec<Chunk>, ReadError> {
-        let found = self.find(ids).await?;
+        let found = self.search(ids).await?;
         ids.iter().zip(found).map(|(&id, chunk)| chunk.ok_or(ReadError::Missing(id))).collect()
     }
 }

@@ -243,8 +243,7 @@ impl Remote {
     }
 
     pub(super) fn is_distrusted(&self, now: Instant) -> bool {
-        let status = self.status.lock();
-        !status.up || status.failed.is_some_and(|failed| now < failed + DISTRUST)
+        self.status.lock().failed.is_some_and(|failed| now < failed + DISTRUST)
     }
 
     /// Whether it has had calls to answer for longer than `limit` and answered none.

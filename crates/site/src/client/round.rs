@@ -11,10 +11,14 @@ use tree::WriteError;
 use super::ballot::{Ballot, Goal, Step, Verdict, Vote};
 use super::remote::{BATCH_BYTES, Job, Kind, Outcome, Replied, Traffic, cost};
 use super::{Site, View};
+use crate::layout::Partition;
 use crate::metrics::METRICS;
 use crate::wire::{Question, Version};
 
 const RETRY_AFTER: Duration = Duration::from_millis(150);
+/// Stand-ins are called for a node that has answered nothing for this long, without waiting for the
+/// catalog to find it down.
+const SILENT_AFTER: Duration = Duration::from_secs(1);
 
 /// A question and, once it is settled, what came of it.
 pub(super) struct Item {
@@ -28,14 +32,14 @@ pub(super) struct Item {
 /// Dropping the future is safe; writes that were queued may still happen.
 pub(super) async fn settle(site: &Site, goal: Goal, items: &mut [Item]) -> Result<(), WriteError> {
     let kind = match goal {
-        Goal::Read | Goal::Count => Kind::Read,
+        Goal::Read | Goal::Look | Goal::Count => Kind::Read,
         Goal::Store => Kind::Write,
-        Goal::Confirm | Goal::Glance | Goal::Probe => Kind::Index,
+        Goal::Confirm | Goal::Seal | Goal::Glance | Goal::Probe => Kind::Index,
     };
     let traffic = Traffic { kind, urgent: site.urgent };
     let mut deadline = Instant::now() + site.patience;
     // Bytes are right under any layout, so a read tries the one at hand first.
-    let mut least_layout = if goal == Goal::Read { 0 } else { site.version().layout };
+    let mut least_layout = if goal.wants_bytes() { 0 } else { site.version().layout };
     loop {
         let view = site.view(least_layout, deadline).await.map_err(WriteError::Unavailable)?;
         let version = Version { layout: view.layout.version, ..site.version() };
@@ -65,7 +69,9 @@ enum End {
 struct Ticket {
     member: usize,
     items: Vec<usize>,
-    /// When the votes on them change by themselves: from `Waiting` to `Late`, and any other to `Unasked`.
+    /// The call is still out. Otherwise it settled nothing, and the items are to be asked about again.
+    is_out: bool,
+    /// When the votes on them next change by themselves.
     alarm: Option<Instant>,
 }
 
@@ -101,18 +107,23 @@ impl<'a> Round<'a> {
         deadline: &'a mut Instant,
     ) -> Self {
         let (now, hedge_after) = (Instant::now(), site.shared.dialer.hedge_after(traffic));
-        let mut avoided = vec![None; view.remotes.len()];
-        let mut avoid = |member: usize| {
+        let mut first_votes = vec![None; view.remotes.len()];
+        let mut first_vote = |member: usize| {
             let remote = &view.remotes[member];
-            *avoided[member].get_or_insert_with(|| match goal {
-                Goal::Count => !remote.is_up(),
-                Goal::Read | Goal::Glance => {
-                    remote.is_distrusted(now) || remote.is_silent(traffic, now, hedge_after)
+            *first_votes[member].get_or_insert_with(|| match goal {
+                _ if !remote.is_up() => Vote::Down,
+                Goal::Count => Vote::Unasked,
+                _ if remote.is_distrusted(now) => Vote::Avoided,
+                Goal::Read | Goal::Look | Goal::Glance
+                    if remote.is_silent(traffic, now, hedge_after) =>
+                {
+                    Vote::Avoided
                 }
-                Goal::Store | Goal::Confirm | Goal::Probe => remote.is_distrusted(now),
+                _ => Vote::Unasked,
             })
         };
-        let ballots = items.iter().map(|item| Ballot::new(goal, &view.layout, item.id, &mut avoid));
+        let ballots =
+            items.iter().map(|item| Ballot::new(goal, &view.layout, item.id, &mut first_vote));
         let changed: Vec<usize> =
             (0..items.len()).filter(|&item| items[item].verdict.is_none()).collect();
         Self {
@@ -180,9 +191,9 @@ impl<'a> Round<'a> {
                 self.ballots[item].set(member, Vote::Waiting);
                 asks.entry(member).or_default().push(item);
             };
-            let is_denied = self.goal == Goal::Read && before.voters(Vote::No).next().is_some();
+            let is_denied = self.goal.wants_bytes() && before.voters(Vote::No).next().is_some();
             match before.step(self.goal) {
-                Step::AskAll(_) if self.site.hasty && is_denied => {
+                Step::AskAll(_) | Step::CallStandIns if self.site.hasty && is_denied => {
                     self.items[item].verdict = Some(Verdict::No);
                     self.open -= 1;
                 }
@@ -204,6 +215,17 @@ impl<'a> Round<'a> {
                         .min_by_key(load)
                         .expect("the step names a vote that is on the ballot"));
                 }
+                Step::CallStandIns => {
+                    let stand_ins = self.view.layout.stand_ins(Partition::of(self.items[item].id));
+                    let is_up = |member: usize| self.view.remotes[member].is_up();
+                    self.ballots[item].add_stand_ins(stand_ins, is_up);
+                    self.changed.push(item);
+                    METRICS.handed_off.inc_by(u64::from(self.goal == Goal::Store));
+                }
+                Step::Recount => {
+                    self.ballots[item].recount();
+                    self.changed.push(item);
+                }
                 Step::Wait => {}
             }
         }
@@ -220,14 +242,13 @@ impl<'a> Round<'a> {
         replies: &mpsc::UnboundedSender<(usize, Replied)>,
     ) {
         let (now, remote) = (Instant::now(), &self.view.remotes[member]);
-        let silent = remote.is_silent(self.traffic, now, self.hedge_after);
-        if silent {
-            self.vote(member, &items, Vote::Late);
+        if !remote.is_up() || remote.is_silent(self.traffic, now, self.hedge_after) {
+            self.vote(member, &items, self.overdue(member, now));
         }
         let (mut items, late) =
             (items.into_iter().peekable(), now + self.linger + self.hedge_after);
         while items.peek().is_some() {
-            let mut ticket = Ticket { member, items: Vec::new(), alarm: (!silent).then_some(late) };
+            let mut ticket = Ticket { member, items: Vec::new(), is_out: true, alarm: Some(late) };
             let mut job = Job {
                 questions: Vec::new(),
                 cost: 0,
@@ -247,6 +268,13 @@ impl<'a> Round<'a> {
         self.next_alarm = self.next_alarm.min(late);
     }
 
+    /// The vote of a member that should have answered by now.
+    fn overdue(&self, member: usize, now: Instant) -> Vote {
+        let remote = &self.view.remotes[member];
+        let is_gone = !remote.is_up() || remote.is_silent(self.traffic, now, SILENT_AFTER);
+        if is_gone { Vote::Silent } else { Vote::Late }
+    }
+
     fn vote(&mut self, member: usize, items: &[usize], vote: Vote) {
         items.iter().for_each(|&item| self.ballots[item].set(member, vote));
         self.changed.extend(items);
@@ -264,9 +292,9 @@ impl<'a> Round<'a> {
                 return true;
             }
         };
-        let current = match self.goal {
-            Goal::Read | Goal::Count => version.layout == self.version.layout,
-            Goal::Store | Goal::Confirm | Goal::Glance | Goal::Probe => version == self.version,
+        let current = match self.traffic.kind {
+            Kind::Read => version.layout == self.version.layout,
+            Kind::Write | Kind::Index => version == self.version,
         };
         let (mut failed, mut unsure, mut cause) = (Vec::new(), Vec::new(), String::new());
         for (item, outcome) in items.into_iter().zip(outcomes) {
@@ -303,23 +331,36 @@ impl<'a> Round<'a> {
         let retry = Instant::now() + RETRY_AFTER;
         self.vote(member, &items, vote);
         self.causes.insert(member, cause.into());
-        self.tickets.push(Ticket { member, items, alarm: Some(retry) });
+        self.tickets.push(Ticket { member, items, is_out: false, alarm: Some(retry) });
         self.next_alarm = self.next_alarm.min(retry);
     }
 
     fn ring_alarms(&mut self) {
         let now = Instant::now();
         self.next_alarm = now + RETRY_AFTER;
-        for ticket in &mut self.tickets {
+        for at in 0..self.tickets.len() {
+            let ticket = &mut self.tickets[at];
             if ticket.alarm.take_if(|alarm| *alarm <= now).is_none() {
                 self.next_alarm = self.next_alarm.min(ticket.alarm.unwrap_or(self.next_alarm));
                 continue;
             }
-            for &item in ticket.items.iter().filter(|&&item| self.items[item].verdict.is_none()) {
+            let (member, is_out) = (ticket.member, ticket.is_out);
+            ticket.alarm = is_out.then_some(now + RETRY_AFTER);
+            let overdue = self.overdue(member, now);
+            for &item in &self.tickets[at].items {
                 let ballot = &mut self.ballots[item];
-                let late = ballot.voters(Vote::Waiting).any(|member| member == ticket.member);
-                ballot.set(ticket.member, if late { Vote::Late } else { Vote::Unasked });
-                METRICS.hedged.inc_by(u64::from(late && self.goal == Goal::Read));
+                match ballot.vote(member) {
+                    _ if self.items[item].verdict.is_some() => continue,
+                    Some(Vote::Waiting) if is_out => {
+                        METRICS.hedged.inc_by(u64::from(self.goal.wants_bytes()));
+                        ballot.set(member, overdue);
+                    }
+                    Some(Vote::Late) if is_out => ballot.set(member, overdue),
+                    Some(Vote::Failed | Vote::Unsure) if !is_out => {
+                        ballot.set(member, Vote::Unasked)
+                    }
+                    _ => continue,
+                }
                 self.changed.push(item);
             }
         }

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use format::{Fingerprint, Packed};
+use format::{Fingerprint, Name, Packed};
 use rpc::Call;
 use store::Entry;
 use tokio::sync::Semaphore;
@@ -12,7 +12,8 @@ use super::Service;
 use crate::layout::Partition;
 use crate::metrics::METRICS;
 use crate::wire::{
-    Answer, Ask, AskClaiming, ENTRIES_MAX, Holder, Inspect, Question, READS_MAX, Report, Version,
+    Answer, Ask, AskClaiming, ENTRIES_MAX, Holder, Inspect, IsInStep, Question, READS_MAX, Report,
+    Version,
 };
 
 /// Reads that one thread does in turn. A batch is split up so that a cold disk gets several at once.
@@ -261,20 +262,32 @@ impl Service {
         Ok(present)
     }
 
+    /// Offers all that is written so far, and waits a short while for live peers to acknowledge it.
+    /// Returns a serial that covers it.
+    async fn flush(&self, is_up: impl Fn(&Name) -> bool) -> u64 {
+        self.list_writes();
+        let up_to = self.list_writes();
+        self.chores_added.notify_one();
+        let mut done = self.chores_done.subscribe();
+        let flushed = done.wait_for(|()| !self.chores.lock().awaits_live_peer(up_to, &is_up));
+        let _ = tokio::time::timeout(FLUSH_WAIT, flushed).await;
+        up_to
+    }
+
+    pub(super) async fn is_in_step(self: Arc<Self>, _: Call, _: IsInStep) -> bool {
+        let members = self.site.members();
+        let is_up = |name: &Name| members.is_up(name);
+        let up_to = self.flush(is_up).await;
+        let chores = self.chores.lock();
+        chores.is_in_step(is_up) && !chores.awaits_live_peer(up_to, is_up)
+    }
+
     pub(super) async fn inspect(self: Arc<Self>, _: Call, request: Inspect) -> Report {
         self.collect_damage();
         self.forget_collected_losses().await;
         let members = self.site.members();
-        let is_up = |name: &format::Name| members.is_up(name);
-        let mut up_to = u64::MAX;
-        if request.flush {
-            self.list_writes();
-            up_to = self.list_writes();
-            self.chores_added.notify_one();
-            let mut done = self.chores_done.subscribe();
-            let flushed = done.wait_for(|()| !self.chores.lock().awaits_live_peer(up_to, is_up));
-            let _ = tokio::time::timeout(FLUSH_WAIT, flushed).await;
-        }
+        let is_up = |name: &Name| members.is_up(name);
+        let up_to = if request.flush { self.flush(is_up).await } else { u64::MAX };
         let (usage, version, chores) = (self.store.usage(), self.version(), self.chores.lock());
         Report {
             layout: chores

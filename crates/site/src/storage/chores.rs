@@ -393,6 +393,14 @@ impl Chores {
         }
     }
 
+    /// Whether nothing is damaged here, and no comparison is due with a peer that is up.
+    pub fn is_in_step(&self, is_up: impl Fn(&Name) -> bool) -> bool {
+        let compares = |chores: &PeerChores| !chores.pulls.is_empty() || !chores.invites.is_empty();
+        self.layout.is_some()
+            && self.damaged.is_empty()
+            && !self.peers.iter().any(|(name, chores)| compares(chores) && is_up(name))
+    }
+
     /// Whether a peer that is up has yet to acknowledge a write listed at or before `up_to`.
     pub fn awaits_live_peer(&self, up_to: Serial, is_up: impl Fn(&Name) -> bool) -> bool {
         self.peers.iter().any(|(name, chores)| {

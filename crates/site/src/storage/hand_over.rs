@@ -1,11 +1,13 @@
-//! Deletes partitions that this node no longer holds.
+//! Passes on and deletes chunks of partitions that this node does not hold: those that it used to
+//! own, and those that it took as a stand-in.
 //!
-//! The layout drops an owner only after the new ones have caught up. Even so, nothing is deleted
-//! here until every present owner has acknowledged it: a node that was given up for lost may come
-//! back with the last copy.
+//! Nothing is deleted here until every present owner has acknowledged it: a stand-in has one of two
+//! copies, and a node that was given up for lost may come back with the last one.
 
+use std::collections::HashMap;
 use std::sync::Arc;
 
+use format::Name;
 use store::Digest;
 
 use super::Service;
@@ -15,6 +17,9 @@ use crate::wire::List;
 
 /// Partitions whose entries share offers.
 const PARTITIONS_AT_ONCE: usize = 128;
+
+/// For each stray partition that cannot be deleted yet, what was last offered and to whom.
+pub(super) type Offered = HashMap<Partition, (Digest, Vec<Name>)>;
 
 impl Service {
     pub(super) async fn hand_over_strays(
@@ -44,23 +49,41 @@ impl Service {
             && members
                 .get(&self.me)
                 .is_some_and(|node| node.state != catalog::NodeState::Draining && node.weight > 0);
-        if returning || layout.is_moving() {
+        if returning {
             return Ok(());
         }
-        let owners_up = |(partition, _): &(Partition, Digest)| {
-            layout.holders(*partition).all(|owner| members.is_up(owner))
-        };
-        let ready: Vec<_> = digests.into_iter().filter(owners_up).collect();
+        let is_up = |name: &Name| members.is_up(name);
+        let (ready, mut waiting): (Vec<_>, Vec<_>) =
+            digests.into_iter().partition(|&(partition, _)| {
+                !layout.is_moving() && layout.holders(partition).all(is_up)
+            });
         for part in ready.chunks(PARTITIONS_AT_ONCE) {
-            self.hand_over(layout, part.to_vec()).await?;
+            self.offer_strays(layout, part, is_up).await?;
+            self.delete_strays(layout, part.to_vec()).await?;
         }
+
+        // An owner that is back gets its copies now, however long another stays away.
+        let offer = |&(partition, digest): &(Partition, Digest)| {
+            let takers = layout.holders(partition).filter(|name| is_up(name)).cloned();
+            (partition, (digest, Vec::from_iter(takers)))
+        };
+        let offers: Offered = waiting.iter().map(offer).collect();
+        waiting
+            .retain(|(partition, _)| self.offered.lock().get(partition) != offers.get(partition));
+        for part in waiting.chunks(PARTITIONS_AT_ONCE) {
+            self.offer_strays(layout, part, is_up).await?;
+            self.offered.lock().extend(part.iter().map(offer));
+        }
+        *self.offered.lock() = offers;
         Ok(())
     }
 
-    async fn hand_over(
+    /// Returns once each holder that `is_up` has all that is here of these partitions.
+    async fn offer_strays(
         self: &Arc<Self>,
-        layout: &Arc<Layout>,
-        digests: Vec<(Partition, Digest)>,
+        layout: &Layout,
+        digests: &[(Partition, Digest)],
+        is_up: impl Fn(&Name) -> bool,
     ) -> Result<(), String> {
         let mut list = List {
             partitions: digests.iter().map(|(partition, _)| *partition).collect(),
@@ -77,14 +100,22 @@ impl Service {
                     .holder_positions(Partition::of(entry.id))
                     .for_each(|owner| offers[owner].push(entry));
             }
-            let offers =
-                layout.members.iter().zip(offers).filter(|(_, entries)| !entries.is_empty());
+            let offers = (layout.members.iter().zip(offers))
+                .filter(|(owner, entries)| !entries.is_empty() && is_up(&owner.name));
             futures::future::try_join_all(
                 offers.map(|(owner, entries)| self.offer(&owner.name, entries)),
             )
             .await?;
         }
+        Ok(())
+    }
 
+    /// Deletes those of the partitions that are still as they were when every holder acknowledged them.
+    async fn delete_strays(
+        self: &Arc<Self>,
+        layout: &Arc<Layout>,
+        digests: Vec<(Partition, Digest)>,
+    ) -> Result<(), String> {
         let layout = Arc::clone(layout);
         let delete = move |service: &Self| {
             for (partition, offered) in digests {

@@ -65,6 +65,7 @@ struct Service {
     chores_done: watch::Sender<()>,
     claims: Mutex<claims::Table>,
     copier: Copier,
+    offered: Mutex<hand_over::Offered>,
     turns: Turns,
     last_error: Mutex<Option<String>>,
 }
@@ -111,12 +112,14 @@ pub fn serve_with(
         chores_done: watch::Sender::new(()),
         claims: Mutex::default(),
         copier: Copier::default(),
+        offered: Mutex::default(),
         turns: Turns::default(),
         last_error: Mutex::new(None),
     });
     service.route(router, Service::answer);
     service.route(router, Service::answer_claiming);
     service.route(router, Service::inspect);
+    service.route(router, Service::is_in_step);
     service.route(router, Service::compare);
     service.route(router, Service::list);
     service.route(router, Service::lend);

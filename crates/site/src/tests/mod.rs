@@ -6,6 +6,7 @@ mod faults;
 mod formats;
 mod load;
 mod membership;
+mod stand_ins;
 
 use std::path::Path;
 use std::time::{Duration, Instant};

@@ -1,0 +1,223 @@
+//! An exhaustive check of the shipped [`Ballot`], on one chunk with three owners and two stand-ins.
+//!
+//! A writer asks whether the site has the chunk, stores it if not, and pins it. A reader then asks
+//! for it. Between any two answers nodes stop and return, owners repair each other, stand-ins hand
+//! over, and any owner sweeps. The chunk may start as garbage from an earlier generation.
+//!
+//! Versions, which deal with wiped disks, and the choice of marks have checks of their own.
+
+use stateright::{Checker, Model, Property};
+
+use super::*;
+
+const OWNERS: std::ops::Range<usize> = 0..3;
+const STAND_INS: std::ops::Range<usize> = 3..5;
+const NODES: usize = STAND_INS.end;
+const DOWN_MAX: usize = 2;
+
+/// A guard to leave out, to show that the check notices.
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Break {
+    ReadAsALookUp,
+    SkipTheRecount,
+    DeleteWithAnOwnerDown,
+    SweepStandIns,
+}
+
+/// A node's copy. A sweep takes only a stale one: the writer's hold and then the marks keep the rest.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+enum Copy {
+    None,
+    Stale,
+    Stamped,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct State {
+    copies: [Copy; NODES],
+    down: [bool; NODES],
+    goal: Goal,
+    ballot: Ballot,
+    pinned: bool,
+    read: Option<Verdict>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+enum Action {
+    Step,
+    Answer(usize),
+    Lag(usize),
+    StopOrStart(usize),
+    Offer { from: usize, to: usize },
+    HandOver(usize),
+    Sweep(usize),
+}
+
+struct Site(Option<Break>);
+
+fn fresh_ballot() -> Ballot {
+    let mut ballot = Ballot::blank(OWNERS.collect(), OWNERS.collect());
+    OWNERS.for_each(|owner| ballot.add(owner, Vote::Unasked));
+    ballot
+}
+
+impl Site {
+    fn step(&self, state: &mut State) -> Option<()> {
+        let ballot = &mut state.ballot;
+        match ballot.step(state.goal) {
+            Step::Wait => return None,
+            Step::AskAll(vote) | Step::AskOne(vote) => {
+                ballot.clone().voters(vote).for_each(|node| ballot.set(node, Vote::Waiting));
+            }
+            Step::CallStandIns => ballot.add_stand_ins(STAND_INS.collect(), |n| !state.down[n]),
+            Step::Recount if self.0 == Some(Break::SkipTheRecount) => ballot.needs_recount = false,
+            Step::Recount => ballot.recount(),
+            Step::Done(verdict) if state.pinned => state.read = Some(verdict),
+            Step::Done(verdict) => {
+                state.pinned = verdict == Verdict::Yes;
+                state.ballot = fresh_ballot();
+                state.goal = match state.pinned {
+                    false => Goal::Store,
+                    true if self.0 == Some(Break::ReadAsALookUp) => Goal::Look,
+                    true => Goal::Read,
+                };
+            }
+        }
+        Some(())
+    }
+}
+
+impl State {
+    fn answer(&mut self, node: usize) -> Vote {
+        match (self.goal, self.copies[node]) {
+            _ if self.down[node] => Vote::Silent,
+            (Goal::Store, _) | (Goal::Confirm, Copy::Stale) => {
+                self.copies[node] = Copy::Stamped;
+                Vote::Yes
+            }
+            (_, Copy::None) if STAND_INS.contains(&node) => Vote::Unsure,
+            (_, Copy::None) => Vote::No,
+            _ => Vote::Yes,
+        }
+    }
+
+    /// Whether the client would wait for good if no node stopped or started.
+    fn is_stalled(&self) -> bool {
+        let is_silent_if_down = |(node, vote): (usize, Vote)| match vote {
+            Vote::Waiting | Vote::Late => false,
+            Vote::Silent => self.down[node],
+            _ => true,
+        };
+        self.ballot.step(self.goal) == Step::Wait && self.ballot.votes().all(is_silent_if_down)
+    }
+}
+
+impl Model for Site {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let start = |copy| State {
+            copies: [copy, copy, copy, Copy::None, Copy::None],
+            down: [false; NODES],
+            goal: Goal::Confirm,
+            ballot: fresh_ballot(),
+            pinned: false,
+            read: None,
+        };
+        vec![start(Copy::None), start(Copy::Stale)]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        if state.read.is_some() {
+            return;
+        }
+        actions.push(Action::Step);
+        for node in 0..NODES {
+            actions.extend([Action::Answer, Action::Lag, Action::StopOrStart].map(|act| act(node)));
+            if !state.down[node] {
+                actions.push(Action::Sweep(node));
+                actions.extend(STAND_INS.contains(&node).then_some(Action::HandOver(node)));
+                let takers = OWNERS.filter(|&to| !state.down[to]);
+                actions.extend(takers.map(|to| Action::Offer { from: node, to }));
+            }
+        }
+    }
+
+    fn next_state(&self, last: &State, action: Action) -> Option<State> {
+        let mut state = last.clone();
+        match action {
+            Action::Step => self.step(&mut state)?,
+            Action::Answer(node) => {
+                let asked = [Vote::Waiting, Vote::Late, Vote::Silent];
+                last.ballot.vote(node).filter(|vote| asked.contains(vote))?;
+                let vote = state.answer(node);
+                state.ballot.set(node, vote);
+            }
+            Action::Lag(node) => {
+                last.ballot.vote(node).filter(|&vote| vote == Vote::Waiting)?;
+                state.ballot.set(node, Vote::Late);
+            }
+            Action::StopOrStart(node) => state.down[node] ^= true,
+            Action::Offer { from, to } => state.copies[to] = last.copies[to].max(last.copies[from]),
+            Action::HandOver(node) => {
+                let excused =
+                    |owner| last.down[owner] && self.0 == Some(Break::DeleteWithAnOwnerDown);
+                let has_it = |owner: usize| last.copies[owner] >= last.copies[node];
+                OWNERS.into_iter().all(|owner| has_it(owner) || excused(owner)).then_some(())?;
+                state.copies[node] = Copy::None;
+            }
+            // Marks go only to owners, so a stand-in that swept would find its copy unmarked.
+            Action::Sweep(node) if STAND_INS.contains(&node) => {
+                (last.pinned && self.0 == Some(Break::SweepStandIns)).then_some(())?;
+                state.copies[node] = Copy::None;
+            }
+            Action::Sweep(node) => {
+                (last.copies[node] == Copy::Stale).then(|| state.copies[node] = Copy::None)?;
+            }
+        }
+        (state.down.iter().filter(|&&down| down).count() <= DOWN_MAX).then_some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(DURABLE, |_, state: &State| {
+                let copies = state.copies.iter().filter(|&&copy| copy == Copy::Stamped);
+                !state.pinned || copies.count() >= QUORUM
+            }),
+            Property::always(FOUND, |_, state: &State| state.read != Some(Verdict::No)),
+            Property::always("a writer never waits for two nodes", |_, state: &State| {
+                state.pinned || !state.is_stalled()
+            }),
+            Property::sometimes("only a stand-in can serve the read", |_, state: &State| {
+                let is_useless =
+                    |owner: usize| state.down[owner] || state.copies[owner] == Copy::None;
+                state.read == Some(Verdict::Yes) && OWNERS.into_iter().all(is_useless)
+            }),
+        ]
+    }
+}
+
+const DURABLE: &str = "a confirmed chunk has two stamped copies";
+const FOUND: &str = "a read never calls a confirmed chunk absent";
+
+#[test]
+fn two_nodes_down_stall_no_writer_and_hide_no_chunk() {
+    let checker = Site(None).checker().threads(2).spawn_dfs().join();
+    checker.assert_properties();
+    println!("{} states", checker.unique_state_count());
+}
+
+#[test]
+fn each_guard_is_needed() {
+    for (guard, promise) in [
+        (Break::ReadAsALookUp, FOUND),
+        (Break::SkipTheRecount, FOUND),
+        (Break::DeleteWithAnOwnerDown, DURABLE),
+        (Break::SweepStandIns, DURABLE),
+    ] {
+        let finish = stateright::HasDiscoveries::AnyFailures;
+        let checker = Site(Some(guard)).checker().finish_when(finish).spawn_bfs().join();
+        assert!(checker.discovery(promise).is_some(), "{guard:?} went unnoticed");
+    }
+}

@@ -1,0 +1,119 @@
+//! Sites in which two of a partition's owners are down.
+
+use tree::{ChunkSource, ReadError};
+
+use super::*;
+
+/// Nodes whose indices are equal modulo `racks` share a rack.
+async fn racked_cluster(nodes: usize, racks: usize) -> Cluster {
+    let cluster = Cluster::start(nodes).await;
+    let site = cluster.site();
+    for index in 0..nodes {
+        let (name, catalog) = (cluster.name(index), site.catalog());
+        let node = catalog.get::<catalog::Node>(&name).await.unwrap().unwrap();
+        let rack = format!("rack{}", index % racks);
+        catalog.put(&name, &catalog::Node { rack, ..node }).await.unwrap();
+    }
+    cluster.settled().await;
+    cluster
+}
+
+/// The fewest copies that any of the chunks has on these nodes, stamped `floor` or later.
+fn fewest_copies(cluster: &Cluster, nodes: &[usize], ids: &[Fingerprint], floor: u64) -> usize {
+    let entries = |&node: &usize| cluster.node(node).storage.store().entries(ids).unwrap();
+    let stores = Vec::from_iter(nodes.iter().map(entries));
+    let copies = |at: usize| {
+        stores.iter().filter(|store| store[at].is_some_and(|entry| entry.stamp >= floor)).count()
+    };
+    (0..ids.len()).map(copies).min().unwrap()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn every_call_goes_on_with_a_rack_down_and_one_more_node_frozen() {
+    let mut cluster = racked_cluster(9, 3).await;
+    let (site, old, new) = (cluster.site(), chunks(1, 300), chunks(2, 300));
+    site.put(old.clone(), 1).await.unwrap();
+    cluster.settled().await;
+    for node in [0, 3, 6] {
+        cluster.stop(node).await;
+    }
+    cluster.pause(1).await;
+
+    assert_eq!(site.have_confirmed(&ids(&new), 5).await.unwrap(), [false; 300]);
+    assert_eq!(site.find(&ids(&new)).await.unwrap(), vec![None; 300]);
+    site.put(new.clone(), 5).await.unwrap();
+    assert_eq!(site.have(&ids(&old), 5).await.unwrap(), [true; 300]);
+    let all = [old, new].concat();
+    assert_eq!(site.sealed(&ids(&all), 5).await.unwrap(), [false; 600]);
+    site.seal(&ids(&all), 5).await.unwrap();
+    assert_eq!(site.sealed(&ids(&all), 5).await.unwrap(), [true; 600]);
+    assert_eq!(site.get(&ids(&all)).await.unwrap(), all);
+    assert!(fewest_copies(&cluster, &[2, 4, 5, 7, 8], &ids(&all), 5) >= 2);
+
+    cluster.resume(1);
+    for node in [0, 3, 6] {
+        cluster.restart(node).await;
+    }
+    assert_fully_stored(&cluster, &ids(&all), 5).await;
+}
+
+/// Chunks that nodes 0, 1 and 2 own, stored while 0 and 1 were down.
+async fn handed_off(cluster: &mut Cluster) -> Vec<Chunk> {
+    let layout = cluster.site().layout().await.unwrap();
+    let owners = [0, 1, 2].map(|node| cluster.name(node));
+    let mut stored = chunks(1, 400);
+    stored.retain(|chunk| layout.holders(Partition::of(chunk.id())).all(|n| owners.contains(n)));
+    assert!(!stored.is_empty());
+    cluster.stop(0).await;
+    cluster.stop(1).await;
+    cluster.site().put(stored.clone(), 3).await.unwrap();
+    stored
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stand_in_serves_and_restores_a_chunk_whose_only_owner_is_wiped() {
+    let mut cluster = Cluster::start(4).await;
+    let stored = handed_off(&mut cluster).await;
+    cluster.wipe(2).await;
+    assert_eq!(cluster.site().get(&ids(&stored)).await.unwrap(), stored);
+
+    cluster.restart(0).await;
+    eventually("the owner that is back has its copies", async || {
+        fewest_copies(&cluster, &[0, 3], &ids(&stored), 3) == 2
+    })
+    .await;
+    cluster.restart(1).await;
+    cluster.restart(2).await;
+    assert_fully_stored(&cluster, &ids(&stored), 3).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_owners_that_missed_a_write_cannot_make_it_absent() {
+    let mut cluster = Cluster::start(4).await;
+    let stored = handed_off(&mut cluster).await;
+    cluster.stop(2).await;
+    cluster.stop(3).await;
+    cluster.restart(0).await;
+    cluster.restart(1).await;
+    let site = cluster.site();
+    assert!(site.find(&ids(&stored)).await.unwrap().iter().all(Option::is_none));
+    let read = site.with_patience(SHORT_PATIENCE).get(&ids(&stored)).await;
+    assert!(matches!(read, Err(ReadError::Unavailable(_))), "{read:?}");
+
+    cluster.restart(3).await;
+    assert_eq!(site.get(&ids(&stored)).await.unwrap(), stored);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_whole_rack_may_stop_under_writes_and_then_no_other_node() {
+    let mut cluster = racked_cluster(9, 3).await;
+    let site = cluster.site();
+    for node in [0, 3, 6] {
+        let name = cluster.name(node);
+        eventually("leave to stop", async || site.ok_to_stop(&name).await.is_ok()).await;
+        site.set_maintenance(&name, true).await.unwrap();
+        cluster.stop(node).await;
+        site.put(chunks(node as u64, 300), 1).await.unwrap();
+    }
+    assert!(site.ok_to_stop(&cluster.name(1)).await.is_err());
+}
