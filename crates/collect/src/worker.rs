@@ -124,7 +124,8 @@ impl Worker {
         .await?;
         let absent: Vec<_> =
             ids.zip(&pages).filter(|(_, page)| page.is_none()).map(|(id, _)| id).collect();
-        let found = self.site.search(&absent).await.map_err(|e| Fault::Unreachable(e.to_string()))?;
+        let found =
+            self.site.search(&absent).await.map_err(|e| Fault::Unreachable(e.to_string()))?;
         pages
             .iter_mut()
             .filter(|page| page.is_none())

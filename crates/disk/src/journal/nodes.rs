@@ -111,7 +111,11 @@ impl Nodes {
         M: Method<Reply = Result<(), Refusal>>,
     {
         let calls = |node| self.call(node, request);
-        let (_, faults) = self.gather(nodes, calls, COPIES_MIN, Instant::now()).await;
+        let members = self.catalog().members().borrow().clone();
+        // Two that lag the first are not waited for if another node can take their place.
+        let has_spare = members.up_with_role(Role::Storage).nth(COPIES).is_some();
+        let enough = if has_spare { 1 } else { COPIES_MIN };
+        let (_, faults) = self.gather(nodes, calls, enough, Instant::now()).await;
         if faults.is_empty() { Ok(()) } else { Err(describe(&faults)) }
     }
 
@@ -257,7 +261,8 @@ impl Nodes {
             let round = &candidates[tried..(tried + count).min(candidates.len())];
             tried += round.len();
             let fill = |node| self.fill(node, &create, backlog);
-            let (done, failed) = self.gather(round, fill, lacking, began).await;
+            let enough = if tried < fit { lacking.min(1) } else { lacking };
+            let (done, failed) = self.gather(round, fill, enough, began).await;
             chosen.extend(done.into_iter().cloned());
             faults.extend(failed);
         }

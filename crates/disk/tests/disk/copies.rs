@@ -118,3 +118,18 @@ async fn a_drain_waits_for_a_copy_that_its_node_cannot_vouch_for() {
     cluster.settled().await;
     assert!(journal::health(&site).await.unwrap().rebalancing);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_journal_leaves_two_frozen_nodes_for_two_that_answer() {
+    let mut cluster = testing::cluster(4).await;
+    testing::create(&cluster.site(), "d", vec![0; 4096]).await;
+    let disk = testing::host(&cluster, "host").attach("d").await.unwrap();
+    disk.write(0, noise(1, 4096), true).await.unwrap();
+    let keepers = Vec::from_iter((0..4).filter(|&node| !segments(&cluster, node).is_empty()));
+    for &node in &keepers[..2] {
+        cluster.pause(node).await;
+    }
+    disk.write(0, noise(2, 4096), true).await.unwrap();
+    let mut others = (0..4).filter(|node| !keepers[..2].contains(node));
+    assert!(others.all(|node| !segments(&cluster, node).is_empty()));
+}
