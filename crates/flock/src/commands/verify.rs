@@ -82,7 +82,10 @@ pub fn serve(flocks: &Flocks, router: &Router) {
 }
 
 async fn check(site: &Site, ids: &[Fingerprint], depth: Depth) -> Result<Checked> {
-    let found = site.find(ids).await?;
+    let found = match depth {
+        Depth::Bytes => site.find(ids).await?,
+        Depth::Index => site.search(ids).await?,
+    };
     let pages: Vec<_> = found.iter().map(|chunk| Page::decode(chunk.as_ref()?).ok()).collect();
     let mut sizes: BTreeMap<_, _> = ids.iter().map(|id| (*id, 0)).collect();
     for page in &pages {
@@ -96,7 +99,7 @@ async fn check(site: &Site, ids: &[Fingerprint], depth: Depth) -> Result<Checked
     let all: Vec<_> = sizes.keys().copied().collect();
     let counts = match depth {
         Depth::Bytes => site.copies(&all).await?,
-        Depth::Index => site.have(&all, 0).await?.into_iter().map(u8::from).collect(),
+        Depth::Index => site.holds(&all).await?.into_iter().map(u8::from).collect(),
     };
     let copies: HashMap<_, _> = all.into_iter().zip(counts).collect();
     let judge = |page: Option<Page>| match page {

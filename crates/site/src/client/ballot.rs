@@ -22,7 +22,7 @@ pub(super) enum Goal {
     Store,
     /// Have a quorum stamp what it has stored. A wrong "no" only makes a writer store it again.
     Confirm,
-    /// Have a quorum seal what it has stored, or be certain that it is not stored.
+    /// As `Confirm`, for a seal or an audit, whose "no" must be certain.
     Seal,
     /// As `Confirm`, asking only a quorum of its owners.
     /// Anything but agreement is [`Verdict::Short`].

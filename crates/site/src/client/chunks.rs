@@ -65,6 +65,11 @@ impl Site {
         self.confirm(Goal::Confirm, ids, Question::Have(floor), floor).await
     }
 
+    /// As [`Site::have`] at no floor, with a false that is as certain as a None from [`Site::search`].
+    pub async fn holds(&self, ids: &[Fingerprint]) -> Result<Vec<bool>, WriteError> {
+        self.confirm(Goal::Seal, ids, Question::Have(0), 0).await
+    }
+
     /// As [`Site::have`], but asks a third owner only where two disagree. So it may miss a chunk that
     /// has one copy because its writer failed before it was confirmed.
     pub async fn have_confirmed(

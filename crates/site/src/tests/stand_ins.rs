@@ -99,9 +99,11 @@ async fn two_owners_that_missed_a_write_cannot_make_it_absent() {
     assert!(site.find(&ids(&stored)).await.unwrap().iter().all(Option::is_none));
     let read = site.with_patience(SHORT_PATIENCE).get(&ids(&stored)).await;
     assert!(matches!(read, Err(ReadError::Unavailable(_))), "{read:?}");
+    assert!(site.with_patience(SHORT_PATIENCE).holds(&ids(&stored)).await.is_err());
 
     cluster.restart(3).await;
     assert_eq!(site.get(&ids(&stored)).await.unwrap(), stored);
+    assert!(site.holds(&ids(&stored)).await.unwrap().iter().all(|&held| held));
 }
 
 #[tokio::test(flavor = "multi_thread")]
