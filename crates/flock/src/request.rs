@@ -100,6 +100,14 @@ pub struct MoveRequest {
     pub to: String,
     #[serde(default)]
     pub when: When,
+    /// Stops the guests only once the rest is forecast to cross in this long. Otherwise the move
+    /// fails and they run on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_pause_s: Option<f64>,
+    /// Sends all that it can while the guests run, and hands over in time to be running this long
+    /// after the request.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub within_s: Option<f64>,
     /// Serves the disks at the destination and starts no hypervisor there.
     #[serde(default)]
     pub disks_only: bool,

@@ -43,6 +43,7 @@ pub fn cargo(round: u32, snapshot: Option<Label>) -> Cargo {
         snapshot,
         description: Description { vms: vec![vm("db")] },
         bases: Vec::new(),
+        head_start: false,
         urgent: false,
         origin: None,
         isolated: false,

@@ -46,6 +46,12 @@ pub struct Move {
     #[arg(long, default_value = "ready", value_parser = PossibleValuesParser::new(["ready", "complete"])
         .map(|when| if when == "ready" { When::Ready } else { When::Complete }))]
     when: When,
+    /// With --when complete: stop the guests only once the rest is forecast to cross in this long. Otherwise fail, and leave them running
+    #[arg(long, value_name = "TIME", value_parser = args::duration)]
+    max_pause: Option<Duration>,
+    /// Send all that can cross while the guests run, and hand over in time to be running this long from now
+    #[arg(long, value_name = "TIME", value_parser = args::duration)]
+    within: Option<Duration>,
     /// Serve the disks there for someone else's hypervisor
     #[arg(long)]
     disks_only: bool,
@@ -112,6 +118,8 @@ impl Move {
             to: self.sending.to.to_string(),
             detach: self.sending.detach,
             when: self.when,
+            max_pause_s: self.max_pause.map(|time| time.as_secs_f64()),
+            within_s: self.within.map(|time| time.as_secs_f64()),
             disks_only: self.disks_only,
             force: self.shutdown.force,
             timeout_s: self.shutdown.timeout_s(),

@@ -238,6 +238,9 @@ fn summarise(task: &Task) -> Summary {
             let step = match (outgoing.step, moving.map(|moving| (&moving.departure, moving.when)))
             {
                 (Step::Begin, _) => "preparing",
+                (Step::Sending, _) if moving.is_some_and(|moving| moving.within.is_some()) => {
+                    "copying"
+                }
                 (Step::Sending, Some((_, When::Ready))) => "sending the boot set",
                 (Step::Stopping, _) => "stopping the VMs",
                 (Step::Finishing, _) => "sending the last changes",
@@ -247,7 +250,7 @@ fn summarise(task: &Task) -> Summary {
                 (_, Some((Departure::Taken, _))) => "starting the VMs at the destination",
                 _ => "copying",
             };
-            let whole = launched && moving.is_some_and(|moving| moving.when == When::Complete);
+            let whole = moving.is_some_and(|moving| moving.whole);
             let kind = if moving.is_some() { "move" } else { "copy" };
             Summary { kind, step, offered: outgoing.round_heard > 0, launched, whole }
         }

@@ -99,13 +99,25 @@ pub struct Outgoing {
 pub struct Move {
     pub departure: Departure,
     pub when: When,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub max_pause: Option<Duration>,
+    /// From the job's creation.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub within: Option<Duration>,
     pub halt: Halt,
     pub disks_only: bool,
     /// How the flock had been launched here when it was handed over.
     pub was: Option<Mode>,
+    /// `None` between rounds.
     pub round_began: Option<Timestamp>,
+    /// How long each round took that has arrived whole, from before its cut.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub rounds: Vec<Duration>,
     pub stopped: Option<Timestamp>,
     pub launched: bool,
+    /// The destination had all of the flock when it launched it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub whole: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -165,8 +177,11 @@ pub enum Reached {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Cargo {
     pub round: u32,
-    /// `None` for a preview of a flock that is about to move, of which only the boot set is wanted.
+    /// `None` for a preview of a flock that is about to move, of which the boot set is wanted.
     pub snapshot: Option<Label>,
+    /// The rest of the preview is wanted too, until the next round replaces it.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub head_start: bool,
     pub description: Description,
     /// Snapshots that the source keeps for the job and the destination may hold too, best first.
     pub bases: Vec<SnapshotRef>,

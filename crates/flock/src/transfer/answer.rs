@@ -288,7 +288,11 @@ async fn unload(
     flock: &mut Flock,
     cargo: &Cargo,
 ) -> Result<Option<Lane>> {
-    let wanted = cargo.unpack(tx, &flock.key).await?;
+    let before = match job.task.reached {
+        Reached::Committed => Some(job.cargo(tx).await?.description),
+        _ => None,
+    };
+    let wanted = cargo.unpack(tx, &flock.key, before).await?;
     let bases = wanted.iter().filter_map(|wanted| wanted.basis).collect();
     tx.put(&job.pin_key(), &Pin { roots: bases, covered_by: None });
     tx.put(&job.id, &Cargo { wanted, ..cargo.clone() });

@@ -41,6 +41,7 @@ impl Cargo {
                 snapshot,
                 description,
                 bases,
+                head_start: false,
                 urgent: false,
                 origin,
                 isolated,
@@ -50,9 +51,14 @@ impl Cargo {
         ))
     }
 
-    /// What the destination asks the link for.
-    pub async fn unpack(&self, tx: &Txn, flock: &Key) -> Result<Vec<Wanted>> {
-        let mut held = Vec::new();
+    /// What the destination asks the link for. `before` is the job's last round, if all of it arrived.
+    pub async fn unpack(
+        &self,
+        tx: &Txn,
+        flock: &Key,
+        before: Option<Description>,
+    ) -> Result<Vec<Wanted>> {
+        let mut held = Vec::from_iter(before);
         for base in &self.bases {
             if let Some(owner) = Flock::find(tx, &flock.sibling(&base.flock)).await?
                 && let Some(entry) = owner.committed().find(|entry| entry.label.id == base.id)

@@ -58,7 +58,7 @@ pub async fn answer(flocks: &Flocks, letter: &Letter, cargo: &Cargo) -> Result<E
         }
         match obstacle(flocks, letter, letter.trial.is_some(), cargo, &flock)? {
             Some(refusal) => Err(refusal),
-            None => cargo.unpack(&tx, &letter.flock).await,
+            None => cargo.unpack(&tx, &letter.flock, None).await,
         }
     };
     let estimate = flocks.link.estimate(&letter.from, &flocks.transact(unpack).await?).await?;

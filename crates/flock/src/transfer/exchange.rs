@@ -1,20 +1,19 @@
 //! The source's letters about a job, and what it makes of the reports that come back.
 
+use std::time::Duration;
+
 use catalog::Txn;
 use format::Name;
-use jiff::{SignedDuration, Timestamp};
+use jiff::Timestamp;
 use site::Pin;
 
-use super::outgoing::{give, want, wind_up};
+use super::outgoing::{give, since, time_left, want, wind_up};
+use super::rounds::{self, Next};
 use super::wire::{self, Body, JobLetter, Letter, Report, Want};
 use crate::handover::{Arrival, Ask, Departure};
 use crate::records::{Cargo, Flock, Job, Outcome, Outgoing, Placed, Reached, Run, Step};
 use crate::runner::Runner;
-use crate::{Error, Flocks, Result, When};
-
-/// A move that copies first copies again, while its guests run, after a round that took this long.
-const ROUND_TIME_MAX: SignedDuration = SignedDuration::from_secs(20);
-const ROUNDS_MAX: u32 = 5;
+use crate::{Error, Flocks, Result};
 
 type Sent = Job<Outgoing>;
 
@@ -71,8 +70,8 @@ pub async fn ask(runner: &Runner, until: Want) -> Result<Report> {
 pub async fn talk(runner: &Runner) -> Result<()> {
     let flocks = &runner.flocks;
     let write = |tx: Txn, job: Sent| async move {
-        let is_running = job.find_flock(&tx).await?.is_some_and(|flock| flock.mode().is_some());
-        Ok((letter(flocks, &tx, &job, None, want(&job.task, is_running)).await?, job.task.to))
+        let mode = job.find_flock(&tx).await?.and_then(|flock| flock.mode());
+        Ok((letter(flocks, &tx, &job, None, want(&job, mode)).await?, job.task.to))
     };
     let (letter, to) = runner.update(write).await?;
     let report = &match send(flocks, &letter, &to).await {
@@ -116,10 +115,11 @@ async fn hear(
     if let Some(arrival) = report.arrival {
         hear_arrival(tx, me, job, flock.as_mut(), arrival, report).await?;
     }
+    let is_late = time_left(job, None).is_some_and(|left| left.hand_over.is_zero());
     match (job.task.step, flock.as_mut()) {
         (Step::Sending, Some(flock)) if !flock.standing.live => drop(flock.live()?),
-        (Step::Sending, Some(flock)) => advance(job, flock, reached),
-        (Step::Finishing, Some(flock)) if reached == Some(Reached::Committed) => {
+        (Step::Sending, Some(flock)) => advance(tx, job, flock, reached).await?,
+        (Step::Finishing, Some(flock)) if reached == Some(Reached::Committed) || is_late => {
             give(tx, job, flock).await?
         }
         (Step::Following, flock) if report.closed => {
@@ -149,7 +149,7 @@ async fn hear_arrival(
     let was = moving.was;
     if moving.departure == Departure::Taken {
         if let (Some(vms), false) = (&report.launched, moving.launched) {
-            moving.launched = true;
+            (moving.launched, moving.whole) = (true, report.reached == Reached::Committed);
             job.downtime_s = report.downtime_s;
             tx.put(&job.id, &Placed(vms.clone()));
             job.set_lane(tx, None).await?;
@@ -173,20 +173,53 @@ async fn hear_arrival(
 }
 
 /// Goes on from [`Step::Sending`] if enough has crossed.
-fn advance(job: &mut Sent, flock: &mut Flock, reached: Option<Reached>) {
-    let is_running = flock.mode().is_some();
-    let Want::Reached(enough) = want(&job.task, is_running) else { return };
-    let Some(moving) = job.task.moving.as_mut().filter(|_| reached >= Some(enough)) else { return };
-    let now = Timestamp::now();
-    let was_long =
-        moving.round_began.is_some_and(|began| now.duration_since(began) > ROUND_TIME_MAX);
-    if moving.when == When::Complete && is_running && was_long && job.task.round < ROUNDS_MAX {
-        job.task.step = Step::Begin;
-    } else {
-        moving.stopped = Some(now);
-        job.task.step = Step::Stopping;
-        job.try_lock(flock);
+async fn advance(
+    tx: &Txn,
+    job: &mut Sent,
+    flock: &mut Flock,
+    reached: Option<Reached>,
+) -> Result<()> {
+    let left = time_left(job, flock.mode());
+    if left.is_some() && reached >= Some(Reached::Staged) {
+        // The rest is bulk, which no other move's launch should queue behind.
+        job.set_lane(tx, None).await?;
     }
+    let Want::Reached(enough) = want(job, flock.mode()) else { return Ok(()) };
+    let Some(moving) = job.task.moving.as_mut().filter(|_| reached >= Some(enough)) else {
+        return Ok(());
+    };
+    let took = moving.round_began.take_if(|_| enough == Reached::Committed).map(since);
+    moving.rounds.extend(took);
+    let next = match took {
+        _ if enough < Reached::Committed || flock.mode().is_none() => Next::Stop,
+        // The guests were stopped and started again since the last round.
+        None => Next::Round,
+        Some(_) => rounds::next(&moving.rounds, moving.max_pause),
+    };
+    match next {
+        Next::Round => {
+            moving.round_began = Some(Timestamp::now());
+            job.task.step = Step::Begin;
+        }
+        Next::Stop => {
+            moving.stopped = Some(Timestamp::now());
+            job.task.step = Step::Stopping;
+            job.try_lock(flock);
+        }
+        Next::GiveUp(pause) => {
+            let failure = Outcome::Failed(too_busy(pause, moving.rounds.len()));
+            wind_up(tx, job, Some(flock), failure).await?;
+        }
+    }
+    Ok(())
+}
+
+fn too_busy(pause: Duration, rounds: usize) -> Error {
+    Error::Conflict(format!(
+        "after {rounds} rounds the last changes would still take {:.1} s, which is over --max-pause. \
+         The guests run on; allow a longer pause, or move when they write less",
+        pause.as_secs_f64()
+    ))
 }
 
 /// Lets go of the job's data, which the destination no longer needs.

@@ -44,13 +44,13 @@ pub async fn step(runner: &Runner) -> Result<()> {
         }
     };
     let fetching = runner.persist(|| async {
-        match (&cargo.snapshot, job.task.reached) {
-            (None, Reached::Recorded | Reached::Checked) => {
-                prepare(runner, job, transfer, cargo).await
-            }
-            (Some(_), Reached::Recorded) => pull(runner, job, transfer, cargo).await,
-            _ => Ok(()),
+        if cargo.snapshot.is_none() && job.task.reached < Reached::Staged {
+            prepare(runner, job, transfer, cargo).await?;
         }
+        if (cargo.snapshot.is_some() || cargo.head_start) && job.task.reached < Reached::Committed {
+            pull(runner, job, transfer, cargo).await?;
+        }
+        Ok(())
     });
     let (launched, fetched) = tokio::join!(launching, fetching);
     launched.and(fetched)?;
@@ -95,7 +95,7 @@ async fn launch(runner: &Runner) -> Result<()> {
     runner.update(record).await
 }
 
-/// Brings a whole snapshot and commits it.
+/// Brings a whole round, and commits its snapshot if it has one.
 async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Cargo) -> Result<()> {
     let link = &runner.flocks.link;
     runner.take_turn().await;

@@ -16,7 +16,10 @@ mod exchange;
 pub mod incoming;
 pub mod outgoing;
 mod prepare;
+mod rounds;
 pub mod wire;
+
+use std::time::Duration;
 
 use catalog::Txn;
 use format::Name;
@@ -29,7 +32,7 @@ use crate::flocks::{Once, optional_name};
 use crate::handover::{Ask, Departure};
 use crate::records::{Flock, Halt, Job, Key, Move, Outcome, Outgoing, Step};
 use crate::runner::interrupt;
-use crate::{CopyRequest, Error, Flocks, JobView, MoveRequest, Result};
+use crate::{CopyRequest, Error, Flocks, JobView, MoveRequest, Result, When};
 
 impl Flocks {
     /// Returns once the job is recorded. Follow it with [`Self::job_wait`].
@@ -74,13 +77,18 @@ impl Flocks {
         let plan = &Move {
             departure: Departure::Holding,
             when: request.when,
+            max_pause: request.max_pause_s.map(|time| duration("--max-pause", time)).transpose()?,
+            within: request.within_s.map(|time| duration("--within", time)).transpose()?,
             halt: Halt::new(request.force, request.timeout_s)?,
             disks_only: request.disks_only,
             was: None,
             round_began: None,
+            rounds: Vec::new(),
             stopped: None,
             launched: false,
+            whole: false,
         };
+        require_coherent(plan)?;
         let once = Once::new("move", key, &request, request.request_id.as_ref())?;
         let begin = |tx: Txn| async move {
             let (mut flock, ()) =
@@ -124,6 +132,24 @@ impl Flocks {
         }
         tx.get::<PairedSite>(to).await?.map(drop).ok_or_else(|| wire::not_paired(to))
     }
+}
+
+fn duration(flag: &str, seconds: f64) -> Result<Duration> {
+    Duration::try_from_secs_f64(seconds)
+        .map_err(|_| Error::Invalid(format!("{flag} must be a time of zero or more")))
+}
+
+fn require_coherent(plan: &Move) -> Result<()> {
+    let fault = match plan.when {
+        When::Ready if plan.max_pause.is_some() => {
+            "--max-pause bounds the last changes, which this move does not wait for; add --when complete"
+        }
+        When::Complete if plan.within.is_some() => {
+            "--within may hand over before all has arrived, and --when complete never does; choose one"
+        }
+        _ => return Ok(()),
+    };
+    Err(Error::Invalid(fault.into()))
 }
 
 fn require_movable(flock: &Flock) -> Result<()> {

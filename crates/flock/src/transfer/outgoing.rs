@@ -15,6 +15,7 @@ use jiff::Timestamp;
 use site::Pin;
 
 use super::exchange;
+use super::rounds::Deadlines;
 use super::wire::Want;
 use crate::commands::snapshot;
 use crate::handover::{Arrival, Departure};
@@ -54,9 +55,10 @@ pub async fn step(runner: &Runner, job: &Outgoing) -> Result<()> {
     }
 }
 
-/// A move that copies first is limited at its destination, with the copies.
+/// A move that copies first is limited at its destination, with the copies. One with a deadline
+/// queues only for its first round.
 pub fn lane(moving: &Move) -> Option<Lane> {
-    (moving.when == When::Ready).then_some(Lane::Moves)
+    (moving.when == When::Ready && moving.rounds.is_empty()).then_some(Lane::Moves)
 }
 
 /// Takes the present state, while the guests run, as the job's next round.
@@ -68,9 +70,9 @@ async fn begin(runner: &Runner, moving: Option<&Move>) -> Result<()> {
         return copy_arriving(runner).await;
     }
     runner.arrived().await?;
+    let is_preview = moving.is_some_and(|moving| moving.when == When::Ready);
     let lane = moving.and_then(lane);
-    let is_preview = lane.is_some();
-    if is_preview {
+    if lane.is_some() {
         runner.update(|tx, job: Sent| async move { job.set_lane(&tx, lane).await }).await?;
         runner.take_turn().await;
     }
@@ -126,14 +128,18 @@ pub async fn load(
     description: Description,
 ) -> Result<()> {
     job.task.round += 1;
+    let head_start =
+        label.is_none() && job.task.moving.as_ref().is_some_and(|moving| moving.within.is_some());
     job.snapshot = label.as_ref().map(|label| label.name.clone());
     job.logical_bytes = description.logical_bytes();
     let (cargo, roots) =
         Cargo::pack(tx, flock, &job.task.to, job.task.round, label, description).await?;
-    tx.put(&job.id, &Cargo { urgent: job.task.step == Step::Stopping, ..cargo });
+    tx.put(&job.id, &Cargo { urgent: job.task.step == Step::Stopping, head_start, ..cargo });
     tx.put(&job.pin_key(), &Pin { roots, covered_by: None });
     job.task.step = if job.task.moving.is_some() { Step::Sending } else { Step::Following };
-    job.task.moving.iter_mut().for_each(|moving| moving.round_began = Some(Timestamp::now()));
+    if let Some(moving) = &mut job.task.moving {
+        moving.round_began.get_or_insert_with(Timestamp::now);
+    }
     Ok(())
 }
 
@@ -197,9 +203,12 @@ async fn stop(runner: &Runner, moving: &Move) -> Result<()> {
             give(&tx, &mut job, &mut flock).await?;
         } else {
             load_present(&tx, &mut job, &mut flock, description).await?;
-            match moving.when {
-                When::Ready => give(&tx, &mut job, &mut flock).await?,
-                When::Complete => job.task.step = Step::Finishing,
+            // Only a move whose rounds had caught up waits for the last changes.
+            let has_caught_up = !moving.rounds.is_empty() && moving.round_began.is_none();
+            if moving.when == When::Complete || has_caught_up {
+                job.task.step = Step::Finishing;
+            } else {
+                give(&tx, &mut job, &mut flock).await?;
             }
         }
         job.save(&tx);
@@ -230,14 +239,33 @@ pub async fn give(tx: &Txn, job: &mut Sent, flock: &mut Flock) -> Result<()> {
     Ok(())
 }
 
-/// What the source is waiting to hear.
-pub fn want(job: &Outgoing, is_running: bool) -> Want {
+/// What is left of the time to each of a move's deadlines, if it has any.
+pub fn time_left(job: &Sent, mode: Option<Mode>) -> Option<Deadlines> {
+    let moving = job.task.moving.as_ref()?;
+    let halt = matches!(mode, Some(Mode::Qemu { .. })).then_some(moving.halt);
+    let Deadlines { stop, hand_over } = Deadlines::new(moving.within?, halt);
+    let age = since(job.created);
+    Some(Deadlines { stop: stop.saturating_sub(age), hand_over: hand_over.saturating_sub(age) })
+}
+
+pub fn since(time: Timestamp) -> Duration {
+    Timestamp::now().duration_since(time).try_into().unwrap_or_default()
+}
+
+/// What the source is waiting to hear, given how the flock is launched.
+pub fn want(job: &Sent, mode: Option<Mode>) -> Want {
+    let has_time = time_left(job, mode).is_some_and(|left| !left.stop.is_zero());
+    let job = &job.task;
     match (job.step, &job.moving) {
-        // A stopped flock has no downtime to save, so its launch overlaps its boot set.
-        (Step::Sending, Some(Move { when: When::Ready, .. })) if !is_running => {
-            Want::Reached(Reached::Checked)
+        (Step::Sending, Some(moving)) if moving.when == When::Ready && !has_time => {
+            Want::Reached(match mode {
+                // An earlier round has brought the boot set.
+                _ if !moving.rounds.is_empty() => Reached::Recorded,
+                // A stopped flock has no downtime to save, so its launch overlaps its boot set.
+                None => Reached::Checked,
+                Some(_) => Reached::Staged,
+            })
         }
-        (Step::Sending, Some(Move { when: When::Ready, .. })) => Want::Reached(Reached::Staged),
         (Step::Sending | Step::Finishing, _) if job.round_heard > 0 => {
             Want::Reached(Reached::Committed)
         }

@@ -16,6 +16,7 @@ mod import_images;
 mod import_leftovers;
 mod job_commands;
 mod link_bytes;
+mod move_bounds;
 mod move_commands;
 mod move_faults;
 mod move_kernels;
