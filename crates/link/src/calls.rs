@@ -1,7 +1,6 @@
 //! What a site's own nodes ask of its link nodes.
 
 use std::ops::Range;
-use std::time::Duration;
 
 use bytes::Bytes;
 use format::{Fingerprint, Name, Packed, Root};
@@ -54,8 +53,6 @@ pub struct Brought {
     /// The data that the read will need once it has the page that it demanded.
     pub following: Vec<(Fingerprint, Packed)>,
     pub behind: Vec<Behind>,
-    /// The link's, or zero if it is not known.
-    pub round_trip: Duration,
 }
 
 /// Chunks that cross in the same trip as a read's own, and may be read next.
@@ -66,7 +63,7 @@ pub struct Behind {
 }
 
 impl Method for Fault {
-    const NAME: &str = "link.fault.v3";
+    const NAME: &str = "link.fault.v4";
     type Reply = Result<Brought, LinkError>;
 }
 
@@ -96,8 +93,6 @@ pub enum Part {
     Pages(Disk, u8, Vec<Placed>),
     /// These bytes, in this order, and the pages that lead to them.
     Ranges(Disk, Vec<Range<u64>>),
-    /// These leaves and all their chunks. The leaves are then sealed.
-    Leaves(Disk, Vec<Placed>),
     /// Every branch, and every leaf too if the site lacks at most this many.
     Map(Disk, u32),
     /// As [`Part::Chunks`], for a guest that has this many bytes of its profile to read first. They
@@ -106,7 +101,7 @@ pub enum Part {
 }
 
 impl Method for Task {
-    const NAME: &str = "link.task.v1";
+    const NAME: &str = "link.task.v2";
     /// How many bytes of data the site lacked.
     type Reply = Result<u64, LinkError>;
 }
@@ -124,7 +119,7 @@ impl Method for Leafage {
     type Reply = Result<(), LinkError>;
 }
 
-/// As [`Part::Leaves`], but only for as many of the first leaves as it takes to lack `lacking_bytes_max`.
+/// Brings and seals as many of the first leaves as it takes to lack `lacking_bytes_max`.
 /// Nobody knows what a leaf lacks until it is here, and one node must not be left with gigabytes.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Complete {
@@ -149,15 +144,6 @@ impl Method for Complete {
     type Reply = Result<Completed, LinkError>;
 }
 
-/// As [`Complete`], for a node that is kept for guests. It gives the task up once they need it.
-#[derive(Serialize, Deserialize)]
-pub struct Spare(pub Complete);
-
-impl Method for Spare {
-    const NAME: &str = "link.spare.v1";
-    type Reply = Option<Result<Completed, LinkError>>;
-}
-
 /// Asks how a transfer stands at one link node.
 #[derive(Serialize, Deserialize)]
 pub struct Poll {
@@ -171,7 +157,7 @@ pub struct Standing {
     /// Names this count. A node that restarts begins another.
     pub count: u64,
     pub stats: Stats,
-    /// The part of its unfinished [`Part::Leaves`] tasks that is durable already.
+    /// The part of its unfinished [`Complete`] tasks that is durable already.
     pub ahead_bytes: u64,
 }
 

@@ -264,7 +264,7 @@ impl LinkSource {
     /// Reads for a guest that has left its profile. Each such miss holds up the next, so this asks
     /// as few nodes in turn as it can, and leaves it to a link node to look properly.
     ///
-    /// `None` if no link node took the call, as one of an earlier release does not.
+    /// `None` if no link node took the call, or this is no such read.
     async fn fault(&self, ids: &[Fingerprint]) -> Option<Result<Vec<Chunk>, LinkError>> {
         let (miss, keep) = self.near.as_ref().filter(|_| ids.len() <= DEMAND_CHUNKS_MAX)?;
         let (coming, is_page) = (self.coming.as_ref()?, ids.first()?.is_page());
@@ -281,7 +281,7 @@ impl LinkSource {
             return Some(Ok(maps::fill(found, Vec::new())));
         }
         let fault = Fault { demand: self.ask(&absent), miss: miss.clone() };
-        let brought = self.crew.fault(span_key(miss), &fault).await.ok()?;
+        let brought = self.crew.call_any(Class::Demand, span_key(miss), &fault).await.ok()?;
         let Brought { demanded, following, behind, .. } = match brought {
             Ok(brought) => brought,
             // A link node that cannot reach the source may not have looked in the site.

@@ -37,7 +37,7 @@ impl Coming {
             piece.ids.iter().for_each(|id| _ = self.0.remove(id));
             let join = Join { flight: piece.holder.flight, urgent: piece.ids.clone() };
             let node = crew.peer(&piece.holder.node)?;
-            Some(async move { crew.call(&node, &join).await.unwrap_or_default() })
+            Some(async move { crew.call_unless_silent(&node, &join).await.unwrap_or_default() })
         };
         let chunks = join_all(Vec::from_iter(ids.iter().filter_map(take))).await.concat();
         chunks.iter().filter_map(|(id, packed)| packed.open(*id).ok()).collect()

@@ -14,15 +14,12 @@ use rpc::{Connection, Method, Peer, RpcError};
 use serde::{Deserialize, Serialize};
 use site::Site;
 
-use crate::calls::{Brought, Fault};
-use crate::lags::{LAG_MAX, Lags};
+use crate::pulse::{Pulse, hedged};
 use crate::{Class, LANE, LinkError};
 
 const PING_EVERY: Duration = Duration::from_millis(500);
 const PING_TIME_MAX: Duration = Duration::from_secs(2);
 const SUSPECT_FOR: Duration = Duration::from_secs(3);
-const CREW_WITH_QUIET_MIN: usize = 8;
-const NODES_PER_QUIET: usize = 4;
 
 #[derive(Serialize, Deserialize)]
 pub struct Ping;
@@ -36,12 +33,12 @@ impl Method for Ping {
 pub struct Crew {
     pub site: Site,
     failed_at: Arc<Mutex<HashMap<Name, Instant>>>,
-    lags: Arc<Mutex<Lags>>,
+    pulses: Arc<Mutex<HashMap<Name, Pulse>>>,
 }
 
 impl Crew {
     pub fn new(site: Site) -> Crew {
-        Crew { site, failed_at: Arc::default(), lags: Arc::default() }
+        Crew { site, failed_at: Arc::default(), pulses: Arc::default() }
     }
 
     /// The link nodes worth calling, in order of name; or all of them, if none seems so.
@@ -69,67 +66,59 @@ impl Crew {
         Ok(all.iter().filter(|peer| doubt(peer) <= least).cloned().collect())
     }
 
-    /// Those of them that work for a class. In a large crew the first few are kept for guests, so that a
-    /// miss meets idle processors and no queue but the shared link's.
-    pub async fn nodes_for(&self, class: Class) -> Result<Vec<Peer>, LinkError> {
-        let mut nodes = self.nodes().await?;
-        let quiet =
-            if nodes.len() < CREW_WITH_QUIET_MIN { 0 } else { nodes.len() / NODES_PER_QUIET };
-        match class {
-            Class::Demand if quiet > 0 => nodes.truncate(quiet),
-            Class::Bulk => drop(nodes.drain(..quiet)),
-            Class::Demand | Class::Boot => {}
-        }
-        Ok(nodes)
-    }
-
     pub fn peer(&self, name: &Name) -> Option<Peer> {
         self.site.catalog().members().borrow().get(name).map(catalog::Node::peer)
     }
 
-    /// Calls the node that `key` picks, and then up to two others if that one fails.
+    /// Calls the node that `key` picks, and then up to two others if that one fails. A guest's
+    /// call also goes to another as soon as that one falls silent, and the first reply counts.
     pub async fn call_any<M: Method>(
         &self,
         class: Class,
         key: u64,
         request: &M,
     ) -> Result<M::Reply, LinkError> {
-        Ok(self.call_one(class, key, request).await?.1)
-    }
-
-    /// As [`Self::call_any`], and learns how slow the node is.
-    pub async fn fault(
-        &self,
-        key: u64,
-        fault: &Fault,
-    ) -> Result<Result<Brought, LinkError>, LinkError> {
-        let began = Instant::now();
-        let (node, brought) = self.call_one(Class::Demand, key, fault).await?;
-        let (now, took) = (Instant::now(), began.elapsed());
-        let lag = |brought: &Brought| took.checked_sub(brought.round_trip).unwrap_or(took);
-        self.lags.lock().note(now, &node.name, brought.as_ref().map_or(LAG_MAX, lag));
-        Ok(brought)
-    }
-
-    async fn call_one<M: Method>(
-        &self,
-        class: Class,
-        key: u64,
-        request: &M,
-    ) -> Result<(Peer, M::Reply), LinkError> {
         let mut tries = 0;
         loop {
-            let mut nodes = self.nodes_for(class).await?;
-            let mut home = (key % nodes.len() as u64) as usize;
-            if class == Class::Demand {
-                home = self.lags.lock().choose(Instant::now(), &nodes, home);
-            }
-            let node = nodes.swap_remove((home + tries) % nodes.len());
-            match self.call(&node, request).await {
+            let mut nodes = self.nodes().await?;
+            let first = (key % nodes.len() as u64) as usize + tries;
+            let count = nodes.len();
+            nodes.rotate_left(first % count);
+            let other = async {
+                let mut others = nodes[1..].iter().filter(|_| class == Class::Demand);
+                let other = others.find(|node| !self.pulse(node).is_silent())?;
+                self.call(other, request).await.ok()
+            };
+            match hedged(self.call(&nodes[0], request), self.falls_silent(&nodes[0]), other).await {
                 Err(_) if tries < 2 => tries += 1,
-                reply => return Ok((node, reply?)),
+                reply => return Ok(reply?),
             }
         }
+    }
+
+    /// For a guest, which can do without the reply. `None` if the node fails or falls silent.
+    pub async fn call_unless_silent<M: Method>(
+        &self,
+        node: &Peer,
+        request: &M,
+    ) -> Option<M::Reply> {
+        tokio::select! {
+            biased;
+            reply = self.call(node, request) => reply.ok(),
+            () = self.falls_silent(node) => None,
+        }
+    }
+
+    fn pulse(&self, node: &Peer) -> Pulse {
+        self.pulses.lock().entry(node.name.clone()).or_default().clone()
+    }
+
+    async fn falls_silent(&self, node: &Peer) {
+        let ping = || {
+            let (crew, node) = (self.clone(), node.clone());
+            async move { _ = crew.call(&node, &Ping).await }
+        };
+        self.pulse(node).falls_silent(Duration::ZERO, ping).await;
     }
 
     /// Calls the first node that answers, which is the one that acts for the whole site. Two may

@@ -16,11 +16,12 @@ mod crew;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod kin;
-mod lags;
+
 mod maps;
 mod metrics;
 mod node;
 mod pace;
+mod pulse;
 mod remote;
 mod room;
 mod source;

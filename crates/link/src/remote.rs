@@ -17,6 +17,7 @@ use crate::LANE;
 use crate::metrics::{METRICS, timed};
 use crate::pace::Flow;
 use crate::pace::gate::{Forwarding, GateId, Overtake, Paced, Steer};
+use crate::pulse::Pulse;
 use crate::wire::{Ask, Piece, Probe, Stamp};
 
 /// Silence is counted in ticks, so that a pause of this process is not taken for the peer's.
@@ -43,6 +44,7 @@ pub struct Remote {
     gate: GateId,
     health: Mutex<Health>,
     probing: AtomicBool,
+    pulse: Pulse,
 }
 
 impl Remote {
@@ -59,6 +61,7 @@ impl Remote {
             gate,
             health: Mutex::new(health),
             probing: AtomicBool::new(false),
+            pulse: Pulse::default(),
         })
     }
 
@@ -116,7 +119,7 @@ impl Remote {
         leads: bool,
         ask: Ask,
         held: Vec<(u16, Bytes)>,
-    ) -> Result<<Ask as Method>::Reply, RpcError> {
+    ) -> Result<Result<Piece, String>, RpcError> {
         let (class, is_streamed) = (ask.class, ask.turn.is_some());
         let paced = Paced { gate: self.gate, leads, ask, held };
         let call = async {
@@ -184,6 +187,15 @@ impl Remote {
         (health.heard, health.round_trip, health.down) =
             (Instant::now(), Some(sent.elapsed()), false);
         Some((reply, sent.elapsed()))
+    }
+
+    /// Returns once a guest should stop counting on this peer.
+    pub async fn falls_silent(self: &Arc<Self>) {
+        let ping = || {
+            let remote = self.clone();
+            async move { _ = remote.sound().await }
+        };
+        self.pulse.falls_silent(self.round_trip().unwrap_or(TICK), ping).await;
     }
 
     pub fn probe_soon(self: &Arc<Self>) {
@@ -274,6 +286,12 @@ impl Remotes {
                 .cloned(),
             count => Some(up[lane % count].clone()),
         }
+    }
+
+    /// This node's partner, or the next that is neither down nor silent.
+    pub fn pick_heard(&self) -> Option<Arc<Remote>> {
+        let is_heard = |remote: &&Arc<Remote>| !remote.is_down() && !remote.pulse.is_silent();
+        self.list.lock().remotes.iter().find(is_heard).cloned()
     }
 
     pub fn len(&self) -> usize {

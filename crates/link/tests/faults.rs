@@ -226,6 +226,15 @@ impl rpc::Method for AnyAsk {
     type Reply = Result<(bool, u32, Bytes), String>;
 }
 
+/// The same in a stream, whose reply may forward chunks as they are stored.
+#[derive(serde::Serialize, serde::Deserialize)]
+struct AnyStreamedAsk;
+
+impl rpc::Method for AnyStreamedAsk {
+    const NAME: &str = "link.wan.paced.v2";
+    type Reply = Result<(Vec<Option<Bytes>>, (bool, u32, Bytes)), String>;
+}
+
 fn piece_of(body: &[u8]) -> Bytes {
     let header = postcard::to_stdvec(&(body.len() as u32 * 2)).unwrap();
     zstd::encode_all(&[&header, body].concat()[..], 1).unwrap().into()
@@ -252,10 +261,13 @@ async fn nobody_sees_a_bad_peers_bytes() {
         let asked = Arc::new(AtomicUsize::new(0));
         for index in 0..2 {
             let (bytes, asked) = (bytes.clone(), asked.clone());
-            east.link_node(index).wan_router.handle(move |_, AnyAsk| {
+            let piece = move || {
                 asked.fetch_add(1, Relaxed);
-                std::future::ready(Ok((true, count, bytes.clone())))
-            });
+                (true, count, bytes.clone())
+            };
+            let (router, alone) = (&east.link_node(index).wan_router, piece.clone());
+            router.handle(move |_, AnyAsk| std::future::ready(Ok(alone())));
+            router.handle(move |_, AnyStreamedAsk| std::future::ready(Ok((Vec::new(), piece()))));
         }
         asked
     };

@@ -1,4 +1,4 @@
-//! A link node that is alive, and far slower than the rest or busy with guests.
+//! A link node that is alive, and far slower than the rest.
 
 mod common;
 
@@ -16,41 +16,16 @@ impl rpc::Method for Complete {
     type Reply = ();
 }
 
-#[derive(serde::Serialize, serde::Deserialize)]
-struct Spare;
-
-impl rpc::Method for Spare {
-    const NAME: &str = "link.spare.v1";
-    type Reply = Option<()>;
-}
-
+/// Copies many disks, while one of eight link nodes never answers its tasks.
 #[tokio::test(flavor = "multi_thread")]
 async fn a_large_crew_finishes_the_tasks_that_one_node_sits_on() {
-    copy_beside::<Complete, _>(7, std::future::pending).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn so_it_does_for_a_node_that_is_kept_for_guests() {
-    copy_beside::<Spare, _>(1, std::future::pending).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn tasks_that_a_node_gives_up_for_its_guests_go_to_the_others() {
-    copy_beside::<Spare, _>(1, || async { None }).await;
-}
-
-/// Copies many disks, while one of eight link nodes gives this answer to its tasks.
-async fn copy_beside<M: rpc::Method, F>(node: usize, answer: fn() -> F)
-where
-    F: Future<Output = M::Reply> + Send + 'static,
-{
     let Pair { east, west, .. } =
         Pair::with_options(Options { link_nodes: 8, ..Options::default() }).await;
     let taken = Arc::new(AtomicUsize::new(0));
     let count = taken.clone();
-    west.link_node(node).router.handle(move |_, _: M| {
+    west.link_node(7).router.handle(move |_, _: Complete| {
         count.fetch_add(1, Relaxed);
-        answer()
+        std::future::pending()
     });
     let (disks, mut all) = (Vec::from_iter((0..48).map(|seed| noise(seed, MIB / 4))), Vec::new());
     for disk in &disks {

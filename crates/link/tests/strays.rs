@@ -22,15 +22,6 @@ impl rpc::Method for GetRate {
     type Reply = Option<f64>;
 }
 
-/// The call that release 0.4.0 lacks, in a form that no request fits.
-#[derive(serde::Serialize, serde::Deserialize)]
-enum Fault {}
-
-impl rpc::Method for Fault {
-    const NAME: &str = "link.fault.v3";
-    type Reply = ();
-}
-
 /// Sites that take their link for 10 Gbit/s, and a disk on its way.
 async fn moving() -> (Pair, Vec<u8>, Root, Transfer) {
     let (pair, disk) = (Pair::start().await, noise(1, 40 * MIB));
@@ -90,13 +81,6 @@ async fn what_the_site_holds_is_read_with_the_link_cut() {
     tree::read(&source, root, 9 << 20..(9 << 20) + READ_BYTES as u64).await.unwrap();
     wire.cut();
     soon(stray(&west.link(), &transfer, root, &disk, 9 * MIB)).await;
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn link_nodes_of_an_earlier_release_serve_a_miss_alone() {
-    let (Pair { west, east: _east, .. }, disk, root, transfer) = moving().await;
-    (0..2).for_each(|node| west.link_node(node).router.handle(|_, _: Fault| async {}));
-    assert_eq!(stray(&west.link(), &transfer, root, &disk, 17 * MIB).await, HashSet::new());
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]

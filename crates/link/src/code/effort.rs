@@ -42,6 +42,7 @@ impl Step {
     pub const QUICK: Step = Step(1);
     /// Where streams start, and the most that a boot set is worth waiting for.
     pub const USUAL: Step = Step(2);
+    pub const MOST: Step = Step(LEVELS.len() - 1);
 
     pub fn level(self) -> i32 {
         LEVELS[self.0].0
@@ -110,10 +111,6 @@ impl Effort {
         budget_bytes >= FAST_PIECE_BYTES
             && self.roomy_bytes >= FORWARD_AFTER_BYTES
             && now - self.at <= MEMORY_S
-    }
-
-    pub fn choose_for_boot(&self, now: f64, means: Means) -> Step {
-        self.choose(now, means).min(Step::USUAL)
     }
 
     pub fn choose(&self, now: f64, Means { cores, link_nodes }: Means) -> Step {

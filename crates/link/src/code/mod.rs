@@ -9,7 +9,7 @@
 //! entry = (length * 2 + is_delta):varint body      a body is a chunk, or a delta against its basis
 //! ```
 //!
-//! On a link that is faster than the coder, a chunk with no delta is left out of the frame and
+//! On a link that is faster than the coder, a chunk with no basis is left out of the frame and
 //! **forwarded** as the source stores it. The destination checks it and stores it as it came.
 
 mod delta;
@@ -33,8 +33,20 @@ const PLAIN_BYTES_MAX: usize = PIECE_RAW_BYTES_MAX + CHUNK_BYTES_MAX + 4 * PIECE
 /// A piece ends early when the CPU is slower than its level assumed.
 const CODING_TIME_MAX: Duration = Duration::from_millis(100);
 
-/// A chunk, and what the destination can decode it against.
-pub type Input = (Chunk, Option<Basis>);
+pub enum Input {
+    /// A chunk, and what the destination can decode it against.
+    Coded(Chunk, Option<Basis>),
+    Forwarded(Packed),
+}
+
+impl Input {
+    pub fn len(&self) -> usize {
+        match self {
+            Input::Coded(chunk, _) => chunk.bytes().len(),
+            Input::Forwarded(packed) => packed.bytes().len(),
+        }
+    }
+}
 
 pub enum Basis {
     Bytes(Bytes),
@@ -89,46 +101,28 @@ impl Encoder {
         Encoder { zstd, step, history_bytes: 0 }
     }
 
-    /// Codes inputs until about `budget_bytes` have come out. Returns how many it took.
-    pub fn piece(&mut self, inputs: &[Input], budget_bytes: usize) -> (usize, Bytes) {
-        let piece = self.piece_forwarding(inputs, Vec::new(), budget_bytes);
-        (piece.count as usize, piece.bytes)
-    }
-
-    /// As [`Self::piece`], forwarding each input that has a `stored` form and no delta.
-    pub fn piece_forwarding(
-        &mut self,
-        inputs: &[Input],
-        mut stored: Vec<Option<Packed>>,
-        budget_bytes: usize,
-    ) -> Piece {
-        let (starts_frame, mut forwarded_bytes) = (self.history_bytes == 0, 0);
-        let began = Instant::now();
-        let (mut out, mut count, mut raw_bytes, mut unflushed) = (Vec::new(), 0, 0, 0);
-        for (chunk, basis) in inputs {
-            let delta = basis.as_ref().and_then(|basis| match basis {
-                Basis::Bytes(basis) => delta::encode(chunk.bytes(), basis, chunk.id().is_page()),
-                Basis::Hashes(hashes) => delta::encode_by_hashes(chunk.bytes(), hashes),
-            });
-            stored.get_mut(count).map(|stored| stored.take_if(|_| delta.is_some()));
-            if let Some(Some(stored)) = stored.get(count) {
-                forwarded_bytes += stored.bytes().len();
-            } else {
-                let body = delta.as_deref().unwrap_or(chunk.bytes());
-                let mut header = Vec::new();
-                delta::put_varint(&mut header, body.len() * 2 + usize::from(delta.is_some()));
-                self.feed(&header, &mut out);
-                self.feed(body, &mut out);
-
-                // zstd holds back up to 128 KiB, which on a slow link is many times the budget.
-                unflushed += body.len();
-                if unflushed / 4 >= budget_bytes {
-                    self.flush(&mut out);
-                    unflushed = 0;
+    /// Takes inputs until about `budget_bytes` have come out.
+    pub fn piece(&mut self, inputs: &[Input], budget_bytes: usize) -> Piece {
+        let (starts_frame, began) = (self.history_bytes == 0, Instant::now());
+        let (mut out, mut forwarded) = (Vec::new(), Vec::new());
+        let (mut raw_bytes, mut forwarded_bytes, mut unflushed) = (0, 0, 0);
+        for input in inputs {
+            match input {
+                Input::Forwarded(packed) => {
+                    forwarded_bytes += packed.bytes().len();
+                    forwarded.push(Some(packed.clone()));
+                }
+                Input::Coded(chunk, basis) => {
+                    unflushed += self.entry(chunk, basis.as_ref(), &mut out);
+                    forwarded.push(None);
                 }
             }
-            count += 1;
-            raw_bytes += chunk.bytes().len();
+            // zstd holds back up to 128 KiB, which on a slow link is many times the budget.
+            if unflushed / 4 >= budget_bytes {
+                self.flush(&mut out);
+                unflushed = 0;
+            }
+            raw_bytes += input.len();
             if out.len() + forwarded_bytes >= budget_bytes
                 || raw_bytes >= PIECE_RAW_BYTES_MAX
                 || began.elapsed() > CODING_TIME_MAX
@@ -139,8 +133,24 @@ impl Encoder {
         self.flush(&mut out);
         self.history_bytes += raw_bytes;
         out.shrink_to_fit();
-        stored.truncate(count);
-        Piece { starts_frame, count: count as u32, bytes: out.into(), forwarded: stored }
+        let count = forwarded.len() as u32;
+        if forwarded_bytes == 0 {
+            forwarded.clear();
+        }
+        Piece { starts_frame, count, bytes: out.into(), forwarded }
+    }
+
+    /// Returns the length of the entry's body.
+    fn entry(&mut self, chunk: &Chunk, basis: Option<&Basis>, out: &mut Vec<u8>) -> usize {
+        let delta = basis.and_then(|basis| match basis {
+            Basis::Bytes(basis) => delta::encode(chunk.bytes(), basis, chunk.id().is_page()),
+            Basis::Hashes(hashes) => delta::encode_by_hashes(chunk.bytes(), hashes),
+        });
+        let (body, mut header) = (delta.as_deref().unwrap_or(chunk.bytes()), Vec::new());
+        delta::put_varint(&mut header, body.len() * 2 + usize::from(delta.is_some()));
+        self.feed(&header, out);
+        self.feed(body, out);
+        body.len()
     }
 
     fn flush(&mut self, out: &mut Vec<u8>) {
@@ -166,7 +176,7 @@ fn room(out: &mut Vec<u8>) -> OutBuffer<'_, Vec<u8>> {
 pub struct Entry {
     body: Bytes,
     pub is_delta: bool,
-    is_stored: bool,
+    pub is_forwarded: bool,
 }
 
 impl Entry {
@@ -183,7 +193,7 @@ impl Entry {
 
     /// As [`Self::open`], with the form to store it in.
     pub fn open_to_store(self, want: Fingerprint, basis: Option<&[u8]>) -> Option<(Packed, Chunk)> {
-        if !self.is_stored {
+        if !self.is_forwarded {
             return self.open(want, basis).map(|chunk| (chunk.pack(), chunk));
         }
         let packed = Some(self.body).filter(|body| body.len() <= Packed::BYTES_MAX);
@@ -212,7 +222,7 @@ impl Decoder {
         let mut coded = self.piece(&bytes, coded)?.into_iter();
         let entry = |stored: Option<Packed>| match stored {
             Some(stored) => {
-                Some(Entry { body: stored.bytes().clone(), is_delta: false, is_stored: true })
+                Some(Entry { body: stored.bytes().clone(), is_delta: false, is_forwarded: true })
             }
             None => coded.next(),
         };
@@ -237,7 +247,7 @@ impl Decoder {
             Some(Entry {
                 body: plain.slice_ref(rest.split_off(..header / 2)?),
                 is_delta: header % 2 == 1,
-                is_stored: false,
+                is_forwarded: false,
             })
         });
         entries.collect::<Option<Vec<_>>>().filter(|_| rest.is_empty())

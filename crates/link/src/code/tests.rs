@@ -10,7 +10,12 @@ fn noise(seed: u64, length: usize) -> Vec<u8> {
 }
 
 fn plain(bytes: Vec<u8>) -> Input {
-    (Chunk::data(bytes.into()), None)
+    Input::Coded(Chunk::data(bytes.into()), None)
+}
+
+fn chunk(input: &Input) -> &Chunk {
+    let Input::Coded(chunk, _) = input else { panic!("it is forwarded") };
+    chunk
 }
 
 fn round_trip(
@@ -19,8 +24,11 @@ fn round_trip(
     inputs: &[Input],
     budget: usize,
 ) -> (usize, usize) {
-    let (count, bytes) = encoder.piece(inputs, budget);
-    for (entry, (chunk, _)) in decoder.piece(&bytes, count).unwrap().into_iter().zip(inputs) {
+    let Piece { count, bytes, .. } = encoder.piece(inputs, budget);
+    let count = count as usize;
+    for (entry, chunk) in
+        decoder.piece(&bytes, count).unwrap().into_iter().zip(inputs.iter().map(chunk))
+    {
         assert_eq!(entry.open(chunk.id(), None).as_ref(), Some(chunk));
     }
     (count, bytes.len())
@@ -37,28 +45,26 @@ fn a_piece_is_coded_against_the_pieces_before_it() {
 }
 
 #[test]
-fn chunks_without_a_delta_are_forwarded_and_checked() {
+fn forwarded_chunks_keep_their_places_and_are_checked() {
     let (mut encoder, mut decoder) = (Encoder::new(Step::USUAL, Reach::Long), Decoder::default());
     let old = noise(1, 32 << 10);
-    let changed = [&old[..4096], &noise(2, 4096), &old[8192..]].concat();
-    let with_basis =
-        || (Chunk::data(changed.clone().into()), Some(Basis::Bytes(old.clone().into())));
+    let changed = Chunk::data([&old[..4096], &noise(2, 4096), &old[8192..]].concat().into());
+    let new = Chunk::data(noise(3, 8192).into());
+    let forwarded = || Input::Forwarded(new.pack());
+    let delta = Input::Coded(changed.clone(), Some(Basis::Bytes(old.clone().into())));
     // The first piece of the frame has nothing in it, and the stream must go on from that.
-    for inputs in [vec![plain(noise(3, 8192))], vec![plain(noise(4, 8192)), with_basis()]] {
-        let stored = inputs.iter().map(|(chunk, _)| Some(chunk.pack())).collect();
-        let piece = encoder.piece_forwarding(&inputs, stored, usize::MAX);
+    for inputs in [vec![forwarded()], vec![forwarded(), delta]] {
+        let piece = encoder.piece(&inputs, usize::MAX);
         assert!(piece.forwarded[0].is_some() && piece.len() < 8192 + 4096 + 100);
-        for (entry, (chunk, _)) in decoder.entries(piece).unwrap().into_iter().zip(&inputs) {
-            assert_eq!(
-                entry.open_to_store(chunk.id(), Some(&old)),
-                Some((chunk.pack(), chunk.clone()))
-            );
+        let entries = decoder.entries(piece).unwrap();
+        assert_eq!(entries.len(), inputs.len());
+        for (entry, chunk) in entries.into_iter().zip([&new, &changed]) {
+            let opened = entry.open_to_store(chunk.id(), Some(&old));
+            assert_eq!(opened, Some((chunk.pack(), chunk.clone())));
         }
     }
-    let (wanted, other) = (plain(noise(5, 4096)), plain(noise(6, 4096)));
-    let id = wanted.0.id();
-    let piece = encoder.piece_forwarding(&[wanted], vec![Some(other.0.pack())], usize::MAX);
-    assert_eq!(decoder.entries(piece).unwrap().remove(0).open_to_store(id, None), None);
+    let piece = encoder.piece(&[forwarded()], usize::MAX);
+    assert_eq!(decoder.entries(piece).unwrap().remove(0).open_to_store(changed.id(), None), None);
 }
 
 #[test]

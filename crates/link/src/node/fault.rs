@@ -44,7 +44,6 @@ impl LinkNode {
         self: Arc<Self>,
         Fault { demand, miss }: Fault,
     ) -> Result<Brought, LinkError> {
-        self.rush.note_miss();
         let (job, ids) = (&self.job(&demand.transfer).await?, &demand.ids);
         let rate = self.rate(&job.pairing).await;
         let at_once = match (rate * AT_ONCE_S) as u64 {
@@ -52,9 +51,7 @@ impl LinkNode {
             bytes => bytes.min(AT_ONCE_BYTES_MAX),
         };
         let range = &(miss.read.start..miss.read.end.saturating_add(at_once));
-        let remote = job.pairing.remote(0).ok();
-        let round_trip = remote.as_ref().and_then(|remote| remote.round_trip()).unwrap_or_default();
-        if let Some(remote) = remote.filter(|_| at_once > 0) {
+        if let Some(remote) = job.pairing.remotes.pick_heard().filter(|_| at_once > 0) {
             let expect = Expect { root: miss.root, range: range.clone(), ids: ids.clone() };
             self.spawn(async move { remote.advise(&expect).await });
         }
@@ -65,8 +62,7 @@ impl LinkNode {
         let look = async { tokio::join!(OptionFuture::from(around), here) };
         let (around, here) = timed(Class::Demand, "leaf", look).await;
         let ((alike, leaves), here) = (around.unwrap_or_default(), here.and_then(Result::ok));
-        let mut brought =
-            Brought { demanded: packed(here.iter().flatten()), round_trip, ..Brought::default() };
+        let mut brought = Brought { demanded: packed(here.iter().flatten()), ..Brought::default() };
         if here.is_some() && at_once == 0 {
             return Ok(brought);
         }

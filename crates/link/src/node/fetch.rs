@@ -14,6 +14,8 @@ use super::{Job, LinkNode};
 use crate::calls::Join;
 use crate::code::Decoder;
 use crate::metrics::{CALL_OVERHEAD_BYTES, METRICS, timed};
+use crate::pulse::hedged;
+use crate::remote::Remote;
 use crate::wire::{Ask, Disk};
 use crate::{Class, LinkError, site_for};
 
@@ -180,15 +182,19 @@ impl LinkNode {
     ) -> Result<Flight, LinkError> {
         let mut flight = Flight::board(self, job, class, number, wants, needs_bytes).await?;
         if !flight.wants.is_empty() {
-            let remote = job.pairing.remote(0)?;
-            let connection =
-                remote.shared().await.map_err(|error| job.pairing.unreachable(error))?;
-            let ask = Ask::alone(class, flight.depart());
-            let asked = postcard::to_stdvec(&ask).map_or(0, |bytes| bytes.len());
-            let reply = remote.ask(&connection, true, ask, Vec::new()).await;
-            let piece = reply
-                .map_err(|error| job.pairing.unreachable(error))?
-                .map_err(LinkError::Unavailable)?;
+            let items = flight.depart();
+            let asked = postcard::to_stdvec(&items).map_or(0, |bytes| bytes.len());
+            let ask = async |remote: Arc<Remote>| {
+                let ask = Ask::alone(class, items.clone());
+                let reply = remote.ask(&remote.shared().await?, true, ask, Vec::new()).await?;
+                Ok((remote, reply))
+            };
+            let remotes = &job.pairing.remotes;
+            let first = remotes.pick_heard().map_or_else(|| job.pairing.remote(0), Ok)?;
+            let second = async { ask(remotes.pick_heard()?).await.ok() };
+            let reply = hedged(ask(first.clone()), first.falls_silent(), second).await;
+            let (remote, piece) = reply.map_err(|error| job.pairing.unreachable(error))?;
+            let piece = piece.map_err(LinkError::Unavailable)?;
             flight.count_bytes(
                 piece.bytes.len() as u64 + CALL_OVERHEAD_BYTES,
                 asked as u64 + CALL_OVERHEAD_BYTES,
@@ -212,7 +218,12 @@ impl LinkNode {
         for (holder, urgent) in held {
             let (peer, join) =
                 (self.crew.peer(&holder.node), Join { flight: holder.flight, urgent });
-            joins.push(async move { self.crew.call(&peer?, &join).await.ok() });
+            joins.push(async move {
+                match join.urgent.is_empty() {
+                    true => self.crew.call(&peer?, &join).await.ok(),
+                    false => self.crew.call_unless_silent(&peer?, &join).await,
+                }
+            });
         }
         let chunks = join_all(joins).await.into_iter().flatten().flatten();
         chunks.filter_map(|(id, packed)| packed.open(id).ok()).collect()

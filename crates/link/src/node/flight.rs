@@ -88,12 +88,13 @@ impl Flights {
         }
         let patience = if class == Class::Demand { Duration::MAX } else { PROMOTED_WAIT_MAX };
         tokio::select! {
-            biased;
-            _ = tokio::time::timeout(patience, arrived.wait_for(Option::is_some)) => {}
-            Some(early) = overtaker.get(&join.urgent) => {
-                return early.iter().map(|chunk| (chunk.id(), chunk.pack())).collect();
-            }
-        }
+                    biased;
+                    _ = tokio::time::timeout(patience, arrived.wait_for(Option::is_some)) => {}
+        () = overtaker.source_falls_silent() => {}
+                    Some(early) = overtaker.get(&join.urgent) => {
+                        return early.iter().map(|chunk| (chunk.id(), chunk.pack())).collect();
+                    }
+                }
         let chunks = arrived.borrow().clone().unwrap_or_default();
         chunks.iter().filter(|(id, _)| join.urgent.contains(id)).cloned().collect()
     }
@@ -127,6 +128,8 @@ pub struct Flight {
     /// For a demand, the chunks that turned out to be in the site, and those that have arrived.
     pub found: Vec<Chunk>,
     pub arrived: Arrived,
+    /// Whether any of those came as the source stores it.
+    pub forwarded: bool,
     /// The room for the coded piece, and later for the packed chunks.
     pub room: Option<Held>,
 }
@@ -197,6 +200,7 @@ impl Flight {
             later,
             found,
             arrived: Arc::default(),
+            forwarded: false,
             room: None,
         })
     }
@@ -274,15 +278,18 @@ impl Flight {
         let opened = blocking(class, move || {
             let each = sent.into_iter().zip(entries).zip(bases);
             Vec::from_iter(each.map(|((want, entry), basis)| {
-                (entry.open_to_store(want.id, basis.as_deref()), want)
+                (entry.is_forwarded, entry.open_to_store(want.id, basis.as_deref()), want)
             }))
         });
         let (mut chunks, mut arrived) = (Vec::new(), Vec::new());
         let (mut opened, early) = tokio::join!(opened, self.overtaker.close());
         let came_early = |want: &Want| early.get(&want.id).and_then(Option::as_ref);
         let left_off = self.wants.extract_if(.., |want| came_early(want).is_some());
-        opened.extend(left_off.map(|want| (None, want)));
-        for (chunk, want) in opened {
+        opened.extend(left_off.map(|want| (false, None, want)));
+        for (is_forwarded, chunk, want) in opened {
+            self.forwarded |= is_forwarded;
+            // The source does not verify what it forwards, and forwards only what is named by place.
+            let was_verified = !is_forwarded || !matches!(want.item, Item::At { .. });
             let chunk =
                 chunk.or_else(|| came_early(&want).map(|chunk| (chunk.pack(), chunk.clone())));
             match (chunk, &want.against) {
@@ -290,8 +297,11 @@ impl Flight {
                     arrived.push((want.id, packed));
                     chunks.push(chunk);
                 }
-                (None, Against::Nothing) if !early.contains_key(&want.id) => return Err(bad()),
-                // Perhaps this site has lost the basis, or the chunk was to come early and did not.
+                (None, Against::Nothing) if was_verified && !early.contains_key(&want.id) => {
+                    return Err(bad());
+                }
+                // Perhaps this site has lost the basis, the source's copy has rotted, or the chunk
+                // was to come early and did not.
                 (None, _) => self.later.push(Want { bytes: want.bytes, ..Want::by_id(want.id) }),
             }
         }

@@ -101,10 +101,13 @@ impl LinkNode {
     pub(super) async fn job(&self, transfer: &Transfer) -> Result<Arc<Job>, LinkError> {
         let pairing = self.pairing(&transfer.from).await?;
         let mut jobs = self.jobs.lock();
-        // A job under another hold would store chunks at the wrong floor.
-        let known = jobs
-            .get(&transfer.id)
-            .filter(|job| job.transfer == *transfer && Arc::ptr_eq(&job.pairing, &pairing));
+        // A job under another hold, or a lower floor, would store chunks at the wrong floor.
+        let serves = |job: &&Arc<Job>| {
+            let hold = &job.transfer.hold;
+            (hold.id == transfer.hold.id && hold.floor >= transfer.hold.floor)
+                && Arc::ptr_eq(&job.pairing, &pairing)
+        };
+        let known = jobs.get(&transfer.id).filter(serves);
         if let Some(job) = known {
             return Ok(job.clone());
         }

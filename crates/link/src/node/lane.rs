@@ -30,6 +30,8 @@ struct State {
     decoder: Option<oneshot::Receiver<Decoder>>,
     counted: Traffic,
     used: Instant,
+    /// The source is forwarding, so link bytes are not worth a search for like chunks.
+    forwarding: bool,
 }
 
 pub struct Lane {
@@ -53,6 +55,7 @@ impl Lane {
             decoder: None,
             counted: Traffic::default(),
             used: Instant::now(),
+            forwarding: false,
         };
         Ok(Arc::new(Lane { remote, connection, state: Mutex::new(state) }))
     }
@@ -88,7 +91,8 @@ impl Lane {
         budget_bytes: u64,
         on_reply: impl FnOnce(u64),
     ) -> Result<usize, LinkError> {
-        let held = match errand.disk {
+        let forwarding = self.state.lock().forwarding;
+        let held = match errand.disk.filter(|_| !forwarding) {
             Some(disk) => timed(errand.class, "compare", flight.compare(disk)).await,
             None => Vec::new(),
         };
@@ -140,6 +144,7 @@ impl Lane {
         let arrived = timed(errand.class, "decode", arrive).await;
         // The two ends of the stream may no longer agree.
         let chunks = arrived.inspect_err(|_| self.connection.close())?;
+        self.state.lock().forwarding = flight.forwarded;
         Ok(chunks.iter().map(|chunk| chunk.bytes().len()).sum())
     }
 }

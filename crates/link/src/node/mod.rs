@@ -14,7 +14,7 @@ mod pairing;
 mod path;
 mod queue;
 mod rooms;
-mod rush;
+
 mod shares;
 mod task;
 
@@ -34,7 +34,7 @@ use self::job::Job;
 pub use self::job::StatsRecord;
 use self::pairing::Pairing;
 use self::rooms::Rooms;
-use self::rush::Rush;
+
 use crate::calls::*;
 use crate::crew::{Crew, Ping};
 use crate::kin::Kin;
@@ -63,7 +63,7 @@ pub struct LinkNode {
     jobs: Mutex<HashMap<String, Arc<Job>>>,
     flights: Flights,
     rooms: [Rooms; 3],
-    rush: Rush,
+
     stop: CancellationToken,
 }
 
@@ -92,7 +92,7 @@ pub fn start(
         jobs: Mutex::default(),
         flights: Flights::default(),
         rooms: Class::ALL.map(Rooms::new),
-        rush: Rush::default(),
+
         stop,
     });
     serve(router, &node);
@@ -132,9 +132,6 @@ fn serve(router: &Router, node: &Arc<LinkNode>) {
     });
     handle(router, node, |node, call, request| async move {
         call.closed.run_until_cancelled(node.complete(request)).await.unwrap_or_else(caller_gone)
-    });
-    handle(router, node, |node, call, Spare(request)| async move {
-        call.closed.run_until_cancelled(node.rush.unless(node.complete(request))).await.flatten()
     });
     handle(router, node, |node, call, request: Leafage| async move {
         let job = node.job(&request.order.transfer).await?;

@@ -47,6 +47,15 @@ impl Overtaker {
         join_all(ids.iter().map(get)).await.into_iter().collect()
     }
 
+    /// Returns if the request has left for a node that then stops answering.
+    pub async fn source_falls_silent(&self) {
+        let request = self.request.subscribe().wait_for(Option::is_some).await.map(|r| r.clone());
+        match request {
+            Ok(Some(request)) => request.remote.falls_silent().await,
+            _ => std::future::pending().await,
+        }
+    }
+
     /// For when the piece is here. It may have a filler for any of these, even one that did not come.
     pub async fn close(&self) -> HashMap<Fingerprint, Option<Chunk>> {
         self.request.send_replace(None);

@@ -79,8 +79,11 @@ impl LinkNode {
         if let Some((_, rate)) = known {
             return rate;
         }
-        let asked = self.crew.call_first(&GetRate(pairing.from.clone())).await;
-        let rate = asked.ok().and_then(|(_, rate)| rate).unwrap_or(0.0);
+        let asked = async {
+            let pacer = self.crew.nodes().await.ok()?.swap_remove(0);
+            self.crew.call_unless_silent(&pacer, &GetRate(pairing.from.clone())).await?
+        };
+        let rate = asked.await.unwrap_or(0.0);
         pairing.path.rate.lock().insert((Instant::now(), rate)).1
     }
 }

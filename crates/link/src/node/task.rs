@@ -83,16 +83,6 @@ impl LinkNode {
                 let wants = in_turn(wants.into_iter().map(|(_, want)| want));
                 self.bring_shared(&errand, wants, survey).await
             }
-            Part::Leaves(disk, leaves) => {
-                let all = Complete {
-                    order,
-                    disk,
-                    leaves,
-                    lacking_bytes_max: u64::MAX,
-                    basis_is_sibling: false,
-                };
-                Ok(self.complete(all).await?.lacking_bytes)
-            }
         }
     }
 

@@ -182,23 +182,17 @@ fn keeps_going_behind_a_queue_that_is_not_its_own() {
 }
 
 #[test]
-fn fills_the_link_from_a_source_with_no_gate() {
-    let outcome = simulate(Path { has_gate: false, ..IDLE });
-    assert!(outcome.fill > 0.85 && outcome.queue_p99 < 0.12);
-}
-
-#[test]
 fn bulk_obeys_the_cap() {
     let outcome = simulate(Path { cap_bits_per_s: Some(2e8), ..IDLE });
     assert!((0.19..0.204).contains(&outcome.fill), "{outcome:?}");
 }
 
 #[test]
-fn boot_sets_pass_capped_bulk() {
+fn boot_sets_obey_the_cap_too() {
     let mut credits = Credits { cap_bytes_per_s: Some(1000.0), ..Credits::default() };
     credits.lend(1.0, Class::Bulk, u64::MAX).unwrap();
     assert!(credits.lend(1.1, Class::Bulk, u64::MAX).is_err());
-    assert!(credits.lend(1.1, Class::Boot, u64::MAX).is_ok());
+    assert!(credits.lend(1.1, Class::Boot, u64::MAX).is_err());
 }
 
 #[test]

@@ -47,7 +47,7 @@ pub struct Paced {
 
 impl Method for Paced {
     const NAME: &str = "link.wan.paced.v1";
-    type Reply = <Ask as Method>::Reply;
+    type Reply = Result<Piece, String>;
 }
 
 /// As [`Paced`], from a destination that takes [`Piece::forwarded`].

@@ -11,7 +11,7 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use catalog::Role;
-use format::{BLOCK_BYTES, Chunk, Packed};
+use format::{BLOCK_BYTES, Chunk};
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
 use rpc::{Call, Peer, Router};
@@ -21,7 +21,7 @@ use tokio::sync::Semaphore;
 use self::expected::Expected;
 use self::stream::{Stream, Streams};
 use crate::code::effort::{Effort, Means, Step};
-use crate::code::{Basis, Encoder, Input, Reach};
+use crate::code::{Encoder, Input, Reach};
 use crate::maps::Pages;
 use crate::metrics::{CALL_OVERHEAD_BYTES, METRICS, Traffic, timed};
 use crate::room::Room;
@@ -123,17 +123,14 @@ impl Source {
         let now = self.clock.1.elapsed().as_secs_f64();
         let forwards = may_forward && self.effort.lock().forwards(now, ask.budget_bytes as usize);
         let read = |disk, line| {
-            timed(ask.class, "read", self.read(ask.class, disk, &ask.items, line, forwards))
+            timed(ask.class, "read", self.read(ask.class, disk, &ask.items, &held, line, forwards))
         };
         let piece = match ask.turn {
             None => {
-                let (inputs, _, _room) = read(ask.disk, None).await.map_err(at_source)?;
-                let (count, bytes) = blocking(ask.class, move || {
-                    Encoder::new(Step::QUICK, Reach::Piece(raw_bytes(&inputs)))
-                        .piece(&inputs, usize::MAX)
-                })
-                .await;
-                Piece { starts_frame: true, count: count as u32, bytes, forwarded: Vec::new() }
+                let (inputs, _room) = read(ask.disk, None).await.map_err(at_source)?;
+                let reach = Reach::Piece(raw_bytes(&inputs));
+                let code = move || Encoder::new(Step::QUICK, reach).piece(&inputs, usize::MAX);
+                blocking(ask.class, code).await
             }
             Some(turn) => {
                 let place = self
@@ -141,17 +138,12 @@ impl Source {
                     .place(&call, turn, ask.disk)
                     .await
                     .ok_or("the connection has closed")?;
-                let (mut inputs, stored, _room) =
+                let (inputs, _room) =
                     read(place.disk, Some(place.line)).await.map_err(at_source)?;
-                for (position, hashes) in held {
-                    if let Some((_, basis)) = inputs.get_mut(usize::from(position)) {
-                        *basis = Some(Basis::Hashes(hashes));
-                    }
-                }
                 let before = timed(ask.class, "stream", OptionFuture::from(place.before)).await;
                 let withdrawn = || self.streams.begin_coding(call.connection, turn.number);
                 let coding =
-                    self.code(&ask, before.and_then(Result::ok), inputs, stored, withdrawn);
+                    self.code(&ask, before.and_then(Result::ok), inputs, forwards, withdrawn);
                 let (stream, piece) = timed(ask.class, "code", coding).await;
                 _ = place.after.send(stream);
                 piece
@@ -167,17 +159,18 @@ impl Source {
         ask: &Ask,
         stream: Option<Stream>,
         mut inputs: Vec<Input>,
-        mut stored: Vec<Option<Packed>>,
+        forwards: bool,
         withdrawn: impl FnOnce() -> Vec<u16>,
     ) -> (Stream, Piece) {
         let now = || self.clock.1.elapsed().as_secs_f64();
-        let choose = if ask.class == Class::Bulk && stored.is_empty() {
-            Effort::choose
-        } else {
-            Effort::choose_for_boot
-        };
         let link_nodes = self.site.catalog().members().borrow().with_role(Role::Link).count();
-        let step = choose(&self.effort.lock(), now(), Means { cores: self.cores, link_nodes });
+        let step_max = match ask.class {
+            _ if forwards => Step::QUICK,
+            Class::Bulk => Step::MOST,
+            Class::Boot | Class::Demand => Step::USUAL,
+        };
+        let step =
+            self.effort.lock().choose(now(), Means { cores: self.cores, link_nodes }).min(step_max);
         let (mut encoder, mut long) = stream.map_or((None, None), |s| (Some(s.encoder), s.long));
         encoder.take_if(|old| {
             old.step != step && (old.history_bytes >= FRAME_BYTES_MIN || old.step.must_become(step))
@@ -191,14 +184,13 @@ impl Source {
         let _core = if ask.class == Class::Bulk { self.coding.acquire().await.ok() } else { None };
         for position in withdrawn() {
             if let Some(input) = inputs.get_mut(usize::from(position)) {
-                *input = (Chunk::data(Bytes::from_static(&[0; BLOCK_BYTES])), None);
-                stored.get_mut(usize::from(position)).map(Option::take);
+                *input = Input::Coded(Chunk::data(Bytes::from_static(&[0; BLOCK_BYTES])), None);
             }
         }
         let began = now();
         let (encoder, piece, raw_bytes) = blocking(ask.class, move || {
             let mut encoder = encoder.unwrap_or_else(|| Encoder::new(step, reach));
-            let piece = encoder.piece_forwarding(&inputs, stored, budget_bytes);
+            let piece = encoder.piece(&inputs, budget_bytes);
             let raw_bytes = raw_bytes(&inputs[..piece.count as usize]);
             (encoder, piece, raw_bytes)
         })
@@ -212,16 +204,14 @@ impl Source {
     }
 
     async fn weigh(&self, weigh: Weigh) -> Result<Weight, String> {
-        let (inputs, _, _room) = self
-            .read(Class::Bulk, Some(weigh.disk), &weigh.items, None, false)
-            .await
-            .map_err(|error| error.to_string())?;
+        let read = self.read(Class::Bulk, Some(weigh.disk), &weigh.items, &[], None, false).await;
+        let (inputs, _room) = read.map_err(|error| error.to_string())?;
         let _core = self.coding.acquire().await;
         let coding = blocking(Class::Bulk, move || {
-            let (count, bytes) = Encoder::new(Step::USUAL, Reach::Long).piece(&inputs, usize::MAX);
+            let piece = Encoder::new(Step::USUAL, Reach::Long).piece(&inputs, usize::MAX);
             Weight {
-                raw_bytes: raw_bytes(&inputs[..count]) as u64,
-                coded_bytes: bytes.len() as u64,
+                raw_bytes: raw_bytes(&inputs[..piece.count as usize]) as u64,
+                coded_bytes: piece.len() as u64,
             }
         });
         Ok(coding.await)
@@ -229,5 +219,5 @@ impl Source {
 }
 
 fn raw_bytes(inputs: &[Input]) -> usize {
-    inputs.iter().map(|(chunk, _)| chunk.bytes().len()).sum()
+    inputs.iter().map(Input::len).sum()
 }

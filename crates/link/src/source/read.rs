@@ -3,7 +3,8 @@
 use std::collections::HashMap;
 use std::time::Duration;
 
-use format::{CHUNK_BYTES_MAX, Fingerprint, Packed};
+use bytes::Bytes;
+use format::{CHUNK_BYTES_MAX, Fingerprint};
 use tree::{ChunkSource, ReadError};
 
 use super::stream::Line;
@@ -21,16 +22,17 @@ const BASIS_TIME_MAX: Duration = Duration::from_secs(2);
 type Located = (Vec<Fingerprint>, Vec<Against>, usize);
 
 impl Source {
-    /// The first of the items, as many as one piece can hold, with their bases. With `forwards`, data
-    /// comes with its stored form too.
+    /// The first of the items, as many as one piece can hold, with their bases. `held` is as in the
+    /// request. With `forwards`, data that has no basis is left as it is stored.
     pub(super) async fn read(
         &self,
         class: Class,
         disk: Option<Disk>,
         items: &[Item],
+        held: &[(u16, Bytes)],
         mut line: Option<Line>,
         forwards: bool,
-    ) -> Result<(Vec<Input>, Vec<Option<Packed>>, Held), ReadError> {
+    ) -> Result<(Vec<Input>, Held), ReadError> {
         let pages = self.pages.for_class(class);
         let located = locate(&pages, disk, items).await;
         if let Some(line) = &mut line {
@@ -44,27 +46,49 @@ impl Source {
         drop(line);
 
         let site = crate::site_for(&self.site, class);
-        let bases = maps::bases(&site, &pages, basis, &against);
-        let mut stored = Vec::new();
-        let chunks = async {
-            match class {
-                _ if ids.iter().all(|id| id.is_page()) => pages.get(&ids).await,
-                Class::Demand => self.expected.get(&ids).await,
-                _ if forwards => {
-                    let both = site.get_with_stored(&ids).await?.into_iter();
-                    let chunks;
-                    (chunks, stored) = both.map(|(chunk, packed)| (chunk, Some(packed))).unzip();
-                    Ok(chunks)
+        let bases = async {
+            let read = maps::bases(&site, &pages, basis, &against);
+            let read = tokio::time::timeout(BASIS_TIME_MAX, read).await.unwrap_or_default();
+            let mut bases = Vec::from_iter(read.into_iter().map(|bytes| bytes.map(Basis::Bytes)));
+            bases.resize_with(ids.len(), || None);
+            for (position, hashes) in held {
+                if let Some(basis) = bases.get_mut(usize::from(*position)) {
+                    *basis = Some(Basis::Hashes(hashes.clone()));
                 }
-                Class::Boot | Class::Bulk => site.get(&ids).await,
             }
+            bases
         };
-        let (chunks, bases) = tokio::join!(chunks, tokio::time::timeout(BASIS_TIME_MAX, bases));
-        let bases = bases.unwrap_or_default().into_iter().map(|basis| basis.map(Basis::Bytes));
-        let inputs =
-            Vec::from_iter(chunks?.into_iter().zip(bases.chain(std::iter::repeat_with(|| None))));
+        let verified = async |ids: &[Fingerprint]| match class {
+            _ if ids.iter().all(|id| id.is_page()) => pages.get(ids).await,
+            Class::Demand => self.expected.get(ids).await,
+            Class::Boot | Class::Bulk => site.get(ids).await,
+        };
+        let inputs: Vec<_> = if forwards {
+            // A chunk that did not open at the destination is asked for again by its fingerprint.
+            let bases = bases.await;
+            let is_forwarded =
+                |at: &usize| bases[*at].is_none() && matches!(items[*at], Item::At { .. });
+            let (forwarded, coded): (Vec<_>, Vec<_>) = (0..ids.len()).partition(is_forwarded);
+            let [forwarded_ids, coded_ids] =
+                [&forwarded, &coded].map(|places| Vec::from_iter(places.iter().map(|at| ids[*at])));
+            let (packed, chunks) =
+                tokio::try_join!(site.get_unverified(&forwarded_ids), verified(&coded_ids))?;
+            let (mut packed, mut chunks) = (packed.into_iter(), chunks.into_iter());
+            let input = |(at, basis)| match forwarded.binary_search(&at) {
+                Ok(_) => packed.next().map(Input::Forwarded),
+                Err(_) => Some(Input::Coded(chunks.next()?, basis)),
+            };
+            bases.into_iter().enumerate().map_while(input).collect()
+        } else {
+            let (chunks, bases) = tokio::join!(verified(&ids), bases);
+            chunks?
+                .into_iter()
+                .zip(bases)
+                .map(|(chunk, basis)| Input::Coded(chunk, basis))
+                .collect()
+        };
         room.resize(copies * raw_bytes(&inputs));
-        Ok((inputs, stored, room))
+        Ok((inputs, room))
     }
 }
 

@@ -126,7 +126,7 @@ impl<'a> Sweep<'a> {
         self.left_bytes.store(disks.iter().map(|disk| disk.root.data_bytes()).sum(), Relaxed);
         let has_basis = disks.iter().any(|disk| disk.basis.is_some());
         _ = self.recent.set(Recent::expecting(if has_basis { Kind::Sparse } else { Kind::Dense }));
-        _ = self.pools.set(Pools::new(self.team.size_with_spares().await?));
+        _ = self.pools.set(Pools::new(self.team.size().await?));
         let (groups, others) = families::by_size(disks);
         tokio::try_join!(
             try_join_all(Vec::from_iter(groups.iter().map(|roots| self.walk_alike(roots)))),

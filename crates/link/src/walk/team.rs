@@ -1,7 +1,6 @@
 //! Hands one walk's tasks to the link nodes, and tries each until it is done.
 //!
-//! A task goes to the node with the fewest, so work flows to those that finish sooner. Nodes that are
-//! kept for guests take the walk's tasks too, for as long as few guests miss.
+//! A task goes to the node with the fewest, so work flows to those that finish sooner.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -12,7 +11,7 @@ use parking_lot::Mutex;
 use rpc::{Connection, Method, Peer, RpcError};
 use site::Site;
 
-use crate::calls::{Complete, Completed, Order, Part, Spare, Task};
+use crate::calls::{Complete, Completed, Order, Part, Task};
 use crate::crew::Crew;
 use crate::maps::Placed;
 use crate::wire::Disk;
@@ -26,14 +25,10 @@ const RELIEF_TIMES: usize = 3;
 const RELIEF_EVERY: Duration = Duration::from_millis(300);
 /// In a smaller crew a slow node's queue is a small part of a copy, and runs that stay whole code better.
 const RELIEF_NODES_MIN: usize = 6;
-/// A node that guests need is offered no bulk for this long.
-const RUSH_FOR: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 struct Member {
     tasks: usize,
-    /// When it last gave a task up for its guests.
-    rushed: Option<Instant>,
     /// The walk's own, so that dropping the walk ends its tasks.
     connection: Arc<tokio::sync::Mutex<Option<Connection>>>,
 }
@@ -75,28 +70,7 @@ impl Team {
 
     /// How many link nodes share the tasks.
     pub async fn size(&self) -> Result<usize, LinkError> {
-        Ok(self.persist(|| self.nodes()).await?.len())
-    }
-
-    async fn nodes(&self) -> Result<Vec<Peer>, LinkError> {
-        self.crew.nodes_for(self.order.class).await
-    }
-
-    /// The nodes that are kept for guests and have not lately been needed, but for the one that paces.
-    async fn spares(&self) -> Result<Vec<Peer>, LinkError> {
-        let (mut nodes, usual) = (self.crew.nodes().await?, self.nodes().await?);
-        nodes.remove(0);
-        let members = self.members.lock();
-        let rushed = |node: &Peer| members.get(&node.name).and_then(|member| member.rushed);
-        nodes.retain(|node| {
-            !usual.contains(node) && rushed(node).is_none_or(|at| at.elapsed() > RUSH_FOR)
-        });
-        Ok(nodes)
-    }
-
-    /// How many link nodes may share a walk.
-    pub async fn size_with_spares(&self) -> Result<usize, LinkError> {
-        Ok(self.size().await? + self.persist(|| self.spares()).await?.len())
+        Ok(self.persist(|| self.crew.nodes()).await?.len())
     }
 
     pub async fn run(&self, part: Part) -> Result<u64, LinkError> {
@@ -108,8 +82,10 @@ impl Team {
     where
         M: Method<Reply = Result<T, LinkError>>,
     {
-        self.persist(|| async { self.call(&self.assign(home, self.nodes().await?), task).await?? })
-            .await
+        self.persist(|| async {
+            self.call(&self.assign(home, self.crew.nodes().await?), task).await??
+        })
+        .await
     }
 
     /// Has the first of the leaves sealed, and more until they have lacked `lacking_bytes_max`.
@@ -127,7 +103,7 @@ impl Team {
             lacking_bytes_max,
             basis_is_sibling,
         };
-        let attempt = || self.persist(|| self.try_complete(&request));
+        let attempt = || self.run_at(None, &request);
         // Claims keep two attempts from asking for the same chunk, so the faster node does most.
         let relief = async {
             self.has_stragglers().await;
@@ -139,38 +115,11 @@ impl Team {
         }
     }
 
-    async fn try_complete(&self, request: &Complete) -> Result<Completed, LinkError> {
-        loop {
-            let (usual, spares) = (self.nodes().await?, self.spares().await?);
-            let assigned = self.assign(None, [usual, spares.clone()].concat());
-            if !spares.contains(&assigned.1) {
-                return match self.call(&assigned, request).await? {
-                    // The node is of release 0.1.0.
-                    Err(RpcError::Refused(_)) => {
-                        let all = Part::Leaves(request.disk, request.leaves.clone());
-                        let lacking_bytes = self.run(all).await?;
-                        Ok(Completed { leaves: request.leaves.len(), lacking_bytes })
-                    }
-                    reply => reply?,
-                };
-            }
-            match self.call(&assigned, &Spare(request.clone())).await? {
-                Ok(None) | Err(RpcError::Refused(_)) => {
-                    let mut members = self.members.lock();
-                    members.entry(assigned.1.name.clone()).or_default().rushed =
-                        Some(Instant::now());
-                }
-                Ok(Some(done)) => return done,
-                Err(error) => return Err(error.into()),
-            }
-        }
-    }
-
     /// Returns after a while, once some node of a large crew has few tasks and another has many more.
     async fn has_stragglers(&self) {
         tokio::time::sleep(RELIEF_AFTER).await;
         loop {
-            let nodes = self.nodes().await.unwrap_or_default();
+            let nodes = self.crew.nodes().await.unwrap_or_default();
             let is_uneven = {
                 let members = self.members.lock();
                 let tasks = |node: &Peer| members.get(&node.name).map_or(0, |member| member.tasks);

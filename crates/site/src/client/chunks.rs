@@ -111,20 +111,20 @@ impl Site {
     /// more certain than a false from [`Site::have`].
     pub async fn find(&self, ids: &[Fingerprint]) -> Result<Vec<Option<Chunk>>, ReadError> {
         let items = self.ask(Goal::Look, ids, Question::Read).await.map_err(unavailable)?;
-        Ok(items.into_iter().map(|item| Some(item.found?.0)).collect())
+        Ok(items.into_iter().map(|item| item.chunk).collect())
     }
 
     /// As [`Site::find`], for chunks that should be here. None means that the chunk was never
     /// confirmed, or that no good copy is left. It waits for nodes that are down and may have one.
     pub async fn search(&self, ids: &[Fingerprint]) -> Result<Vec<Option<Chunk>>, ReadError> {
         let items = self.ask(Goal::Read, ids, Question::Read).await.map_err(unavailable)?;
-        Ok(items.into_iter().map(|item| Some(item.found?.0)).collect())
+        Ok(items.into_iter().map(|item| item.chunk).collect())
     }
 
     /// As [`Site::search`], but returns the stored form, having verified it.
     pub async fn find_packed(&self, ids: &[Fingerprint]) -> Result<Vec<Option<Packed>>, ReadError> {
         let items = self.ask(Goal::Read, ids, Question::Read).await.map_err(unavailable)?;
-        Ok(items.into_iter().map(|item| Some(item.found?.1)).collect())
+        Ok(items.into_iter().map(|item| item.packed).collect())
     }
 
     /// Has every live holder read and hash its copy, and counts the good ones. Bad ones are then repaired.
@@ -152,7 +152,11 @@ impl Site {
         Ok(items)
     }
 
-    async fn settle_in_windows(&self, goal: Goal, items: &mut [Item]) -> Result<(), WriteError> {
+    pub(super) async fn settle_in_windows(
+        &self,
+        goal: Goal,
+        items: &mut [Item],
+    ) -> Result<(), WriteError> {
         let window = if matches!(goal, Goal::Confirm | Goal::Seal | Goal::Glance | Goal::Probe) {
             WINDOW_FINGERPRINTS
         } else {
@@ -187,11 +191,11 @@ impl Site {
                 open.extend(
                     part.iter()
                         .zip(&found)
-                        .filter(|(_, item)| item.found.is_some())
+                        .filter(|(_, item)| item.packed.is_some())
                         .map(|(&at, _)| at),
                 );
                 self.put_packed(
-                    found.into_iter().filter_map(|item| Some((item.id, item.found?.1))).collect(),
+                    found.into_iter().filter_map(|item| Some((item.id, item.packed?))).collect(),
                     floor,
                 )
                 .await?;
@@ -207,8 +211,8 @@ impl Site {
     }
 }
 
-fn item(id: Fingerprint, question: Question) -> Item {
-    Item { id, question, verdict: None, found: None }
+pub(super) fn item(id: Fingerprint, question: Question) -> Item {
+    Item { id, question, verdict: None, verifies: true, packed: None, chunk: None }
 }
 
 fn unavailable(error: WriteError) -> ReadError {

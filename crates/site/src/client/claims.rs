@@ -24,7 +24,7 @@ use crate::layout::Partition;
 use crate::wire::{Answer, CLAIM_WAIT_MAX, Holder, Question};
 
 /// How long a guest's fetch waits for an answer to its claims.
-const GUEST_WAIT_MAX: Duration = Duration::from_millis(500);
+const GUEST_WAIT_MAX: Duration = Duration::from_millis(300);
 /// The release of a stored chunk waits this long for a call to ride in. It keeps nobody waiting.
 const RELEASE_WAIT: Duration = Duration::from_millis(300);
 
@@ -226,5 +226,12 @@ fn job(
     replies: &mpsc::UnboundedSender<(usize, Replied)>,
 ) -> Job {
     let cost = questions.iter().map(|(_, question)| cost(question)).sum();
-    Job { questions, cost, queued: Instant::now(), ticket, replies: replies.clone() }
+    Job {
+        questions,
+        verifies: true,
+        cost,
+        queued: Instant::now(),
+        ticket,
+        replies: replies.clone(),
+    }
 }

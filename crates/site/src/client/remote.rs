@@ -4,6 +4,7 @@
 //! the next. Questions that can wait do so first in a [`Lobby`].
 
 use std::collections::VecDeque;
+use std::iter::repeat_n;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,7 +26,7 @@ const QUEUE_BYTES_MAX: usize = 16 << 20;
 const CALL_TIMEOUT: Duration = Duration::from_secs(30);
 /// How long a node is avoided after a failed call or a bad copy.
 const DISTRUST: Duration = Duration::from_secs(1);
-/// How long a node that has refused claims is sent none. It is starting, or of an earlier release.
+/// How long a node that has refused claims is sent none. It is starting.
 const CLAIMLESS: Duration = Duration::from_secs(10);
 /// Below this many bytes, handing work to another thread costs more than doing it.
 const INLINE_BYTES_MAX: usize = 128 << 10;
@@ -161,9 +162,9 @@ impl Latency {
     }
 }
 
-/// An answer whose bytes, if any, have passed their hash check.
+/// An answer whose bytes, if any, have passed their hash check, if its job asked for one.
 pub(super) enum Outcome {
-    Found(Chunk, Packed),
+    Found(Option<Chunk>, Packed),
     Voted(Vote),
     Claimed(Answer),
     Failed(String),
@@ -174,6 +175,7 @@ pub(super) type Replied = Result<(Version, Vec<Outcome>), String>;
 /// One caller's questions for one node. The reply is sent to `replies` with the same `ticket`.
 pub(super) struct Job {
     pub questions: Vec<(Fingerprint, Question)>,
+    pub verifies: bool,
     pub cost: usize,
     pub queued: Instant,
     pub ticket: usize,
@@ -300,8 +302,10 @@ impl Remote {
     async fn send_all(self: Arc<Self>, traffic: Traffic) {
         while let Some(mut jobs) = self.next_batch(traffic) {
             let counts: Vec<usize> = jobs.iter().map(|job| job.questions.len()).collect();
+            let checks =
+                jobs.iter().flat_map(|job| repeat_n(job.verifies, job.questions.len())).collect();
             let questions = jobs.iter_mut().flat_map(|job| job.questions.drain(..)).collect();
-            match self.call(traffic, questions).await {
+            match self.call(traffic, questions, checks).await {
                 Ok((version, outcomes)) => {
                     self.dialer.latency[traffic.index()]
                         .lock()
@@ -355,7 +359,13 @@ impl Remote {
         (!batch.is_empty()).then_some(batch)
     }
 
-    async fn call(&self, traffic: Traffic, questions: Vec<(Fingerprint, Question)>) -> Replied {
+    /// `checks` says for each question whether bytes in its answer are to be verified.
+    async fn call(
+        &self,
+        traffic: Traffic,
+        questions: Vec<(Fingerprint, Question)>,
+        checks: Vec<bool>,
+    ) -> Replied {
         let peer = self.peer().ok_or("it is not a member of the site")?;
         let ask = Ask {
             version: self.dialer.learn(Version::default()),
@@ -385,12 +395,13 @@ impl Remote {
             ));
         }
 
-        let size = |answer: &Answer| {
-            if let Answer::Bytes(packed) = answer { packed.bytes().len() } else { 0 }
+        let size = |answer: (&Answer, &bool)| match answer {
+            (Answer::Bytes(packed), true) => packed.bytes().len(),
+            _ => 0,
         };
-        let bytes = answers.iter().map(size).sum();
+        let bytes = answers.iter().zip(&checks).map(size).sum();
         let (outcomes, bad) =
-            self.dialer.compute(traffic.urgent, bytes, move || verify(ask, answers)).await;
+            self.dialer.compute(traffic.urgent, bytes, move || verify(ask, answers, checks)).await;
         if !bad.is_empty() {
             self.complain(traffic, peer, bad);
         }
@@ -412,11 +423,12 @@ impl Remote {
 }
 
 /// Returns an outcome for each answer, and the fingerprints whose bytes were wrong.
-fn verify(ask: Ask, answers: Vec<Answer>) -> (Vec<Outcome>, Vec<Fingerprint>) {
+fn verify(ask: Ask, answers: Vec<Answer>, checks: Vec<bool>) -> (Vec<Outcome>, Vec<Fingerprint>) {
     let mut bad = Vec::new();
-    let outcome = |((id, question), answer)| match (question, answer) {
+    let outcome = |(((id, question), answer), check): (_, bool)| match (question, answer) {
+        (Question::Read, Answer::Bytes(packed)) if !check => Outcome::Found(None, packed),
         (Question::Read, Answer::Bytes(packed)) => {
-            packed.open(id).map(|chunk| Outcome::Found(chunk, packed)).unwrap_or_else(|_| {
+            packed.open(id).map(|chunk| Outcome::Found(Some(chunk), packed)).unwrap_or_else(|_| {
                 bad.push(id);
                 Outcome::Voted(Vote::Unsure)
             })
@@ -431,5 +443,5 @@ fn verify(ask: Ask, answers: Vec<Answer>) -> (Vec<Outcome>, Vec<Fingerprint>) {
         (_, Answer::Full) => Outcome::Voted(Vote::Full),
         (_, Answer::Failed(cause)) => Outcome::Failed(cause),
     };
-    (ask.questions.into_iter().zip(answers).map(outcome).collect(), bad)
+    (ask.questions.into_iter().zip(answers).zip(checks).map(outcome).collect(), bad)
 }

@@ -25,7 +25,11 @@ pub(super) struct Item {
     pub id: Fingerprint,
     pub question: Question,
     pub verdict: Option<Verdict>,
-    pub found: Option<(Chunk, Packed)>,
+    /// Whether bytes are checked against `id`. The same for all that are settled together.
+    pub verifies: bool,
+    pub packed: Option<Packed>,
+    /// Present with `packed`, unless the reader does not verify.
+    pub chunk: Option<Chunk>,
 }
 
 /// Settles every item, or fails once nothing has been settled for the site's patience.
@@ -251,6 +255,7 @@ impl<'a> Round<'a> {
             let mut ticket = Ticket { member, items: Vec::new(), is_out: true, alarm: Some(late) };
             let mut job = Job {
                 questions: Vec::new(),
+                verifies: self.items[0].verifies,
                 cost: 0,
                 queued: now,
                 ticket: self.tickets.len(),
@@ -300,7 +305,7 @@ impl<'a> Round<'a> {
         for (item, outcome) in items.into_iter().zip(outcomes) {
             match outcome {
                 Outcome::Found(chunk, packed) => {
-                    self.items[item].found = Some((chunk, packed));
+                    (self.items[item].chunk, self.items[item].packed) = (chunk, Some(packed));
                     self.vote(member, &[item], Vote::Yes);
                 }
                 _ if !current => return false,

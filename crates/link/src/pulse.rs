@@ -1,0 +1,60 @@
+//! Tells, within a guest's patience, that a link node has stopped answering.
+//!
+//! A call that is slow because of the link says nothing of the node, so the node is pinged beside it.
+
+use std::sync::Arc;
+use std::time::{Duration, Instant};
+
+use parking_lot::Mutex;
+
+/// Over and above a round trip. Most misses end sooner, and cost no ping.
+const LOOK_EVERY: Duration = Duration::from_millis(60);
+/// Over and above a round trip. A read may wait this out at its host, and again at a link node.
+const PING_PATIENCE: Duration = Duration::from_millis(200);
+
+/// When the one ping that is unanswered will be overdue.
+#[derive(Clone, Default)]
+pub struct Pulse(Arc<Mutex<Option<Instant>>>);
+
+impl Pulse {
+    pub fn is_silent(&self) -> bool {
+        self.0.lock().is_some_and(|due| due <= Instant::now())
+    }
+
+    /// Returns once a `ping` has gone unanswered for too long. All who wait on a node share one.
+    pub async fn falls_silent<F>(&self, round_trip: Duration, ping: impl Fn() -> F)
+    where
+        F: Future<Output = ()> + Send + 'static,
+    {
+        let mut wait = round_trip + LOOK_EVERY;
+        while !self.is_silent() {
+            tokio::time::sleep(wait).await;
+            let due = *self.0.lock().get_or_insert_with(|| {
+                let (pulse, ping) = (self.clone(), ping());
+                tokio::spawn(async move {
+                    ping.await;
+                    pulse.0.lock().take();
+                });
+                Instant::now() + round_trip + PING_PATIENCE
+            });
+            wait = due.saturating_duration_since(Instant::now());
+        }
+    }
+}
+
+/// The first success of `first` and, once `silence` has ended, of `second`. Fails as `first` does.
+pub async fn hedged<T, E>(
+    first: impl Future<Output = Result<T, E>>,
+    silence: impl Future<Output = ()>,
+    second: impl Future<Output = Option<T>>,
+) -> Result<T, E> {
+    let second = async {
+        silence.await;
+        second.await
+    };
+    tokio::select! {
+        biased;
+        reply = first => reply,
+        Some(reply) = second => Ok(reply),
+    }
+}
