@@ -9,5 +9,6 @@ if (($#)); then exit; fi
 
 scripts/test-full-disk.sh
 binary=target/debug/flockshift
+scripts/check-bridge.sh "$binary"
 scripts/check-manual.sh "$binary"
 checker/run.sh "$binary" --seed 1

@@ -11,6 +11,7 @@
 #   flock=check   also check /ballast, then print FLOCK-CHECKED
 #   flock=write   append numbers to /log, printing "FLOCK-WROTE N" once each is synced
 #   flock=deaf    ignore the power button
+#   flock=net     answer pings at 10.9.0.2
 #   flock=once    power off when ready
 set -euo pipefail
 PATH=$PATH:/usr/sbin:/sbin
@@ -33,7 +34,7 @@ cp unpacked/boot/vmlinuz-* guest/vmlinuz
 cp "$(find unpacked -type f -path '*bin/busybox')" initrd/bin/
 # In the order that they load. Newer kernels have some of them built in, and compress the rest.
 for module in virtio_ring virtio virtio_pci_legacy_dev virtio_pci_modern_dev virtio_pci virtio_blk \
-  evdev button; do
+  failover net_failover virtio_net evdev button; do
   find unpacked -name "$module.ko*" -exec cp {} initrd/modules/ \;
   echo "$module" >> initrd/modules/order
 done
@@ -54,6 +55,7 @@ cd /mnt
 sha256sum -cs boot-set.sums || fail boot-set
 echo $(($(cat boots) + 1)) > boots
 sync
+! asked net || ifconfig eth0 10.9.0.2 up || fail net
 echo "FLOCK-READY boot $(cat boots)"
 if asked check; then
   sha256sum -cs ballast.sums || fail ballast

@@ -6,7 +6,7 @@ use format::{BLOCK_BYTES, Name, Root};
 use host::{Nic, VmSpec};
 use serde::{Deserialize, Serialize};
 
-use crate::{DiskView, Error, Result, VmView};
+use crate::{DiskView, Error, Result, VmView, network};
 
 /// The most VMs in one flock, and disks in one VM. They keep a snapshot within one catalog record.
 pub const VMS_MAX: usize = 1024;
@@ -206,17 +206,9 @@ impl Vm {
         )?;
         require(spec.nics.len() <= 16, "it has more than 16 network cards")?;
         for Nic { mac, bridge } in &spec.nics {
-            let is_octet = |octet: &str| {
-                octet.len() == 2 && octet.bytes().all(|byte| byte.is_ascii_hexdigit())
-            };
-            let is_mac = mac.len() == 17 && mac.split(':').all(is_octet);
+            let is_mac = network::octets(mac) == Some(6);
             require(is_mac, &format!("{mac:?} is not a MAC address such as 52:54:00:12:34:56"))?;
-            let is_plain =
-                bridge.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
-            let fault = format!(
-                "{bridge:?} is not a bridge's name; use 1 to 15 letters, digits, '.', '_' or '-'"
-            );
-            require(is_plain && (1..=15).contains(&bridge.len()), &fault)?;
+            network::check_name(bridge)?;
         }
         require(spec.files.len() <= 16, "it has more than 16 files")?;
         for name in spec.files.keys() {

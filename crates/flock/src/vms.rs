@@ -4,17 +4,19 @@
 //! job's own fenced transactions, and calls to hosts name a launch, so a runner that wakes late
 //! cannot disturb VMs that were launched after it.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use catalog::Txn;
+use format::Name;
 use futures::future::try_join_all;
-use host::{Assignment, HostError, Mode, VmState, VmStatus};
+use host::{Assignment, HostError, Mode, VmSpec, VmState, VmStatus};
 use site::Hold;
 
 use crate::handover::Arrival;
-use crate::records::{Disks, Flock, Halt, Incoming, Job, random_id};
+use crate::records::{Cargo, Disks, Flock, Halt, Incoming, Job, random_id};
 use crate::runner::Runner;
-use crate::{Description, DiskView, Error, Image, Result, VmView};
+use crate::{Description, DiskView, Error, Flocks, Image, Result, VmView, network};
 
 /// How long a graceful halt waits for a host that does not answer, as during its restart.
 const HOST_PATIENCE: Duration = Duration::from_secs(20);
@@ -96,15 +98,7 @@ pub async fn reserve_hosts(runner: &Runner, task: &Incoming) -> Result<()> {
     }
     let reserve = |tx: Txn, job: Job| async move {
         let (mut flock, cargo) = tokio::try_join!(job.load_flock(&tx), job.cargo(&tx))?;
-        let specs: Vec<_> = cargo.description.specs().cloned().collect();
-        let mode = Mode::Qemu { network: !cargo.isolated };
-        let hosts = match runner.flocks.hosts.choose_able(&specs, &flock.hosts, mode).await {
-            // The hand-over has its own patience with a site that has no host.
-            Err(HostError::NoHosts) => return Ok(()),
-            chosen => chosen?.map_err(|cause| {
-                Error::Conflict(format!("at site {}, {cause}", runner.flocks.name))
-            })?,
-        };
+        let hosts = able_hosts(&runner.flocks, &tx, &flock, &cargo).await?;
         if hosts != flock.hosts {
             flock.hosts = hosts;
             flock.save(&tx);
@@ -112,6 +106,40 @@ pub async fn reserve_hosts(runner: &Runner, task: &Incoming) -> Result<()> {
         Ok(())
     };
     runner.update(reserve).await
+}
+
+/// A host for each VM of `cargo` that can start it.
+pub async fn able_hosts(
+    flocks: &Flocks,
+    tx: &Txn,
+    flock: &Flock,
+    cargo: &Cargo,
+) -> Result<BTreeMap<Name, Name>> {
+    let here = |cause| Error::Conflict(format!("at site {}, {cause}", flocks.name));
+    let mode = Mode::Qemu { network: !cargo.isolated };
+    let specs = match as_run(tx, flock, mode, cargo.description.specs()).await {
+        Err(Error::Conflict(cause)) => return Err(here(cause)),
+        specs => specs?,
+    };
+    match flocks.hosts.choose_able(&specs, &flock.hosts, mode).await {
+        // The hand-over has its own patience with a site that has no host.
+        Err(HostError::NoHosts) => Ok(flock.hosts.clone()),
+        chosen => chosen?.map_err(here),
+    }
+}
+
+/// The VMs as this site's hosts are told of them. Fails if they may not use their networks.
+pub async fn as_run(
+    tx: &Txn,
+    flock: &Flock,
+    mode: Mode,
+    vms: impl Iterator<Item = &VmSpec>,
+) -> Result<Vec<VmSpec>> {
+    let vms = vms.cloned().collect();
+    match mode {
+        Mode::Qemu { network: true } => network::connect(tx, &flock.key.project, vms).await,
+        _ => Ok(vms),
+    }
 }
 
 /// Undoes a [`halt`] that got any distance. A VM that was never halted stays where it is, even if
@@ -143,8 +171,8 @@ async fn assign(runner: &Runner) -> Result<Vec<Assignment>> {
             .mode
             .ok_or_else(|| Error::Failed(format!("no VM of {} would start", flock.key)))?;
         let is_assigned = |name| assigned.iter().any(|vm| vm.spec.name == name);
-        let homeless: Vec<_> =
-            disks.vms.iter().filter(|spec| !is_assigned(spec.name.clone())).cloned().collect();
+        let homeless = Vec::from_iter(disks.vms.iter().filter(|vm| !is_assigned(vm.name.clone())));
+        let homeless = as_run(&tx, &flock, mode, homeless.into_iter()).await?;
         if homeless.is_empty() {
             return Ok(assigned);
         }

@@ -7,6 +7,7 @@ mod images;
 mod jobs;
 mod libvirt;
 mod manual;
+mod networks;
 mod operate;
 mod session;
 mod text;
@@ -79,6 +80,9 @@ enum Command {
     /// Hand out and revoke tokens
     #[command(subcommand)]
     Credential(credentials::Command),
+    /// Name networks and grant them to projects
+    #[command(subcommand)]
+    Network(networks::Command),
     Demo(lab::cli::Demo),
     Dev(lab::cli::Dev),
     Bench(lab::cli::Bench),
@@ -99,6 +103,7 @@ impl Command {
             Self::Job(command) => command.run(session).await,
             Self::Operate(command) => command.run(session).await,
             Self::Credential(command) => command.run(session).await,
+            Self::Network(command) => command.run(session).await,
             Self::Demo(command) => command.run(session.json()).await,
             Self::Dev(command) => command.run(session.json()).await,
             Self::Bench(command) => command.run(session.json()).await,

@@ -13,6 +13,8 @@ pub struct Config {
     /// data folder, because a socket's path may not exceed 107 bytes.
     pub run_dir: Option<PathBuf>,
     pub qemu: PathBuf,
+    /// Makes tap devices on bridges. It needs `CAP_NET_ADMIN`, so that the agent does not.
+    pub bridge_helper: PathBuf,
     /// Whether guests use KVM. The default is to find out by booting a tiny one.
     pub kvm: Option<bool>,
     /// The UEFI code for VMs that carry firmware variables.
@@ -29,6 +31,7 @@ impl Default for Config {
             cache_bytes: 1 << 30,
             run_dir: None,
             qemu: "qemu-system-x86_64".into(),
+            bridge_helper: "/usr/lib/qemu/qemu-bridge-helper".into(),
             kvm: None,
             firmware: "/usr/share/OVMF/OVMF_CODE_4M.fd".into(),
             start_hook: None,

@@ -42,10 +42,11 @@ pub struct DiskSpec {
     pub size: u64,
 }
 
-/// A network card, plugged into a bridge on the host.
+/// A network card.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Nic {
     pub mac: String,
+    /// In a snapshot, a network's name. In an assignment, the site's bridge for that network.
     pub bridge: String,
 }
 

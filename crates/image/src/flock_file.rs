@@ -55,7 +55,8 @@ pub struct DiskEntry {
 #[serde(deny_unknown_fields)]
 pub struct NicEntry {
     pub mac: String,
-    pub bridge: String,
+    #[serde(alias = "bridge")]
+    pub network: String,
 }
 
 /// An amount of memory in bytes. As in QEMU, `2G`, `2GB` and `2 GiB` are all 2³¹.

@@ -128,7 +128,7 @@ fn describe(file: &FlockFile, mut roots: impl Iterator<Item = Root>) -> Result<D
                 }
             }
         }
-        let nic = |nic: &crate::NicEntry| Nic { mac: nic.mac.clone(), bridge: nic.bridge.clone() };
+        let nic = |nic: &crate::NicEntry| Nic { mac: nic.mac.clone(), bridge: nic.network.clone() };
         spec.nics = vm.nics.iter().map(nic).collect();
         for path in &vm.files {
             let name = path.file_name().unwrap_or_default().to_string_lossy();

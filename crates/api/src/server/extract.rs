@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
 use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use catalog::CatalogError;
 use futures::StreamExt;
@@ -28,9 +29,19 @@ pub struct Json<T>(pub T);
 #[from_request(via(axum::extract::Path), rejection(Problem))]
 pub struct Path<T>(pub T);
 
-#[derive(FromRequestParts)]
-#[from_request(via(axum::extract::Query), rejection(Problem))]
+/// A route's own parameters: all but `project`, which every route takes.
 pub struct Query<T>(pub T);
+
+impl<T: DeserializeOwned> FromRequestParts<Api> for Query<T> {
+    type Rejection = Problem;
+
+    async fn from_request_parts(parts: &mut Parts, _: &Api) -> Result<Self, Problem> {
+        let pairs = parts.uri.query().unwrap_or_default().split('&');
+        let own = Vec::from_iter(pairs.filter(|pair| !pair.starts_with("project=")));
+        let uri = format!("/?{}", own.join("&")).parse().expect("parts of a valid query");
+        Ok(Self(axum::extract::Query::try_from_uri(&uri)?.0))
+    }
+}
 
 pub type Reply<T> = Result<axum::Json<T>, Problem>;
 

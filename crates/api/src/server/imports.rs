@@ -129,6 +129,10 @@ async fn commit(
 ) -> Reply<Committed> {
     let project = caller.project(Role::Operator)?;
     wire::check(&description)?;
+    if caller.is_limited() {
+        let networks = api.flocks.networks().await?;
+        description.vms.iter().try_for_each(|vm| networks.require_granted(&project, &vm.spec))?;
+    }
     let signer = signer(&api, &project, &id).await?;
     receipts.iter().try_for_each(|receipt| signer.check_receipt(receipt))?;
     let levels: HashMap<_, _> = receipts.iter().map(|r| (r.page, r.level)).collect();

@@ -9,6 +9,7 @@ mod flocks;
 mod history;
 mod imports;
 mod metrics;
+mod networks;
 mod night;
 mod once;
 mod operate;
@@ -133,6 +134,7 @@ fn control_routes() -> OpenApiRouter<Api> {
         .merge(exports::routes())
         .merge(operate::routes())
         .merge(credentials::routes())
+        .merge(networks::routes())
         .merge(metrics::routes())
         .merge(night::routes())
 }

@@ -50,7 +50,11 @@ impl Flocks {
                 flock.set_mode(None);
             }
             if job.try_lock(&mut flock) {
+                let was_stopped = flock.mode().is_none();
                 choose_mode(&mut flock, disks_only, network)?;
+                if let Some(mode) = flock.mode().filter(|_| was_stopped) {
+                    vms::as_run(&tx, &flock, mode, flock.live()?.vms.iter()).await?;
+                }
                 flock.save(&tx);
             }
             Ok(self.enqueue(&tx, &job, None))

@@ -10,7 +10,7 @@ use super::wire::{Body, Letter, TrialMove};
 use crate::flocks::optional_name;
 use crate::handover::Standing;
 use crate::records::{Cargo, Flock, Key};
-use crate::{Error, EstimateRequest, Estimated, Flocks, Result};
+use crate::{Error, EstimateRequest, Estimated, Flocks, Result, vms};
 
 impl Flocks {
     /// What sending a snapshot would cost. A running flock's disks are taken as last folded.
@@ -56,10 +56,13 @@ pub async fn answer(flocks: &Flocks, letter: &Letter, cargo: &Cargo) -> Result<E
         if flock.lineage != letter.lineage {
             return Err(other_lineage(flocks, &letter.flock));
         }
-        match obstacle(flocks, letter, letter.trial.is_some(), cargo, &flock)? {
-            Some(refusal) => Err(refusal),
-            None => cargo.unpack(&tx, &letter.flock, None).await,
+        if let Some(refusal) = obstacle(flocks, letter, letter.trial.is_some(), cargo, &flock)? {
+            return Err(refusal);
         }
+        if letter.trial.as_ref().is_some_and(|trial| !trial.disks_only) {
+            vms::able_hosts(flocks, &tx, &flock, cargo).await?;
+        }
+        cargo.unpack(&tx, &letter.flock, None).await
     };
     let estimate = flocks.link.estimate(&letter.from, &flocks.transact(unpack).await?).await?;
     if let Some(room) = flocks.site.room().await.filter(|room| estimate.link_bytes > *room) {

@@ -21,6 +21,7 @@ mod move_commands;
 mod move_faults;
 mod move_kernels;
 mod nbd_tools;
+mod networks;
 mod node_folders;
 mod release_fixture;
 mod safe_defaults;

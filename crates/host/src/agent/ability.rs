@@ -1,20 +1,46 @@
 //! What a host can tell about a VM's start without starting it.
 
+use std::collections::BTreeMap;
 use std::path::Path;
 
+use crate::qemu::open_tap;
 use crate::{Config, VmSpec};
 
-/// Why QEMU could not start `vm` here, with the next step.
-pub fn obstacle(config: &Config, vm: &VmSpec, network: bool) -> Option<String> {
+/// For each VM, why QEMU could not start it here, with the next step.
+pub async fn obstacles(config: &Config, vms: &[VmSpec], network: bool) -> Vec<Option<String>> {
+    let mut bridges = BTreeMap::new();
+    for nic in vms.iter().flat_map(|vm| &vm.nics).filter(|_| network) {
+        if !bridges.contains_key(&nic.bridge) {
+            bridges.insert(&nic.bridge, bridge_fault(config, &nic.bridge).await);
+        }
+    }
+    let unplugged = |vm: &VmSpec| vm.nics.iter().find_map(|nic| bridges.get(&nic.bridge)?.clone());
+    vms.iter().map(|vm| missing_file(config, vm).or_else(|| unplugged(vm))).collect()
+}
+
+/// Only a trial shows whether the helper has its rights and is allowed this bridge.
+async fn bridge_fault(config: &Config, bridge: &str) -> Option<String> {
+    if !has_interface(bridge) {
+        return Some(format!("it has no bridge {bridge}; create it there"));
+    }
+    match open_tap(&config.bridge_helper, bridge).await {
+        Ok(tap) => {
+            // The kernel takes tens of milliseconds to delete the device.
+            tokio::task::spawn_blocking(|| drop(tap));
+            None
+        }
+        Err(fault) => Some(fault),
+    }
+}
+
+fn missing_file(config: &Config, vm: &VmSpec) -> Option<String> {
     if !is_installed(&config.qemu) {
         return Some(format!("it has no {}; install QEMU there", config.qemu.display()));
     }
     if vm.firmware_vars.is_some() && !config.firmware.is_file() {
         return Some(format!("it has no {}; install OVMF there", config.firmware.display()));
     }
-    let mut nics = vm.nics.iter().filter(|_| network);
-    let missing = nics.find(|nic| !has_interface(&nic.bridge))?;
-    Some(format!("it has no bridge {}; create it there", missing.bridge))
+    None
 }
 
 fn is_installed(program: &Path) -> bool {
@@ -36,20 +62,24 @@ mod tests {
     use super::*;
     use crate::Nic;
 
-    #[test]
-    fn names_what_is_missing_and_only_if_the_vm_needs_it() {
-        let mut config =
-            Config { qemu: "sh".into(), firmware: "/none.fd".into(), ..Config::default() };
+    async fn obstacle(config: &Config, vm: &VmSpec, network: bool) -> Option<String> {
+        obstacles(config, std::slice::from_ref(vm), network).await.remove(0)
+    }
+
+    #[tokio::test]
+    async fn names_what_is_missing_and_only_if_the_vm_needs_it() {
+        let (qemu, firmware, bridge_helper) = ("sh".into(), "/none.fd".into(), "false".into());
+        let mut config = Config { qemu, firmware, bridge_helper, ..Config::default() };
         let mut vm = VmSpec::new("vm".parse().unwrap(), vec![]);
-        let nic = |bridge: &str| Nic { mac: "52:54:00:00:00:01".into(), bridge: bridge.into() };
-        vm.nics.push(nic("lo"));
-        assert_eq!(obstacle(&config, &vm, true), None);
-        vm.nics.push(nic("absent0"));
-        assert!(obstacle(&config, &vm, true).unwrap().contains("absent0"));
-        assert_eq!(obstacle(&config, &vm, false), None);
+        assert_eq!(obstacle(&config, &vm, true).await, None);
+        for (bridge, fault) in [("lo", "cannot use bridge lo"), ("absent0", "no bridge absent0")] {
+            vm.nics = vec![Nic { mac: "52:54:00:00:00:01".into(), bridge: bridge.into() }];
+            assert!(obstacle(&config, &vm, true).await.unwrap().contains(fault));
+            assert_eq!(obstacle(&config, &vm, false).await, None);
+        }
         vm.firmware_vars = Some("vars".parse().unwrap());
-        assert!(obstacle(&config, &vm, false).unwrap().contains("/none.fd"));
+        assert!(obstacle(&config, &vm, false).await.unwrap().contains("/none.fd"));
         config.qemu = "absent-qemu".into();
-        assert!(obstacle(&config, &vm, false).unwrap().contains("absent-qemu"));
+        assert!(obstacle(&config, &vm, false).await.unwrap().contains("absent-qemu"));
     }
 }

@@ -27,8 +27,7 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
         all(vms.map(|(vm, run)| async move { vm.start(run).await.map(|()| vm.report()) })).await
     });
     handle(router, agent, |agent, _, check: wire::CheckStart| async move {
-        let obstacle = |vm| ability::obstacle(&agent.host.config, vm, check.network);
-        check.vms().iter().map(obstacle).collect()
+        ability::obstacles(&agent.host.config, &check.vms(), check.network).await
     });
     handle(router, agent, |agent, _, wire::CheckShutDown(ids)| async move {
         let vms = agent.open(&ids).await?.into_iter();

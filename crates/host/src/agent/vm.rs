@@ -300,7 +300,7 @@ impl Vm {
                 };
                 let first_disk = self.assignment.disks.first().map_or("", String::as_str);
                 console::begin_afresh(machine.console, first_disk);
-                let spawned = Guest::spawn(&self.host.config.qemu, &machine).await;
+                let spawned = Guest::spawn(&self.host.config, &machine).await;
                 let guest = Arc::new(spawned.map_err(|error| self.did_not_start(error))?);
                 self.guest.lock().insert(guest).clone()
             }

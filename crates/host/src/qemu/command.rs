@@ -1,14 +1,17 @@
 //! QEMU's command line. Users' text goes into JSON, or is escaped where QEMU takes no JSON.
 
+use std::os::fd::RawFd;
 use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
 
-use crate::VmSpec;
 use crate::paths::LaunchDir;
+use crate::{Nic, VmSpec};
 
 /// How long a guest's requests wait for a restarting agent. After it, `stop` on error takes over.
 const RECONNECT_DELAY_SECONDS: u32 = 24 * 60 * 60;
+
+const FIRST_TAP: RawFd = 3;
 
 /// Shared with the KVM probe, so that it tries the machine that guests get.
 pub const BARE: [&str; 8] = [
@@ -86,13 +89,18 @@ impl Machine<'_> {
                 add("-device", device.to_string());
             }
         }
-        for (i, nic) in spec.nics.iter().enumerate().filter(|_| self.network) {
-            add("-netdev", format!("bridge,id=net{i},br={}", escape(&nic.bridge)));
+        for (i, (tap, nic)) in self.cards().enumerate() {
+            add("-netdev", format!("tap,id=net{i},fd={tap}"));
             let netdev = format!("net{i}");
             let device = json!({"driver": "virtio-net-pci", "netdev": netdev, "mac": nic.mac, "romfile": ""});
             add("-device", device.to_string());
         }
         all
+    }
+
+    /// The network cards, each with the descriptor at which QEMU expects its tap device.
+    pub fn cards(&self) -> impl Iterator<Item = (RawFd, &Nic)> {
+        (FIRST_TAP..).zip(&self.spec.nics).filter(|_| self.network)
     }
 
     fn nbd_node(&self, node: &str, export: &str) -> Value {
@@ -113,32 +121,4 @@ fn text(path: &Path) -> String {
 
 fn escape(value: &str) -> String {
     value.replace(',', ",,")
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::Nic;
-
-    #[test]
-    fn a_bridge_name_stays_one_value_and_a_clone_has_no_network() {
-        let mut spec = VmSpec::new("vm".parse().unwrap(), vec![]);
-        spec.nics
-            .push(Nic { mac: "52:54:00:00:00:01".into(), bridge: "br0,helper=/bin/sh".into() });
-        let (path, dir) = (Path::new("/x"), LaunchDir("/run".into()));
-        let (kernel, initrd) = (None, None);
-        let mut machine = Machine {
-            spec: &spec,
-            network: true,
-            kvm: false,
-            kernel,
-            initrd,
-            firmware: path,
-            console: path,
-            dir: &dir,
-        };
-        assert!(machine.arguments().contains(&"bridge,id=net0,br=br0,,helper=/bin/sh".to_owned()));
-        machine.network = false;
-        assert!(!machine.arguments().iter().any(|argument| argument.contains("net0")));
-    }
 }

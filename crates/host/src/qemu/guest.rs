@@ -6,17 +6,18 @@
 use std::fs::File;
 use std::io;
 use std::os::fd::OwnedFd;
-use std::path::Path;
 use std::time::Duration;
 
+use command_fds::{CommandFdExt, FdMapping};
 use rustix::process::{Flock, FlockType, Signal, fcntl_getlk, kill_process};
 use tokio::net::UnixStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::Machine;
 use super::qmp::Qmp;
+use super::{Machine, open_tap};
+use crate::Config;
 use crate::paths::{LaunchDir, Mark};
 
 /// A guest that is still booting misses the power button, and a disk error may last.
@@ -51,13 +52,22 @@ pub struct Guest {
 }
 
 impl Guest {
-    pub async fn spawn(qemu: &Path, machine: &Machine<'_>) -> io::Result<Self> {
-        let dir = machine.dir;
+    pub async fn spawn(config: &Config, machine: &Machine<'_>) -> io::Result<Self> {
+        let (qemu, dir) = (&config.qemu, machine.dir);
+        let mut taps = Vec::new();
+        for (child_fd, nic) in machine.cards() {
+            let tap = open_tap(&config.bridge_helper, &nic.bridge).await;
+            taps.push(FdMapping { parent_fd: tap.map_err(io::Error::other)?, child_fd });
+        }
         let listener = crate::bind(&dir.qmp_socket())?.into_std()?;
         let stream = UnixStream::connect(dir.qmp_socket()).await?;
         let log = File::create(dir.qemu_log())?;
         let mut command = tokio::process::Command::new(qemu);
         command.args(machine.arguments()).stdin(OwnedFd::from(listener));
+        // Any mapping makes the spawn copy the agent's page tables.
+        if !taps.is_empty() {
+            command.fd_mappings(taps).map_err(io::Error::other)?;
+        }
         // A group of its own keeps signals meant for the agent away from it.
         command.stdout(log.try_clone()?).stderr(log).process_group(0);
         let mut child =

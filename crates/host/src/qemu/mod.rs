@@ -4,9 +4,11 @@ mod command;
 mod guest;
 mod kvm;
 mod qmp;
+mod tap;
 #[cfg(test)]
 mod tests;
 
 pub use command::Machine;
 pub use guest::{Guest, Phase, Wish, kill};
 pub use kvm::kvm_works;
+pub use tap::open_tap;

@@ -80,7 +80,7 @@ async fn a_guest_pauses_on_a_disk_error_and_goes_on_when_it_clears() {
         console: &console,
         dir: &dir,
     };
-    let guest = Guest::spawn(&crate::Config::default().qemu, &machine).await.unwrap();
+    let guest = Guest::spawn(&crate::Config::default(), &machine).await.unwrap();
     guest.wish.send_replace(Wish::Run);
     let story = timeout(Duration::from_secs(120), async {
         let stalled = guest.reach(|phase| *phase == Phase::Stalled).await;

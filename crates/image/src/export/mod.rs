@@ -166,7 +166,7 @@ fn plan(
             planned.push(Planned { path: path.clone(), root, format });
             path
         };
-        let nic = |nic: &host::Nic| NicEntry { mac: nic.mac.clone(), bridge: nic.bridge.clone() };
+        let nic = |nic: &host::Nic| NicEntry { mac: nic.mac.clone(), network: nic.bridge.clone() };
         let file =
             |(name, root): (&String, &Root)| add(&format!("files/{name}"), *root, Format::Raw);
         let mut vm = VmEntry {

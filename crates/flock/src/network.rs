@@ -1,0 +1,208 @@
+//! Named networks. Each site maps a name to a bridge of its hosts, and says which projects may use it.
+//!
+//! A snapshot holds only the name, so a flock can move between sites whose bridges differ. Project
+//! `default` is the site's own: it may use every network, and name a bridge directly.
+
+use std::collections::BTreeMap;
+
+use catalog::{Record, Txn};
+use format::Name;
+use host::{Nic, VmSpec};
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::{Error, Flocks, Result};
+
+const DEFAULT_PROJECT: &str = "default";
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+pub struct Network {
+    pub name: String,
+    pub bridge: String,
+    /// Each project that may use it, and what its cards' MAC addresses must begin with.
+    pub projects: BTreeMap<String, String>,
+}
+
+impl Record for Network {
+    const TABLE: &str = "network";
+}
+
+/// Running VMs stay connected as they are, until they are stopped.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(rename_all = "snake_case", deny_unknown_fields)]
+pub enum NetworkChange {
+    /// Creates the network, or points it at another bridge.
+    Set {
+        bridge: String,
+    },
+    Remove,
+    Grant {
+        #[schema(value_type = String)]
+        project: Name,
+        /// Whole octets, such as `52:54:00:0a`. By default any address, and so no other project.
+        #[serde(default)]
+        mac_prefix: String,
+    },
+    Revoke {
+        #[schema(value_type = String)]
+        project: Name,
+    },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NetworkRequest {
+    pub change: NetworkChange,
+    pub request_id: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct NetworkList {
+    pub networks: Vec<Network>,
+}
+
+/// A site's networks, by name.
+pub struct Networks(BTreeMap<String, Network>);
+
+impl Flocks {
+    pub async fn networks(&self) -> Result<Networks> {
+        self.transact(|tx| async move { Networks::read(&tx).await }).await
+    }
+
+    pub async fn change_network(&self, name: &str, change: &NetworkChange) -> Result<()> {
+        self.transact(|tx| async move {
+            match Networks::read(&tx).await?.changed(name, change)? {
+                Some(network) => tx.put(name, &network),
+                None => tx.delete::<Network>(name),
+            }
+            Ok(())
+        })
+        .await
+    }
+}
+
+/// The VMs as hosts run them: each card names this site's bridge in place of its network.
+pub async fn connect(tx: &Txn, project: &Name, mut vms: Vec<VmSpec>) -> Result<Vec<VmSpec>> {
+    if vms.iter().all(|vm| vm.nics.is_empty()) {
+        return Ok(vms);
+    }
+    let networks = Networks::read(tx).await?;
+    for vm in &mut vms {
+        if project.as_str() != DEFAULT_PROJECT {
+            networks.require_granted(project, vm)?;
+        }
+        for nic in &mut vm.nics {
+            if let Some(network) = networks.0.get(&nic.bridge) {
+                nic.bridge.clone_from(&network.bridge);
+            }
+        }
+    }
+    Ok(vms)
+}
+
+impl Networks {
+    async fn read(tx: &Txn) -> Result<Self> {
+        Ok(Self(tx.list("").await?.into_iter().collect()))
+    }
+
+    /// With a project, only what concerns that one.
+    pub fn list(self, project: Option<&Name>) -> Vec<Network> {
+        let mut networks = Vec::from_iter(self.0.into_values());
+        if let Some(project) = project {
+            networks.retain_mut(|network| {
+                network.projects.retain(|other, _| other == project.as_str());
+                !network.projects.is_empty()
+            });
+        }
+        networks
+    }
+
+    /// The answer does not tell whether a network that is not the project's exists.
+    pub fn require_granted(&self, project: &Name, vm: &VmSpec) -> Result<()> {
+        for Nic { mac, bridge: name } in &vm.nics {
+            let prefix = self.0.get(name).and_then(|network| network.projects.get(&**project));
+            let fault = match prefix {
+                Some(prefix) if mac.to_ascii_lowercase().starts_with(prefix) => continue,
+                Some(prefix) => format!(
+                    "has the MAC address {mac}; on network {name}, use one that begins with {prefix}"
+                ),
+                None => format!(
+                    "needs network {name}, which project {project} has not been granted; \
+                     `network ls` lists those it has, and a site admin can `network grant` more"
+                ),
+            };
+            return Err(Error::Conflict(format!("VM {} {fault}", vm.name)));
+        }
+        Ok(())
+    }
+
+    fn changed(mut self, name: &str, change: &NetworkChange) -> Result<Option<Network>> {
+        let network = self.0.remove(name);
+        let missing = || {
+            Error::NotFound(format!("this site has no network {name}; `network set` creates one"))
+        };
+        match change {
+            NetworkChange::Set { bridge } => {
+                check_name(name).and(check_name(bridge)).map_err(Error::Invalid)?;
+                if let Some(other) = self.0.values().find(|other| other.bridge == *bridge) {
+                    return Err(Error::Conflict(format!(
+                        "bridge {bridge} is network {} already; grant that one",
+                        other.name
+                    )));
+                }
+                let projects = network.map(|network| network.projects).unwrap_or_default();
+                Ok(Some(Network { name: name.into(), bridge: bridge.clone(), projects }))
+            }
+            NetworkChange::Remove => network.map(|_| None).ok_or_else(missing),
+            NetworkChange::Grant { project, mac_prefix } => {
+                network.ok_or_else(missing)?.granted(project, mac_prefix).map(Some)
+            }
+            NetworkChange::Revoke { project } => {
+                let mut network = network.ok_or_else(missing)?;
+                let never = format!("project {project} has not been granted network {name}");
+                network.projects.remove(&**project).ok_or(Error::NotFound(never))?;
+                Ok(Some(network))
+            }
+        }
+    }
+}
+
+impl Network {
+    /// No MAC address on a bridge is open to two projects.
+    fn granted(mut self, project: &Name, prefix: &str) -> Result<Self> {
+        let prefix = prefix.to_ascii_lowercase();
+        if !prefix.is_empty() && !matches!(octets(&prefix), Some(1..=6)) {
+            return Err(Error::Invalid(format!(
+                "{prefix:?} is not the start of a MAC address, such as 52:54:00:0a"
+            )));
+        }
+        self.projects.remove(&**project);
+        let overlaps = |taken: &String| taken.starts_with(&prefix) || prefix.starts_with(taken);
+        if let Some((other, _)) = self.projects.iter().find(|(_, taken)| overlaps(taken)) {
+            return Err(Error::Conflict(format!(
+                "project {other} may use the same MAC addresses on network {}; \
+                 grant it to each project with a --mac-prefix of its own",
+                self.name
+            )));
+        }
+        self.projects.insert(project.to_string(), prefix);
+        Ok(self)
+    }
+}
+
+/// How many octets `text` has, if it is written like a MAC address.
+pub fn octets(text: &str) -> Option<usize> {
+    let is_octet = |octet: &str| octet.len() == 2 && octet.bytes().all(|b| b.is_ascii_hexdigit());
+    text.split(':').all(is_octet).then(|| text.split(':').count())
+}
+
+/// A network's name follows the same rule as a bridge's, since a card may give either.
+pub fn check_name(name: &str) -> Result<(), String> {
+    let is_plain = name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"._-".contains(&byte));
+    if is_plain && (1..=15).contains(&name.len()) {
+        return Ok(());
+    }
+    Err(format!(
+        "{name:?} cannot name a network or a bridge; use 1 to 15 letters, digits, '.', '_' or '-'"
+    ))
+}
