@@ -66,12 +66,12 @@ pub static METRICS: LazyLock<Metrics> = LazyLock::new(|| Metrics {
     ),
     window: register(
         "link_window_bytes",
-        "Bytes allowed in flight, on the node that paces",
+        "Bytes that this node may have in flight",
         Gauge::default(),
     ),
     queue: register(
         "link_queue_seconds",
-        "Queueing delay on the link, on the node that paces",
+        "Queueing delay on the link, as this node sees it",
         Gauge::default(),
     ),
     level: register("link_zstd_level", "The level of the last piece sent", Gauge::default()),

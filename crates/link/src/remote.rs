@@ -117,13 +117,14 @@ impl Remote {
         self: &Arc<Self>,
         connection: &Connection,
         leads: bool,
+        is_fast: bool,
         ask: Ask,
         held: Vec<(u16, Bytes)>,
     ) -> Result<Result<Piece, String>, RpcError> {
-        let (class, is_streamed) = (ask.class, ask.turn.is_some());
+        let class = ask.class;
         let paced = Paced { gate: self.gate, leads, ask, held };
         let call = async {
-            if !is_streamed || connection.release() < Release::V0_6 {
+            if !is_fast || connection.release() < Release::V0_6 {
                 return connection.call(&paced).await;
             }
             let reply = connection.call(&Forwarding(paced)).await?;
@@ -145,12 +146,11 @@ impl Remote {
     }
 
     /// Sets the rate of this site's gate. Returns the peer's clock, the gate's state and the round trip.
-    pub async fn steer(&self, bytes_per_s: u64) -> Option<(Stamp, Option<Flow>, Duration)> {
+    pub async fn steer(&self, bytes_per_s: u64) -> Option<(Stamp, Flow, Duration)> {
         let steer = &Steer { gate: self.gate, bytes_per_s };
         let exchange = |connection: Connection| async move { connection.call(steer).await };
-        self.time(STEER_LANE, exchange)
-            .await
-            .map(|((stamp, flow), round_trip)| (stamp, flow, round_trip))
+        let ((stamp, flow), round_trip) = self.time(STEER_LANE, exchange).await?;
+        Some((stamp, flow?, round_trip))
     }
 
     /// The peer's clock, and the round trip.
@@ -246,67 +246,43 @@ impl Remote {
     }
 }
 
-/// One paired site's link nodes, as one of ours uses them.
+/// One paired site's link nodes, starting from this node's own partner.
 #[derive(Default)]
 pub struct Remotes {
-    list: Mutex<List>,
+    list: Mutex<Vec<Arc<Remote>>>,
     turn: AtomicUsize,
 }
 
-#[derive(Default)]
-struct List {
-    /// Starting from this node's own partners.
-    remotes: Vec<Arc<Remote>>,
-    partners: usize,
-}
-
 impl Remotes {
-    /// Shares `peers` out among this site's `count` link nodes, of which this is number `index`.
-    pub fn set(&self, wan: &Endpoint, gate: GateId, peers: &[Peer], index: usize, count: usize) {
+    /// This node is number `index` of its site's link nodes.
+    pub fn set(&self, wan: &Endpoint, gate: GateId, peers: &[Peer], index: usize) {
         let mut list = self.list.lock();
-        let known = |peer: &Peer| list.remotes.iter().find(|remote| remote.peer == *peer).cloned();
-        let mut remotes: Vec<_> = peers
-            .iter()
-            .map(|peer| known(peer).unwrap_or_else(|| Remote::new(peer.clone(), wan.clone(), gate)))
-            .collect();
-        let partners = peers.len().div_ceil(count.max(1));
-        remotes.rotate_left(index * partners % peers.len().max(1));
-        *list = List { remotes, partners };
+        let known = |peer: &Peer| list.iter().find(|remote| remote.peer == *peer).cloned();
+        let remote =
+            |peer| known(peer).unwrap_or_else(|| Remote::new(peer.clone(), wan.clone(), gate));
+        *list = peers.iter().map(remote).collect();
+        list.rotate_left(index % peers.len().max(1));
     }
 
-    /// The partner for a lane, or the next that is up. With none up, each is tried in turn.
-    pub fn pick(&self, lane: usize) -> Option<Arc<Remote>> {
+    /// The partner, or the next that is up. With none up, each is tried in turn.
+    pub fn pick(&self) -> Option<Arc<Remote>> {
         let list = self.list.lock();
-        let up: Vec<_> =
-            list.remotes.iter().filter(|remote| !remote.is_down()).take(list.partners).collect();
-        match up.len() {
-            0 => list
-                .remotes
-                .get(self.turn.fetch_add(1, Relaxed) % list.remotes.len().max(1))
-                .cloned(),
-            count => Some(up[lane % count].clone()),
-        }
+        let any = || list.get(self.turn.fetch_add(1, Relaxed) % list.len().max(1));
+        list.iter().find(|remote| !remote.is_down()).or_else(any).cloned()
     }
 
-    /// This node's partner, or the next that is neither down nor silent.
+    /// The partner, or the next that is neither down nor silent.
     pub fn pick_heard(&self) -> Option<Arc<Remote>> {
         let is_heard = |remote: &&Arc<Remote>| !remote.is_down() && !remote.pulse.is_silent();
-        self.list.lock().remotes.iter().find(is_heard).cloned()
+        self.list.lock().iter().find(is_heard).cloned()
     }
 
     pub fn len(&self) -> usize {
-        self.list.lock().remotes.len()
+        self.list.lock().len()
     }
 
     /// Probes those that are down and that this node would rather use.
     pub fn revive(&self) {
-        let list = self.list.lock();
-        let mut up = 0;
-        for remote in &list.remotes {
-            if up == list.partners {
-                break;
-            }
-            if remote.is_down() { remote.probe_soon() } else { up += 1 }
-        }
+        self.list.lock().iter().take_while(|remote| remote.is_down()).for_each(Remote::probe_soon);
     }
 }

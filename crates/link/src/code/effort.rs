@@ -20,11 +20,8 @@ const TURN_S_MAX: f64 = 0.008;
 const SITE_PATIENCE_BYTES: f64 = 3.2e9;
 /// One node's part of that: from a few tasks to 20 s of one core.
 const PATIENCE_BYTES: (f64, f64) = (0.2e9, 1.6e9);
-/// A node forwards once it has coded this much for a fast link with room. Less is over in a moment
-/// either way. See journal/forwarding.md.
-const FORWARD_AFTER_BYTES: f64 = 32e6;
-/// A link is fast when 4 ms of it, which is a piece's budget, is this much: over 1 Gbit/s.
-const FAST_PIECE_BYTES: usize = 512 << 10;
+/// The link is the limit once this share of the latest pieces have waited for it.
+const HELD_SHARE_MIN: f64 = 0.9;
 /// How long the sums remember, and the pause that ends a spell of work.
 const MEMORY_S: f64 = 4.0;
 /// Above the usual level, one stream alone must outrun the link by this much. The last run of a
@@ -66,6 +63,8 @@ pub struct Effort {
     free_turns: f64,
     /// Coded for a link with room, in the whole of this spell of work.
     roomy_bytes: f64,
+    /// The share of about the last ten pieces that waited for the link.
+    held_share: f64,
 }
 
 /// What there is to code with.
@@ -96,6 +95,7 @@ impl Effort {
 
     /// Notes how long a coded piece waited for its turn on the link.
     pub fn record_turn(&mut self, waited_s: f64) {
+        self.held_share += (f64::from(waited_s > TURN_S_MAX) - self.held_share) / 10.0;
         self.turns += 1.0;
         self.free_turns += f64::from(waited_s <= TURN_S_MAX);
     }
@@ -105,12 +105,11 @@ impl Effort {
         (2.0 * self.free_turns / (self.turns + 1.0)).min(1.0)
     }
 
-    /// Whether new data should cross as it is stored. That takes up to a fifth more bytes and a
-    /// tenth of the processor time, so it is for a fast link that coding has failed to fill.
-    pub fn forwards(&self, now: f64, budget_bytes: usize) -> bool {
-        budget_bytes >= FAST_PIECE_BYTES
-            && self.roomy_bytes >= FORWARD_AFTER_BYTES
-            && now - self.at <= MEMORY_S
+    /// Whether new data should cross a fast link as it is stored. That takes up to a fifth more bytes
+    /// and a tenth of the processor time. So a piece is coded only while the link is the limit, and
+    /// `idle_cores` are left over; the two kinds then mix so as to keep the link just full.
+    pub fn forwards(&self, idle_cores: usize, cores: usize) -> bool {
+        self.held_share < HELD_SHARE_MIN || idle_cores * 2 <= cores
     }
 
     pub fn choose(&self, now: f64, Means { cores, link_nodes }: Means) -> Step {
@@ -202,13 +201,13 @@ mod tests {
     }
 
     #[test]
-    fn only_a_fast_link_with_room_gets_stored_chunks() {
-        let forwards = |link: f64| {
+    fn chunks_are_forwarded_unless_the_link_is_full_and_cores_are_idle() {
+        let forwards = |link: f64, idle_cores| {
             let mut source = Source::new(4, 1.0);
             source.send(1e9, link);
-            source.effort.forwards(source.now, (link * 0.004) as usize)
+            source.effort.forwards(idle_cores, 4)
         };
-        assert_eq!([20e6, 125e6, 150e6, 1250e6].map(forwards), [false, false, false, true]);
+        assert!(forwards(1250e6, 4) && forwards(150e6, 2) && !forwards(150e6, 4));
     }
 
     #[test]

@@ -186,11 +186,12 @@ impl LinkNode {
             let asked = postcard::to_stdvec(&items).map_or(0, |bytes| bytes.len());
             let ask = async |remote: Arc<Remote>| {
                 let ask = Ask::alone(class, items.clone());
-                let reply = remote.ask(&remote.shared().await?, true, ask, Vec::new()).await?;
+                let reply =
+                    remote.ask(&remote.shared().await?, true, false, ask, Vec::new()).await?;
                 Ok((remote, reply))
             };
             let remotes = &job.pairing.remotes;
-            let first = remotes.pick_heard().map_or_else(|| job.pairing.remote(0), Ok)?;
+            let first = remotes.pick_heard().map_or_else(|| job.pairing.remote(), Ok)?;
             let second = async { ask(remotes.pick_heard()?).await.ok() };
             let reply = hedged(ask(first.clone()), first.falls_silent(), second).await;
             let (remote, piece) = reply.map_err(|error| job.pairing.unreachable(error))?;

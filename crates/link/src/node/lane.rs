@@ -89,6 +89,7 @@ impl Lane {
         errand: &Errand,
         flight: &mut Flight,
         budget_bytes: u64,
+        is_fast: bool,
         on_reply: impl FnOnce(u64),
     ) -> Result<usize, LinkError> {
         let forwarding = self.state.lock().forwarding;
@@ -117,7 +118,8 @@ impl Lane {
             turn: turn.number,
             ids: flight.wants.iter().map(|want| want.id).collect(),
         });
-        let reply = self.remote.ask(&self.connection, errand.tier.leads(), ask, held).await;
+        let reply =
+            self.remote.ask(&self.connection, errand.tier.leads(), is_fast, ask, held).await;
         {
             let mut state = self.state.lock();
             let counted = std::mem::replace(&mut state.counted, self.connection.bytes());

@@ -11,14 +11,13 @@ use parking_lot::Mutex;
 use rpc::RpcError;
 use tokio::sync::{Notify, mpsc};
 
-use super::credit::{Credit, borrow};
 use super::fetch::Errand;
 use super::flight::{Flight, Want};
 use super::lane::Lane;
 use super::queue::{LEAD_LANE, Owner, Piece, Queue, Queued, Tier};
 use super::{LinkNode, Pairing};
 use crate::metrics::timed;
-use crate::pace::Borrow;
+use crate::pace::Credit;
 use crate::room::{self, Held};
 use crate::wire::{PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX};
 use crate::{Class, LinkError};
@@ -28,9 +27,6 @@ const LANES: usize = 16;
 /// Opened for data across the site, and one a node at least, while a class's first pages are on
 /// their way. The rest open when they are needed, since each handshake costs about 5 kB.
 const WARM_LANES: usize = 6;
-/// Link nodes take turns at bulk's credit. A boot set takes all that it can use.
-const BULK_GRANTS_AT_ONCE_MAX: usize = 8;
-const BOOT_GRANTS_AT_ONCE_MAX: usize = 64;
 /// A run this long is cut in two if its stream cannot keep up. Each cut costs bytes, and saves time.
 const BOOT_SPLIT_CHUNKS_MIN: usize = 256;
 const BULK_SPLIT_CHUNKS_MIN: usize = 4096;
@@ -174,7 +170,7 @@ impl Lanes {
 
     /// The slot's lane, opened if need be.
     async fn lane(&self, pairing: &Pairing, index: usize) -> Result<Arc<Lane>, LinkError> {
-        let remote = pairing.remote(index)?;
+        let remote = pairing.remote()?;
         let (asked, mut kept) = (Instant::now(), self.slots[index].lane.lock().await);
         match kept.as_ref().filter(|lane| lane.leads_to(&remote)) {
             Some(lane) => Ok(lane.clone()),
@@ -187,32 +183,20 @@ impl Lanes {
     }
 
     pub async fn dispatch(self: &Arc<Self>, node: &Arc<LinkNode>, pairing: &Pairing) {
-        let is_bulk = self.class == Class::Bulk;
-        let grants_max = if is_bulk { BULK_GRANTS_AT_ONCE_MAX } else { BOOT_GRANTS_AT_ONCE_MAX };
         loop {
             let depth = room::depth(&node.site, self.class);
             node.rooms[self.class as usize].set_depth(depth);
             self.queue.lock().depth = depth;
             // While this site's stores are behind, the rooms fill and the link slows to suit.
             node.rooms[self.class as usize].coded.take(0).await;
-            pairing.path.has_room(self.class).await;
-            let (pieces, bytes_max) = self.queue.lock().wanted();
-            let pieces = pieces.min(grants_max) as u8;
-            if pieces == 0 {
+            let wanted_bytes = self.queue.lock().wanted_bytes();
+            let Some(bytes_max) = wanted_bytes else {
                 self.changed.notified().await;
                 continue;
-            }
-            let wanted =
-                Borrow { from: pairing.from.clone(), class: self.class, pieces, bytes_max };
-            match timed(self.class, "credit", borrow(node, &pairing.path, wanted)).await {
-                Ok(credits) => credits.into_iter().for_each(|credit| self.spend(node, credit)),
-                Err(error) => {
-                    let waiting = self.queue.lock().drain();
-                    waiting
-                        .iter()
-                        .for_each(|sender| _ = sender.reports.send((0, Err(error.clone()))));
-                }
-            }
+            };
+            let credit = timed(self.class, "credit", pairing.pacer.borrow(self.class, bytes_max));
+            self.spend(node, credit.await);
+            tokio::task::consume_budget().await;
         }
     }
 
@@ -274,7 +258,7 @@ impl Lanes {
         index: usize,
         errand: &Errand,
         wants: Vec<Want>,
-        credit: Credit,
+        mut credit: Credit,
         room: Held,
     ) -> Result<Flight, LinkError> {
         let lane = self.lane(&errand.job.pairing, index).await?;
@@ -286,7 +270,7 @@ impl Lanes {
             let (mut coded_bytes, ratio) = (1, self.slots[index].ratio(&flight.wants[0]));
             flight.room = Some(room);
             let raw_bytes = lane
-                .carry(errand, &mut flight, budget_bytes(credit.bytes), |bytes| {
+                .carry(errand, &mut flight, budget_bytes(credit.bytes), credit.is_fast, |bytes| {
                     coded_bytes = bytes;
                     credit.spend(bytes);
                 })

@@ -1,7 +1,7 @@
 //! The link role at the destination: fetches what this site's nodes ask for.
 
 mod around;
-mod credit;
+
 mod fault;
 mod fetch;
 mod flight;
@@ -11,7 +11,7 @@ mod lanes;
 mod overtake;
 mod pages;
 mod pairing;
-mod path;
+
 mod queue;
 mod rooms;
 
@@ -40,8 +40,8 @@ use crate::crew::{Crew, Ping};
 use crate::kin::Kin;
 use crate::maps::Pages;
 use crate::metrics::{CALL_OVERHEAD_BYTES, Traffic};
+use crate::pace::Renew;
 use crate::pace::gate::{GateId, Gates};
-use crate::pace::{Borrow, Compare, Enlarge, Settle, Shrink};
 use crate::source::Source;
 use crate::{Class, LinkError, handle};
 
@@ -80,12 +80,13 @@ pub fn start(
     let (pages, traffic) = (Pages::new(site.clone()), Arc::new(Traffic::default()));
     let source = Source::serve(site.clone(), pages.clone(), traffic.clone(), wan_router);
     let node = Arc::new(LinkNode {
+        gate: GateId::of(site_name, &me),
         me,
         crew: Crew::new(site.clone()),
         kin: Kin::new(site.clone(), pages.clone()),
         site,
         wan,
-        gate: GateId::of(site_name),
+
         pages,
         traffic,
         pairings: watch::Sender::default(),
@@ -96,7 +97,7 @@ pub fn start(
         stop,
     });
     serve(router, &node);
-    node.spawn(Gates::serve(node.crew.clone(), source.clone(), router, wan_router).run());
+    node.spawn(Gates::serve(source.clone(), wan_router).run());
     node.spawn(node.clone().follow_pairings());
     let site = node.site.clone();
     node.spawn(async move { site.keep_connected().await });
@@ -106,7 +107,10 @@ pub fn start(
         loop {
             tokio::time::sleep(UPKEEP_EVERY).await;
             source.streams.drop_idle_encoders();
-            upkeep.pairings.borrow().values().for_each(|pairing| pairing.upkeep());
+            for pairing in upkeep.pairings.borrow().values() {
+                pairing.pacer.set_linger(upkeep.site.streaming().linger_when_busy());
+                pairing.upkeep();
+            }
         }
     });
 }
@@ -148,28 +152,9 @@ fn serve(router: &Router, node: &Arc<LinkNode>) {
     });
     handle(router, node, |node, _, join| async move { node.flights.join(join).await });
     handle(router, node, |node, _, relay| async move { node.relay(relay).await });
-    handle(router, node, |node, call, borrow: Borrow| async move {
-        let pacer = node.pairing(&borrow.from).await?.pacer.clone();
-        pacer.set_linger(node.site.streaming().linger_when_busy());
-        Ok(call.closed.run_until_cancelled(pacer.lend(borrow)).await.unwrap_or_default())
-    });
-    handle(router, node, |node, _, enlarge: Enlarge| async move {
-        if let Ok(pairing) = node.pairing(&enlarge.from).await {
-            pairing.pacer.enlarge(enlarge.grant, enlarge.extra_bytes);
-        }
-    });
-    handle(router, node, |node, _, shrink: Shrink| async move {
-        if let Ok(pairing) = node.pairing(&shrink.from).await {
-            pairing.pacer.shrink(shrink.grant, shrink.spare_bytes);
-        }
-    });
-    handle(router, node, |node, _, settle: Settle| async move {
-        if let Ok(pairing) = node.pairing(&settle.from).await {
-            pairing.pacer.settle(settle.grant, settle.used_bytes);
-        }
-    });
-    handle(router, node, |node, _, compare: Compare| async move {
-        Some(node.pairing(&compare.from).await.ok()?.pacer.compare(compare))
+    handle(router, node, |node, call, renew: Renew| async move {
+        let nodes = node.crew.nodes().await.ok()?.len();
+        Some(node.pairing(&renew.from).await.ok()?.pacer.renew(call.caller, nodes, renew))
     });
     handle(router, node, |node, _, GetRate(from)| async move {
         node.pairing(&from).await.ok()?.pacer.rate()
@@ -183,7 +168,7 @@ fn serve(router: &Router, node: &Arc<LinkNode>) {
             .pairings
             .borrow()
             .values()
-            .find_map(|pairing| pairing.remotes.pick(0)?.round_trip());
+            .find_map(|pairing| pairing.remotes.pick()?.round_trip());
         crate::Usage {
             round_trip_ms: round_trip.map(|time| time.as_secs_f64() * 1e3),
             ..node.traffic.usage()
@@ -249,7 +234,7 @@ impl LinkNode {
         let mut tries = pairing.remotes.len().min(2);
         let (remote, connection) = loop {
             let remote =
-                pairing.remote(0).map_err(|error| RpcError::Unreachable(error.to_string()))?;
+                pairing.remote().map_err(|error| RpcError::Unreachable(error.to_string()))?;
             match remote.shared().await {
                 Ok(connection) => break (remote, connection),
                 Err(_) if tries > 1 => tries -= 1,

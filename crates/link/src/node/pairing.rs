@@ -1,16 +1,18 @@
 //! Keeps a link node in step with the catalog's list of paired sites.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use catalog::{CatalogError, Role};
 use format::Name;
+use parking_lot::Mutex;
 use rpc::RpcError;
 use tokio_util::sync::CancellationToken;
 
 use super::LinkNode;
 use super::lanes::Lanes;
-use super::path::Path;
+
+use crate::calls::GetRate;
 use crate::pace::Pacer;
 use crate::remote::{Remote, Remotes};
 use crate::wire::Roster;
@@ -18,6 +20,7 @@ use crate::{Class, LinkError, PairedSite};
 
 /// This exchange is all that an idle link carries. It also keeps the shared connection warm.
 const ROSTER_EVERY: Duration = Duration::from_secs(60);
+const RATE_AGE_MAX: Duration = Duration::from_millis(250);
 const ROSTER_RETRY: Duration = Duration::from_secs(2);
 
 /// What one link node keeps for one paired site.
@@ -25,7 +28,8 @@ pub struct Pairing {
     pub from: Name,
     pub remotes: Arc<Remotes>,
     pub pacer: Arc<Pacer>,
-    pub path: Arc<Path>,
+    /// The link's rate as this node last heard it, and when.
+    rate: Mutex<Option<(Instant, f64)>>,
     boot: Arc<Lanes>,
     bulk: Arc<Lanes>,
     unpaired: CancellationToken,
@@ -36,14 +40,14 @@ impl Pairing {
         if class == Class::Bulk { &self.bulk } else { &self.boot }
     }
 
-    pub fn remote(&self, lane: usize) -> Result<Arc<Remote>, LinkError> {
+    pub fn remote(&self) -> Result<Arc<Remote>, LinkError> {
         let none = || {
             LinkError::Unavailable(format!(
                 "site {} lists no link node; pair the sites again",
                 self.from
             ))
         };
-        self.remotes.pick(lane).ok_or_else(none)
+        self.remotes.pick().ok_or_else(none)
     }
 
     pub fn unreachable(&self, error: RpcError) -> LinkError {
@@ -91,7 +95,7 @@ impl LinkNode {
                     let pairing = pairings
                         .entry(site.name.clone())
                         .or_insert_with(|| self.pair(site.name.clone()));
-                    pairing.remotes.set(&self.wan, self.gate, &site.link_nodes, index, crew.len());
+                    pairing.remotes.set(&self.wan, self.gate, &site.link_nodes, index);
                     pairing.pacer.set_cap(site.cap_bits_per_s);
                 }
             });
@@ -110,7 +114,7 @@ impl LinkNode {
             from,
             remotes: Arc::default(),
             pacer: Arc::default(),
-            path: Arc::default(),
+            rate: Mutex::default(),
             boot: Lanes::new(Class::Boot),
             bulk: Lanes::new(Class::Bulk),
             unpaired: self.stop.child_token(),
@@ -120,14 +124,27 @@ impl LinkNode {
             // Waits out the update that is adding this pairing, and its list of link nodes.
             _ = node.pairing(&running.from).await;
             tokio::join!(
-                running.pacer.clone().run(running.remotes.clone()),
+                running.pacer.keep_leased(&node.crew, &running.from),
+                running.pacer.keep_probing(&running.remotes),
                 running.boot.dispatch(&node, &running),
                 running.bulk.dispatch(&node, &running),
-                node.watch_path(&running),
                 node.follow_roster(&running),
             );
         }));
         pairing
+    }
+
+    /// The bytes a second that the link has lately carried, or zero if that is not known.
+    pub(super) async fn rate(&self, pairing: &Pairing) -> f64 {
+        if let Some((_, rate)) = pairing.rate.lock().filter(|(at, _)| at.elapsed() < RATE_AGE_MAX) {
+            return rate;
+        }
+        let asked = async {
+            let first = self.crew.nodes().await.ok()?.swap_remove(0);
+            self.crew.call_unless_silent(&first, &GetRate(pairing.from.clone())).await?
+        };
+        let rate = asked.await.unwrap_or(0.0);
+        pairing.rate.lock().insert((Instant::now(), rate)).1
     }
 
     async fn follow_roster(&self, pairing: &Pairing) {
@@ -139,11 +156,12 @@ impl LinkNode {
 
     /// Every link node probes its partner. The first also records the other site's link nodes.
     async fn refresh_roster(&self, pairing: &Pairing) -> Option<()> {
-        let remote = pairing.remote(0).ok()?;
-        if remote.probe().await.is_none() {
+        let remote = pairing.remote().ok()?;
+        let Some((stamp, _)) = remote.probe().await else {
             remote.mark_down(&"it does not answer probes");
             return None;
-        }
+        };
+        pairing.pacer.note(stamp);
         tokio::join!(pairing.boot.keep_ready(pairing), remote.sound());
         if self.crew.nodes().await.ok()?[0].name != self.me {
             return Some(());

@@ -161,30 +161,24 @@ impl<O: Owner, T: Queued> Queue<O, T> {
         self.runs.iter().map(room).sum()
     }
 
-    /// How many pieces to borrow credit for, and the most raw bytes that any needs. Those of the lead
-    /// lane go first and are asked for apart, so that a few pages do not hold a large piece's credit.
-    pub fn wanted(&mut self) -> (usize, u64) {
-        let pickable = self.pickable();
-        let leading = || self.runs.iter().filter(|run| run.lane == Some(LEAD_LANE));
-        let lead_room = self.room(LEAD_LANE, LEAD_LOAD_MAX).min(pickable);
+    /// The most raw bytes that the next piece needs, if one can be picked. Those of the lead lane go
+    /// first and are counted apart, so that a few pages do not hold a large piece's credit.
+    pub fn wanted_bytes(&mut self) -> Option<u64> {
+        if self.pickable() == 0 {
+            return None;
+        }
         let bytes = |items: &mut dyn Iterator<Item = &T>| {
             items.take(PIECE_CHUNKS_MAX).map(|item| item.bytes() as u64).sum::<u64>()
         };
-        match leading().take(lead_room).map(|run| bytes(&mut run.items.iter())).max() {
-            Some(bytes_max) => {
-                (leading().map(|run| run.items.len()).sum::<usize>().min(lead_room), bytes_max)
-            }
-            None => (pickable, bytes(&mut self.runs.iter().flat_map(|run| &run.items))),
-        }
+        let leading = self.runs.iter().filter(|run| run.lane == Some(LEAD_LANE));
+        let leading = leading.take(self.room(LEAD_LANE, LEAD_LOAD_MAX));
+        let most = leading.map(|run| bytes(&mut run.items.iter())).max();
+        most.or_else(|| Some(bytes(&mut self.runs.iter().flat_map(|run| &run.items))))
     }
 
     pub fn queued_bytes(&self, counts: impl Fn(&O) -> bool) -> u64 {
         let runs = self.runs.iter().filter(|run| counts(&run.owner));
         runs.flat_map(|run| &run.items).map(|item| item.bytes() as u64).sum()
-    }
-
-    pub fn drain(&mut self) -> Vec<O> {
-        self.runs.drain(..).map(|run| run.owner).collect()
     }
 
     /// The next piece. `take` is given the lane and the run, and says how many items to take.

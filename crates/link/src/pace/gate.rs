@@ -1,7 +1,7 @@
-//! The source's half of pacing. A coded piece waits at the site's gate for its turn on the link.
+//! The source's half of pacing. A coded piece waits at a gate for its turn on the link.
 //!
-//! The first link node that is up keeps one gate for each destination, whose pacer sets its rate.
-//! Only sizes go to that node. A piece goes without a turn if its gate does not answer, or a guest needs it.
+//! A link node keeps one gate for each node that asks of it, whose pacer sets its rate. A piece goes
+//! without waiting if a guest needs it.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -17,19 +17,20 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{Notify, oneshot};
 
 use super::turnstile::{Flow, Rank, Turnstile};
-use crate::crew::Crew;
+
 use crate::metrics::{CALL_OVERHEAD_BYTES, timed};
 use crate::source::Source;
 use crate::wire::{Ask, Item, Piece, Stamp};
 use crate::{Class, handle};
 
-/// Names a destination at its source's gates.
+/// Names one of a destination's link nodes at its partner's gates.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct GateId([u8; 4]);
 
 impl GateId {
-    pub fn of(destination: &Name) -> GateId {
-        GateId((Fingerprint::of_data(destination.as_bytes()).prefix() as u32).to_le_bytes())
+    pub fn of(site: &Name, node: &Name) -> GateId {
+        let hash = Fingerprint::of_data(format!("{site}/{node}").as_bytes());
+        GateId((hash.prefix() as u32).to_le_bytes())
     }
 }
 
@@ -50,7 +51,7 @@ impl Method for Paced {
     type Reply = Result<Piece, String>;
 }
 
-/// As [`Paced`], from a destination that takes [`Piece::forwarded`].
+/// As [`Paced`], on a link so fast that the source may send [`Piece::forwarded`].
 #[derive(Serialize, Deserialize)]
 pub struct Forwarding(pub Paced);
 
@@ -85,44 +86,19 @@ impl Method for Steer {
     type Reply = (Stamp, Option<Flow>);
 }
 
-#[derive(Serialize, Deserialize)]
-struct SetRate(Steer);
-
-impl Method for SetRate {
-    const NAME: &str = "link.gate.rate.v1";
-    type Reply = Flow;
-}
-
-/// Returns when a reply of this size may leave.
-#[derive(Serialize, Deserialize)]
-struct Pass {
-    gate: GateId,
-    rank: Rank,
-    bytes: u32,
-}
-
-impl Method for Pass {
-    const NAME: &str = "link.gate.pass.v1";
-    type Reply = ();
-}
-
 pub struct Gates {
     turnstiles: Mutex<HashMap<GateId, Turnstile<oneshot::Sender<()>>>>,
     changed: Notify,
     origin: Instant,
-    crew: Crew,
     source: Arc<Source>,
 }
 
 impl Gates {
-    pub fn serve(crew: Crew, source: Arc<Source>, router: &Router, wan: &Router) -> Arc<Gates> {
+    pub fn serve(source: Arc<Source>, wan: &Router) -> Arc<Gates> {
         let (turnstiles, changed) = Default::default();
-        let gates = Arc::new(Gates { turnstiles, changed, origin: Instant::now(), crew, source });
-        handle(router, &gates, |gates, _, SetRate(steer)| async move { gates.set_rate(steer) });
-        handle(router, &gates, |gates, _, pass| async move { gates.pass(pass).await });
+        let gates = Arc::new(Gates { turnstiles, changed, origin: Instant::now(), source });
         handle(wan, &gates, |gates, _, steer| async move {
-            let flow = gates.call_keeper(&SetRate(steer)).await;
-            (gates.source.stamp(), flow)
+            (gates.source.stamp(), Some(gates.set_rate(steer)))
         });
         handle(wan, &gates, |gates, call, paced| gates.answer(call, paced, false));
         handle(wan, &gates, |gates, call, Forwarding(paced)| async move {
@@ -148,9 +124,8 @@ impl Gates {
         let (connection, number) = (call.connection, ask.turn.map(|turn| turn.number));
         let piece = source.answer(call, ask, held, may_forward).await?;
         let bytes = (piece.len() as u64 + CALL_OVERHEAD_BYTES) as u32;
-        let turn = async move { _ = self.call_keeper(&Pass { gate, rank, bytes }).await };
         // A piece that does not wait for its turn still uses it up.
-        let turn = tokio::spawn(turn).map(drop);
+        let turn = self.join(gate, rank, bytes).map(drop);
         if rank.class != Class::Demand {
             let awaited = OptionFuture::from(number.map(|n| source.streams.awaited(connection, n)));
             tokio::select! {
@@ -185,10 +160,6 @@ impl Gates {
         self.origin.elapsed().as_secs_f64()
     }
 
-    async fn call_keeper<M: Method>(&self, request: &M) -> Option<M::Reply> {
-        self.crew.call_first(request).await.ok().map(|(_, reply)| reply)
-    }
-
     fn set_rate(&self, Steer { gate, bytes_per_s }: Steer) -> Flow {
         let mut turnstiles = self.turnstiles.lock();
         let turnstile = turnstiles.entry(gate).or_default();
@@ -197,10 +168,10 @@ impl Gates {
         turnstile.flow
     }
 
-    async fn pass(&self, Pass { gate, rank, bytes }: Pass) {
+    fn join(&self, gate: GateId, rank: Rank, bytes: u32) -> oneshot::Receiver<()> {
         let (turn, came) = oneshot::channel();
         self.turnstiles.lock().entry(gate).or_default().join(self.now(), rank, bytes, turn);
         self.changed.notify_one();
-        _ = came.await;
+        came
     }
 }

@@ -4,10 +4,15 @@
 //! least seen lately. It holds that queue at a few milliseconds, so the link stays full, a demand
 //! read waits behind little, and other people's traffic gets what it asks for. The window is a
 //! round trip at that rate, plus the slack that keeps a few pieces waiting at the source's gate.
-//! Times are seconds on any steady clock, and rates are bytes a second.
+//!
+//! Times are seconds on any steady clock. Rates are bytes a second, of the whole link: what this
+//! node carries is divided by its part on the way in, and multiplied by it on the way out.
 
 use std::collections::VecDeque;
 
+use serde::{Deserialize, Serialize};
+
+use super::parts::Lease;
 use super::turnstile::Flow;
 
 const RATE_START: f64 = 3e6;
@@ -33,10 +38,12 @@ const BUNCH_S: f64 = 0.002;
 /// From a probe's stamp to the gate's answer to it, over and above the round trip.
 const REACTION_S: f64 = 0.05;
 /// The least delay is forgotten after one to two of these, so that a new route is accepted.
-const BASE_MEMORY_S: f64 = 30.0;
-/// The queue is let drain this often, or the least delay would come to include it.
-const DRAIN_EVERY_S: f64 = 10.0;
-const PEAK_HALF_LIFE_S: f64 = 10.0;
+const BASE_MEMORY_S: f64 = 35.0;
+pub const PEAK_HALF_LIFE_S: f64 = 10.0;
+/// Well above 1 Gbit/s, up to which every byte is worth coding for. See journal/forwarding.md.
+const RATE_FAST: f64 = 200e6;
+/// For each round, a node that could send more closes this much of its gap to the site's mean.
+const CATCH_UP: f64 = 0.1;
 const TIMER_TICK_S: f64 = 0.0015;
 
 /// What one probe found.
@@ -44,11 +51,34 @@ const TIMER_TICK_S: f64 = 0.0015;
 pub struct Reading {
     /// The reply's time on the link, plus any fixed offset between the two clocks.
     pub one_way: f64,
-    /// How much of that is a queue that the other pairs of link nodes do not have.
-    pub own_queue: f64,
     pub round_trip: f64,
-    /// `None` from a source that has no gate. The window alone then paces it.
-    pub flow: Option<Flow>,
+    pub flow: Flow,
+}
+
+/// What a node believes of the whole link.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Estimate {
+    share: f64,
+    pub starting: bool,
+}
+
+impl Default for Estimate {
+    fn default() -> Self {
+        Estimate { share: RATE_START, starting: true }
+    }
+}
+
+impl Estimate {
+    pub fn mean(all: &[Estimate]) -> Option<Estimate> {
+        let share = all.iter().map(|one| one.share).sum::<f64>() / all.len() as f64;
+        (!all.is_empty()).then(|| Estimate { share, starting: all.iter().all(|one| one.starting) })
+    }
+
+    /// The link may have changed, so the rate starts two steps below the old one.
+    pub fn after_pause(self, peak: f64) -> Estimate {
+        let share = (self.share.min(peak) / GAIN / GAIN).max(self.share.min(RATE_START));
+        Estimate { share, starting: true }
+    }
 }
 
 #[derive(Clone, Copy)]
@@ -62,15 +92,15 @@ struct Sample {
 }
 
 /// The least value of the last minute or so.
-pub struct Least {
+struct Least {
     buckets: [f64; 2],
     turned: f64,
 }
 
 impl Least {
-    pub const NONE: Least = Least { buckets: [f64::INFINITY; 2], turned: 0.0 };
+    const NONE: Least = Least { buckets: [f64::INFINITY; 2], turned: 0.0 };
 
-    pub fn add(&mut self, now: f64, value: f64) -> f64 {
+    fn add(&mut self, now: f64, value: f64) -> f64 {
         if now - self.turned > BASE_MEMORY_S {
             // After a long pause the older bucket is stale too: the two clocks have drifted.
             let stale = now - self.turned > 2.0 * BASE_MEMORY_S;
@@ -105,7 +135,10 @@ pub struct Rate {
     calm_s: f64,
     jammed_s: f64,
     drain_at: f64,
-    has_gate: bool,
+    part: f64,
+    /// The part under which what now arrives was sent.
+    part_felt: f64,
+    site_share: f64,
     demand_bytes: Option<u32>,
     /// Since the last probe.
     delivered_bytes: f64,
@@ -131,7 +164,9 @@ impl Default for Rate {
             calm_s: 0.0,
             jammed_s: 0.0,
             drain_at: 0.0,
-            has_gate: true,
+            part: 1.0,
+            part_felt: 1.0,
+            site_share: RATE_START,
             demand_bytes: None,
             delivered_bytes: 0.0,
             window_was_full: false,
@@ -140,25 +175,42 @@ impl Default for Rate {
 }
 
 impl Rate {
+    pub fn part(&self) -> f64 {
+        self.part
+    }
+
     pub fn sending(&self) -> f64 {
-        self.sending
+        self.sending * self.part
     }
 
     pub fn window_bytes(&self) -> u64 {
-        let bytes = match self.has_gate {
-            true => self.share * (self.round_trip + self.queue.min(self.round_trip) + self.slack),
-            false => self.sending * (self.round_trip + BACKLOG_S / 2.0),
-        };
-        (bytes + CHUNK_BYTES) as u64
+        let seconds = self.round_trip + self.queue.min(self.round_trip) + self.slack;
+        (self.share * self.part * seconds + CHUNK_BYTES) as u64
     }
 
+    /// Gates are not in step, so the queue that their pieces make grows as the root of their number.
     pub fn piece_bytes(&self) -> u64 {
-        (self.share * PIECE_S).clamp(PIECE_BYTES.0, PIECE_BYTES.1) as u64
+        (self.share * self.part.sqrt() * PIECE_S).clamp(PIECE_BYTES.0, PIECE_BYTES.1) as u64
     }
 
-    /// Zero before the first transfer.
-    pub fn peak(&self) -> f64 {
-        self.peak
+    pub fn is_fast(&self) -> bool {
+        self.share >= RATE_FAST
+    }
+
+    pub fn estimate(&self) -> Estimate {
+        Estimate { share: self.share, starting: self.starting }
+    }
+
+    /// For when the site's first link node does not answer.
+    pub fn own_lease(&self, now: f64, part: f64) -> Lease {
+        Lease { part, estimate: self.estimate(), drain_in_s: self.drain_at - now }
+    }
+
+    pub fn on_lease(&mut self, now: f64, lease: Lease) {
+        (self.part, self.site_share) = (lease.part, lease.estimate.share);
+        if !(self.drain_at..self.drain_at + 4.0 * self.target()).contains(&now) {
+            self.drain_at = now + lease.drain_in_s;
+        }
     }
 
     pub fn queue_s(&self) -> f64 {
@@ -173,16 +225,21 @@ impl Rate {
         self.delivered_bytes += bytes as f64;
     }
 
-    /// Call when work begins after a pause. The link may have changed, so after a long one the
-    /// rate starts two steps below the old one.
-    pub fn resume(&mut self, now: f64, paused_s: f64) {
+    /// Call when work begins after a pause.
+    pub fn resume(&mut self, Lease { part, estimate, .. }: Lease) {
         self.samples.clear();
-        (self.demand_bytes, self.drain_at) = (None, now + DRAIN_EVERY_S);
-        if paused_s > 1.0 {
-            self.share = (self.share.min(self.peak) / GAIN / GAIN).max(self.share.min(RATE_START));
-            (self.sending, self.queue, self.starting) = (self.share, 0.0, true);
+        (self.share, self.sending, self.starting) =
+            (estimate.share, estimate.share, estimate.starting);
+        (self.demand_bytes, self.queue, self.part_felt) = (None, 0.0, part);
+        (self.peak, self.delivered_bytes) = (self.peak.min(estimate.share), 0.0);
+        if self.starting {
             self.slack = SLACK_START_S;
         }
+    }
+
+    /// For probes of an idle link too. Without those, a node that joins a busy link would take its queue for part of the way.
+    pub fn on_delay(&mut self, now: f64, one_way: f64) {
+        self.least_delay.add(now, one_way);
     }
 
     /// Call when probes start to be stamped by another clock.
@@ -214,25 +271,27 @@ impl Rate {
     fn sample(&mut self, now: f64, reading: Reading, step_s: f64) -> Sample {
         let window_was_full = std::mem::take(&mut self.window_was_full);
         let least_delay = self.least_delay.add(now, reading.one_way);
+        // The larger of the two counts, so that no change makes the link seem faster than it is.
+        self.part_felt +=
+            (self.part - self.part_felt) * (step_s / (self.round_trip + REACTION_S)).min(1.0);
+        let (part, flow) = (self.part.max(self.part_felt), reading.flow);
         let mut sample = Sample {
             at: now,
-            queue: (reading.one_way - least_delay - reading.own_queue).max(0.0),
-            carried_bytes: std::mem::take(&mut self.delivered_bytes),
+            queue: reading.one_way - least_delay,
+            carried_bytes: std::mem::take(&mut self.delivered_bytes) / part,
             limited: window_was_full,
         };
-        self.has_gate = reading.flow.is_some();
-        let Some(flow) = reading.flow else { return sample };
         let before = self.demand_bytes.replace(flow.demand_bytes);
         let demanded =
             before.map_or(0.0, |before| f64::from(flow.demand_bytes.wrapping_sub(before)));
         // A count that leaps is a new gate's.
         if demanded < self.share {
-            sample.carried_bytes += demanded;
+            sample.carried_bytes += demanded / part;
         }
         // Behind a long queue it is the link that holds the window, and not a slow source.
         let is_queued = self.queue > self.round_trip / 4.0 + self.target();
         sample.limited = flow.waiting_bytes > 0 || (window_was_full && is_queued);
-        let backlog = (f64::from(flow.waiting_bytes) - CHUNK_BYTES) / self.share;
+        let backlog = (f64::from(flow.waiting_bytes) - CHUNK_BYTES) / (self.share * self.part);
         // A piece waits for company in a call at each site.
         let lingers_s = 2.0 * self.linger_s;
         // So pieces come in clumps, and a change of the window takes that much longer to show.
@@ -275,7 +334,7 @@ impl Rate {
             self.share = self.share.min(carried.max(self.share / GAIN / GAIN));
         } else if self.starting {
             self.share = self.share.max(if ever_limited { GAIN * carried } else { 0.0 });
-        } else if is_full && always_limited && self.has_gate {
+        } else if is_full && always_limited {
             // While its queue stands, what the link carries is what it has room for. While it
             // drains, that is more: the rest of the room goes to other people's backlog.
             if !is_draining || carried > self.share {
@@ -288,6 +347,10 @@ impl Rate {
             self.share *= ((haste - 0.15 * error) * turns).exp();
         }
 
+        if ever_limited && !is_full && self.share < self.site_share {
+            self.share += (self.site_share - self.share).min(self.share) * CATCH_UP * turns;
+        }
+
         // A long queue comes of a link that has shrunk, or of traffic that never yields. What the
         // link carries a moment later is its new size in the one case, and our due in the other.
         let was_jammed_s = self.jammed_s;
@@ -298,21 +361,16 @@ impl Rate {
         let floor = (self.peak / 8.0).clamp(RATE_MIN, RATE_MAX);
         self.share = self.share.clamp(floor, RATE_MAX);
         self.sending = (self.share * (-0.5 * excess).exp()).max(floor).max(self.share / 4.0);
-        if now >= self.drain_at {
+        if (self.drain_at..self.drain_at + 4.0 * target).contains(&now) {
             self.sending /= 2.0;
-            if now >= self.drain_at + 4.0 * target {
-                self.drain_at = now + DRAIN_EVERY_S;
-            }
         }
         tracing::debug!(self.share, carried, self.queue, target, self.slack, ever_limited, "paced");
     }
 
     /// The queue that should remain even at its emptiest.
     fn target(&self) -> f64 {
-        // With no gate pieces come in clumps, and a short queue would often run dry.
-        let share_of_trip = if self.has_gate { 25.0 } else { 8.0 };
-        (self.round_trip / share_of_trip).max(0.003)
-            + CHUNK_BYTES / self.share / 4.0
+        (self.round_trip / 25.0).max(0.003)
+            + CHUNK_BYTES / self.share / 4.0 * self.part.sqrt()
             + self.lateness
     }
 }

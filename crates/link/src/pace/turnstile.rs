@@ -27,7 +27,7 @@ pub struct Flow {
 }
 
 /// A piece's place in the queue.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Rank {
     pub class: Class,
     /// Ahead of the rest of its class.

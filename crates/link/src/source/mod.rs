@@ -120,8 +120,8 @@ impl Source {
         may_forward: bool,
     ) -> Result<Piece, String> {
         let at_source = |error| format!("at the source, {error}");
-        let now = self.clock.1.elapsed().as_secs_f64();
-        let forwards = may_forward && self.effort.lock().forwards(now, ask.budget_bytes as usize);
+        let idle_cores = self.coding.available_permits();
+        let forwards = may_forward && self.effort.lock().forwards(idle_cores, self.cores);
         let read = |disk, line| {
             timed(ask.class, "read", self.read(ask.class, disk, &ask.items, &held, line, forwards))
         };
@@ -142,8 +142,7 @@ impl Source {
                     read(place.disk, Some(place.line)).await.map_err(at_source)?;
                 let before = timed(ask.class, "stream", OptionFuture::from(place.before)).await;
                 let withdrawn = || self.streams.begin_coding(call.connection, turn.number);
-                let coding =
-                    self.code(&ask, before.and_then(Result::ok), inputs, forwards, withdrawn);
+                let coding = self.code(&ask, before.and_then(Result::ok), inputs, withdrawn);
                 let (stream, piece) = timed(ask.class, "code", coding).await;
                 _ = place.after.send(stream);
                 piece
@@ -159,16 +158,12 @@ impl Source {
         ask: &Ask,
         stream: Option<Stream>,
         mut inputs: Vec<Input>,
-        forwards: bool,
+
         withdrawn: impl FnOnce() -> Vec<u16>,
     ) -> (Stream, Piece) {
         let now = || self.clock.1.elapsed().as_secs_f64();
         let link_nodes = self.site.catalog().members().borrow().with_role(Role::Link).count();
-        let step_max = match ask.class {
-            _ if forwards => Step::QUICK,
-            Class::Bulk => Step::MOST,
-            Class::Boot | Class::Demand => Step::USUAL,
-        };
+        let step_max = if ask.class == Class::Bulk { Step::MOST } else { Step::USUAL };
         let step =
             self.effort.lock().choose(now(), Means { cores: self.cores, link_nodes }).min(step_max);
         let (mut encoder, mut long) = stream.map_or((None, None), |s| (Some(s.encoder), s.long));
@@ -191,12 +186,15 @@ impl Source {
         let (encoder, piece, raw_bytes) = blocking(ask.class, move || {
             let mut encoder = encoder.unwrap_or_else(|| Encoder::new(step, reach));
             let piece = encoder.piece(&inputs, budget_bytes);
-            let raw_bytes = raw_bytes(&inputs[..piece.count as usize]);
+            let coded = inputs[..piece.count as usize]
+                .iter()
+                .filter(|input| matches!(input, Input::Coded(..)));
+            let raw_bytes: usize = coded.map(Input::len).sum();
             (encoder, piece, raw_bytes)
         })
         .await;
         // A frame's first piece also pays for clearing its tables.
-        if !piece.starts_frame {
+        if !piece.starts_frame && raw_bytes > 0 {
             self.effort.lock().record(now(), encoder.step, raw_bytes, now() - began);
         }
         METRICS.level.set(encoder.step.level().into());

@@ -1,0 +1,345 @@
+//! Drives a site's pacers and their gates against a simulated link, on virtual time.
+
+use std::collections::VecDeque;
+
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
+use super::turnstile::{Rank, Turnstile};
+use super::*;
+
+const CLOCK_OFFSET_S: f64 = 1234.5;
+const STEP_S: f64 = 0.0005;
+/// When other traffic begins, or the link or the work changes.
+const CHANGE_AT: f64 = 16.0;
+
+#[derive(Clone, Copy)]
+struct Path {
+    bits_per_s: f64,
+    round_trip: f64,
+    pairs: usize,
+    /// Each pair has a queue of its own, and they take turns.
+    is_fair: bool,
+    /// The most that the first pair's own path carries.
+    first_bits_per_s: f64,
+    /// The share of packets that are lost. Each holds up its piece for another round trip.
+    loss: f64,
+    /// From the change on: the share of the link that other traffic takes, what the link's rate is
+    /// multiplied by, a queue that somebody else keeps up, how many pairs have work, and whether
+    /// the first pair's is a boot set.
+    others: f64,
+    resized: f64,
+    foreign_queue: f64,
+    busy_pairs: usize,
+    first_boots: bool,
+    cap_bits_per_s: Option<f64>,
+    /// How long a question to storage waits for company.
+    linger: f64,
+    /// The seconds to report on.
+    report: (f64, f64),
+}
+
+#[derive(Debug)]
+struct Outcome {
+    fill: f64,
+    /// The first pair's share of that, and the least of any pair.
+    first_share: f64,
+    least_share: f64,
+    queue_median: f64,
+    queue_p99: f64,
+}
+
+const IDLE: Path = Path {
+    bits_per_s: 1e9,
+    round_trip: 0.08,
+    pairs: 4,
+    is_fair: false,
+    first_bits_per_s: f64::INFINITY,
+    loss: 0.0,
+    others: 0.0,
+    resized: 1.0,
+    foreign_queue: 0.0,
+    busy_pairs: usize::MAX,
+    first_boots: false,
+    cap_bits_per_s: None,
+    linger: 0.0,
+    report: (21.0, 31.0),
+};
+
+/// A link node, its partner, and what is on its way between them.
+#[derive(Default)]
+struct Pair {
+    credits: Credits,
+    gate: Turnstile<(Grant, u64)>,
+    steers: VecDeque<(f64, f64)>,
+    at_source: Vec<(f64, Grant)>,
+    on_link: Vec<(f64, Grant, u64)>,
+    probes: Vec<(f64, Reading)>,
+    /// Its own queue, with the bytes that each piece has still to send.
+    queue: VecDeque<(f64, Grant, u64)>,
+    carried_bytes: f64,
+}
+
+/// The most of `rate` that any one gets when all take turns.
+fn fair_share(mut rate: f64, mut asked: Vec<f64>) -> f64 {
+    asked.sort_by(|a, b| b.total_cmp(a));
+    while asked.len() > 1 && asked[asked.len() - 1] * (asked.len() as f64) < rate {
+        rate -= asked.pop().unwrap();
+    }
+    rate / asked.len() as f64
+}
+
+/// Work begins at second 1. Pieces vary in size and in time spent at the source.
+fn simulate(whole: Path) -> Outcome {
+    let (mut rng, one_way) = (StdRng::seed_from_u64(1), whole.round_trip / 2.0);
+    let mut pairs = Vec::from_iter((0..whole.pairs).map(|_| Pair::default()));
+    for Pair { credits, .. } in &mut pairs {
+        credits.cap_bytes_per_s = whole.cap_bits_per_s.map(|cap| cap / 8.0);
+        credits.rate.linger_s = whole.linger;
+        credits.rate.on_delay(0.5, CLOCK_OFFSET_S + 0.001);
+    }
+    let before = Path {
+        others: 0.0,
+        resized: 1.0,
+        foreign_queue: 0.0,
+        busy_pairs: usize::MAX,
+        first_boots: false,
+        ..whole
+    };
+    let (mut parts, mut free_at, mut queues) = (Parts::default(), 0.0f64, Vec::new());
+    for step in 0..((whole.report.1 - 1.0) / STEP_S) as usize {
+        let now = 1.0 + step as f64 * STEP_S;
+        let path = if now > CHANGE_AT { whole } else { before };
+        let rate = path.bits_per_s / 8.0 * path.resized;
+        free_at = free_at.max(now - STEP_S + path.foreign_queue) + path.others * STEP_S;
+        let queued = |pair: &Pair| pair.queue.iter().map(|(left, ..)| left).sum::<f64>();
+        let rate_max = |index| if index == 0 { path.first_bits_per_s / 8.0 } else { f64::MAX };
+        let asked =
+            pairs.iter().enumerate().map(|(at, pair)| rate_max(at).min(queued(pair) / STEP_S));
+        let turn = if path.is_fair { fair_share(rate, asked.collect()) } else { f64::MAX };
+        for (index, pair) in pairs.iter_mut().enumerate() {
+            let every = |seconds: f64| (step + 7 * index) % (seconds / STEP_S) as usize == 0;
+            let class = if index == 0 && path.first_boots { Class::Boot } else { Class::Bulk };
+            let has_work = index < path.busy_pairs;
+            if !has_work {
+                pair.credits.withdraw(class);
+            }
+            while let Some(Ok(grant)) = has_work.then(|| pair.credits.lend(now, class, u64::MAX)) {
+                let ready = now + one_way + 1.7 * path.linger + rng.random_range(0.002..0.04);
+                pair.at_source.push((ready, grant));
+            }
+            if every(REPORT_EVERY_S) {
+                let name = format!("node{index}").parse().unwrap();
+                let lease = parts.report(now, name, path.pairs, pair.credits.report());
+                let was_idle = !pair.credits.is_leased();
+                pair.credits.on_lease(now, lease);
+                pair.steers.extend(was_idle.then(|| (now + one_way, pair.credits.rate.sending())));
+            }
+            for (_, grant) in pair.at_source.extract_if(.., |(ready, _)| *ready <= now) {
+                let bytes = (grant.bytes as f64 * rng.random_range(0.6..1.3)) as u32;
+                let rank = Rank { class: grant.class, leads: false };
+                pair.gate.join(now, rank, bytes, (grant, u64::from(bytes)));
+            }
+            let own_rate = rate_max(index).min(turn);
+            let mut sendable = own_rate * STEP_S;
+            while let Some((_, grant, bytes)) = pair.queue.pop_front_if(|(left, ..)| {
+                (*left, sendable) = (*left - sendable, sendable - *left);
+                sendable >= 0.0
+            }) {
+                let sent_s = if path.is_fair { 0.0 } else { bytes as f64 / rate };
+                free_at = free_at.max(now - STEP_S) + sent_s;
+                let is_lost = rng.random_bool(1.0 - (1.0 - path.loss).powf(bytes as f64 / 1500.0));
+                let repair =
+                    if is_lost { path.round_trip * rng.random_range(1.0..3.0) } else { 0.0 };
+                pair.on_link.push((free_at + one_way + repair, grant, bytes));
+            }
+            // The gate's timer has a tick of a millisecond.
+            while let Some(Ok((grant, bytes))) = every(0.001).then(|| pair.gate.next(now)) {
+                pair.queue.push_back((bytes as f64, grant, bytes));
+            }
+            for (_, grant, bytes) in pair.on_link.extract_if(.., |(arrival, ..)| *arrival <= now) {
+                pair.credits.settle(now, grant, bytes);
+                pair.carried_bytes += if now > path.report.0 { bytes as f64 } else { 0.0 };
+            }
+            if every(PROBE_EVERY.as_secs_f64()) && pair.credits.is_leased() {
+                pair.steers.push_back((now + one_way, pair.credits.rate.sending()));
+            }
+            while let Some((_, bytes_per_s)) = pair.steers.pop_front_if(|(at, _)| *at <= now) {
+                pair.gate.set_rate(now, bytes_per_s);
+                let ahead_bytes = (queued(pair) - own_rate * STEP_S).max(0.0);
+                let queue = ahead_bytes / own_rate + (free_at - now).max(0.0);
+                let is_lost = rng.random_bool(2.0 * path.loss);
+                let delay = queue
+                    + rng.random_range(0.0..0.002)
+                    + if is_lost { path.round_trip } else { 0.0 };
+                let (round_trip, flow) = (path.round_trip + delay, pair.gate.flow);
+                pair.probes.push((
+                    now + delay + one_way,
+                    Reading { one_way: CLOCK_OFFSET_S + delay, round_trip, flow },
+                ));
+                queues.extend((now > path.report.0).then_some(queue));
+            }
+            for (_, reading) in pair.probes.extract_if(.., |(arrival, _)| *arrival <= now) {
+                pair.credits.rate.on_probe(now, reading);
+            }
+        }
+    }
+    queues.sort_by(f64::total_cmp);
+    let carried = || pairs.iter().map(|pair| pair.carried_bytes);
+    let total: f64 = carried().sum();
+    let outcome = Outcome {
+        fill: total * 8.0 / (whole.bits_per_s * whole.resized) / (whole.report.1 - whole.report.0),
+        first_share: pairs[0].carried_bytes / total,
+        least_share: carried().fold(total, f64::min) / total,
+        queue_median: queues[queues.len() / 2],
+        queue_p99: queues[queues.len() * 99 / 100],
+    };
+    println!(
+        "{:e} bit/s, {} s, {} pairs: {outcome:.4?}",
+        whole.bits_per_s, whole.round_trip, whole.pairs
+    );
+    outcome
+}
+
+#[test]
+fn fills_links_of_any_speed_behind_a_short_queue() {
+    for bits_per_s in [5e6, 20e6, 100e6, 1e9, 10e9] {
+        for pairs in [1, 4] {
+            let Outcome { fill, queue_median, queue_p99, .. } =
+                simulate(Path { bits_per_s, pairs, ..IDLE });
+            assert!(fill > 0.97 && queue_median < 0.016 && queue_p99 < 0.04);
+        }
+    }
+}
+
+#[test]
+fn many_pairs_share_a_link_evenly_however_it_queues() {
+    for (is_fair, bits_per_s) in [(false, 100e6), (false, 10e9), (true, 10e9)] {
+        let outcome = simulate(Path { bits_per_s, pairs: 32, is_fair, ..IDLE });
+        assert!(
+            outcome.fill > 0.95 && outcome.least_share > 0.5 / 32.0 && outcome.queue_p99 < 0.08
+        );
+    }
+}
+
+#[test]
+fn a_slow_pair_takes_what_its_path_carries_and_holds_no_other_back() {
+    for is_fair in [false, true] {
+        let outcome = simulate(Path { first_bits_per_s: 50e6, is_fair, ..IDLE });
+        assert!(outcome.fill > 0.93 && outcome.first_share > 0.04 && outcome.queue_p99 < 0.1);
+    }
+}
+
+#[test]
+fn random_loss_costs_no_fill() {
+    for loss in [0.001, 0.01] {
+        assert!(simulate(Path { loss, ..IDLE }).fill > 0.93);
+    }
+}
+
+#[test]
+fn the_last_pair_with_work_has_the_link_at_once() {
+    assert!(
+        simulate(Path { busy_pairs: 1, report: (CHANGE_AT, CHANGE_AT + 1.0), ..IDLE }).fill > 0.85,
+    );
+}
+
+#[test]
+fn a_boot_set_at_one_node_goes_ahead_of_bulk_at_the_others() {
+    let outcome =
+        simulate(Path { first_boots: true, report: (CHANGE_AT + 0.3, CHANGE_AT + 1.3), ..IDLE });
+    assert!(outcome.fill > 0.9 && outcome.first_share > 0.75);
+}
+
+#[test]
+fn fills_the_link_between_sites_whose_calls_linger() {
+    for linger in [0.06, 0.18] {
+        let outcome = simulate(Path { bits_per_s: 10e9, linger, report: (4.0, 31.0), ..IDLE });
+        assert!(outcome.fill > 0.95 && outcome.queue_p99 < 0.04);
+    }
+}
+
+#[test]
+fn finds_the_rate_within_a_second() {
+    for (bits_per_s, fill_min) in [(5e6, 0.8), (100e6, 0.8), (1e9, 0.6), (10e9, 0.5)] {
+        for pairs in [1, 4] {
+            assert!(
+                simulate(Path { bits_per_s, pairs, report: (1.0, 3.0), ..IDLE }).fill > fill_min
+            );
+        }
+    }
+}
+
+#[test]
+fn the_queue_does_not_creep_up_over_five_minutes() {
+    let outcome = simulate(Path { bits_per_s: 100e6, report: (270.0, 300.0), ..IDLE });
+    assert!(outcome.fill > 0.97 && outcome.queue_median < 0.008);
+}
+
+#[test]
+fn fills_near_and_far_links() {
+    for round_trip in [0.001, 0.3] {
+        assert!(simulate(Path { round_trip, ..IDLE }).fill > 0.9);
+    }
+}
+
+#[test]
+fn takes_what_other_traffic_leaves() {
+    let outcome = simulate(Path { others: 0.5, ..IDLE });
+    assert!(outcome.fill > 0.47 && outcome.queue_p99 < 0.05);
+}
+
+#[test]
+fn makes_room_soon_after_the_link_shrinks_tenfold() {
+    let outcome = simulate(Path { others: 0.5, resized: 0.1, report: (22.0, 27.0), ..IDLE });
+    assert!((0.4..0.52).contains(&outcome.fill) && outcome.queue_p99 < 0.05);
+}
+
+#[test]
+fn follows_a_link_that_grows_tenfold() {
+    assert!(simulate(Path { resized: 10.0, report: (19.0, 24.0), ..IDLE }).fill > 0.9);
+}
+
+#[test]
+fn keeps_going_behind_a_queue_that_is_not_its_own() {
+    assert!(simulate(Path { foreign_queue: 0.08, ..IDLE }).fill > 0.05);
+}
+
+#[test]
+fn bulk_and_boot_sets_obey_the_cap_on_any_number_of_pairs() {
+    for (busy_pairs, first_boots) in [(4, false), (1, false), (4, true)] {
+        let outcome = simulate(Path { cap_bits_per_s: Some(2e8), busy_pairs, first_boots, ..IDLE });
+        assert!((0.19..0.204).contains(&outcome.fill));
+    }
+}
+
+fn lend_all(credits: &mut Credits, class: Class) -> Vec<Grant> {
+    let grants = Vec::from_iter(std::iter::from_fn(|| credits.lend(1.0, class, u64::MAX).ok()));
+    credits.withdraw(class);
+    grants
+}
+
+fn leased() -> Credits {
+    let mut credits = Credits::default();
+    credits.on_lease(1.0, credits.rate.own_lease(1.0, 1.0));
+    credits
+}
+
+#[test]
+fn a_boot_set_gets_the_whole_window_while_bulk_holds_it_and_bulk_then_waits_for_both() {
+    let mut credits = leased();
+    let bulk = lend_all(&mut credits, Class::Bulk);
+    let boot = lend_all(&mut credits, Class::Boot);
+    assert!(boot.len() == bulk.len() && boot.len() > 10);
+    bulk.iter().for_each(|grant| credits.settle(1.0, *grant, grant.bytes));
+    assert_eq!(lend_all(&mut credits, Class::Bulk), []);
+    boot[..3].iter().for_each(|grant| credits.settle(1.0, *grant, grant.bytes));
+    assert_eq!(lend_all(&mut credits, Class::Bulk).len(), 3);
+}
+
+#[test]
+fn credit_that_a_piece_will_not_need_is_lent_again() {
+    let mut credits = leased();
+    let mut first = lend_all(&mut credits, Class::Boot);
+    first.iter_mut().for_each(|grant| credits.resize(1.0, grant, grant.bytes / 2));
+    assert!(lend_all(&mut credits, Class::Boot).len().abs_diff(first.len() / 2) <= 1);
+}
