@@ -233,7 +233,8 @@ impl Decoder {
     /// the decoder is of no further use.
     pub fn piece(&mut self, bytes: &[u8], count: usize) -> Option<Vec<Entry>> {
         let (mut input, mut plain) = (InBuffer::around(bytes), Vec::new());
-        while input.pos() < bytes.len() || plain.len() == plain.capacity() {
+        // zstd takes a few calls with nothing to do for an error, and whole pieces may be forwarded.
+        while input.pos() < bytes.len() || (!bytes.is_empty() && plain.len() == plain.capacity()) {
             self.0.run(&mut input, &mut room(&mut plain)).ok()?;
             if plain.len() > PLAIN_BYTES_MAX {
                 return None;

@@ -52,8 +52,8 @@ fn forwarded_chunks_keep_their_places_and_are_checked() {
     let new = Chunk::data(noise(3, 8192).into());
     let forwarded = || Input::Forwarded(new.pack());
     let delta = Input::Coded(changed.clone(), Some(Basis::Bytes(old.clone().into())));
-    // The first piece of the frame has nothing in it, and the stream must go on from that.
-    for inputs in [vec![forwarded()], vec![forwarded(), delta]] {
+    // The first pieces of the frame have nothing in them, and the stream must go on from that.
+    for inputs in (0..40).map(|_| vec![forwarded()]).chain([vec![forwarded(), delta]]) {
         let piece = encoder.piece(&inputs, usize::MAX);
         assert!(piece.forwarded[0].is_some() && piece.len() < 8192 + 4096 + 100);
         let entries = decoder.entries(piece).unwrap();

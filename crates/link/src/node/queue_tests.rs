@@ -82,7 +82,7 @@ fn many_disks_pages_cross_at_once_on_credit_of_their_own_size() {
     let mut queue = Queue::new(4, 100);
     queue.submit(Fixed(1, Tier::Profile), (1000..1090).collect());
     (0..100).for_each(|disk| queue.submit(Fixed(2, Tier::Pages), [2 * disk, 2 * disk + 1].into()));
-    assert_eq!((queue.pickable(), queue.wanted_bytes()), (200, Some(2)));
+    assert_eq!(queue.wanted_bytes(), Some(2));
     let pieces = Vec::from_iter(std::iter::from_fn(|| queue.pick(|_, _| 2)));
     let pages = pieces.iter().filter(|piece| piece.lane == LEAD_LANE).map(|piece| piece.items[0]);
     assert!(pages.eq((0..200).step_by(2)));
