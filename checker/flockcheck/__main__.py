@@ -19,7 +19,7 @@ from pathlib import Path
 from . import races, rules
 from .client import Client, World
 from .cluster import Cluster, delete
-from .history import Call, Crossing, CutShort, History
+from .history import Call, Crossing, CutShort, History, Io, Session
 from .load import FULL, LIGHT
 from .machines import Machines
 from .processes import Processes
@@ -48,6 +48,9 @@ def check(path: Path, outages: Path | None) -> Verdict:
     lines = list(_table(counts))
     for crossing in history.all(Crossing):
         lines += [f"{crossing.carried:8} link bytes for {crossing.needed} needed: {crossing.case}"]
+    steady = {s.id for s in history.all(Session) if s.flock.startswith("steady")}
+    if waits := [io.end - io.begin for io in history.all(Io) if io.session in steady and io.ok]:
+        lines += [f"note: with two storage nodes down, a request took up to {max(waits):.1f} s"]
     last_cycles = {c.args[1]: c.reply for c in history.all(Call) if c.args[0] == "gc" and c.ok}
     for site, cycle in last_cycles.items():
         if cycle.get("blocked_by"):
@@ -83,7 +86,13 @@ def run(args: argparse.Namespace, seed: int) -> Verdict:
     print(f"seed {seed}: recording in {folder}", flush=True)
     overtime = load.overtime_seconds if args.overtime is None else args.overtime
     options = Options(
-        args.seconds, overtime, args.patience, args.limit, args.stop_early, args.fast_link
+        args.seconds,
+        overtime,
+        args.patience,
+        args.limit,
+        args.stop_early,
+        args.fast_link,
+        args.only,
     )
     cluster: Cluster | None = None
     trouble = []
@@ -156,6 +165,7 @@ def main() -> bool:
     add("--patience", type=float, default=180, help="seconds to finish once the faults stop")
     add("--nodes", type=int, default=5, help="storage nodes in each site of processes")
     add("--link-nodes", type=int, default=3, help="how many of those are link nodes too")
+    add("--only", action="append", metavar="FAULT", help="skip the trials, and deal only these")
     add("--dir", type=Path, help="where to make the run's folder")
     add("--keep", action="store_true", help="keep that folder whole, even after a pass")
     add("--stop-early", action="store_true", help="end the load at the first violation")

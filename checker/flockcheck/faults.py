@@ -4,10 +4,12 @@ import asyncio
 import contextlib
 import itertools
 
+from . import ordeals
 from .client import Client
 from .cluster import Cluster, Node, delete, shell
 from .history import SITES, Fault
 from .machines import Machines
+from .processes import Processes
 
 LINK_FAULTS = ("cut both ways", "cut one way")
 _COMMON_FAULTS = (
@@ -28,7 +30,7 @@ def kinds(machines: bool, seconds: float) -> list[str]:
     if machines:
         return [*_COMMON_FAULTS, *_MACHINE_FAULTS]
     slow = ["outlast a voter"] if seconds >= 4 * _VOTER_SILENCE_SECONDS else []
-    return [*_COMMON_FAULTS, *_PROCESS_FAULTS, *slow]
+    return [*_COMMON_FAULTS, *_PROCESS_FAULTS, *(o for o in ordeals.ALL if o != "fill"), *slow]
 
 
 def damage(files: str, start: float, share: float) -> str:
@@ -102,6 +104,9 @@ class Saboteur:
         if kind in _MACHINE_FAULTS:
             assert isinstance(cluster, Machines)
             await self._inject_in_machines(cluster, fault)
+        elif kind in ordeals.ALL:
+            assert isinstance(cluster, Processes)
+            await ordeals.ALL[kind](self.client, cluster, self.site)
         elif kind in ("drain", "lose", "outlast a voter", "restart site in a drain"):
             await self._replace_a_node(fault)
         elif kind.startswith("restart"):

@@ -42,8 +42,11 @@ class Flock:
     def note_cut(self, snapshot: str, begin: float) -> None:
         self.record(Cut(self.key(snapshot), self.timeline, begin, now()))
 
-    async def load(self, disks: Disks) -> str:
-        """Imports the disks, as a new flock or as an update of this stopped one."""
+    async def load(self, disks: Disks, unless: str = "") -> str:
+        """Imports the disks, as a new flock or as an update of this stopped one.
+
+        Gives no snapshot if that is refused with the code `unless`.
+        """
         snapshot = self.client.world.name("import")
         folder = self.client.world.folder / snapshot
         folder.mkdir()
@@ -57,15 +60,28 @@ class Flock:
         (folder / "flock.toml").write_text(f'name = "{self.name}"\n' + "".join(tables))
         self.record(Image(self.key(snapshot), {disk: pack(v) for disk, v in disks.items()}))
         flags = ["--snapshot", snapshot] + (["--update"] if self.timeline else [])
-        await self.client.succeed("import", str(folder / "flock.toml"), self.site, *flags)
+        command = ("import", str(folder / "flock.toml"), self.site, *flags)
+        while not (call := await self.client.answer(*command)).ok:
+            if call.reply.get("code") == unless:
+                break
+            await asyncio.sleep(0.5)
         shutil.rmtree(folder)
+        if not call.ok:
+            return ""
         self.note_saved(self.site, snapshot)
         self.begin_timeline(self.key(snapshot))
         return snapshot
 
     async def export(self, site: str, snapshot: str) -> None:
+        while not await self.try_export(site, snapshot):
+            await asyncio.sleep(0.5)
+
+    async def try_export(self, site: str, snapshot: str, purpose: str = "") -> bool:
         folder = self.client.world.folder / self.client.world.name("export")
-        await self.client.succeed("export", self.at(site, snapshot), str(folder), "--force")
+        command = ("export", self.at(site, snapshot), str(folder), "--force")
+        if not (await self.client.answer(*command, purpose=purpose)).ok:
+            shutil.rmtree(folder, ignore_errors=True)
+            return False
         content = {}
         for path in folder.glob("*/*.raw"):
             values: list[int] = []
@@ -76,6 +92,7 @@ class Flock:
             content[f"{path.parent.name}/{path.stem}"] = pack(values)
         self.record(Export(self.key(snapshot), site, now(), content))
         shutil.rmtree(folder)
+        return True
 
     async def snapshot(self) -> str | None:
         name, begin = self.client.world.name("snap"), now()

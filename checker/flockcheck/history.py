@@ -152,6 +152,34 @@ class Crossing:
 
 
 @dataclass(slots=True)
+class Spoilt:
+    """Blocks were found in a site's files, and overwritten."""
+
+    what: str
+    site: str
+    at: float
+
+
+@dataclass(slots=True)
+class Copies:
+    """The fewest running nodes whose packs held any one block of a confirmed snapshot."""
+
+    site: str
+    at: float
+    least: int
+
+
+@dataclass(slots=True)
+class Deleted:
+    """At least `stored` bytes were deleted after `begin`, and two cycles then ran before `end`."""
+
+    site: str
+    begin: float
+    end: float
+    stored: int
+
+
+@dataclass(slots=True)
 class Stuck:
     """Work that had not finished long after the faults stopped."""
 
@@ -187,6 +215,9 @@ Event = (
     | Export
     | Fault
     | Crossing
+    | Spoilt
+    | Copies
+    | Deleted
     | Stuck
     | Crash
     | CutShort

@@ -1,9 +1,12 @@
 """A cluster of processes on this machine, from `dev up`. A kill drops no unsynced write."""
 
 import asyncio
+import contextlib
 import os
+import re
 import signal
 import subprocess
+from collections.abc import AsyncIterator
 from pathlib import Path
 
 from .client import Client
@@ -99,6 +102,24 @@ class Processes(Cluster):
     async def wipe(self, node: Node) -> None:
         delete(node.data)
         node.data.mkdir()
+
+    @contextlib.asynccontextmanager
+    async def shrunk(self, site: str, room: int) -> AsyncIterator[None]:
+        """Leaves each storage node that many bytes more than the fullest stores now."""
+        nodes = self.nodes(site, "storage")
+        usage = (await self.client.succeed("node", "ls", site))["nodes"]
+        await self._set_capacity(nodes, max(node["stored_bytes"] for node in usage) + room)
+        yield
+        await self._set_capacity(nodes, None)
+
+    async def _set_capacity(self, nodes: list[Node], capacity: int | None) -> None:
+        async with self.fault("restart storage", nodes[0].site):
+            async with self.killed(nodes):
+                for path in (node.data.with_name("node") / "node.toml" for node in nodes):
+                    setting = f"capacity_bytes = {capacity}\n" if capacity else ""
+                    rest = re.sub(r"(?m)^capacity_bytes = .*\n", "", path.read_text())
+                    path.write_text(setting + rest)
+            await self.client.healthy(nodes[0].site)
 
     async def cut_link(self, deaf: str = "") -> None:
         await self._dev("link", "cut", *(["--to", deaf] if deaf else []))

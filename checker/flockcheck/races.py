@@ -5,7 +5,7 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 
 from .faults import LINK_FAULTS
-from .history import SITES, Call, Crossing, Cut, Fault, Fenced, History, Io, Session, Start
+from .history import SITES, Call, Crossing, Cut, Fault, Fenced, History, Io, Session, Spoilt, Start
 
 
 def _between(times: list[float], begin: float, end: float) -> bool:
@@ -78,9 +78,17 @@ def count(history: History) -> dict[str, int]:
             counts[f"{label} in a transfer"] = sum(
                 _between(in_job, f.begin, f.end) for f in faults if f.kind in kinds
             )
+        if {"lose chunks", "damage journals", "lose a write"} <= set(dealt):
+            spoilt = Counter(event.what for event in history.all(Spoilt))
+            for what in ("all copies in packs", "some copies in journal", "all copies in journal"):
+                counts[f"damage to {what}"] = spoilt[what]
+            counts["losses that a read or verify met"] = sum(
+                not call.ok for call in history.calls("finds loss")
+            )
+    if crossings := history.all(Crossing):
         counts["transfers resumed part way"] = sum(
             crossing.case == "resumed" and 0 < crossing.needed < crossing.total * 0.8
-            for crossing in history.all(Crossing)
+            for crossing in crossings
         )
     return counts
 

@@ -25,6 +25,7 @@ class Options:
     limit: float | None
     stop_early: bool
     fast_link: bool
+    only: list[str] | None
 
 
 class Actors:
@@ -60,7 +61,9 @@ async def _verify_all(client: Client) -> None:
 
 async def record(world: World, cluster: Cluster | None, options: Options) -> None:
     kinds = faults.kinds(isinstance(cluster, Machines), options.seconds) if cluster else []
-    world.history.add(Start(VERSION, world.seed, bool(cluster), kinds, time.time() - now()))
+    world.history.add(
+        Start(VERSION, world.seed, bool(cluster), options.only or kinds, time.time() - now())
+    )
     if not cluster:
         await _within_limit(world, None, options)
         return
@@ -91,7 +94,7 @@ async def _phases(world: World, cluster: Cluster | None, options: Options) -> No
             return
         for site in SITES:
             collectors.start(f"collector of {site}", partial(workload.collect, site=site))
-        if cluster and not await _trials(actors, cluster, options):
+        if cluster and not options.only and not await _trials(actors, cluster, options):
             return
         if not await _load(actors, cluster, options):
             return

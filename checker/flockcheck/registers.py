@@ -57,7 +57,14 @@ def overlap(first: list[Span], second: list[Span]) -> list[Span]:
 
 
 def _kills_hosts(fault: Fault, site: str, since: float) -> bool:
-    kinds = {*_SITE_CRASHES, "kill host", "crash and restart site"} - {"restart storage"}
+    kinds = {
+        *_SITE_CRASHES,
+        "kill host",
+        "crash and restart site",
+        "damage journals",
+        "lose a write",
+    }
+    kinds.remove("restart storage")
     return fault.kind in kinds and fault.site in ("", site) and fault.begin >= since
 
 

@@ -9,9 +9,11 @@ from .content import GARBAGE, ZERO, unpack
 from .history import (
     Call,
     Content,
+    Copies,
     Crash,
     Crossing,
     Cut,
+    Deleted,
     Dropped,
     Export,
     Fault,
@@ -50,7 +52,7 @@ Found = Iterator[Violation]
 
 def violations(history: History) -> list[Violation]:
     rules = (_blocks, _exports, _listings, _verified, _crossings, _writers, _repeats, _ending)
-    return [violation for rule in (*rules, _space) for violation in rule(history)]
+    return [violation for rule in (*rules, _space, _ordeals) for violation in rule(history)]
 
 
 def _contents(history: History) -> dict[str, Content]:
@@ -155,7 +157,7 @@ def _verified(history: History) -> Found:
             yield Violation("repair", f"healthy after a verify, yet the next gave {call.reply}")
     excuses = [fault for fault in history.all(Fault) if fault.kind in _HIDE_SEVERAL_NODES]
     for call in history.all(Call):
-        if call.args[0] == "verify" and call.reply.get("missing"):
+        if call.args[0] == "verify" and call.reply.get("missing") and call.purpose != "finds loss":
             site = call.args[1].split(":")[0]
             if not any(
                 fault.site in ("", site) and fault.begin < call.end and call.begin < fault.end
@@ -232,3 +234,22 @@ def _space(history: History) -> Found:
         cycles = [c for c in history.calls("last gc") if c.args[1] == site and c.end < look.begin]
         if left > _EMPTY_SITE_BYTES and not cycles[-1].reply.get("blocked_by"):
             yield Violation("space comes back", f"{site} keeps {left} bytes: {cycles[-1].reply}")
+
+
+def _ordeals(history: History) -> Found:
+    for call in history.calls("damaged"):
+        if call.ok and call.reply["healthy"]:
+            yield Violation("damage shows", f"at {call.begin:.3f}, {call.args[1]} was healthy")
+    for copies in history.all(Copies):
+        if copies.least < 2:
+            yield Violation("two copies", str(copies))
+    for deleted in history.all(Deleted):
+        cycles = [
+            call.reply
+            for call in history.all(Call)
+            if call.args == ["gc", deleted.site]
+            and deleted.begin < call.end
+            and call.begin < deleted.end
+        ]
+        if (freed := sum(cycle.get("bytes_freed", 0) for cycle in cycles)) < deleted.stored:
+            yield Violation("space comes back", f"{deleted} freed {freed}: {cycles[-1]}")
