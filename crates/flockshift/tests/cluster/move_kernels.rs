@@ -12,13 +12,16 @@ const KERNEL_BYTES: usize = 4 << 20;
 const BOOT_SET_BYTES: usize = 4 << 20;
 /// Enough that every link node has boot sets to fetch.
 const VMS: usize = 6;
+const HALT_FOR_EVER: [u8; 3] = [0xf4, 0xeb, 0xfd];
 
 #[tokio::test]
 async fn a_kernel_crosses_ahead_of_the_boot_sets() -> Result<()> {
     let lab = &cluster(&["--hosts", "1"]).await?;
     let write_noise = |name: &str, length| {
         let mut bytes = vec![0; length];
-        rand::fill(&mut bytes[..]);
+        rand::fill(&mut bytes[4096..]);
+        // As a kernel, it halts where it is entered.
+        bytes[0x200..0x203].copy_from_slice(&HALT_FOR_EVER);
         std::fs::write(lab.dir().join(name), bytes)
     };
     write_noise("kernel", KERNEL_BYTES)?;
@@ -40,9 +43,13 @@ async fn a_kernel_crosses_ahead_of_the_boot_sets() -> Result<()> {
         nbd::Client::connect(&uri).await?.read(0, BOOT_SET_BYTES).await?;
     }
 
+    // A flock that is served as disks only would move without its kernel.
+    lab.json(&["stop", "east:shop"]).await?;
+    lab.json(&["launch", "east:shop"]).await?;
+
     lab.set_rate("6mbit").await?;
     let before = lab.link_bytes().await?;
-    detach(lab, "move east:shop west").await?;
+    detach(lab, "move east:shop west --force").await?;
     let boot_files = lab.node(&lab.nodes(Side::West, Role::Host)[0])?.data_dir.join("host/boot");
     until("the kernel at its host", PATIENCE, async || {
         ensure!(std::fs::read_dir(&boot_files)?.next().is_some(), "it has no boot files");
