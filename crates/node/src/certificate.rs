@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::Context;
 use arc_swap::ArcSwap;
 use catalog::{Catalog, Node, Record};
-use rpc::{Authority, Endpoint, Identity, NodeKey};
+use rpc::{Authority, Endpoint, Identity};
 use rustls::pki_types::pem::PemObject;
 use rustls::pki_types::{CertificateDer, PrivateKeyDer};
 use rustls::server::{ClientHello, ResolvesServerCert};
@@ -84,8 +84,9 @@ impl Renewal {
         let mut identity = self.endpoints[0].identity();
         let node: Option<Node> = self.catalog.get(&identity.name).await?;
         let node = node.context("it was removed from the site")?;
-        let public_pem = NodeKey::from_pem(&identity.key_pem)?.public_pem;
-        identity.cert_pem = SiteAuthority::load(&self.catalog).await?.issue(&node, &public_pem)?;
+        let SiteAuthority(authority) = SiteAuthority::load(&self.catalog).await?;
+        identity.cert_pem =
+            authority.renew(&identity, &https_hosts(node.api_address.as_deref()))?;
         self.folder.save_certificate(&identity.cert_pem)?;
         self.presented.0.store(certified(&identity)?);
         for endpoint in &self.endpoints {

@@ -84,7 +84,8 @@ pub struct Authority {
 impl Authority {
     pub fn generate(site: &Name) -> Result<Self, CertificateError> {
         let key = KeyPair::generate_for(KEY_KIND)?;
-        let mut params = params(Vec::new(), format!("Flockshift site {site}"), AUTHORITY_LIFE)?;
+        let end = OffsetDateTime::now_utc() + AUTHORITY_LIFE;
+        let mut params = params(Vec::new(), format!("Flockshift site {site}"), end)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         Ok(Self { cert_pem: params.self_signed(&key)?.pem(), key_pem: key.serialize_pem() })
@@ -97,6 +98,25 @@ impl Authority {
         hosts: &[String],
         public_pem: &str,
     ) -> Result<String, CertificateError> {
+        self.issue_until(name, hosts, public_pem, OffsetDateTime::now_utc() + NODE_LIFE)
+    }
+
+    /// A new certificate for the same key. It ends no sooner than the old one, or else a clock that
+    /// was two years behind would leave the node with one that has expired.
+    pub fn renew(&self, identity: &Identity, hosts: &[String]) -> Result<String, CertificateError> {
+        let end = OffsetDateTime::now_utc() + NODE_LIFE;
+        let end = end_of(&identity.cert_pem).map_or(end, |old| old.max(end));
+        let key = NodeKey::from_pem(&identity.key_pem)?;
+        self.issue_until(&identity.name, hosts, &key.public_pem, end)
+    }
+
+    fn issue_until(
+        &self,
+        name: &Name,
+        hosts: &[String],
+        public_pem: &str,
+        end: OffsetDateTime,
+    ) -> Result<String, CertificateError> {
         let is_label = name.len() <= 63
             && !name.ends_with('-')
             && name.bytes().all(|b| b.is_ascii_lowercase() || b.is_ascii_digit() || b == b'-');
@@ -106,7 +126,7 @@ impl Authority {
         // A host under the suffix would let this node answer for another.
         let hosts = hosts.iter().filter(|host| !host.to_lowercase().ends_with(NODE_SUFFIX));
         let names = [tls_name(name)].into_iter().chain(hosts.cloned()).collect();
-        let mut params = params(names, name.to_string(), NODE_LIFE)?;
+        let mut params = params(names, name.to_string(), end)?;
         params.extended_key_usages =
             vec![ExtendedKeyUsagePurpose::ServerAuth, ExtendedKeyUsagePurpose::ClientAuth];
         params.use_authority_key_identifier_extension = true;
@@ -133,13 +153,18 @@ impl Authority {
 fn params(
     names: Vec<String>,
     common_name: String,
-    life: Duration,
+    end: OffsetDateTime,
 ) -> Result<CertificateParams, rcgen::Error> {
     let mut params = CertificateParams::new(names)?;
     params.distinguished_name.push(DnType::CommonName, common_name);
     params.not_before = OffsetDateTime::now_utc() - BACKDATED;
-    params.not_after = OffsetDateTime::now_utc() + life;
+    params.not_after = end;
     Ok(params)
+}
+
+fn end_of(cert_pem: &str) -> Option<OffsetDateTime> {
+    let der = CertificateDer::from_pem_slice(cert_pem.as_bytes()).ok()?;
+    Some(x509_parser::parse_x509_certificate(&der).ok()?.1.validity().not_after.to_datetime())
 }
 
 pub(crate) fn tls_name(name: &Name) -> String {
@@ -154,4 +179,25 @@ pub(crate) fn holder(chain: Option<&[CertificateDer]>) -> std::io::Result<(Name,
         Some((name, KeyId::of(&cert.subject_public_key_info())))
     };
     read().ok_or_else(|| std::io::Error::other("the certificate names no node"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_renewal_lengthens_a_certificate_and_never_shortens_it() {
+        let name = Name::new("node").unwrap();
+        let authority = Authority::generate(&name).unwrap();
+        let mut identity = authority.identity(&name, &[]).unwrap();
+        let key = NodeKey::from_pem(&identity.key_pem).unwrap();
+        let now = OffsetDateTime::now_utc().replace_nanosecond(0).unwrap();
+        // To a clock that is three years behind, a new certificate has five years left.
+        for left in [Duration::days(5 * 365), Duration::DAY] {
+            identity.cert_pem =
+                authority.issue_until(&name, &[], &key.public_pem, now + left).unwrap();
+            let end = end_of(&authority.renew(&identity, &[]).unwrap()).unwrap();
+            assert!(end >= now + left.max(NODE_LIFE), "{left} left became {end}");
+        }
+    }
 }
