@@ -52,6 +52,27 @@ async fn odd_and_huge_sparse_disks_keep_their_exact_length() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_qemu_nbd_that_keeps_its_error_output_open_does_not_hang_the_import() -> Result<()> {
+    let lab = small_lab().await?;
+    let (dir, bytes) = (lab.dir(), noise(1, MIB));
+    fs::write(dir.join("base.raw"), &bytes)?;
+    run(dir, "qemu-img convert -O qcow2 base.raw base.qcow2")?;
+    // As before release 7.2.5, the server that is left running inherits a copy of the descriptor.
+    let path = std::env::var("PATH")?;
+    fs::write(
+        dir.join("qemu-nbd"),
+        format!("#!/bin/sh\nPATH='{path}' exec qemu-nbd \"$@\" 9>&2\n"),
+    )?;
+    run(dir, "chmod +x qemu-nbd")?;
+    let mut import = lab.command(&["import", &flock_file(dir, "f", &["base.qcow2"])?, "east"]);
+    let import = import.env("PATH", format!("{}:{path}", dir.display())).output();
+    let output = tokio::time::timeout(lab::harness::PATIENCE, import).await??;
+    assert!(output.status.success(), "{output:?}");
+    assert!(first_disk(&lab, dir, "east:f").await? == bytes);
+    Ok(())
+}
+
+#[tokio::test]
 async fn other_formats_are_flattened_to_what_the_guest_sees() -> Result<()> {
     let lab = small_lab().await?;
     let dir = lab.dir();

@@ -130,21 +130,32 @@ async fn serve(path: &Path, format: Format) -> io::Result<nbd::Client> {
     command.args(["--fork", "--read-only", "--format", format.in_qemu(), "--socket"]).arg(&socket);
     // A qcow2's data file is looked for in the current folder.
     command.current_dir(folder_of(path));
-    run(command.arg(path)).await?;
+    // Before release 7.2.5 the server keeps these open, so a pipe would never end.
+    let log = folder.path().join("log");
+    command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(std::fs::File::create(&log)?);
+    if !command.arg(path).status().await.map_err(|error| cannot_run(&command, error))?.success() {
+        return Err(complaint(&std::fs::read(log)?));
+    }
     nbd::Client::over(UnixStream::connect(socket).await?, "").await.map_err(io::Error::other)
 }
 
 pub(super) async fn output(command: &mut Command) -> io::Result<Output> {
-    command.stdin(Stdio::null()).output().await.map_err(|error| {
-        let program = command.as_std().get_program().display();
-        io::Error::other(format!("cannot run {program} ({error}); install qemu-utils"))
-    })
+    command.stdin(Stdio::null()).output().await.map_err(|error| cannot_run(command, error))
+}
+
+fn cannot_run(command: &Command, error: io::Error) -> io::Error {
+    let program = command.as_std().get_program().display();
+    io::Error::other(format!("cannot run {program} ({error}); install qemu-utils"))
+}
+
+fn complaint(stderr: &[u8]) -> io::Error {
+    io::Error::other(String::from_utf8_lossy(stderr).trim().to_owned())
 }
 
 pub(super) async fn run(command: &mut Command) -> io::Result<Vec<u8>> {
     let output = output(command).await?;
     if !output.status.success() {
-        return Err(io::Error::other(String::from_utf8_lossy(&output.stderr).trim().to_owned()));
+        return Err(complaint(&output.stderr));
     }
     Ok(output.stdout)
 }
