@@ -95,6 +95,7 @@ impl Client {
             .tls_certs_only(authorities)
             .https_only(true)
             .http1_only()
+            .pool_idle_timeout(crate::server::IDLE_MAX / 2)
             .no_proxy()
             .build()
             .map_err(|error| root_cause(&error))?;

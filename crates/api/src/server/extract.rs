@@ -1,25 +1,17 @@
 //! Request parts whose refusals are a [`Problem`], and the errors of the layers below as one.
 
-use std::time::Duration;
-
-use axum::extract::rejection::{JsonRejection, PathRejection, QueryRejection};
+use axum::extract::rejection::{BytesRejection, JsonRejection, PathRejection, QueryRejection};
 use axum::extract::{FromRequest, FromRequestParts, Request};
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
+use bytes::Bytes;
 use catalog::CatalogError;
-use futures::StreamExt;
 use serde::Serialize;
 use serde::de::DeserializeOwned;
-use tokio::sync::OwnedSemaphorePermit;
 use tree::{ReadError, WriteError};
 
 use super::Api;
 use crate::{Code, Problem};
-
-/// Room for the most spans in a request, even if nothing in them compresses.
-pub const BODY_BYTES_MAX: usize = 20 << 20;
-/// A sender that stalls for this long gives up its turn.
-const BODY_IDLE_MAX: Duration = Duration::from_secs(30);
 
 #[derive(FromRequest)]
 #[from_request(via(axum::Json), rejection(Problem))]
@@ -49,34 +41,16 @@ pub fn reply<T>(result: Result<T, impl Into<Problem>>) -> Reply<T> {
     result.map(axum::Json).map_err(Into::into)
 }
 
-/// A postcard body. Only so many are in memory at once, and the others wait unread.
-pub struct Bulk<T>(pub T, pub OwnedSemaphorePermit);
+/// A postcard body.
+pub struct Bulk<T>(pub T, pub ());
 
 impl<T: DeserializeOwned> FromRequest<Api> for Bulk<T> {
     type Rejection = Problem;
 
     async fn from_request(request: Request, api: &Api) -> Result<Self, Problem> {
-        let declared = axum::body::HttpBody::size_hint(request.body()).lower() as usize;
-        let too_large = || Code::Invalid.because("the request is over 20 MiB; send less at a time");
-        if declared > BODY_BYTES_MAX {
-            return Err(too_large());
-        }
-        let turn = api.bulk_turns.clone().acquire_owned().await.expect("it is never closed");
-        let broken =
-            || Code::Unavailable.because("the request did not arrive whole; send it again");
-        let mut frames = request.into_body().into_data_stream();
-        let mut body = Vec::with_capacity(declared);
-        while let Some(frame) =
-            tokio::time::timeout(BODY_IDLE_MAX, frames.next()).await.map_err(|_| broken())?
-        {
-            body.extend_from_slice(&frame.map_err(|_| broken())?);
-            if body.len() > BODY_BYTES_MAX {
-                return Err(too_large());
-            }
-        }
-        let value = postcard::from_bytes(&body)
-            .map_err(|error| Code::Invalid.because(format!("the body is malformed: {error}")))?;
-        Ok(Self(value, turn))
+        postcard::from_bytes(&Bytes::from_request(request, api).await?)
+            .map(|value| Self(value, ()))
+            .map_err(|error| Code::Invalid.because(format!("the body is malformed: {error}")))
     }
 }
 
@@ -100,7 +74,7 @@ macro_rules! invalid_from {
         }
     )*};
 }
-invalid_from!(JsonRejection, PathRejection, QueryRejection);
+invalid_from!(BytesRejection, JsonRejection, PathRejection, QueryRejection);
 
 impl From<CatalogError> for Problem {
     fn from(error: CatalogError) -> Self {

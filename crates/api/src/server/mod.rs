@@ -17,10 +17,12 @@ mod rebase;
 mod recent;
 mod signer;
 mod spans;
+mod turns;
 
 use std::io;
 use std::ops::Deref;
 use std::sync::Arc;
+use std::time::Duration;
 
 use axum::extract::DefaultBodyLimit;
 use axum::http::{Method, Uri};
@@ -32,7 +34,6 @@ use futures::future::BoxFuture;
 use rustls::crypto::aws_lc_rs;
 use rustls::server::ResolvesServerCert;
 use serde_json::Value;
-use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
 use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
@@ -40,10 +41,13 @@ use utoipa_axum::router::OpenApiRouter;
 
 use self::recent::Recent;
 use self::signer::Signer;
+use self::turns::Turns;
 use crate::{Code, Credential, Problem};
 
-/// Chunk requests that a node works on at once. Each takes up to about 40 MiB.
-const BULK_REQUESTS_MAX: usize = 32;
+/// A connection is closed if the head of its next request takes longer than this.
+pub const IDLE_MAX: Duration = Duration::from_secs(15);
+/// Or if its client takes no byte of a reply for this long.
+const UNREAD_MAX_MS: u32 = 60_000;
 
 /// Answers a node that asks to join. It may be called twice with the same request.
 pub type Enrol = Arc<dyn Fn(Value) -> BoxFuture<'static, Result<Value, Problem>> + Send + Sync>;
@@ -71,7 +75,7 @@ struct Shared {
     link: link::Link,
     flocks: flock::Flocks,
     enrol: Enrol,
-    bulk_turns: Arc<Semaphore>,
+    turns: Arc<Turns>,
     credentials: Recent<Credential>,
     signer: Recent<Signer>,
     imports: Recent<Arc<flock::Import>>,
@@ -97,7 +101,7 @@ pub async fn serve(server: Server, stop: CancellationToken) -> io::Result<()> {
         link,
         flocks,
         enrol,
-        bulk_turns: Arc::new(Semaphore::new(BULK_REQUESTS_MAX)),
+        turns: Arc::default(),
         credentials: Recent::default(),
         signer: Recent::default(),
         imports: Recent::default(),
@@ -107,10 +111,12 @@ pub async fn serve(server: Server, stop: CancellationToken) -> io::Result<()> {
     let control = axum::Router::from(control_routes())
         .fallback(unknown)
         .method_not_allowed_fallback(unknown)
+        .layer(from_fn_with_state(api.clone(), turns::if_large))
         .layer(from_fn_with_state(api.clone(), auth::fresh));
-    let bulk =
-        axum::Router::from(bulk_routes()).layer(from_fn_with_state(api.clone(), auth::recent));
-    let app = bulk.merge(control).layer(DefaultBodyLimit::max(extract::BODY_BYTES_MAX));
+    let bulk = axum::Router::from(bulk_routes())
+        .layer(from_fn_with_state(api.clone(), turns::always))
+        .layer(from_fn_with_state(api.clone(), auth::recent));
+    let app = bulk.merge(control).layer(DefaultBodyLimit::max(turns::BODY_BYTES_MAX));
 
     let tls = rustls::ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
         .with_safe_default_protocol_versions()
@@ -121,7 +127,11 @@ pub async fn serve(server: Server, stop: CancellationToken) -> io::Result<()> {
         .acceptor(NoDelayAcceptor::new());
     let handle = axum_server::Handle::new();
     listener.set_nonblocking(true)?;
-    let server = axum_server::from_tcp(listener)?.acceptor(tls).handle(handle.clone()).http1_only();
+    // Accepted connections inherit it.
+    rustix::net::sockopt::set_tcp_user_timeout(&listener, UNREAD_MAX_MS)?;
+    let mut server =
+        axum_server::from_tcp(listener)?.acceptor(tls).handle(handle.clone()).http1_only();
+    server.http_builder().http1().header_read_timeout(IDLE_MAX);
     let served =
         stop.run_until_cancelled(server.serve(app.with_state(api).into_make_service())).await;
     handle.shutdown();

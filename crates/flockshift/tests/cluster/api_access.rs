@@ -69,7 +69,9 @@ async fn no_route_is_open_without_a_token_or_to_a_lesser_role() -> Result<()> {
         &["flockshift_status_node_up{node=\"east-2\"} 1", "# EOF"],
     );
     let spans = format!("{}/v1/imports/x/spans", viewer.urls[0]);
-    let garbage = http.post(spans).bearer_auth(&viewer.token).body(vec![0xff; 4096]).send().await?;
+    let operator = credential(&lab, "operator", &["--role", "operator"]).await?.1.access("east")?;
+    let garbage =
+        http.post(spans).bearer_auth(&operator.token).body(vec![0xff; 4096]).send().await?;
     assert_eq!(garbage.json::<Value>().await?["code"], "invalid");
     Ok(())
 }

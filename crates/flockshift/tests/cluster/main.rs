@@ -1,6 +1,7 @@
 //! Tests of the real binary against local clusters.
 
 mod api_access;
+mod api_neighbours;
 mod api_night;
 mod cli_commands;
 mod cut;
