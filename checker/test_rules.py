@@ -7,8 +7,11 @@ from flockcheck.content import GARBAGE, decode, encode, pack, unpack
 from flockcheck.history import (
     VERSION,
     Call,
+    Console,
+    Copies,
     Crossing,
     Cut,
+    Deleted,
     Dropped,
     Event,
     Export,
@@ -116,3 +119,19 @@ class Rules(unittest.TestCase):
         self.assertFalse(verdict(*refused))
         self.assertEqual(verdict(*refused, io("read", "a", 11, 5, session=WEST)), {"P7"})
         self.assertEqual(verdict(Fenced(EAST, 1), io("write", "a", 11, 2)), {"P7"})
+
+    def test_one_guest(self) -> None:
+        before = Console(1, 0, "B#aaaaaaab;#aaaaaaac;#aaaa")
+        self.assertFalse(verdict(before, Console(2, 1, "aaad;#aaaaaaae;")))
+        for after in ("#aaaaaaac;", "aaad;!", "B#aaaaaaac;"):
+            self.assertEqual(verdict(before, Console(2, 1, after)), {"P8"})
+        lost_host = Fault("kill host", "east", "", 0.5, 0.9)
+        self.assertFalse(verdict(before, lost_host, Console(2, 1, "B#aaaaaaac;")))
+
+    def test_past_one_failure(self) -> None:
+        self.assertEqual(verdict(Copies("east", 0, 1)), {"two copies"})
+        status = Call(0, 1, ["status", "east"], "", "damaged", True, {"healthy": True})
+        self.assertEqual(verdict(status), {"damage shows"})
+        cycle = Call(1, 2, ["gc", "east"], "", "", True, {"bytes_freed": 10})
+        self.assertFalse(verdict(cycle, Deleted("east", 0, 3, 10)))
+        self.assertEqual(verdict(cycle, Deleted("east", 0, 3, 11)), {"space comes back"})

@@ -131,6 +131,17 @@ class Flock:
                 return view
             await asyncio.sleep(0.5)
 
+    async def move_whole(self) -> str:
+        """Tries until a move is done, and gives its snapshot."""
+        while True:
+            begin = now()
+            job = await self.send("move", "", "--disks-only", "--force", "--when", "complete")
+            if job and (view := await self.arrive(job))["launched"]:
+                self.site = other(self.site)
+                self.note_cut(view["snapshot"], begin)
+                return str(view["snapshot"])
+            await self.client.nap(0.5)
+
     async def clone(self, site: str, snapshot: str) -> "Flock | None":
         clone = Flock(self.client, site, "clone")
         flags = ("--as", clone.name, "--disks-only")
@@ -151,6 +162,15 @@ class Flock:
     async def listed(self, site: str, purpose: str = "") -> set[str]:
         view = await self.show(site, purpose)
         return {snapshot["name"] for snapshot in view.get("snapshots", [])}
+
+    async def await_damaged(self, snapshot: str) -> None:
+        """Until `status` names the snapshot. Meanwhile it must not say `healthy`."""
+        while True:
+            status = await self.client.succeed("status", self.site, purpose="damaged")
+            if any(name.endswith(self.key(snapshot)) for name in status.get("damaged", ())):
+                return
+            self.client.last_error = f"{self.key(snapshot)} is not named in {status['problems']}"
+            await self.client.nap(0.2)
 
     async def launch(self, job: str = "") -> Guest:
         """Has the disks served where the flock lives, unless they are already."""

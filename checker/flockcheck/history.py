@@ -180,6 +180,15 @@ class Deleted:
 
 
 @dataclass(slots=True)
+class Console:
+    """What the counting guest had newly printed to one file. See machine/counter.s."""
+
+    file: int
+    at: float
+    text: str
+
+
+@dataclass(slots=True)
 class Stuck:
     """Work that had not finished long after the faults stopped."""
 
@@ -218,6 +227,7 @@ Event = (
     | Spoilt
     | Copies
     | Deleted
+    | Console
     | Stuck
     | Crash
     | CutShort

@@ -71,11 +71,7 @@ async def lose_chunks(client: Client, cluster: Processes, site: str) -> None:
     flock, snapshot, data = await _flock(client, site, "rotten", 600)
     await _rot(client, cluster, flock, data)
     if await _notice(client, flock, snapshot):
-        client.doing = f"see {flock.key(snapshot)} named as damaged"
-        while flock.key(snapshot) not in str(
-            (await client.succeed("status", site, purpose="damaged"))["damaged"]
-        ):
-            await client.nap(0.2)
+        await flock.await_damaged(snapshot)
     job = await flock.send("copy", snapshot)
     await client.nap(1)
     if job and (await client.succeed("job", "show", job))["state"] == "done":
@@ -145,18 +141,6 @@ async def lose_a_write(client: Client, cluster: Processes, site: str) -> None:
     await flock.destroy()
 
 
-async def _move(flock: Flock) -> None:
-    """Moves it whole, trying until that is done."""
-    while True:
-        begin = now()
-        job = await flock.send("move", "", "--disks-only", "--force", "--when", "complete")
-        if job and (view := await flock.arrive(job))["launched"]:
-            flock.site = other(flock.site)
-            flock.note_cut(view["snapshot"], begin)
-            return
-        await flock.client.nap(0.5)
-
-
 async def two_down(client: Client, cluster: Processes, site: str) -> None:
     """Two storage nodes stay down until a flock has been written, cut, and moved out and in."""
     flock, *_ = await _flock(client, site, "steady", 600)
@@ -182,12 +166,12 @@ async def two_down(client: Client, cluster: Processes, site: str) -> None:
             await client.nap(0.2)
         await flock.export(site, snapshot)
         await guest.close()
-        await _move(flock)
+        await flock.move_whole()
         guest, values = await flock.launch(), client.world.numbers(500)
         with contextlib.closing(Lane(guest)) as lane:
             while not await lane.write(_DISK, 0, values, "fua"):
                 pass
-        await _move(flock)
+        await flock.move_whole()
         await _count_copies(client, rest, values[::10])
         await (await flock.launch()).scan()
     await client.succeed("node", "maintenance", site, two[0].name, "off")

@@ -5,7 +5,20 @@ from bisect import bisect_left
 from collections import Counter, defaultdict
 
 from .faults import LINK_FAULTS
-from .history import SITES, Call, Crossing, Cut, Fault, Fenced, History, Io, Session, Spoilt, Start
+from .history import (
+    SITES,
+    Call,
+    Console,
+    Crossing,
+    Cut,
+    Fault,
+    Fenced,
+    History,
+    Io,
+    Session,
+    Spoilt,
+    Start,
+)
 
 
 def _between(times: list[float], begin: float, end: float) -> bool:
@@ -78,6 +91,10 @@ def count(history: History) -> dict[str, int]:
             counts[f"{label} in a transfer"] = sum(
                 _between(in_job, f.begin, f.end) for f in faults if f.kind in kinds
             )
+        if history.all(Console):
+            counts["scheduled copies read"] = sum(call.ok for call in history.calls("scheduled"))
+            live = {c.reply["job"] for c in history.all(Call) if c.ok and "--live" in c.args}
+            counts["live moves"] = len(live & moves.keys())
         if {"lose chunks", "damage journals", "lose a write"} <= set(dealt):
             spoilt = Counter(event.what for event in history.all(Spoilt))
             for what in ("all copies in packs", "some copies in journal", "all copies in journal"):

@@ -1,13 +1,15 @@
 """The promises, as plain functions of a record."""
 
 import math
-from collections import defaultdict
+import re
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
 from .content import GARBAGE, ZERO, unpack
 from .history import (
     Call,
+    Console,
     Content,
     Copies,
     Crash,
@@ -27,13 +29,14 @@ from .history import (
     Stuck,
     Timeline,
 )
-from .registers import Registers, Span, overlap
+from .registers import Registers, Span, kills_hosts, overlap
 
 # TLS, maps, job records, probes, and chunks that straddle the edge of shared data.
 _LINK_OVERHEAD = 0.1
 # A chunk and its page for the boot profile of each of a flock's three disks.
 _PROFILE_CHUNKS = 6
 _EMPTY_SITE_BYTES = 1 << 20
+_REBOOT_SECONDS = 10
 # From some node, that is. It may be the one that runs a `verify`.
 _HIDE_SEVERAL_NODES = {
     *("restart site", "restart storage", "restart both sites", "crash and restart site"),
@@ -52,7 +55,9 @@ Found = Iterator[Violation]
 
 def violations(history: History) -> list[Violation]:
     rules = (_blocks, _exports, _listings, _verified, _crossings, _writers, _repeats, _ending)
-    return [violation for rule in (*rules, _space, _ordeals) for violation in rule(history)]
+    return [
+        violation for rule in (*rules, _space, _ordeals, _one_guest) for violation in rule(history)
+    ]
 
 
 def _contents(history: History) -> dict[str, Content]:
@@ -253,3 +258,22 @@ def _ordeals(history: History) -> Found:
         ]
         if (freed := sum(cycle.get("bytes_freed", 0) for cycle in cycles)) < deleted.stored:
             yield Violation("space comes back", f"{deleted} freed {freed}: {cycles[-1]}")
+
+
+def _one_guest(history: History) -> Found:
+    """The counting guest finds its disk as it left it, counts nothing twice, and does not boot."""
+    texts: dict[int, str] = defaultdict(str)
+    boots: list[float] = []
+    for console in history.all(Console):
+        texts[console.file] += console.text
+        boots += [console.at] * console.text.count("B")
+        if "!" in console.text:
+            yield Violation("P8", f"at {console.at:.3f}, a guest's memory and disk disagreed")
+    # The first number after a boot may have been printed, and not stored, before it.
+    numbers = Counter(n for text in texts.values() for n in re.findall("(?<!B)#[a-p]{8};", text))
+    if twice := [number for number, times in numbers.items() if times > 1]:
+        yield Violation("P8", f"a guest ran twice: {len(twice)} numbers repeat, from {twice[0]}")
+    excuses = [fault for fault in history.all(Fault) if kills_hosts(fault, fault.site, 0)]
+    for at in boots[1:]:
+        if not any(fault.begin < at < fault.end + _REBOOT_SECONDS for fault in excuses):
+            yield Violation("P8", f"at {at:.3f}, a guest booted although no host had failed")

@@ -246,4 +246,27 @@ async def lost_catalog(client: Client, cluster: Cluster) -> None:
     await kept.destroy()
 
 
-ALL = (once, resume, cuts, staggered_cuts, rot, forgotten_guest, frozen_host, lost_catalog)
+async def empty_stores(client: Client, cluster: Cluster) -> None:
+    """Every node returns with no chunks. Unasked, the site mends one flock and names the other."""
+    site = client.random.choice(SITES)
+    copied, alone, twin = (Flock(client, site, "emptied") for _ in range(3))
+    data = list(client.world.numbers(1000))
+    mended, lost = await copied.load({"a/root": data[:500]}), await alone.load({"a/root": data})
+    await copied.copy(mended)
+    async with cluster.fault("empty the stores", site):
+        async with cluster.killed(cluster.nodes(site, "storage"), "rm -r store"):
+            pass
+        await alone.await_damaged(lost)
+        await copied.export(site, mended)
+        twin_snapshot = await twin.load({"a/root": data})
+        await client.healthy(site)
+    for flock, snapshot in ((twin, twin_snapshot), (alone, lost), (copied, mended)):
+        await client.succeed("verify", flock.at(site, snapshot))
+        await flock.export(site, snapshot)
+        await flock.destroy()
+
+
+ALL = (
+    *(once, resume, cuts, staggered_cuts, rot, empty_stores),
+    *(forgotten_guest, frozen_host, lost_catalog),
+)
