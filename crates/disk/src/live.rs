@@ -300,7 +300,7 @@ impl Attached {
         F: Future<Output = Result<T, ReadError>>,
     {
         self.unless_ended(async {
-            let mut backoff = Backoff::default();
+            let (mut backoff, mut has_doubted) = (Backoff::default(), false);
             loop {
                 let view = {
                     let state = self.state.lock();
@@ -310,7 +310,13 @@ impl Attached {
                 let need = self.need(range);
                 let cause = if matches!(need, Need::Foreseen) { "foreseen" } else { "unforeseen" };
                 let reader = self.shared.reader(view.arriving.as_deref(), need);
+                let whole_root = view.arriving.is_none().then_some(view.root);
                 let (done, waited) = timed(cause, attempt(reader, view)).await;
+                if let (Err(ReadError::Missing(_)), Some(root)) = (&done, whole_root)
+                    && !std::mem::replace(&mut has_doubted, true)
+                {
+                    self.shared.site.doubt(root.top.map(|top| top.page));
+                }
                 if waited > SLOW_READ {
                     tracing::debug!(disk = self.lease.disk, ?range, cause, ?waited, "a slow read");
                 }

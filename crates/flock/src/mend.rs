@@ -5,7 +5,7 @@
 use std::time::{Duration, Instant};
 
 use catalog::Txn;
-use format::{Name, Root};
+use format::{Fingerprint, Name, Root};
 use futures::{StreamExt, stream};
 use link::{PairedSite, Transfer, Wanted};
 use site::{Damage, Loss};
@@ -26,26 +26,30 @@ const FETCHES_AT_ONCE: usize = 4;
 
 pub async fn run(flocks: Flocks) {
     let catalog = flocks.catalog();
-    let (mut losses, damage, mut members) = tokio::join!(
+    let (mut doubts, mut losses, damage, mut members) = tokio::join!(
+        flocks.site.doubts(),
         catalog.mirror::<Loss>(""),
         catalog.mirror::<Damage>(""),
         catalog.members_loaded()
     );
     loop {
         let loss = losses.borrow_and_update().get(Loss::KEY).copied().unwrap_or_default();
-        let is_due = loss.surveyed < loss.floor || !damage.borrow().is_empty();
+        let doubted = Vec::from_iter(doubts.borrow_and_update().values().map(|doubt| doubt.top));
+        let is_due =
+            loss.surveyed < loss.floor || !damage.borrow().is_empty() || !doubted.is_empty();
         let is_mine =
             heir(&members.borrow_and_update(), "mend").is_some_and(|node| node.name == flocks.me);
         let began = Instant::now();
         if is_due
             && is_mine
-            && let Err(error) = pass(&flocks, loss).await
+            && let Err(error) = pass(&flocks, &doubted).await
         {
             tracing::warn!(%error, "could not look for damaged snapshots; trying again");
         }
         tokio::select! {
             Ok(()) = losses.changed() => {}
             Ok(()) = members.changed() => {}
+            Ok(()) = doubts.changed(), if !is_due => {}
             () = sleep((began.elapsed() * REST_FACTOR).clamp(REST_MIN, REST_MAX)), if is_due => {}
             else => return,
         }
@@ -53,8 +57,12 @@ pub async fn run(flocks: Flocks) {
 }
 
 /// Surveys every flock after a new loss, and then mends those that are damaged.
-async fn pass(flocks: &Flocks, loss: Loss) -> Result<()> {
+async fn pass(flocks: &Flocks, doubted: &[Fingerprint]) -> Result<()> {
     let catalog = flocks.catalog();
+    if !doubted.is_empty() {
+        look_into(flocks, doubted).await?;
+    }
+    let loss = catalog.get::<Loss>(Loss::KEY).await?.unwrap_or_default();
     if loss.surveyed < loss.floor {
         for (path, _) in catalog.list::<Flock>("").await? {
             survey(flocks, &path).await?;
@@ -82,8 +90,29 @@ async fn pass(flocks: &Flocks, loss: Loss) -> Result<()> {
     Ok(())
 }
 
-/// Records what is damaged in the flock at `path`, and returns the roots at fault.
-async fn survey(flocks: &Flocks, path: &str) -> Result<Vec<Root>> {
+/// Records a loss if a snapshot or present state that a reader doubts is damaged, and was not known to be.
+async fn look_into(flocks: &Flocks, doubted: &[Fingerprint]) -> Result<()> {
+    for (_, flock) in flocks.catalog().list::<Flock>("").await? {
+        let states = states(flocks, &flock.key.path()).await?;
+        let mut roots: Vec<_> = states.iter().flat_map(|state| state.1.clone()).collect();
+        roots.retain(|root| root.top.is_some_and(|top| doubted.contains(&top.page)));
+        let broken = flocks.broken(roots).await?;
+        for name in lacking(&states, &broken) {
+            let key = &flock.key;
+            flocks.transact(|tx| async move { note(&tx, key, name, false).await }).await?;
+        }
+    }
+    for top in doubted {
+        flocks.site.settle_doubt(*top).await?;
+    }
+    Ok(())
+}
+
+/// The roots of a snapshot, or with no name those of the present state.
+type State = (Option<Name>, Vec<Root>);
+
+/// Those of a flock's states that should be whole.
+async fn states(flocks: &Flocks, path: &str) -> Result<Vec<State>> {
     let read = |tx: Txn| async move {
         let Some(flock) = tx.get::<Flock>(path).await? else { return Ok(Vec::new()) };
         let mut states = Vec::new();
@@ -96,13 +125,20 @@ async fn survey(flocks: &Flocks, path: &str) -> Result<Vec<Root>> {
         }
         Ok(states)
     };
-    let states = flocks.transact(read).await?;
+    flocks.transact(read).await
+}
+
+fn lacking<'a>(states: &'a [State], broken: &[Root]) -> Vec<Option<&'a Name>> {
+    let lacks = |state: &&State| state.1.iter().any(|root| broken.contains(root));
+    states.iter().filter(lacks).map(|state| state.0.as_ref()).collect()
+}
+
+/// Records what is damaged in the flock at `path`, and returns the roots at fault.
+async fn survey(flocks: &Flocks, path: &str) -> Result<Vec<Root>> {
+    let states = states(flocks, path).await?;
     let broken = flocks.broken(states.iter().flat_map(|state| state.1.clone()).collect()).await?;
     let mut damage = Damage::default();
-    for (name, _) in states.iter().filter(|state| state.1.iter().any(|root| broken.contains(root)))
-    {
-        mark(&mut damage, name.as_ref(), false);
-    }
+    lacking(&states, &broken).into_iter().for_each(|name| mark(&mut damage, name, false));
     let damage = &damage;
     flocks.transact(|tx| async move { save(&tx, path, damage).await }).await?;
     Ok(broken)

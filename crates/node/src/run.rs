@@ -82,9 +82,8 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
     }
     let catalog = Catalog::connect(endpoint.clone(), seeds);
     tokio::spawn(remember_voters(folder.clone(), catalog.clone()));
-    if settings.has(Role::Catalog) {
-        tokio::spawn(remember_pairings(folder.clone(), catalog.clone()));
-    }
+    tokio::spawn(remember_pairings(folder.clone(), catalog.clone()));
+    tokio::spawn(recall_pairings(folder.clone(), catalog.clone(), settings.name.clone()));
     let site = Site::connect(catalog.clone(), endpoint.clone());
     let mut node = Node { settings, site, router, stop, vital };
 
@@ -231,8 +230,8 @@ async fn remember_voters(folder: Folder, catalog: Catalog) {
     }
 }
 
-/// A backup from before a pairing cannot say where its flocks may have gone, so `site restore` asks
-/// the node's own folder.
+/// A backup from before a pairing cannot say where its flocks may have gone, so each node keeps
+/// the sites' names in its own folder.
 async fn remember_pairings(folder: Folder, catalog: Catalog) {
     let mut paired = catalog.mirror::<link::PairedSite>("").await;
     loop {
@@ -242,6 +241,21 @@ async fn remember_pairings(folder: Folder, catalog: Catalog) {
         }
         if paired.changed().await.is_err() {
             return;
+        }
+    }
+}
+
+/// Tells each restored catalog what [`remember_pairings`] has kept.
+async fn recall_pairings(folder: Folder, catalog: Catalog, me: format::Name) {
+    let recall = async || {
+        flock::ForgottenSite::until_asked(&catalog, &me).await?;
+        let seen = Vec::from_iter(folder.ever_paired()?);
+        anyhow::Ok(flock::ForgottenSite::report(&catalog, &me, &seen).await?)
+    };
+    loop {
+        if let Err(error) = recall().await {
+            tracing::warn!("cannot tell the restored catalog of earlier pairings: {error:#}");
+            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
         }
     }
 }

@@ -4,8 +4,8 @@
 //! loss voids them all, by moving the generation past the highest. Writers then look for each chunk
 //! again, until a collection cycle has found all of them and resealed the maps.
 
-use catalog::{CatalogError, Record, Txn};
-use format::Name;
+use catalog::{CatalogError, Mirror, Record, Txn};
+use format::{Fingerprint, Name};
 use serde::{Deserialize, Serialize};
 
 use crate::Site;
@@ -59,6 +59,16 @@ impl Record for Damage {
     const TABLE: &str = "damage";
 }
 
+/// A map under which a reader found no copy of a chunk. Keyed by its top page.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Doubt {
+    pub top: Fingerprint,
+}
+
+impl Record for Doubt {
+    const TABLE: &str = "doubt";
+}
+
 /// A storage node whose copies are gone and have not been made again. Keyed by its name.
 #[derive(Clone, Serialize, Deserialize)]
 struct Emptied {}
@@ -101,6 +111,31 @@ pub(crate) async fn set_emptied(tx: &Txn, node: &Name, emptied: bool) -> Result<
 }
 
 impl Site {
+    /// Has the flocks that have these top pages checked, because a read under one met a hole. This
+    /// voids nothing by itself, so a reader may be wrong, and may meet one hole any number of times.
+    pub fn doubt(&self, tops: impl IntoIterator<Item = Fingerprint>) {
+        let (catalog, tops) = (self.catalog().clone(), Vec::from_iter(tops));
+        tokio::spawn(async move {
+            let tops = &tops;
+            let record = |tx: Txn| async move {
+                tops.iter().for_each(|&top| tx.put(&top.to_string(), &Doubt { top }));
+                Ok::<_, CatalogError>(())
+            };
+            if let Err(error) = catalog.transact(record).await {
+                tracing::warn!(%error, "could not report a missing chunk");
+            }
+        });
+    }
+
+    /// What [`Self::doubt`] has recorded and nobody has settled.
+    pub async fn doubts(&self) -> Mirror<Doubt> {
+        self.catalog().mirror("").await
+    }
+
+    pub async fn settle_doubt(&self, top: Fingerprint) -> Result<(), CatalogError> {
+        self.catalog().delete::<Doubt>(&top.to_string()).await
+    }
+
     /// Records a [`Loss`] on finding no copy of a chunk that a pin leads to, unless one that is known
     /// may explain it. Whoever meets the same hole again and again so voids the seals only once.
     pub async fn suspect_loss(&self) -> Result<(), CatalogError> {

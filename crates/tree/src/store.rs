@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
 pub enum ReadError {
-    #[error("no good copy of chunk {0} was found; bring back the nodes that are down")]
+    #[error("no good copy of chunk {0} was found; `status` will name what is damaged")]
     Missing(Fingerprint),
     /// Worth retrying. The text names the cause.
     #[error("{0}")]

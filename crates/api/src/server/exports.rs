@@ -66,7 +66,12 @@ async fn read(
 
     let ids: Vec<_> = grants.iter().map(|grant| grant.id).collect();
     let mut granted = Vec::with_capacity(ids.len());
-    for (id, packed) in ids.iter().zip(api.site.bulk().find_packed(&ids).await?) {
+    let found = api.site.bulk().find_packed(&ids).await?;
+    if found.iter().any(Option::is_none) {
+        let description = api.flocks.export(&project, &id).await?.description;
+        api.site.doubt(wire::roots(&description).filter_map(|root| Some(root.top?.page)));
+    }
+    for (id, packed) in ids.iter().zip(found) {
         let packed = packed.ok_or(ReadError::Missing(*id))?;
         let mut children = Vec::new();
         if id.is_page() {

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use site::{Damage, Health, Loss, State};
 
-use crate::records::{Job, Progress, Reached, Run, Task};
+use crate::records::{Flock, Job, Progress, Reached, Run, Task};
 use crate::{Flocks, Result};
 
 impl Flocks {
@@ -22,6 +22,8 @@ impl Flocks {
             health.problems.splice(0..0, lost);
         }
 
+        self.name_disks(&mut health.problems).await?;
+
         let (runs, progress) = self.catalog().snapshot2::<Run, Progress>().await?;
         let mut progress: HashMap<_, _> = progress.into_iter().collect();
         for (id, _) in runs {
@@ -36,6 +38,20 @@ impl Flocks {
                 if health.state == State::Ok {
                     health.state = State::Degraded;
                 }
+            }
+        }
+        Ok(())
+    }
+
+    /// The layers below know a disk only by an id, which no command takes.
+    async fn name_disks(&self, problems: &mut [String]) -> Result<()> {
+        if !problems.iter().any(|problem| problem.contains('/')) {
+            return Ok(());
+        }
+        for (path, flock) in self.catalog().list::<Flock>("").await? {
+            if let Some(disks) = flock.disks {
+                let (id, name) = (format!("{}/", disks.id), format!("{path}/"));
+                problems.iter_mut().for_each(|problem| *problem = problem.replace(&id, &name));
             }
         }
         Ok(())

@@ -128,6 +128,56 @@ async fn a_journal_is_pieced_together_or_else_refused() -> Result<()> {
     let disk = until("the disk", PATIENCE, connect).await?;
     assert!(disk.read(0, 3 * 4096).await? == writes.concat());
     refused(lab, "stop east:last --force", "damaged or gone").await?;
-    assert_eq!(status_when(lab, "east", "damaged or gone").await?["state"], "at_risk");
+    let status = status_when(lab, "east", "damaged or gone").await?;
+    assert_eq!(status["state"], "at_risk");
+    says(&status["problems"].to_string(), &["default/last/vm/d0"]);
+    Ok(())
+}
+
+/// No node is empty or finds a bad copy, so only a reader can notice.
+#[tokio::test]
+async fn a_hole_that_only_a_reader_meets_is_named() -> Result<()> {
+    let lab = &small_lab().await?;
+    lab.json(&["import", &flock_of(lab.dir(), "old", &noise(1, MIB))?, "east"]).await?;
+    let nodes = &lab.nodes(Side::East, Role::Storage);
+    let with_nodes_down = async |script: &str| {
+        lab.healthy(Side::East).await?;
+        nodes.iter().try_for_each(|node| lab.kill(node))?;
+        for node in nodes {
+            let mut shell = std::process::Command::new("sh");
+            ensure!(
+                shell
+                    .args(["-ec", script])
+                    .current_dir(lab.node(node)?.data_dir)
+                    .status()?
+                    .success()
+            );
+        }
+        try_join_all(nodes.iter().map(|node| lab.start(node))).await?;
+        lab.healthy(Side::East).await
+    };
+    with_nodes_down("cp -a store ../older").await?;
+    lab.json(&["import", &flock_of(lab.dir(), "f", &noise(2, MIB))?, "east", "--snapshot", "s"])
+        .await?;
+    with_nodes_down("rm -r store; cp -a ../older store").await?;
+    refused(lab, format!("export east:f@s {}", lab.dir().join("out").display()), "no good copy")
+        .await?;
+    status_when(lab, "east", "f@s").await?;
+    run(lab, "rm east:f --yes").await?;
+
+    lab.json(&["import", &flock_of(lab.dir(), "sent", &noise(4, MIB))?, "east", "--snapshot", "s"])
+        .await?;
+    with_nodes_down("rm -r store; cp -a ../older store").await?;
+    let job = crate::flock_support::detach(lab, "copy east:sent@s west").await?;
+    status_when(lab, "east", "sent@s").await?;
+    run(lab, format!("job cancel {job}")).await?;
+    run(lab, "rm east:sent --yes").await?;
+
+    lab.json(&["import", &flock_of(lab.dir(), "g", &noise(3, MIB))?, "east", "--snapshot", "s"])
+        .await?;
+    run(lab, "copy east:g@s west").await?;
+    with_nodes_down("rm -r store; cp -a ../older store").await?;
+    let uris = served(lab, "launch east:g --disks-only").await?;
+    assert!(nbd::Client::connect(&uris[0]).await?.read(0, MIB).await? == noise(3, MIB));
     Ok(())
 }

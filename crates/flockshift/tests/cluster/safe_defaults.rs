@@ -96,6 +96,15 @@ async fn a_move_that_fails_at_its_source_has_failed_at_both_sites() -> Result<()
 
 #[tokio::test]
 async fn a_backup_from_before_the_pairing_revives_no_flock_that_has_left() -> Result<()> {
+    restore_from_before_the_pairing(true).await
+}
+
+#[tokio::test]
+async fn other_nodes_recall_a_pairing_that_the_restoring_node_never_saw() -> Result<()> {
+    restore_from_before_the_pairing(false).await
+}
+
+async fn restore_from_before_the_pairing(node_saw_it: bool) -> Result<()> {
     let lab =
         &lab::harness::Lab::up(crate::user::BINARY, &["--nodes", "1", "--hosts", "1"]).await?;
     sample(1, 1, 1).import(lab, "east", &[]).await?;
@@ -109,6 +118,9 @@ async fn a_backup_from_before_the_pairing_revives_no_flock_that_has_left() -> Re
     lab.kill("east-1")?;
     std::fs::remove_dir_all(lab.node("east-1")?.data_dir.join("catalog"))?;
     let folder = lab.dir().join("east-1/node");
+    if !node_saw_it {
+        std::fs::remove_file(folder.join("paired-sites.json"))?;
+    }
     run(lab, format!("site restore {} --dir {}", backup.display(), folder.display())).await?;
     lab.start("east-1").await?;
     until("the doubt", PATIENCE, async || {

@@ -30,6 +30,24 @@ impl Source {
         disk: Option<Disk>,
         items: &[Item],
         held: &[(u16, Bytes)],
+        line: Option<Line>,
+        forwards: bool,
+    ) -> Result<(Vec<Input>, Held), ReadError> {
+        let read = self.gather(class, disk, items, held, line, forwards).await;
+        if let Err(ReadError::Missing(id)) = read {
+            // A top page is asked for by its fingerprint alone.
+            let top = disk.and_then(|disk| Some(disk.root.top?.page));
+            self.site.doubt(top.or(id.is_page().then_some(id)));
+        }
+        read
+    }
+
+    async fn gather(
+        &self,
+        class: Class,
+        disk: Option<Disk>,
+        items: &[Item],
+        held: &[(u16, Bytes)],
         mut line: Option<Line>,
         forwards: bool,
     ) -> Result<(Vec<Input>, Held), ReadError> {
