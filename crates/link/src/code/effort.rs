@@ -63,7 +63,7 @@ pub struct Effort {
     free_turns: f64,
     /// Coded for a link with room, in the whole of this spell of work.
     roomy_bytes: f64,
-    /// The share of about the last ten pieces that waited for the link.
+    /// The share of about the last hundred pieces that waited for the link.
     held_share: f64,
 }
 
@@ -95,7 +95,7 @@ impl Effort {
 
     /// Notes how long a coded piece waited for its turn on the link.
     pub fn record_turn(&mut self, waited_s: f64) {
-        self.held_share += (f64::from(waited_s > TURN_S_MAX) - self.held_share) / 10.0;
+        self.held_share += (f64::from(waited_s > TURN_S_MAX) - self.held_share) / 100.0;
         self.turns += 1.0;
         self.free_turns += f64::from(waited_s <= TURN_S_MAX);
     }

@@ -128,8 +128,7 @@ pub struct Flight {
     /// For a demand, the chunks that turned out to be in the site, and those that have arrived.
     pub found: Vec<Chunk>,
     pub arrived: Arrived,
-    /// Whether any of those came as the source stores it.
-    pub forwarded: bool,
+
     /// The room for the coded piece, and later for the packed chunks.
     pub room: Option<Held>,
 }
@@ -200,7 +199,7 @@ impl Flight {
             later,
             found,
             arrived: Arc::default(),
-            forwarded: false,
+
             room: None,
         })
     }
@@ -287,7 +286,6 @@ impl Flight {
         let left_off = self.wants.extract_if(.., |want| came_early(want).is_some());
         opened.extend(left_off.map(|want| (false, None, want)));
         for (is_forwarded, chunk, want) in opened {
-            self.forwarded |= is_forwarded;
             // The source does not verify what it forwards, and forwards only what is named by place.
             let was_verified = !is_forwarded || !matches!(want.item, Item::At { .. });
             let chunk =

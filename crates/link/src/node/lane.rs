@@ -30,8 +30,6 @@ struct State {
     decoder: Option<oneshot::Receiver<Decoder>>,
     counted: Traffic,
     used: Instant,
-    /// The source is forwarding, so link bytes are not worth a search for like chunks.
-    forwarding: bool,
 }
 
 pub struct Lane {
@@ -55,7 +53,6 @@ impl Lane {
             decoder: None,
             counted: Traffic::default(),
             used: Instant::now(),
-            forwarding: false,
         };
         Ok(Arc::new(Lane { remote, connection, state: Mutex::new(state) }))
     }
@@ -92,8 +89,7 @@ impl Lane {
         is_fast: bool,
         on_reply: impl FnOnce(u64),
     ) -> Result<usize, LinkError> {
-        let forwarding = self.state.lock().forwarding;
-        let held = match errand.disk.filter(|_| !forwarding) {
+        let held = match errand.disk {
             Some(disk) => timed(errand.class, "compare", flight.compare(disk)).await,
             None => Vec::new(),
         };
@@ -146,7 +142,7 @@ impl Lane {
         let arrived = timed(errand.class, "decode", arrive).await;
         // The two ends of the stream may no longer agree.
         let chunks = arrived.inspect_err(|_| self.connection.close())?;
-        self.state.lock().forwarding = flight.forwarded;
+
         Ok(chunks.iter().map(|chunk| chunk.bytes().len()).sum())
     }
 }

@@ -55,6 +55,8 @@ pub struct Lease {
     pub part: f64,
     /// The mean of the busy nodes' estimates.
     pub estimate: Estimate,
+    /// See [`Parts::peak`].
+    pub peak: f64,
     pub drain_in_s: f64,
 }
 
@@ -101,6 +103,7 @@ impl Parts {
         Lease {
             part: report.need.weight() / weights.max(if is_first { nodes as f64 } else { 1.0 }),
             estimate: self.estimate,
+            peak: self.peak,
             drain_in_s: self.drain_at - now,
         }
     }

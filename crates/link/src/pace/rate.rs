@@ -139,6 +139,7 @@ pub struct Rate {
     /// The part under which what now arrives was sent.
     part_felt: f64,
     site_share: f64,
+    site_peak: f64,
     demand_bytes: Option<u32>,
     /// Since the last probe.
     delivered_bytes: f64,
@@ -167,6 +168,7 @@ impl Default for Rate {
             part: 1.0,
             part_felt: 1.0,
             site_share: RATE_START,
+            site_peak: 0.0,
             demand_bytes: None,
             delivered_bytes: 0.0,
             window_was_full: false,
@@ -194,7 +196,7 @@ impl Rate {
     }
 
     pub fn is_fast(&self) -> bool {
-        self.share >= RATE_FAST
+        self.share.max(self.site_peak) >= RATE_FAST
     }
 
     pub fn estimate(&self) -> Estimate {
@@ -203,11 +205,17 @@ impl Rate {
 
     /// For when the site's first link node does not answer.
     pub fn own_lease(&self, now: f64, part: f64) -> Lease {
-        Lease { part, estimate: self.estimate(), drain_in_s: self.drain_at - now }
+        Lease {
+            part,
+            estimate: self.estimate(),
+            peak: self.site_peak,
+            drain_in_s: self.drain_at - now,
+        }
     }
 
     pub fn on_lease(&mut self, now: f64, lease: Lease) {
-        (self.part, self.site_share) = (lease.part, lease.estimate.share);
+        (self.part, self.site_share, self.site_peak) =
+            (lease.part, lease.estimate.share, lease.peak);
         if !(self.drain_at..self.drain_at + 4.0 * self.target()).contains(&now) {
             self.drain_at = now + lease.drain_in_s;
         }
