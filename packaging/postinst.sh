@@ -5,5 +5,9 @@ if [ "$1" = configure ]; then
     adduser --quiet --system --group --home /var/lib/flockshift flockshift
   if getent group kvm >/dev/null; then adduser --quiet flockshift kvm; fi
   # An upgrade restarts nothing: the operator does that node by node, after `node ok-to-stop`.
-  if [ -d /run/systemd/system ]; then systemctl daemon-reload; fi
+  if [ -d /run/systemd/system ]; then
+    systemctl daemon-reload
+    # The node warns if this kernel has no BBR.
+    modprobe -q tcp_bbr || true
+  fi
 fi
