@@ -34,6 +34,16 @@ groups:
           summary: A job failed at {{ $labels.site }}.
           description: "`flockshift job ls {{ $labels.site }}` lists it."
 
+      - alert: FlockshiftProtectionLate
+        expr: >-
+          max by (site, project, flock) (flockshift_status_protection_age_seconds)
+          > 2 * max by (site, project, flock) (flockshift_status_protection_interval_seconds)
+        for: 10m
+        labels: { severity: warning }
+        annotations:
+          summary: The other site's copy of {{ $labels.flock }} is {{ $value | humanizeDuration }} old.
+          description: "`flockshift show` at the flock's home gives the cause. If that site is lost, `promote` the copy."
+
       - alert: FlockshiftCopiesMissing
         expr: max by (site) (flockshift_status_repair_chunks + flockshift_status_repair_partitions) > 0
         for: 1h

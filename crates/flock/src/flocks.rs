@@ -16,7 +16,7 @@ use site::Site;
 use tokio_util::sync::CancellationToken;
 
 use crate::records::{Flock, Job, Key, Kind, Lane, Outcome, Progress, Receipt, Run, no_such_job};
-use crate::{Error, Result, commands, mend, runner, tidy, transfer};
+use crate::{Error, Result, commands, mend, protect, runner, tidy, transfer};
 
 const REQUEST_ID_BYTES_MAX: usize = 256;
 
@@ -52,6 +52,7 @@ pub fn start(
     transfer::wire::serve(&flocks, wan);
     tokio::spawn(stop.clone().run_until_cancelled_owned(runner::supervise(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(mend::run(flocks.clone())));
+    tokio::spawn(stop.clone().run_until_cancelled_owned(protect::scheduler::run(flocks.clone())));
     tokio::spawn(stop.run_until_cancelled_owned(tidy::run(flocks.clone())));
     flocks
 }

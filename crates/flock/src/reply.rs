@@ -127,6 +127,9 @@ pub struct FlockView {
     pub snapshots: Vec<SnapshotView>,
     /// Snapshots that are still arriving. They can be launched.
     pub arriving: Vec<SnapshotView>,
+    /// Its schedule, if it has one.
+    #[serde(default)]
+    pub protection: Option<crate::Protection>,
 }
 
 /// The outcome of reading every chunk of a snapshot.

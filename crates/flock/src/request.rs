@@ -145,7 +145,9 @@ pub struct EstimateRequest {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
 pub struct PromoteRequest {
-    pub snapshot: String,
+    /// By default, the newest complete one.
+    #[serde(default)]
+    pub snapshot: Option<String>,
     /// Must be set: the home site may still be writing.
     #[serde(default)]
     pub force: bool,
@@ -170,6 +172,9 @@ pub struct PruneRequest {
     pub keep_last: u32,
     /// Keeps the newest of each of this many latest days (UTC) that have one.
     pub keep_daily: u32,
+    /// Keeps the newest of each of this many latest weeks, from Monday (UTC), that have one.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub keep_weekly: Option<u32>,
     /// Only says what would go.
     pub dry_run: bool,
     pub request_id: Option<String>,

@@ -4,15 +4,20 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use catalog::Txn;
+use format::Name;
 use jiff::{SignedDuration, Timestamp};
 
 use crate::commands::lease::{self, Lease, Purpose};
 use crate::flocks::heir;
-use crate::records::{Horizon, Incoming, Job, Placed, Progress, Receipt, Run, Task};
+use crate::records::{
+    Horizon, Incoming, Job, Outcome, Placed, Progress, Receipt, Run, SCHEDULED, Task, is_scheduled,
+};
 use crate::{Flocks, Result};
 
 const PERIOD: Duration = Duration::from_secs(15 * 60);
 const KEEP: SignedDuration = SignedDuration::from_hours(7 * 24);
+/// For a schedule's jobs that went well. A week of them would be most of the catalog.
+const KEEP_SCHEDULED: SignedDuration = SignedDuration::from_hours(1);
 
 pub async fn run(flocks: Flocks) {
     loop {
@@ -49,13 +54,16 @@ impl Flocks {
         }
         let (jobs, runs) = catalog.snapshot2::<Job, Run>().await?;
         let running: BTreeSet<_> = runs.into_iter().map(|(id, _)| id).collect();
-        for (id, job) in
-            jobs.iter().filter(|(id, job)| job.ended.is_some_and(is_old) && !running.contains(id))
-        {
+        for (id, job) in jobs.iter().filter(|(id, _)| !running.contains(id)) {
+            let is_routine = is_scheduled(id) && job.outcome == Some(Outcome::Done);
+            let keep = if is_routine { KEEP_SCHEDULED } else { KEEP };
+            let is_old = |time: Timestamp| now.duration_since(time) > keep;
             // Until the source has parted, it may still need to hear who has the flock.
             // A time from a clock that was ahead would make the horizon refuse every new job.
             let is_needed = |incoming: &Incoming| !incoming.parted || !is_old(job.created);
-            if !matches!(&job.task, Task::Receive(incoming) if is_needed(incoming)) {
+            if job.ended.is_some_and(is_old)
+                && !matches!(&job.task, Task::Receive(incoming) if is_needed(incoming))
+            {
                 self.link.forget(id).await;
                 self.transact(|tx| async move { delete_job(&tx, job).await }).await?;
             }
@@ -64,14 +72,17 @@ impl Flocks {
     }
 }
 
+/// Schedules have a horizon of their own, or theirs would refuse any move that had queued for an hour.
+pub fn horizon_key(from: &Name, job_id: &str) -> String {
+    if is_scheduled(job_id) { format!("{from}/{SCHEDULED}") } else { from.to_string() }
+}
+
 async fn delete_job(tx: &Txn, job: &Job) -> Result<()> {
     if let Task::Receive(incoming) = &job.task
-        && tx
-            .get::<Horizon>(&incoming.from)
-            .await?
-            .is_none_or(|horizon| horizon.created < job.created)
+        && let key = horizon_key(&incoming.from, &job.id)
+        && tx.get::<Horizon>(&key).await?.is_none_or(|horizon| horizon.created < job.created)
     {
-        tx.put(&incoming.from, &Horizon { created: job.created });
+        tx.put(&key, &Horizon { created: job.created });
     }
     tx.delete::<Job>(&job.id);
     tx.delete::<Progress>(&job.id);

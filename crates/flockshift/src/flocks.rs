@@ -6,7 +6,7 @@ use std::time::Duration;
 use anyhow::ensure;
 use api::Which;
 use flock::{
-    Committed, FlockList, FlockView, LaunchRequest, Launched, PromoteRequest, PruneRequest,
+    Committed, FlockList, FlockView, Keep, LaunchRequest, Launched, PromoteRequest, PruneRequest,
     RemoveRequest, Removed, RestoreRequest, Restored, SnapshotRequest, StopRequest, Stopped,
     Verified,
 };
@@ -15,6 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::args::{self, Target};
+use crate::protect::{self, Protect, Rules};
 use crate::session::{Session, Usage, spin};
 use crate::text::{self, bytes, table, word};
 
@@ -53,7 +54,8 @@ pub enum Command {
     },
     /// Make a complete copy the live flock, when its home site is lost
     Promote {
-        #[arg(value_name = "SITE:FLOCK@SNAP", value_parser = args::snapshot)]
+        /// By default, the newest complete snapshot
+        #[arg(value_name = "SITE:FLOCK[@SNAP]", value_parser = args::target)]
         target: Target,
         /// Accept that the home site may still be running the flock until it hears of this
         #[arg(long, required = true)]
@@ -83,16 +85,12 @@ pub enum Command {
         yes: bool,
     },
     /// Delete the snapshots that no rule keeps
-    #[command(group(clap::ArgGroup::new("rules").required(true).multiple(true)))]
+    #[command(mut_group("Rules", |rules| rules.required(true)))]
     Prune {
         #[arg(value_name = "SITE:FLOCK", value_parser = args::flock)]
         target: Target,
-        /// Keep the N newest
-        #[arg(long, value_name = "N", group = "rules")]
-        keep_last: Option<u32>,
-        /// Keep the newest of each of the last N days (UTC) that have one
-        #[arg(long, value_name = "N", group = "rules")]
-        keep_daily: Option<u32>,
+        #[command(flatten)]
+        rules: Rules,
         /// Only say what would go
         #[arg(long)]
         dry_run: bool,
@@ -100,6 +98,7 @@ pub enum Command {
         #[arg(long, short, hide = true)]
         yes: bool,
     },
+    Protect(Protect),
 }
 
 #[derive(clap::Args)]
@@ -156,11 +155,13 @@ impl Command {
                 session.print(&done, format!("Restored {target}.{}", saved_as(&done)))
             }
             Self::Promote { target, force } => {
-                let snapshot = target.snapshot().unwrap_or_default();
-                let request = PromoteRequest { snapshot, force, request_id };
-                let done = act(session, &target, "promote", &request).await?;
-                session
-                    .print(&done, format!("Promoted {target}. Launch it next.{}", saved_as(&done)))
+                let request = PromoteRequest { snapshot: target.snapshot(), force, request_id };
+                let done: Restored = act(session, &target, "promote", &request).await?;
+                let promoted = format!("{}:{}@{}", target.site, done.flock, done.snapshot);
+                session.print(
+                    &done,
+                    format!("Promoted {promoted}. Launch it next.{}", saved_as(&done)),
+                )
             }
             Self::Verify { target } => verify(session, &target).await,
             Self::Ls { place: (site, None) } => {
@@ -189,6 +190,7 @@ impl Command {
                     format!("{target}: {}, at home in {}\n", word(view.state), view.home);
                 head.extend(view.job.iter().map(|job| format!("Job {job} is moving it.\n")));
                 head.extend(view.depends_on_source.then_some(STILL_ARRIVING));
+                head.extend(view.protection.as_ref().map(protect::describe));
                 session.print(&view, [head, text::vms(&view.vms), snapshots(&view)].join("\n"))
             }
             Self::Rm { target, yes } => {
@@ -199,15 +201,19 @@ impl Command {
                 let done: Removed = act(session, &target, "remove", &request).await?;
                 session.print(&done, format!("Deleted {target}."))
             }
-            Self::Prune { target, keep_last, keep_daily, dry_run, yes: _ } => {
-                let (keep_last, keep_daily) = (keep_last.unwrap_or(0), keep_daily.unwrap_or(0));
-                let request = PruneRequest { keep_last, keep_daily, dry_run, request_id };
+            Self::Prune { target, rules, dry_run, yes: _ } => {
+                let Keep { last: keep_last, daily: keep_daily, weekly } =
+                    rules.keep().unwrap_or_default();
+                let keep_weekly = (weekly > 0).then_some(weekly);
+                let request =
+                    PruneRequest { keep_last, keep_daily, keep_weekly, dry_run, request_id };
                 let done: Removed = act(session, &target, "prune", &request).await?;
                 let verb = if dry_run { "Would delete" } else { "Deleted" };
                 let lines: String =
                     done.removed.iter().map(|name| format!("{verb} @{name}\n")).collect();
                 session.print(&done, format!("{lines}Snapshots kept: {}", done.kept.len()))
             }
+            Self::Protect(command) => command.run(session).await,
         }
     }
 }
@@ -215,7 +221,7 @@ impl Command {
 const STILL_ARRIVING: &str =
     "Some of its data is still only at the other site, and is streaming in.\n";
 
-async fn act<R: DeserializeOwned>(
+pub async fn act<R: DeserializeOwned>(
     session: &Session,
     target: &Target,
     action: &str,

@@ -9,6 +9,7 @@ mod libvirt;
 mod manual;
 mod networks;
 mod operate;
+mod protect;
 mod session;
 mod text;
 

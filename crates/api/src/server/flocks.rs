@@ -6,8 +6,9 @@ use axum::Extension;
 use axum::extract::State;
 use flock::{
     Committed, CopyRequest, EstimateRequest, Estimated, FlockList, FlockView, JobList, JobView,
-    LaunchRequest, Launched, MoveRequest, PromoteRequest, PruneRequest, RemoveRequest, Removed,
-    RestoreRequest, Restored, SnapshotRequest, StopRequest, Stopped, Until, Verified,
+    LaunchRequest, Launched, MoveRequest, PromoteRequest, ProtectRequest, Protected, PruneRequest,
+    RemoveRequest, Removed, RestoreRequest, Restored, SnapshotRequest, StopRequest, Stopped, Until,
+    Verified,
 };
 use format::Name;
 use serde::Deserialize;
@@ -34,6 +35,7 @@ pub fn routes() -> OpenApiRouter<Api> {
         .routes(routes!(promote))
         .routes(routes!(remove))
         .routes(routes!(prune))
+        .routes(routes!(protect))
         .routes(routes!(copy))
         .routes(routes!(move_to))
         .routes(routes!(estimate))
@@ -92,6 +94,8 @@ action! {
     remove "/v1/flocks/{flock}/remove" RemoveRequest -> Removed;
     /// Thins out snapshots.
     prune "/v1/flocks/{flock}/prune" PruneRequest -> Removed;
+    /// Sets or ends a schedule of snapshots, copies and pruning.
+    protect "/v1/flocks/{flock}/protect" ProtectRequest -> Protected;
     /// Queues a copy to another site.
     copy "/v1/flocks/{flock}/copy" CopyRequest -> JobView, job_for;
     /// Queues a move to another site.

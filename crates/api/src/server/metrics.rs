@@ -6,7 +6,8 @@ use axum::Extension;
 use axum::extract::State;
 use axum::http::header::CONTENT_TYPE;
 use axum::response::IntoResponse;
-use flock::{JobState, JobView};
+use flock::{JobState, JobView, Protection};
+use format::Name;
 use jiff::Timestamp;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
@@ -34,9 +35,14 @@ async fn site_metrics(
 ) -> Result<impl IntoResponse, Problem> {
     caller.whole_site(Role::ReadOnly)?;
     let holds = api.site.catalog().list::<HoldRecord>("");
-    let (status, jobs, holds) =
-        tokio::join!(super::operate::status(&api), api.flocks.jobs(None), holds);
-    Ok(([(CONTENT_TYPE, OPEN_METRICS)], encode(&status?, &jobs?.jobs, &holds?, Timestamp::now())))
+    let (status, jobs, protected, holds) = tokio::join!(
+        super::operate::status(&api),
+        api.flocks.jobs(None),
+        api.flocks.protections(),
+        holds
+    );
+    let text = encode(&status?, &jobs?.jobs, &protected?, &holds?, Timestamp::now());
+    Ok(([(CONTENT_TYPE, OPEN_METRICS)], text))
 }
 
 /// Label values are names or ids, which hold nothing that needs escaping.
@@ -63,6 +69,7 @@ impl Gauges {
 fn encode(
     status: &Status,
     jobs: &[JobView],
+    protected: &[(Name, Name, Protection)],
     holds: &[(String, HoldRecord)],
     now: Timestamp,
 ) -> String {
@@ -113,6 +120,18 @@ fn encode(
     gauges.each("job_remaining_bytes", "Logical bytes that have yet to arrive", remaining);
     let failed = jobs.iter().filter(|job| job.state == JobState::Failed).count();
     gauges.one("jobs_failed", "Failed jobs on record", failed as u64);
+
+    let schedules = |seconds: fn(&Protection, Timestamp) -> f64| {
+        protected.iter().map(move |(project, flock, protection)| {
+            let labels = vec![("project", project.to_string()), ("flock", flock.to_string())];
+            (labels, seconds(protection, now) as u64)
+        })
+    };
+    let ages = schedules(|it, now| it.age_s.unwrap_or(now.duration_since(it.since).as_secs_f64()));
+    let help = "The age of the newest complete copy, or of the schedule if there is none";
+    gauges.each("protection_age_seconds", help, ages);
+    let intervals = schedules(|it, _| it.every_s);
+    gauges.each("protection_interval_seconds", "The time between scheduled snapshots", intervals);
 
     let failing = status.collection.error.is_some();
     gauges.one("collection_failing", "The last collection cycle failed", failing.into());

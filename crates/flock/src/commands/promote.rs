@@ -4,8 +4,9 @@ use catalog::Txn;
 use format::Name;
 use futures::future::join_all;
 use link::PairedSite;
+use site::Damage;
 
-use crate::flocks::Once;
+use crate::flocks::{Once, optional_name};
 use crate::handover::{Standing, Term};
 use crate::records::{Flock, Halt, Job, Key, Outcome, Remnant, Rescue, Task, random_id};
 use crate::runner::Runner;
@@ -26,7 +27,7 @@ impl Flocks {
                 "the flock's home site may still be running it; make sure that site is lost, then add --force".into(),
             ));
         }
-        let (key, name) = (&Key::new(project, flock), &Name::new(&request.snapshot)?);
+        let (key, name) = (&Key::new(project, flock), &optional_name(request.snapshot.as_ref())?);
         let once = Once::new("promote", key, &request, request.request_id.as_ref())?;
         self.once(&once, |tx| async move {
             let flock = Flock::load(&tx, key).await?;
@@ -36,6 +37,10 @@ impl Flocks {
                     "{key} already lives at this site; `restore` it instead"
                 )));
             }
+            let name = &match name {
+                Some(name) => name.clone(),
+                None => newest_complete(&tx, &flock).await?,
+            };
             let description = flock.contents(&tx, flock.whole(Some(name))?).await?;
             if let Some(id) = &flock.moving {
                 let text =
@@ -128,6 +133,17 @@ impl Flocks {
         })
         .await
     }
+}
+
+async fn newest_complete(tx: &Txn, flock: &Flock) -> Result<Name> {
+    let damage = tx.get::<Damage>(&flock.key.path()).await?.unwrap_or_default();
+    let mut names = flock.history().map(|entry| &entry.label.name);
+    names.rfind(|name| !damage.snapshots.contains(name)).cloned().ok_or_else(|| {
+        Error::Conflict(format!(
+            "this site has no complete copy of {}; `show` lists its snapshots, so name one of those",
+            flock.key
+        ))
+    })
 }
 
 /// Trades terms with every paired site. Succeeds once none is writing under an earlier one.

@@ -8,7 +8,8 @@ use format::Name;
 
 use crate::commands::lease::Lease;
 use crate::flocks::{Once, optional_name};
-use crate::records::{Entry, Flock, Job, Key, Label, Task};
+use crate::records::{Entry, Flock, Job, Key, Schedule, Task};
+use crate::retention::Keep;
 use crate::transfer::incoming;
 use crate::{Error, Flocks, PruneRequest, RemoveRequest, Removed, Result};
 
@@ -58,17 +59,19 @@ impl Flocks {
         .await
     }
 
-    /// Deletes the committed snapshots that no rule keeps.
+    /// Deletes the committed snapshots that no rule keeps, and that no schedule relies on.
     pub async fn prune(
         &self,
         project: &Name,
         flock: &Name,
         request: PruneRequest,
     ) -> Result<Removed> {
-        let PruneRequest { keep_last, keep_daily, dry_run, .. } = request;
-        if keep_last == 0 && keep_daily == 0 {
+        let PruneRequest { keep_last, keep_daily, keep_weekly, dry_run, .. } = request;
+        let keep = Keep { last: keep_last, daily: keep_daily, weekly: keep_weekly.unwrap_or(0) };
+        if keep.count() == 0 {
             return Err(Error::Invalid(
-                "that would keep no snapshot; give --keep-last or --keep-daily".into(),
+                "that would keep no snapshot; give --keep-last, --keep-daily or --keep-weekly"
+                    .into(),
             ));
         }
         let key = &Key::new(project, flock);
@@ -77,11 +80,9 @@ impl Flocks {
         let body = |tx: Txn| async move {
             let mut flock = Flock::load(&tx, key).await?;
             let labels: Vec<_> = flock.committed().map(|entry| &entry.label).collect();
-            let verdicts = flock.committed().zip(kept(&labels, keep_last, keep_daily));
-            let doomed: BTreeSet<_> = verdicts
-                .filter(|(_, kept)| !kept)
-                .map(|(entry, _)| entry.label.id.clone())
-                .collect();
+            let schedule = Schedule::find(&tx, &flock).await?;
+            let vital = schedule.as_ref().map(|schedule| schedule.vital(&flock, &self.name));
+            let doomed = keep.doomed(&labels, &vital.unwrap_or_default());
             let is_doomed = |entry: &Entry| doomed.contains(&entry.label.id);
             if dry_run {
                 let removed: Vec<_> =
@@ -112,79 +113,4 @@ fn report(flock: &Flock, removed: &[Entry]) -> Removed {
     let names =
         |entries: &[Entry]| entries.iter().map(|entry| entry.label.name.to_string()).collect();
     Removed { flock: flock.key.to_string(), removed: names(removed), kept: names(&flock.snapshots) }
-}
-
-/// Which of the snapshots, oldest first, at least one rule keeps.
-///
-/// One that was made to save writes stays, and so does one whose day is not known if days count.
-/// Neither takes another's place.
-fn kept(labels: &[&Label], keep_last: u32, keep_daily: u32) -> Vec<bool> {
-    let (mut kept, mut days, mut newer) = (vec![true; labels.len()], BTreeSet::new(), 0);
-    for (at, label) in labels.iter().enumerate().rev().filter(|(_, label)| !label.saves_writes()) {
-        let daily = match labels[..at].last() {
-            Some(previous) if label.has_borrowed_time(previous) => keep_daily > 0,
-            _ => {
-                let day = label.created.as_second().div_euclid(24 * 3600);
-                days.len() < keep_daily as usize && days.insert(day)
-            }
-        };
-        kept[at] = daily || newer < keep_last;
-        newer += 1;
-    }
-    kept
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-    use crate::records::Rescue;
-
-    /// Snapshots made one after another, at these hours of 2027 and for these purposes.
-    fn made(snapshots: &[(&str, &str)]) -> Vec<Label> {
-        let mut labels = Vec::<Label>::new();
-        for (time, purpose) in snapshots {
-            let now = format!("2027-{time}:00:00Z").parse().unwrap();
-            labels.push(Label::after(labels.last(), now, None, purpose));
-        }
-        assert!(labels.is_sorted_by_key(Label::order));
-        labels
-    }
-
-    fn kept(labels: &[Label], keep_last: u32, keep_daily: u32) -> Vec<bool> {
-        super::kept(&Vec::from_iter(labels), keep_last, keep_daily)
-    }
-
-    #[test]
-    fn rules_add_up_and_count_only_days_that_have_a_snapshot() {
-        let times =
-            ["01-01T09", "01-01T23", "01-05T00", "01-05T12", "01-09T01", "01-09T02", "01-09T03"];
-        let times = made(&times.map(|time| (time, "snap")));
-        assert_eq!(kept(&times, 2, 0), [false, false, false, false, false, true, true]);
-        assert_eq!(kept(&times, 0, 2), [false, false, false, true, false, false, true]);
-        assert_eq!(kept(&times, 2, 3), [false, true, false, true, false, true, true]);
-        assert_eq!(kept(&times, 99, 0), [true; 7]);
-    }
-
-    #[test]
-    fn saved_writes_stay_and_take_no_other_snapshots_place() {
-        let fenced = Rescue::Fenced.purpose();
-        let mut labels = made(&[("01-01T01", fenced), ("01-02T01", "snap"), ("01-02T02", fenced)]);
-        assert_eq!(kept(&labels, 1, 0), [true; 3]);
-        assert_eq!(kept(&labels, 0, 1), [true; 3]);
-        labels[0].name = "fenced-garden".parse().unwrap();
-        assert_eq!(kept(&labels, 1, 0), [false, true, true]);
-    }
-
-    #[test]
-    fn a_clock_that_was_ahead_costs_no_later_day() {
-        let times = ["12-01T01", "01-01T01", "01-02T01", "01-02T02", "01-03T01"];
-        let mut labels = made(&times.map(|time| (time, "snap")));
-        assert_eq!(kept(&labels, 0, 3), [false, true, false, true, true]);
-
-        // As release 0.5.0 stored them.
-        for label in &mut labels {
-            label.created = label.sorts_at.take().unwrap_or(label.created);
-        }
-        assert_eq!(kept(&labels, 0, 3), [true; 5]);
-    }
 }

@@ -47,9 +47,10 @@ impl Flocks {
                 }
                 (None, None) => (Vec::new(), Vec::new()),
             };
-            Ok((entry, flock, specs, assigned))
+            let protection = self.protection(&tx, &flock).await?;
+            Ok((entry, flock, specs, assigned, protection))
         };
-        let (entry, flock, specs, assigned) = self.transact(read).await?;
+        let (entry, flock, specs, assigned, protection) = self.transact(read).await?;
         let statuses = self.hosts.status(&assigned).await;
         let vm = |spec: &host::VmSpec| match statuses.iter().find(|status| status.name == spec.name)
         {
@@ -72,6 +73,7 @@ impl Flocks {
                 .filter(|entry| entry.arriving.is_some())
                 .map(snapshot_view)
                 .collect(),
+            protection,
         })
     }
 }

@@ -8,7 +8,7 @@ use disk::{DiskError, DiskId};
 use format::Name;
 
 use crate::flocks::{Once, optional_name};
-use crate::records::{Disks, Flock, Job, Key, Outcome, Rescue, Task};
+use crate::records::{Disks, Flock, Job, Key, Outcome, Rescue, SCHEDULED, Task, is_scheduled};
 use crate::runner::Runner;
 use crate::transfer::incoming;
 use crate::{Committed, Flocks, RestoreRequest, Restored, Result, SnapshotRequest, vms};
@@ -123,7 +123,7 @@ async fn unsettled(tx: &Txn, disks: &Disks) -> Result<BTreeMap<DiskId, u64>> {
 }
 
 pub async fn run(runner: &Runner, name: Option<&Name>) -> Result<()> {
-    take(runner, name, "snap").await?;
+    take(runner, name, if is_scheduled(&runner.id) { SCHEDULED } else { "snap" }).await?;
     let finish = |tx: Txn, mut job: Job| async move {
         job.finish(&tx, None, Outcome::Done);
         Ok(())

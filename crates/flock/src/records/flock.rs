@@ -15,12 +15,12 @@ use link::Transfer;
 use serde::{Deserialize, Serialize};
 use site::Pin;
 
-use super::{Label, Rescue, random_id};
+use super::{Label, Rescue, Schedule, random_id};
 use crate::handover::{Standing, Term};
 use crate::{Description, Error, Image, Result, Vm};
 
 /// Keeps the flock's record small enough to rewrite at every snapshot.
-const SNAPSHOTS_MAX: usize = 4096;
+pub const SNAPSHOTS_MAX: usize = 4096;
 
 /// Names a flock within a site.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -208,6 +208,7 @@ impl Flock {
     pub fn save(&self, tx: &Txn) {
         if self.disks.is_none() && self.snapshots.is_empty() && self.moving.is_none() {
             tx.delete::<Self>(&self.key.path());
+            tx.delete::<Schedule>(&self.key.path());
             if self.standing.term.must_be_remembered() {
                 tx.put(&self.lineage, &Remnant(self.standing.term.clone()));
             }
@@ -320,6 +321,11 @@ impl Flock {
 
     pub fn committed(&self) -> impl DoubleEndedIterator<Item = &Entry> {
         self.snapshots.iter().filter(|entry| entry.arriving.is_none())
+    }
+
+    /// The committed snapshots, without those that only saved writes which were being replaced.
+    pub fn history(&self) -> impl DoubleEndedIterator<Item = &Entry> {
+        self.committed().filter(|entry| !entry.label.saves_writes())
     }
 
     /// The snapshot of this name or else the newest, which must have arrived whole.
@@ -458,8 +464,10 @@ impl Flock {
     /// As [`Self::save_disks`], unless the newest snapshot holds that state already.
     pub async fn save_later_writes(&mut self, tx: &Txn, why: Rescue) -> Result<Option<Name>> {
         let Some(disks) = &self.disks else { return Ok(None) };
-        // One that a job may yet delete saves nothing.
-        let is_lasting = |entry: &Entry| entry.arriving.is_none() && entry.interim_of.is_none();
+        // One that a job or a schedule may yet delete saves nothing.
+        let is_lasting = |entry: &Entry| {
+            entry.arriving.is_none() && entry.interim_of.is_none() && !entry.label.is_scheduled()
+        };
         if self.snapshots.last().is_some_and(is_lasting)
             && self.newest_holds(tx, &disks.describe(tx).await?).await?
         {

@@ -4,7 +4,7 @@ use format::Name;
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 
-use super::random_id;
+use super::{SCHEDULED, random_id};
 
 const NAME_ID_CHARS: usize = 6;
 const TICK: SignedDuration = SignedDuration::from_micros(1);
@@ -44,10 +44,18 @@ impl Label {
         self.sorts_at.unwrap_or(self.created)
     }
 
-    /// Whether a command made it to keep writes that it was about to replace. Only such a name
-    /// ends with the start of its own id.
+    /// Whether a command made it to keep writes that it was about to replace.
     pub fn saves_writes(&self) -> bool {
-        Rescue::ALL.iter().any(|rescue| self.name.starts_with(rescue.purpose()))
+        Rescue::ALL.iter().any(|rescue| self.was_made_for(rescue.purpose()))
+    }
+
+    pub fn is_scheduled(&self) -> bool {
+        self.was_made_for(SCHEDULED)
+    }
+
+    /// No name that a user chose ends with the start of its own id.
+    fn was_made_for(&self, purpose: &str) -> bool {
+        self.name.starts_with(purpose)
             && self.id.get(..NAME_ID_CHARS).is_some_and(|id| self.name.ends_with(id))
     }
 }

@@ -3,12 +3,14 @@
 mod flock;
 mod job;
 mod label;
+mod schedule;
 #[cfg(test)]
 mod tests;
 
 pub use flock::*;
 pub use job::*;
 pub use label::*;
+pub use schedule::*;
 
 /// An id that no other site or process will draw.
 pub fn random_id() -> String {

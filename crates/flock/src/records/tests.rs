@@ -139,7 +139,15 @@ fn the_first_releases_records_and_letters_open() {
     let (flock, lineage, body) = (shop.key, shop.lineage, Body::Job(Box::new(asked)));
     golden.holds(
         "letter",
-        Letter { trial: None, from: name("east"), flock, lineage, term: term.clone(), body },
+        Letter {
+            trial: None,
+            plan: None,
+            from: name("east"),
+            flock,
+            lineage,
+            term: term.clone(),
+            body,
+        },
     );
     let report = Report {
         arrival: Some(Arrival::Refused),

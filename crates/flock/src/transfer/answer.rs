@@ -15,6 +15,7 @@ use crate::records::{
     Cargo, Flock, Horizon, Incoming, Job, Key, Label, Lane, Outcome, Placed, Reached, Remnant,
 };
 use crate::runner::interrupt;
+use crate::tidy::horizon_key;
 use crate::{Error, Flocks, Result};
 
 /// How long a move waits for a site none of whose hosts is up, as after a restart.
@@ -215,7 +216,7 @@ async fn pruned(
 ) -> Result<Option<Error>> {
     let site = &flocks.name;
     if tx
-        .get::<Horizon>(&letter.from)
+        .get::<Horizon>(&horizon_key(&letter.from, &asked.id))
         .await?
         .is_some_and(|horizon| asked.created <= horizon.created)
     {

@@ -28,6 +28,7 @@ impl West {
         let shop = flock("shop");
         Letter {
             trial: None,
+            plan: None,
             from: name("east"),
             flock: shop.key,
             lineage: shop.lineage,

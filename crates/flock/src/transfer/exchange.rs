@@ -11,7 +11,7 @@ use super::outgoing::{give, since, time_left, want, wind_up};
 use super::rounds::{self, Next};
 use super::wire::{self, Body, JobLetter, Letter, Report, Want};
 use crate::handover::{Arrival, Ask, Departure};
-use crate::records::{Cargo, Flock, Job, Outcome, Outgoing, Placed, Reached, Run, Step};
+use crate::records::{Cargo, Flock, Job, Outcome, Outgoing, Placed, Reached, Run, Schedule, Step};
 use crate::runner::Runner;
 use crate::{Error, Flocks, Result};
 
@@ -25,7 +25,10 @@ pub async fn letter(
     ask: Option<Ask>,
     until: Want,
 ) -> Result<Letter> {
-    let (flock, task) = (job.find_flock(tx).await?, &job.task);
+    let (path, task) = (job.flock.path(), &job.task);
+    let (flock, schedule) = tokio::join!(job.find_flock(tx), tx.get::<Schedule>(&path));
+    let flock = flock?;
+    let plan = schedule?.filter(|_| flock.is_some()).map(|schedule| schedule.plan);
     let standing = flock.as_ref().map(|flock| &flock.standing);
     let ask = ask.unwrap_or_else(|| match (&task.moving, &task.ending) {
         (Some(moving), _) => moving.departure.ask(standing),
@@ -49,7 +52,8 @@ pub async fn letter(
         ending: task.ending.clone(),
     };
     let term = standing.map_or(&task.term, |standing| &standing.term);
-    Ok(Letter::new(flocks, &job.flock, &job.lineage, term, Body::Job(Box::new(body))))
+    let letter = Letter::new(flocks, &job.flock, &job.lineage, term, Body::Job(Box::new(body)));
+    Ok(Letter { plan, ..letter })
 }
 
 pub async fn send(flocks: &Flocks, letter: &Letter, to: &Name) -> Result<Report> {

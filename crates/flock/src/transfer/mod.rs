@@ -103,7 +103,7 @@ impl Flocks {
         self.job(Some(project), &self.once(&once, begin).await?).await
     }
 
-    fn outgoing(
+    pub(crate) fn outgoing(
         &self,
         flock: &Flock,
         to: &Name,
@@ -124,7 +124,7 @@ impl Flocks {
         Job::new(&self.name, flock, task)
     }
 
-    async fn require_destination(&self, tx: &Txn, to: &Name) -> Result<()> {
+    pub(crate) async fn require_destination(&self, tx: &Txn, to: &Name) -> Result<()> {
         if *to == self.name {
             return Err(Error::Invalid(format!(
                 "the flock is already at site {to}; name another site"

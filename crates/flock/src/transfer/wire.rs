@@ -17,7 +17,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{answer, estimate};
 use crate::handover::{Arrival, Ask, Term};
-use crate::records::{Cargo, Key, Outcome, Progress, Reached};
+use crate::records::{Cargo, Key, Outcome, Plan, Progress, Reached};
 use crate::{Error, Estimated, Flocks, Result, VmView};
 
 const JSON_BYTES_MAX: u64 = 32 << 20;
@@ -46,6 +46,9 @@ pub struct Letter {
     /// For [`Body::Estimate`] of a move.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub trial: Option<TrialMove>,
+    /// The flock's schedule, if it has ever had one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub plan: Option<Plan>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -140,6 +143,7 @@ impl Letter {
             term: term.clone(),
             body,
             trial: None,
+            plan: None,
         }
     }
 
@@ -211,6 +215,9 @@ async fn receive(flocks: &Flocks, letter: &Letter) -> Result<Answer> {
             .map(|cost| answer.estimate = Some(cost)),
     };
     answer.error = handled.err();
+    if let Some(plan) = &letter.plan {
+        flocks.adopt(&letter.flock, &letter.lineage, plan).await?;
+    }
     // Last, so that the term is no older than the report. A hand-over has stored its own by now.
     if let Some(flock) = flocks.learn(&letter.flock, &letter.lineage, &letter.term).await? {
         answer.fencing = flock.disks.is_some() && !flock.standing.live;

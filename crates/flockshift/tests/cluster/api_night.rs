@@ -86,6 +86,8 @@ async fn the_page_shows_the_night_to_those_with_a_token() -> Result<()> {
 #[tokio::test]
 async fn the_alert_rules_fire_on_a_troubled_site() -> Result<()> {
     let (lab, west, _) = troubled_night().await?;
+    lab.json(&["import", &flock_of(lab.dir(), "mail", &noise(2, 4096))?, "west"]).await?;
+    lab.json(&["protect", "west:mail", "east", "--every", "15m"]).await?;
     for _ in 0..3 {
         lab.json(&["gc", "west"]).await?;
     }
@@ -97,16 +99,25 @@ async fn the_alert_rules_fire_on_a_troubled_site() -> Result<()> {
         says(&metrics, &[&format!("# TYPE {name} ")]);
     }
 
-    // The site stays as it is for 13 hours, and its holds grow older.
+    // The site stays as it is for 13 hours, and its holds and copies grow older.
     let samples = metrics.lines().filter(|line| !line.starts_with('#'));
     let series = samples.filter_map(|line| line.rsplit_once(' ')).map(|(series, value)| {
-        let growth = if series.ends_with("oldest_hold_seconds") { 60 } else { 0 };
+        let growth = if series.ends_with("oldest_hold_seconds") || series.contains("_age_seconds") {
+            60
+        } else {
+            0
+        };
         json!({ "series": series, "values": format!("{value}+{growth}x780") })
     });
-    let firing =
-        ["DependsOnSource", "JobStalled", "CopiesMissing", "NodeDown", "HoldBlocksCollection"].map(
-            |name| json!({ "labels": format!("{{alertname=\"Flockshift{name}\"}}"), "value": 1 }),
-        );
+    let firing = [
+        "DependsOnSource",
+        "JobStalled",
+        "CopiesMissing",
+        "NodeDown",
+        "HoldBlocksCollection",
+        "ProtectionLate",
+    ]
+    .map(|name| json!({ "labels": format!("{{alertname=\"Flockshift{name}\"}}"), "value": 1 }));
     // How much space is left depends on the machine.
     let expr =
         "count by (alertname) (ALERTS{alertstate='firing', alertname!='FlockshiftSpaceLow'})";

@@ -24,6 +24,7 @@ mod move_kernels;
 mod nbd_tools;
 mod networks;
 mod node_folders;
+mod protect;
 mod release_fixture;
 mod safe_defaults;
 mod stranded;

@@ -1,0 +1,189 @@
+//! `protect`: keeping a recent copy of a flock at another site. The [`scheduler`] does the work.
+
+pub mod scheduler;
+
+use std::time::Duration;
+
+use catalog::Txn;
+use format::Name;
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+
+use crate::flocks::Once;
+use crate::records::{
+    Flock, Job, Key, Outcome, Plan, Progress, Rule, SNAPSHOTS_MAX, Schedule, Task,
+};
+use crate::retention::Keep;
+use crate::{Error, Flocks, Result};
+
+const EVERY_MIN: Duration = Duration::from_secs(1);
+const EVERY_MAX: Duration = Duration::from_secs(366 * 24 * 3600);
+/// A schedule that kept everything would stop at the most snapshots that a flock can have.
+const KEEP_DEFAULT: Keep = Keep { last: 12, daily: 7, weekly: 0 };
+/// Leaves room for the snapshots that people and moves make.
+const KEEP_MAX: u64 = SNAPSHOTS_MAX as u64 * 3 / 4;
+
+/// Sets or ends a flock's schedule of snapshots, copies and pruning.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(default, deny_unknown_fields)]
+pub struct ProtectRequest {
+    /// The site that gets the copies. Without it, protection is turned off.
+    pub to: Option<String>,
+    /// The time between snapshots.
+    pub every_s: Option<f64>,
+    /// Which of the schedule's own snapshots each site keeps. By default the last 12, and 7 daily.
+    pub keep: Option<Keep>,
+    pub request_id: Option<String>,
+}
+
+/// A flock whose schedule has been set or ended.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Protected {
+    pub flock: String,
+    pub protection: Option<Protection>,
+}
+
+/// A flock's schedule, and how old its copy is.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Protection {
+    /// The site that holds the copy.
+    pub site: String,
+    pub every_s: f64,
+    pub keep: Keep,
+    /// When the schedule was set.
+    #[schema(value_type = String, format = DateTime)]
+    pub since: Timestamp,
+    /// The newest snapshot that is complete at that site, once there is one.
+    pub snapshot: Option<String>,
+    /// Its age, which is how much work would be lost with the flock's home.
+    pub age_s: Option<f64>,
+    /// Why the last snapshot or copy failed or is stalled. Only the home knows.
+    pub error: Option<String>,
+}
+
+impl Flocks {
+    /// Returns once the schedule is recorded. Its first snapshot follows at once.
+    pub async fn protect(
+        &self,
+        project: &Name,
+        flock: &Name,
+        request: ProtectRequest,
+    ) -> Result<Protected> {
+        let (key, rule) = (&Key::new(project, flock), &self.rule(&request)?);
+        let once = Once::new("protect", key, &request, request.request_id.as_ref())?;
+        self.once(&once, |tx| async move {
+            let flock = Flock::load(&tx, key).await?;
+            flock.live()?;
+            if let Some(rule) = rule {
+                self.require_destination(&tx, &rule.to).await?;
+            }
+            let version = (flock.standing.term.clone(), 0);
+            let known = Schedule::find(&tx, &flock).await?;
+            let mut schedule = known.unwrap_or_else(|| Schedule::new(Plan { version, rule: None }));
+            let standby = |plan: &Plan| Some(plan.rule.as_ref()?.standby(&flock).clone());
+            let before = standby(&schedule.plan);
+            let version = (flock.standing.term.clone(), schedule.plan.version.1 + 1);
+            schedule.plan = Plan { version, rule: rule.clone() };
+            if before != standby(&schedule.plan) {
+                schedule.untold.extend(before);
+                (schedule.cut, schedule.copy) = (None, None);
+            }
+            tx.put(&key.path(), &schedule);
+            Ok(Protected {
+                flock: key.to_string(),
+                protection: self.protection(&tx, &flock).await?,
+            })
+        })
+        .await
+    }
+
+    /// Every flock that lives or has its standby here, with its project and name.
+    pub async fn protections(&self) -> Result<Vec<(Name, Name, Protection)>> {
+        let (schedules, flocks) = self
+            .transact(|tx| async move {
+                let schedules = tx.list::<Schedule>("").await?;
+                let paths: Vec<_> = schedules.iter().map(|(path, _)| path).collect();
+                let flocks = tx.get_many::<Flock>(&paths).await?;
+                Ok((schedules, flocks))
+            })
+            .await?;
+        let view = |((_, schedule), flock): ((_, Schedule), Option<Flock>)| {
+            let protection = view(&schedule, flock.as_ref()?, &self.name)?;
+            flock.map(|flock| (flock.key.project, flock.key.name, protection))
+        };
+        Ok(schedules.into_iter().zip(flocks).filter_map(view).collect())
+    }
+
+    pub(crate) async fn protection(&self, tx: &Txn, flock: &Flock) -> Result<Option<Protection>> {
+        let Some(schedule) = Schedule::find(tx, flock).await? else { return Ok(None) };
+        let Some(protection) = view(&schedule, flock, &self.name) else { return Ok(None) };
+        let cut = schedule.cut.and_then(|(_, job)| job);
+        let jobs = cut.into_iter().chain(schedule.copy.map(|(_, job)| job));
+        for id in jobs.filter(|_| flock.standing.live) {
+            if let Some(cause) = trouble(tx, &id).await? {
+                return Ok(Some(Protection {
+                    error: Some(format!("job {id}: {cause}")),
+                    ..protection
+                }));
+            }
+        }
+        Ok(Some(protection))
+    }
+
+    /// Takes in the plan that came with a letter, unless this site has a later one.
+    pub(crate) async fn adopt(&self, key: &Key, lineage: &str, plan: &Plan) -> Result<()> {
+        self.transact(|tx| async move {
+            let known = tx.get::<Schedule>(&key.path()).await?;
+            if known.as_ref().is_none_or(|known| known.plan.version < plan.version)
+                && Flock::find_of(&tx, key, lineage).await?.is_some()
+            {
+                let untold = known.map(|known| known.untold).unwrap_or_default();
+                tx.put(&key.path(), &Schedule { untold, ..Schedule::new(plan.clone()) });
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    fn rule(&self, request: &ProtectRequest) -> Result<Option<Rule>> {
+        let invalid = |text: &str| Err(Error::Invalid(text.into()));
+        let (to, every_s) = match (&request.to, request.every_s) {
+            (None, None) if request.keep.is_none() => return Ok(None),
+            (Some(to), Some(every_s)) => (Name::new(to)?, every_s),
+            _ => return invalid("a schedule needs a site and an interval; give both"),
+        };
+        let every = Duration::try_from_secs_f64(every_s).unwrap_or_default();
+        if !(EVERY_MIN..=EVERY_MAX).contains(&every) {
+            return invalid("the interval must be from a second to a year");
+        }
+        let keep = request.keep.unwrap_or(KEEP_DEFAULT);
+        if !(1..=KEEP_MAX).contains(&keep.count()) {
+            return invalid(&format!("a schedule must keep from 1 to {KEEP_MAX} snapshots"));
+        }
+        Ok(Some(Rule { from: self.name.clone(), to, every, keep, since: Timestamp::now() }))
+    }
+}
+
+fn view(schedule: &Schedule, flock: &Flock, me: &Name) -> Option<Protection> {
+    let rule = schedule.rule_at(flock, me)?;
+    let copy = rule.newest_copy(flock, me).map(|entry| &entry.label);
+    Some(Protection {
+        site: rule.standby(flock).to_string(),
+        every_s: rule.every.as_secs_f64(),
+        keep: rule.keep,
+        since: rule.since,
+        snapshot: copy.map(|label| label.name.to_string()),
+        age_s: copy
+            .map(|label| Timestamp::now().duration_since(label.created).as_secs_f64().max(0.)),
+        error: None,
+    })
+}
+
+async fn trouble(tx: &Txn, id: &str) -> Result<Option<String>> {
+    Ok(match Job::<Task>::find(tx, id).await?.map(|job| job.outcome) {
+        Some(Some(Outcome::Failed(error))) => Some(error.to_string()),
+        Some(None) => tx.get::<Progress>(id).await?.and_then(|progress| progress.stalled),
+        _ => None,
+    })
+}

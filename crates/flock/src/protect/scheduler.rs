@@ -1,0 +1,227 @@
+//! Runs the schedules, each on one link node.
+//!
+//! A turn is one transaction, which starts whatever the records show to be due. Nothing is kept in
+//! memory, so any node can take a schedule over, and two that both do start nothing twice.
+//!
+//! Snapshots do not wait for copies: they go on while the link is down, and the next copy sends the
+//! newest. See journal/schedules.md.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::future::pending;
+use std::time::Duration;
+
+use catalog::Txn;
+use format::Name;
+use jiff::Timestamp;
+use tokio::time::sleep;
+use tokio_util::task::AbortOnDropHandle;
+
+use crate::flocks::heir;
+use crate::records::{Flock, Job, Label, Plan, Rule, SCHEDULED, Schedule, Task};
+use crate::transfer::outgoing;
+use crate::transfer::wire::{self, Body, Letter};
+use crate::{Flocks, Result};
+
+const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+pub async fn run(flocks: Flocks) {
+    let catalog = flocks.catalog();
+    let (mut schedules, mut members) =
+        tokio::join!(catalog.mirror::<Schedule>(""), catalog.members_loaded());
+    let mut tasks: BTreeMap<String, (Plan, AbortOnDropHandle<()>)> = BTreeMap::new();
+    loop {
+        let (now, up) =
+            (schedules.borrow_and_update().clone(), members.borrow_and_update().clone());
+        let has_work = |it: &Schedule| it.plan.rule.is_some() || !it.untold.is_empty();
+        let mine: BTreeMap<_, _> = (now.iter().filter(|(_, schedule)| has_work(schedule)))
+            .filter(|(path, _)| heir(&up, path).is_some_and(|node| node.name == flocks.me))
+            .map(|(path, schedule)| (path, &schedule.plan))
+            .collect();
+        tasks.retain(|path, (plan, task)| mine.get(path) == Some(&&*plan) && !task.is_finished());
+        for (path, plan) in mine {
+            tasks.entry(path.clone()).or_insert_with(|| {
+                let task = tokio::spawn(follow(flocks.clone(), path.clone()));
+                (plan.clone(), AbortOnDropHandle::new(task))
+            });
+        }
+        drop((now, up));
+        tokio::select! {
+            Ok(()) = schedules.changed() => {}
+            Ok(()) = members.changed() => {}
+            else => return,
+        }
+    }
+}
+
+async fn follow(flocks: Flocks, path: String) {
+    let telling = async {
+        while tell(&flocks, &path).await.is_err() {
+            sleep(RETRY_PAUSE).await;
+        }
+    };
+    let turning = async {
+        loop {
+            match take_turn(&flocks, &path).await {
+                Ok(true) => {}
+                Ok(false) => return,
+                Err(error) => {
+                    tracing::warn!(flock = path, %error, "a schedule is held up; trying again");
+                    sleep(RETRY_PAUSE).await;
+                }
+            }
+        }
+    };
+    tokio::join!(telling, turning);
+}
+
+/// What a turn leaves, and so what is worth another.
+struct Rest {
+    flock: Flock,
+    /// The copy that is under way.
+    copy: Option<String>,
+    next_cut: Option<Duration>,
+}
+
+/// Acts, and waits until there may be more to do. Returns false if there is no schedule any more.
+async fn take_turn(flocks: &Flocks, path: &str) -> Result<bool> {
+    let rest = flocks.transact(|tx| async move { act(flocks, &tx, path, Timestamp::now()).await });
+    let Some(Rest { flock, copy, next_cut }) = rest.await? else { return Ok(false) };
+    let catalog = flocks.catalog();
+    let copied = async {
+        let Some(id) = &copy else { return pending().await };
+        catalog.wait::<Job>(id, |job| job.is_none_or(|job| job.outcome.is_some())).await
+    };
+    tokio::select! {
+        changed = catalog.wait::<Flock>(path, |now| now != Some(&flock)) => drop(changed?),
+        ended = copied => drop(ended?),
+        () = sleep(next_cut.unwrap_or_default()), if next_cut.is_some() => {}
+    }
+    Ok(true)
+}
+
+async fn act(flocks: &Flocks, tx: &Txn, path: &str, now: Timestamp) -> Result<Option<Rest>> {
+    let (flock, schedule) = tokio::try_join!(tx.get::<Flock>(path), tx.get::<Schedule>(path))?;
+    let Some(before) = flock.zip(schedule) else { return Ok(None) };
+    let (mut flock, mut schedule) = before.clone();
+    let mut rest = (None, None);
+    if let Some(rule) = before.1.rule_at(&before.0, &flocks.name) {
+        prune(tx, &mut flock, &schedule, rule, &flocks.name);
+        // A move sends the flock anyway, and a cut could only delay it.
+        if flock.live().is_ok() && flock.moving.is_none() && flock.arriving().is_none() {
+            let (slot, left) = slot(&flock, rule.every, now);
+            let is_due =
+                |(last, _): &(Timestamp, _)| self::slot(&flock, rule.every, *last).0 != slot;
+            if schedule.cut.as_ref().is_none_or(is_due) && flock.busy.is_none() {
+                schedule.cut = Some((now, cut(flocks, tx, &mut flock).await?));
+            }
+            rest = (copy(flocks, tx, &flock, &mut schedule, rule).await?, Some(left));
+        }
+    }
+    if flock != before.0 {
+        flock.save(tx);
+    }
+    if schedule != before.1 {
+        tx.put(path, &schedule);
+    }
+    Ok(Some(Rest { flock, copy: rest.0, next_cut: rest.1 }))
+}
+
+/// The number of the interval that `time` falls in, and how much of that interval is left. Each
+/// flock's intervals start at a phase of its own, so a site's flocks are not all cut at once.
+fn slot(flock: &Flock, every: Duration, time: Timestamp) -> (i128, Duration) {
+    let (phase, every) = (xxhash_rust::xxh3::xxh3_64(flock.lineage.as_bytes()), every.as_nanos());
+    let (time, every) = (time.as_nanosecond() + i128::from(phase), every as i128);
+    (time.div_euclid(every), Duration::from_nanos((every - time.rem_euclid(every)) as u64))
+}
+
+/// Deletes those of the schedule's own snapshots that no rule keeps.
+fn prune(tx: &Txn, flock: &mut Flock, schedule: &Schedule, rule: &Rule, me: &Name) {
+    let own: Vec<&Label> =
+        flock.committed().map(|entry| &entry.label).filter(|label| label.is_scheduled()).collect();
+    let doomed: BTreeSet<_> = rule.keep.doomed(&own, &schedule.vital(flock, me));
+    flock.remove_snapshots(tx, |entry| doomed.contains(&entry.label.id));
+}
+
+/// Snapshots a stopped flock here and now, so that no command finds it busy. A running one takes
+/// a job, whose id is returned.
+async fn cut(flocks: &Flocks, tx: &Txn, flock: &mut Flock) -> Result<Option<String>> {
+    let label = flock.label(None, SCHEDULED);
+    // With no room for a snapshot, the job is what fails and says so.
+    if flock.mode().is_none() && flock.require_free(&label.name).is_ok() {
+        let description = flock.live()?.describe(tx).await?;
+        flock.put_snapshot(tx, &label, &description, None);
+        return Ok(None);
+    }
+    let mut job = Job::new(&flocks.name, flock, Task::Snapshot { name: None }).scheduled();
+    job.seize(flock);
+    Ok(Some(flocks.enqueue(tx, &job, None)))
+}
+
+/// Starts to copy the schedule's newest snapshot, unless a copy is under way or that one has had
+/// its try. Returns the job that is under way.
+async fn copy(
+    flocks: &Flocks,
+    tx: &Txn,
+    flock: &Flock,
+    schedule: &mut Schedule,
+    rule: &Rule,
+) -> Result<Option<String>> {
+    if let Some((_, id)) = &schedule.copy
+        && tx.get::<Job>(id).await?.is_some_and(|job| job.outcome.is_none())
+    {
+        return Ok(Some(id.clone()));
+    }
+    let to = rule.standby(flock);
+    let mut unsent = flock.history().rev().take_while(|entry| !entry.shared.contains(to));
+    let newest = unsent.find(|entry| entry.label.is_scheduled());
+    let was_tried = |id: &String| schedule.copy.as_ref().is_some_and(|(tried, _)| tried == id);
+    let Some(entry) = newest.filter(|entry| !was_tried(&entry.label.id)) else { return Ok(None) };
+    let mut job = flocks.outgoing(flock, to, true, None).scheduled();
+    let description = flock.contents(tx, entry).await?;
+    outgoing::load(tx, &mut job, flock, Some(entry.label.clone()), description).await?;
+    schedule.copy = Some((entry.label.id.clone(), job.id.clone()));
+    Ok(Some(flocks.enqueue(tx, &job, None)))
+}
+
+/// Sends the plan to the sites that no copy will take it to.
+async fn tell(flocks: &Flocks, path: &str) -> Result<()> {
+    let catalog = flocks.catalog();
+    let Some(Schedule { plan, untold, .. }) = &catalog.get(path).await? else { return Ok(()) };
+    for site in untold {
+        let Some(flock) = catalog.get::<Flock>(path).await? else { return Ok(()) };
+        let letter =
+            Letter::new(flocks, &flock.key, &flock.lineage, &flock.standing.term, Body::Notice);
+        match (Letter { plan: Some(plan.clone()), ..letter }).send(flocks, site).await {
+            Err(error) if error != wire::not_paired(site) => return Err(error),
+            _ => {}
+        }
+        let told = |tx: Txn| async move {
+            if let Some(mut now) = tx.get::<Schedule>(path).await?.filter(|now| now.plan == *plan) {
+                now.untold.remove(site);
+                tx.put(path, &now);
+            }
+            Ok(())
+        };
+        flocks.transact(told).await?;
+    }
+    Ok(())
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::samples::{flock, time};
+
+    #[test]
+    fn flocks_take_their_turns_all_through_the_interval() {
+        let every = Duration::from_secs(900);
+        let mut minutes = [0; 15];
+        for flock in (0..200).map(|number| flock(&format!("shop{number}"))) {
+            let (now, left) = slot(&flock, every, time());
+            assert_eq!(slot(&flock, every, time() + left - Duration::from_nanos(1)).0, now);
+            assert_eq!(slot(&flock, every, time() + left), (now + 1, every));
+            minutes[left.as_secs() as usize / 60] += 1;
+        }
+        assert!(minutes.iter().all(|flocks| (4..=27).contains(flocks)), "{minutes:?}");
+    }
+}

@@ -1,0 +1,112 @@
+//! A flock's schedule of snapshots, copies and pruning.
+//!
+//! The flock's home sets the [`Plan`], and every letter about a job carries it. So any site that
+//! can become the home, by a move or a promotion, has it already.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use catalog::{Record, Txn};
+use format::Name;
+use jiff::Timestamp;
+use serde::{Deserialize, Serialize};
+
+use super::{Entry, Flock, Job};
+use crate::Result;
+use crate::handover::Term;
+use crate::retention::Keep;
+
+/// Starts the names of the snapshots that a schedule makes, and the last part of its jobs' ids.
+pub const SCHEDULED: &str = "auto";
+
+/// Keyed by the flock, and deleted with it.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Schedule {
+    pub plan: Plan,
+    /// When this site last began a snapshot, and the job for it if the flock was running.
+    pub cut: Option<(Timestamp, Option<String>)>,
+    /// The id of the last snapshot that this site began to copy, and the job for it.
+    pub copy: Option<(String, String)>,
+    /// Sites that no longer get copies, and have yet to hear so.
+    pub untold: BTreeSet<Name>,
+}
+
+impl Record for Schedule {
+    const TABLE: &str = "flock_schedule";
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Plan {
+    /// The term in which it was set, and a count of changes. Of two plans the later one holds.
+    pub version: (Term, u64),
+    /// `None` once protection has been turned off.
+    pub rule: Option<Rule>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Rule {
+    pub from: Name,
+    pub to: Name,
+    pub every: Duration,
+    pub keep: Keep,
+    pub since: Timestamp,
+}
+
+impl Rule {
+    /// Where the copies go. A flock that has moved there is copied back to where it came from.
+    pub fn standby(&self, flock: &Flock) -> &Name {
+        if flock.standing.term.home == self.to { &self.from } else { &self.to }
+    }
+
+    /// The newest snapshot that both the flock's home and its standby hold, as site `me` knows.
+    pub fn newest_shared<'a>(&self, flock: &'a Flock, me: &Name) -> Option<&'a Entry> {
+        let standby = self.standby(flock);
+        let other = if standby == me { &flock.standing.term.home } else { standby };
+        flock.history().rfind(|entry| entry.shared.contains(other))
+    }
+
+    /// The newest snapshot that is complete at the standby, as site `me` knows.
+    pub fn newest_copy<'a>(&self, flock: &'a Flock, me: &Name) -> Option<&'a Entry> {
+        match self.standby(flock) == me {
+            true => flock.history().next_back(),
+            false => self.newest_shared(flock, me),
+        }
+    }
+}
+
+impl Schedule {
+    pub fn new(plan: Plan) -> Self {
+        Self { plan, cut: None, copy: None, untold: BTreeSet::new() }
+    }
+
+    pub async fn find(tx: &Txn, flock: &Flock) -> Result<Option<Self>> {
+        Ok(tx.get(&flock.key.path()).await?)
+    }
+
+    /// The rule in force, if site `me` is the flock's home or its standby.
+    pub fn rule_at(&self, flock: &Flock, me: &Name) -> Option<&Rule> {
+        let has_part = |rule: &&Rule| flock.standing.term.home == *me || rule.standby(flock) == me;
+        self.plan.rule.as_ref().filter(has_part)
+    }
+
+    /// The ids of the snapshots that no pruning may delete: the one that a promotion would use, the
+    /// one that the next copy is coded against, and the one that is on its way to replace both.
+    pub fn vital<'a>(&'a self, flock: &'a Flock, me: &Name) -> BTreeSet<&'a String> {
+        let Some(rule) = self.rule_at(flock, me) else { return BTreeSet::new() };
+        let held = [rule.newest_copy(flock, me), rule.newest_shared(flock, me)];
+        let sent = self.copy.iter().filter(|_| flock.standing.live).map(|(snapshot, _)| snapshot);
+        held.into_iter().flatten().map(|entry| &entry.label.id).chain(sent).collect()
+    }
+}
+
+impl<T> Job<T> {
+    /// Marks a new job as a schedule's. The mark is in the id, which both sites and `job ls` have.
+    pub fn scheduled(mut self) -> Self {
+        self.id.insert_str(self.id.rfind('-').map_or(0, |dash| dash + 1), SCHEDULED);
+        self
+    }
+}
+
+pub fn is_scheduled(job_id: &str) -> bool {
+    job_id.rsplit('-').next().is_some_and(|last| last.starts_with(SCHEDULED))
+}

@@ -1,0 +1,84 @@
+//! `protect`, and the rules for keeping snapshots that it shares with `prune`.
+
+use std::time::Duration;
+
+use flock::{Keep, ProtectRequest, Protected, Protection};
+use format::Name;
+use humantime::format_duration;
+
+use crate::args::{self, Target};
+use crate::flocks::act;
+use crate::session::Session;
+
+/// Snapshot, copy and prune a flock on a schedule, which follows it when it moves
+///
+/// Each site prunes only the schedule's own snapshots. With no --keep option, it keeps the last 12
+/// and 7 daily ones.
+#[derive(clap::Args)]
+pub struct Protect {
+    #[arg(value_name = "SITE:FLOCK", value_parser = args::flock)]
+    target: Target,
+    /// The site that gets the copies
+    #[arg(value_name = "SITE2", value_parser = args::site, required_unless_present = "off")]
+    to: Option<Name>,
+    /// The time between snapshots, such as 15m
+    #[arg(long, value_name = "TIME", value_parser = args::duration, required_unless_present = "off")]
+    every: Option<Duration>,
+    #[command(flatten)]
+    rules: Rules,
+    /// End the schedule, and leave its snapshots
+    #[arg(long, conflicts_with_all = ["to", "every", "Rules"])]
+    off: bool,
+}
+
+#[derive(clap::Args)]
+pub struct Rules {
+    /// Keep the N newest
+    #[arg(long, value_name = "N")]
+    keep_last: Option<u32>,
+    /// Keep the newest of each of the last N days (UTC) that have one
+    #[arg(long, value_name = "N")]
+    keep_daily: Option<u32>,
+    /// Keep the newest of each of the last N weeks, from Monday (UTC), that have one
+    #[arg(long, value_name = "N")]
+    keep_weekly: Option<u32>,
+}
+
+impl Rules {
+    /// `None` if no rule was given.
+    pub fn keep(&self) -> Option<Keep> {
+        let given = [self.keep_last, self.keep_daily, self.keep_weekly];
+        let [last, daily, weekly] = given.map(Option::unwrap_or_default);
+        given.iter().any(Option::is_some).then_some(Keep { last, daily, weekly })
+    }
+}
+
+impl Protect {
+    pub async fn run(self, session: &Session) -> anyhow::Result<()> {
+        let target = &self.target;
+        let request = ProtectRequest {
+            to: self.to.map(|site| site.to_string()),
+            every_s: self.every.map(|every| every.as_secs_f64()),
+            keep: self.rules.keep(),
+            request_id: None,
+        };
+        let done: Protected = act(session, target, "protect", &request).await?;
+        let off = format!("{target} is no longer protected.");
+        session.print(&done, done.protection.as_ref().map_or(off, describe))
+    }
+}
+
+pub fn describe(protection: &Protection) -> String {
+    let Protection { site, every_s, keep: Keep { last, daily, weekly }, .. } = protection;
+    let time = |seconds: f64| format_duration(Duration::from_secs(seconds as u64));
+    let mut text = format!(
+        "Copied to {site} every {}, keeping the last {last}, {daily} daily and {weekly} weekly.\n",
+        time(*every_s)
+    );
+    text += &match protection.snapshot.as_ref().zip(protection.age_s) {
+        Some((name, age_s)) => format!("The newest copy there is @{name}, {} old.\n", time(age_s)),
+        None => "No copy is complete there yet.\n".into(),
+    };
+    text.extend(protection.error.iter().map(|error| format!("Held up by {error}\n")));
+    text
+}
