@@ -1,21 +1,19 @@
 //! One cycle, from the coordinator's side. Its own work grows with the pins and the nodes only.
 
-use std::collections::HashMap;
+use std::collections::HashSet;
 
 use catalog::{CatalogError, Restored, Txn};
 use futures::future::join_all;
-use jiff::{SignedDuration, Timestamp};
 use rpc::{Method, Peer};
 use site::{Generation, HoldRecord, Pin, Site};
 
+use crate::holds::{self, Holds};
 use crate::plan::Plan;
-use crate::records::KEY;
-use crate::rules::{self, Finished, History, Sweep};
-use crate::wire::{self, Begin, End, Fault, Reseal, Save, Visit, Walk};
+use crate::records::{Holes, KEY, note_holes};
+use crate::rules::{Bounds, Finished, Floor, History, Sweep};
+use crate::wire::{self, Begin, End, Fault, Reach, Reseal, Save, Visit, Walk};
 use crate::{Error, Report};
 
-const IMPORT_HOLD_AGE_MAX: SignedDuration = SignedDuration::from_hours(24);
-const OTHER_HOLD_AGE_MAX: SignedDuration = SignedDuration::from_hours(1);
 const ROOTS_PER_DELIVERY: usize = 65_536;
 
 /// A cycle that has marked and resealed. It is safe to sweep it at any later time, or never.
@@ -27,12 +25,16 @@ pub struct Cycle {
     report: Report,
 }
 
+/// Each pin's key with its top pages.
+type Pins = Vec<(String, Vec<format::Fingerprint>)>;
+
 /// The pins and holds at one instant.
 struct Listing {
-    /// Each pin's key with its top pages, leaving out pins that an open hold covers.
-    pins: Vec<(String, Vec<format::Fingerprint>)>,
-    /// The id and floor of the hold with the lowest floor.
-    oldest_hold: Option<(String, u64)>,
+    whole: Pins,
+    /// The pins whose transfers are still open.
+    arriving: Pins,
+    /// Those that have not been overtaken.
+    holds: Holds,
 }
 
 impl Cycle {
@@ -51,8 +53,8 @@ impl Cycle {
             // Frees the nodes' memory and temporary files.
             cycle.ask_all(&End { cycle: cycle.number, sweep: None }).await;
         }
-        if let Err(Error::DamagedMap { .. }) = marked {
-            site.suspect_loss().await?;
+        if let Err(Error::DamagedMap { cause, .. }) = &marked {
+            note_holes(site, Some(Holes::Map(cause.clone()))).await?;
         }
         marked.map(|()| cycle)
     }
@@ -80,10 +82,12 @@ impl Cycle {
             futures::try_join!(history(&tx), Generation::read(&tx), tx.list::<HoldRecord>(""))
         });
         let (past, Generation { g }, holds) = survey.await?;
-        if let Some((id, floor)) = oldest(&close_abandoned(&site, holds, g).await?)
-            && past.is_blocked_by(floor)
+        let holds = holds::close_abandoned(&site, holds, g).await?;
+        let firm = holds.iter().filter(|(_, hold)| hold.trusts_seals() && !holds::gives_way(hold));
+        if let Some((id, _)) =
+            oldest(firm).filter(|(_, hold)| past.is_blocked_by(hold.present_floor()))
         {
-            (self.report.generation, self.report.blocked_by) = (g, Some(id));
+            (self.report.generation, self.report.blocked_by) = (g, Some(id.clone()));
             self.report.warnings.push("no cycle ran, and none will until then".into());
             return Ok(());
         }
@@ -91,23 +95,34 @@ impl Cycle {
         let (past, generation) = catalog.transact(claim).await?;
         (self.number, self.report.generation) = (past.cycle, generation);
         let plan = self.begin(past.cycles()).await?;
+        holds::overtake(&site, &holds, generation).await?;
         // After the claim, so a hold that this misses has either pinned its roots or got a new floor.
-        let Listing { pins, oldest_hold } = list(&site).await?;
-        let below = rules::sweep_bound(generation, oldest_hold.iter().map(|(_, floor)| *floor));
-        self.report.blocked_by = oldest_hold.filter(|_| below + 2 < generation).map(|(id, _)| id);
-        self.walk(&plan, &pins).await?;
+        let Listing { whole, arriving, holds } = list(&site).await?;
+        let floor = |hold: &HoldRecord| Floor {
+            floor: hold.present_floor(),
+            trusts_seals: hold.trusts_seals(),
+        };
+        let bounds = Bounds::new(generation, holds.iter().map(|(_, hold)| floor(hold)));
+        let stale = holds.iter().filter(|(_, hold)| holds::holds_back(hold, generation));
+        self.report.blocked_by = oldest(stale).map(|(id, _)| id.clone());
+        // In this order, since a page is walked only once.
+        self.walk(&plan, &whole, Reach::Whole).await?;
+        self.walk(&plan, &arriving, Reach::Arriving).await?;
         let saved = self.ask_all(&Save { cycle: self.number, plan: plan.clone() }).await;
-        let confirmed = plan.confirms(&self.warn_of_faults(saved, "could not keep its marks"));
+        let unfound = plan.unfound(&self.warn_of_faults(saved, "could not keep its marks"));
+        let (count, sum) = (unfound.len(), unfound.into_iter().fold(0, u64::wrapping_add));
+        let confirmed = count == 0;
 
         let finished = Finished { cycle: self.number, generation };
-        self.sweep = catalog.transact(|tx| finish(tx, finished, below)).await?;
+        self.sweep = catalog.transact(|tx| finish(tx, finished, bounds)).await?;
+        note_holes(&site, (!confirmed).then_some(Holes::Chunks { count, sum })).await?;
         if !confirmed {
             let warning = "some pinned chunks were found on no node, so no map was resealed; \
                            `status` names the damaged snapshots";
-            site.suspect_loss().await?;
             self.report.warnings.push(warning.into());
         }
-        let reseal = Reseal { cycle: self.number, stamp: confirmed.then_some(generation), below };
+        let stamp = confirmed.then_some(generation);
+        let reseal = Reseal { cycle: self.number, stamp, below: bounds.seals };
         let resealed = self.ask_all(&reseal).await;
         self.warn_of_faults(resealed, "did not reseal");
         Ok(())
@@ -120,7 +135,8 @@ impl Cycle {
         let members = self.site.catalog().members_loaded().await.borrow().clone();
         self.nodes =
             layout.members().iter().filter_map(|m| Some(members.get(&m.name)?.peer())).collect();
-        let answers = self.ask_all(&Begin { cycle: self.number, keep }).await;
+        let least_stamp = self.report.generation - 1;
+        let answers = self.ask_all(&Begin { cycle: self.number, keep, least_stamp }).await;
         let stamps = self.warn_of_faults(answers, "took no part");
         // Read again, since a loss moves the generation too.
         let read = |tx| async move { Generation::read(&tx).await };
@@ -141,22 +157,21 @@ impl Cycle {
     }
 
     /// Marks everything below the pins, in rounds. Any failure here ends the cycle.
-    async fn walk(
-        &mut self,
-        plan: &Plan,
-        pins: &[(String, Vec<format::Fingerprint>)],
-    ) -> Result<(), Error> {
+    async fn walk(&mut self, plan: &Plan, pins: &Pins, reach: Reach) -> Result<(), Error> {
+        if pins.is_empty() {
+            return Ok(());
+        }
         let tops = (0..)
             .zip(pins)
             .flat_map(|(pin, (_, tops))| tops.iter().map(move |&page| Visit { page, pin }));
         let tops: Vec<_> = tops.collect();
         for visits in tops.chunks(ROOTS_PER_DELIVERY) {
-            let mut parcels = wire::empty_parcels(self.number, plan);
+            let mut parcels = wire::empty_parcels(self.number, plan, reach);
             visits.iter().for_each(|&visit| parcels[plan.walker(visit.page)].visits.push(visit));
             let delivered = wire::deliver(&self.site, plan, &parcels).await;
             delivered.map_err(|fault| Error::Unavailable(fault.to_string()))?;
         }
-        let request = Walk { cycle: self.number, plan: plan.clone() };
+        let request = Walk { cycle: self.number, plan: plan.clone(), reach };
         // In a round where nobody walks, nobody delivers either, so nothing is left waiting.
         loop {
             let before = self.report.pages_marked;
@@ -209,57 +224,31 @@ async fn claim(tx: Txn) -> Result<(History, u64), CatalogError> {
     Ok((history, generation.g))
 }
 
-async fn finish(tx: Txn, finished: Finished, below: u64) -> Result<Option<Sweep>, Error> {
+async fn finish(tx: Txn, finished: Finished, bounds: Bounds) -> Result<Option<Sweep>, Error> {
     let (mut history, restored) =
         futures::try_join!(history(&tx), tx.get::<Restored>(Restored::KEY))?;
-    let sweep = history.finish(finished, below).ok_or(Error::Superseded)?;
+    let sweep = history.finish(finished, bounds).ok_or(Error::Superseded)?;
     tx.put(KEY, &history);
     // A hold from before a restore may trust the seals of cycles that the backup never heard of.
-    Ok(restored.is_none_or(|restored| below + 1 >= restored.number_floor).then_some(sweep))
+    Ok(restored.is_none_or(|restored| sweep.below + 1 >= restored.number_floor).then_some(sweep))
 }
 
 async fn list(site: &Site) -> Result<Listing, CatalogError> {
-    let (pins, holds) = site.catalog().snapshot2::<Pin, HoldRecord>().await?;
-    let oldest_hold = oldest(&holds);
-    let holds: HashMap<_, _> = holds.into_iter().collect();
-    let pins = pins
+    let (pins, mut holds) = site.catalog().snapshot2::<Pin, HoldRecord>().await?;
+    let open: HashSet<_> = holds.iter().map(|(id, _)| id).collect();
+    let (arriving, whole): (Vec<_>, Vec<_>) = pins
         .into_iter()
-        .filter(|(_, pin)| pin.covered_by.as_ref().is_none_or(|id| !holds.contains_key(id)));
-    let tops = |pin: Pin| pin.roots.iter().filter_map(|root| Some(root.top?.page)).collect();
-    Ok(Listing { pins: pins.map(|(key, pin)| (key, tops(pin))).collect(), oldest_hold })
+        .partition(|(_, pin)| pin.covered_by.as_ref().is_some_and(|id| open.contains(id)));
+    let tops = |pins: Vec<(String, Pin)>| {
+        let tops = |pin: Pin| pin.roots.iter().filter_map(|root| Some(root.top?.page)).collect();
+        pins.into_iter().map(|(key, pin)| (key, tops(pin))).collect()
+    };
+    holds.retain(|(_, hold)| !hold.overtaken);
+    Ok(Listing { whole: tops(whole), arriving: tops(arriving), holds })
 }
 
-fn oldest(holds: &[(String, HoldRecord)]) -> Option<(String, u64)> {
-    holds.iter().min_by_key(|(_, hold)| hold.floor).map(|(id, hold)| (id.clone(), hold.floor))
-}
-
-/// Closes the holds whose owners seem gone, and returns the rest. A wrong guess, as after a jump of
-/// the clock, only makes that owner's commit fail.
-async fn close_abandoned(
-    site: &Site,
-    holds: Vec<(String, HoldRecord)>,
-    generation: u64,
-) -> Result<Vec<(String, HoldRecord)>, CatalogError> {
-    let (abandoned, open): (Vec<_>, Vec<_>) = holds.into_iter().partition(|(_, hold)| {
-        let age_max = if hold.purpose.starts_with("import") {
-            IMPORT_HOLD_AGE_MAX
-        } else {
-            OTHER_HOLD_AGE_MAX
-        };
-        let outlived_a_cycle = hold.floor + 1 < generation;
-        hold.expires()
-            && outlived_a_cycle
-            && Timestamp::now().duration_since(hold.opened_at) > age_max
-    });
-    for (id, hold) in &abandoned {
-        tracing::warn!(id, purpose = hold.purpose, "closing a hold that seems abandoned");
-        let close = site.catalog().transact(|tx| async move {
-            if tx.get::<HoldRecord>(id).await?.as_ref() == Some(hold) {
-                tx.delete::<HoldRecord>(id);
-            }
-            Ok::<_, CatalogError>(())
-        });
-        close.await?;
-    }
-    Ok(open)
+fn oldest<'a>(
+    holds: impl IntoIterator<Item = &'a (String, HoldRecord)>,
+) -> Option<&'a (String, HoldRecord)> {
+    holds.into_iter().min_by_key(|(_, hold)| hold.present_floor())
 }

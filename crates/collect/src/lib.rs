@@ -7,6 +7,7 @@
 
 mod coordinator;
 mod cycle;
+mod holds;
 mod plan;
 mod records;
 pub mod rules;
@@ -52,7 +53,8 @@ pub enum Error {
     Superseded,
     #[error(
         "nothing was collected, because the map of `{pin}` is damaged: {cause}; \
-         bring back any storage node that is down, or else delete that snapshot or disk"
+         bring back any storage node that is down, or else repair or delete what `status` names \
+         as damaged"
     )]
     DamagedMap { pin: String, cause: String },
     #[error(

@@ -1,5 +1,6 @@
 //! Who takes part in a cycle, and where each mark goes.
 
+use std::collections::BTreeSet;
 use std::ops::RangeInclusive;
 
 use format::{Fingerprint, Name};
@@ -60,14 +61,15 @@ impl Plan {
         ranges
     }
 
-    /// Whether every marked chunk was found on some node. `None` is a node that could not say.
-    pub fn confirms(&self, missing: &[Option<Missing>]) -> bool {
-        let found = |prefix: u64| {
+    /// The marked chunks that were found on no node, ascending. `None` is a node that could not say.
+    pub fn unfound(&self, missing: &[Option<Missing>]) -> BTreeSet<u64> {
+        let is_unfound = |&prefix: &u64| {
             let mut keepers = self.keepers(prefix).iter().flat_map(|&node| &missing[node]);
-            keepers.any(|missing| !missing.may_include(prefix))
+            keepers.all(|missing| missing.may_include(prefix))
         };
         // A partition's last prefix stands for whatever lies past the end of lists that were cut short.
         let listed = missing.iter().flatten().flat_map(|missing| missing.prefixes.iter().copied());
-        listed.chain(Partition::all().map(|partition| *partition.range().end())).all(found)
+        let ends = Partition::all().map(|partition| *partition.range().end());
+        listed.chain(ends).filter(is_unfound).collect()
     }
 }

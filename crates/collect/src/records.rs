@@ -1,8 +1,8 @@
 //! Collection's catalog records.
 
-use catalog::{CatalogError, Record};
+use catalog::{CatalogError, Record, Txn};
 use serde::{Deserialize, Serialize};
-use site::Site;
+use site::{Loss, Site};
 use utoipa::ToSchema;
 
 use crate::rules::History;
@@ -45,6 +45,34 @@ pub struct Status {
 
 impl Record for Status {
     const TABLE: &str = "collection-status.v1";
+}
+
+/// What the last cycle to look found missing.
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub(crate) enum Holes {
+    /// The number of chunks, and the sum of their prefixes.
+    Chunks { count: usize, sum: u64 },
+    /// Why a map could not be walked.
+    Map(String),
+}
+
+impl Record for Holes {
+    const TABLE: &str = "collection-holes.v1";
+}
+
+/// Records a [`Loss`], unless the last cycle found the very same. Damage that is known does not
+/// explain another hole, over which a seal may have been made since.
+pub(crate) async fn note_holes(site: &Site, holes: Option<Holes>) -> Result<(), CatalogError> {
+    let holes = &holes;
+    let note = |tx: Txn| async move {
+        match holes {
+            _ if tx.get::<Holes>(KEY).await? == *holes => {}
+            None => tx.delete::<Holes>(KEY),
+            Some(holes) => Loss::record(&tx).await.map(|()| tx.put(KEY, holes))?,
+        }
+        Ok(())
+    };
+    site.catalog().transact(note).await
 }
 
 pub async fn status(site: &Site) -> Result<Status, CatalogError> {

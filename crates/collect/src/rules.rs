@@ -30,10 +30,38 @@ pub struct Sweep {
     pub cycles: Vec<u64>,
 }
 
-/// The stamp under which no writer can be relying on a chunk, given the floors of the holds that
-/// were open when the pins were listed. Holds opened later have a floor of `generation - 1` or more.
-pub fn sweep_bound(generation: u64, floors: impl IntoIterator<Item = u64>) -> u64 {
-    floors.into_iter().fold(generation - 1, u64::min)
+/// What an open hold that has not been overtaken asks of a cycle.
+#[derive(Clone, Copy, Debug)]
+pub struct Floor {
+    pub floor: u64,
+    pub trusts_seals: bool,
+}
+
+/// How far a cycle may sweep.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Bounds {
+    /// No writer relies on a chunk for having stamped it under this.
+    pub stamps: u64,
+    /// No writer trusts a seal under this, so the marks of earlier cycles have done their work.
+    pub seals: u64,
+}
+
+impl Bounds {
+    /// From the holds as they were when the pins were listed. Those opened or renewed later have a
+    /// floor of `generation - 1` or more.
+    pub fn new(generation: u64, holds: impl IntoIterator<Item = Floor>) -> Self {
+        let free = Self { stamps: generation - 1, seals: generation - 1 };
+        holds.into_iter().fold(free, |Self { stamps, seals }, hold| Self {
+            stamps: stamps.min(hold.floor),
+            seals: if hold.trusts_seals { seals.min(hold.floor) } else { seals },
+        })
+    }
+}
+
+/// Whether a hold that opened at this floor was open before the last cycle began. Younger ones are
+/// left alone, so that short work never pays for being overtaken.
+pub fn is_old(first_floor: u64, generation: u64) -> bool {
+    first_floor + 2 < generation
 }
 
 impl History {
@@ -54,12 +82,12 @@ impl History {
 
     /// Records that a cycle's marks are durable. It may reseal and sweep only once this is
     /// committed, and not at all (`None`) if a newer cycle has started.
-    pub fn finish(&mut self, finished: Finished, below: u64) -> Option<Sweep> {
+    pub fn finish(&mut self, finished: Finished, bounds: Bounds) -> Option<Sweep> {
         if self.cycle != finished.cycle {
             return None;
         }
-        self.finished.retain(|earlier| earlier.generation >= below && *earlier != finished);
+        self.finished.retain(|earlier| earlier.generation >= bounds.seals && *earlier != finished);
         self.finished.push(finished);
-        Some(Sweep { below, cycles: self.cycles() })
+        Some(Sweep { below: bounds.stamps, cycles: self.cycles() })
     }
 }

@@ -53,11 +53,24 @@ pub struct Begin {
     pub cycle: u64,
     /// Earlier cycles whose marks are still needed.
     pub keep: Vec<u64>,
+    /// See [`store::Store::stamp_at_least`].
+    pub least_stamp: u64,
+}
+
+/// What the pins of a walk promise.
+#[derive(Clone, Copy, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reach {
+    /// Everything below them is here.
+    #[default]
+    Whole,
+    /// Whatever is here must be kept, but none of it is missed or resealed.
+    Arriving,
 }
 
 #[derive(Default, Serialize, Deserialize)]
 pub struct Deliver {
     pub cycle: u64,
+    pub reach: Reach,
     /// The prefixes of data chunks to mark.
     pub data: Vec<u64>,
     pub pages: Vec<Fingerprint>,
@@ -69,6 +82,7 @@ pub struct Deliver {
 #[derive(Serialize, Deserialize)]
 pub struct Walk {
     pub cycle: u64,
+    pub reach: Reach,
     pub plan: Plan,
 }
 
@@ -106,9 +120,9 @@ macro_rules! methods {
 methods! {
     RunCycle, "collect.run.v1" -> Result<Result<Report, Error>, Fault>;
     Ping, "collect.ping.v1" -> ();
-    Begin, "collect.begin.v1" -> Result<u64, Fault>;
-    Deliver, "collect.deliver.v1" -> Result<(), Fault>;
-    Walk, "collect.walk.v1" -> Result<u64, Fault>;
+    Begin, "collect.begin.v2" -> Result<u64, Fault>;
+    Deliver, "collect.deliver.v2" -> Result<(), Fault>;
+    Walk, "collect.walk.v2" -> Result<u64, Fault>;
     Save, "collect.save.v1" -> Result<Missing, Fault>;
     Reseal, "collect.reseal.v1" -> Result<(), Fault>;
     End, "collect.end.v1" -> Result<Freed, Fault>;
@@ -153,6 +167,6 @@ pub async fn deliver(site: &Site, plan: &Plan, parcels: &[Deliver]) -> Result<()
     futures::future::try_join_all(calls).await.map(drop)
 }
 
-pub fn empty_parcels(cycle: u64, plan: &Plan) -> Vec<Deliver> {
-    plan.nodes.iter().map(|_| Deliver { cycle, ..Deliver::default() }).collect()
+pub fn empty_parcels(cycle: u64, plan: &Plan, reach: Reach) -> Vec<Deliver> {
+    plan.nodes.iter().map(|_| Deliver { cycle, reach, ..Deliver::default() }).collect()
 }

@@ -10,7 +10,7 @@ use site::{Site, Standing, Storage};
 use store::{Freed, Marked, Marking, Missing};
 
 use crate::plan::Plan;
-use crate::wire::{self, Begin, Deliver, End, Fault, Ping, Reseal, Save, Visit, Walk};
+use crate::wire::{self, Begin, Deliver, End, Fault, Ping, Reach, Reseal, Save, Visit, Walk};
 
 /// Pages read before their marks are sent. At 1,024 chunks a page, a parcel stays under 12 MiB.
 const BATCH_PAGES: usize = 1024;
@@ -67,12 +67,13 @@ impl Worker {
         current.1.clone().filter(|_| current.0 == cycle).ok_or(Fault::NotInCycle)
     }
 
-    fn begin(&self, Begin { cycle, keep }: Begin) -> Result<u64, Fault> {
+    fn begin(&self, Begin { cycle, keep, least_stamp }: Begin) -> Result<u64, Fault> {
         let mut current = self.current.lock();
         if cycle <= current.0 {
             return Err(Fault::NotInCycle);
         }
         *current = (cycle, None);
+        self.storage.store().stamp_at_least(least_stamp);
         current.1 = Some(Arc::new(Part {
             standing: self.storage.standing(),
             frontier: Mutex::default(),
@@ -82,18 +83,23 @@ impl Worker {
         Ok(self.storage.store().highest_stamp())
     }
 
-    fn accept(&self, Deliver { cycle, data, pages, visits }: Deliver) -> Result<(), Fault> {
+    fn accept(&self, Deliver { cycle, reach, data, pages, visits }: Deliver) -> Result<(), Fault> {
         let part = self.part(cycle)?;
         {
             let Frontier { seen, waiting } = &mut *part.frontier.lock();
             waiting.extend(visits.into_iter().filter(|visit| seen.insert(visit.page)));
         }
+        let mut marking = part.marking.lock();
+        let marking = marking.as_mut().ok_or(Fault::NotInCycle)?;
         // A mark that cannot be kept makes `save` fail, so this node will not sweep. The others can.
-        let _ = part.marking.lock().as_mut().ok_or(Fault::NotInCycle)?.add(&data, &pages);
+        let _ = match reach {
+            Reach::Whole => marking.add(&data, &pages),
+            Reach::Arriving => marking.spare(&data, &pages),
+        };
         Ok(())
     }
 
-    async fn walk(&self, Walk { cycle, plan }: Walk) -> Result<u64, Fault> {
+    async fn walk(&self, Walk { cycle, reach, plan }: Walk) -> Result<u64, Fault> {
         let plan = Arc::new(plan.is_well_formed().then_some(plan).ok_or(Fault::NotInCycle)?);
         let mut walked = 0;
         loop {
@@ -108,7 +114,7 @@ impl Worker {
             walked += batch.len() as u64;
             let pages = self.read(&batch).await?;
             let routes = plan.clone();
-            let parcels = blocking(move || route(cycle, &routes, &batch, &pages)).await?;
+            let parcels = blocking(move || route(cycle, reach, &routes, &batch, &pages)).await?;
             wire::deliver(&self.site, &plan, &parcels).await?;
         }
     }
@@ -170,17 +176,21 @@ impl Worker {
 /// leaves its pages unsealed, and a writer's seal says nothing about this cycle's marks.
 fn route(
     cycle: u64,
+    reach: Reach,
     plan: &Plan,
     visits: &[Visit],
     pages: &[Option<Chunk>],
 ) -> Result<Vec<Deliver>, Fault> {
-    let mut parcels = wire::empty_parcels(cycle, plan);
+    let mut parcels = wire::empty_parcels(cycle, plan, reach);
     for (&Visit { page, pin }, chunk) in visits.iter().zip(pages) {
         let damaged = |cause| Fault::DamagedMap { pin, cause };
-        let chunk =
-            chunk.as_ref().ok_or_else(|| damaged(format!("no live node has page {page}")))?;
-        let mut children =
-            Page::decode(chunk).map_err(|error| damaged(error.to_string()))?.children();
+        let mut children = match (chunk.as_ref().map(Page::decode), reach) {
+            (Some(Ok(decoded)), _) => decoded.children(),
+            // The search was thorough, so this is no page of a fold, which only this site would have.
+            (_, Reach::Arriving) => Vec::new(),
+            (Some(Err(error)), _) => return Err(damaged(error.to_string())),
+            (None, _) => return Err(damaged(format!("no live node has page {page}"))),
+        };
         children.dedup();
         plan.keepers(page.prefix()).iter().for_each(|&node| parcels[node].pages.push(page));
         for child in children {

@@ -20,6 +20,7 @@ mod retention;
 mod runner;
 #[cfg(test)]
 mod samples;
+mod tally;
 mod tidy;
 mod transfer;
 mod vms;
@@ -34,3 +35,4 @@ pub use recover::{ForgottenSite, after_restore};
 pub use reply::*;
 pub use request::*;
 pub use retention::Keep;
+pub use tally::{Stored, Tally};

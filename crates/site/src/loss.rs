@@ -135,17 +135,4 @@ impl Site {
     pub async fn settle_doubt(&self, top: Fingerprint) -> Result<(), CatalogError> {
         self.catalog().delete::<Doubt>(&top.to_string()).await
     }
-
-    /// Records a [`Loss`] on finding no copy of a chunk that a pin leads to, unless one that is known
-    /// may explain it. Whoever meets the same hole again and again so voids the seals only once.
-    pub async fn suspect_loss(&self) -> Result<(), CatalogError> {
-        let suspect = |tx: Txn| async move {
-            let (loss, damage) = futures::try_join!(Loss::read(&tx), tx.list::<Damage>(""))?;
-            if loss.surveyed == loss.floor && damage.is_empty() {
-                Loss::record(&tx).await?;
-            }
-            Ok(())
-        };
-        self.catalog().transact(suspect).await
-    }
 }

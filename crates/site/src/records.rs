@@ -2,7 +2,10 @@
 
 use catalog::{CatalogError, Record, Restored, Txn};
 use format::Root;
+use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
+
+use crate::loss::Loss;
 
 /// The collection cycle that the site has reached. Stamps and floors are generations.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -36,6 +39,10 @@ impl Generation {
 }
 
 /// While a hold is open, nothing stamped at or above its floor is collected.
+///
+/// An owner that pins what it relies on lets collection **overtake** the hold, which then protects
+/// nothing else. [`Hold::require`] fails until the owner has renewed it, and what the owner was told
+/// at the old floor no longer counts.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Hold {
     pub id: String,
@@ -49,7 +56,15 @@ pub struct HoldRecord {
     /// What the hold is for: [`Hold::TRANSFER`], `import`, `fold` and so on.
     pub purpose: String,
     /// Only for reports and for guessing that the owner has gone. Safety never rests on it.
-    pub opened_at: jiff::Timestamp,
+    pub opened_at: Timestamp,
+    /// From when collection may overtake the hold. With none, it never does.
+    #[serde(default)]
+    pub yields_at: Option<Timestamp>,
+    #[serde(default)]
+    pub overtaken: bool,
+    /// The floor that has replaced `floor`.
+    #[serde(default)]
+    pub renewed: Option<u64>,
 }
 
 impl Record for HoldRecord {
@@ -57,6 +72,20 @@ impl Record for HoldRecord {
 }
 
 impl HoldRecord {
+    pub fn new(floor: u64, purpose: &str) -> Self {
+        let (purpose, opened_at) = (purpose.to_owned(), Timestamp::now());
+        Self { floor, purpose, opened_at, yields_at: None, overtaken: false, renewed: None }
+    }
+
+    pub fn present_floor(&self) -> u64 {
+        self.renewed.unwrap_or(self.floor)
+    }
+
+    /// Folds and cuts rely only on what they store and on a parent that stays pinned.
+    pub fn trusts_seals(&self) -> bool {
+        ![Hold::FOLD, Hold::CUT].contains(&self.purpose.as_str())
+    }
+
     /// Whether others may close the hold once its owner seems gone. That only makes the owner's commit fail.
     pub fn expires(&self) -> bool {
         !self.purpose.starts_with(Hold::TRANSFER)
@@ -76,32 +105,71 @@ pub enum HoldError {
 impl Hold {
     /// A hold whose purpose starts with this ends only by its job's commit or cancel.
     pub const TRANSFER: &str = "transfer";
+    pub const IMPORT: &str = "import";
+    pub const FOLD: &str = "fold";
+    pub const CUT: &str = "snapshot";
 
     /// Opens the hold, or returns it unchanged if it is open already.
     pub async fn open(tx: &Txn, id: &str, purpose: &str) -> Result<Self, CatalogError> {
         let (open, generation) =
             futures::try_join!(tx.get::<HoldRecord>(id), Generation::read(tx))?;
-        let floor = open.as_ref().map_or(generation.g - 1, |record| record.floor);
+        let floor = open.as_ref().map_or(generation.g - 1, HoldRecord::present_floor);
         if open.is_none() {
-            tx.put(
-                id,
-                &HoldRecord {
-                    floor,
-                    purpose: purpose.to_owned(),
-                    opened_at: jiff::Timestamp::now(),
-                },
-            );
+            tx.put(id, &HoldRecord::new(floor, purpose));
         }
         Ok(Self { id: id.to_owned(), floor })
     }
 
-    /// Makes the transaction depend on the hold being open. Call it wherever a new root is pinned.
+    /// Makes the transaction depend on the hold having protected its floor all along. Call it
+    /// wherever a new root is pinned.
     pub async fn require(&self, tx: &Txn) -> Result<(), HoldError> {
-        match tx.get::<HoldRecord>(&self.id).await? {
-            // The same id with another floor was closed and reopened, and a sweep may have run between.
-            Some(record) if record.floor == self.floor => Ok(()),
-            _ => Err(HoldError::Gone(self.id.clone())),
+        if self.is_intact(tx).await? { Ok(()) } else { Err(HoldError::Gone(self.id.clone())) }
+    }
+
+    /// As [`Hold::require`], for an owner that renews its hold: false if it was overtaken.
+    pub async fn is_intact(&self, tx: &Txn) -> Result<bool, HoldError> {
+        let record = self.record(tx).await?;
+        // With another floor it was renewed or reopened, and a sweep may have run between.
+        Ok(record.present_floor() == self.floor && !record.overtaken)
+    }
+
+    /// Lets collection overtake the hold, once `grace` has passed. From now on the owner must keep
+    /// pinned whatever it would not store again.
+    pub async fn give_way(&self, tx: &Txn, grace: SignedDuration) -> Result<(), HoldError> {
+        let (record, now) = (self.record(tx).await?, Timestamp::now());
+        if !grace.is_zero() || record.yields_at.is_none_or(|at| at > now) {
+            tx.put(&self.id, &HoldRecord { yields_at: Some(now + grace), ..record });
         }
+        Ok(())
+    }
+
+    pub async fn gives_way(&self, tx: &Txn) -> Result<bool, HoldError> {
+        Ok(self.record(tx).await?.yields_at.is_some())
+    }
+
+    /// The hold at a floor that it protects for `grace` at least. One that gives way gets a fresh
+    /// floor if it was overtaken, or if a loss has voided the seals at its own.
+    pub async fn renew(&self, tx: &Txn, grace: SignedDuration) -> Result<Self, HoldError> {
+        let (record, generation, loss) =
+            futures::join!(self.record(tx), Generation::read(tx), Loss::read(tx));
+        let (known, fresh, loss) = (record?, generation?.g - 1, loss?);
+        let mut record = known.clone();
+        if let Some(yields_at) = &mut record.yields_at {
+            if !grace.is_zero() {
+                *yields_at = (Timestamp::now() + grace).max(*yields_at);
+            }
+            if known.overtaken || known.present_floor() < loss.floor {
+                (record.renewed, record.overtaken) = (Some(fresh), false);
+            }
+        }
+        if record != known {
+            tx.put(&self.id, &record);
+        }
+        Ok(Self { id: self.id.clone(), floor: record.present_floor() })
+    }
+
+    async fn record(&self, tx: &Txn) -> Result<HoldRecord, HoldError> {
+        tx.get(&self.id).await?.ok_or_else(|| HoldError::Gone(self.id.clone()))
     }
 
     pub fn close(&self, tx: &Txn) {
@@ -113,7 +181,7 @@ impl Hold {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pin {
     pub roots: Vec<Root>,
-    /// The roots are still arriving while this hold exists, so marks skip them and the hold covers them.
+    /// The roots are still arriving while this hold exists, so any part of them may be absent.
     #[serde(default)]
     pub covered_by: Option<String>,
 }

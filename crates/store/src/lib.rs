@@ -27,6 +27,7 @@ mod upkeep;
 use std::ops::RangeInclusive;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use format::{Fingerprint, Packed};
@@ -85,6 +86,7 @@ impl Entry {
 #[derive(Clone)]
 pub struct Store {
     disks: Arc<Disks>,
+    least_stamp: Arc<AtomicU64>,
 }
 
 impl Store {
@@ -96,12 +98,25 @@ impl Store {
     /// Shares the chunks equally among `dirs`. A folder must keep its place in the list, and the
     /// list its length, for as long as any of them holds chunks.
     pub fn open_across(dirs: &[impl AsRef<Path>], options: Options) -> Result<Self> {
-        Ok(Self { disks: Arc::new(Disks::open(dirs, options)?) })
+        Ok(Self { disks: Arc::new(Disks::open(dirs, options)?), least_stamp: Arc::default() })
     }
 
     fn commit<'a>(&self, edits: impl Iterator<Item = Edit<'a>>) -> Result<Vec<bool>> {
         let commit = |node: &Node, edits: &[Edit<'a>]| node.commit(edits.iter().copied());
         self.disks.spread(&edits.collect_vec(), |edit| edit.id().prefix(), commit)
+    }
+
+    /// Has [`Self::stamp_for`] give every writer `stamp` or later.
+    ///
+    /// This keeps a sweep from deleting what an overtaken transfer brings after its maps were
+    /// marked. The transfer would notice, but would have to send those chunks again.
+    pub fn stamp_at_least(&self, stamp: u64) {
+        self.least_stamp.store(stamp, Relaxed);
+    }
+
+    /// The stamp for a writer at this floor. A floor of 0 is a look that relies on nothing.
+    pub fn stamp_for(&self, floor: u64) -> u64 {
+        if floor == 0 { 0 } else { floor.max(self.least_stamp.load(Relaxed)) }
     }
 
     /// Stores chunks stamped at least `floor`. The caller has checked them against their names.

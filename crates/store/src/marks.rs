@@ -20,7 +20,7 @@ use xxhash_rust::xxh3::xxh3_64;
 use crate::disks::together;
 use crate::edit::Edit;
 use crate::node::Node;
-use crate::runs::{Run, Sorter};
+use crate::runs::{Run, Sorter, merge};
 use crate::{Entry, Error, Result, Store};
 
 const MAGIC: [u8; 4] = *b"FSM1";
@@ -78,10 +78,22 @@ struct Share {
     node: Arc<Node>,
     prefixes: Sorter<8>,
     pages: Sorter<32>,
+    spared: Sorter<8>,
 }
 
 fn folder(store_dir: &Path) -> PathBuf {
     store_dir.join("marks")
+}
+
+/// The marks that belong on the disk at `position`.
+fn keys_on(
+    store: &Store,
+    position: usize,
+    data: &[u64],
+    pages: &[Fingerprint],
+) -> impl Iterator<Item = [u8; 8]> {
+    let prefixes = data.iter().copied().chain(pages.iter().map(|page| page.prefix()));
+    prefixes.filter(move |&prefix| store.disks.position(prefix) == position).map(u64::to_be_bytes)
 }
 
 impl Marking {
@@ -94,11 +106,19 @@ impl Marking {
     pub fn add(&mut self, data: &[u64], pages: &[Fingerprint]) -> Result<()> {
         self.health.clone()?;
         self.health = self.shares.iter_mut().enumerate().try_for_each(|(position, share)| {
-            let here = |prefix: u64| self.store.disks.position(prefix) == position;
-            let prefixes = data.iter().copied().chain(pages.iter().map(|page| page.prefix()));
-            share.prefixes.extend(prefixes.filter(|&prefix| here(prefix)).map(u64::to_be_bytes))?;
-            let pages = pages.iter().filter(|page| here(page.prefix()));
-            share.pages.extend(pages.map(|page| *page.as_bytes()))
+            share.prefixes.extend(keys_on(&self.store, position, data, pages))?;
+            let here =
+                pages.iter().filter(|page| self.store.disks.position(page.prefix()) == position);
+            share.pages.extend(here.map(|page| *page.as_bytes()))
+        });
+        self.health.clone()
+    }
+
+    /// Keeps chunks and pages that may not have arrived. They are neither missed nor resealed.
+    pub fn spare(&mut self, data: &[u64], pages: &[Fingerprint]) -> Result<()> {
+        self.health.clone()?;
+        self.health = self.shares.iter_mut().enumerate().try_for_each(|(position, share)| {
+            share.spared.extend(keys_on(&self.store, position, data, pages))
         });
         self.health.clone()
     }
@@ -130,7 +150,12 @@ impl Share {
                 fs::remove_file(file.path())?;
             }
         }
-        Ok(Self { node, prefixes: Sorter::new(&dir), pages: Sorter::new(&dir) })
+        Ok(Self {
+            node,
+            prefixes: Sorter::new(&dir),
+            pages: Sorter::new(&dir),
+            spared: Sorter::new(&dir),
+        })
     }
 
     fn finish(
@@ -145,15 +170,14 @@ impl Share {
         header.extend(xxh3_64(&header).to_le_bytes());
         let mut file = tempfile::NamedTempFile::new_in(&dir)?;
         file.write_all(&header)?;
-        Run::write(file.as_file(), self.prefixes.keys())?;
-        drop(self.prefixes);
+        Run::write(file.as_file(), merge([self.prefixes.keys(), self.spared.keys()].into_iter()))?;
+        drop(self.spared);
         // A crash before the rename leaves no marks, and so no sweep.
         file.as_file().sync_data()?;
-        let file = file.persist(dir.join(cycle.to_string())).map_err(|e| e.error)?;
+        file.persist(dir.join(cycle.to_string())).map_err(|e| e.error)?;
         File::open(&dir)?.sync_all()?;
 
-        let run = Run::at(file, header.len() as u64);
-        let (mut marks, mut missing) = (Cursor::new(run.keys()), Missing::default());
+        let (mut marks, mut missing) = (Cursor::new(self.prefixes.keys()), Missing::default());
         self.node.index.scan(&(0..=u64::MAX), |batch| {
             for (id, _) in batch {
                 if marks.seek(id.prefix(), |skipped| missing.note(skipped))? {

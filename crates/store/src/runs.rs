@@ -160,7 +160,7 @@ fn temporary_run<const N: usize>(
 
 /// The union of ascending sources. An error comes out as soon as it is met, ahead of any key that
 /// its source might still have held.
-fn merge<const N: usize>(
+pub fn merge<const N: usize>(
     sources: impl Iterator<Item = impl Iterator<Item = Result<[u8; N]>>>,
 ) -> impl Iterator<Item = Result<[u8; N]>> {
     let before = |a: &Result<[u8; N]>, b: &Result<[u8; N]>| {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::extract::State;
 use axum::response::Response;
-use flock::{Begun, Committed, Import, ImportRequest};
+use flock::{Begun, Committed, ImportRequest, Tally};
 use format::{Branch, Name};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
@@ -16,7 +16,7 @@ use super::auth::{Caller, Scope};
 use super::extract::{Bulk, Json, Path, Reply, at_most, postcard_reply, reply};
 use super::signer::Signer;
 use super::spans::Intake;
-use crate::wire::{self, Commit, ImportBegun, NewBranch, Spans};
+use crate::wire::{self, Commit, ImportBegun, NewBranch, Outcome, Spans};
 use crate::{Code, Empty, Problem, Role};
 
 /// The level of the top page of the largest disk.
@@ -31,16 +31,17 @@ pub fn bulk_routes() -> OpenApiRouter<Api> {
 }
 
 /// The open import, and the signer of its receipts.
-async fn open(api: &Api, project: &Name, id: &str) -> Result<(Arc<Import>, Signer), Problem> {
-    let load = async { Ok(Arc::new(api.flocks.import(project, id).await?)) };
-    let import = api.imports.get(format!("{project}/{id}"), load).await?;
-    let signer = signer(api, project, id).await?;
-    Ok((import, signer))
+async fn open(api: &Api, project: &Name, id: &str) -> Result<(Arc<Tally>, Signer), Problem> {
+    let load = async {
+        Ok(Arc::new(Tally::open(&api.flocks, api.flocks.import(project, id).await?).await?))
+    };
+    let tally = api.imports.get(format!("{project}/{id}"), load).await?;
+    Ok((tally, signer(api, project, id).await?))
 }
 
-/// An id stands for one hold and is never used again, so a receipt cannot outlive its seal.
+/// An id is never used again, so a receipt cannot outlive the pin on its page.
 async fn signer(api: &Api, project: &Name, id: &str) -> Result<Signer, Problem> {
-    Ok(Signer::of(api).await?.within(&("import", project, id)))
+    Ok(Signer::of(api).await?.within(&("pinned import", project, id)))
 }
 
 /// Starts an import.
@@ -53,11 +54,15 @@ async fn import(
     Path(flock): Path<Name>,
     Json(request): Json<ImportRequest>,
 ) -> Reply<ImportBegun> {
-    let begun = api.flocks.import_begin(&caller.project(Role::Operator)?, &flock, request).await;
-    reply(begun.map(|begun| match begun {
-        Begun::Open(open) => ImportBegun::Open(open.id),
+    let project = caller.project(Role::Operator)?;
+    let begun = match api.flocks.import_begin(&project, &flock, request).await? {
+        // Opened now, so that even an import that never sends anything gives way to collection.
+        Begun::Open(new) => {
+            open(&api, &project, &new.id).await.map(|_| ImportBegun::Open(new.id))?
+        }
         Begun::Done(committed) => ImportBegun::Done(committed),
-    }))
+    };
+    Ok(begun.into())
 }
 
 /// Offers spans of a disk, or sends the chunks that an offer was told to bring.
@@ -73,16 +78,25 @@ async fn spans(
 ) -> Result<Response, Problem> {
     let project = caller.project(Role::Operator)?;
     at_most(wire::SPANS_MAX, request.spans.len(), "spans")?;
-    let (open, signer) = open(&api, &project, &id).await?;
-    let parent = open.parent.as_ref().zip(request.disk);
-    let intake = Intake {
-        site: api.site.bulk(),
-        floor: open.hold.floor,
-        signer,
-        limited: caller.is_limited().then_some((Signer::of(&api).await?, project)),
-        parent: parent.and_then(|(parent, (vm, disk))| Some(parent.image(&vm, &disk)?.root)),
+    let (tally, signer) = open(&api, &project, &id).await?;
+    let parent = tally.import.parent.as_ref().zip(request.disk);
+    let parent = parent.and_then(|(parent, (vm, disk))| Some(parent.image(&vm, &disk)?.root));
+    let limited = caller.is_limited().then_some((Signer::of(&api).await?, project));
+    let take = |floor| {
+        let intake =
+            Intake { site: api.site.bulk(), floor, signer, limited: limited.clone(), parent };
+        let spans = request.spans.clone();
+        async move {
+            let replies = intake.take(spans).await?;
+            let stored = replies.iter().filter_map(|reply| match reply.outcome {
+                Outcome::Stored(receipt) => Some((receipt.level, receipt.page)),
+                Outcome::Needs(_) => None,
+            });
+            let stored = stored.collect();
+            Ok::<_, Problem>((replies, stored))
+        }
     };
-    postcard_reply(&intake.take(request.spans).await?)
+    postcard_reply(&tally.keep(take).await?)
 }
 
 /// Stores branch pages over pages that the import has receipts for.
@@ -96,7 +110,7 @@ async fn branches(
     Path(id): Path<String>,
     Bulk(request, _turn): Bulk<Vec<NewBranch>>,
 ) -> Result<Response, Problem> {
-    let (open, signer) = open(&api, &caller.project(Role::Operator)?, &id).await?;
+    let (tally, signer) = open(&api, &caller.project(Role::Operator)?, &id).await?;
     at_most(wire::BRANCHES_MAX, request.len(), "branches")?;
     let (mut receipts, mut pages) = (Vec::new(), Vec::new());
     for children in request {
@@ -112,8 +126,16 @@ async fn branches(
     }
     let site = api.site.bulk();
     let ids: Vec<_> = pages.iter().map(|page| page.id()).collect();
-    site.put(pages, open.hold.floor).await?;
-    site.seal(&ids, open.hold.floor).await?;
+    let store = async |floor| {
+        site.put(pages.clone(), floor).await?;
+        // The pages below may have been stamped before the hold was renewed.
+        site.seal(&ids, tally.import.hold.floor).await?;
+        Ok::<_, Problem>((
+            (),
+            receipts.iter().map(|receipt| (receipt.level, receipt.page)).collect(),
+        ))
+    };
+    tally.keep(store).await?;
     postcard_reply(&receipts)
 }
 

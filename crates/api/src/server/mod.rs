@@ -78,7 +78,7 @@ struct Shared {
     turns: Arc<Turns>,
     credentials: Recent<Credential>,
     signer: Recent<Signer>,
-    imports: Recent<Arc<flock::Import>>,
+    imports: Recent<Arc<flock::Tally>>,
     exports: Recent<()>,
 }
 

@@ -47,13 +47,19 @@ impl Signer {
         Grant { id, mac: self.mac(id.as_bytes()) }
     }
 
+    /// Says that the chunk was stamped at `floor`, whose low bytes take the place of the MAC's last.
     /// The message is longer than any receipt's, so one cannot pass for the other.
-    pub fn voucher(&self, chunk: Fingerprint) -> Mac {
-        self.mac([*chunk.as_bytes(), [0; 32]].as_flattened())
+    pub fn voucher(&self, chunk: Fingerprint, floor: u64) -> Mac {
+        let floor = (floor as u32).to_le_bytes();
+        let mut voucher = self.mac(&[&chunk.as_bytes()[..], &floor, &[0; 28]].concat());
+        voucher[12..].copy_from_slice(&floor);
+        voucher
     }
 
-    pub fn check_voucher(&self, chunk: Fingerprint, mac: Mac) -> Result<(), Problem> {
-        check(self.voucher(chunk), mac)
+    /// False for one that is genuine, but from before the import's hold was renewed.
+    pub fn check_voucher(&self, chunk: Fingerprint, floor: u64, mac: Mac) -> Result<bool, Problem> {
+        let issued_at = u32::from_le_bytes(*mac.last_chunk().expect("16 bytes"));
+        check(self.voucher(chunk, issued_at.into()), mac).map(|()| issued_at == floor as u32)
     }
 
     pub fn check_receipt(&self, receipt: &Receipt) -> Result<(), Problem> {

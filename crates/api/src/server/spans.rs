@@ -1,7 +1,7 @@
 //! Takes in an import's spans, asking only for the chunks that it needs.
 //!
 //! Nothing is remembered between requests, so any API node can take any of them. A receipt is
-//! issued only for a leaf that is sealed at the import's floor.
+//! issued only for a leaf that is sealed at the request's floor.
 //!
 //! A caller limited to a project must show a leaf's bytes, unless they are in the snapshot being
 //! updated or the project has shown them before. Until then the site is not even asked whether
@@ -94,11 +94,11 @@ impl Intake {
     }
 
     async fn examine(&self, span: wire::Span) -> Result<Offer, Problem> {
-        let (signer, is_update) = (self.signer, self.parent.is_some());
+        let (signer, floor, is_update) = (self.signer, self.floor, self.parent.is_some());
         let mut offer = if span.chunks.is_empty() {
-            check(span, &signer, is_update)?
+            check(span, &signer, floor, is_update)?
         } else {
-            compute(move || check(span, &signer, is_update)).await?
+            compute(move || check(span, &signer, floor, is_update)).await?
         };
         offer.parent = self.parent_leaf(offer.number).await?;
         offer.may_ask = match self.witness(&offer) {
@@ -197,12 +197,14 @@ impl Intake {
 
     fn vouchers(&self, offer: &Offer, wanted: impl Fn(&Fingerprint) -> bool) -> Vec<wire::Voucher> {
         let extents = (0..).zip(&offer.leaf.extents).filter(|(_, extent)| wanted(&extent.chunk));
-        extents.map(|(position, extent)| (position, self.signer.voucher(extent.chunk))).collect()
+        extents
+            .map(|(position, extent)| (position, self.signer.voucher(extent.chunk, self.floor)))
+            .collect()
     }
 }
 
 /// Accepts only what cutting a span can give: whole chunks, each the length that its extent says.
-fn check(span: wire::Span, signer: &Signer, is_update: bool) -> Result<Offer, Problem> {
+fn check(span: wire::Span, signer: &Signer, floor: u64, is_update: bool) -> Result<Offer, Problem> {
     let bad =
         |what: &str| Code::Invalid.because(format!("span {} {what}; import again", span.number));
     let page = Chunk::verify(span.leaf.0, span.leaf.1).ok().and_then(|c| Page::decode(&c).ok());
@@ -240,8 +242,7 @@ fn check(span: wire::Span, signer: &Signer, is_update: bool) -> Result<Offer, Pr
     for (position, mac) in span.vouchers {
         let extent = leaf.extents.get(usize::from(position));
         let id = extent.ok_or_else(|| bad("has a stray voucher"))?.chunk;
-        signer.check_voucher(id, mac)?;
-        vouched.insert(id);
+        vouched.extend(signer.check_voucher(id, floor, mac)?.then_some(id));
     }
     let page = leaf.encode().ok_or_else(|| bad("is empty"))?;
     Ok(Offer {

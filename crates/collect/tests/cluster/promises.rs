@@ -1,6 +1,7 @@
 //! What must stay, and what must go.
 
 use collect::{Cycle, Error};
+use jiff::SignedDuration;
 use site::HoldRecord;
 
 use super::*;
@@ -63,6 +64,81 @@ async fn what_a_transfer_was_told_it_has_outlives_its_only_snapshot() {
     }
 }
 
+async fn give_way(site: &Site, hold: &Hold, grace: SignedDuration) {
+    site.catalog().transact(|tx| async move { hold.give_way(&tx, grace).await }).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn deleted_data_goes_in_two_cycles_past_a_hold_that_gives_way() {
+    let cluster = cluster(3).await;
+    let site = &cluster.site();
+    // The arriving disk shares a span with the base, and only some of its pages are here.
+    let base = Disk::import(site, "base", 1).await;
+    let whole = tree::Memory::default();
+    let disk = Disk::write(&whole, 2).await.unwrap();
+    let hold = &site.open_hold("job", Hold::TRANSFER).await.unwrap();
+    let mut here = vec![disk.top()];
+    let page = async |id| whole.get(&[id]).await.unwrap().remove(0);
+    here.push(Page::decode(&page(disk.top()).await).unwrap().children()[0]);
+    site.put(whole.get(&here).await.unwrap(), hold.floor).await.unwrap();
+    let shared = base.leaves(site).await.pop().unwrap().1;
+    here.extend(shared.extents.iter().map(|extent| extent.chunk));
+    here.push(shared.encode().unwrap().0.page);
+    let arriving = Pin { roots: vec![disk.root], covered_by: Some("job".into()) };
+    site.catalog().put("arriving", &arriving).await.unwrap();
+    give_way(site, hold, SignedDuration::ZERO).await;
+
+    for seed in [10, 20, 30] {
+        Disk::import(site, "later", seed).await;
+        cycles(site, 1).await;
+        unpin(site, "later").await;
+        site.catalog().delete::<Pin>("base").await.unwrap();
+        let report = cycles(site, 2).await;
+        assert_eq!((report.blocked_by, &report.warnings[..]), (None, &[][..]));
+        assert_eq!(site.copies(&here).await.unwrap(), vec![3; here.len()]);
+        assert_eq!(copies(&cluster), 3 * here.len() as u64);
+    }
+    assert_eq!(site.sealed(&[disk.top()], 1).await.unwrap(), [false]);
+    assert!(matches!(commit(site, hold, "arriving", disk.root).await, Err(HoldError::Gone(_))));
+
+    let renew = |tx| async move { hold.renew(&tx, SignedDuration::from_hours(1)).await };
+    let renewed = site.catalog().transact(renew).await.unwrap();
+    Disk::write(&site.writer(&renewed), 2).await.unwrap();
+    assert_eq!(cycles(site, 2).await.blocked_by.as_deref(), Some("job"));
+    commit(site, &renewed, "arriving", disk.root).await.unwrap();
+    cycles(site, 2).await;
+    disk.assert_whole(site).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn what_an_overtaken_transfer_stores_during_a_cycle_is_not_swept() {
+    let cluster = cluster(3).await;
+    let site = &cluster.site();
+    let hold = &site.open_hold("job", Hold::TRANSFER).await.unwrap();
+    give_way(site, hold, SignedDuration::ZERO).await;
+    cycles(site, 2).await;
+    let marked = Cycle::mark(site).await.unwrap();
+    let disk = Disk::write(&site.writer(hold), 1).await.unwrap();
+    assert_eq!(marked.sweep().await.bytes_freed, 0);
+    disk.assert_whole(site).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_open_fold_keeps_no_deleted_snapshot() {
+    let cluster = cluster(3).await;
+    let site = &cluster.site();
+    let mut data = Disk::import(site, "deleted", 1).await.ids(site).await;
+    data.retain(|id| !id.is_page());
+    cycles(site, 2).await;
+    let hold = site.open_hold("fold", Hold::FOLD).await.unwrap();
+    let folded = Disk::write(&site.writer(&hold), 5).await.unwrap();
+    unpin(site, "deleted").await;
+    cycles(site, 2).await;
+    assert_eq!(site.copies(&data).await.unwrap(), vec![0; data.len()]);
+    commit(site, &hold, "folded", folded.root).await.unwrap();
+    folded.assert_whole(site).await;
+}
+
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_cycle_that_a_hold_makes_pointless_is_not_reported_as_run() {
     let cluster = cluster(3).await;
@@ -123,7 +199,7 @@ async fn folds_are_marked_through_their_unsealed_pages() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
-async fn an_arriving_root_is_left_to_its_hold() {
+async fn an_arriving_root_may_lack_pages_only_while_its_hold_is_open() {
     let cluster = cluster(3).await;
     let site = &cluster.site();
     let hold = site.open_hold("job", Hold::TRANSFER).await.unwrap();
@@ -132,7 +208,7 @@ async fn an_arriving_root_is_left_to_its_hold() {
     site.catalog().put("arriving", &arriving).await.unwrap();
     tree::write_span(&site.writer(&hold), disk.spans[&0].clone()).await.unwrap();
     let report = cycles(site, 4).await;
-    assert_eq!((report.bytes_freed, report.pages_marked), (0, 0));
+    assert_eq!((report.bytes_freed, &report.warnings[..]), (0, &[][..]));
 
     // Without the hold, the same pin is a damaged map, and nothing may be swept on its marks.
     site.close_hold(&hold).await.unwrap();
@@ -155,7 +231,7 @@ async fn abandoned_holds_are_closed_but_a_transfers_never_is() {
     for (purpose, hours) in [("import", 25), ("fold", 2), ("import", 2), (Hold::TRANSFER, 9000)] {
         let hold = site.open_hold(&format!("{purpose}{hours}"), purpose).await.unwrap();
         let opened_at = jiff::Timestamp::now() - jiff::SignedDuration::from_hours(hours);
-        let record = HoldRecord { floor: hold.floor, purpose: purpose.into(), opened_at };
+        let record = HoldRecord { opened_at, ..HoldRecord::new(hold.floor, purpose) };
         site.catalog().put(&hold.id, &record).await.unwrap();
         holds.push(hold);
     }

@@ -11,16 +11,19 @@ use site::{Hold, Loss, Pin};
 use crate::flocks::{Once, optional_name};
 use crate::handover::Standing;
 use crate::records::{Flock, Key, Receipt, Rescue, random_id};
-use crate::{Committed, Description, Error, Flocks, ImportRequest, Result};
+use crate::{Committed, Description, Error, Flocks, ImportRequest, Result, tally};
 
 pub const IDLE_MAX: SignedDuration = SignedDuration::from_hours(1);
+/// How long a commit keeps collection from overtaking its hold.
+const COMMIT_GRACE: SignedDuration = SignedDuration::from_secs(30);
 const TOUCH_PERIOD: SignedDuration = SignedDuration::from_mins(5);
 
 /// An import that has begun.
 #[derive(Clone, Debug)]
 pub struct Import {
     pub id: String,
-    /// Store the chunks with `site.writer(&hold)`.
+    /// As it was opened. Store the chunks through a [`crate::Tally`], or with `site.writer(&hold)`,
+    /// which holds collection back until the import ends.
     pub hold: Hold,
     /// With `update`, the flock's present state, kept until the import ends.
     pub parent: Option<Description>,
@@ -50,6 +53,9 @@ pub struct Lease {
     pub flock: Key,
     pub touched: Timestamp,
     pub purpose: Purpose,
+    /// The keys of an import's tallies.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub tallies: Vec<String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -92,7 +98,8 @@ impl Lease {
         purpose: Purpose,
         pinned: Option<&Description>,
     ) -> Self {
-        let lease = Self { id, flock: flock.clone(), touched: Timestamp::now(), purpose };
+        let (flock, touched) = (flock.clone(), Timestamp::now());
+        let lease = Self { id, flock, touched, purpose, tallies: Vec::new() };
         tx.put(&lease.id, &lease);
         if let Some(description) = pinned {
             tx.put(&lease.pin_key(), &Pin { roots: description.roots(), covered_by: None });
@@ -100,20 +107,34 @@ impl Lease {
         lease
     }
 
+    pub async fn add_tally(tx: &Txn, id: &str, key: &str) -> Result<()> {
+        let mut lease = tx.get::<Self>(id).await?.ok_or_else(|| ended(id))?;
+        lease.tallies.push(key.into());
+        tx.put(id, &lease);
+        Ok(())
+    }
+
     /// Ends a flock's unfinished imports, exports and verifications. Most were cut off by a fault,
-    /// and would keep its space for an hour.
-    pub async fn end_all(tx: &Txn, flock: &Key) -> Result<()> {
+    /// and would keep its space for an hour. Returns whether there were any.
+    pub async fn end_all(tx: &Txn, flock: &Key) -> Result<bool> {
+        let mut were_any = false;
         for (_, lease) in tx.list::<Self>("").await? {
             if lease.flock == *flock && !matches!(lease.purpose, Purpose::Imported(_)) {
                 lease.end(tx);
+                were_any = true;
             }
         }
-        Ok(())
+        Ok(were_any)
+    }
+
+    fn unpin(&self, tx: &Txn) {
+        tx.delete::<Pin>(&self.pin_key());
+        self.tallies.iter().for_each(|key| tally::delete(tx, key));
     }
 
     pub fn end(&self, tx: &Txn) {
         tx.delete::<Self>(&self.id);
-        tx.delete::<Pin>(&self.pin_key());
+        self.unpin(tx);
         if let Purpose::Import { hold, receipt, .. } = &self.purpose {
             hold.close(tx);
             // It did not act, so its request id may be used again.
@@ -147,7 +168,7 @@ impl Flocks {
                 None => None,
             };
             let id = random_id();
-            let hold = Hold::open(&tx, &format!("import/{id}"), "import").await?;
+            let hold = Hold::open(&tx, &format!("import/{id}"), Hold::IMPORT).await?;
             let pinned = parent.as_ref().map(|(_, description)| description.clone());
             let purpose = Purpose::Import {
                 hold,
@@ -186,7 +207,10 @@ impl Flocks {
             Begun::Done(committed) => return Ok(committed),
         };
         import.parent.iter().for_each(|parent| description.take_profiles(parent));
-        if let Err(error) = self.borrow_profiles(project, &import.hold, &mut description).await {
+        let first = &import.hold;
+        let renew = |tx: Txn| async move { Ok(first.renew(&tx, COMMIT_GRACE).await?) };
+        let hold = &self.transact(renew).await?;
+        if let Err(error) = self.borrow_profiles(project, hold, &mut description).await {
             // Profiles only speed boots up.
             tracing::warn!(%error, "could not borrow boot profiles for an import");
         }
@@ -199,14 +223,16 @@ impl Flocks {
         }
         self.transact(|tx| async move {
             let lease = Lease::find(&tx, project, id).await?.ok_or_else(|| ended(id))?;
-            let (hold, snapshot, parent, discard) = match &lease.purpose {
-                Purpose::Import { hold, snapshot, parent, discard, .. } => {
-                    (hold, snapshot.as_ref(), parent, *discard)
+            let (snapshot, parent, discard) = match &lease.purpose {
+                Purpose::Import { snapshot, parent, discard, .. } => {
+                    (snapshot.as_ref(), parent, *discard)
                 }
                 Purpose::Imported(committed) => return Ok(committed.clone()),
                 Purpose::Export { .. } => return Err(ended(id)),
             };
-            hold.require(&tx).await?;
+            if !hold.is_intact(&tx).await? {
+                return Err(Error::Unavailable("collection overtook the commit; try again".into()));
+            }
             if Loss::read(&tx).await?.floor != loss.floor {
                 return Err(Error::Unavailable(
                     "the site may just have lost chunks; try again".into(),
@@ -230,7 +256,7 @@ impl Flocks {
             flock.set_disks(&tx, description, None).await?;
             flock.save(&tx);
             hold.close(&tx);
-            tx.delete::<Pin>(&lease.pin_key());
+            lease.unpin(&tx);
             let committed =
                 Committed { flock: lease.flock.to_string(), snapshot: label.name.to_string() };
             Lease::open(

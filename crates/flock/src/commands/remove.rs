@@ -32,6 +32,13 @@ impl Flocks {
         let _ = tokio::time::timeout(HAND_OVER_WAIT, self.catalog().wait(&key.path(), is_settled))
             .await;
         self.once(&once, |tx| async move {
+            // A flock's first import is all that there is of it until the commit.
+            if name.is_none()
+                && Flock::find(&tx, key).await?.is_none()
+                && Lease::end_all(&tx, key).await?
+            {
+                return Ok(Removed { flock: key.to_string(), removed: vec![], kept: vec![] });
+            }
             let mut flock = Flock::load(&tx, key).await?;
             let mut transfers = BTreeSet::new();
             if let Some(name) = name {

@@ -120,8 +120,13 @@ fn the_first_releases_records_and_letters_open() {
         Purpose::Imported(Committed { flock: "shop".into(), snapshot: "s1".into() }),
         Purpose::Export { snapshot: Some(name("s1")), description: Default::default() },
     ];
-    let lease =
-        |purpose| Lease { id: "l1".into(), flock: shop.key.clone(), touched: time(), purpose };
+    let lease = |purpose| Lease {
+        id: "l1".into(),
+        flock: shop.key.clone(),
+        touched: time(),
+        purpose,
+        tallies: vec![],
+    };
     golden.holds("leases", purposes.map(lease));
 
     let asked = JobLetter {

@@ -1,7 +1,7 @@
 //! The destination's side of a copy or a move: fetching, launching and committing.
 //!
-//! The job's hold covers everything that has arrived. It closes only in a transaction that leaves
-//! no pin on data that is not whole: after the commit, or when nothing depends on the transfer.
+//! Pins may lead to data that has not arrived while the job's hold is open. It closes only in a
+//! transaction that leaves no such pin: after the commit, or when nothing depends on the transfer.
 
 use std::time::Duration;
 
@@ -9,10 +9,11 @@ use catalog::Txn;
 
 use jiff::Timestamp;
 use link::Transfer;
-use site::{Hold, Loss, Pin};
+use site::Pin;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
+use super::hold;
 use super::prepare::{prepare, prewarm};
 use crate::handover::{Arrival, Ask};
 use crate::records::{Cargo, Entry, Flock, Incoming, Job, Key, Outcome, Placed, Progress, Reached};
@@ -48,12 +49,17 @@ pub async fn step(runner: &Runner) -> Result<()> {
             prepare(runner, job, transfer, cargo).await?;
         }
         if (cargo.snapshot.is_some() || cargo.head_start) && job.task.reached < Reached::Committed {
-            pull(runner, job, transfer, cargo).await?;
+            runner.take_turn().await;
+            let pull = async |transfer| pull(runner, job, &transfer, cargo).await;
+            hold::until_intact(runner, transfer, pull).await?;
         }
         Ok(())
     });
-    let (launched, fetched) = tokio::join!(launching, fetching);
-    launched.and(fetched)?;
+    let giving_way = runner.persist(|| {
+        runner.update(|tx, job: Received| async move { hold::give_way(&tx, &job, cargo).await })
+    });
+    let (launched, fetched, gave_way) = tokio::join!(launching, fetching, giving_way);
+    launched.and(fetched).and(gave_way)?;
     // Whatever comes next interrupts this runner or ends its run.
     std::future::pending().await
 }
@@ -95,14 +101,9 @@ async fn launch(runner: &Runner) -> Result<()> {
     runner.update(record).await
 }
 
-/// Brings a whole round, and commits its snapshot if it has one.
-async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Cargo) -> Result<()> {
+/// Brings a whole round, and commits its snapshot if it has one. False if it must be walked again.
+async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Cargo) -> Result<bool> {
     let link = &runner.flocks.link;
-    runner.take_turn().await;
-    // The hold keeps its floor, and so all that has arrived. The walk trusts and stamps at a higher one.
-    let loss = runner.flocks.transact(|tx| async move { Ok(Loss::read(&tx).await?) }).await?;
-    let hold = Hold { floor: transfer.hold.floor.max(loss.floor), ..transfer.hold.clone() };
-    let walked = &Transfer { hold, ..transfer.clone() };
     let (sender, pulled) = watch::channel(link::Progress::default());
     let [nearly_staged, staged, mapped] = [(); 3].map(|()| CancellationToken::new());
     let is_in_use = job.task.arrival == Some(Arrival::Taken);
@@ -135,7 +136,7 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
             tokio::join!(nearly_staged.cancelled(), mapped.cancelled(), lull);
             tracing::debug!(job = job.id, "the walk begins");
         }
-        Box::pin(link.pull(walked, &cargo.wanted, sender)).await
+        Box::pin(link.pull(transfer, &cargo.wanted, sender)).await
     };
     let reporting = async {
         loop {
@@ -161,12 +162,11 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
     }
     report(runner, |progress| (progress.stalled, progress.bytes_remaining) = (None, Some(0))).await;
     let record = |tx: Txn, job| async move {
-        if Loss::read(&tx).await?.floor > walked.hold.floor {
-            let text =
-                "the destination may have lost chunks meanwhile, so it looks for all of them again";
-            return Err(Error::Unavailable(text.into()));
+        let is_intact = hold::is_intact(&tx, transfer).await?;
+        if is_intact {
+            commit(&tx, job, cargo).await?;
         }
-        commit(&tx, job, transfer, cargo).await
+        Ok(is_intact)
     };
     runner.update(record).await
 }
@@ -186,8 +186,7 @@ pub async fn report(runner: &Runner, change: impl FnOnce(&mut Progress)) {
 }
 
 /// Records that the round's snapshot, and everything that was made from it early, is whole.
-async fn commit(tx: &Txn, mut job: Received, transfer: &Transfer, cargo: &Cargo) -> Result<()> {
-    transfer.hold.require(tx).await?;
+async fn commit(tx: &Txn, mut job: Received, cargo: &Cargo) -> Result<()> {
     let label = cargo.snapshot.as_ref().filter(|_| job.task.target.is_some());
     if let Some(label) = label {
         let flock = Flock::find(tx, &job.flock).await?;
@@ -219,6 +218,7 @@ async fn commit(tx: &Txn, mut job: Received, transfer: &Transfer, cargo: &Cargo)
     }
     job.task.reached = Reached::Committed;
     job.set_lane(tx, None).await?;
+    hold::give_way(tx, &job, cargo).await?;
     save_or_close(tx, &mut job).await
 }
 
@@ -242,7 +242,7 @@ pub async fn close(tx: &Txn, job: &mut Received, outcome: Outcome) -> Result<()>
         flock.remove_snapshots(tx, |entry| waits_for(entry, &job.id) || is_spent(entry));
     }
     if let Some(transfer) = job.task.transfer.take() {
-        transfer.hold.close(tx);
+        hold::close(tx, &transfer);
     }
     tx.delete::<Pin>(&job.pin_key());
     tx.delete::<Cargo>(&job.id);

@@ -13,6 +13,7 @@ mod answer_tests;
 mod cargo;
 mod estimate;
 mod exchange;
+mod hold;
 pub mod incoming;
 pub mod outgoing;
 mod prepare;

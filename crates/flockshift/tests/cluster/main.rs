@@ -27,5 +27,6 @@ mod node_folders;
 mod protect;
 mod release_fixture;
 mod safe_defaults;
+mod space;
 mod stranded;
 mod user;

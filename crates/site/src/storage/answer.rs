@@ -201,11 +201,12 @@ impl Service {
         let (mut puts, mut raises, mut probes) =
             (Group::<(Entry, Packed)>::new(), Group::new(), Group::new());
         for (at, &(id, ref question)) in questions.iter().enumerate() {
+            let unsealed = |floor| Entry { id, stamp: self.store.stamp_for(floor), seal: None };
             match *question {
-                Question::Put(stamp, ref packed) => {
-                    puts.push(at, (Entry { id, stamp, seal: None }, packed.clone()))
+                Question::Put(floor, ref packed) => {
+                    puts.push(at, (unsealed(floor), packed.clone()))
                 }
-                Question::Have(stamp) => raises.push(at, Entry { id, stamp, seal: None }),
+                Question::Have(floor) => raises.push(at, unsealed(floor)),
                 Question::Seal(stamp) => raises.push(at, Entry { id, stamp, seal: Some(stamp) }),
                 Question::Sealed(floor) => probes.push(at, (id, floor)),
                 _ => unreachable!("reads and claims are answered apart"),

@@ -1,0 +1,187 @@
+//! What an import has stored so far, pinned as it goes.
+//!
+//! An import has no root until its end. So each page is pinned before the client hears of it, and
+//! the import's hold has to protect only the requests that are under way. Collection may overtake
+//! it at any time, which makes those requests run again.
+
+use std::collections::BTreeMap;
+
+use catalog::{Record, Txn};
+use format::{Branch, PageRef, Root};
+use jiff::SignedDuration;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use site::{Hold, Pin};
+use tokio::sync::oneshot;
+
+use crate::commands::lease::{Import, Lease};
+use crate::{Error, Flocks, Result};
+
+/// This many pages of one level are listed in a page of the next, which keeps the record small.
+const LOOSE_PAGES_MAX: usize = 32;
+/// The highest that a page can have.
+const LEVEL_MAX: u8 = 6;
+/// A request that was overtaken is given this long to run again, and twice as long each time after.
+const GRACE: SignedDuration = SignedDuration::from_secs(2);
+const ATTEMPTS_MAX: u32 = 6;
+
+/// A sealed page, after its level.
+pub type Stored = (u8, PageRef);
+
+/// The pages that one API node has pinned for one import, by level. Its pin has the same key.
+#[derive(Clone, Default, Serialize, Deserialize)]
+struct Pages(BTreeMap<u8, Vec<PageRef>>);
+
+impl Record for Pages {
+    const TABLE: &str = "tally";
+}
+
+impl Pages {
+    /// Returns the pages that were made to list others, which must be stored.
+    fn add(&mut self, stored: impl IntoIterator<Item = Stored>) -> Vec<format::Chunk> {
+        let mut lists = Vec::new();
+        for (mut level, mut page) in stored {
+            loop {
+                let loose = self.0.entry(level).or_default();
+                loose.extend((!loose.contains(&page)).then_some(page));
+                if loose.len() < LOOSE_PAGES_MAX || level == LEVEL_MAX {
+                    break;
+                }
+                level += 1;
+                let list = Branch { level, children: (0..).zip(loose.drain(..)).collect() };
+                let (listing, chunk) = list.encode().expect("not empty");
+                lists.push(chunk);
+                page = listing;
+            }
+        }
+        lists
+    }
+
+    /// With no size, none of these is taken for a disk that a transfer could use as its base.
+    fn pin(&self) -> Pin {
+        let roots = self.0.values().flatten().map(|&page| Root { size: 0, top: Some(page) });
+        Pin { roots: roots.collect(), covered_by: None }
+    }
+}
+
+pub(crate) fn delete(tx: &Txn, key: &str) {
+    tx.delete::<Pages>(key);
+    tx.delete::<Pin>(key);
+}
+
+/// Pins the pages of one import's requests at one API node. Requests share catalog writes.
+pub struct Tally {
+    flocks: Flocks,
+    pub import: Import,
+    /// The hold as last renewed.
+    hold: Mutex<Hold>,
+    waiting: Mutex<Vec<Waiting>>,
+    writing: tokio::sync::Mutex<()>,
+}
+
+struct Waiting {
+    floor: u64,
+    pages: Vec<Stored>,
+    pinned: oneshot::Sender<()>,
+}
+
+impl Tally {
+    /// From now on, the import keeps only what goes through [`Tally::keep`].
+    pub async fn open(flocks: &Flocks, import: Import) -> Result<Self> {
+        let first = &import.hold;
+        let open = |tx: Txn| async move {
+            if !first.gives_way(&tx).await? {
+                first.give_way(&tx, SignedDuration::ZERO).await?;
+            }
+            Ok(first.renew(&tx, SignedDuration::ZERO).await?)
+        };
+        let hold = flocks.transact(open).await?.into();
+        let (waiting, writing) = Default::default();
+        Ok(Self { flocks: flocks.clone(), import, hold, waiting, writing })
+    }
+
+    /// Runs `store` at a floor that holds until the pages that it returns are pinned.
+    pub async fn keep<T, E: From<Error>, F: Future<Output = Result<(T, Vec<Stored>), E>>>(
+        &self,
+        store: impl Fn(u64) -> F,
+    ) -> Result<T, E> {
+        for attempt in 0..ATTEMPTS_MAX {
+            let floor = self.hold.lock().floor;
+            let (reply, pages) = store(floor).await?;
+            if pages.is_empty() || self.pin(floor, pages).await? {
+                return Ok(reply);
+            }
+            let (first, grace) = (&self.import.hold, GRACE * (1 << attempt));
+            let renew = |tx: Txn| async move { Ok(first.renew(&tx, grace).await?) };
+            *self.hold.lock() = self.flocks.transact(renew).await?;
+        }
+        Err(Error::Unavailable("collection keeps overtaking the import; try again".into()).into())
+    }
+
+    /// Whoever's turn it is writes for all who wait. False if the pages may not have been pinned.
+    async fn pin(&self, floor: u64, pages: Vec<Stored>) -> Result<bool> {
+        let (pinned, mut outcome) = oneshot::channel();
+        self.waiting.lock().push(Waiting { floor, pages, pinned });
+        let turn = tokio::select! {
+            biased;
+            outcome = &mut outcome => return Ok(outcome.is_ok()),
+            turn = self.writing.lock() => turn,
+        };
+        let hold = self.hold.lock().clone();
+        let mut batch = std::mem::take(&mut *self.waiting.lock());
+        batch.retain(|waiting| waiting.floor == hold.floor);
+        let pages = Vec::from_iter(batch.iter().flat_map(|waiting| waiting.pages.iter().copied()));
+        if self.flocks.transact(|tx| self.record(tx, &hold, &pages)).await? {
+            batch.drain(..).for_each(|waiting| _ = waiting.pinned.send(()));
+        }
+        drop((batch, turn));
+        Ok(outcome.await.is_ok())
+    }
+
+    async fn record(&self, tx: Txn, hold: &Hold, stored: &[Stored]) -> Result<bool> {
+        let key = format!("lease/{}/{}", self.import.id, self.flocks.me);
+        let (is_intact, known) = tokio::join!(hold.is_intact(&tx), tx.get::<Pages>(&key));
+        if !is_intact? {
+            return Ok(false);
+        }
+        let mut pages = match known? {
+            Some(pages) => pages,
+            None => {
+                Lease::add_tally(&tx, &self.import.id, &key).await.map(|()| Pages::default())?
+            }
+        };
+        self.flocks.site.put(pages.add(stored.iter().copied()), hold.floor).await?;
+        tx.put(&key, &pages);
+        tx.put(&key, &pages.pin());
+        Ok(true)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::collections::{HashMap, HashSet};
+
+    use format::{Fingerprint, Page, SPAN_BLOCKS};
+
+    use super::*;
+
+    #[test]
+    fn a_few_roots_lead_to_every_page() {
+        let page = |n: u32| Fingerprint::of_page(&n.to_le_bytes());
+        let leaves = (0..40_000).map(|n| PageRef { page: page(n), blocks: SPAN_BLOCKS as u64 });
+        let mut pages = Pages::default();
+        let lists = pages.add(leaves.map(|leaf| (0, leaf)));
+        let lists: HashMap<_, _> = lists.into_iter().map(|list| (list.id(), list)).collect();
+
+        let mut next = Vec::from_iter(pages.pin().roots.iter().map(|root| root.top.unwrap().page));
+        assert!(next.len() < 4 * LOOSE_PAGES_MAX);
+        let mut reached = HashSet::new();
+        while let Some(id) = next.pop() {
+            match lists.get(&id) {
+                Some(list) => next.extend(Page::decode(list).unwrap().children()),
+                None => _ = reached.insert(id),
+            }
+        }
+        assert_eq!(reached, (0..40_000).map(page).collect());
+    }
+}
