@@ -130,6 +130,8 @@ pub struct Complete {
     pub lacking_bytes_max: u64,
     /// The basis is another clone, and so has data of its own where this disk has.
     pub basis_is_sibling: bool,
+    /// The site has an earlier snapshot of the flock. Such a move is always coded in full.
+    pub is_repeat: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -140,7 +142,7 @@ pub struct Completed {
 }
 
 impl Method for Complete {
-    const NAME: &str = "link.complete.v1";
+    const NAME: &str = "link.complete.v2";
     type Reply = Result<Completed, LinkError>;
 }
 

@@ -12,7 +12,7 @@ use link::testing::{Options, Pair};
 struct Complete;
 
 impl rpc::Method for Complete {
-    const NAME: &str = "link.complete.v1";
+    const NAME: &str = "link.complete.v2";
     type Reply = ();
 }
 

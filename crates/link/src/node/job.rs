@@ -2,7 +2,7 @@
 
 use std::collections::{HashMap, VecDeque};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use catalog::{CatalogError, Record};
@@ -48,6 +48,8 @@ pub struct Job {
     pub remaining_bytes: AtomicU64,
     pub boot_remaining_bytes: AtomicU64,
     pub ahead_bytes: AtomicU64,
+    /// Whether it is known to be the flock's first transfer, which may trade bytes for speed.
+    pub is_first: AtomicBool,
     /// Cloned by each task that has yet to learn what its part of the boot set lacks.
     pub surveys: Arc<()>,
     staging_heard: Mutex<Option<Instant>>,
@@ -119,6 +121,7 @@ impl LinkNode {
             remaining_bytes: AtomicU64::new(0),
             boot_remaining_bytes: AtomicU64::new(UNKNOWN_BOOT_BYTES),
             ahead_bytes: AtomicU64::new(0),
+            is_first: AtomicBool::new(false),
             surveys: Arc::default(),
             staging_heard: Mutex::default(),
             shares: Default::default(),

@@ -269,8 +269,9 @@ impl Lanes {
             credit.expect(self.coded_bytes(index, &flight.wants));
             let (mut coded_bytes, ratio) = (1, self.slots[index].ratio(&flight.wants[0]));
             flight.room = Some(room);
+            let is_fast = credit.is_fast && errand.job.is_first.load(Relaxed);
             let raw_bytes = lane
-                .carry(errand, &mut flight, budget_bytes(credit.bytes), credit.is_fast, |bytes| {
+                .carry(errand, &mut flight, budget_bytes(credit.bytes), is_fast, |bytes| {
                     coded_bytes = bytes;
                     credit.spend(bytes);
                 })

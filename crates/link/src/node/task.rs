@@ -190,9 +190,13 @@ impl LinkNode {
     /// Seals leaves, once every chunk below them is durable at the transfer's floor.
     pub(super) async fn complete(
         self: &Arc<Self>,
-        Complete { order, disk, leaves: mut taken, lacking_bytes_max, basis_is_sibling }: Complete,
+        request: Complete,
     ) -> Result<Completed, LinkError> {
+        let Complete {
+            order, disk, leaves: mut taken, lacking_bytes_max, basis_is_sibling, ..
+        } = request;
         let job = self.take_on(&order).await?;
+        job.is_first.store(!request.is_repeat, Relaxed);
         // Guesses go anywhere on the disk, and an elder is only known to have arrived here.
         if !basis_is_sibling {
             job.note_basis(disk);

@@ -40,8 +40,8 @@ const REACTION_S: f64 = 0.05;
 /// The least delay is forgotten after one to two of these, so that a new route is accepted.
 const BASE_MEMORY_S: f64 = 35.0;
 pub const PEAK_HALF_LIFE_S: f64 = 10.0;
-/// Well above 1 Gbit/s, up to which every byte is worth coding for. See journal/forwarding.md.
-const RATE_FAST: f64 = 200e6;
+/// A link is fast once it has carried clearly more than 1 Gbit/s, up to which every byte is worth coding for. See journal/forwarding.md.
+const RATE_FAST: f64 = 145e6;
 /// For each round, a node that could send more closes this much of its gap to the site's mean.
 const CATCH_UP: f64 = 0.1;
 const TIMER_TICK_S: f64 = 0.0015;
@@ -60,24 +60,29 @@ pub struct Reading {
 pub struct Estimate {
     share: f64,
     pub starting: bool,
+    has_filled: bool,
 }
 
 impl Default for Estimate {
     fn default() -> Self {
-        Estimate { share: RATE_START, starting: true }
+        Estimate { share: RATE_START, starting: true, has_filled: false }
     }
 }
 
 impl Estimate {
     pub fn mean(all: &[Estimate]) -> Option<Estimate> {
         let share = all.iter().map(|one| one.share).sum::<f64>() / all.len() as f64;
-        (!all.is_empty()).then(|| Estimate { share, starting: all.iter().all(|one| one.starting) })
+        (!all.is_empty()).then(|| Estimate {
+            share,
+            starting: all.iter().all(|one| one.starting),
+            has_filled: all.iter().any(|one| one.has_filled),
+        })
     }
 
     /// The link may have changed, so the rate starts two steps below the old one.
     pub fn after_pause(self, peak: f64) -> Estimate {
         let share = (self.share.min(peak) / GAIN / GAIN).max(self.share.min(RATE_START));
-        Estimate { share, starting: true }
+        Estimate { share, starting: true, ..self }
     }
 }
 
@@ -140,6 +145,7 @@ pub struct Rate {
     part_felt: f64,
     site_share: f64,
     site_peak: f64,
+    has_filled: bool,
     demand_bytes: Option<u32>,
     /// Since the last probe.
     delivered_bytes: f64,
@@ -169,6 +175,7 @@ impl Default for Rate {
             part_felt: 1.0,
             site_share: RATE_START,
             site_peak: 0.0,
+            has_filled: false,
             demand_bytes: None,
             delivered_bytes: 0.0,
             window_was_full: false,
@@ -195,12 +202,13 @@ impl Rate {
         (self.share * self.part.sqrt() * PIECE_S).clamp(PIECE_BYTES.0, PIECE_BYTES.1) as u64
     }
 
+    /// A link that has never been full may be fast too, and coding would keep it from showing that.
     pub fn is_fast(&self) -> bool {
-        self.share.max(self.site_peak) >= RATE_FAST
+        self.site_peak >= RATE_FAST || (!self.has_filled && self.share >= RATE_FAST)
     }
 
     pub fn estimate(&self) -> Estimate {
-        Estimate { share: self.share, starting: self.starting }
+        Estimate { share: self.share, starting: self.starting, has_filled: self.has_filled }
     }
 
     /// For when the site's first link node does not answer.
@@ -236,6 +244,7 @@ impl Rate {
     /// Call when work begins after a pause.
     pub fn resume(&mut self, Lease { part, estimate, .. }: Lease) {
         self.samples.clear();
+        self.has_filled = estimate.has_filled;
         (self.share, self.sending, self.starting) =
             (estimate.share, estimate.share, estimate.starting);
         (self.demand_bytes, self.queue, self.part_felt) = (None, 0.0, part);
@@ -338,7 +347,7 @@ impl Rate {
             false => 0.0,
         };
         if self.starting && is_full && self.peak > 0.0 {
-            self.starting = false;
+            (self.starting, self.has_filled) = (false, true);
             self.share = self.share.min(carried.max(self.share / GAIN / GAIN));
         } else if self.starting {
             self.share = self.share.max(if ever_limited { GAIN * carried } else { 0.0 });

@@ -121,8 +121,10 @@ impl Source {
     ) -> Result<Piece, String> {
         let at_source = |error| format!("at the source, {error}");
         let idle_cores = self.coding.available_permits();
-        let forwards = may_forward && self.effort.lock().forwards(idle_cores, self.cores);
-        let read = |disk, line| {
+        let hurries = may_forward && self.effort.lock().forwards(idle_cores, self.cores);
+        let read = |disk: Option<Disk>, line| {
+            // A disk with a basis has its chunks opened anyway, and gains more from a stream.
+            let forwards = hurries && disk.is_some_and(|disk| disk.basis.is_none());
             timed(ask.class, "read", self.read(ask.class, disk, &ask.items, &held, line, forwards))
         };
         let piece = match ask.turn {
@@ -142,7 +144,8 @@ impl Source {
                     read(place.disk, Some(place.line)).await.map_err(at_source)?;
                 let before = timed(ask.class, "stream", OptionFuture::from(place.before)).await;
                 let withdrawn = || self.streams.begin_coding(call.connection, turn.number);
-                let coding = self.code(&ask, before.and_then(Result::ok), inputs, withdrawn);
+                let coding =
+                    self.code(&ask, before.and_then(Result::ok), inputs, hurries, withdrawn);
                 let (stream, piece) = timed(ask.class, "code", coding).await;
                 _ = place.after.send(stream);
                 piece
@@ -158,17 +161,23 @@ impl Source {
         ask: &Ask,
         stream: Option<Stream>,
         mut inputs: Vec<Input>,
+        hurries: bool,
 
         withdrawn: impl FnOnce() -> Vec<u16>,
     ) -> (Stream, Piece) {
         let now = || self.clock.1.elapsed().as_secs_f64();
         let link_nodes = self.site.catalog().members().borrow().with_role(Role::Link).count();
-        let step_max = if ask.class == Class::Bulk { Step::MOST } else { Step::USUAL };
+        let step_max = match ask.class {
+            _ if hurries => Step::QUICK,
+            Class::Bulk => Step::MOST,
+            Class::Boot | Class::Demand => Step::USUAL,
+        };
         let step =
             self.effort.lock().choose(now(), Means { cores: self.cores, link_nodes }).min(step_max);
         let (mut encoder, mut long) = stream.map_or((None, None), |s| (Some(s.encoder), s.long));
         encoder.take_if(|old| {
-            old.step != step && (old.history_bytes >= FRAME_BYTES_MIN || old.step.must_become(step))
+            old.step != step
+                && (old.history_bytes >= FRAME_BYTES_MIN || hurries || old.step.must_become(step))
         });
         if long.is_none() {
             long = self.long_streams.clone().try_acquire_owned().ok();

@@ -70,7 +70,8 @@ pub async fn pull(
     wanted: &[Wanted],
     progress: watch::Sender<Progress>,
 ) -> Result<(), LinkError> {
-    let team = Team::new(crew, transfer, Class::Bulk, None);
+    let mut team = Team::new(crew, transfer, Class::Bulk, None);
+    team.is_repeat = wanted.iter().any(|wanted| wanted.basis.is_some());
     let logical_bytes = wanted.iter().map(|wanted| wanted.root.data_bytes()).sum();
     progress.send_replace(Progress {
         logical_bytes,

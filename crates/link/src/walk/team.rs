@@ -37,6 +37,8 @@ pub struct Team {
     pub crew: Crew,
     pub site: Site,
     pub order: Order,
+    /// See [`Complete::is_repeat`].
+    pub is_repeat: bool,
     /// How long one step may keep failing. `None` for ever.
     patience: Option<Duration>,
     members: Mutex<HashMap<Name, Member>>,
@@ -58,6 +60,7 @@ impl Team {
             crew: crew.clone(),
             site: site_for(&crew.site, class),
             order: Order { transfer: transfer.clone(), class },
+            is_repeat: true,
             patience,
             members: Mutex::default(),
             trouble: Mutex::default(),
@@ -102,6 +105,7 @@ impl Team {
             leaves: leaves.to_vec(),
             lacking_bytes_max,
             basis_is_sibling,
+            is_repeat: self.is_repeat,
         };
         let attempt = || self.run_at(None, &request);
         // Claims keep two attempts from asking for the same chunk, so the faster node does most.
