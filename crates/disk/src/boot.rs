@@ -1,4 +1,4 @@
-//! Fetching ahead of a guest along its boot profile, and recording its boot.
+//! Fetching ahead of a guest along its boot profile, and recording its boot and its heat.
 //!
 //! All of it is optional. A failure here costs time and nothing else.
 
@@ -7,7 +7,7 @@ use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
 
-use format::profile::{Profile, Recorder};
+use format::profile::{Counter, Profile, Recorder};
 use format::{BLOCK_BYTES, Fingerprint, Root};
 use futures::{StreamExt, TryStreamExt, stream};
 use link::Guide;
@@ -35,15 +35,20 @@ const BATCHES_IN_FLIGHT: usize = 12;
 /// How often a recording is looked at, to see whether it is worth storing.
 const REVIEW: Duration = Duration::from_secs(2);
 
-/// The boot that is being recorded.
+/// What is being recorded of the guest since its boot.
 pub(crate) struct Boot {
     began: Instant,
-    recorder: Recorder,
+    /// `None` if the guest was running already when it got this disk.
+    recorder: Option<Recorder>,
     /// The profile before this boot. Nothing is stored until it has been read.
     earlier: Option<Profile>,
+    /// Goes on from the heat in `earlier`, for as long as the guest runs.
+    uses: Option<Counter>,
     /// The bytes that `earlier` covers.
     expected: RangeSet<u64>,
-    /// A bit for each of the latest reads, set if it began outside those.
+    /// The lowest level of its heat that a transfer sends early.
+    hot_level: Option<u8>,
+    /// A bit for each of the latest reads, set if it was not foreseen.
     unforeseen: u64,
     sample: Vec<u64>,
     /// The distinct bytes that the guest has read.
@@ -52,20 +57,30 @@ pub(crate) struct Boot {
 }
 
 pub(crate) fn start(disk: &Arc<Attached>) {
+    follow(disk, Some(Recorder::default()));
+}
+
+fn follow(disk: &Arc<Attached>, recorder: Option<Recorder>) {
+    let is_booting = recorder.is_some();
     let (tasks, progress) = (disk.ended.child_token(), watch::Sender::new(0));
     let boot = Boot {
         began: Instant::now(),
-        recorder: Recorder::default(),
+        recorder,
         earlier: None,
+        uses: None,
         expected: RangeSet::new(),
+        hot_level: None,
         unforeseen: 0,
         sample: disk.state.lock().boot_sample.clone(),
         progress: progress.clone(),
         _tasks: tasks.clone().drop_guard(),
     };
     let mut current = disk.boot.lock();
+    if current.is_some() && !is_booting {
+        return;
+    }
     // A guest that boots again builds on its last boot, whether or not that was stored.
-    let earlier = current.as_ref().and_then(Boot::merged);
+    let earlier = current.as_mut().and_then(Boot::merged);
     *current = Some(boot);
     let disk = disk.clone();
     tokio::spawn(tasks.run_until_cancelled_owned(async move {
@@ -73,9 +88,15 @@ pub(crate) fn start(disk: &Arc<Attached>) {
             Some(earlier) => earlier,
             None => disk.stored_profile().await,
         };
+        let hot = earlier.heat.hot_levels(disk.state.lock().root.data_bytes());
         if let Some(boot) = &mut *disk.boot.lock() {
-            boot.expected = earlier.ranges().collect();
+            boot.hot_level = hot.last().map(|(level, _)| *level);
+            boot.expected = earlier.ranges().filter(|_| is_booting).collect();
+            boot.uses = Some(Counter::new(disk.size, &earlier.heat));
             boot.earlier = Some(earlier.clone());
+        }
+        if !is_booting {
+            return;
         }
         tokio::select! {
             () = disk.keep_ahead(&earlier, progress.subscribe()) => {}
@@ -85,26 +106,53 @@ pub(crate) fn start(disk: &Arc<Attached>) {
 }
 
 impl Boot {
-    fn merged(&self) -> Option<Profile> {
-        Some(self.earlier.as_ref()?.merge(self.recorder.profile()))
+    fn foresees(&self, offset: u64) -> bool {
+        let heat = self.earlier.as_ref().map(|earlier| &earlier.heat);
+        self.expected.contains(&offset)
+            || heat.zip(self.hot_level).is_some_and(|(heat, hot)| heat.level_at(offset) >= hot)
+    }
+
+    /// This boot's reads, if there have been any.
+    fn recorded(&self) -> Option<&Profile> {
+        self.recorder.as_ref().map(Recorder::profile).filter(|profile| !profile.is_empty())
+    }
+
+    fn merged(&mut self) -> Option<Profile> {
+        let mut merged =
+            self.earlier.as_ref()?.merge(self.recorded().unwrap_or(&Profile::default()));
+        merged.heat = self.uses.as_mut()?.heat().clone();
+        Some(merged)
     }
 }
 
 impl Attached {
-    pub fn record_touch(&self, range: Range<u64>) {
+    /// Counts a read or a write towards the disk's heat.
+    pub fn record_use(self: &Arc<Self>, range: &Range<u64>) {
+        if self.boot.lock().is_none() {
+            follow(self, None);
+        }
+        if let Some(Boot { uses: Some(uses), .. }) = &mut *self.boot.lock() {
+            uses.note(range);
+        }
+    }
+
+    pub fn record_touch(self: &Arc<Self>, range: Range<u64>) {
+        self.record_use(&range);
         let Some(boot) = &mut *self.boot.lock() else { return };
-        boot.unforeseen = boot.unforeseen << 1 | u64::from(!boot.expected.contains(&range.start));
-        boot.recorder.touch(boot.began.elapsed(), range);
-        let read = boot.recorder.blocks() * BLOCK_BYTES as u64;
+        boot.unforeseen = boot.unforeseen << 1 | u64::from(!boot.foresees(range.start));
+        let Some(recorder) = &mut boot.recorder else { return };
+        recorder.touch(boot.began.elapsed(), range);
+        let read = recorder.blocks() * BLOCK_BYTES as u64;
         boot.progress.send_if_modified(|known| std::mem::replace(known, read) != read);
     }
 
-    /// A read that begins inside the profile needs no guesses, since the prefetch knows what follows.
+    /// A read that begins inside the profile or in hot data needs no guesses, since more is on its way.
     pub fn need<'a>(&self, read: &'a Range<u64>) -> Need<'a> {
         match &*self.boot.lock() {
-            Some(boot) if boot.expected.contains(&read.start) => Need::Foreseen,
+            Some(boot) if boot.foresees(read.start) => Need::Foreseen,
             Some(boot)
-                if boot.unforeseen.count_ones() < LOST_READS_MIN && !boot.expected.is_empty() =>
+                if boot.unforeseen.count_ones() < LOST_READS_MIN
+                    && boot.earlier.as_ref().is_some_and(|earlier| !earlier.is_empty()) =>
             {
                 Need::Fault(read, Guide::Strayed)
             }
@@ -115,9 +163,9 @@ impl Attached {
     /// The profile with this boot merged in and its sample, unless the catalog has it already.
     pub fn unsaved_profile(&self) -> Option<(Profile, Vec<u64>)> {
         let (profile, sample) = {
-            let boot = self.boot.lock();
-            let boot = boot.as_ref().filter(|boot| boot.recorder.blocks() > 0)?;
-            (boot.merged()?, boot.sample.clone())
+            let mut boot = self.boot.lock();
+            let boot = boot.as_mut()?;
+            (boot.merged().filter(|profile| !profile.is_empty())?, boot.sample.clone())
         };
         let (leaf, _) = format::Leaf::cut(profile.encode().into());
         let top = leaf.encode().map(|(page, _)| page);
@@ -170,9 +218,9 @@ impl Attached {
             let before = *progress.borrow();
             sleep(REVIEW).await;
             let read = *progress.borrow();
-            let Some((booted, finished)) = self.boot.lock().as_ref().map(|boot| {
-                let now = boot.began.elapsed();
-                (boot.recorder.has_booted(now), boot.recorder.is_finished(now))
+            let Some((booted, finished)) = self.boot.lock().as_ref().and_then(|boot| {
+                let (recorder, now) = (boot.recorder.as_ref()?, boot.began.elapsed());
+                Some((recorder.has_booted(now), recorder.is_finished(now)))
             }) else {
                 return;
             };
@@ -195,8 +243,8 @@ impl Attached {
 
     /// The pages that this needs were read for the guest a moment ago.
     pub async fn take_sample(&self) {
-        let recorded = self.boot.lock().as_ref().map(|boot| boot.recorder.profile().clone());
-        let ranges: Vec<_> = recorded.iter().flat_map(Profile::boot_ranges).collect();
+        let recorded = self.boot.lock().as_ref().and_then(|boot| boot.recorded().cloned());
+        let Some(ranges) = recorded.map(|boot| Vec::from_iter(boot.boot_ranges())) else { return };
         let (reader, root) = self.ahead();
         let extents = tokio::time::timeout(REVIEW / 8, tree::extents(&reader, root, &ranges)).await;
         if let (Ok(Ok(extents)), Some(boot)) = (extents, &mut *self.boot.lock()) {
@@ -274,7 +322,7 @@ async fn prefetch(
 /// Gives a clone's profile to the stopped disk that it came from. Of many clones the first wins,
 /// and the rest write nothing.
 pub(crate) async fn teach_parent(disk: &Attached) {
-    if disk.boot.lock().as_ref().is_none_or(|boot| boot.recorder.blocks() == 0) || !disk.is_clone {
+    if disk.boot.lock().as_ref().and_then(Boot::recorded).is_none() || !disk.is_clone {
         return;
     }
     let teach = |tx| async move {

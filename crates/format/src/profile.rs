@@ -1,12 +1,17 @@
 //! Boot profiles: the blocks of a disk that its boots read, in the order they first read them.
+//! Each also carries the disk's [`Heat`].
 //!
 //! A profile is only ever a hint. It decides what is fetched early, never what a read returns.
+
+mod heat;
 
 use std::ops::Range;
 use std::time::Duration;
 
 use rangemap::RangeSet;
 use serde::{Deserialize, Serialize};
+
+pub use self::heat::{Counter, Heat};
 
 const BLOCK: u64 = crate::BLOCK_BYTES as u64;
 const VERSION: u8 = 1;
@@ -27,6 +32,9 @@ const RECORDING_TIME: Duration = Duration::from_secs(300);
 pub struct Profile {
     boot: Vec<Run>,
     service: Vec<Run>,
+    /// Encoded after the rest, and only if there is any.
+    #[serde(skip)]
+    pub heat: Heat,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -58,7 +66,7 @@ pub enum ProfileError {
 
 impl Profile {
     /// No encoded profile is longer.
-    pub const ENCODED_BYTES_MAX: u64 = 16 * (RUNS_MAX as u64 + 1);
+    pub const ENCODED_BYTES_MAX: u64 = 16 * (RUNS_MAX as u64 + 1) + Heat::ENCODED_BYTES_MAX;
 
     /// A profile of one boot that read these byte ranges in this order.
     pub fn from_ranges(ranges: impl IntoIterator<Item = Range<u64>>) -> Self {
@@ -109,11 +117,16 @@ impl Profile {
             }
             builder.boot_over = true;
         }
-        builder.profile
+        Profile { heat: self.heat.clone(), ..builder.profile }
     }
 
     pub fn encode(&self) -> Vec<u8> {
-        postcard::to_extend(self, vec![VERSION]).expect("a vector takes any length")
+        let runs = postcard::to_extend(self, vec![VERSION]);
+        let all = match self.heat.is_empty() {
+            true => runs,
+            false => runs.and_then(|bytes| postcard::to_extend(&self.heat, bytes)),
+        };
+        all.expect("a vector takes any length")
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, ProfileError> {
@@ -122,7 +135,9 @@ impl Profile {
             [] | [VERSION, ..] => return Err(ProfileError::Malformed),
             [version, ..] => return Err(ProfileError::Version(*version)),
         };
-        let profile: Self = postcard::from_bytes(body).map_err(|_| ProfileError::Malformed)?;
+        let (mut profile, rest): (Self, _) =
+            postcard::take_from_bytes(body).map_err(|_| ProfileError::Malformed)?;
+        profile.heat = postcard::from_bytes(rest).ok().filter(Heat::is_sound).unwrap_or_default();
         let runs = || profile.boot.iter().chain(&profile.service);
         let is_in_reach = |run: &Run| run.block < u64::MAX / BLOCK / 2 - u64::from(run.blocks);
         let sound = runs().all(|run| run.blocks > 0 && is_in_reach(run))
@@ -273,7 +288,12 @@ mod tests {
         let golden = [1, 2, 0xac, 2, 2, 0, 0, 1, 0, 1, 9, 1, 0];
         let profile = Profile::from_parts([300 * BLOCK..302 * BLOCK, 0..1], [9 * BLOCK..40_000]);
         assert_eq!(profile.encode(), golden);
-        assert_eq!(Profile::decode(&golden), Ok(profile));
+        assert_eq!(Profile::decode(&golden).as_ref(), Ok(&profile));
+        let mut counter = Counter::new(1 << 20, &Heat::default());
+        [0..100_000, 0..1].iter().for_each(|bytes| counter.note(bytes));
+        let heated = Profile { heat: counter.heat().clone(), ..profile };
+        assert_eq!(heated.encode(), [&golden[..], &[15, 2, 0x12, 0x11]].concat());
+        assert_eq!(Profile::decode(&heated.encode()), Ok(heated));
         assert_eq!(Profile::decode(&golden[..7]), Err(ProfileError::Malformed));
         assert_eq!(Profile::decode(&[2, 0, 0]), Err(ProfileError::Version(2)));
     }

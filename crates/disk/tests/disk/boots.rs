@@ -91,3 +91,25 @@ async fn a_prewarmed_host_boots_with_no_storage_node() {
         assert_same(&read, &bytes[start as usize..end as usize], "a boot read");
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn heat_is_kept_for_a_guest_that_did_not_boot_here_and_leaves_its_boot_alone() {
+    let cluster = testing::cluster(3).await;
+    let (site, host) = (cluster.site(), testing::host(&cluster, "host"));
+    testing::create(&site, "d", noise(1, 8 * MIB)).await;
+    let disk = host.attach("d").await.unwrap();
+    boot(&disk, &READS).await;
+    disk.detach().await.unwrap();
+
+    let (disk, hot) = (host.attach("d").await.unwrap(), [4 << 20, 5 << 20]);
+    eventually("heat", async || {
+        for offset in hot {
+            disk.read(offset, 4096).await.unwrap();
+        }
+        let stored = disk.checkpoint().await.unwrap().profile.unwrap();
+        let profile = Profile::decode(&tree::read_blob(&site, stored).await.unwrap()).unwrap();
+        assert!(profile.ranges().eq(READS));
+        hot.iter().all(|offset| profile.heat.level_at(*offset) > 3)
+    })
+    .await;
+}

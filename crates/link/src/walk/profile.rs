@@ -1,5 +1,7 @@
 //! Brings what boots read, in the order that they read it.
 
+mod hot;
+
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::convert::Infallible;
 use std::ops::Range;
@@ -31,8 +33,6 @@ const CELLS: u64 = 1024;
 const CELL_BYTES_MIN: u64 = 1 << 20;
 /// Fewer link nodes repeat little of each other's work, and a boot that stays whole codes better.
 const DEALT_NODES_MIN: usize = 4;
-/// A blob larger than this is no profile.
-const PROFILE_BYTES_MAX: u64 = 16 << 20;
 const FORECAST_EVERY: Duration = Duration::from_millis(40);
 const FORECAST_EVERY_PER_NODE: Duration = Duration::from_millis(3);
 const FORECAST_SAMPLES: usize = 10;
@@ -75,9 +75,10 @@ pub async fn stage(
     }
 }
 
-/// Brings all of each profile.
+/// Brings all of each profile, and the hot data.
 pub async fn bring(team: &Team, disks: &[Entry]) -> Result<(), LinkError> {
-    each(team, disks, &Tally::default()).await
+    let tally = Tally::default();
+    tokio::try_join!(each(team, disks, &tally), hot::bring(team, disks)).map(drop)
 }
 
 async fn each(team: &Team, disks: &[Entry], tally: &Tally) -> Result<(), LinkError> {
@@ -164,18 +165,23 @@ async fn all_would_cross_in(team: &Team, tally: &Tally, map_bytes: u64, seconds:
         .is_some_and(|rate| (bytes + map_bytes) as f64 <= rate * seconds)
 }
 
+/// The ranges that the team's class brings.
 pub async fn read(team: &Team, profile: Option<Root>) -> Result<Vec<Range<u64>>, LinkError> {
-    let Some(root) = profile.filter(|root| root.size <= PROFILE_BYTES_MAX) else {
-        return Ok(Vec::new());
+    let profile = load(team, profile).await?;
+    Ok(match team.order.class {
+        Class::Boot => profile.boot_ranges().collect(),
+        _ => profile.ranges().collect(),
+    })
+}
+
+/// A profile is advice. One from a later release is done without.
+async fn load(team: &Team, profile: Option<Root>) -> Result<Profile, LinkError> {
+    let Some(root) = profile.filter(|root| root.size <= Profile::ENCODED_BYTES_MAX) else {
+        return Ok(Profile::default());
     };
     let source = LinkSource::new(team.crew.clone(), team.order.transfer.clone(), Class::Demand);
     let bytes = team.persist(|| tree::read_blob(&source, root)).await?;
-    // A profile is advice. One from a later release is done without.
-    Ok(match Profile::decode(&bytes) {
-        Ok(profile) if team.order.class == Class::Boot => profile.boot_ranges().collect(),
-        Ok(profile) => profile.ranges().collect(),
-        Err(_) => Vec::new(),
-    })
+    Ok(Profile::decode(&bytes).unwrap_or_default())
 }
 
 /// Shares ranges out by where they begin. What clones have in common then meets at one link node,

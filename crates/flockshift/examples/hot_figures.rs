@@ -1,0 +1,122 @@
+//! Measures how soon a guest's hot data arrives, and how `move --within` keeps its time.
+//!
+//! Usage: `hot_figures BINARY MBIT_PER_S hot EXTENT_KIB MULTIPLE [AGE_S]` moves a guest that sends nine
+//! reads in ten to a tenth of its disk, scattered in extents of that size. It cuts the link after that
+//! multiple of the tenth's own link time, and counts what can be read. The guest first idles for `AGE_S`,
+//! by default until its boot profile is finished.
+//!
+//! `hot_figures BINARY MBIT_PER_S within SHARE` moves a guest that keeps writing, and whose bytes take
+//! that share of the time allowed.
+
+use std::cell::Cell;
+use std::time::{Duration, Instant};
+
+use anyhow::{Context, Result, bail};
+use futures::future::{join_all, try_join_all};
+use lab::harness::{Lab, nbd_uris};
+use lab::synthetic::World;
+use rand::RngExt;
+use rand::seq::{IndexedRandom, SliceRandom};
+use tokio::time::{sleep, timeout};
+
+const MOVE: [&str; 5] = ["move", "east:flock0", "west", "--disks-only", "--force"];
+const DISK_BYTES: u64 = 1 << 30;
+/// Each 4 KiB of the tenth is read about once.
+const READS_BEFORE: u64 = DISK_BYTES / 10 / 4096;
+const READERS: u64 = 4;
+
+#[tokio::main]
+async fn main() -> Result<()> {
+    let args = Vec::from_iter(std::env::args().skip(1));
+    let args = Vec::from_iter(args.iter().map(String::as_str));
+    let [binary, mbit, what @ ..] = &args[..] else {
+        bail!("see the usage in this example's source")
+    };
+    let link = format!("{mbit}mbit");
+    let lab = &Lab::up(binary, &["--nodes", "3", "--hosts", "1", "--link", &link]).await?;
+    let flock = World { own: 0.9, packages: 0.05, ..World::new(1, DISK_BYTES) }.flock(0, 1, 1);
+    flock.import(lab, "east", &[]).await?;
+    let estimate = lab.json(&["copy", "east:flock0", "west", "--dry-run"]).await?;
+    let bytes = estimate["link_bytes"].as_f64().context("no estimate")?;
+    let link_time = Duration::from_secs_f64(bytes * 8e-6 / mbit.parse::<f64>()?);
+    let uris = nbd_uris(&lab.json(&["launch", "east:flock0", "--disks-only"]).await?)?;
+    let disk = nbd::Client::connect(&uris[0]).await?;
+    disk.read(0, 4096).await?;
+    match what {
+        ["hot", kib, multiple, age @ ..] => {
+            sleep(Duration::from_secs(age.first().map_or(Ok(301), |age| age.parse())?)).await;
+            let allowed = link_time.mul_f64(multiple.parse::<f64>()? / 10.0);
+            hot(lab, &disk, kib.parse::<u64>()? << 10, allowed).await
+        }
+        ["within", share] => within(lab, &disk, link_time.div_f64(share.parse()?)).await,
+        _ => bail!("see the usage in this example's source"),
+    }
+}
+
+async fn hot(lab: &Lab, disk: &nbd::Client, extent: u64, allowed: Duration) -> Result<()> {
+    let mut extents = Vec::from_iter(0..DISK_BYTES / extent);
+    extents.shuffle(&mut rand::rng());
+    let (tenth, rest) = extents.split_at(extents.len() / 10);
+    let within = |extents: &[u64]| {
+        let start = extents.choose(&mut rand::rng()).expect("there are some") * extent;
+        start + rand::rng().random_range(0..extent / 4096) * 4096
+    };
+    let next = || within(if rand::random_ratio(9, 10) { tenth } else { rest });
+    let before = (0..READERS).map(async |_| {
+        for _ in 0..READS_BEFORE / READERS {
+            disk.read(next(), 4096).await?;
+        }
+        anyhow::Ok(())
+    });
+    try_join_all(before).await?;
+
+    let (carried, began) = (lab.link_bytes().await?, Instant::now());
+    let uri = &nbd_uris(&lab.json(&MOVE).await?)?[0];
+    let (moved, disk) = (began.elapsed(), &nbd::Client::connect(uri).await?);
+    let reads = Cell::new(0);
+    let after = (0..READERS).map(async |_| {
+        while disk.read(next(), 4096).await.is_ok() {
+            reads.set(reads.get() + 1);
+        }
+    });
+    _ = timeout(allowed.saturating_sub(began.elapsed()), join_all(after)).await;
+    lab.cut().await?;
+    let carried = lab.link_bytes().await? - carried;
+    let probes = (0..8).map(async |_| {
+        let disk = &nbd::Client::connect(uri).await?;
+        let reads =
+            (0..50).map(|_| timeout(Duration::from_secs(5), disk.read(within(tenth), 4096)));
+        anyhow::Ok(join_all(reads).await.iter().filter(|read| read.is_ok()).count())
+    });
+    let here: usize = try_join_all(probes).await?.iter().sum();
+    println!(
+        "moved in {moved:.1?}; after {allowed:.1?}, {:.0} MB had crossed and {:.1}% of the tenth was here; {} reads",
+        carried as f64 / 1e6,
+        here as f64 / 4.0,
+        reads.get(),
+    );
+    Ok(())
+}
+
+async fn within(lab: &Lab, disk: &nbd::Client, allowed: Duration) -> Result<()> {
+    let write = async {
+        loop {
+            let offset = rand::random_range(0..DISK_BYTES / 4096) * 4096;
+            _ = disk.write(offset, Vec::from(rand::random::<[u8; 4096]>()).into(), false).await;
+            sleep(Duration::from_millis(20)).await;
+        }
+    };
+    let time = format!("{}ms", allowed.as_millis());
+    let (command, began) = ([&MOVE[..], &["--within", &time]].concat(), Instant::now());
+    let moved = tokio::select! {
+        moved = lab.json(&command) => moved?,
+        never = write => never,
+    };
+    println!(
+        "within {allowed:.1?}: running after {:.1?}, down for {} s, depends on its source: {}",
+        began.elapsed(),
+        moved["downtime_s"],
+        moved["depends_on_source"]
+    );
+    Ok(())
+}
