@@ -3,10 +3,14 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use serde::{Deserialize, Serialize};
+use serde::ser::Error;
+use serde::{Deserialize, Deserializer, Serialize, Serializer};
+use serde_json::json;
 use serde_json::value::RawValue;
 
+use crate::protocol::Page;
 use crate::record::{decode, path};
+use crate::server::packed::Packed;
 use crate::{CatalogError, Record};
 
 /// Read and write it with `serde_json`. Each record keeps its exact text.
@@ -14,7 +18,24 @@ use crate::{CatalogError, Record};
 pub struct Dump {
     format: Format,
     revision: u64,
-    tables: BTreeMap<String, BTreeMap<String, Box<RawValue>>>,
+    tables: BTreeMap<String, BTreeMap<String, Value>>,
+}
+
+#[derive(Clone, Debug)]
+struct Value(Packed);
+
+impl Serialize for Value {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        let plain = self.0.plain();
+        serde_json::from_slice::<&RawValue>(&plain).map_err(S::Error::custom)?.serialize(serializer)
+    }
+}
+
+impl<'de> Deserialize<'de> for Value {
+    fn deserialize<D: Deserializer<'de>>(deserializer: D) -> Result<Self, D::Error> {
+        let text: Box<str> = Box::<RawValue>::deserialize(deserializer)?.into();
+        Ok(Self(Packed::new(text.into_boxed_bytes().into())))
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
@@ -41,18 +62,19 @@ impl Dump {
 
     pub fn get<R: Record>(&self, key: &str) -> Result<Option<R>, CatalogError> {
         let value = self.tables.get(R::TABLE).and_then(|table| table.get(key));
-        value.map(|value| decode(&path::<R>(key), value.get().as_bytes())).transpose()
+        value.map(|value| decode(&path::<R>(key), &value.0.plain())).transpose()
     }
 
     pub fn list<R: Record>(&self) -> Result<Vec<(String, R)>, CatalogError> {
         let rows = self.tables.get(R::TABLE).into_iter().flatten();
-        rows.map(|(key, value)| Ok((key.clone(), decode(&path::<R>(key), value.get().as_bytes())?)))
+        rows.map(|(key, value)| Ok((key.clone(), decode(&path::<R>(key), &value.0.plain())?)))
             .collect()
     }
 
     /// Panics if the record's type has no JSON form.
     pub fn put<R: Record>(&mut self, key: &str, record: &R) {
-        let value = serde_json::value::to_raw_value(record).expect("a record has a JSON form");
+        let value = serde_json::to_vec(record).expect("a record has a JSON form");
+        let value = Value(Packed::new(value.into()));
         self.tables.entry(R::TABLE.to_owned()).or_default().insert(key.to_owned(), value);
     }
 
@@ -62,26 +84,43 @@ impl Dump {
         }
     }
 
-    pub(crate) fn from_rows(
-        revision: u64,
-        rows: Vec<(String, Bytes)>,
-    ) -> Result<Self, CatalogError> {
-        let mut dump = Self { revision, ..Self::default() };
-        for (path, value) in rows {
-            let malformed = |cause: String| CatalogError::Malformed { key: path.clone(), cause };
-            let (table, key) =
-                path.split_once('/').ok_or_else(|| malformed("it has no table".into()))?;
-            let value =
-                serde_json::from_slice(&value).map_err(|error| malformed(error.to_string()))?;
-            dump.tables.entry(table.to_owned()).or_default().insert(key.to_owned(), value);
-        }
-        Ok(dump)
-    }
-
-    pub(crate) fn rows(&self) -> impl Iterator<Item = (String, Bytes)> {
+    pub(crate) fn rows(&self) -> impl Iterator<Item = (String, Packed)> {
         self.tables.iter().flat_map(|(table, rows)| {
-            rows.iter()
-                .map(move |(key, value)| (format!("{table}/{key}"), value.get().to_owned().into()))
+            rows.iter().map(move |(key, value)| (format!("{table}/{key}"), value.0.clone()))
         })
+    }
+}
+
+/// Turns the pages of a list of every row into the text of a [`Dump`].
+#[derive(Default)]
+pub(crate) struct Text {
+    has_begun: bool,
+    table: Option<String>,
+}
+
+impl Text {
+    /// The text is whole only after the last page, so one that was cut short cannot be restored.
+    pub fn of(&mut self, page: &Page) -> Bytes {
+        let mut text = Vec::new();
+        if !std::mem::replace(&mut self.has_begun, true) {
+            let (format, revision) = (json!(Format::One), page.revision);
+            text.extend(
+                format!(r#"{{"format":{format},"revision":{revision},"tables":{{"#).bytes(),
+            );
+        }
+        for (path, row) in &page.rows {
+            let (table, key) = path.split_once('/').unwrap_or((path, ""));
+            let lead = match self.table.replace(table.into()) {
+                Some(last) if last == table => ",".into(),
+                Some(_) => format!("}},{}:{{", json!(table)),
+                None => format!("{}:{{", json!(table)),
+            };
+            text.extend(format!("{lead}{}:", json!(key)).bytes());
+            text.extend_from_slice(&row.value);
+        }
+        if !page.more {
+            text.extend_from_slice(if self.table.is_some() { b"}}}" } else { b"}}" });
+        }
+        text.into()
     }
 }

@@ -1,6 +1,5 @@
 //! Commands that concern a site itself, its nodes and its link.
 
-use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
@@ -188,10 +187,11 @@ impl SiteCommand {
                 )
             }
             Self::Backup { site, file } => {
-                let dump = session.client(&site)?.get_bytes("/v1/backup").await?;
-                save(&file, &dump).with_context(|| format!("cannot write {}", file.display()))?;
+                let saved = save_backup(&session.client(&site)?, &file).await;
+                let bytes =
+                    saved.with_context(|| format!("cannot back up to {}", file.display()))?;
                 session.print(
-                    &json!({ "site": site, "file": file.display().to_string(), "bytes": dump.len() }),
+                    &json!({ "site": site, "file": file.display().to_string(), "bytes": bytes }),
                     format!("Saved the catalog of {site} as {}.", file.display()),
                 )
             }
@@ -347,12 +347,13 @@ fn describe_cap(bits_per_s: Option<u64>) -> String {
 }
 
 /// Replaces `path` in one step with a file that only its owner can read.
-fn save(path: &Path, contents: &[u8]) -> std::io::Result<()> {
+async fn save_backup(client: &api::Client, path: &Path) -> anyhow::Result<u64> {
     let path = std::path::absolute(path)?;
     let folder = path.parent().unwrap_or(&path);
-    let mut file = tempfile::NamedTempFile::new_in(folder)?;
-    file.write_all(contents)?;
+    let file = tempfile::NamedTempFile::new_in(folder)?;
+    client.download("/v1/backup", file.as_file()).await?;
     file.as_file().sync_all()?;
-    file.persist(&path)?;
-    std::fs::File::open(folder)?.sync_all()
+    let bytes = file.persist(&path)?.metadata()?.len();
+    std::fs::File::open(folder)?.sync_all()?;
+    Ok(bytes)
 }

@@ -3,6 +3,8 @@
 //! A running node never founds one. If it did, a first node with an emptied disk would start a
 //! second site under the same name.
 
+use std::fs::File;
+use std::io::BufReader;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -77,8 +79,8 @@ pub fn restore(folder: &Folder, backup: &Path) -> anyhow::Result<usize> {
     let settings = folder.required_settings()?;
     let _stopped = folder.lock()?;
     ensure!(settings.has(Role::Catalog), "restore on a node that has the catalog role");
-    let text = folder::read(backup)?.with_context(|| format!("{} is missing", backup.display()))?;
-    let dump: Dump = serde_json::from_str(&text)
+    let file = File::open(backup).with_context(|| format!("cannot read {}", backup.display()))?;
+    let dump: Dump = serde_json::from_reader(BufReader::new(file))
         .with_context(|| format!("{} is not a catalog backup", backup.display()))?;
     let ca_pem = folder.identity(&settings)?.ca_pem;
     ensure!(

@@ -6,6 +6,9 @@
 
 mod nodes;
 
+use std::fs::File;
+use std::io;
+use std::os::unix::fs::FileExt;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -74,6 +77,8 @@ struct Request<'a> {
     id: Option<String>,
     /// Bulk data goes to the least busy node, and everything else stays with one.
     spread: bool,
+    /// Takes the reply as it comes, in place of memory.
+    file: Option<&'a File>,
 }
 
 enum Failure {
@@ -150,6 +155,11 @@ impl Client {
 
     pub async fn get_bytes(&self, path: &str) -> Result<Bytes, ClientError> {
         self.send(Request::new(Method::GET, path)).await
+    }
+
+    /// Writes a reply of any size to `file`, starting again if it is cut off.
+    pub async fn download(&self, path: &str, file: &File) -> Result<(), ClientError> {
+        self.send(Request { file: Some(file), ..Request::new(Method::GET, path) }).await.map(drop)
     }
 
     /// Sends chunk traffic to the least busy node, which must answer with `count` items.
@@ -263,7 +273,12 @@ impl Client {
         }
         let exchange = async {
             let response = builder.send().await?;
-            Ok::<_, reqwest::Error>((response.status(), response.bytes().await?))
+            let status = response.status();
+            let body = match request.file.filter(|_| status.is_success()) {
+                Some(file) => save(response, file).await?.map(|()| Bytes::new()),
+                None => Ok(response.bytes().await?),
+            };
+            Ok::<_, reqwest::Error>((status, body))
         };
         let (status, body) = tokio::select! {
             biased;
@@ -277,6 +292,8 @@ impl Client {
             }
         };
         node.heard();
+        let unsaved = |error| Code::Failed.because(format!("cannot save the reply: {error}"));
+        let body = body.map_err(|error| Failure::Answered(unsaved(error)))?;
         if status.is_success() {
             return Ok(body);
         }
@@ -286,6 +303,17 @@ impl Client {
     }
 }
 
+async fn save(mut response: reqwest::Response, file: &File) -> reqwest::Result<io::Result<()>> {
+    let mut length = 0;
+    while let Some(bytes) = response.chunk().await? {
+        if let Err(error) = file.write_all_at(&bytes, length) {
+            return Ok(Err(error));
+        }
+        length += bytes.len() as u64;
+    }
+    Ok(file.set_len(length))
+}
+
 impl<'a> Request<'a> {
     fn patience(&self) -> Duration {
         if self.spread { BULK_PATIENCE } else { PATIENCE }
@@ -293,6 +321,6 @@ impl<'a> Request<'a> {
 
     fn new(method: Method, path: &'a str) -> Self {
         let content_type = "application/json";
-        Self { method, path, content_type, body: Bytes::new(), id: None, spread: false }
+        Self { method, path, content_type, body: Bytes::new(), id: None, spread: false, file: None }
     }
 }

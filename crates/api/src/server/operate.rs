@@ -1,10 +1,14 @@
 //! Routes for the site itself: health, collection, nodes, pairing and backups.
 
 use axum::Extension;
+use axum::body::Body;
 use axum::extract::State;
-use catalog::{Dump, Node};
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use catalog::Node;
 use flock::Limits;
 use format::Name;
+use futures::{StreamExt, TryStreamExt, stream};
 use link::{Class, PairedSite};
 use rpc::Peer;
 use rustls::pki_types::CertificateDer;
@@ -121,9 +125,15 @@ async fn gc(State(api): State<Api>, Extension(caller): Extension<Caller>) -> Rep
 
 /// Returns every catalog record at one instant, the site's secrets among them.
 #[utoipa::path(get, path = "/v1/backup", tag = "site", responses((status = OK, body = Object)))]
-async fn backup(State(api): State<Api>, Extension(caller): Extension<Caller>) -> Reply<Dump> {
+async fn backup(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+) -> Result<impl IntoResponse, Problem> {
     caller.whole_site(Role::Admin)?;
-    reply(api.site.catalog().backup().await)
+    let mut text = api.site.catalog().backup_text().boxed();
+    // Any later failure can only cut the reply off.
+    let start = text.try_next().await?.map(Ok);
+    Ok(([(CONTENT_TYPE, "application/json")], Body::from_stream(stream::iter(start).chain(text))))
 }
 
 /// Says how many jobs run at once.

@@ -9,7 +9,9 @@ mod voters;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
+use bytes::Bytes;
 use format::Name;
+use futures::{Stream, TryStreamExt};
 use rpc::{Endpoint, Peer};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
@@ -19,7 +21,7 @@ pub use self::mirror::Mirror;
 use self::route::{DEADLINE, Route};
 pub use self::txn::Txn;
 use crate::protocol::Commit;
-use crate::{CatalogError, Dump, Members, Record};
+use crate::{CatalogError, Members, Record, dump};
 
 const CONFLICT_PAUSE_MAX: Duration = Duration::from_millis(128);
 /// A transaction that loses every race for this long fails as unavailable.
@@ -160,13 +162,17 @@ impl Catalog {
         self.route.leader.borrow().as_ref().map(|leader| leader.peer.clone())
     }
 
-    /// Every record at one instant.
-    pub async fn backup(&self) -> Result<Dump, CatalogError> {
-        self.transact(|tx| async move {
-            let rows = tx.list_paths("").await?;
-            Dump::from_rows(tx.revision().unwrap_or(0), rows)
-        })
-        .await
+    /// Every record at one instant, as the text of a [`crate::Dump`], a few megabytes at a time.
+    pub fn backup_text(&self) -> impl Stream<Item = Result<Bytes, CatalogError>> + use<> {
+        let mut text = dump::Text::default();
+        Txn::new(self.route.clone()).pages(String::new()).map_ok(move |page| text.of(&page))
+    }
+
+    /// Every record at one instant, all in memory.
+    #[cfg(feature = "testing")]
+    pub async fn backup(&self) -> Result<crate::Dump, CatalogError> {
+        let text: Vec<_> = self.backup_text().try_collect().await?;
+        Ok(serde_json::from_slice(&text.concat()).expect("a backup reads back"))
     }
 }
 

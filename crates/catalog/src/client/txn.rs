@@ -6,9 +6,11 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Bound;
+use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
+use futures::{Stream, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
@@ -103,6 +105,35 @@ impl Txn {
     pub async fn list<R: Record>(&self, prefix: &str) -> Result<Vec<(String, R)>, CatalogError> {
         let rows = self.list_paths(&path::<R>(prefix)).await?;
         rows.iter().map(|(path, value)| Ok((key_of::<R>(path), decode(path, value)?))).collect()
+    }
+
+    /// As [`Self::list`], a page at a time, for a table that is too large to hold. It does not see
+    /// the transaction's own writes, and changes to what it read cause no conflict.
+    pub async fn scan<R: Record>(
+        &self,
+        prefix: &str,
+        mut each: impl FnMut(String, R),
+    ) -> Result<(), CatalogError> {
+        let mut pages = pin!(self.clone().pages(path::<R>(prefix)));
+        while let Some(page) = pages.try_next().await? {
+            for (path, row) in page.rows {
+                each(key_of::<R>(&path), decode(&path, &row.value)?);
+            }
+        }
+        Ok(())
+    }
+
+    /// The rows under `prefix`, in at least one page.
+    pub(super) fn pages(self, prefix: String) -> impl Stream<Item = Result<Page, CatalogError>> {
+        stream::try_unfold(Some(None), move |next| {
+            let (tx, prefix) = (self.clone(), prefix.clone());
+            async move {
+                let Some(after) = next else { return Ok(None) };
+                let page = tx.page(Query::Prefix { prefix, after }).await?;
+                let last = page.rows.last().filter(|_| page.more).map(|(key, _)| Some(key.clone()));
+                Ok(Some((page, last)))
+            }
+        })
     }
 
     pub fn put<R: Record>(&self, key: &str, record: &R) {

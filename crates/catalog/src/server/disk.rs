@@ -16,9 +16,8 @@ use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
 use super::metrics::METRICS;
-use super::records::{Fates, Key};
+use super::records::{Fates, Key, Stored};
 use super::types::{Entry, LogId, Membership, Vote};
-use crate::protocol::Row;
 
 const FORMAT: u32 = 1;
 const META: TableDefinition<&str, &[u8]> = TableDefinition::new("meta");
@@ -42,7 +41,7 @@ pub struct Head {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Image {
     pub head: Head,
-    pub rows: Vec<(Key, Row)>,
+    pub rows: Vec<(Key, Stored)>,
 }
 
 #[derive(Default)]
@@ -59,7 +58,7 @@ pub enum Update {
     TruncateFrom(u64),
     Purge(LogId),
     /// Brings the last checkpoint forward by the rows that changed.
-    Checkpoint(Head, Vec<(Key, Option<Row>)>),
+    Checkpoint(Head, Vec<(Key, Option<Stored>)>),
     Replace(Image),
 }
 

@@ -10,6 +10,7 @@ use rpc::{Method, Peer, Router};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use super::image::Arriving;
 use super::machine::snapshot_of;
 use super::peers::{Append, CONTROL_LANE, Canvass, HandOver, Piece};
 use super::recovery::{Gate, Refusal, Report, Standing, Verdict};
@@ -93,23 +94,20 @@ impl Voter {
     /// Fails on a piece out of turn, and the leader then starts again.
     async fn receive(&self, piece: Piece) -> Result<Option<Vote>, ()> {
         let whole = {
-            let (checksum, bytes) = &mut *self.incoming.lock();
+            let (checksum, arriving) = &mut *self.incoming.lock();
             if piece.offset == 0 {
-                (*checksum, *bytes) = (piece.checksum, Vec::new());
+                (*checksum, *arriving) = (piece.checksum, Arriving::default());
             }
-            if (*checksum, bytes.len() as u64) != (piece.checksum, piece.offset) {
+            if (*checksum, arriving.offset) != (piece.checksum, piece.offset) {
                 return Err(());
             }
-            bytes.extend_from_slice(&piece.bytes);
+            arriving.add(&piece.bytes).map_err(drop)?;
             if !piece.last {
                 return Ok(None);
             }
-            std::mem::take(bytes)
+            std::mem::take(arriving)
         };
-        if xxhash_rust::xxh3::xxh3_64(&whole) != piece.checksum {
-            return Err(());
-        }
-        let snapshot = snapshot_of(postcard::from_bytes(&whole).map_err(drop)?);
+        let snapshot = snapshot_of(whole.finish(piece.checksum).ok_or(())?);
         Ok(Some(self.raft.install_full_snapshot(piece.vote, snapshot).await.map_err(drop)?.vote))
     }
 

@@ -40,7 +40,8 @@ impl Nodes {
         let stamp = (rows().count(), rows().map(|(_, row)| row.version).max().unwrap_or(0));
         let changed = self.stamp.replace(stamp) != Some(stamp);
         if changed {
-            let nodes = rows().filter_map(|(key, row)| decode::<Node>(key, &row.value).ok());
+            let nodes =
+                rows().filter_map(|(key, row)| decode::<Node>(key, &row.value.plain()).ok());
             self.by_name = nodes.map(|node| (node.name.clone(), node)).collect();
             self.complete = self.by_name.len() == stamp.0;
         }

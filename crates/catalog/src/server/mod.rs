@@ -4,10 +4,13 @@ mod disk;
 mod file;
 mod folder;
 mod gated;
+mod image;
 mod lead;
+mod listings;
 mod log;
 mod machine;
 mod metrics;
+pub mod packed;
 mod peers;
 mod presence;
 mod records;
@@ -165,7 +168,7 @@ struct Voter {
     /// Other catalog nodes heard of during recovery.
     known: Mutex<BTreeMap<Id, Peer>>,
     /// A snapshot's checksum, and as much of it as has arrived.
-    incoming: Mutex<(u64, Vec<u8>)>,
+    incoming: Mutex<(u64, image::Arriving)>,
 }
 
 async fn run(

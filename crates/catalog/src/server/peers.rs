@@ -17,10 +17,9 @@ use rpc::{Endpoint, Method, Peer};
 use serde::{Deserialize, Serialize};
 
 use super::disk::Image;
-use super::log;
 use super::recovery::{Gate, Refusal};
 use super::types::{Id, LogId, Types, Vote, ballot_of, position_of, vote_for};
-use crate::protocol::PAGE_BYTES;
+use super::{image, log};
 
 pub const ENTRIES_LANE: u8 = 30;
 /// Heartbeats, votes and polls, which must not queue behind entries.
@@ -173,19 +172,19 @@ impl Channel {
     }
 
     async fn send_image(&self, vote: Vote, image: Image) -> Result<Vote, Unreachable<Types>> {
-        let mut rest = Bytes::from(postcard::to_stdvec(&image).map_err(unreachable)?);
-        let checksum = xxhash_rust::xxh3::xxh3_64(&rest);
-        let mut offset = 0;
-        loop {
-            let bytes = rest.split_to(rest.len().min(PAGE_BYTES));
-            let piece = Piece {
-                from: self.network.me.clone(),
-                vote,
-                checksum,
-                offset,
-                bytes,
-                last: rest.is_empty(),
-            };
+        let (mut hasher, mut length) = (xxhash_rust::xxh3::Xxh3::new(), 0);
+        for piece in image::pieces(&image) {
+            let piece = piece.map_err(unreachable)?;
+            hasher.update(&piece);
+            length += piece.len() as u64;
+            tokio::task::yield_now().await;
+        }
+        let (checksum, mut offset) = (hasher.digest(), 0);
+        for bytes in image::pieces(&image) {
+            let bytes = Bytes::from(bytes.map_err(unreachable)?);
+            let last = offset + bytes.len() as u64 == length;
+            let piece =
+                Piece { from: self.network.me.clone(), vote, checksum, offset, bytes, last };
             // The last piece's answer waits for the whole to be stored.
             let limit =
                 timeout_for(piece.bytes.len() + if piece.last { offset as usize } else { 0 });
@@ -195,6 +194,7 @@ impl Channel {
                 Err(refusal) => return overruled(refusal),
             }
         }
+        Err(unreachable("the last piece of a snapshot got no vote in reply"))
     }
 }
 

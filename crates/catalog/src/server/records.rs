@@ -3,11 +3,14 @@
 //! Rows and fates are the same on every voter. History is local, and only serves reads.
 
 use std::collections::{BTreeMap, BTreeSet, HashMap, VecDeque};
-use std::ops::Bound::{Excluded, Included, Unbounded};
+use std::ops::Bound::{Included, Unbounded};
 use std::sync::Arc;
 
+use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
+use super::listings::Listings;
+use super::packed::Packed;
 use crate::protocol::{Commit, Delta, Expired, Outcome, PAGE_BYTES, Page, Query, Row};
 
 /// Past this many transactions, a late copy of an old one is refused instead of recognised.
@@ -21,6 +24,19 @@ const HISTORY_BYTES_MAX: usize = 32 << 20;
 const HISTORY_SCAN_MAX: usize = if cfg!(test) { 8 } else { 512 };
 
 pub type Key = Arc<str>;
+
+/// A [`Row`] as a voter holds it. The two are encoded alike.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Stored {
+    pub version: u64,
+    pub value: Packed,
+}
+
+impl Stored {
+    pub fn new(version: u64, value: Bytes) -> Self {
+        Self { version, value: Packed::new(value) }
+    }
+}
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Fates {
@@ -40,13 +56,13 @@ impl Fates {
 struct Change {
     revision: u64,
     key: Key,
-    before: Option<Row>,
+    before: Option<Stored>,
 }
 
 #[derive(Default)]
 pub struct Records {
     revision: u64,
-    rows: BTreeMap<Key, Row>,
+    rows: BTreeMap<Key, Stored>,
     bytes: usize,
     fates: Fates,
     fate_by_id: HashMap<[u8; 16], Outcome>,
@@ -57,14 +73,20 @@ pub struct Records {
     /// The oldest revision that history can rebuild.
     history_start: u64,
     unsaved: BTreeSet<Key>,
+    pub listings: Listings,
 }
 
-fn size(key: &str, row: Option<&Row>) -> usize {
-    row.map_or(0, |row| key.len() + row.value.len())
+/// In memory.
+fn size(key: &str, row: Option<&Stored>) -> usize {
+    row.map_or(0, |row| key.len() + row.value.held_len())
+}
+
+fn size_to_send(key: &str, row: Option<&Stored>) -> usize {
+    key.len() + row.map_or(0, |row| row.value.plain_len())
 }
 
 impl Records {
-    pub fn new(revision: u64, rows: Vec<(Key, Row)>, fates: Fates) -> Self {
+    pub fn new(revision: u64, rows: Vec<(Key, Stored)>, fates: Fates) -> Self {
         Self {
             revision,
             bytes: rows.iter().map(|(key, row)| size(key, Some(row))).sum(),
@@ -80,7 +102,7 @@ impl Records {
         self.revision
     }
 
-    pub fn rows(&self) -> &BTreeMap<Key, Row> {
+    pub fn rows(&self) -> &BTreeMap<Key, Stored> {
         &self.rows
     }
 
@@ -92,14 +114,14 @@ impl Records {
         &self.fates
     }
 
-    pub fn under<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = (&'a Key, &'a Row)> {
+    pub fn under<'a>(&'a self, prefix: &'a str) -> impl Iterator<Item = (&'a Key, &'a Stored)> {
         self.rows
             .range::<str, _>((Included(prefix), Unbounded))
             .take_while(move |(key, _)| key.starts_with(prefix))
     }
 
     /// The rows changed since the last call.
-    pub fn take_unsaved(&mut self) -> Vec<(Key, Option<Row>)> {
+    pub fn take_unsaved(&mut self) -> Vec<(Key, Option<Stored>)> {
         let keys = std::mem::take(&mut self.unsaved);
         keys.into_iter().map(|key| (key.clone(), self.rows.get(&key).cloned())).collect()
     }
@@ -133,7 +155,7 @@ impl Records {
         if outcome == Outcome::Applied {
             for (key, value) in commit.writes {
                 changed(&key);
-                self.write(key.into(), value.map(|value| Row { version: revision, value }));
+                self.write(key.into(), value.map(|value| Stored::new(revision, value)));
             }
         }
         outcome
@@ -164,7 +186,7 @@ impl Records {
         }
     }
 
-    fn write(&mut self, key: Key, row: Option<Row>) {
+    fn write(&mut self, key: Key, row: Option<Stored>) {
         self.bytes += size(&key, row.as_ref());
         let before = match row {
             Some(row) => self.rows.insert(key.clone(), row),
@@ -191,47 +213,59 @@ impl Records {
         &self,
         revision: u64,
         wanted: impl Fn(&str) -> bool,
-    ) -> Result<BTreeMap<&str, Option<&Row>>, Expired> {
+    ) -> Result<BTreeMap<&Key, Option<&Stored>>, Expired> {
         if revision < self.history_start {
             return Err(Expired);
         }
         let mut before = BTreeMap::new();
         for change in self.history.iter().rev().take_while(|change| change.revision > revision) {
             if wanted(&change.key) {
-                before.insert(&*change.key, change.before.as_ref());
+                before.insert(&change.key, change.before.as_ref());
             }
         }
         Ok(before)
     }
 
-    pub fn read(&self, revision: u64, query: &Query) -> Result<Page, Expired> {
+    pub fn read(&mut self, revision: u64, query: &Query) -> Result<Page, Expired> {
         match query {
             Query::Keys(keys) => {
                 let before = self
                     .undo(revision, |key| keys.binary_search_by(|k| k.as_str().cmp(key)).is_ok())?;
+                let before: BTreeMap<_, _> =
+                    before.into_iter().map(|(key, row)| (&**key, row)).collect();
                 let row =
                     |key: &str| before.get(key).copied().unwrap_or_else(|| self.rows.get(key));
                 Ok(page(revision, keys.iter().filter_map(|key| Some((key.as_str(), row(key)?)))))
             }
             Query::Prefix { prefix, after } => {
-                let before = self.undo(revision, |key| {
-                    key.starts_with(prefix) && Some(key) > after.as_deref()
-                })?;
-                let start = after.as_deref().map_or(Included(prefix.as_str()), Excluded);
-                let now =
-                    self.rows.range::<str, _>((start, Unbounded)).map(|(key, row)| (&**key, row));
-                let now = now.take_while(|(key, _)| key.starts_with(prefix));
-                let mut kept = now.filter(|(key, _)| !before.contains_key(key)).peekable();
-                let mut undone =
-                    before.iter().filter_map(|(key, row)| Some((*key, (*row)?))).peekable();
-                let merged = std::iter::from_fn(|| match (kept.peek(), undone.peek()) {
-                    (Some((a, _)), Some((b, _))) if a < b => kept.next(),
-                    (_, Some(_)) => undone.next(),
-                    (_, None) => kept.next(),
-                });
-                Ok(page(revision, merged))
+                let first = |rows: &[(Key, Stored)]| {
+                    page(revision, rows.iter().map(|(key, row)| (&**key, row)))
+                };
+                if let Some(rest) = self.listings.rest(revision, prefix, after.as_deref()) {
+                    return Ok(first(rest));
+                }
+                let rows = self.list(revision, prefix)?;
+                let page = first(
+                    &rows[rows.partition_point(|(key, _)| Some(&**key) <= after.as_deref())..],
+                );
+                if page.more {
+                    self.listings.keep(revision, prefix, rows);
+                }
+                Ok(page)
             }
         }
+    }
+
+    /// Every row that was under `prefix` at `revision`, in key order.
+    fn list(&self, revision: u64, prefix: &str) -> Result<Vec<(Key, Stored)>, Expired> {
+        let before = self.undo(revision, |key| key.starts_with(prefix))?;
+        let kept = self.under(prefix).filter(|(key, _)| !before.contains_key(key));
+        let undone = before.iter().filter_map(|(key, row)| Some((*key, (*row)?)));
+        let mut rows =
+            Vec::from_iter(kept.chain(undone).map(|(key, row)| (key.clone(), row.clone())));
+        // Two sorted runs, which this sort merges in one pass.
+        rows.sort_by(|a, b| a.0.cmp(&b.0));
+        Ok(rows)
     }
 
     /// After a failover every node's polls arrive at once with old revisions, so the cost must not
@@ -240,7 +274,11 @@ impl Records {
         let since =
             self.history.len() - self.history.partition_point(|change| change.revision <= after);
         if since <= HISTORY_SCAN_MAX || after < self.history_start {
-            return Ok(self.undo(after, |key| key.starts_with(prefix))?.into_keys().collect());
+            return Ok(self
+                .undo(after, |key| key.starts_with(prefix))?
+                .into_keys()
+                .map(|key| &**key)
+                .collect());
         }
         let from = self.last_changed.range::<str, _>((Included(prefix), Unbounded));
         let under = from.take_while(|(key, _)| key.starts_with(prefix));
@@ -250,17 +288,17 @@ impl Records {
     /// A delta too large for one reply also counts as expired: reading afresh comes in pages.
     pub fn delta(&self, after: u64, prefix: &str) -> Result<Delta, Expired> {
         let changed = self.changed(after, prefix)?;
-        if changed.iter().map(|key| key.len() + size(key, self.rows.get(*key))).sum::<usize>()
+        if changed.iter().map(|key| size_to_send(key, self.rows.get(*key))).sum::<usize>()
             > PAGE_BYTES
         {
             return Err(Expired);
         }
-        let latest = |key: &str| (key.to_owned(), self.rows.get(key).map(|row| row.value.clone()));
+        let latest = |key: &str| (key.to_owned(), self.rows.get(key).map(|row| row.value.plain()));
         Ok(Delta { revision: self.revision, changes: changed.into_iter().map(latest).collect() })
     }
 }
 
-fn page<'a>(revision: u64, rows: impl Iterator<Item = (&'a str, &'a Row)>) -> Page {
+fn page<'a>(revision: u64, rows: impl Iterator<Item = (&'a str, &'a Stored)>) -> Page {
     let mut page = Page { revision, rows: Vec::new(), more: false };
     let mut bytes = 0;
     for (key, row) in rows {
@@ -268,8 +306,8 @@ fn page<'a>(revision: u64, rows: impl Iterator<Item = (&'a str, &'a Row)>) -> Pa
             page.more = true;
             break;
         }
-        bytes += size(key, Some(row));
-        page.rows.push((key.to_owned(), row.clone()));
+        bytes += size_to_send(key, Some(row));
+        page.rows.push((key.to_owned(), Row { version: row.version, value: row.value.plain() }));
     }
     page
 }

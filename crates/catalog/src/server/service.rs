@@ -97,7 +97,7 @@ impl Voter {
         if at.is_none() {
             self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(|_| NotLeader)?;
         }
-        let records = &self.machine.state.lock().records;
+        let records = &mut self.machine.state.lock().records;
         let revision = at.unwrap_or(records.revision());
         if revision > records.revision() {
             Err(NotLeader)

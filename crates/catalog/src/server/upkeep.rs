@@ -161,6 +161,7 @@ impl Voter {
             METRICS.abstaining.set((!self.gate.lock().is_open()).into());
             let mut state = self.machine.state.lock();
             METRICS.polls.set((state.watchers.tidy() + self.presence.receiver_count()) as i64);
+            state.records.listings.tick();
             METRICS.records.set(state.records.rows().len() as i64);
             METRICS.record_bytes.set(state.records.bytes() as i64);
         }

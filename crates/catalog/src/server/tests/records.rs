@@ -76,3 +76,26 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn a_long_list_outlasts_history_until_it_is_left_idle() {
+    let mut records = Records::default();
+    let value = Bytes::from("a snapshot ".repeat(2000));
+    for id in 0..300 {
+        let writes = vec![(format!("t/{id:03}"), Some(value.clone()))];
+        apply(&mut records, &Commit { id, writes, ..Commit::default() });
+    }
+    assert!(records.bytes() < 300 * value.len() / 20);
+    let list = |after| Query::Prefix { prefix: "t/".into(), after };
+    let first = records.read(300, &list(None)).unwrap();
+    let rest = list(first.rows.last().map(|(key, _)| key.clone()));
+    for id in 300..70_000 {
+        apply(&mut records, &write(id, id as u64, "t/299", Some("changed")));
+    }
+    let second = records.read(300, &rest).unwrap();
+    assert_eq!((first.more, second.more, first.rows.len() + second.rows.len()), (true, false, 300));
+    assert!(second.rows.iter().all(|(_, row)| row.value == value));
+
+    (0..100).for_each(|_| records.listings.tick());
+    assert_eq!(records.read(300, &rest), Err(Expired));
+}
