@@ -10,6 +10,8 @@
 # Words for the kernel's command line:
 #   flock=check   also check /ballast, then print FLOCK-CHECKED
 #   flock=write   append numbers to /log, printing "FLOCK-WROTE N" once each is synced
+#   flock=memory  keep checking 2 MiB of its own, the cached /ballast, and that the disk has the
+#                 log as it is cached, printing FLOCK-INTACT each time
 #   flock=deaf    ignore the power button
 #   flock=net     answer pings at 10.9.0.2
 #   flock=once    power off when ready
@@ -64,6 +66,15 @@ fi
 if asked write; then
   n=$(wc -l < log)
   while n=$((n + 1)) && echo $n >> log && sync; do echo "FLOCK-WROTE $n"; done &
+fi
+if asked memory; then
+  head -c 2M /dev/urandom > /heap
+  sha256sum /heap | cat ballast.sums - > /memory.sums
+  while sha256sum -cs /memory.sums || fail memory; do
+    lines=$(wc -l < log)
+    [ "$(dd if=log iflag=direct bs=4k 2> /dev/null | head -n "$lines")" = "$(seq "$lines")" ] || fail log
+    echo FLOCK-INTACT
+  done &
 fi
 if asked deaf; then
   while :; do sleep 1000; done

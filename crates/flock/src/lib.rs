@@ -9,6 +9,7 @@ mod description;
 mod error;
 mod flocks;
 pub mod handover;
+mod memory;
 mod mend;
 mod network;
 mod protect;

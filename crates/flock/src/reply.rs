@@ -219,6 +219,10 @@ pub struct JobView {
     /// From asking the guests to stop until they were launched, less one trip over the link.
     /// Their boot comes on top.
     pub downtime_s: Option<f64>,
+    /// For a live move, from before the first guest paused until the last ran again.
+    pub pause_ms: Option<u64>,
+    /// For a live move, what the guests' memory took on the link. `link_bytes` does not count it.
+    pub memory_bytes: Option<u64>,
     #[schema(value_type = String, format = DateTime)]
     pub created: Timestamp,
     #[schema(value_type = Option<String>, format = DateTime)]

@@ -61,7 +61,7 @@ async fn current(runner: &Runner) -> Result<(Flock, Disks, Vec<Assignment>)> {
 pub async fn launch(runner: &Runner) -> Result<Result<Vec<VmView>>> {
     let hosts = &runner.flocks.hosts;
     loop {
-        let assigned = assign(runner).await?;
+        let (assigned, are_paused) = assign(runner).await?;
         let (_, stranded) = by_liveness(runner, &assigned);
         if !stranded.is_empty() {
             // With nowhere else to go, they keep their place and wait for their host.
@@ -70,7 +70,7 @@ pub async fn launch(runner: &Runner) -> Result<Result<Vec<VmView>>> {
             withdraw(runner, &stranded).await?;
             continue;
         }
-        let error = match hosts.start(&assigned).await {
+        let error = match start(runner, &assigned, are_paused).await {
             Ok(statuses) => return Ok(Ok(statuses.into_iter().map(view).collect())),
             Err(error @ HostError::DidNotStart { .. }) => error,
             Err(error) => return Err(error.into()),
@@ -149,12 +149,24 @@ pub async fn resume(runner: &Runner) -> Result<()> {
     if disks.mode.is_none() {
         return Ok(());
     }
-    if assigned.len() < disks.vms.len() {
+    let berths = runner.update(|tx, job: Job| async move { Ok(host::berths(&tx, &job.id).await?) });
+    if assigned.len() < disks.vms.len() && berths.await?.is_empty() {
         return launch(runner).await?.map(drop);
     }
-    let (reachable, _) = by_liveness(runner, &assigned);
-    runner.flocks.hosts.start(&reachable).await?;
+    let (assigned, are_paused) = assign(runner).await?;
+    start(runner, &by_liveness(runner, &assigned).0, are_paused).await?;
     Ok(())
+}
+
+async fn start(
+    runner: &Runner,
+    vms: &[Assignment],
+    are_paused: bool,
+) -> Result<Vec<VmStatus>, HostError> {
+    match are_paused {
+        true => runner.flocks.hosts.start_at_once(vms).await,
+        false => runner.flocks.hosts.start(vms).await,
+    }
 }
 
 /// The VMs whose hosts are up, and the rest.
@@ -163,8 +175,9 @@ fn by_liveness(runner: &Runner, assigned: &[Assignment]) -> (Vec<Assignment>, Ve
     assigned.iter().cloned().partition(|vm| members.is_up(&vm.host))
 }
 
-/// Gives a host to each VM that has none.
-async fn assign(runner: &Runner) -> Result<Vec<Assignment>> {
+/// Gives a host to each VM that has none. One that the job has in a berth goes on from there, and the
+/// flag says whether any does.
+async fn assign(runner: &Runner) -> Result<(Vec<Assignment>, bool)> {
     let body = |tx: Txn, job: Job| async move {
         let (mut flock, disks, assigned) = read(&tx, &job).await?;
         let mode = disks
@@ -174,9 +187,15 @@ async fn assign(runner: &Runner) -> Result<Vec<Assignment>> {
         let homeless = Vec::from_iter(disks.vms.iter().filter(|vm| !is_assigned(vm.name.clone())));
         let homeless = as_run(&tx, &flock, mode, homeless.into_iter()).await?;
         if homeless.is_empty() {
-            return Ok(assigned);
+            return Ok((assigned, false));
         }
-        flock.hosts.extend(runner.flocks.hosts.choose(&homeless, &flock.hosts).await?);
+        let berths = host::berths(&tx, &job.id).await?;
+        flock.hosts.extend(match berths.is_empty() {
+            true => runner.flocks.hosts.choose(&homeless, &flock.hosts).await?,
+            false => {
+                berths.iter().map(|berth| (berth.spec.name.clone(), berth.host.clone())).collect()
+            }
+        });
         let launch = random_id();
         let mut assigning = Vec::new();
         for spec in homeless {
@@ -189,12 +208,15 @@ async fn assign(runner: &Runner) -> Result<Vec<Assignment>> {
                 mode,
                 arriving: disks.arriving.clone(),
                 sockets: Default::default(),
+                guest: None,
             };
-            assigning.push(host::assign(&tx, vm));
+            let berth = berths.iter().find(|berth| berth.spec.name == vm.spec.name);
+            assigning
+                .push(host::assign(&tx, berth.into_iter().fold(vm, |vm, b| b.launch(&tx, vm))));
         }
         try_join_all(assigning).await?;
         flock.save(&tx);
-        Ok(read(&tx, &job).await?.2)
+        Ok((read(&tx, &job).await?.2, !berths.is_empty()))
     };
     runner.update(body).await
 }
@@ -228,7 +250,14 @@ pub async fn halt(runner: &Runner, how: Halt) -> Result<()> {
             }
             Halt::Force => {}
         }
-        withdraw(runner, &assigned).await?;
+    }
+    take_away(runner, &assigned).await
+}
+
+/// Withdraws these assignments, and settles the disks of every VM that then has none.
+pub async fn take_away(runner: &Runner, vms: &[Assignment]) -> Result<()> {
+    if !vms.is_empty() {
+        withdraw(runner, vms).await?;
     }
     // An earlier runner may have died between withdrawing the assignments and fencing the disks.
     let states =

@@ -46,7 +46,10 @@ pub struct Move {
     #[arg(long, default_value = "ready", value_parser = PossibleValuesParser::new(["ready", "complete"])
         .map(|when| if when == "ready" { When::Ready } else { When::Complete }))]
     when: When,
-    /// With --when complete: stop the guests only once the rest is forecast to cross in this long. Otherwise fail, and leave them running
+    /// Move the running guests with their memory. They pause together once, and do not boot
+    #[arg(long, conflicts_with_all = ["disks_only", "force"])]
+    live: bool,
+    /// With --live or --when complete: stop the guests only once the rest is forecast to cross in this long. Otherwise fail, and leave them running [default with --live: 1s]
     #[arg(long, value_name = "TIME", value_parser = args::duration)]
     max_pause: Option<Duration>,
     /// Send all that can cross while the guests run, and hand over in time to be running this long from now
@@ -118,6 +121,7 @@ impl Move {
             to: self.sending.to.to_string(),
             detach: self.sending.detach,
             when: self.when,
+            live: self.live,
             max_pause_s: self.max_pause.map(|time| time.as_secs_f64()),
             within_s: self.within.map(|time| time.as_secs_f64()),
             disks_only: self.disks_only,
@@ -376,7 +380,10 @@ fn describe(job: &JobView) -> String {
         let [all, sent, left] = [job.logical_bytes, sent, left].map(bytes);
         lines.push(format!("Of {all}, {left} has yet to arrive. {sent} crossed the link."));
     }
-    lines.extend(job.downtime_s.map(|seconds| format!("From their stop to their start took {seconds:.1} s. The guests are down until they have booted too.")));
+    lines.extend(match (job.pause_ms, job.memory_bytes) {
+        (Some(pause), Some(memory)) => Some(format!("The guests paused for {pause} ms. Their memory took {} on the link.", bytes(memory))),
+        _ => job.downtime_s.map(|seconds| format!("From their stop to their start took {seconds:.1} s. The guests are down until they have booted too.")),
+    });
     lines.extend((!job.vms.is_empty()).then(|| text::vms(&job.vms).trim_end().into()));
     lines.extend(job.depends_on_source.then(|| {
         format!(

@@ -21,8 +21,8 @@ use crate::placement::{Candidate, place};
 use crate::record::{HostFacts, Load, VmId};
 use crate::wire::{self, PATIENCE, Report};
 use crate::{
-    Assignment, CutDisk, DiskStatus, HostError, Mode, VmSpec, VmState, VmStatus, paths, unassign,
-    waves,
+    Assignment, Berth, CutDisk, DiskStatus, HostError, Mode, VmSpec, VmState, VmStatus, paths,
+    unassign, waves,
 };
 
 /// For calls that have a safe way to go on without the host.
@@ -107,15 +107,38 @@ impl Hosts {
         }
     }
 
+    /// As [`choose`](Self::choose), for guests that come with their memory and so need all of it at
+    /// once. `None` if that would promise more memory than some host has.
+    pub async fn choose_with_room(
+        &self,
+        vms: &[VmSpec],
+        earlier: &BTreeMap<Name, Name>,
+    ) -> Result<Option<BTreeMap<Name, Name>>, HostError> {
+        let hosts = self.candidates().await?;
+        let has_room = |placed: &BTreeMap<Name, Name>| {
+            hosts.iter().all(|host| {
+                let own = vms.iter().filter(|vm| placed[&vm.name] == host.name);
+                let bytes = own.map(|vm| vm.memory_bytes).fold(0, u64::saturating_add);
+                bytes <= host.memory_bytes.saturating_sub(host.promised_bytes)
+            })
+        };
+        let plan = |earlier: &_| place(vms, earlier, hosts.clone(), |_, _| true).filter(has_room);
+        Ok(plan(earlier).or_else(|| plan(&BTreeMap::new())))
+    }
+
     async fn candidates(&self) -> Result<Vec<Candidate>, HostError> {
         let catalog = self.site.catalog();
         let facts: BTreeMap<_, _> = catalog.list::<HostFacts>("").await?.into_iter().collect();
         let loads = self.loads.get_or_init(|| catalog.mirror("")).await.borrow().clone();
         let members = catalog.members_loaded().await.borrow().clone();
+        let berths = catalog.list::<Berth>("").await?;
+        let landing = berths.iter().map(|(_, berth)| berth).filter(|berth| berth.landing.is_some());
         let mut promised = BTreeMap::<&Name, u64>::new();
-        for load in loads.values() {
-            let sum = promised.entry(&load.host).or_default();
-            *sum = sum.saturating_add(load.memory_bytes);
+        for (host, bytes) in (loads.values().map(|load| (&load.host, load.memory_bytes)))
+            .chain(landing.map(|berth| (&berth.host, berth.spec.memory_bytes)))
+        {
+            let sum = promised.entry(host).or_default();
+            *sum = sum.saturating_add(bytes);
         }
         let active =
             members.up_with_role(Role::Host).filter(|node| node.state == NodeState::Active);
@@ -148,7 +171,19 @@ impl Hosts {
     /// The first round attaches every disk and readies every QEMU, so each later step of the order
     /// costs only a round trip.
     pub async fn start(&self, vms: &[Assignment]) -> Result<Vec<VmStatus>, HostError> {
-        let order = start_order(vms);
+        self.start_in(start_order(vms), vms).await
+    }
+
+    /// As [`start`](Self::start), for guests that were paused together and so go on together.
+    pub async fn start_at_once(&self, vms: &[Assignment]) -> Result<Vec<VmStatus>, HostError> {
+        self.start_in(vec![vms.iter().collect()], vms).await
+    }
+
+    async fn start_in(
+        &self,
+        order: Vec<Vec<&Assignment>>,
+        vms: &[Assignment],
+    ) -> Result<Vec<VmStatus>, HostError> {
         let all: Vec<_> = vms.iter().collect();
         let first: BTreeSet<_> = order.iter().take(1).flatten().map(|vm| vm.id()).collect();
         let ready = |ids: Vec<VmId>| {
@@ -309,7 +344,7 @@ impl Hosts {
         join_all(calls).await.into_iter().flatten().collect()
     }
 
-    async fn call<M: Method>(
+    pub(crate) async fn call<M: Method>(
         &self,
         host: &Name,
         request: &M,
@@ -366,7 +401,7 @@ impl HostError {
     }
 }
 
-fn by_host<T>(
+pub(crate) fn by_host<T>(
     items: impl IntoIterator<Item = T>,
     host: impl Fn(&T) -> Name,
 ) -> BTreeMap<Name, Vec<T>> {

@@ -17,12 +17,17 @@ pub struct Config {
     pub bridge_helper: PathBuf,
     /// Whether guests use KVM. The default is to find out by booting a tiny one.
     pub kvm: Option<bool>,
+    /// The processor that guests are booted on, as QEMU's `-cpu` names it. The default under KVM is
+    /// the host's own, and such a guest can move live only to a host with the same.
+    pub cpu_model: Option<String>,
     /// The UEFI code for VMs that carry firmware variables.
     pub firmware: PathBuf,
     /// Run once a `--disks-only` VM's disks are served.
     pub start_hook: Option<PathBuf>,
     /// Run to shut a `--disks-only` VM down.
     pub stop_hook: Option<PathBuf>,
+    /// Run when a guest has come to this host with its memory, to move its routes.
+    pub arrive_hook: Option<PathBuf>,
 }
 
 impl Default for Config {
@@ -33,9 +38,11 @@ impl Default for Config {
             qemu: "qemu-system-x86_64".into(),
             bridge_helper: "/usr/lib/qemu/qemu-bridge-helper".into(),
             kvm: None,
+            cpu_model: None,
             firmware: "/usr/share/OVMF/OVMF_CODE_4M.fd".into(),
             start_hook: None,
             stop_hook: None,
+            arrive_hook: None,
         }
     }
 }

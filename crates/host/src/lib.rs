@@ -4,9 +4,11 @@
 //! any node, and [`start`] runs one.
 
 mod agent;
+mod berth;
 mod client;
 mod config;
 mod cut;
+mod moving;
 mod paths;
 mod placement;
 mod qemu;
@@ -22,8 +24,11 @@ use std::path::Path;
 use std::sync::Arc;
 
 pub use agent::{kill_guests, start};
+pub use berth::{Berth, Landing, berths, give_up_berths};
 pub use client::{Hosts, Warm};
 pub use config::Config;
+pub use moving::{Route, Sent};
+pub use qemu::Hardware;
 pub use record::{Assignment, Mode, after_restore, assign, assignments, unassign, vm_counts};
 pub use sockets::Sockets;
 pub use spec::{DiskSpec, Nic, VmSpec, waves};

@@ -93,6 +93,11 @@ impl LaunchDir {
         self.0.join("disk.sock")
     }
 
+    /// Carries the guest's memory between QEMU and the agent.
+    pub fn memory_socket(&self) -> PathBuf {
+        self.0.join("ram.sock")
+    }
+
     pub fn qmp_socket(&self) -> PathBuf {
         self.0.join("qmp.sock")
     }
@@ -147,6 +152,8 @@ pub enum Mark {
     Started,
     /// Someone else's hypervisor is connected, and will come back after a restart.
     Connected,
+    /// The guest came from another host, and has yet to be announced.
+    Arrived,
 }
 
 impl Mark {
@@ -155,6 +162,7 @@ impl Mark {
             Self::Off => "off",
             Self::Started => "started",
             Self::Connected => "connected",
+            Self::Arrived => "arrived",
         }
     }
 }

@@ -33,6 +33,9 @@ pub struct Assignment {
     /// Chosen by [`assign`].
     #[serde(default, skip_serializing_if = "Sockets::is_first")]
     pub sockets: Sockets,
+    /// Names a paused QEMU that this launch takes over. Otherwise its QEMU is named as the launch is.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub guest: Option<String>,
 }
 
 /// Who runs the guest.
@@ -97,6 +100,10 @@ impl Assignment {
         VmId { flock: self.flock.clone(), vm: self.spec.name.clone(), launch: self.launch.clone() }
     }
 
+    pub(crate) fn guest_id(&self) -> VmId {
+        VmId { launch: self.guest.as_ref().unwrap_or(&self.launch).clone(), ..self.id() }
+    }
+
     pub(crate) async fn stands(&self, tx: &Txn) -> Result<bool, CatalogError> {
         let standing = tx.get::<Self>(&self.id().key()).await?;
         Ok(standing.is_some_and(|vm| vm.launch == self.launch))
@@ -146,5 +153,6 @@ pub fn after_restore(dump: &mut Dump) -> Result<(), CatalogError> {
         dump.delete::<Load>(&vm.load_key());
         dump.delete::<Assignment>(&key);
     }
+    crate::berth::after_restore(dump)?;
     sockets::after_restore(dump)
 }

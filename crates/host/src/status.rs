@@ -97,6 +97,8 @@ pub enum HostError {
     /// No VM is left paused. Worth trying again.
     #[error("the cut failed at host {host} ({cause}), so nothing was saved; try again")]
     CutVoided { host: Name, cause: String },
+    #[error("the memory of VM {vm} cannot be moved: {cause}")]
+    Immovable { vm: Name, cause: String },
 }
 
 impl HostError {

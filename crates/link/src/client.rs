@@ -28,7 +28,7 @@ const DEMAND_CHUNKS_MAX: usize = 48;
 
 #[derive(Clone)]
 pub struct Link {
-    crew: Crew,
+    pub(crate) crew: Crew,
     coming: Coming,
 }
 

@@ -36,7 +36,7 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 pub use client::{Link, LinkSource};
-pub use node::start;
+pub use node::{Parcel, start};
 use parking_lot::Mutex;
 use rpc::{Call, Method, Router};
 use site::Site;

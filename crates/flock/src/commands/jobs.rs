@@ -164,6 +164,13 @@ impl Flocks {
             _ => (&self.name, None),
         };
         let whole = whole || state == JobState::Done;
+        let memory_bytes = match &job.task {
+            Task::Send(Outgoing { moving: Some(moving), .. }) => {
+                moving.live.as_ref().map(|live| live.memory_bytes)
+            }
+            Task::Receive(incoming) => incoming.memory_bytes,
+            _ => None,
+        };
         JobView {
             job: job.id.clone(),
             kind: kind.into(),
@@ -190,6 +197,8 @@ impl Flocks {
             chunks_sent: Some(progress.stats.chunks_sent),
             chunks_sent_again: Some(progress.stats.chunks_sent_again),
             downtime_s: job.downtime_s,
+            pause_ms: memory_bytes.and(job.downtime_s).map(|seconds| (seconds * 1e3).ceil() as u64),
+            memory_bytes,
             created: job.created,
             ended: job.ended,
         }
@@ -242,6 +251,7 @@ fn summarise(task: &Task) -> Summary {
                     "copying"
                 }
                 (Step::Sending, Some((_, When::Ready))) => "sending the boot set",
+                (Step::Copying, _) => "sending the guests' memory",
                 (Step::Stopping, _) => "stopping the VMs",
                 (Step::Finishing, _) => "sending the last changes",
                 (Step::Restarting, _) => "starting the VMs again at the source",
@@ -263,6 +273,7 @@ fn summarise(task: &Task) -> Summary {
                     "giving the flock back to its source"
                 }
                 (true, _) => "starting the VMs",
+                (false, None) if incoming.memory_bytes.is_some() => "receiving the guests' memory",
                 (false, None) => "receiving the boot set",
                 (false, Some(_)) => "copying",
             };

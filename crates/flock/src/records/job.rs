@@ -118,6 +118,20 @@ pub struct Move {
     /// The destination had all of the flock when it launched it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub whole: bool,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub live: Option<Live>,
+}
+
+/// A move of guests with their memory.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Live {
+    pub max_pause: Duration,
+    /// The disks are ready, so the guests pause as soon as their memory is.
+    pub is_due: bool,
+    /// Sent so far.
+    pub memory_bytes: u64,
+    /// One way over the link.
+    pub trip: Duration,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -127,6 +141,8 @@ pub enum Step {
     Begin,
     /// The guests run while their boot set or a snapshot crosses.
     Sending,
+    /// The guests run while their memory crosses.
+    Copying,
     Stopping,
     /// The guests are stopped while the last changes cross, before the hand-over.
     Finishing,
@@ -158,6 +174,9 @@ pub struct Incoming {
     pub launched: Option<Result<()>>,
     /// The source has ended its side, so this record may be pruned.
     pub parted: bool,
+    /// Present for a live move.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub memory_bytes: Option<u64>,
 }
 
 /// How far the destination has got with one round.

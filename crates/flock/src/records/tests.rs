@@ -56,6 +56,7 @@ fn the_first_releases_records_and_letters_open() {
         term: term.clone(),
         detached: true,
         moving: Some(Move {
+            live: None,
             departure: Departure::Given(term.clone()),
             when: When::Ready,
             max_pause: None,
@@ -75,6 +76,7 @@ fn the_first_releases_records_and_letters_open() {
         ending: Some(failure.clone()),
     };
     let incoming = Incoming {
+        memory_bytes: None,
         from: name("east"),
         arrival: Some(Arrival::Taken),
         disks_only: false,
@@ -130,6 +132,7 @@ fn the_first_releases_records_and_letters_open() {
     golden.holds("leases", purposes.map(lease));
 
     let asked = JobLetter {
+        memory_bytes: None,
         ending: None,
         id: "east-1".into(),
         created: time(),

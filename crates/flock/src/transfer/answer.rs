@@ -8,6 +8,7 @@ use link::Transfer;
 use site::{Hold, Pin};
 
 use super::incoming::abandon;
+use super::live;
 use super::wire::{JobLetter, Letter, Report, Want};
 use crate::commands::launch::choose_mode;
 use crate::handover::{Arrival, Ask, Standing};
@@ -25,6 +26,9 @@ type Received = Job<Incoming>;
 
 pub async fn job(flocks: &Flocks, letter: &Letter, asked: &JobLetter) -> Result<Report> {
     let id = &asked.id;
+    if matches!(asked.ask, Ask::Take(_)) && asked.memory_bytes.is_some() {
+        Box::pin(live::refuse_if_lost(flocks, letter, id)).await?;
+    }
     let job = flocks.transact(|tx| async move { apply(flocks, &tx, letter, asked).await }).await?;
     if !is_worth_reporting(&job, asked) {
         let is_over = |job: Option<&Job>| {
@@ -113,6 +117,7 @@ async fn apply(flocks: &Flocks, tx: &Txn, letter: &Letter, asked: &JobLetter) ->
         }
         (Ask::Take(_), _) => {
             job.task.disks_only = asked.disks_only;
+            job.task.memory_bytes = asked.memory_bytes;
             job.task.stopped =
                 asked.down_for.and_then(|time| Timestamp::now().checked_sub(time).ok());
             job.save(tx);
@@ -185,6 +190,7 @@ async fn open(
         stopped: None,
         launched: None,
         parted: false,
+        memory_bytes: asked.memory_bytes,
     };
     let mut job = Job {
         id: asked.id.clone(),

@@ -43,6 +43,7 @@ impl West {
             _ => (Standing::founded(&name("east")).term, cargo(1, None)),
         };
         let asked = JobLetter {
+            memory_bytes: None,
             id: "east-1".into(),
             created: time(),
             is_move: true,

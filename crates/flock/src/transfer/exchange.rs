@@ -11,9 +11,11 @@ use super::outgoing::{give, since, time_left, want, wind_up};
 use super::rounds::{self, Next};
 use super::wire::{self, Body, JobLetter, Letter, Report, Want};
 use crate::handover::{Arrival, Ask, Departure};
-use crate::records::{Cargo, Flock, Job, Outcome, Outgoing, Placed, Reached, Run, Schedule, Step};
+use crate::records::{
+    Cargo, Flock, Job, Live, Move, Outcome, Outgoing, Placed, Reached, Run, Schedule, Step,
+};
 use crate::runner::Runner;
-use crate::{Error, Flocks, Result};
+use crate::{Error, Flocks, Result, When};
 
 type Sent = Job<Outgoing>;
 
@@ -36,6 +38,9 @@ pub async fn letter(
         (None, None) => Ask::Offer,
     });
     let is_news = task.round_heard < task.round && matches!(ask, Ask::Offer | Ask::Take(_));
+    let stopped = task.moving.as_ref().and_then(|moving| moving.stopped);
+    let live = task.moving.as_ref().and_then(|moving| moving.live.as_ref());
+    let trip = live.map_or(Duration::ZERO, |live| live.trip);
     let body = JobLetter {
         id: job.id.clone(),
         created: job.created,
@@ -44,10 +49,8 @@ pub async fn letter(
         ask,
         round: task.round,
         cargo: if is_news { Some(job.cargo(tx).await?) } else { None },
-        down_for: task
-            .moving
-            .as_ref()
-            .and_then(|moving| Some(Timestamp::now().duration_since(moving.stopped?))),
+        down_for: stopped.and_then(|stopped| (since(stopped) + trip).try_into().ok()),
+        memory_bytes: live.map(|live| live.memory_bytes),
         until,
         ending: task.ending.clone(),
     };
@@ -156,6 +159,7 @@ async fn hear_arrival(
             (moving.launched, moving.whole) = (true, report.reached == Reached::Committed);
             job.downtime_s = report.downtime_s;
             tx.put(&job.id, &Placed(vms.clone()));
+            host::give_up_berths(tx, &job.id).await?;
             job.set_lane(tx, None).await?;
         }
         // The VMs did not start there. The data still has to cross.
@@ -189,6 +193,16 @@ async fn advance(
         job.set_lane(tx, None).await?;
     }
     let Want::Reached(enough) = want(job, flock.mode()) else { return Ok(()) };
+    // Memory goes first, so that whatever rounds the disks get come close to the pause.
+    if let Some(Move { live: Some(live @ Live { memory_bytes: 0, .. }), when, within, .. }) =
+        &mut job.task.moving
+    {
+        live.is_due = *when == When::Ready && within.is_none();
+        if reached >= Some(enough) {
+            job.task.step = Step::Copying;
+        }
+        return Ok(());
+    }
     let Some(moving) = job.task.moving.as_mut().filter(|_| reached >= Some(enough)) else {
         return Ok(());
     };
@@ -204,6 +218,10 @@ async fn advance(
         Next::Round => {
             moving.round_began = Some(Timestamp::now());
             job.task.step = Step::Begin;
+        }
+        Next::Stop if let Some(live) = &mut moving.live => {
+            live.is_due = true;
+            job.task.step = Step::Copying;
         }
         Next::Stop => {
             moving.stopped = Some(Timestamp::now());
@@ -228,6 +246,7 @@ fn too_busy(pause: Duration, rounds: usize) -> Error {
 
 /// Lets go of the job's data, which the destination no longer needs.
 async fn release(tx: &Txn, job: &mut Sent) -> Result<()> {
+    host::give_up_berths(tx, &job.id).await?;
     tx.delete::<Pin>(&job.pin_key());
     tx.delete::<Cargo>(&job.id);
     job.task.step = Step::Parting;

@@ -244,6 +244,7 @@ pub async fn close(tx: &Txn, job: &mut Received, outcome: Outcome) -> Result<()>
     if let Some(transfer) = job.task.transfer.take() {
         hold::close(tx, &transfer);
     }
+    host::give_up_berths(tx, &job.id).await?;
     tx.delete::<Pin>(&job.pin_key());
     tx.delete::<Cargo>(&job.id);
     job.finish(tx, flock, outcome);
@@ -263,6 +264,7 @@ pub async fn abandon(tx: &Txn, id: &str, outcome: Outcome) -> Result<bool> {
         job.task.arrival =
             Some(Arrival::answer(job.task.arrival, &Ask::Withdraw, &mut flock.standing, false));
         flock.moving.take_if(|mover| mover == id);
+        host::give_up_berths(tx, id).await?;
         flock.save(tx);
         job.conclude(outcome.clone());
         job.save(tx);

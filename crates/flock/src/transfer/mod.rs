@@ -15,9 +15,10 @@ mod estimate;
 mod exchange;
 mod hold;
 pub mod incoming;
+mod live;
 pub mod outgoing;
 mod prepare;
-mod rounds;
+pub mod rounds;
 pub mod wire;
 
 use std::time::Duration;
@@ -31,9 +32,11 @@ use self::wire::Want;
 use crate::commands::jobs::cannot_cancel;
 use crate::flocks::{Once, optional_name};
 use crate::handover::{Ask, Departure};
-use crate::records::{Flock, Halt, Job, Key, Move, Outcome, Outgoing, Step};
+use crate::records::{Flock, Halt, Job, Key, Live, Move, Outcome, Outgoing, Step};
 use crate::runner::interrupt;
 use crate::{CopyRequest, Error, Flocks, JobView, MoveRequest, Result, When};
+
+const LIVE_PAUSE_DEFAULT: Duration = Duration::from_secs(1);
 
 impl Flocks {
     /// Returns once the job is recorded. Follow it with [`Self::job_wait`].
@@ -75,10 +78,19 @@ impl Flocks {
     ) -> Result<JobView> {
         let (key, to, detach) =
             (&Key::new(project, flock), &Name::new(&request.to)?, request.detach);
+        let max_pause =
+            request.max_pause_s.map(|time| duration("--max-pause", time)).transpose()?;
+        let live = request.live.then(|| Live {
+            max_pause: max_pause.unwrap_or(LIVE_PAUSE_DEFAULT),
+            ..Live::default()
+        });
         let plan = &Move {
             departure: Departure::Holding,
             when: request.when,
-            max_pause: request.max_pause_s.map(|time| duration("--max-pause", time)).transpose()?,
+            max_pause: match &live {
+                Some(live) => (request.when == When::Complete).then_some(live.max_pause),
+                None => max_pause,
+            },
             within: request.within_s.map(|time| duration("--within", time)).transpose()?,
             halt: Halt::new(request.force, request.timeout_s)?,
             disks_only: request.disks_only,
@@ -88,6 +100,7 @@ impl Flocks {
             stopped: None,
             launched: false,
             whole: false,
+            live,
         };
         require_coherent(plan)?;
         let once = Once::new("move", key, &request, request.request_id.as_ref())?;
@@ -95,6 +108,9 @@ impl Flocks {
             let (mut flock, ()) =
                 tokio::try_join!(Flock::load(&tx, key), self.require_destination(&tx, to))?;
             require_movable(&flock)?;
+            if plan.live.is_some() {
+                live::require_running(&flock)?;
+            }
             let disks_only = plan.disks_only || flock.mode() == Some(Mode::DisksOnly);
             let job = self.outgoing(&flock, to, detach, Some(Move { disks_only, ..plan.clone() }));
             flock.moving = Some(job.id.clone());
@@ -142,8 +158,11 @@ fn duration(flag: &str, seconds: f64) -> Result<Duration> {
 
 fn require_coherent(plan: &Move) -> Result<()> {
     let fault = match plan.when {
+        _ if plan.live.is_some() && (plan.disks_only || !matches!(plan.halt, Halt::Ask(_))) => {
+            "--live keeps the guests running, so it goes with neither --disks-only nor --force"
+        }
         When::Ready if plan.max_pause.is_some() => {
-            "--max-pause bounds the last changes, which this move does not wait for; add --when complete"
+            "--max-pause bounds the last changes, which this move does not wait for; add --live or --when complete"
         }
         When::Complete if plan.within.is_some() => {
             "--within may hand over before all has arrived, and --when complete never does; choose one"

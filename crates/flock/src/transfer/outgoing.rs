@@ -14,14 +14,16 @@ use host::Mode;
 use jiff::Timestamp;
 use site::Pin;
 
-use super::exchange;
 use super::rounds::Deadlines;
 use super::wire::Want;
+use super::{exchange, live};
 use crate::commands::snapshot;
 use crate::handover::{Arrival, Departure};
-use crate::records::{Cargo, Flock, Job, Label, Lane, Move, Outcome, Outgoing, Reached, Step};
+use crate::records::{
+    Cargo, Flock, Job, Label, Lane, Live, Move, Outcome, Outgoing, Reached, Step,
+};
 use crate::runner::Runner;
-use crate::{Description, Error, Result, When, vms};
+use crate::{Description, Error, Result, When, memory, vms};
 
 /// How long a cut is tried again for a snapshot that the job cannot do without.
 const CUT_PATIENCE: Duration = Duration::from_secs(20);
@@ -38,6 +40,7 @@ pub async fn step(runner: &Runner, job: &Outgoing) -> Result<()> {
     tracing::debug!(job = runner.id, step = ?job.step, "sending");
     match (job.step, &job.moving) {
         (Step::Begin, moving) => begin(runner, moving.as_ref()).await,
+        (Step::Copying, Some(Move { live: Some(live), .. })) => live::copy(runner, live).await,
         (Step::Stopping, Some(moving)) => stop(runner, moving).await,
         (Step::Finishing, _) if runner.stalled_for() > FINISH_PATIENCE => {
             go_to(runner, Step::Restarting).await
@@ -185,10 +188,16 @@ async fn stop(runner: &Runner, moving: &Move) -> Result<()> {
             }
         }
     };
-    tokio::select! {
-        halted = vms::halt(runner, moving.halt) => halted?,
+    let halt = async {
+        let Some(live) = &moving.live else {
+            return vms::halt(runner, moving.halt).await.map(|()| None);
+        };
+        Ok(Some(Live { memory_bytes: live::pause(runner, live).await?, ..live.clone() }))
+    };
+    let live = &tokio::select! {
+        halted = halt => halted?,
         never = keep_in_touch => never,
-    }
+    };
     if heard.elapsed() > HEARD_AGE_MAX && !is_expected().await {
         return go_to(runner, Step::Restarting).await;
     }
@@ -196,6 +205,7 @@ async fn stop(runner: &Runner, moving: &Move) -> Result<()> {
         let (mut flock, sent) = tokio::try_join!(job.locked_flock(&tx), job.cargo(&tx))?;
         let description = flock.live()?.describe(&tx).await?;
         let is_kept = sent.snapshot.is_some_and(|label| flock.entry_by_id(&label.id).is_some());
+        job.task.moving.iter_mut().for_each(|moving| moving.live = live.clone());
         let is_sent = is_kept && sent.description.same_content(&description);
         if job.task.ending.is_some() {
             job.task.step = Step::Restarting;
@@ -205,7 +215,7 @@ async fn stop(runner: &Runner, moving: &Move) -> Result<()> {
             load_present(&tx, &mut job, &mut flock, description).await?;
             // Only a move whose rounds had caught up waits for the last changes.
             let has_caught_up = !moving.rounds.is_empty() && moving.round_began.is_none();
-            if moving.when == When::Complete || has_caught_up {
+            if moving.when == When::Complete || (has_caught_up && live.is_none()) {
                 job.task.step = Step::Finishing;
             } else {
                 give(&tx, &mut job, &mut flock).await?;
@@ -243,6 +253,7 @@ pub async fn give(tx: &Txn, job: &mut Sent, flock: &mut Flock) -> Result<()> {
 pub fn time_left(job: &Sent, mode: Option<Mode>) -> Option<Deadlines> {
     let moving = job.task.moving.as_ref()?;
     let halt = matches!(mode, Some(Mode::Qemu { .. })).then_some(moving.halt);
+    let halt = halt.filter(|_| moving.live.is_none());
     let Deadlines { stop, hand_over } = Deadlines::new(moving.within?, halt);
     let age = since(job.created);
     Some(Deadlines { stop: stop.saturating_sub(age), hand_over: hand_over.saturating_sub(age) })
@@ -257,6 +268,12 @@ pub fn want(job: &Sent, mode: Option<Mode>) -> Want {
     let has_time = time_left(job, mode).is_some_and(|left| !left.stop.is_zero());
     let job = &job.task;
     match (job.step, &job.moving) {
+        // Guests that keep their memory need no boot set.
+        (Step::Sending, Some(Move { when: When::Ready, live: Some(live), .. }))
+            if live.memory_bytes == 0 =>
+        {
+            Want::Reached(Reached::Checked)
+        }
         (Step::Sending, Some(moving)) if moving.when == When::Ready && !has_time => {
             Want::Reached(match mode {
                 // An earlier round has brought the boot set.
@@ -304,6 +321,9 @@ async fn restart(runner: &Runner) -> Result<()> {
                 "the move ended early, and the flock did not start again at its source: {error}"
             );
             job.task.ending = Some(Outcome::Failed(Error::Failed(text)));
+        }
+        if job.task.moving.as_ref().is_some_and(|moving| moving.live.is_some()) {
+            job.task.ending.get_or_insert_with(|| Outcome::Failed(memory::interrupted()));
         }
         if let Some(outcome) = job.task.ending.clone() {
             wind_up(&tx, &mut job, flock.as_mut(), outcome).await?;
@@ -353,6 +373,7 @@ pub async fn wind_up(
     if let Some(flock) = flock {
         flock.moving.take_if(|mover| *mover == job.id);
     }
+    host::give_up_berths(tx, &job.id).await?;
     job.conclude(outcome);
     job.set_lane(tx, None).await?;
     job.task.step = if job.task.round == 0 { Step::Parting } else { Step::Following };

@@ -5,17 +5,19 @@
 //!
 //! Letters travel as compressed JSON, which lets releases that differ by added fields work together.
 
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use bytes::Bytes;
 use format::Name;
+use host::Hardware;
 use jiff::{SignedDuration, Timestamp};
 use link::PairedSite;
 use rpc::{Call, Method, Router};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{answer, estimate};
+use super::{answer, estimate, live};
 use crate::handover::{Arrival, Ask, Term};
 use crate::records::{Cargo, Key, Outcome, Plan, Progress, Reached};
 use crate::{Error, Estimated, Flocks, Result, VmView};
@@ -25,6 +27,8 @@ const JSON_BYTES_MAX: u64 = 32 << 20;
 /// For the trip there and back and the destination's transaction, on top of any waiting asked for.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const ESTIMATE_TIMEOUT: Duration = Duration::from_secs(120);
+/// Kernels may have to cross first. The work goes on if it takes longer.
+const BERTHS_TIMEOUT: Duration = Duration::from_secs(20);
 /// A long letter gets the time that it would take at this rate.
 const BYTES_PER_S_MIN: f64 = 50e3;
 
@@ -67,6 +71,11 @@ pub enum Body {
         id: String,
     },
     Estimate(Box<Cargo>),
+    /// Get hosts ready for the memory of this job's guests.
+    Berths {
+        id: String,
+        hardware: BTreeMap<Name, Hardware>,
+    },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -82,6 +91,9 @@ pub struct JobLetter {
     /// How long ago the source began to stop the guests.
     pub down_for: Option<SignedDuration>,
     pub until: Want,
+    /// Present for a live move: what its memory has cost so far.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub memory_bytes: Option<u64>,
     /// Why the source withdraws. With none, the job was cancelled.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ending: Option<Outcome>,
@@ -117,6 +129,9 @@ pub struct Answer {
     pub error: Option<Error>,
     pub report: Option<Report>,
     pub estimate: Option<Estimated>,
+    /// For [`Body::Berths`], by VM.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub hosts: BTreeMap<Name, Name>,
 }
 
 /// The destination's record of a job. Everything in it is durable there.
@@ -153,6 +168,7 @@ impl Letter {
         let waiting = match &self.body {
             Body::Job(job) => job.until.patience(),
             Body::Estimate(_) => ESTIMATE_TIMEOUT,
+            Body::Berths { .. } => BERTHS_TIMEOUT,
             Body::Notice | Body::Part { .. } => Duration::ZERO,
         };
         let timeout =
@@ -209,6 +225,9 @@ async fn receive(flocks: &Flocks, letter: &Letter) -> Result<Answer> {
         Body::Job(job) => {
             answer::job(flocks, letter, job).await.map(|report| answer.report = Some(report))
         }
+        Body::Berths { id, hardware } => Box::pin(live::prepare(flocks, letter, id, hardware))
+            .await
+            .map(|hosts| answer.hosts = hosts),
         Body::Part { id } => answer::part(flocks, letter, id).await,
         Body::Estimate(cargo) => Box::pin(estimate::answer(flocks, letter, cargo))
             .await

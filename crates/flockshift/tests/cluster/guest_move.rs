@@ -9,8 +9,8 @@ use lab::wait::until;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_flockshift");
 
-/// Imports the tiny guest at east as the flock `tiny`, with more words on its command line.
-async fn import_tiny(lab: &Lab, words: &str) -> anyhow::Result<()> {
+/// Puts the tiny guest in the lab's folder. Returns its flock file, with more words on its command line.
+pub fn describe_tiny(lab: &Lab, words: &str) -> anyhow::Result<String> {
     let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/tiny-guest.sh");
     let built = Command::new(script).output()?;
     ensure!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
@@ -19,8 +19,13 @@ async fn import_tiny(lab: &Lab, words: &str) -> anyhow::Result<()> {
         std::fs::copy(guest.join(file), lab.dir().join(file))?;
     }
     let description = std::fs::read_to_string(guest.join("flock.toml"))?;
+    Ok(description.replace("quiet", &format!("quiet {words}")))
+}
+
+/// Imports it at east as the flock `tiny`.
+async fn import_tiny(lab: &Lab, words: &str) -> anyhow::Result<()> {
     let file = lab.dir().join("flock.toml");
-    std::fs::write(&file, description.replace("quiet", &format!("quiet {words}")))?;
+    std::fs::write(&file, describe_tiny(lab, words)?)?;
     lab.json(&["import", text(&file), "east"]).await.map(drop)
 }
 
@@ -37,7 +42,7 @@ async fn console(lab: &Lab, flock: &str, wanted: &str) -> anyhow::Result<String>
     .await
 }
 
-fn writes(console: &str) -> impl DoubleEndedIterator<Item = u64> {
+pub fn writes(console: &str) -> impl DoubleEndedIterator<Item = u64> {
     let whole_lines = console.split_inclusive('\n').filter(|line| line.ends_with('\n'));
     whole_lines.filter_map(|line| line.strip_prefix("FLOCK-WROTE ")?.trim().parse().ok())
 }

@@ -17,6 +17,7 @@ mod import_images;
 mod import_leftovers;
 mod job_commands;
 mod link_bytes;
+mod live_move;
 mod move_bounds;
 mod move_commands;
 mod move_faults;

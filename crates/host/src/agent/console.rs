@@ -15,6 +15,10 @@ const OWNER: &str = "disk";
 /// Moves what the console holds to its `.old` file, before a boot from `disk`.
 pub fn begin_afresh(console: &Path, disk: &str) {
     let _first_boot_here = std::fs::rename(console, console.with_extension("old"));
+    keep_for(console, disk);
+}
+
+pub fn keep_for(console: &Path, disk: &str) {
     let _or_kept_for_good = std::fs::write(console.with_extension(OWNER), disk);
 }
 

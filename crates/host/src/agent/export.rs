@@ -7,6 +7,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use disk::{DiskError, LiveDisk};
 use format::Name;
+use memory::Served;
 use nbd::{Errno, Extent, Piece};
 use parking_lot::Mutex;
 use tokio::net::UnixListener;
@@ -146,11 +147,12 @@ pub enum Guard {
 pub struct Door {
     pub vm: VmId,
     pub disks: Arc<[(Name, Arc<LiveDisk>)]>,
+    pub served: Arc<Served>,
     pub access: Access,
     pub guard: Guard,
     /// The launch is over.
     pub ended: CancellationToken,
-    /// The agent is stopping.
+    /// Hang up: the agent is stopping, or the guest is to dial a later launch.
     pub stop: CancellationToken,
 }
 
@@ -220,8 +222,8 @@ impl nbd::Exports for Caller {
 
     fn open(&self, name: &str) -> Result<Export, String> {
         let Door { vm, disks, access, stop, .. } = &*self.door;
-        let found = disks.iter().find(|(disk, _)| disk.as_str() == name);
-        let (_, disk) =
+        let found = (0..).zip(disks.iter()).find(|(_, (disk, _))| disk.as_str() == name);
+        let (number, (_, disk)) =
             found.ok_or_else(|| format!("this VM's disks are {}", self.names().join(", ")))?;
         let gate = match access {
             Access::Through(gate) => Some(gate),
@@ -242,6 +244,7 @@ impl nbd::Exports for Caller {
             disk: (!is_stale).then(|| disk.clone()),
             // A hypervisor that found its disk read-only would hang up, and dial again.
             read_only: matches!(access, Access::ReadOnly) && !is_stale,
+            served: matches!(access, Access::Guest).then(|| (self.door.served.clone(), number)),
             _pass: pass.transpose()?,
         })
     }
@@ -252,10 +255,20 @@ struct Export {
     /// `None` for a client of an earlier launch.
     disk: Option<Arc<LiveDisk>>,
     read_only: bool,
+    /// With the disk's number, for a guest whose memory may move.
+    served: Option<(Arc<Served>, u8)>,
     _pass: Option<Pass>,
 }
 
 impl Export {
+    fn note(&self, mut offset: u64, parts: &[Bytes]) {
+        let Some((served, disk)) = &self.served else { return };
+        for part in parts {
+            served.note(*disk, offset, part);
+            offset += part.len() as u64;
+        }
+    }
+
     fn disk(&self) -> Result<&LiveDisk, Errno> {
         self.disk.as_deref().ok_or(Errno::IO)
     }
@@ -272,10 +285,12 @@ impl nbd::Export for Export {
 
     async fn read(&self, offset: u64, len: u32) -> Result<Vec<Piece>, Errno> {
         let parts = self.disk()?.read(offset, len.into()).await.map_err(errno)?;
+        self.note(offset, &parts);
         Ok(parts.into_iter().map(Piece::Data).collect())
     }
 
     async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), Errno> {
+        self.note(offset, std::slice::from_ref(&data));
         self.disk()?.write(offset, data, fua).await.map_err(errno)
     }
 

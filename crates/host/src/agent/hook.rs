@@ -12,7 +12,7 @@ pub async fn run(program: &Path, vm: &Assignment, run_dir: &RunDir) -> Result<()
     let uris = vm.spec.disks.iter().map(|disk| run_dir.uri(vm, &disk.name));
     let large_sectors = Vec::from_iter(vm.spec.large_sectors.iter().map(|disk| disk.as_str()));
     // A file, since a hypervisor that the hook leaves running would keep a pipe open.
-    let log = run_dir.launch(&vm.id()).0.join("hook.log");
+    let log = run_dir.launch(&vm.guest_id()).0.join("hook.log");
     let status = async {
         let mut command = tokio::process::Command::new(program);
         command.arg(&vm.flock).arg(vm.spec.name.as_str()).args(uris);

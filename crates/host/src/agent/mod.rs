@@ -6,6 +6,7 @@ mod clients;
 mod console;
 mod export;
 mod hook;
+mod moving;
 mod occupancy;
 mod requests;
 mod vm;
@@ -30,6 +31,7 @@ use tokio_util::sync::CancellationToken;
 
 use self::boot_files::BootFiles;
 use self::clients::Clients;
+use self::moving::Berths;
 use self::vm::Vm;
 use crate::paths::{self, RunDir};
 use crate::record::{HostFacts, Load, VmId};
@@ -69,6 +71,7 @@ pub async fn start(
         disks: Disks::new(site.clone(), link.clone(), me.clone(), config.cache_bytes),
         clients: Clients::open(&run_dir.clients(), stop.clone())?,
         run_dir,
+        berths: Berths::default(),
         boot_files: BootFiles::new(data_dir.join("boot"))?,
         consoles,
         kvm,
@@ -114,6 +117,7 @@ struct Host {
     link: Link,
     disks: Disks,
     run_dir: RunDir,
+    berths: Berths,
     clients: Arc<Clients>,
     consoles: PathBuf,
     boot_files: BootFiles,
@@ -165,11 +169,15 @@ impl Agent {
                 },
             )
             .await?;
+        // Before the assignments, and again after, since a QEMU may pass either way meanwhile.
+        self.recover_berths().await?;
         let loads = catalog.mirror::<Load>(&format!("{}/", host.me)).await;
         let ids: Vec<_> = loads.borrow().values().map(|load| load.id.clone()).collect();
         let assigned: Vec<_> = self.read(&ids).await?.into_iter().flatten().collect();
 
-        let kept: Vec<_> = assigned.iter().map(|vm| host.run_dir.launch(&vm.id())).collect();
+        self.recover_berths().await?;
+        let guests = assigned.iter().map(Assignment::guest_id).chain(host.berths.guests());
+        let kept: Vec<_> = guests.map(|id| host.run_dir.launch(&id)).collect();
         let found =
             host.run_dir.launches().map_err(|error| HostError::Unavailable(error.to_string()))?;
         for dir in found.iter().filter(|dir| !kept.contains(dir)) {
@@ -190,7 +198,8 @@ impl Agent {
     async fn sweep_consoles(&self) -> Result<(), Box<dyn std::error::Error + Send + Sync>> {
         let Host { consoles, site, .. } = &*self.host;
         let is_in_use = |vms: &BTreeMap<VmId, _>, console: &Path| {
-            vms.keys().any(|id| paths::console(consoles, id) == console)
+            let moving = self.host.berths.guests();
+            vms.keys().chain(&moving).any(|id| paths::console(consoles, id) == console)
         };
         for (console, disk) in console::list(consoles)? {
             if is_in_use(&self.vms.lock(), &console) {
@@ -281,6 +290,7 @@ impl Agent {
         // Whichever of two launches is stale ends by itself, so a late request evicts nobody.
         let others = vms.iter().filter(|(other, _)| other.flock == id.flock && other.vm == id.vm);
         let earlier = others.map(|(_, vm)| vm.done.subscribe()).collect();
+        self.host.berths.void(&assignment.guest_id());
         let vm = Arc::new(Vm::new(self.host.clone(), assignment, earlier));
         vms.insert(id, vm.clone());
         let supervise = self.clone().supervise(vm.clone(), loads.clone());

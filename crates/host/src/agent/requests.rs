@@ -67,11 +67,12 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
             .run_until_cancelled(futures::future::join(join_all(files), join_all(disks)))
             .await;
     });
+    super::moving::requests::register(router, agent);
     cut::participate(router, Arc::new(Cutting(agent.clone())), rand::random());
 }
 
 /// Each VM gets a task, and all run to their end even if one fails.
-async fn all<T, F>(work: impl Iterator<Item = F>) -> Result<Vec<T>, HostError>
+pub async fn all<T, F>(work: impl Iterator<Item = F>) -> Result<Vec<T>, HostError>
 where
     T: Send + 'static,
     F: Future<Output = Result<T, HostError>> + Send + 'static,

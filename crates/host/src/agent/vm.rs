@@ -9,6 +9,7 @@ use catalog::Txn;
 use disk::LiveDisk;
 use format::{Name, Root};
 use futures::future::{OptionFuture, join_all, select_all};
+use memory::Served;
 use parking_lot::Mutex;
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
@@ -16,7 +17,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::export::{Access, Door, Gate, Guard};
 use super::occupancy::Occupancy;
-use super::{Host, RETRY_PAUSE, console, hook};
+use super::{Host, RETRY_PAUSE, console, hook, moving};
 use crate::paths::{self, LaunchDir, Mark};
 use crate::qemu::{self, Guest, Machine, Phase, Wish};
 use crate::wire::Report;
@@ -35,6 +36,7 @@ pub type Disks = Arc<[(Name, Arc<LiveDisk>)]>;
 
 pub struct Vm {
     pub assignment: Assignment,
+    pub served: Arc<Served>,
     host: Arc<Host>,
     dir: LaunchDir,
     gate: Arc<Gate>,
@@ -50,6 +52,7 @@ pub struct Vm {
     /// Until when a client of the previous agent may still be on its way back.
     expected_back: OnceLock<Instant>,
     pub ended: CancellationToken,
+    hang_up: CancellationToken,
     /// Set once everything is let go, to whether the disks were detached cleanly.
     pub done: watch::Sender<Option<bool>>,
 }
@@ -60,8 +63,13 @@ impl Vm {
         assignment: Assignment,
         earlier: Vec<watch::Receiver<Option<bool>>>,
     ) -> Self {
-        let dir = host.run_dir.launch(&assignment.id());
+        let dir = host.run_dir.launch(&assignment.guest_id());
+        let is_ours = assignment.mode != Mode::DisksOnly;
+        let blank =
+            || Arc::new(Served::new(if is_ours { assignment.spec.memory_bytes } else { 0 }));
         Self {
+            served: host.berths.served(&assignment.guest_id()).unwrap_or_else(blank),
+            hang_up: host.stop.child_token(),
             assignment,
             gate: Arc::new(Gate::new(dir.clone())),
             occupancy: Occupancy::default(),
@@ -144,9 +152,7 @@ impl Vm {
         if self.disks().is_some() {
             return Ok(());
         }
-        for mut earlier in self.earlier.clone() {
-            let _or_dropped = earlier.wait_for(Option::is_some).await;
-        }
+        self.await_earlier().await;
         let id = &self.assignment.id();
         let assigned = |tx: Txn| async move { self.assignment.stands(&tx).await };
         let attaching: Vec<_> = self
@@ -173,6 +179,12 @@ impl Vm {
         }
         self.disks.send_replace(Some(disks));
         Ok(())
+    }
+
+    async fn await_earlier(&self) {
+        for mut earlier in self.earlier.clone() {
+            let _or_dropped = earlier.wait_for(Option::is_some).await;
+        }
     }
 
     async fn occupy(&self) -> Result<(), HostError> {
@@ -229,10 +241,11 @@ impl Vm {
             let door = Door {
                 vm: self.assignment.id(),
                 disks: disks.clone(),
+                served: self.served.clone(),
                 access,
                 guard,
                 ended: self.ended.clone(),
-                stop: self.host.stop.clone(),
+                stop: self.hang_up.clone(),
             };
             tokio::spawn(door.serve(listener));
         }
@@ -272,6 +285,10 @@ impl Vm {
 
     async fn start_qemu(self: &Arc<Self>, network: bool, run: bool) -> Result<(), HostError> {
         let spec = &self.assignment.spec;
+        let is_new = self.guest.lock().is_none();
+        if is_new && self.assignment.guest.is_some() {
+            self.take_over().await;
+        }
         let running = self.guest();
         let boot_file = |blob: Option<Root>| {
             let blob = blob.filter(|_| running.is_none());
@@ -292,21 +309,27 @@ impl Vm {
                     spec,
                     network,
                     kvm: self.host.kvm.borrow().unwrap_or(false),
+                    cpu_model: self.host.config.cpu_model.as_deref(),
+                    takes_over: None,
                     kernel: kernel.as_ref().map(|file| file.to_path_buf()),
                     initrd: initrd.as_ref().map(|file| file.to_path_buf()),
                     firmware: &self.host.config.firmware,
                     console: &paths::console(&self.host.consoles, &self.assignment.id()),
                     dir: &self.dir,
                 };
-                let first_disk = self.assignment.disks.first().map_or("", String::as_str);
-                console::begin_afresh(machine.console, first_disk);
+                self.dir.set(Mark::Arrived, false);
+                console::begin_afresh(machine.console, self.first_disk());
                 let spawned = Guest::spawn(&self.host.config, &machine).await;
                 let guest = Arc::new(spawned.map_err(|error| self.did_not_start(error))?);
                 self.guest.lock().insert(guest).clone()
             }
         };
-        if run && guest.wish.send_replace(Wish::Run) == Wish::PowerOff {
-            self.revive_if_late(guest.clone());
+        match run.then(|| guest.wish.send_replace(Wish::Run)) {
+            Some(Wish::PowerOff) => self.revive_if_late(guest.clone()),
+            Some(Wish::Pause | Wish::Wait) if self.assignment.guest.is_some() => {
+                tokio::spawn(self.clone().announce(guest.clone()));
+            }
+            _ => {}
         }
         match guest
             .reach(|phase| *phase != Phase::Loading && !(run && *phase == Phase::Waiting))
@@ -315,6 +338,39 @@ impl Vm {
             Phase::Gone(Some(cause)) => Err(self.did_not_start(cause)),
             _ => Ok(()),
         }
+    }
+
+    /// Finds the paused guest that a move has left here. If it is gone, the VM boots as after a crash.
+    async fn take_over(&self) {
+        self.await_earlier().await;
+        let id = self.assignment.guest_id();
+        console::keep_for(&paths::console(&self.host.consoles, &id), self.first_disk());
+        match self.host.berths.take_guest(&id) {
+            Some(guest) => *self.guest.lock() = Some(guest),
+            None => self.adopt().await,
+        }
+    }
+
+    /// Draws the traffic of a guest that has come from another host, once it runs.
+    async fn announce(self: Arc<Self>, guest: Arc<Guest>) {
+        if guest.reach(|phase| *phase == Phase::Running).await != Phase::Running
+            || !self.dir.has(Mark::Arrived)
+        {
+            return;
+        }
+        _ = guest.announce().await;
+        if let Some(program) = &self.host.config.arrive_hook {
+            let hook = hook::run(program, &self.assignment, &self.host.run_dir);
+            if let Err(cause) = timeout(START_HOOK_TIME_MAX, hook).await.unwrap_or(Ok(())) {
+                tracing::warn!(vm = %self.name(), cause, "the arrive hook failed");
+                *self.error.lock() = Some(format!("its arrive hook failed: {cause}"));
+            }
+        }
+        self.dir.set(Mark::Arrived, false);
+    }
+
+    fn first_disk(&self) -> &str {
+        self.assignment.disks.first().map_or("", String::as_str)
     }
 
     fn revive_if_late(self: &Arc<Self>, guest: Arc<Guest>) {
@@ -336,7 +392,7 @@ impl Vm {
     }
 
     /// The guest, unless it has gone.
-    fn guest(&self) -> Option<Arc<Guest>> {
+    pub fn guest(&self) -> Option<Arc<Guest>> {
         self.guest.lock().clone().filter(|guest| !matches!(*guest.phase.borrow(), Phase::Gone(_)))
     }
 
@@ -440,19 +496,27 @@ impl Vm {
         }
     }
 
-    /// Kills the guest and detaches the disks. Returns whether every disk was detached cleanly.
+    /// Kills the guest, or pauses it if a berth keeps it, and detaches the disks. Returns whether every disk was detached cleanly.
     pub async fn end(&self) -> bool {
         self.ended.cancel();
         let _turn = self.busy.lock().await;
-        self.guest.lock().take();
+        let guest = self.guest.lock().take();
+        let berths = self.host.berths.keeping(&self.assignment.guest_id());
         if let Err(error) = self.host.clients.note_end(&self.assignment.id()) {
             tracing::warn!(%error, "cannot note which clients have outstayed a launch");
         }
-        qemu::kill(&self.dir).await;
+        match guest.filter(|_| !berths.is_empty()) {
+            Some(guest) => moving::park(guest, &berths).await,
+            None if berths.is_empty() => qemu::kill(&self.dir).await,
+            None => {}
+        }
         if self.gate.shut_for_good() && self.occupancy.has_seen_every_writer() {
             let _or_the_socket_is_retired = self.vacate(true).await;
         }
-        let _never_made = std::fs::remove_dir_all(&self.dir.0);
+        if berths.is_empty() {
+            let _never_made = std::fs::remove_dir_all(&self.dir.0);
+        }
+        let _then_dial_the_next = (!berths.is_empty()).then(|| self.hang_up.drop_guard_ref());
         let Some(disks) = self.disks() else { return false };
         let (run_dir, vm) = (&self.host.run_dir, &self.assignment);
         for socket in run_dir.retired_sockets(vm).into_iter().chain([run_dir.socket(vm)]) {

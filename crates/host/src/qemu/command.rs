@@ -5,6 +5,7 @@ use std::path::{Path, PathBuf};
 
 use serde_json::{Value, json};
 
+use super::Hardware;
 use crate::paths::LaunchDir;
 use crate::{Nic, VmSpec};
 
@@ -26,13 +27,18 @@ pub const BARE: [&str; 8] = [
 ];
 pub const KVM: [&str; 4] = ["-accel", "kvm", "-cpu", "host"];
 /// The oldest model that today's distributions all accept. Newer ones are slower to emulate.
-const EMULATED: [&str; 4] = ["-accel", "tcg", "-cpu", "Westmere"];
+const EMULATED_CPU: &str = "Westmere";
+/// See [`super::EMULATED_UNSAFE_MULTIPLE_BYTES`].
+const EMULATED_EXTRA_BYTES: u64 = 8 << 10;
 
 /// A VM as one host will run it.
 pub struct Machine<'a> {
     pub spec: &'a VmSpec,
     pub network: bool,
     pub kvm: bool,
+    pub cpu_model: Option<&'a str>,
+    /// The guest will not boot, but come from a QEMU that has this.
+    pub takes_over: Option<&'a Hardware>,
     pub kernel: Option<PathBuf>,
     pub initrd: Option<PathBuf>,
     pub firmware: &'a Path,
@@ -45,12 +51,19 @@ impl Machine<'_> {
     /// guest powers off, so that an agent that was away can tell that from a crash.
     pub fn arguments(&self) -> Vec<String> {
         let spec = self.spec;
-        let fixed = BARE.into_iter().chain(if self.kvm { KVM } else { EMULATED });
-        let mut all: Vec<_> = fixed.chain(["-S", "-no-shutdown"]).map(String::from).collect();
+        let mut all: Vec<_> =
+            BARE.into_iter().chain(["-S", "-no-shutdown"]).map(String::from).collect();
         let mut add = |flag: &str, value: String| all.extend([flag.to_owned(), value]);
         add("-name", format!("guest={}", escape(&spec.name)));
         add("-smp", spec.cpus.to_string());
-        add("-m", format!("{}M", spec.memory_bytes.div_ceil(1 << 20)));
+        let (kvm, cpu_model, memory_bytes) = self.processor_and_memory();
+        add("-accel", if kvm { "kvm" } else { "tcg" }.into());
+        add("-cpu", escape(cpu_model));
+        add("-m", format!("{memory_bytes}B"));
+        if let Some(hardware) = self.takes_over {
+            add("-machine", format!("type={}", escape(&hardware.machine)));
+            add("-incoming", "defer".into());
+        }
         add("-pidfile", text(&self.dir.pid_file()));
         add("-chardev", "socket,id=qmp,fd=0,server=on,wait=off".into());
         add("-mon", "chardev=qmp,mode=control".into());
@@ -96,6 +109,15 @@ impl Machine<'_> {
             add("-device", device.to_string());
         }
         all
+    }
+
+    fn processor_and_memory(&self) -> (bool, &str, u64) {
+        let bytes = self.spec.memory_bytes.div_ceil(1 << 20).saturating_mul(1 << 20);
+        match self.takes_over {
+            Some(hardware) => (hardware.kvm, &hardware.cpu_model, hardware.memory_bytes),
+            None if self.kvm => (true, self.cpu_model.unwrap_or("host"), bytes),
+            None => (false, self.cpu_model.unwrap_or(EMULATED_CPU), bytes | EMULATED_EXTRA_BYTES),
+        }
     }
 
     /// The network cards, each with the descriptor at which QEMU expects its tap device.

@@ -10,8 +10,9 @@ use std::time::Duration;
 
 use command_fds::{CommandFdExt, FdMapping};
 use rustix::process::{Flock, FlockType, Signal, fcntl_getlk, kill_process};
+use serde_json::Value;
 use tokio::net::UnixStream;
-use tokio::sync::watch;
+use tokio::sync::{mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -22,20 +23,22 @@ use crate::paths::{LaunchDir, Mark};
 
 /// A guest that is still booting misses the power button, and a disk error may last.
 const REPEAT_EVERY: Duration = Duration::from_secs(1);
-const KILL_POLL: Duration = Duration::from_millis(2);
+const POLL: Duration = Duration::from_millis(2);
 const KILL_TIME_MAX: Duration = Duration::from_secs(30);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wish {
     /// Do not begin to run. A guest that has begun goes on.
     Wait,
+    /// As `Wait`, and do not go on after a disk error either.
+    Pause,
     Run,
     PowerOff,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Phase {
-    /// QEMU has not answered yet.
+    /// QEMU has not answered yet, or is still taking the guest over from another.
     Loading,
     Waiting,
     Running,
@@ -44,10 +47,13 @@ pub enum Phase {
     Gone(Option<String>),
 }
 
+type Command = (&'static str, Value, oneshot::Sender<io::Result<Value>>);
+
 /// Dropping it leaves QEMU running.
 pub struct Guest {
     pub wish: watch::Sender<Wish>,
     pub phase: watch::Receiver<Phase>,
+    commands: mpsc::Sender<Command>,
     _monitor: AbortOnDropHandle<()>,
 }
 
@@ -89,16 +95,34 @@ impl Guest {
     fn watch(stream: UnixStream, dir: &LaunchDir) -> Self {
         let (wish, wishes) = watch::channel(Wish::Wait);
         let (phases, phase) = watch::channel(Phase::Loading);
+        let (commands, queue) = mpsc::channel(1);
         let dir = dir.clone();
         let monitor = tokio::spawn(async move {
-            let fault =
-                steer(stream, wishes, &phases).await.unwrap_or_else(|_| Some(last_words(&dir)));
+            let fault = steer(stream, wishes, queue, &phases)
+                .await
+                .unwrap_or_else(|_| Some(last_words(&dir)));
             // Marked before the kill, or an agent that died in between would boot it again.
             dir.set(Mark::Off, true);
             kill(&dir).await;
             phases.send_replace(Phase::Gone(fault));
         });
-        Self { wish, phase, _monitor: AbortOnDropHandle::new(monitor) }
+        Self { wish, phase, commands, _monitor: AbortOnDropHandle::new(monitor) }
+    }
+
+    pub(super) async fn execute(
+        &self,
+        command: &'static str,
+        arguments: Value,
+    ) -> io::Result<Value> {
+        let (reply, answer) = oneshot::channel();
+        _ = self.commands.send((command, arguments, reply)).await;
+        match answer.await {
+            Ok(answer) => answer,
+            Err(_) => Err(io::Error::other(match self.reach(|_| false).await {
+                Phase::Gone(Some(cause)) => cause,
+                _ => "the guest has powered off".into(),
+            })),
+        }
     }
 
     /// Waits for a phase that satisfies `done`, or for the guest to go.
@@ -113,6 +137,7 @@ impl Guest {
 async fn steer(
     stream: UnixStream,
     mut wishes: watch::Receiver<Wish>,
+    mut commands: mpsc::Receiver<Command>,
     phases: &watch::Sender<Phase>,
 ) -> io::Result<Option<String>> {
     let mut qmp = Qmp::greet(stream).await?;
@@ -120,13 +145,22 @@ async fn steer(
     loop {
         let status = qmp.execute("query-status").await?;
         let status = status["status"].as_str().unwrap_or_default();
-        let (phase, nudge) = match (status, *wishes.borrow_and_update()) {
+        let wish = *wishes.borrow_and_update();
+        let (phase, nudge) = match (status, wish) {
             ("shutdown", _) | ("prelaunch", Wish::PowerOff) => return Ok(None),
             ("internal-error" | "guest-panicked", _) => {
                 return Ok(Some(format!("QEMU stopped it: {status}")));
             }
-            ("prelaunch", Wish::Wait) => (Phase::Waiting, None),
-            ("prelaunch", Wish::Run) => (Phase::Waiting, Some("cont")),
+            ("inmigrate", Wish::Wait | Wish::Pause) => (Phase::Loading, None),
+            ("inmigrate", _) => return Ok(Some("not all of its memory arrived".into())),
+            // No event marks the end of this state.
+            ("finish-migrate", _) => {
+                sleep(POLL).await;
+                continue;
+            }
+            ("prelaunch" | "paused" | "postmigrate", Wish::Wait | Wish::Pause)
+            | ("io-error", Wish::Pause) => (Phase::Waiting, None),
+            ("prelaunch" | "paused" | "postmigrate", _) => (Phase::Waiting, Some("cont")),
             // QEMU tries the failed request again, and stops again if it still fails.
             ("io-error", _) => (Phase::Stalled, Some("cont")),
             ("suspended", Wish::PowerOff) => (Phase::Running, Some("system_wakeup")),
@@ -141,6 +175,9 @@ async fn steer(
             }
             _ => tokio::select! {
                 event = qmp.event() => event?,
+                Some((command, arguments, reply)) = commands.recv() => {
+                    _ = reply.send(qmp.call(command, arguments).await?);
+                }
                 Ok(()) = wishes.changed() => not_before = Instant::now(),
                 () = tokio::time::sleep_until(not_before), if nudge.is_some() => {}
             },
@@ -167,7 +204,7 @@ pub async fn kill(dir: &LaunchDir) {
             // A QEMU that has only just started holds the socket but not yet the lock.
             return;
         }
-        sleep(KILL_POLL).await;
+        sleep(POLL).await;
     }
     tracing::error!(dir = %dir.0.display(), "QEMU will not die");
 }

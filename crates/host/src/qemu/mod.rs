@@ -3,6 +3,7 @@
 mod command;
 mod guest;
 mod kvm;
+mod migration;
 mod qmp;
 mod tap;
 #[cfg(test)]
@@ -11,4 +12,5 @@ mod tests;
 pub use command::Machine;
 pub use guest::{Guest, Phase, Wish, kill};
 pub use kvm::kvm_works;
+pub use migration::{EMULATED_UNSAFE_MULTIPLE_BYTES, Hardware};
 pub use tap::open_tap;

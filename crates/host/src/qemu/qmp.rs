@@ -1,4 +1,4 @@
-//! Just enough of QEMU's monitor protocol: commands without arguments, and events as wake-ups.
+//! Just enough of QEMU's monitor protocol: commands, and events as wake-ups.
 
 use std::io;
 
@@ -23,14 +23,22 @@ impl Qmp {
 
     /// The command's result, or null if QEMU refused it.
     pub async fn execute(&mut self, command: &str) -> io::Result<Value> {
+        Ok(self.call(command, json!({})).await?.unwrap_or_default())
+    }
+
+    /// The inner error is QEMU's refusal.
+    pub async fn call(&mut self, command: &str, arguments: Value) -> io::Result<io::Result<Value>> {
         // The id tells this answer from one that was meant for an agent that has since died.
         let id = rand::random::<u32>();
-        let line = format!("{}\n", json!({"execute": command, "id": id}));
+        let line = format!("{}\n", json!({"execute": command, "arguments": arguments, "id": id}));
         self.lines.get_mut().write_all(line.as_bytes()).await?;
         loop {
             let mut message = self.next().await?;
             if message["id"] == id {
-                return Ok(message["return"].take());
+                return Ok(match message["error"]["desc"].as_str() {
+                    Some(why) => Err(io::Error::other(format!("QEMU refused {command}: {why}"))),
+                    None => Ok(message["return"].take()),
+                });
             }
             self.event = true;
         }

@@ -74,6 +74,8 @@ async fn a_guest_pauses_on_a_disk_error_and_goes_on_when_it_clears() {
         spec: &VmSpec { memory_bytes: 32 << 20, ..VmSpec::new("vm".parse().unwrap(), disks) },
         network: false,
         kvm: false,
+        cpu_model: None,
+        takes_over: None,
         kernel: None,
         initrd: None,
         firmware: Path::new(""),

@@ -41,6 +41,7 @@ async fn assign(
         mode,
         arriving: None,
         sockets: Default::default(),
+        guest: None,
     };
     let record = |tx: Txn| async move {
         if let Some(root) = root {

@@ -1,6 +1,7 @@
 //! The link role at the destination: fetches what this site's nodes ask for.
 
 mod around;
+mod courier;
 
 mod fault;
 mod fetch;
@@ -29,6 +30,8 @@ use site::Site;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
+use self::courier::Courier;
+pub use self::courier::Parcel;
 use self::flight::Flights;
 use self::job::Job;
 pub use self::job::StatsRecord;
@@ -97,7 +100,9 @@ pub fn start(
         stop,
     });
     serve(router, &node);
-    node.spawn(Gates::serve(source.clone(), wan_router).run());
+    let gates = Gates::serve(source.clone(), wan_router);
+    Courier::serve(site_name.clone(), node.clone(), gates.clone(), router, wan_router);
+    node.spawn(gates.run());
     node.spawn(node.clone().follow_pairings());
     let site = node.site.clone();
     node.spawn(async move { site.keep_connected().await });

@@ -136,6 +136,14 @@ impl Gates {
         Ok(piece)
     }
 
+    /// Takes a turn for bytes that nobody asked for. They go first in their class.
+    pub async fn pass(&self, gate: GateId, class: Class, bytes: u64) {
+        let turn = self.join(gate, Rank { class, leads: true }, bytes as u32);
+        if class != Class::Demand {
+            _ = turn.await;
+        }
+    }
+
     /// Opens the gates on time. Never returns.
     pub async fn run(self: Arc<Self>) {
         loop {

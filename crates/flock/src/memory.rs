@@ -1,0 +1,78 @@
+//! Sending guests' memory to other hosts, for a job that has berths at both ends.
+
+use std::time::{Duration, Instant};
+
+use host::{Assignment, Berth, HostError, Route};
+
+use crate::runner::Runner;
+use crate::transfer::rounds::{self, Next};
+use crate::{Error, Flocks, Result, vms};
+
+pub const NO_ROOM: &str =
+    "the hosts have too little memory that is not promised to other VMs; add a host, or stop some";
+/// The transactions and calls of a pause. Its trips over the link are in a round's time already.
+const HAND_OVER_TIME: Duration = Duration::from_millis(100);
+/// QEMU takes a few seconds to slow a guest.
+const SLOWING_TIME: Duration = Duration::from_secs(6);
+/// How far past its bound a pause goes before the guests are let run on. That outlasts the loss of a
+/// link node, after which going on is quicker than going back.
+const PAUSE_SLACK: Duration = Duration::from_secs(5);
+
+/// Sends rounds until the next would fit in `max_pause`, and returns the bytes sent.
+pub async fn send(
+    flocks: &Flocks,
+    berths: &[Berth],
+    route: &Route,
+    max_pause: Duration,
+) -> Result<u64> {
+    let bound = max_pause.saturating_sub(HAND_OVER_TIME);
+    let (mut times, mut slowed) = (Vec::new(), None::<Instant>);
+    loop {
+        let began = Instant::now();
+        let sent = flocks.hosts.send_round(berths, route, slowed.is_some()).await.map_err(lost)?;
+        let (before, took) = (times.last().copied().unwrap_or(Duration::MAX), began.elapsed());
+        tracing::debug!(?took, sent.bytes, "a round of memory");
+        times.push(took);
+        match rounds::next(&times, Some(bound)) {
+            // One more round is cheap, and would shorten the pause by much.
+            Next::Stop if took > bound / 3 && took < before / 2 => {}
+            Next::Stop => return Ok(sent.bytes),
+            Next::GiveUp(pause) if slowed.get_or_insert(began).elapsed() > SLOWING_TIME => {
+                return Err(Error::Conflict(format!(
+                    "even at half speed the guests would pause for {:.1} s, which is over \
+                     --max-pause. They run on; allow a longer pause, or move when they write less",
+                    (pause + HAND_OVER_TIME).as_secs_f64()
+                )));
+            }
+            Next::Round | Next::GiveUp(_) => {}
+        }
+    }
+}
+
+/// Ends the launches, which pauses their guests, and waits until the other hosts have loaded them.
+pub async fn pause(
+    runner: &Runner,
+    berths: &[Berth],
+    assigned: &[Assignment],
+    max_pause: Duration,
+) -> Result<u64> {
+    vms::take_away(runner, assigned).await?;
+    let finishing = runner.flocks.hosts.finish_sending(berths);
+    match tokio::time::timeout(max_pause.saturating_add(PAUSE_SLACK), finishing).await {
+        Ok(sent) => Ok(sent.map_err(lost)?.bytes),
+        Err(_) => Err(interrupted()),
+    }
+}
+
+pub fn interrupted() -> Error {
+    Error::Failed(
+        "the destination stopped answering while the guests were paused, so they run on at the \
+         source; check the link, and move them again"
+            .into(),
+    )
+}
+
+/// What a host had under way is gone with its agent, so waiting for it would not help.
+fn lost(error: HostError) -> Error {
+    Error::from(error).given_up()
+}

@@ -1,0 +1,175 @@
+//! What a move with `--live` adds: the guests' memory crosses before and during their stop.
+//!
+//! The hand-over is the same as ever. Each site keeps the paused guests in [berths](host::Berth), and
+//! the site that ends up with the flock launches them in place of booting. A guest that has been paused
+//! once is not paused again by the same job, which fails instead.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use catalog::Txn;
+use format::Name;
+use host::{Berth, Hardware, Landing, Mode, Route};
+use jiff::Timestamp;
+
+use super::wire::{Body, Letter};
+use super::{exchange, incoming};
+use crate::handover::Arrival;
+use crate::records::{Flock, Incoming, Job, Live, Outcome, Outgoing, Step};
+use crate::runner::Runner;
+use crate::{Error, Flocks, Result, memory, vms};
+
+/// A host that takes longer to say that it has its guests is taken to have lost them.
+const CONFIRM_TIME_MAX: Duration = Duration::from_secs(2);
+
+type Sent = Job<Outgoing>;
+type Received = Job<Incoming>;
+
+pub fn require_running(flock: &Flock) -> Result<()> {
+    let fault = match flock.mode() {
+        Some(Mode::Qemu { .. }) => return Ok(()),
+        Some(Mode::DisksOnly) => "runs under another hypervisor",
+        None => "is stopped",
+    };
+    Err(Error::Conflict(format!("{} {fault}; move it without --live", flock.key)))
+}
+
+/// [`Step::Copying`]: sends memory while the guests run, until the rest would fit in the pause.
+pub async fn copy(runner: &Runner, live: &Live) -> Result<()> {
+    let keep_in_touch = async {
+        loop {
+            exchange::talk(runner).await?;
+            if runner.update(|_, job: Sent| async move { Ok(job.task.step) }).await?
+                != Step::Copying
+            {
+                return Ok(());
+            }
+        }
+    };
+    tokio::select! {
+        copied = copy_rounds(runner, live) => copied,
+        ended = keep_in_touch => ended,
+    }
+}
+
+async fn copy_rounds(runner: &Runner, live: &Live) -> Result<()> {
+    let flocks = &runner.flocks;
+    let open = |tx: Txn, job: Sent| async move {
+        let flock = job.load_flock(&tx).await?;
+        require_running(&flock)?;
+        let assigned = host::assignments(&tx, &flock.key.path()).await?;
+        // A job that has been given up must get no berths, since nothing would remove them.
+        if job.task.step == Step::Copying && host::berths(&tx, &job.id).await?.is_empty() {
+            assigned.iter().for_each(|vm| Berth::departing(&job.id, vm).save(&tx));
+        }
+        Ok((host::berths(&tx, &job.id).await?, flock, job.task.to))
+    };
+    let (berths, flock, to) = runner.update(open).await?;
+    let hardware = flocks.hosts.describe(&berths).await.map_err(|e| Error::from(e).given_up())?;
+    let body = Body::Berths { id: runner.id.clone(), hardware };
+    let letter = Letter::new(flocks, &flock.key, &flock.lineage, &flock.standing.term, body);
+    let route = Route { hosts: letter.send(flocks, &to).await?.hosts, site: Some(to) };
+    let (sent, usage) =
+        tokio::join!(memory::send(flocks, &berths, &route, live.max_pause), flocks.link.usage());
+    let memory_bytes = sent?;
+    let trip = Duration::from_secs_f64(usage.round_trip_ms.unwrap_or(0.0) / 2e3);
+    let record = |tx: Txn, mut job: Sent| async move {
+        let mut flock = job.load_flock(&tx).await?;
+        // While another job has the flock, the guests go on writing, so the rounds go on too.
+        if job.task.step != Step::Copying || (live.is_due && !job.try_lock(&mut flock)) {
+            return Ok(());
+        }
+        job.task.step = if live.is_due { Step::Stopping } else { Step::Sending };
+        if let Some(moving) = &mut job.task.moving {
+            moving.stopped = live.is_due.then(Timestamp::now);
+            moving.live = Some(Live { memory_bytes, trip, ..live.clone() });
+        }
+        job.save(&tx);
+        flock.save(&tx);
+        Ok(())
+    };
+    runner.update(record).await
+}
+
+/// Pauses the guests and fences their disks. Returns once the destination has loaded their memory.
+pub async fn pause(runner: &Runner, live: &Live) -> Result<u64> {
+    let check = |tx: Txn, job: Sent| async move {
+        let (flock, berths) = (job.locked_flock(&tx).await?, host::berths(&tx, &job.id).await?);
+        require_running(&flock)?;
+        let assigned = host::assignments(&tx, &flock.key.path()).await?;
+        let is_berthed = |vm| berths.contains(&Berth::departing(&job.id, vm));
+        if berths.len() != flock.live()?.vms.len() || !assigned.iter().all(is_berthed) {
+            let key = flock.key;
+            return Err(Error::Conflict(format!("{key} changed during its move; move it again")));
+        }
+        Ok((berths, assigned))
+    };
+    let (berths, assigned) = runner.update(check).await?;
+    memory::pause(runner, &berths, &assigned, live.max_pause).await
+}
+
+/// At the destination: reserves hosts and starts the QEMUs that will take the guests over.
+pub async fn prepare(
+    flocks: &Flocks,
+    letter: &Letter,
+    id: &str,
+    hardware: &BTreeMap<Name, Hardware>,
+) -> Result<BTreeMap<Name, Name>> {
+    let here = |cause: &str| Error::Conflict(format!("at site {}, {cause}", flocks.name));
+    let reserve = |tx: Txn| async move {
+        let job = Received::load(&tx, id).await?;
+        if job.task.from != letter.from || job.task.arrival != Some(Arrival::Expected) {
+            return Err(here("the move is no longer expected"));
+        }
+        let berths = host::berths(&tx, id).await?;
+        if !berths.is_empty() {
+            return Ok(berths);
+        }
+        let (flock, cargo) = tokio::try_join!(job.load_flock(&tx), job.cargo(&tx))?;
+        let network = !cargo.isolated;
+        let specs = vms::as_run(&tx, &flock, Mode::Qemu { network }, cargo.description.specs());
+        let specs = specs.await?;
+        let hosts = flocks.hosts.choose_with_room(&specs, &flock.hosts).await?;
+        let hosts = hosts.ok_or_else(|| here(memory::NO_ROOM))?;
+        for (spec, vm) in specs.into_iter().zip(&cargo.description.vms) {
+            let hardware = hardware.get(&spec.name).cloned();
+            let landing = Landing {
+                hardware: hardware.ok_or_else(|| here("a VM is expected that is not launched"))?,
+                network,
+                roots: vm.disks.iter().map(|image| image.root).collect(),
+                arriving: job.task.transfer.clone(),
+            };
+            Berth::landing(id, flock.key.path(), hosts[&spec.name].clone(), spec, landing)
+                .save(&tx);
+        }
+        Ok(host::berths(&tx, id).await?)
+    };
+    let berths = flocks.transact(reserve).await?;
+    flocks.hosts.prepare(&berths).await.map_err(|error| Error::from(error).given_up())?;
+    Ok(berths.into_iter().map(|berth| (berth.spec.name, berth.host)).collect())
+}
+
+/// At the destination, before it takes the flock: refuses it if a host has lost its guests, since the
+/// source still has them.
+pub async fn refuse_if_lost(flocks: &Flocks, letter: &Letter, id: &str) -> Result<()> {
+    let berths = flocks.transact(|tx| async move { Ok(host::berths(&tx, id).await?) }).await?;
+    let confirmed = tokio::time::timeout(CONFIRM_TIME_MAX, flocks.hosts.confirm_loaded(&berths));
+    let cause = &match confirmed.await {
+        Ok(Ok(())) if !berths.is_empty() => return Ok(()),
+        Ok(Err(error)) => error.to_string(),
+        _ => "a host that had the guests' memory did not answer; try again".into(),
+    };
+    let refuse = |tx: Txn| async move {
+        let is_open = |job: &Received| {
+            job.task.from == letter.from && job.task.arrival == Some(Arrival::Expected)
+        };
+        if let Some(mut job) = Received::find(&tx, id).await?.filter(is_open) {
+            job.task.stopped = Some(Timestamp::now());
+            job.save(&tx);
+            let error = Error::Failed(format!("at site {}, {cause}", flocks.name));
+            incoming::abandon(&tx, id, Outcome::Failed(error)).await?;
+        }
+        Ok(())
+    };
+    flocks.transact(refuse).await
+}

@@ -1,0 +1,195 @@
+//! Real Linux guests, moved with their memory.
+
+use std::path::PathBuf;
+use std::time::Duration;
+
+use anyhow::{Context, ensure};
+use lab::Role;
+use lab::emulator::Side;
+use lab::harness::{Lab, PATIENCE, text};
+use lab::wait::until;
+use serde_json::Value;
+
+use crate::guest_move::{describe_tiny, writes};
+
+const BINARY: &str = env!("CARGO_BIN_EXE_flockshift");
+/// These tests are of what a move keeps, and must pass on a slow machine.
+const MOVE: [&str; 5] = ["move", "--live", "--max-pause", "30s", "--detach"];
+
+/// Guests that count on their disks and check their memory, wherever they run.
+struct Guests {
+    lab: Lab,
+    /// For each VM, every console that it has had.
+    consoles: Vec<Vec<PathBuf>>,
+    /// For each VM, the text of those that were replaced.
+    earlier: Vec<String>,
+}
+
+impl Guests {
+    async fn launch(count: usize, options: &[&str]) -> anyhow::Result<Self> {
+        let lab = Lab::up(BINARY, &[&["--nodes", "3"], options].concat()).await?;
+        let one = describe_tiny(&lab, "flock=write flock=memory")?;
+        let (head, vm) = one.split_at(one.find("[[vm]]").context("no VM")?);
+        let vms = (0..count).map(|i| vm.replace("\"tiny\"", &format!("\"vm{i}\"")));
+        let file = lab.dir().join("flock.toml");
+        std::fs::write(&file, head.to_owned() + &String::from_iter(vms))?;
+        lab.json(&["import", text(&file), "east"]).await?;
+        lab.json(&["launch", "east:tiny"]).await?;
+        let mut guests =
+            Self { lab, consoles: vec![vec![]; count], earlier: vec![String::new(); count] };
+        guests.run_on_at("east").await?;
+        Ok(guests)
+    }
+
+    async fn begin_move(&self, from: &str, to: &str, more: &[&str]) -> anyhow::Result<String> {
+        let moved =
+            self.lab.json(&[&MOVE, &[&format!("{from}:tiny"), to][..], more].concat()).await?;
+        Ok(moved["job"].as_str().context("no job")?.into())
+    }
+
+    async fn reach_step(&self, job: &str, step: &str) -> anyhow::Result<()> {
+        until(step, PATIENCE, async || {
+            let shown = self.lab.json(&["job", "show", job]).await?;
+            ensure!(shown["step"].as_str().is_some_and(|now| now.contains(step)), "{shown}");
+            Ok(())
+        })
+        .await
+    }
+
+    /// Waits until every guest has gone on at `site`, and checks that none has booted again, lost a
+    /// page, or made any write twice or not at all.
+    async fn run_on_at(&mut self, site: &str) -> anyhow::Result<()> {
+        let shown = self.lab.json(&["show", &format!("{site}:tiny")]).await?;
+        for (i, consoles) in self.consoles.iter_mut().enumerate() {
+            let now = PathBuf::from(shown["vms"][i]["console"].as_str().context("no console")?);
+            if let Some(left) = consoles.last().filter(|last| **last != now) {
+                self.earlier[i] += &std::fs::read_to_string(left)?;
+            }
+            consoles.push(now.clone());
+            let read = || {
+                Ok::<_, std::io::Error>(self.earlier[i].clone() + &std::fs::read_to_string(&now)?)
+            };
+            let progress = |all: &str| (writes(all).count(), all.matches("FLOCK-INTACT").count());
+            let before = progress(&read()?);
+            let all = until("the guest to go on", PATIENCE, async || {
+                let all = read()?;
+                let now = progress(&all);
+                ensure!(
+                    all.contains("FAILED") || (now.0 > before.0 + 2 && now.1 > before.1 + 1),
+                    "{all}"
+                );
+                Ok(all)
+            })
+            .await?;
+            assert!(all.matches("FLOCK-READY").count() == 1 && !all.contains("FAILED"), "{all}");
+            assert!(writes(&all).zip(1..).all(|(wrote, expected)| wrote == expected), "{all}");
+        }
+        Ok(())
+    }
+
+    async fn hosts(&self, site: &str) -> anyhow::Result<Vec<String>> {
+        let shown = self.lab.json(&["show", &format!("{site}:tiny")]).await?;
+        let vms = shown["vms"].as_array().context("no VMs")?.iter();
+        Ok(vms.filter_map(|vm| Some(vm["host"].as_str()?.to_owned())).collect())
+    }
+
+    /// Waits until the lab has one QEMU for each VM.
+    async fn leave_nothing_behind(&self) -> anyhow::Result<()> {
+        until("spare QEMUs to go", PATIENCE, async || {
+            let processes = std::fs::read_dir("/proc")?.flatten();
+            let lines =
+                processes.filter_map(|p| std::fs::read_to_string(p.path().join("cmdline")).ok());
+            let ours = lines
+                .filter(|line| line.starts_with("qemu") && line.contains(text(self.lab.dir())));
+            let count = ours.count();
+            ensure!(count == self.consoles.len(), "{count} are there");
+            Ok(())
+        })
+        .await
+    }
+}
+
+fn number(job: &Value, field: &str) -> u64 {
+    job[field].as_u64().unwrap_or_else(|| panic!("no {field} in {job}"))
+}
+
+#[tokio::test]
+async fn guests_go_there_and_back_without_a_boot_and_their_cached_files_do_not_cross()
+-> anyhow::Result<()> {
+    let mut guests = Guests::launch(2, &["--hosts", "2"]).await?;
+    for (from, to, more) in [
+        ("east", "west", &[][..]),
+        ("west", "east", &["--when", "complete"]),
+        ("east", "west", &["--within", "60s"]),
+    ] {
+        let job = guests.begin_move(from, to, more).await?;
+        let done = guests.lab.json(&["job", "wait", &job]).await?;
+        eprintln!("paused for {} ms, and sent {}", number(&done, "pause_ms"), done["memory_bytes"]);
+        // Each guest has about 28 MiB that are on no disk, mostly kernel, and caches 24 MiB more.
+        assert!((4 << 20..80 << 20).contains(&number(&done, "memory_bytes")), "{done}");
+        guests.run_on_at(to).await?;
+        guests.leave_nothing_behind().await?;
+    }
+    guests.lab.json(&["stop", "west:tiny"]).await.map(drop)
+}
+
+#[tokio::test]
+async fn memory_waits_out_a_cut_link_and_dead_link_nodes() -> anyhow::Result<()> {
+    let mut guests = Guests::launch(1, &["--hosts", "1", "--link", "8mbit"]).await?;
+    let job = guests.begin_move("east", "west", &[]).await?;
+    guests.reach_step(&job, "memory").await?;
+    until("memory to be on its way", PATIENCE, async || {
+        ensure!(guests.lab.link_bytes().await? > 1 << 20);
+        Ok(())
+    })
+    .await?;
+    guests.lab.cut().await?;
+    guests.run_on_at("east").await?;
+    guests.lab.heal().await?;
+    guests.lab.set_rate("100mbit").await?;
+    for side in [Side::East, Side::West] {
+        for node in guests.lab.nodes(side, Role::Link) {
+            tokio::time::sleep(Duration::from_millis(500)).await;
+            guests.lab.kill(&node)?;
+            guests.lab.start(&node).await?;
+        }
+    }
+    guests.lab.json(&["job", "wait", &job]).await?;
+    guests.run_on_at("west").await
+}
+
+#[tokio::test]
+async fn a_move_that_fails_or_is_cancelled_leaves_the_guests_running() -> anyhow::Result<()> {
+    let mut guests = Guests::launch(1, &["--hosts", "1"]).await?;
+    let refusal =
+        guests.lab.fails(&["move", "east:tiny", "west", "--live", "--max-pause", "10ms"]).await?;
+    assert!(refusal.contains("--max-pause"), "{refusal}");
+    guests.run_on_at("east").await?;
+
+    guests.lab.set_rate("4mbit").await?;
+    let source = guests.hosts("east").await?.remove(0);
+    let destination = guests.lab.nodes(Side::West, Role::Host).remove(0);
+    for victim in [None, Some(source), Some(destination)] {
+        let (job, before) =
+            (guests.begin_move("east", "west", &[]).await?, guests.lab.link_bytes().await?);
+        until("memory to be on its way", PATIENCE, async || {
+            ensure!(guests.lab.link_bytes().await? > before + (1 << 20));
+            Ok(())
+        })
+        .await?;
+        match &victim {
+            None => drop(guests.lab.json(&["job", "cancel", &job]).await?),
+            Some(host) => {
+                guests.lab.kill(host)?;
+                guests.lab.start(host).await?;
+            }
+        }
+        guests.lab.fails(&["job", "wait", &job]).await?;
+        guests.run_on_at("east").await?;
+        guests.leave_nothing_behind().await?;
+    }
+    guests.lab.set_rate("1gbit").await?;
+    let job = guests.begin_move("east", "west", &[]).await?;
+    guests.lab.json(&["job", "wait", &job]).await?;
+    guests.run_on_at("west").await
+}

@@ -1,0 +1,245 @@
+//! Takes one guest's memory in, and feeds it to a QEMU that waits for it.
+
+use std::collections::BTreeMap;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use format::Name;
+use futures::future::{OptionFuture, join_all};
+use link::Class;
+use memory::{Batch, Loader, PAGE_BYTES, Place, Receipt, Reference, Served, Siblings};
+use tokio::io::AsyncWriteExt;
+use tokio::net::UnixStream;
+use tokio::sync::Notify;
+use tokio::time::{Instant, timeout, timeout_at};
+use tree::{ChunkSource, ReadError};
+
+use super::{Answer, Held, stand_in};
+use crate::agent::{Host, ability, console};
+use crate::paths::{self, Mark};
+use crate::qemu::{Guest, Machine, Wish};
+use crate::{HostError, Landing};
+
+/// A sibling's page left before the reference to it, but may have been overtaken.
+const SIBLING_WAIT: Duration = Duration::from_millis(300);
+/// After this, the source sends the pages that the disks should have had.
+const DISK_WAIT: Duration = Duration::from_secs(30);
+const LAST_WORDS_WAIT: Duration = Duration::from_secs(2);
+
+/// The pages that one job has sent to this host whole.
+pub struct Pages {
+    by_key: quick_cache::sync::Cache<u64, Bytes>,
+    added: Notify,
+}
+
+impl Default for Pages {
+    fn default() -> Self {
+        Self { by_key: quick_cache::sync::Cache::new(Siblings::PAGES_MAX), added: Notify::new() }
+    }
+}
+
+impl Pages {
+    async fn get(&self, key: u64, deadline: Instant) -> Option<Bytes> {
+        loop {
+            let added = self.added.notified();
+            match self.by_key.get(&key) {
+                None => timeout_at(deadline, added).await.ok()?,
+                found => return found,
+            }
+        }
+    }
+}
+
+pub struct Arrival {
+    landing: Landing,
+    guest: Arc<Guest>,
+    chunks: Box<dyn ChunkSource>,
+    pages: Arc<Pages>,
+    /// For the guest's next move, since this host never served what it has cached.
+    pub served: Arc<Served>,
+    feed: tokio::sync::Mutex<Feed>,
+}
+
+/// Batches come in any order, and more than once.
+struct Feed {
+    socket: UnixStream,
+    loader: Loader,
+    next: u64,
+    /// Bounded by what the source lets be in flight.
+    early: BTreeMap<u64, Batch>,
+    receipts: BTreeMap<u64, Receipt>,
+}
+
+impl Arrival {
+    pub async fn open(host: &Host, held: &Held) -> Result<Self, HostError> {
+        let (berth, dir) = (&held.berth, &held.dir);
+        let here = |cause: String| held.fault(format!("on host {}, {cause}", host.me));
+        let failed = |error: std::io::Error| here(error.to_string());
+        let landing = berth.landing.clone().ok_or_else(|| held.fault("it is leaving this host"))?;
+        let (spec, arriving) = (&berth.spec, landing.arriving.as_ref());
+        let obstacles =
+            ability::obstacles(&host.config, std::slice::from_ref(spec), landing.network);
+        obstacles.await.into_iter().flatten().try_for_each(|cause| Err(here(cause)))?;
+        let boot_file =
+            |blob: Option<_>| OptionFuture::from(blob.map(|b| host.boot_file(b, arriving)));
+        let (kernel, initrd) = tokio::join!(boot_file(spec.kernel), boot_file(spec.initrd));
+        let (kernel, initrd) = (kernel.transpose()?, initrd.transpose()?);
+        let machine = Machine {
+            spec,
+            network: landing.network,
+            kvm: landing.hardware.kvm,
+            cpu_model: None,
+            takes_over: Some(&landing.hardware),
+            kernel: kernel.as_ref().map(|file| file.to_path_buf()),
+            initrd: initrd.as_ref().map(|file| file.to_path_buf()),
+            firmware: &host.config.firmware,
+            console: &paths::console(&host.consoles, &berth.guest_id()),
+            dir,
+        };
+        paths::create_private(&dir.0).map_err(failed)?;
+        dir.set(Mark::Arrived, true);
+        console::begin_afresh(machine.console, "");
+        let stand_in = stand_in::serve(&dir.disk_socket(), spec).map_err(failed)?;
+        let guest = Arc::new(Guest::spawn(&host.config, &machine).await.map_err(failed)?);
+        guest.wish.send_replace(Wish::Pause);
+        if guest.hardware().await.map_err(failed)? != landing.hardware {
+            return Err(here(
+                "the processor differs from the one that the guest has; set `cpu_model` on both \
+                 hosts to one that they share, and restart the guest once"
+                    .into(),
+            ));
+        }
+        drop(stand_in);
+        guest.receive_at(&dir.memory_socket()).await.map_err(failed)?;
+        let socket = UnixStream::connect(dir.memory_socket()).await.map_err(failed)?;
+        *held.guest.lock() = Some(guest.clone());
+        let (loader, next, early, receipts) = Default::default();
+        Ok(Self {
+            guest,
+            chunks: match arriving {
+                Some(transfer) => Box::new(host.link.source(transfer, Class::Bulk)),
+                None => Box::new(host.site.clone()),
+            },
+            pages: host.berths.pages_received.get(berth.job.clone()),
+            served: Arc::new(Served::new(spec.memory_bytes)),
+            feed: Feed { socket, loader, next, early, receipts }.into(),
+            landing,
+        })
+    }
+
+    pub fn is_from(&self, site: Option<&Name>) -> bool {
+        self.landing.arriving.as_ref().map(|transfer| &transfer.from) == site
+    }
+
+    /// The last batch is answered only once QEMU has the whole guest.
+    pub async fn receive(&self, number: u64, coded: Bytes) -> Answer {
+        let pages = self.pages.clone();
+        let decode = move || {
+            let batch = Batch::decode(&coded).map_err(|error| error.to_string())?;
+            for page in batch.whole_pages() {
+                pages.by_key.insert(memory::key(page), page.clone());
+            }
+            pages.added.notify_waiters();
+            Ok::<_, String>(batch)
+        };
+        let mut batch = rpc::joined(rpc::spawn_blocking(decode)).await?;
+        let found = self.find(Vec::from_iter(batch.references())).await;
+        let (receipt, is_last) = (batch.resolve(found), batch.is_last());
+        let fed = self.feed.lock().await.take(number, batch, receipt).await;
+        match fed {
+            Ok(receipt) if !is_last => Ok(receipt),
+            Ok(receipt) => self.guest.loaded().await.map(|()| receipt),
+            // If QEMU refused the stream, it has said why.
+            Err(error) => match timeout(LAST_WORDS_WAIT, self.guest.loaded()).await {
+                Ok(Err(last_words)) => Err(last_words),
+                _ => Err(error),
+            },
+        }
+        .map_err(|error| format!("at the destination, {error}"))
+    }
+
+    async fn find(&self, references: Vec<Reference>) -> Vec<Option<Bytes>> {
+        let deadline = Instant::now() + SIBLING_WAIT;
+        let mut blocks = vec![Vec::new(); self.landing.roots.len()];
+        for reference in &references {
+            if let Reference::Disk { place, .. } = reference
+                && let Some(blocks) = blocks.get_mut(usize::from(place.disk))
+            {
+                blocks.push(place.block);
+            }
+        }
+        let reads = blocks.into_iter().enumerate().map(|(disk, blocks)| async move {
+            let read = timeout(DISK_WAIT, self.read(disk as u8, blocks)).await;
+            read.ok().and_then(Result::ok).unwrap_or_default()
+        });
+        let disks = join_all(Vec::from_iter(reads)).await;
+        let mut found = Vec::new();
+        for reference in references {
+            found.push(match reference {
+                Reference::Sibling(key) => self.pages.get(u64::from_le_bytes(key), deadline).await,
+                Reference::Disk { place, .. } => disks
+                    .get(usize::from(place.disk))
+                    .and_then(|disk| disk.get(&place.block).cloned()),
+            });
+        }
+        found
+    }
+
+    /// What this site lacks of the blocks crosses as disk data, which it would have to anyway.
+    async fn read(
+        &self,
+        disk: u8,
+        mut blocks: Vec<u64>,
+    ) -> Result<BTreeMap<u64, Bytes>, ReadError> {
+        const BLOCK: u64 = PAGE_BYTES as u64;
+        let root = self.landing.roots[usize::from(disk)];
+        blocks.retain(|block| *block < root.size / BLOCK);
+        if blocks.is_empty() {
+            return Ok(BTreeMap::new());
+        }
+        blocks.sort_unstable();
+        blocks.dedup();
+        let runs = blocks.chunk_by(|a, b| a + 1 == *b);
+        let ranges =
+            Vec::from_iter(runs.map(|run| run[0] * BLOCK..(run[0] + run.len() as u64) * BLOCK));
+        let extents = tree::extents(&*self.chunks, root, &ranges).await?;
+        let mut ids = Vec::from_iter(extents.iter().map(|extent| extent.chunk));
+        ids.sort_unstable();
+        ids.dedup();
+        let chunks: BTreeMap<_, _> = ids.iter().zip(self.chunks.get(&ids).await?).collect();
+        let mut found = BTreeMap::new();
+        for extent in extents {
+            let bytes = chunks[&extent.chunk].bytes();
+            let bytes = bytes.get(extent.chunk_offset..extent.chunk_offset + extent.length);
+            let pages = bytes.unwrap_or_default().chunks_exact(PAGE_BYTES);
+            for (block, page) in (extent.offset / BLOCK..).zip(pages) {
+                self.served.insert(memory::key(page), Place { disk, block });
+                found.insert(block, Bytes::copy_from_slice(page));
+            }
+        }
+        Ok(found)
+    }
+}
+
+impl Feed {
+    /// Returns the receipt of the batch's first coming, since that is the one that is loaded.
+    async fn take(
+        &mut self,
+        number: u64,
+        batch: Batch,
+        receipt: Receipt,
+    ) -> std::io::Result<Receipt> {
+        if let Some(first) = self.receipts.get(&number) {
+            return Ok(first.clone());
+        }
+        self.receipts.insert(number, receipt.clone());
+        self.early.insert(number, batch);
+        while let Some(batch) = self.early.remove(&self.next) {
+            let stream = self.loader.write(batch).map_err(std::io::Error::other)?;
+            self.socket.write_all(&stream).await?;
+            self.next += 1;
+        }
+        Ok(receipt)
+    }
+}

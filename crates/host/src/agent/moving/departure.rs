@@ -1,0 +1,317 @@
+//! Sends one guest's memory, a round at a time. Between rounds QEMU waits, since nobody reads it.
+
+use std::collections::VecDeque;
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use format::Name;
+use link::{LinkError, Parcel};
+use memory::{Batch, Packer, Parser, Receipt, Referred, Served};
+use tokio::io::AsyncReadExt;
+use tokio::net::UnixStream;
+use tokio::sync::watch;
+use tokio::time::{Instant, sleep, timeout};
+use tokio_util::task::AbortOnDropHandle;
+
+use super::{Answer, Held, Load};
+use crate::agent::Host;
+use crate::moving::{Route, Sent};
+use crate::paths::LaunchDir;
+use crate::qemu::Guest;
+
+const READ_BYTES: usize = 256 << 10;
+/// Pages that have been read and not confirmed. Over two round trips of 80 ms, that is 400 MB/s.
+const IN_FLIGHT_BYTES_MAX: usize = 64 << 20;
+const DEVICES_BYTES_MAX: usize = 32 << 20;
+const PASS_POLL: Duration = Duration::from_millis(2);
+const CONNECT_TIME_MAX: Duration = Duration::from_secs(30);
+const RETRY_PAUSE: Duration = Duration::from_millis(100);
+const SLOWED_PERCENT: u8 = 50;
+const SLOWED_TIME_MAX: Duration = Duration::from_secs(60);
+
+type Result<T, E = String> = std::result::Result<T, E>;
+
+pub struct Departure {
+    wish: watch::Sender<Wish>,
+    state: watch::Receiver<State>,
+}
+
+#[derive(Clone, Copy, Default)]
+struct Wish {
+    rounds: u64,
+    slowed_since: Option<Instant>,
+    /// The guest has been paused.
+    is_over: bool,
+}
+
+#[derive(Default)]
+struct State {
+    rounds: u64,
+    sent: Sent,
+    ended: Option<Result<()>>,
+}
+
+impl Departure {
+    /// It goes on until the berth is void. QEMU then finds its stream closed, and gives it up.
+    pub fn begin(
+        host: &Arc<Host>,
+        held: &Held,
+        guest: Arc<Guest>,
+        served: Arc<Served>,
+        route: &Route,
+    ) -> Arc<Self> {
+        let (job, vm) = (held.berth.job.clone(), held.berth.spec.name.clone());
+        let to = route.hosts.get(&vm).unwrap_or(&host.me).clone();
+        let packer = Packer::new(served, host.berths.pages_sent.get((job.clone(), to.clone())));
+        let carrier = Carrier { host: host.clone(), site: route.site.clone(), to, job, vm };
+        let ((wish, wishes), (states, state)) =
+            (watch::channel(Wish::default()), watch::channel(State::default()));
+        let dir = held.dir.clone();
+        tokio::spawn(held.void.clone().run_until_cancelled_owned(async move {
+            let sending = async {
+                let socket = connect(&guest, &dir).await.map_err(|error| error.to_string())?;
+                Pump::new(socket, packer, carrier).run(&guest, wishes.clone(), &states).await
+            };
+            let ended = tokio::select! {
+                ended = sending => ended,
+                failed = slow_down(&guest, wishes.clone()) => failed,
+            };
+            states.send_modify(|state| state.ended = Some(ended));
+        }));
+        Arc::new(Self { wish, state })
+    }
+
+    pub async fn round(&self, is_slowed: bool) -> Result<Sent> {
+        let mut round = 0;
+        self.wish.send_modify(|wish| {
+            wish.rounds += 1;
+            wish.slowed_since = wish.slowed_since.or(is_slowed.then(Instant::now));
+            round = wish.rounds;
+        });
+        self.reach(|state| state.rounds >= round).await
+    }
+
+    pub fn finish(&self) {
+        self.wish.send_modify(|wish| wish.is_over = true);
+    }
+
+    pub async fn finished(&self) -> Result<Sent> {
+        self.reach(|_| false).await
+    }
+
+    async fn reach(&self, is_reached: impl Fn(&State) -> bool) -> Result<Sent> {
+        let mut state = self.state.clone();
+        let state = state.wait_for(|state| state.ended.is_some() || is_reached(state)).await;
+        let state = state.map_err(|_| "its move has ended")?;
+        state.ended.clone().unwrap_or(Ok(())).map(|()| state.sent)
+    }
+}
+
+async fn connect(guest: &Guest, dir: &LaunchDir) -> std::io::Result<UnixStream> {
+    let listener = crate::bind(&dir.memory_socket())?;
+    guest.send_to(&dir.memory_socket()).await?;
+    Ok(timeout(CONNECT_TIME_MAX, listener.accept()).await??.0)
+}
+
+/// Slows the guest once asked to, and fails when that has lasted too long.
+async fn slow_down(guest: &Guest, mut wishes: watch::Receiver<Wish>) -> Result<()> {
+    let asked = wishes.wait_for(|wish| wish.slowed_since.is_some()).await.is_ok();
+    if asked {
+        guest.throttle(SLOWED_PERCENT).await.map_err(|error| error.to_string())?;
+    }
+    if timeout(SLOWED_TIME_MAX, wishes.wait_for(|wish| wish.is_over)).await.is_ok() {
+        return std::future::pending().await;
+    }
+    Err("it still outran the link after a minute at half speed; allow a longer --max-pause".into())
+}
+
+struct Pump {
+    socket: UnixStream,
+    buffer: BytesMut,
+    parser: Parser,
+    packer: Packer,
+    carrier: Arc<Carrier>,
+    flights: VecDeque<Flight>,
+    batches: u64,
+    sent: Sent,
+    is_urgent: bool,
+}
+
+/// A batch on its way.
+struct Flight {
+    held_bytes: usize,
+    referred: Referred,
+    /// The receipt, and the bytes that it cost.
+    landed: AbortOnDropHandle<Result<(Receipt, u64)>>,
+}
+
+impl Pump {
+    fn new(socket: UnixStream, packer: Packer, carrier: Carrier) -> Self {
+        let (buffer, parser, flights, batches, sent, is_urgent) = Default::default();
+        let carrier = Arc::new(carrier);
+        Self { socket, buffer, parser, packer, carrier, flights, batches, sent, is_urgent }
+    }
+
+    async fn run(
+        mut self,
+        guest: &Guest,
+        mut wishes: watch::Receiver<Wish>,
+        states: &watch::Sender<State>,
+    ) -> Result<()> {
+        let mut rounds = 0;
+        loop {
+            let wish = wishes.wait_for(|wish| wish.is_over || wish.rounds > rounds).await;
+            let wish = *wish.map_err(|_| "its move has ended")?;
+            match wish.is_over {
+                true => self.finish().await?,
+                false => self.round(guest).await?,
+            }
+            rounds = wish.rounds;
+            states.send_modify(|state| (state.rounds, state.sent) = (rounds, self.sent));
+            if wish.is_over {
+                let (vm, bytes, pages) = (&self.carrier.vm, self.sent.bytes, self.packer.tally);
+                tracing::info!(%vm, rounds, bytes, ?pages, "a guest's memory has left");
+                return Ok(());
+            }
+        }
+    }
+
+    /// Sends all that QEMU collects in a pass that begins after this call.
+    async fn round(&mut self, guest: &Guest) -> Result<()> {
+        let mut passed = std::pin::pin!(async {
+            let enough = guest.passes().await? + 2;
+            while guest.passes().await? < enough {
+                sleep(PASS_POLL).await;
+            }
+            Ok::<_, std::io::Error>(())
+        });
+        loop {
+            tokio::select! {
+                passed = &mut passed => break passed.map_err(|error| error.to_string())?,
+                is_open = self.read() => if !is_open? {
+                    break;
+                },
+            }
+            self.pack().await?;
+        }
+        self.settle(|_| true).await
+    }
+
+    async fn finish(&mut self) -> Result<()> {
+        self.is_urgent = true;
+        while self.read().await? {
+            self.pack().await?;
+        }
+        self.settle(|flight| !flight.referred.is_empty()).await?;
+        let devices = self.buffer.split().freeze();
+        self.dispatch(Some(devices));
+        self.settle(|_| true).await
+    }
+
+    /// Returns false at the end of a whole stream. Survives cancellation.
+    async fn read(&mut self) -> Result<bool> {
+        self.buffer.reserve(READ_BYTES);
+        match self.socket.read_buf(&mut self.buffer).await {
+            Ok(0) if self.parser.is_at_devices() => Ok(false),
+            Ok(0) | Err(_) => Err("QEMU stopped sending it, or has gone".into()),
+            Ok(_) if self.buffer.len() > DEVICES_BYTES_MAX => {
+                Err("its devices are too large".into())
+            }
+            Ok(_) => Ok(true),
+        }
+    }
+
+    async fn pack(&mut self) -> Result<()> {
+        while let Some(record) = self.parser.next(&mut self.buffer).map_err(|e| e.to_string())? {
+            self.packer.add(record);
+            if self.packer.is_full() {
+                self.dispatch(None);
+            }
+            while self.packer.is_empty() && self.in_flight_bytes() > IN_FLIGHT_BYTES_MAX {
+                self.land().await?;
+            }
+        }
+        Ok(())
+    }
+
+    fn in_flight_bytes(&self) -> usize {
+        self.flights.iter().map(|flight| flight.held_bytes).sum()
+    }
+
+    /// Sends all that is packed, and waits until no flight that is `awaited` is left.
+    async fn settle(&mut self, awaited: impl Fn(&Flight) -> bool) -> Result<()> {
+        loop {
+            if !self.packer.is_empty() {
+                self.dispatch(None);
+            }
+            if !self.flights.iter().any(&awaited) {
+                return Ok(());
+            }
+            self.land().await?;
+        }
+    }
+
+    fn dispatch(&mut self, devices: Option<Bytes>) {
+        let held_bytes = self.packer.batch_bytes();
+        let (batch, referred) = self.packer.take(devices);
+        let carry = self.carrier.clone().carry(self.batches, batch, self.is_urgent);
+        let landed = AbortOnDropHandle::new(tokio::spawn(carry));
+        self.flights.push_back(Flight { held_bytes, referred, landed });
+        self.batches += 1;
+    }
+
+    async fn land(&mut self) -> Result<()> {
+        let Some(Flight { referred, landed, .. }) = self.flights.pop_front() else { return Ok(()) };
+        let (receipt, bytes) = landed.await.map_err(|error| error.to_string())??;
+        self.sent.bytes += bytes;
+        self.packer.make_up(referred, &receipt);
+        if self.packer.is_full() {
+            self.dispatch(None);
+        }
+        Ok(())
+    }
+}
+
+struct Carrier {
+    host: Arc<Host>,
+    site: Option<Name>,
+    to: Name,
+    job: String,
+    vm: Name,
+}
+
+impl Carrier {
+    /// Waits out a cut link and the loss of link nodes.
+    async fn carry(
+        self: Arc<Self>,
+        number: u64,
+        batch: Batch,
+        is_urgent: bool,
+    ) -> Result<(Receipt, u64)> {
+        let batch = rpc::joined(rpc::spawn_blocking(move || batch.encode())).await;
+        let load = Load { job: self.job.clone(), vm: self.vm.clone(), number, batch };
+        let bytes = Bytes::from(postcard::to_stdvec(&load).map_err(|error| error.to_string())?);
+        loop {
+            match self.post(bytes.clone(), is_urgent).await {
+                Ok(answer) => {
+                    let answer: Answer =
+                        postcard::from_bytes(&answer).map_err(|e| e.to_string())?;
+                    return Ok((answer?, bytes.len() as u64));
+                }
+                Err(LinkError::Unavailable(cause)) => {
+                    tracing::debug!(vm = %self.vm, cause, "a batch of memory will be sent again");
+                    sleep(RETRY_PAUSE).await;
+                }
+                Err(error) => return Err(error.to_string()),
+            }
+        }
+    }
+
+    async fn post(&self, bytes: Bytes, is_urgent: bool) -> Result<Bytes, LinkError> {
+        match &self.site {
+            Some(site) => self.host.link.post(site, &self.to, bytes, is_urgent).await,
+            None => Parcel { from: None, bytes }.hand_to(&self.host.site, &self.to).await,
+        }
+    }
+}

@@ -1,0 +1,214 @@
+//! This host's [berths](crate::Berth): guests whose memory is leaving or arriving.
+
+mod arrival;
+mod departure;
+pub mod requests;
+mod stand_in;
+
+use std::collections::BTreeMap;
+use std::sync::{Arc, Weak};
+use std::time::Duration;
+
+use bytes::Bytes;
+use catalog::{CatalogError, Txn};
+use format::Name;
+use parking_lot::Mutex;
+use serde::{Deserialize, Serialize};
+use tokio::sync::OnceCell;
+use tokio_util::sync::CancellationToken;
+
+use self::arrival::Arrival;
+use self::departure::Departure;
+use super::Agent;
+use crate::paths::LaunchDir;
+use crate::qemu::{self, Guest};
+use crate::record::VmId;
+use crate::{Assignment, Berth, HostError};
+
+const CHECK_EVERY: Duration = Duration::from_millis(500);
+/// A guest is slow to pause only while a request to its disks hangs. Detaching them ends that.
+const PAUSE_TIME_MAX: Duration = Duration::from_secs(2);
+
+/// One [`memory::Batch`], as it travels in a [`link::Parcel`].
+#[derive(Serialize, Deserialize)]
+struct Load {
+    job: String,
+    vm: Name,
+    number: u64,
+    batch: Bytes,
+}
+
+/// The answer to a [`Load`]. An error is final.
+type Answer = Result<memory::Receipt, String>;
+
+#[derive(Default)]
+pub struct Berths {
+    held: Mutex<BTreeMap<String, Arc<Held>>>,
+    /// By job, and by the host that the pages went to.
+    pages_sent: Shared<(String, Name), memory::Siblings>,
+    pages_received: Shared<String, arrival::Pages>,
+}
+
+/// Values that last for as long as someone uses them.
+struct Shared<K, V>(Mutex<BTreeMap<K, Weak<V>>>);
+
+impl<K, V> Default for Shared<K, V> {
+    fn default() -> Self {
+        Self(Mutex::default())
+    }
+}
+
+impl<K: Ord, V: Default> Shared<K, V> {
+    fn get(&self, key: K) -> Arc<V> {
+        let mut all = self.0.lock();
+        all.retain(|_, value| value.strong_count() > 0);
+        let value = all.get(&key).and_then(Weak::upgrade).unwrap_or_default();
+        all.insert(key, Arc::downgrade(&value));
+        value
+    }
+}
+
+/// A berth, and what this agent has under way in it.
+pub struct Held {
+    berth: Berth,
+    dir: LaunchDir,
+    /// While no launch has the guest.
+    guest: Mutex<Option<Arc<Guest>>>,
+    departure: Mutex<Option<Arc<Departure>>>,
+    arrival: OnceCell<Arrival>,
+    /// The guest may have run on, so the memory that has left must never be used.
+    void: CancellationToken,
+}
+
+impl Berths {
+    /// The berths that keep this QEMU. An earlier move's may linger beside the present one's.
+    pub fn keeping(&self, guest: &VmId) -> Vec<Arc<Held>> {
+        self.held.lock().values().filter(|held| held.berth.guest_id() == *guest).cloned().collect()
+    }
+
+    pub fn guests(&self) -> Vec<VmId> {
+        self.held.lock().values().map(|held| held.berth.guest_id()).collect()
+    }
+
+    /// Call it before a new launch can run the guest.
+    pub fn void(&self, guest: &VmId) {
+        self.keeping(guest).iter().for_each(|held| held.void.cancel());
+    }
+
+    /// What is known of the blocks that a guest which has just come here had cached.
+    pub fn served(&self, guest: &VmId) -> Option<Arc<memory::Served>> {
+        self.keeping(guest).iter().find_map(|held| Some(held.arrival.get()?.served.clone()))
+    }
+
+    pub fn take_guest(&self, guest: &VmId) -> Option<Arc<Guest>> {
+        Vec::from_iter(self.keeping(guest).iter().filter_map(|held| held.guest.lock().take())).pop()
+    }
+}
+
+/// Pauses the guest of a launch that is ending, and has its last pages sent.
+pub async fn park(guest: Arc<Guest>, berths: &[Arc<Held>]) {
+    let paused = tokio::time::timeout(PAUSE_TIME_MAX, guest.pause_for_good()).await;
+    for held in berths {
+        *held.guest.lock() = Some(guest.clone());
+        match (&paused, &*held.departure.lock()) {
+            (Ok(Ok(())), Some(departure)) => departure.finish(),
+            _ => held.void.cancel(),
+        }
+    }
+}
+
+impl Held {
+    fn fault(&self, cause: impl ToString) -> HostError {
+        HostError::Immovable { vm: self.berth.spec.name.clone(), cause: cause.to_string() }
+    }
+
+    async fn unless_void<T>(
+        &self,
+        work: impl Future<Output = Result<T, HostError>>,
+    ) -> Result<T, HostError> {
+        let done = self.void.run_until_cancelled(work).await.filter(|_| !self.void.is_cancelled());
+        done.unwrap_or_else(|| {
+            Err(self.fault(format!("it was interrupted on host {}; try again", self.berth.host)))
+        })
+    }
+}
+
+impl Agent {
+    /// Takes on the berths that an earlier agent left. What it had under way in them is lost.
+    pub(super) async fn recover_berths(self: &Arc<Self>) -> Result<(), CatalogError> {
+        let all = self.host.site.catalog().list::<Berth>("").await?.into_iter();
+        for (_, berth) in all.filter(|(_, berth)| berth.host == self.host.me) {
+            self.hold(berth).void.cancel();
+        }
+        Ok(())
+    }
+
+    /// A berth, taken on from the catalog if it is new here.
+    async fn berth(self: &Arc<Self>, job: &str, vm: &Name) -> Result<Arc<Held>, HostError> {
+        self.recovered().await?;
+        let key = crate::berth::key(job, vm, &self.host.me);
+        if let Some(held) = self.host.berths.held.lock().get(&key) {
+            return Ok(held.clone());
+        }
+        let berth = self.host.site.catalog().get::<Berth>(&key).await?;
+        let ended = || HostError::Immovable { vm: vm.clone(), cause: "its move has ended".into() };
+        Ok(self.hold(berth.ok_or_else(ended)?))
+    }
+
+    fn hold(self: &Arc<Self>, berth: Berth) -> Arc<Held> {
+        let mut berths = self.host.berths.held.lock();
+        let held = berths.entry(berth.key()).or_insert_with(|| {
+            let held = Arc::new(Held {
+                dir: self.host.run_dir.launch(&berth.guest_id()),
+                berth,
+                guest: Mutex::default(),
+                departure: Mutex::default(),
+                arrival: OnceCell::new(),
+                void: self.host.stop.child_token(),
+            });
+            let keep = self.clone().keep(held.clone());
+            tokio::spawn(self.host.stop.clone().run_until_cancelled_owned(keep));
+            held
+        });
+        held.clone()
+    }
+
+    /// Returns once the berth has been given up, and its QEMU is killed or in a launch's care.
+    async fn keep(self: Arc<Self>, held: Arc<Held>) {
+        let (key, id, berths) = (&held.berth.key(), &held.berth.guest_id(), &self.host.berths);
+        let me = &self.host.me;
+        let claims = |tx: Txn| async move {
+            let (berth, vm) = (tx.get::<Berth>(key).await?, tx.get::<Assignment>(&id.key()).await?);
+            let vm = vm.filter(|vm| vm.guest_id() == *id && vm.host == *me);
+            Ok::<_, CatalogError>((berth, vm))
+        };
+        loop {
+            tokio::time::sleep(CHECK_EVERY).await;
+            let Ok((None, assigned)) = self.host.site.catalog().transact(claims).await else {
+                continue;
+            };
+            held.void.cancel();
+            let launch = assigned.as_ref().and_then(|vm| self.find(&vm.id()));
+            {
+                // Held, since a launch that ends looks here to learn whether to kill its guest.
+                let mut all = berths.held.lock();
+                let has_heir = all.values().filter(|other| other.dir == held.dir).count() > 1;
+                if has_heir
+                    || launch.is_some_and(|vm| vm.disks().is_some() && !vm.ended.is_cancelled())
+                {
+                    all.remove(key);
+                    return;
+                }
+            }
+            if assigned.is_none() {
+                break;
+            }
+        }
+        // A QEMU that was being started is in the way of this by now, or will never be.
+        _ = held.arrival.get_or_try_init(|| async { Err(()) }).await;
+        held.guest.lock().take();
+        qemu::kill(&held.dir).await;
+        let _never_made = std::fs::remove_dir_all(&held.dir.0);
+        berths.held.lock().remove(key);
+    }
+}

@@ -1,0 +1,103 @@
+//! The agent's answers to the steps of a live move.
+
+use std::sync::Arc;
+
+use futures::future::{join, join_all};
+use link::Parcel;
+use rpc::{Method, Router};
+
+use super::arrival::Arrival;
+use super::departure::Departure;
+use super::{Answer, Held, Load};
+use crate::agent::Agent;
+use crate::agent::requests::all;
+use crate::agent::vm::Vm;
+use crate::moving::{Confirm, Describe, Finish, Prepare, Round, Sent, Tend};
+use crate::qemu::{EMULATED_UNSAFE_MULTIPLE_BYTES, Guest, Phase};
+use crate::{Hardware, HostError, handle};
+
+pub fn register(router: &Router, agent: &Arc<Agent>) {
+    tend(router, agent, |agent, held, Describe| describe(agent, held));
+    tend(router, agent, send_round);
+    tend(router, agent, |_, held, Finish| async move {
+        let departure = held.departure.lock().clone();
+        let departure =
+            departure.ok_or_else(|| held.fault("its host's agent restarted; try again"))?;
+        held.unless_void(async { departure.finished().await.map_err(|cause| held.fault(cause)) })
+            .await
+    });
+    tend(router, agent, |agent, held, Prepare| async move {
+        let opening = held.arrival.get_or_try_init(|| Arrival::open(&agent.host, &held));
+        held.unless_void(opening).await.map(drop)
+    });
+    tend(router, agent, |_, held, Confirm| async move {
+        let guest = held.guest.lock().clone().filter(|_| !held.void.is_cancelled());
+        match guest.map(|guest| guest.phase.borrow().clone()) {
+            Some(Phase::Waiting) => Ok(()),
+            _ => Err(held.fault(format!("host {} lost it; try again", held.berth.host))),
+        }
+    });
+    handle(router, agent, |agent, _, parcel: Parcel| async move {
+        let answer: Answer = receive(agent, parcel).await;
+        postcard::to_stdvec(&answer).unwrap_or_default().into()
+    });
+}
+
+/// Answers a step by taking it for all of the request's berths at once.
+fn tend<S, T, F>(router: &Router, agent: &Arc<Agent>, take: fn(Arc<Agent>, Arc<Held>, S) -> F)
+where
+    S: Clone + Send + Sync + 'static,
+    T: Send + 'static,
+    F: Future<Output = Result<T, HostError>> + Send + 'static,
+    Tend<S>: Method<Reply = Result<Vec<T>, HostError>>,
+{
+    handle(router, agent, move |agent, _, Tend::<S> { job, vms, step }| {
+        all(vms.into_iter().map(move |vm| {
+            let (agent, job, step) = (agent.clone(), job.clone(), step.clone());
+            async move { take(agent.clone(), agent.berth(&job, &vm).await?, step).await }
+        }))
+    });
+}
+
+fn running(agent: &Agent, held: &Held) -> Result<(Arc<Vm>, Arc<Guest>), HostError> {
+    let id = held.berth.guest_id();
+    let vms = agent.vms.lock();
+    let mut launches = vms.values().filter(|vm| vm.assignment.guest_id() == id);
+    let found = launches.find_map(|vm| Some((vm.clone(), vm.guest()?)));
+    let found = found.filter(|(vm, _)| !vm.ended.is_cancelled());
+    found.ok_or_else(|| held.fault("it is not running; `launch` it, or move without --live"))
+}
+
+async fn describe(agent: Arc<Agent>, held: Arc<Held>) -> Result<Hardware, HostError> {
+    let hardware = running(&agent, &held)?.1.hardware().await.map_err(|cause| held.fault(cause))?;
+    if !hardware.kvm && hardware.memory_bytes.is_multiple_of(EMULATED_UNSAFE_MULTIPLE_BYTES) {
+        let cause = "an earlier release started it in a way in which emulation can corrupt a \
+                     guest that moves; `stop` and `launch` it once";
+        return Err(held.fault(cause));
+    }
+    Ok(hardware)
+}
+
+async fn send_round(agent: Arc<Agent>, held: Arc<Held>, round: Round) -> Result<Sent, HostError> {
+    let (vm, guest) = running(&agent, &held)?;
+    let begin = || Departure::begin(&agent.host, &held, guest, vm.served.clone(), &round.route);
+    let departure = held.departure.lock().get_or_insert_with(begin).clone();
+    // What is folded now need not be while the guest is paused. A failure only costs that time.
+    let disks = vm.disks().unwrap_or_default();
+    let folding = join_all(Vec::from_iter(disks.iter().map(|(_, disk)| disk.checkpoint())));
+    let sending =
+        async { departure.round(round.is_slowed).await.map_err(|cause| held.fault(cause)) };
+    held.unless_void(async { join(sending, folding).await.0 }).await
+}
+
+async fn receive(agent: Arc<Agent>, Parcel { from, bytes }: Parcel) -> Answer {
+    let Load { job, vm, number, batch } =
+        postcard::from_bytes(&bytes).map_err(|error| error.to_string())?;
+    let lost = || format!("host {} is not expecting it; try again", agent.host.me);
+    let held =
+        agent.host.berths.held.lock().get(&crate::berth::key(&job, &vm, &agent.host.me)).cloned();
+    let held = held.ok_or_else(lost)?;
+    let arrival =
+        held.arrival.get().filter(|arrival| arrival.is_from(from.as_ref())).ok_or_else(lost)?;
+    held.void.run_until_cancelled(arrival.receive(number, batch)).await.ok_or_else(lost)?
+}

@@ -1,0 +1,103 @@
+//! The catalog's account of guests that are moving with their memory.
+//!
+//! A QEMU lives while a [`Berth`] or an [`Assignment`] names it, but runs only under an assignment,
+//! with its disks attached. Disks have one writer, so a guest runs in at most one place.
+//!
+//! A move has a berth at each end. Whichever end then has the flock's disks [launches](Berth::launch)
+//! the guest that lies paused in its berth, and the other end gives its berth up.
+
+use catalog::{CatalogError, Dump, Record, Txn};
+use format::{Name, Root};
+use link::Transfer;
+use serde::{Deserialize, Serialize};
+
+use crate::record::VmId;
+use crate::{Assignment, Hardware, VmSpec};
+
+/// Keeps one VM's QEMU on a host, for one job.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Berth {
+    pub job: String,
+    pub flock: String,
+    pub host: Name,
+    pub spec: VmSpec,
+    /// Names the QEMU, as [`Assignment::guest`] does.
+    pub guest: String,
+    /// `None` at the source.
+    pub landing: Option<Landing>,
+}
+
+/// What a host needs to take a guest's memory in.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Landing {
+    pub hardware: Hardware,
+    pub network: bool,
+    /// A recent state of each disk, which the job keeps. Pages are looked for there.
+    pub roots: Vec<Root>,
+    /// `None` within a site.
+    pub arriving: Option<Transfer>,
+}
+
+impl Record for Berth {
+    const TABLE: &str = "host_berth";
+}
+
+impl Berth {
+    /// The berth that keeps a running guest once its launch has ended.
+    pub fn departing(job: &str, vm: &Assignment) -> Self {
+        Self {
+            job: job.into(),
+            flock: vm.flock.clone(),
+            host: vm.host.clone(),
+            spec: vm.spec.clone(),
+            guest: vm.guest_id().launch,
+            landing: None,
+        }
+    }
+
+    pub fn landing(job: &str, flock: String, host: Name, spec: VmSpec, landing: Landing) -> Self {
+        Self { job: job.into(), flock, host, spec, guest: job.into(), landing: Some(landing) }
+    }
+
+    /// Makes a new assignment take the guest over, in place of booting one.
+    pub fn launch(&self, tx: &Txn, vm: Assignment) -> Assignment {
+        self.give_up(tx);
+        Assignment { host: self.host.clone(), guest: Some(self.guest.clone()), ..vm }
+    }
+
+    pub fn save(&self, tx: &Txn) {
+        tx.put(&self.key(), self);
+    }
+
+    /// Its host kills the QEMU, unless an assignment names it.
+    pub fn give_up(&self, tx: &Txn) {
+        tx.delete::<Self>(&self.key());
+    }
+
+    pub(crate) fn key(&self) -> String {
+        key(&self.job, &self.spec.name, &self.host)
+    }
+
+    pub(crate) fn guest_id(&self) -> VmId {
+        VmId { flock: self.flock.clone(), vm: self.spec.name.clone(), launch: self.guest.clone() }
+    }
+}
+
+pub(crate) fn key(job: &str, vm: &Name, host: &Name) -> String {
+    format!("{job}/{vm}/{host}")
+}
+
+/// A job's berths at this site, by VM name.
+pub async fn berths(tx: &Txn, job: &str) -> Result<Vec<Berth>, CatalogError> {
+    Ok(tx.list(&format!("{job}/")).await?.into_iter().map(|(_, berth)| berth).collect())
+}
+
+pub async fn give_up_berths(tx: &Txn, job: &str) -> Result<(), CatalogError> {
+    berths(tx, job).await?.iter().for_each(|berth| berth.give_up(tx));
+    Ok(())
+}
+
+pub(crate) fn after_restore(dump: &mut Dump) -> Result<(), CatalogError> {
+    dump.list::<Berth>()?.iter().for_each(|(key, _)| dump.delete::<Berth>(key));
+    Ok(())
+}

@@ -1,0 +1,137 @@
+//! Driving the hosts of a live move. Every call names a job's berths, and is safe to repeat.
+
+use std::collections::BTreeMap;
+
+use format::Name;
+use futures::future::try_join_all;
+use rpc::Method;
+use serde::{Deserialize, Serialize};
+
+use crate::client::by_host;
+use crate::wire::PATIENCE;
+use crate::{Berth, Hardware, HostError, Hosts};
+
+/// What a guest's memory has cost so far.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Sent {
+    pub bytes: u64,
+}
+
+/// Where a move's memory goes.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Route {
+    /// `None` within the site.
+    pub site: Option<Name>,
+    /// By VM.
+    pub hosts: BTreeMap<Name, Name>,
+}
+
+/// A step, for some of one host's berths.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Tend<S> {
+    pub job: String,
+    pub vms: Vec<Name>,
+    pub step: S,
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Describe;
+
+impl Method for Tend<Describe> {
+    const NAME: &str = "host.move.describe.v1";
+    type Reply = Result<Vec<Hardware>, HostError>;
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Prepare;
+
+impl Method for Tend<Prepare> {
+    const NAME: &str = "host.move.prepare.v1";
+    type Reply = Result<Vec<()>, HostError>;
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Round {
+    pub route: Route,
+    pub is_slowed: bool,
+}
+
+impl Method for Tend<Round> {
+    const NAME: &str = "host.move.round.v1";
+    type Reply = Result<Vec<Sent>, HostError>;
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Finish;
+
+impl Method for Tend<Finish> {
+    const NAME: &str = "host.move.finish.v1";
+    type Reply = Result<Vec<Sent>, HostError>;
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Confirm;
+
+impl Method for Tend<Confirm> {
+    const NAME: &str = "host.move.confirm.v1";
+    type Reply = Result<Vec<()>, HostError>;
+}
+
+impl Hosts {
+    /// At the source: fails unless every guest runs. From now on, the end of its launch pauses a
+    /// guest in place of killing it.
+    pub async fn describe(&self, berths: &[Berth]) -> Result<BTreeMap<Name, Hardware>, HostError> {
+        self.tend(berths, Describe).await
+    }
+
+    /// At the destination: starts the QEMUs that will take the guests over.
+    pub async fn prepare(&self, berths: &[Berth]) -> Result<(), HostError> {
+        self.tend(berths, Prepare).await.map(drop)
+    }
+
+    /// At the source: returns once the destination has the memory as it was at this call, and the
+    /// disks' writes until then are folded. Slowed guests get half of their processors' time.
+    pub async fn send_round(
+        &self,
+        berths: &[Berth],
+        route: &Route,
+        is_slowed: bool,
+    ) -> Result<Sent, HostError> {
+        self.tend(berths, Round { route: route.clone(), is_slowed }).await.map(total)
+    }
+
+    /// At the source, once the launches have been [released](Self::release): returns when the
+    /// destination has loaded every guest as it was paused.
+    pub async fn finish_sending(&self, berths: &[Berth]) -> Result<Sent, HostError> {
+        self.tend(berths, Finish).await.map(total)
+    }
+
+    /// At the destination: fails unless every guest is there and ready to run.
+    pub async fn confirm_loaded(&self, berths: &[Berth]) -> Result<(), HostError> {
+        self.tend(berths, Confirm).await.map(drop)
+    }
+
+    async fn tend<S: Clone, T>(
+        &self,
+        berths: &[Berth],
+        step: S,
+    ) -> Result<BTreeMap<Name, T>, HostError>
+    where
+        Tend<S>: Method<Reply = Result<Vec<T>, HostError>>,
+    {
+        let mut calls = Vec::new();
+        for (host, berths) in by_host(berths, |berth| berth.host.clone()) {
+            let vms = berths.iter().map(|berth| berth.spec.name.clone()).collect();
+            let request = Tend { job: berths[0].job.clone(), vms, step: step.clone() };
+            calls.push(async move {
+                let answers = self.call(&host, &request, PATIENCE).await??;
+                Ok::<_, HostError>(request.vms.into_iter().zip(answers))
+            });
+        }
+        Ok(try_join_all(calls).await?.into_iter().flatten().collect())
+    }
+}
+
+fn total(each: BTreeMap<Name, Sent>) -> Sent {
+    Sent { bytes: each.values().map(|sent| sent.bytes).sum() }
+}

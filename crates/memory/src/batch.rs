@@ -1,0 +1,120 @@
+//! What crosses: some of a guest's pages, each in the cheapest form that the source knows of.
+
+use bytes::Bytes;
+use serde::{Deserialize, Serialize};
+
+use crate::{Layout, Malformed, PAGE_BYTES, Place, key};
+
+const ZSTD_LEVEL: i32 = 3;
+/// Far over what a [`crate::Packer`] makes, to leave room for the devices.
+const DECODED_BYTES_MAX: u64 = 64 << 20;
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Batch {
+    /// In a stream's first batch.
+    pub(crate) layout: Option<Layout>,
+    /// Each page's number, as its distance from the one before, since that compresses.
+    pub(crate) entries: Vec<(i64, Content)>,
+    /// In a stream's last batch.
+    pub(crate) devices: Option<Bytes>,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub(crate) enum Content {
+    Zero,
+    Whole(Bytes),
+    /// Against the page as last sent.
+    Delta(Bytes),
+    Elsewhere(Reference),
+}
+
+/// Where the destination may find a page.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Reference {
+    /// On the guest's disk. `check` is part of its [`key`], to tell which blocks have changed since.
+    Disk { place: Place, check: [u8; 2] },
+    /// Among the pages that it has received whole, by [`key`].
+    Sibling([u8; 8]),
+}
+
+impl Reference {
+    pub(crate) fn on_disk(place: Place, key: u64) -> Self {
+        Self::Disk { place, check: (key as u16).to_le_bytes() }
+    }
+
+    fn fits(&self, page: &[u8]) -> bool {
+        match *self {
+            _ if page.len() != PAGE_BYTES => false,
+            Self::Disk { place, .. } => Self::on_disk(place, key(page)) == *self,
+            Self::Sibling(_) => true,
+        }
+    }
+}
+
+impl Batch {
+    pub fn encode(&self) -> Bytes {
+        let plain = postcard::to_stdvec(self).expect("a batch has a known length");
+        zstd::bulk::compress(&plain, ZSTD_LEVEL)
+            .expect("compressing into memory cannot fail")
+            .into()
+    }
+
+    pub fn decode(coded: &[u8]) -> Result<Self, Malformed> {
+        let read = || -> Result<Self, Box<dyn std::error::Error>> {
+            let length = zstd::zstd_safe::get_frame_content_size(coded).ok().flatten();
+            let plain =
+                zstd::bulk::decompress(coded, length.unwrap_or(0).min(DECODED_BYTES_MAX) as _)?;
+            Ok(postcard::from_bytes(&plain)?)
+        };
+        read().map_err(|error| Malformed(format!("a batch of pages is damaged: {error}")))
+    }
+
+    pub fn is_last(&self) -> bool {
+        self.devices.is_some()
+    }
+
+    pub fn whole_pages(&self) -> impl Iterator<Item = &Bytes> {
+        self.entries.iter().filter_map(|(_, content)| match content {
+            Content::Whole(page) => Some(page),
+            _ => None,
+        })
+    }
+
+    pub fn references(&self) -> impl Iterator<Item = Reference> {
+        self.entries.iter().filter_map(|(_, content)| match content {
+            Content::Elsewhere(reference) => Some(*reference),
+            _ => None,
+        })
+    }
+
+    /// Puts in the pages that were `found`, one for each of [`Self::references`]. The loader passes
+    /// over the others. Any of them may be wrong until the source has [checked](crate::Packer::make_up)
+    /// the receipt.
+    pub fn resolve(&mut self, found: Vec<Option<Bytes>>) -> Receipt {
+        let mut receipt = Receipt::default();
+        let (mut proof, mut found) = (blake3::Hasher::new(), found.into_iter());
+        let contents = self.entries.iter_mut().map(|(_, content)| content);
+        for (position, content) in
+            (0..).zip(contents.filter(|c| matches!(c, Content::Elsewhere(_))))
+        {
+            let Content::Elsewhere(reference) = *content else { continue };
+            match found.next().flatten().filter(|page| reference.fits(page)) {
+                Some(page) => {
+                    proof.update(&page);
+                    *content = Content::Whole(page);
+                }
+                None => receipt.lacking.push(position),
+            }
+        }
+        Receipt { proof: proof.finalize().into(), ..receipt }
+    }
+}
+
+/// The destination's answer to a batch.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Receipt {
+    /// Positions among the references.
+    pub(crate) lacking: Vec<u32>,
+    /// A hash of the pages that it did find.
+    pub(crate) proof: [u8; 32],
+}

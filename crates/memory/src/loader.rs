@@ -1,0 +1,63 @@
+//! Writes batches as the stream that a QEMU with `-incoming` expects.
+
+use bytes::BufMut;
+
+use crate::batch::Content;
+use crate::stream::{flag, section};
+use crate::{Batch, Layout, Malformed, PAGE_BYTES};
+
+const XBZRLE: u8 = 1;
+
+#[derive(Default)]
+pub struct Loader {
+    layout: Layout,
+}
+
+impl Loader {
+    /// The next part of the stream. Batches must come in the order in which they were made.
+    pub fn write(&mut self, batch: Batch) -> Result<Vec<u8>, Malformed> {
+        let mut out = Vec::with_capacity((batch.whole_pages().count() + 1) * (PAGE_BYTES + 32));
+        if let Some(layout) = batch.layout {
+            out.put_slice(&layout.opening);
+            self.layout = layout;
+        }
+        out.put_u8(if batch.devices.is_some() { section::END } else { section::PART });
+        out.put_u32(self.layout.section);
+        let mut number = 0u64;
+        for (step, content) in batch.entries {
+            number = number.wrapping_add_signed(step);
+            match content {
+                Content::Zero => {
+                    self.put_address(&mut out, number, flag::ZERO)?;
+                    out.put_u8(0);
+                }
+                Content::Whole(page) if page.len() == PAGE_BYTES => {
+                    self.put_address(&mut out, number, flag::PAGE)?;
+                    out.put_slice(&page);
+                }
+                Content::Delta(delta) if delta.len() <= PAGE_BYTES => {
+                    self.put_address(&mut out, number, flag::DELTA)?;
+                    out.put_u8(XBZRLE);
+                    out.put_u16(delta.len() as u16);
+                    out.put_slice(&delta);
+                }
+                Content::Elsewhere(_) => {}
+                _ => return Err(Malformed(format!("page {number} has the wrong length"))),
+            }
+        }
+        out.put_u64(flag::LAST);
+        out.put_u8(section::FOOTER);
+        out.put_u32(self.layout.section);
+        out.put_slice(&batch.devices.unwrap_or_default());
+        Ok(out)
+    }
+
+    fn put_address(&self, out: &mut Vec<u8>, number: u64, flag: u64) -> Result<(), Malformed> {
+        let block = self.layout.blocks.iter().find(|block| block.pages.contains(&number));
+        let block = block.ok_or_else(|| Malformed(format!("the guest has no page {number}")))?;
+        out.put_u64((number - block.pages.start).wrapping_mul(PAGE_BYTES as u64) | flag);
+        out.put_u8(block.name.len() as u8);
+        out.put_slice(&block.name);
+        Ok(())
+    }
+}
