@@ -1,7 +1,9 @@
 //! Sending guests' memory to other hosts, for a job that has berths at both ends.
 
+use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
+use format::Name;
 use host::{Assignment, Berth, HostError, Route};
 
 use crate::runner::Runner;
@@ -64,6 +66,11 @@ pub async fn pause(
     }
 }
 
+/// The host of each berth, by VM.
+pub fn hosts(berths: &[Berth]) -> BTreeMap<Name, Name> {
+    berths.iter().map(|berth| (berth.spec.name.clone(), berth.host.clone())).collect()
+}
+
 pub fn interrupted() -> Error {
     Error::Failed(
         "the destination stopped answering while the guests were paused, so they run on at the \
@@ -73,6 +80,6 @@ pub fn interrupted() -> Error {
 }
 
 /// What a host had under way is gone with its agent, so waiting for it would not help.
-fn lost(error: HostError) -> Error {
+pub fn lost(error: HostError) -> Error {
     Error::from(error).given_up()
 }

@@ -12,7 +12,7 @@ use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
-use crate::commands::{launch, promote, snapshot, stop};
+use crate::commands::{evacuate, launch, promote, snapshot, stop};
 use crate::flocks::heir;
 use crate::records::{Flock, Job, Kind, LIMITS_KEY, Lane, Outcome, Progress, Run, Task};
 use crate::transfer::{incoming, outgoing};
@@ -136,6 +136,7 @@ impl Runner {
             Task::Fence => promote::fence(self).boxed(),
             Task::Announce(term) => promote::announce(self, &job, term).boxed(),
             Task::Confirm => recover::confirm(self, &job).boxed(),
+            Task::Evacuate(task) => evacuate::run(self, task).boxed(),
             Task::Send(outgoing) => outgoing::step(self, outgoing).boxed(),
             Task::Receive(task) => {
                 vms::reserve_hosts(self, task).and_then(|()| incoming::step(self)).boxed()
@@ -154,7 +155,8 @@ impl Runner {
                 Task::Fence | Task::Announce(_) | Task::Confirm => false,
                 Task::Send(_) => outgoing::abandon(&tx, &job.id, outcome).await?,
                 Task::Receive(_) => incoming::abandon(&tx, &job.id, outcome).await?,
-                Task::Snapshot { .. } | Task::Launch { .. } | Task::Stop(_) => {
+                Task::Snapshot { .. } | Task::Launch { .. } | Task::Stop(_) | Task::Evacuate(_) => {
+                    host::give_up_berths(&tx, &job.id).await?;
                     job.finish(&tx, job.find_flock(&tx).await?, outcome);
                     true
                 }

@@ -16,7 +16,7 @@ use site::Hold;
 use crate::handover::Arrival;
 use crate::records::{Cargo, Disks, Flock, Halt, Incoming, Job, random_id};
 use crate::runner::Runner;
-use crate::{Description, DiskView, Error, Flocks, Image, Result, VmView, network};
+use crate::{Description, DiskView, Error, Flocks, Image, Result, VmView, memory, network};
 
 /// How long a graceful halt waits for a host that does not answer, as during its restart.
 const HOST_PATIENCE: Duration = Duration::from_secs(20);
@@ -158,6 +158,16 @@ pub async fn resume(runner: &Runner) -> Result<()> {
     Ok(())
 }
 
+/// Has the guests in the job's berths go on, and starts no other VM that is off.
+pub async fn resume_paused(runner: &Runner) -> Result<()> {
+    let hosts = &runner.flocks.hosts;
+    let (mut vms, _) = by_liveness(runner, &assign(runner).await?.0);
+    vms.retain(|vm| vm.guest.is_some());
+    let mut states = hosts.status(&vms).await.into_iter();
+    vms.retain(|_| states.next().is_some_and(|status| status.state != VmState::Off));
+    Ok(hosts.start_at_once(&vms).await.map(drop)?)
+}
+
 async fn start(
     runner: &Runner,
     vms: &[Assignment],
@@ -192,9 +202,7 @@ async fn assign(runner: &Runner) -> Result<(Vec<Assignment>, bool)> {
         let berths = host::berths(&tx, &job.id).await?;
         flock.hosts.extend(match berths.is_empty() {
             true => runner.flocks.hosts.choose(&homeless, &flock.hosts).await?,
-            false => {
-                berths.iter().map(|berth| (berth.spec.name.clone(), berth.host.clone())).collect()
-            }
+            false => memory::hosts(&berths),
         });
         let launch = random_id();
         let mut assigning = Vec::new();
@@ -260,8 +268,13 @@ pub async fn take_away(runner: &Runner, vms: &[Assignment]) -> Result<()> {
         withdraw(runner, vms).await?;
     }
     // An earlier runner may have died between withdrawing the assignments and fencing the disks.
-    let states =
-        runner.update(|tx, job| async move { read(&tx, &job).await?.1.states(&tx).await }).await?;
+    let unassigned = |tx: Txn, job: Job| async move {
+        let (_, disks, assigned) = read(&tx, &job).await?;
+        let mut states = disks.states(&tx).await?;
+        states.retain(|id, _| !assigned.iter().any(|vm| vm.disks.contains(id)));
+        Ok(states)
+    };
+    let states = runner.update(unassigned).await?;
     let (site, link) = (&runner.flocks.site, &runner.flocks.link);
     let unsettled = states.iter().filter(|(_, state)| state.journal_open || state.holder.is_some());
     let fences: Vec<_> =

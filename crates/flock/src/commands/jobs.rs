@@ -234,6 +234,7 @@ fn summarise(task: &Task) -> Summary {
         Task::Snapshot { .. } => local("snapshot", "cutting the disks"),
         Task::Launch { .. } => local("launch", "starting the VMs"),
         Task::Stop(_) => local("stop", "stopping the VMs"),
+        Task::Evacuate(_) => local("drain", "moving guests to other hosts"),
         Task::Fence => {
             local("fence", "saving the writes made since the flock was promoted elsewhere")
         }

@@ -63,8 +63,17 @@ pub enum Task {
     Announce(Term),
     /// Asks every paired site whether a flock in a restored catalog still lives here.
     Confirm,
+    Evacuate(Evacuation),
     Send(Outgoing),
     Receive(Incoming),
+}
+
+/// Takes a flock's guests off a host that is being drained.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Evacuation {
+    pub host: Name,
+    /// Once it is settled whether the guests go on at their new hosts or their old one.
+    pub verdict: Option<Result<()>>,
 }
 
 /// How to stop guests.
@@ -310,6 +319,18 @@ impl Kind for Outgoing {
 impl Kind for Incoming {
     fn narrow(task: Task) -> Option<Self> {
         if let Task::Receive(incoming) = task { Some(incoming) } else { None }
+    }
+}
+
+impl Kind for Evacuation {
+    fn narrow(task: Task) -> Option<Self> {
+        if let Task::Evacuate(evacuation) = task { Some(evacuation) } else { None }
+    }
+}
+
+impl From<Evacuation> for Task {
+    fn from(evacuation: Evacuation) -> Self {
+        Self::Evacuate(evacuation)
     }
 }
 

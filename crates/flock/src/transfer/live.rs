@@ -65,7 +65,7 @@ async fn copy_rounds(runner: &Runner, live: &Live) -> Result<()> {
         Ok((host::berths(&tx, &job.id).await?, flock, job.task.to))
     };
     let (berths, flock, to) = runner.update(open).await?;
-    let hardware = flocks.hosts.describe(&berths).await.map_err(|e| Error::from(e).given_up())?;
+    let hardware = flocks.hosts.describe(&berths).await.map_err(memory::lost)?;
     let body = Body::Berths { id: runner.id.clone(), hardware };
     let letter = Letter::new(flocks, &flock.key, &flock.lineage, &flock.standing.term, body);
     let route = Route { hosts: letter.send(flocks, &to).await?.hosts, site: Some(to) };
@@ -145,8 +145,8 @@ pub async fn prepare(
         Ok(host::berths(&tx, id).await?)
     };
     let berths = flocks.transact(reserve).await?;
-    flocks.hosts.prepare(&berths).await.map_err(|error| Error::from(error).given_up())?;
-    Ok(berths.into_iter().map(|berth| (berth.spec.name, berth.host)).collect())
+    flocks.hosts.prepare(&berths).await.map_err(memory::lost)?;
+    Ok(memory::hosts(&berths))
 }
 
 /// At the destination, before it takes the flock: refuses it if a host has lost its guests, since the

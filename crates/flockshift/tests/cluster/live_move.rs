@@ -193,3 +193,18 @@ async fn a_move_that_fails_or_is_cancelled_leaves_the_guests_running() -> anyhow
     guests.lab.json(&["job", "wait", &job]).await?;
     guests.run_on_at("west").await
 }
+
+#[tokio::test]
+async fn a_drain_moves_one_hosts_guests_and_leaves_the_others_running() -> anyhow::Result<()> {
+    let mut guests = Guests::launch(2, &["--hosts", "2"]).await?;
+    let hosts = guests.hosts("east").await?;
+    assert_ne!(hosts[0], hosts[1]);
+    guests.lab.json(&["node", "drain", "east", &hosts[0], "--wait"]).await?;
+    assert_eq!(guests.hosts("east").await?, [hosts[1].clone(), hosts[1].clone()]);
+    guests.run_on_at("east").await?;
+
+    let refusal = guests.lab.fails(&["node", "drain", "east", &hosts[1], "--wait"]).await?;
+    assert!(refusal.contains("add a host"), "{refusal}");
+    guests.run_on_at("east").await?;
+    guests.leave_nothing_behind().await
+}

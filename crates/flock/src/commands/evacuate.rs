@@ -1,0 +1,130 @@
+//! Moving a draining host's guests to the site's other hosts, with their memory.
+//!
+//! The disks stay where they are, so there is no hand-over. One transaction gives up the berths at one
+//! end, and the guests are then launched from those that are left.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use catalog::Txn;
+use format::Name;
+use host::{Assignment, Berth, Landing, Mode, Route, VmState};
+
+use crate::records::{Evacuation, Flock, Job, Outcome};
+use crate::runner::Runner;
+use crate::{Error, Flocks, Result, memory, vms};
+
+const PAUSE_MAX: Duration = Duration::from_secs(1);
+
+type Evacuating = Job<Evacuation>;
+
+impl Flocks {
+    /// Starts a job for each flock with guests that `host` runs, unless it has one. The host must
+    /// already be taking no new VMs.
+    pub async fn evacuate(&self, host: &Name) -> Result<()> {
+        let all = self.catalog().list::<Assignment>("").await?.into_iter().map(|(_, vm)| vm);
+        let here = all.filter(|vm| vm.host == *host && vm.mode != Mode::DisksOnly);
+        for path in &BTreeSet::from_iter(here.map(|vm| vm.flock)) {
+            let begin = |tx: Txn| async move {
+                let Some(flock) = tx.get::<Flock>(path).await? else { return Ok(()) };
+                let busy = match &flock.busy {
+                    Some(job) => Evacuating::find(&tx, job).await?,
+                    None => None,
+                };
+                if busy.is_none_or(|job| job.task.host != *host) {
+                    let task = Evacuation { host: host.clone(), verdict: None };
+                    self.enqueue(&tx, &Job::new(&self.name, &flock, task), None);
+                }
+                Ok(())
+            };
+            self.transact(begin).await?;
+        }
+        Ok(())
+    }
+}
+
+pub async fn run(runner: &Runner, task: &Evacuation) -> Result<()> {
+    runner.lock().await?;
+    let Some(verdict) = &task.verdict else {
+        // A runner that takes over from one that had paused the guests fails here, and so resumes them.
+        let verdict = &match carry(runner, &task.host).await {
+            Err(error) if error.is_transient() => return Err(error),
+            verdict => verdict,
+        };
+        let decide = |tx: Txn, mut job: Evacuating| async move {
+            let berths = host::berths(&tx, &job.id).await?;
+            let losers = berths.iter().filter(|berth| berth.landing.is_some() != verdict.is_ok());
+            losers.for_each(|berth| berth.give_up(&tx));
+            job.task.verdict = Some(verdict.clone());
+            job.save(&tx);
+            Ok(())
+        };
+        return runner.update(decide).await;
+    };
+    vms::resume_paused(runner).await?;
+    let finish = |tx: Txn, mut job: Evacuating| async move {
+        host::give_up_berths(&tx, &job.id).await?;
+        let flock = job.locked_flock(&tx).await?;
+        job.finish(
+            &tx,
+            Some(flock),
+            verdict.clone().map_or_else(Outcome::Failed, |()| Outcome::Done),
+        );
+        Ok(())
+    };
+    runner.update(finish).await
+}
+
+/// Returns once the other hosts have the guests, paused.
+async fn carry(runner: &Runner, host: &Name) -> Result<()> {
+    let hosts = &runner.flocks.hosts;
+    let read = |tx: Txn, job: Evacuating| async move {
+        let assigned = host::assignments(&tx, &job.flock.path()).await?;
+        Ok(Vec::from_iter(assigned.into_iter().filter(|vm| vm.host == *host)))
+    };
+    let here = runner.update(read).await?;
+    let states = here.iter().zip(hosts.status(&here).await);
+    let running =
+        states.filter(|(_, status)| ![VmState::Off, VmState::Serving].contains(&status.state));
+    let running = &Vec::from_iter(running.map(|(vm, _)| vm.clone()));
+    let open = |tx: Txn, job: Evacuating| async move {
+        if host::berths(&tx, &job.id).await?.is_empty() {
+            running.iter().for_each(|vm| Berth::departing(&job.id, vm).save(&tx));
+        }
+        let berths = host::berths(&tx, &job.id).await?;
+        Ok(Vec::from_iter(berths.into_iter().filter(|berth| berth.landing.is_none())))
+    };
+    let leaving = runner.update(open).await?;
+    if leaving.is_empty() {
+        return Ok(());
+    }
+    let hardware = &hosts.describe(&leaving).await.map_err(memory::lost)?;
+    let reserve = |tx: Txn, job: Evacuating| async move {
+        let flock = job.locked_flock(&tx).await?;
+        if host::berths(&tx, &job.id).await?.iter().all(|berth| berth.landing.is_none()) {
+            let specs = Vec::from_iter(running.iter().map(|vm| vm.spec.clone()));
+            let chosen = hosts.choose_with_room(&specs, &Default::default()).await?;
+            let chosen = chosen.filter(|chosen| !chosen.values().any(|other| other == host));
+            let chosen = chosen.ok_or_else(|| Error::Conflict(memory::NO_ROOM.into()))?;
+            let disks = flock.live()?.states(&tx).await?;
+            for Assignment { spec, disks: ids, mode, .. } in running.iter().cloned() {
+                let Some(hardware) = hardware.get(&spec.name).cloned() else { continue };
+                let roots = ids.iter().map(|id| disks[id].root).collect();
+                let network = mode == Mode::Qemu { network: true };
+                let landing = Landing { hardware, network, roots, arriving: None };
+                let to = chosen[&spec.name].clone();
+                Berth::landing(&job.id, flock.key.path(), to, spec, landing).save(&tx);
+            }
+        }
+        let berths = host::berths(&tx, &job.id).await?;
+        Ok(Vec::from_iter(berths.into_iter().filter(|berth| berth.landing.is_some())))
+    };
+    let landing = runner.update(reserve).await?;
+    hosts.prepare(&landing).await.map_err(memory::lost)?;
+    let route = Route { site: None, hosts: memory::hosts(&landing) };
+    memory::send(&runner.flocks, &leaving, &route, PAUSE_MAX).await?;
+    let is_leaving = |vm: &&Assignment| hardware.contains_key(&vm.spec.name);
+    let paused = Vec::from_iter(running.iter().filter(is_leaving).cloned());
+    memory::pause(runner, &leaving, &paused, PAUSE_MAX).await?;
+    hosts.confirm_loaded(&landing).await.map_err(memory::lost)
+}
