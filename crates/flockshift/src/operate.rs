@@ -72,7 +72,7 @@ pub enum NodeCommand {
         #[arg(value_parser = args::site)]
         site: Name,
     },
-    /// Move a node's data to the others, so that it can be removed
+    /// Move a node's data and running guests to the others, so that it can be removed
     Drain {
         #[command(flatten)]
         node: OneNode,
@@ -269,6 +269,8 @@ impl OneNode {
 
     async fn drained(&self, client: &Client) -> anyhow::Result<()> {
         loop {
+            let mut drains = client.get::<flock::JobList>("/v1/jobs").await?.jobs;
+            drains.retain(|job| job.kind == "drain");
             let health = status(client).await?.health;
             let Some(node) = health.nodes.iter().find(|node| node.name == self.node) else {
                 return Ok(());
@@ -278,10 +280,13 @@ impl OneNode {
                 "the drain of {} was called off",
                 self.node
             );
-            if node.partitions == 0 && !health.rebalancing {
+            let is_moving = drains.iter().any(|job| !job.state.has_ended());
+            if node.partitions == 0 && !health.rebalancing && !is_moving {
+                let failure = drains.last().and_then(|job| job.error.as_ref());
+                let why = failure.map(|error| format!(" ({error})")).unwrap_or_default();
                 anyhow::ensure!(
                     node.vms == 0,
-                    "{} takes no new VMs but still serves {}; `stop` and `launch` their flocks to move them",
+                    "{} takes no new VMs but still serves {}{why}; `stop` and `launch` their flocks to move them",
                     self.node,
                     node.vms
                 );

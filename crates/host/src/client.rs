@@ -113,8 +113,10 @@ impl Hosts {
         &self,
         vms: &[VmSpec],
         earlier: &BTreeMap<Name, Name>,
+        leaving: Option<&Name>,
     ) -> Result<Option<BTreeMap<Name, Name>>, HostError> {
-        let hosts = self.candidates().await?;
+        let mut hosts = self.candidates().await?;
+        hosts.retain(|host| Some(&host.name) != leaving);
         let has_room = |placed: &BTreeMap<Name, Name>| {
             hosts.iter().all(|host| {
                 let own = vms.iter().filter(|vm| placed[&vm.name] == host.name);

@@ -241,7 +241,10 @@ async fn change_node(
     caller.whole_site(Role::Admin)?;
     let change = async {
         Ok(match action {
-            NodeAction::Drain => api.site.drain(&node).await,
+            NodeAction::Drain => {
+                api.site.drain(&node).await?;
+                return Ok(api.flocks.evacuate(&node).await?);
+            }
             NodeAction::Maintain => api.site.set_maintenance(&node, true).await,
             NodeAction::Activate => api.site.set_maintenance(&node, false).await,
             NodeAction::Remove => {
@@ -291,7 +294,7 @@ async fn require_no_vms(api: &Api, node: &Name, otherwise: &str) -> Result<(), P
     match host::vm_counts(api.site.catalog()).await?.get(node) {
         None => Ok(()),
         Some(vms) => Err(Code::Conflict.because(format!(
-            "{node} serves {vms} VMs; drain it, then `stop` and `launch` their flocks, or {otherwise}"
+            "{node} serves {vms} VMs; drain it, and `stop` and `launch` any that stay, or {otherwise}"
         ))),
     }
 }

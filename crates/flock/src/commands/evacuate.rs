@@ -19,8 +19,7 @@ const PAUSE_MAX: Duration = Duration::from_secs(1);
 type Evacuating = Job<Evacuation>;
 
 impl Flocks {
-    /// Starts a job for each flock with guests that `host` runs, unless it has one. The host must
-    /// already be taking no new VMs.
+    /// Starts a job for each flock with guests that `host` runs, unless it has one.
     pub async fn evacuate(&self, host: &Name) -> Result<()> {
         let all = self.catalog().list::<Assignment>("").await?.into_iter().map(|(_, vm)| vm);
         let here = all.filter(|vm| vm.host == *host && vm.mode != Mode::DisksOnly);
@@ -103,8 +102,7 @@ async fn carry(runner: &Runner, host: &Name) -> Result<()> {
         let flock = job.locked_flock(&tx).await?;
         if host::berths(&tx, &job.id).await?.iter().all(|berth| berth.landing.is_none()) {
             let specs = Vec::from_iter(running.iter().map(|vm| vm.spec.clone()));
-            let chosen = hosts.choose_with_room(&specs, &Default::default()).await?;
-            let chosen = chosen.filter(|chosen| !chosen.values().any(|other| other == host));
+            let chosen = hosts.choose_with_room(&specs, &Default::default(), Some(host)).await?;
             let chosen = chosen.ok_or_else(|| Error::Conflict(memory::NO_ROOM.into()))?;
             let disks = flock.live()?.states(&tx).await?;
             for Assignment { spec, disks: ids, mode, .. } in running.iter().cloned() {

@@ -152,6 +152,9 @@ pub struct Door {
     pub guard: Guard,
     /// The launch is over.
     pub ended: CancellationToken,
+    /// The guest has been paused with all its writes flushed. QEMU flushes again before it ends its
+    /// stream, by when the disks may be detached.
+    pub parked: CancellationToken,
     /// Hang up: the agent is stopping, or the guest is to dial a later launch.
     pub stop: CancellationToken,
 }
@@ -245,6 +248,7 @@ impl nbd::Exports for Caller {
             // A hypervisor that found its disk read-only would hang up, and dial again.
             read_only: matches!(access, Access::ReadOnly) && !is_stale,
             served: matches!(access, Access::Guest).then(|| (self.door.served.clone(), number)),
+            parked: self.door.parked.clone(),
             _pass: pass.transpose()?,
         })
     }
@@ -257,6 +261,7 @@ struct Export {
     read_only: bool,
     /// With the disk's number, for a guest whose memory may move.
     served: Option<(Arc<Served>, u8)>,
+    parked: CancellationToken,
     _pass: Option<Pass>,
 }
 
@@ -299,7 +304,10 @@ impl nbd::Export for Export {
     }
 
     async fn flush(&self) -> Result<(), Errno> {
-        self.disk()?.flush().await.map_err(errno)
+        match self.disk()?.flush().await {
+            Err(_) if self.parked.is_cancelled() => Ok(()),
+            flushed => flushed.map_err(errno),
+        }
     }
 
     async fn block_status(&self, offset: u64, len: u32) -> Result<Vec<Extent>, Errno> {

@@ -8,6 +8,7 @@ use std::time::Duration;
 use catalog::Txn;
 use disk::LiveDisk;
 use format::{Name, Root};
+use futures::FutureExt;
 use futures::future::{OptionFuture, join_all, select_all};
 use memory::Served;
 use parking_lot::Mutex;
@@ -52,6 +53,7 @@ pub struct Vm {
     /// Until when a client of the previous agent may still be on its way back.
     expected_back: OnceLock<Instant>,
     pub ended: CancellationToken,
+    parked: CancellationToken,
     hang_up: CancellationToken,
     /// Set once everything is let go, to whether the disks were detached cleanly.
     pub done: watch::Sender<Option<bool>>,
@@ -69,6 +71,7 @@ impl Vm {
             || Arc::new(Served::new(if is_ours { assignment.spec.memory_bytes } else { 0 }));
         Self {
             served: host.berths.served(&assignment.guest_id()).unwrap_or_else(blank),
+            parked: CancellationToken::new(),
             hang_up: host.stop.child_token(),
             assignment,
             gate: Arc::new(Gate::new(dir.clone())),
@@ -245,6 +248,7 @@ impl Vm {
                 access,
                 guard,
                 ended: self.ended.clone(),
+                parked: self.parked.clone(),
                 stop: self.hang_up.clone(),
             };
             tokio::spawn(door.serve(listener));
@@ -419,7 +423,7 @@ impl Vm {
         }
         while self.expected_back.get().is_some_and(|until| Instant::now() < *until)
             && self.dir.has(Mark::Connected)
-            && futures::FutureExt::now_or_never(self.gate.vacant()).is_some()
+            && self.gate.vacant().now_or_never().is_some()
         {
             tokio::time::sleep(Duration::from_millis(50)).await;
         }
@@ -506,7 +510,7 @@ impl Vm {
             tracing::warn!(%error, "cannot note which clients have outstayed a launch");
         }
         match guest.filter(|_| !berths.is_empty()) {
-            Some(guest) => moving::park(guest, &berths).await,
+            Some(guest) => moving::park(guest, &berths, &self.parked).await,
             None if berths.is_empty() => qemu::kill(&self.dir).await,
             None => {}
         }
@@ -515,8 +519,11 @@ impl Vm {
         }
         if berths.is_empty() {
             let _never_made = std::fs::remove_dir_all(&self.dir.0);
+        } else {
+            // So that the guest dials whichever launch takes it over.
+            let hang_up = self.hang_up.clone();
+            tokio::spawn(moving::all_void(berths).map(move |()| hang_up.cancel()));
         }
-        let _then_dial_the_next = (!berths.is_empty()).then(|| self.hang_up.drop_guard_ref());
         let Some(disks) = self.disks() else { return false };
         let (run_dir, vm) = (&self.host.run_dir, &self.assignment);
         for socket in run_dir.retired_sockets(vm).into_iter().chain([run_dir.socket(vm)]) {

@@ -106,14 +106,23 @@ impl Berths {
 }
 
 /// Pauses the guest of a launch that is ending, and has its last pages sent.
-pub async fn park(guest: Arc<Guest>, berths: &[Arc<Held>]) {
+pub async fn park(guest: Arc<Guest>, berths: &[Arc<Held>], parked: &CancellationToken) {
     let paused = tokio::time::timeout(PAUSE_TIME_MAX, guest.pause_for_good()).await;
+    if let Ok(Ok(())) = paused {
+        parked.cancel();
+    }
     for held in berths {
         *held.guest.lock() = Some(guest.clone());
-        match (&paused, &*held.departure.lock()) {
-            (Ok(Ok(())), Some(departure)) => departure.finish(),
+        match &*held.departure.lock() {
+            Some(departure) if parked.is_cancelled() => departure.finish(),
             _ => held.void.cancel(),
         }
+    }
+}
+
+pub async fn all_void(berths: Vec<Arc<Held>>) {
+    for held in berths {
+        held.void.cancelled().await;
     }
 }
 
