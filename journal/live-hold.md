@@ -1,0 +1,49 @@
+# Holding QEMU back until the whole flock is ready
+
+## The problem
+
+QEMU ends a migration by itself, and pauses its guest, as soon as what is left would cross within
+`downtime-limit`. A flock must pause at one moment that we choose. An idle guest that is ready early
+would otherwise stay paused until the busiest is, which can be minutes.
+
+The study before this work held QEMU by leaving the tail of each pass unread. That depends on the guest writing
+something between two of QEMU's looks at it. An idle guest paused early in 9 of 9 runs with fixed rounds, and in 1 of 8
+with the best timing found.
+
+## Options
+
+| Option | Outcome |
+|---|---|
+| `downtime-limit` 0 | By QEMU's source, it then never collects written pages again, and ends when the first pass does |
+| The least limit, and slow reading | A guest that wrote nothing since the last look still ends. This is the study's result |
+| `pause-before-switchover`, then cancel and begin again | A short pause each time, and a whole pass of memory read again. Not built |
+| Shared memory, scanned by the agent | No stream to hold, but the last scan is inside the pause: 35 ms a GiB on four threads in the study |
+| Writing into the guest's memory to keep a page dirty | Needs a test interface of QEMU and a page that the guest does not use. Not built |
+| `switchover-ack` | Made for this, but only from QEMU 8.1 |
+| **An empty block dirty bitmap** | Chosen |
+
+With the `dirty-bitmaps` capability, QEMU counts every bit of every named bitmap as a byte left to send, and without
+post-copy sends none until the end. So a bitmap on a 4 GiB `null-co` node is 8 MB that never shrinks. With a limit of 1 ms and
+`max-bandwidth` at 4 GiB/s, QEMU's threshold cannot pass 4.3 MB. It goes on collecting and sending pages for ever, and only
+as fast as we read. To release it we `stop` the guest and raise the limit. The parser drops the bitmap's sections, so
+the destination knows nothing of it.
+
+The hardest case is a machine with nothing to boot. Read flat out for 1.5 s, it made 2,212 passes and stayed running. From `stop` to the
+end of the stream took 12 ms and 136 kB, and `cont` worked afterwards.
+
+## What else we learnt
+
+- QEMU recomputes its threshold only every 100 ms, which could add that much to the pause. It does not in practice: QEMU has been
+  blocked on its socket for the last round's two round trips, so it recomputes at once.
+- The stream does not mark passes. A round therefore reads until `dirty-sync-count` has risen by two: the first rise is after the round
+  began, and the second shows that nearly all of that pass has been read.
+- `auto-converge` cannot be switched on during a migration, but its bounds can change. It starts at 1%, and slowing a guest sets 50%.
+- QEMU flushes each NBD disk again as it ends the stream, even with nothing written since `stop`. We first hung up on it once the disks were
+  detached. Small guests always won that race. Two of six Debian guests lost it in their first move, and waited for ever. The move
+  failed after its 6 s, as it should. A parked guest's flush now succeeds, and its connection stays until a launch takes over.
+
+## Risk
+
+This leans on an accident of QEMU's accounting. By our recollection of its source, from 9.0 it collects written pages only while *everything* left is under the
+threshold. The bitmap would then stop the rounds from seeing new writes: the guest would still arrive whole, but all that it wrote would cross in the
+pause. Those releases should use `switchover-ack` instead.
