@@ -30,7 +30,7 @@ def kinds(machines: bool, seconds: float) -> list[str]:
     if machines:
         return [*_COMMON_FAULTS, *_MACHINE_FAULTS]
     slow = ["outlast a voter"] if seconds >= 4 * _VOTER_SILENCE_SECONDS else []
-    return [*_COMMON_FAULTS, *_PROCESS_FAULTS, *(o for o in ordeals.ALL if o != "fill"), *slow]
+    return [*_COMMON_FAULTS, *_PROCESS_FAULTS, *ordeals.ALL, *slow]
 
 
 def damage(files: str, start: float, share: float) -> str:

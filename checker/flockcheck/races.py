@@ -91,8 +91,9 @@ def count(history: History) -> dict[str, int]:
             counts[f"{label} in a transfer"] = sum(
                 _between(in_job, f.begin, f.end) for f in faults if f.kind in kinds
             )
-        if history.all(Console):
+        if seen["protect"]:
             counts["scheduled copies read"] = sum(call.ok for call in history.calls("scheduled"))
+        if history.all(Console):
             live = {c.reply["job"] for c in history.all(Call) if c.ok and "--live" in c.args}
             counts["live moves"] = len(live & moves.keys())
         if {"lose chunks", "damage journals", "lose a write"} <= set(dealt):

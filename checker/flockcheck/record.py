@@ -7,7 +7,7 @@ from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from functools import partial
 
-from . import faults, races, rules, trials, workload
+from . import faults, races, rules, standing, trials, workload
 from .client import Client, World
 from .cluster import Cluster
 from .history import SITES, VERSION, CutShort, Dropped, Saved, Start, Stuck, now
@@ -146,6 +146,8 @@ async def _load(actors: Actors, cluster: Cluster | None, options: Options) -> bo
         tenant = partial(workload.tenant, site=home, shared=shared, rest=rest, actions=actions)
         actors.start(f"tenant {number}", tenant)
     actors.start("churn", partial(workload.churn, shared=shared))
+    if isinstance(cluster, Processes):
+        actors.start("protected", partial(standing.protected, shared=shared))
     for site in SITES if options.fast_link else ():
         actors.start(f"freight from {site}", partial(workload.freight, site=site))
     end = now() + options.seconds
