@@ -1,5 +1,6 @@
 #!/bin/sh
 set -e
 if [ "$1" = remove ] && [ -d /run/systemd/system ]; then
-  systemctl disable --now flockshift.service
+  deb-systemd-invoke stop flockshift.service
+  rm -f /etc/systemd/system/multi-user.target.wants/flockshift.service
 fi

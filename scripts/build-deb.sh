@@ -27,21 +27,35 @@ mkdir -p "$root/usr/share/man/man1" "$root/usr/share/doc" target
 "$binary" man "$root/usr/share/man/man1" >/dev/null
 gzip -9n "$root"/usr/share/man/man1/*
 cp -r docs "$root/usr/share/doc/flockshift"
+gzip -9n <CHANGELOG.md | put 644 /dev/stdin usr/share/doc/flockshift/NEWS.md.gz
+put 644 packaging/copyright usr/share/doc/flockshift/copyright
 
 version=$("$binary" --version | cut -d' ' -f2)
 architecture=$(dpkg --print-architecture)
+maintainer='Flockshift maintainers <maintainers@flockshift.example>'
+gzip -9n <<END | put 644 /dev/stdin usr/share/doc/flockshift/changelog.gz
+flockshift ($version) unstable; urgency=medium
+
+  * Release $version. NEWS.md.gz says what changed and how to upgrade.
+
+ -- $maintainer  $(date -R -d "@${SOURCE_DATE_EPOCH:-$(date +%s)}")
+END
+(cd "$root" && find lib usr -type f -print0 | sort -z | xargs -0 md5sum >DEBIAN/md5sums)
 cat >"$root/DEBIAN/control" <<END
 Package: flockshift
 Version: $version
 Architecture: $architecture
-Maintainer: Flockshift maintainers
+Maintainer: $maintainer
 Section: admin
 Priority: optional
 Depends: adduser, libc6 (>= $(getconf GNU_LIBC_VERSION | cut -d' ' -f2)), libgcc-s1
 Recommends: qemu-utils
 Suggests: qemu-system-x86, ovmf
 Description: snapshots, moves and launches groups of VMs between datacenters
+ Flockshift stores the disks of virtual machines once, however many share a
+ base, and sends another site only what it lacks. Guests start there while
+ the rest of their data streams in.
 END
 package=$PWD/target/flockshift_${version}_$architecture.deb
-dpkg-deb --root-owner-group -Zzstd --build "$root" "$package" >&2
+dpkg-deb --root-owner-group -Zxz -z1 --build "$root" "$package" >&2
 echo "$package"

@@ -1,7 +1,8 @@
 #!/usr/bin/env bash
-# Packages BINARY, unpacks the package outside the checkout, and runs the demo from there.
+# Packages BINARY, lints the package, unpacks it outside the checkout, and runs the demo from there.
 set -euo pipefail
 package=$("$(dirname "$0")/build-deb.sh" "$1")
+lintian --fail-on error,warning "$package"
 root=$(mktemp -d)
 trap 'rm -rf "$root"' EXIT
 cd "$root"

@@ -3,7 +3,7 @@
 set -euo pipefail
 
 packages=(build-essential busybox-static bzip2 ca-certificates chromium cpio curl e2fsprogs fio git
-  iproute2 jq libcap2-bin libnbd-bin libvirt-clients libxml2-utils ovmf prometheus python3-venv
+  iproute2 jq libcap2-bin libnbd-bin libvirt-clients libxml2-utils lintian ovmf prometheus python3-venv
   qemu-system-x86 qemu-utils shellcheck xz-utils zstd)
 
 as_root() { if ((EUID == 0)); then "$@"; else sudo "$@"; fi; }

@@ -11,4 +11,5 @@ scripts/test-full-disk.sh
 binary=target/debug/flockshift
 scripts/check-bridge.sh "$binary"
 scripts/check-manual.sh "$binary"
+scripts/check-page.sh "$binary"
 checker/run.sh "$binary" --seed 1

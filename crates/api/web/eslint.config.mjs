@@ -4,4 +4,5 @@ export default [
   js.configs.recommended,
   // tsc knows the browser's globals, and reports any other undefined name.
   { files: ["night.js"], languageOptions: { sourceType: "script" }, rules: { "no-undef": "off" } },
+  { files: ["night.test.mjs"], rules: { "no-undef": "off" } },
 ];

@@ -15,10 +15,37 @@ function make(tag, attributes, ...children) {
 }
 
 const rangeMenu = /** @type {HTMLSelectElement} */ (document.getElementById("range"));
-const fill = (id, children) => document.getElementById(id)?.replaceChildren(...children);
+const searchBox = /** @type {HTMLInputElement} */ (document.getElementById("search"));
+const stateMenu = /** @type {HTMLSelectElement} */ (document.getElementById("filter"));
 const sum = (numbers) => numbers.reduce((a, b) => a + b, 0);
 const clock = (seconds) => new Date(seconds * 1000).toTimeString().slice(0, 5);
 const bytes = (count) => scaled(count, "B");
+const span = (seconds) => seconds < 90 ? `${Math.ceil(seconds)} s`
+  : seconds < 5400 ? `${Math.round(seconds / 60)} min` : `${(seconds / 3600).toFixed(1)} h`;
+
+const fill = (id, children) => update(document.getElementById(id), make("div", {}, ...children));
+const keyOf = (node) => node.dataset?.job ?? node.nodeName;
+
+// Gives `shown` the children of `wanted`. What is unchanged stays in place, and so stays selected.
+function update(shown, wanted) {
+  const selection = getSelection();
+  const spares = Map.groupBy(shown.childNodes, keyOf);
+  const nodes = [...wanted.childNodes].map((node) => {
+    const old = spares.get(keyOf(node))?.shift();
+    if (!old || old.isEqualNode(node)) return old ?? node;
+    if (old.nodeType === Node.TEXT_NODE) return Object.assign(old, { data: node.data });
+    for (const name of old.getAttributeNames()) if (!node.hasAttribute(name)) old.removeAttribute(name);
+    for (const { name, value } of node.attributes) old.setAttribute(name, value);
+    update(old, node);
+    return old;
+  });
+  for (const spare of [...spares.values()].flat()) spare.remove();
+  // Moving a node drops its selection, so the others move around that one.
+  const fixed = Math.max(0, nodes.findIndex((node) => node.contains(selection?.anchorNode ?? null)));
+  if (nodes.length && nodes[fixed].parentNode !== shown) shown.prepend(nodes[fixed]);
+  for (let n = fixed - 1; n >= 0; n--) if (nodes[n + 1].previousSibling !== nodes[n]) nodes[n + 1].before(nodes[n]);
+  for (let n = fixed + 1; n < nodes.length; n++) if (nodes[n - 1].nextSibling !== nodes[n]) nodes[n - 1].after(nodes[n]);
+}
 
 function scaled(count, unit) {
   const power = Math.max(0, Math.min(5, Math.floor(Math.log10(count) / 3)));
@@ -37,10 +64,17 @@ function drawState(state) {
   fill("state", [make("b", { class: state === "unknown" ? "at_risk" : state }, state.replace("_", " "))]);
 }
 
-function drawNodes({ site, state, problems, nodes, collection }) {
+function drawProblems({ problems, silent_sites }) {
+  const age = (since) => `since ${clock(since / 1000)}, ${span(Math.max(1, (Date.now() - since) / 1000))}`;
+  fill("problems", [
+    ...problems.map(({ text, since }) => make("li", {}, text, make("small", {}, age(Date.parse(since))))),
+    ...silent_sites.map((site) => make("li", {}, `Site ${site} does not say what it has queued for this one`)),
+  ]);
+}
+
+function drawNodes({ site, state, nodes }) {
   fill("site", [site]);
   drawState(state);
-  fill("problems", [...problems, collection.error].filter(Boolean).map((text) => make("li", {}, text)));
   fill("nodes", nodes.map((node) => {
     const notes = [node.catching_up && "catching up", node.full && "full", node.state !== "active" && node.state];
     const note = node.up ? notes.filter(Boolean).join(", ") : "down";
@@ -60,10 +94,11 @@ function nightStart({ now_s, steps }) {
 
 function drawLink(history) {
   const { now_s, step_s, steps } = history;
-  const [left, width, top, height] = [70, 1110, 8, 180];
+  const [left, top, height] = [76, 8, 180];
+  const width = Math.max(100, Number(document.getElementById("link")?.clientWidth) - left - 20);
   const range = Number(rangeMenu.value);
   const start = Math.floor((range ? now_s - range : nightStart(history)) / step_s) * step_s;
-  const bar_s = step_s * Math.ceil((now_s - start) / step_s / 280);
+  const bar_s = step_s * Math.ceil((now_s - start) / step_s / (width / 4));
   const bars = Array.from({ length: Math.floor((now_s - start) / bar_s) + 1 }, () => [[0, 0, 0], [0, 0, 0]]);
   for (const step of steps) {
     const bar = bars[Math.floor((step.at_s - start) / bar_s)];
@@ -84,7 +119,7 @@ function drawLink(history) {
     if (fits) shapes.push(make("text", { x: left - 6, y: y + 4, "text-anchor": "end" }, rate(Math.abs(count))));
   }
   const [length_s, barWidth] = [bars.length * bar_s, width / bars.length];
-  const tick_s = [60, 300, 900, 3600, 3 * 3600].find((seconds) => length_s / seconds <= 12) ?? 3 * 3600;
+  const tick_s = [60, 300, 900, 3600, 3 * 3600].find((seconds) => length_s / seconds <= width / 60) ?? 8 * 3600;
   for (let at = Math.ceil(start / tick_s) * tick_s; at <= start + length_s; at += tick_s) {
     const x = left + (at - start) / length_s * width;
     shapes.push(make("text", { x, y: top + height + 17, "text-anchor": "middle" }, clock(at)));
@@ -107,7 +142,24 @@ function drawLink(history) {
 const arrived = (job) => job.logical_bytes - job.bytes_remaining;
 const saved = (job) => Math.max(0, arrived(job) - job.link_bytes);
 
-function drawJobs(jobs) {
+const toCome = (job) => (job.ended ? 0 : job.bytes_remaining);
+
+// The last minute's sightings of each unfinished job, as [seconds, bytes left].
+let sightings = new Map();
+function sight(jobs) {
+  const now = performance.now() / 1000;
+  const recent = (job) => (sightings.get(job.job) ?? []).filter(([at, count]) => now - at < 60 && count >= toCome(job));
+  sightings = new Map(jobs.filter((job) => job.state === "running").map((job) => [job.job, [...recent(job), [now, toCome(job)]]]));
+}
+
+// Bytes a second, or 0 until the job has been seen to move.
+function pace(job) {
+  const seen = sightings.get(job.job) ?? [];
+  return seen.length < 2 ? 0 : (seen[0][1] - seen.at(-1)[1]) / (seen.at(-1)[0] - seen[0][0]);
+}
+const timeLeft = (count, perSecond) => (!count ? "" : perSecond ? span(count / perSecond) : "unknown");
+
+function drawTotals(jobs) {
   const count = (...states) => jobs.filter((job) => states.includes(job.state)).length;
   const totals = {
     "done": count("done"),
@@ -115,26 +167,52 @@ function drawJobs(jobs) {
     "queued": count("queued"),
     "failed": count("failed"),
     "depend on their source": jobs.filter((job) => job.depends_on_source).length,
+    "left": bytes(sum(jobs.map(toCome))),
+    "time left": timeLeft(sum(jobs.map(toCome)), sum(jobs.map(pace))) || "none",
     "arrived": bytes(sum(jobs.map(arrived))),
     "over the link": bytes(sum(jobs.map((job) => job.link_bytes))),
     "saved": bytes(sum(jobs.map(saved))),
   };
-  fill("totals", Object.entries(totals).map(([name, value]) =>
-    make("div", { class: "dim" }, make("b", { class: name === "failed" && value ? "failed" : "total" }, value), name)));
+  fill("totals", Object.entries(totals).map(([name, value]) => make("div", { class: "dim", "data-total": name },
+    make("b", { class: name === "failed" && value ? "failed" : "total" }, value), name)));
+}
 
-  fill("jobs", jobs.map((job) => {
+function outage({ pause_ms, downtime_s }) {
+  if (typeof pause_ms === "number") return `${Math.round(pause_ms)} ms`;
+  return downtime_s === null ? "" : `${downtime_s.toFixed(1)} s + boot`;
+}
+
+let shownJobs = [];
+function drawJobs() {
+  const words = searchBox.value.toLowerCase().split(" ");
+  fill("jobs", shownJobs.map((job) => {
     const share = job.logical_bytes ? arrived(job) / job.logical_bytes : Number(job.state === "done");
     const live = job.depends_on_source ? "launched, reads from its source" : job.step;
     const detail = job.error ?? (job.ended ? clock(Date.parse(job.ended) / 1000) : live);
-    const numbers = [bytes(job.logical_bytes), bytes(job.link_bytes), bytes(saved(job)),
-      job.downtime_s === null ? "" : `${job.downtime_s.toFixed(1)} s`];
-    return make("tr", { "data-job": job.job, title: job.job },
-      make("td", {}, make("b", {}, flockName(job))),
-      make("td", { class: "dim" }, `${job.kind} ${job.from} → ${job.to}`),
+    const route = `${job.kind} ${job.from} → ${job.to}`;
+    const figures = {
+      "Data": bytes(job.logical_bytes),
+      "Left": toCome(job) ? bytes(toCome(job)) : "",
+      "Time left": timeLeft(toCome(job), pace(job)),
+      "Over the link": bytes(job.link_bytes),
+      "Saved": bytes(saved(job)),
+      "Outage": outage(job),
+    };
+    const text = `${flockName(job)} ${job.job} ${route} ${job.state}`.toLowerCase();
+    const matches = words.every((word) => text.includes(word)) && (!stateMenu.value || stateMenu.value.includes(job.state));
+    return make("tr", { "data-job": job.job, ...(matches ? {} : { hidden: "" }) },
+      make("td", {}, make("b", {}, flockName(job)), make("button", { title: "Copy the job's id" }, job.job)),
+      make("td", { class: "dim" }, route),
       make("td", {}, make("span", { class: job.state }, job.state), make("small", {}, detail)),
       make("td", { class: "number" }, `${Math.floor(share * 100)}% `, make("progress", { value: share })),
-      ...numbers.map((text) => make("td", { class: "number" }, text)));
+      ...Object.entries(figures).map(([name, text]) => make("td", { class: "number", "data-name": name }, ...(text ? [text] : []))));
   }));
+}
+
+async function copyId({ target }) {
+  if (!(target instanceof HTMLButtonElement)) return;
+  await navigator.clipboard.writeText(target.innerText);
+  target.className = "copied";
 }
 
 const flockName = (job) => (job.project === "default" ? job.flock : `${job.project}/${job.flock}`);
@@ -172,16 +250,24 @@ async function repeat(pause_ms, work) {
 }
 
 async function refreshSite() {
-  const [status, all] = await Promise.all([get("/v1/status"), get("/v1/jobs")]);
+  const night = await get("/v1/night");
+  const { status } = night;
   const isRecent = (job) => !job.ended || Date.now() - Date.parse(job.ended) < DAY_S * 1000;
   const urgency = (job) => ["stalled", "failed", "running", "queued", "done", "cancelled"].indexOf(job.state);
-  const jobs = all.jobs.filter((job) => job.to && isRecent(job)).reverse().sort((a, b) => urgency(a) - urgency(b));
+  const jobs = night.jobs.filter((job) => job.to && isRecent(job)).reverse().sort((a, b) => urgency(a) - urgency(b));
+  sight(shownJobs = jobs);
+  drawProblems(night);
   drawNodes(status);
-  drawJobs(jobs);
+  drawTotals(jobs);
+  drawJobs();
   await drawMaps(jobs.filter((job) => job.to === status.site && ["running", "stalled"].includes(job.state)));
 }
+searchBox.addEventListener("input", drawJobs);
+stateMenu.addEventListener("change", drawJobs);
+document.getElementById("jobs")?.addEventListener("click", copyId);
 repeat(3000, refreshSite);
 
 const refreshLink = async () => drawLink(await get("/v1/link/history"));
 rangeMenu.addEventListener("change", refreshLink);
+addEventListener("resize", refreshLink);
 repeat(10000, refreshLink);

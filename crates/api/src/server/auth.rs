@@ -80,8 +80,11 @@ pub async fn fresh(
     request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    let key = token_key(&request)?;
-    admit(look_up(&api, &key).await?, request, next).await
+    let (is_page, key) = (request.uri().path() == "/", token_key(&request));
+    match async { admit(look_up(&api, &key?).await?, request, next).await }.await {
+        Err(problem) if is_page => Ok(super::night::refusal(problem)),
+        answer => answer,
+    }
 }
 
 /// For chunk traffic, which may go on for a few seconds after its token is revoked.

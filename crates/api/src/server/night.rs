@@ -1,9 +1,11 @@
 //! The web page that shows the night at a glance, and the routes that only it needs.
 
+pub mod problems;
+
 use axum::Extension;
 use axum::extract::State;
 use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
-use axum::response::IntoResponse;
+use axum::response::{IntoResponse, Response};
 use axum::routing::get;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
@@ -11,11 +13,12 @@ use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
+use self::problems::StandingProblem;
 use super::auth::Caller;
 use super::extract::{Path, Reply, reply};
 use super::history::{self, LinkHistory};
-use super::{Api, arrival};
-use crate::{Problem, Role};
+use super::{Api, arrival, operate};
+use crate::{Problem, Role, Status};
 
 const DISKS_AT_ONCE: usize = 8;
 const POLICY: &str = "default-src 'self'; frame-ancestors 'none'";
@@ -26,16 +29,53 @@ const FILES: [(&str, &str, &str); 3] = [
 ];
 
 pub fn routes() -> OpenApiRouter<Api> {
-    let routes = OpenApiRouter::new().routes(routes!(link_history)).routes(routes!(job_map));
+    let routes = OpenApiRouter::new().routes(routes!(night)).routes(routes!(link_history)).routes(routes!(job_map));
     FILES.into_iter().fold(routes, |routes, (path, kind, text)| {
         let file = move |Extension(caller): Extension<Caller>| async move {
-            caller.whole_site(Role::ReadOnly)?;
-            Ok::<_, Problem>(
-                ([(CONTENT_TYPE, kind), (CONTENT_SECURITY_POLICY, POLICY)], text).into_response(),
-            )
+            match caller.whole_site(Role::ReadOnly) {
+                Ok(()) => ([(CONTENT_TYPE, kind), (CONTENT_SECURITY_POLICY, POLICY)], text).into_response(),
+                Err(problem) => refusal(problem),
+            }
         };
         routes.route(path, get(file))
     })
+}
+
+/// A failure as a page, for someone who asked for the page.
+pub fn refusal(problem: Problem) -> Response {
+    let cause = problem.error.replace('&', "&amp;").replace('<', "&lt;");
+    let page = include_str!("../../web/refused.html").replace("{cause}", &cause);
+    let (head, _) = problem.into_response().into_parts();
+    (head, [(CONTENT_TYPE, FILES[0].1), (CONTENT_SECURITY_POLICY, POLICY)], page).into_response()
+}
+
+#[derive(Serialize, ToSchema)]
+struct Night {
+    status: Status,
+    /// What `status` says is wrong, and since when.
+    problems: Vec<StandingProblem>,
+    /// This site's jobs, and then those that are queued for it at other sites.
+    jobs: Vec<flock::JobView>,
+    /// The paired sites that did not say what they have queued.
+    silent_sites: Vec<String>,
+}
+
+/// Gives the site's state, its problems with their ages, and its jobs with those queued for it.
+#[utoipa::path(get, path = "/v1/night", tag = "site", responses((status = OK, body = Night)))]
+async fn night(State(api): State<Api>, Extension(caller): Extension<Caller>) -> Reply<Night> {
+    caller.whole_site(Role::ReadOnly)?;
+    let (status, queues) = tokio::join!(operate::status(&api), api.flocks.queued_elsewhere());
+    // After the queues, so that a job that is offered meanwhile is in one list at least.
+    let (status, mut jobs) = (status?, api.flocks.jobs_to_watch().await?);
+    let mut silent_sites = Vec::new();
+    for (site, queued) in queues? {
+        silent_sites.extend(queued.is_none().then(|| site.to_string()));
+        let mut queued = queued.unwrap_or_default();
+        queued.retain(|job| jobs.iter().all(|known| known.job != job.job));
+        jobs.extend(queued);
+    }
+    let problems = problems::date(&api, &status).await?;
+    Ok(Night { status, problems, jobs, silent_sites }.into())
 }
 
 /// Gives the last day's bytes on the link, by class, in steps of ten seconds.
