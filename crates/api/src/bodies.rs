@@ -137,6 +137,9 @@ pub struct CredentialRequest {
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct CredentialList {
     pub credentials: Vec<Credential>,
+    /// Absent on the last page.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next: Option<String>,
 }
 
 /// The body of a change that needs nothing but its path.

@@ -1,5 +1,7 @@
 //! The handle that commands hang from, and what they all share.
 
+mod queue;
+
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
@@ -50,6 +52,7 @@ pub fn start(
     let flocks = Flocks::new(site_name, me, site, link);
     commands::verify::serve(&flocks, router);
     transfer::wire::serve(&flocks, wan);
+    queue::serve(&flocks, wan);
     tokio::spawn(stop.clone().run_until_cancelled_owned(runner::supervise(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(mend::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(protect::scheduler::run(flocks.clone())));

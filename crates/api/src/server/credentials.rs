@@ -9,8 +9,9 @@ use utoipa_axum::routes;
 
 use super::Api;
 use super::auth::{Caller, Scope};
-use super::extract::{Json, Path, Reply, reply};
+use super::extract::{Json, Path, Query, Reply, reply};
 use super::once::once;
+use super::paging::{Listed, Listing};
 use crate::{
     Code, Credential, CredentialList, CredentialRequest, Empty, Once, Problem, Role, Token,
 };
@@ -33,20 +34,24 @@ async fn whoami(Extension(caller): Extension<Caller>) -> Reply<Credential> {
 }
 
 /// Lists the credentials that work.
-#[utoipa::path(get, path = "/v1/credentials", tag = "credentials", params(Scope),
+#[utoipa::path(get, path = "/v1/credentials", tag = "credentials", params(Listing, Scope),
     responses((status = OK, body = CredentialList)))]
 async fn list_credentials(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
+    Query(listing): Query<Listing>,
 ) -> Reply<CredentialList> {
     let project = caller.projects(Role::Admin)?;
     let all = api.site.catalog().list::<Credential>("").await?.into_iter().map(|(_, one)| one);
-    let mut credentials: Vec<_> = all
+    let working: Vec<_> = all
         .filter(|one| one.works_at(Timestamp::now()))
         .filter(|one| project.is_none() || one.project.as_ref() == project)
         .collect();
-    credentials.sort_by(|a, b| (&a.project, &a.name).cmp(&(&b.project, &b.name)));
-    Ok(CredentialList { credentials }.into())
+    let (credentials, next) = listing.page(working, |one| {
+        let key = format!("{},{}", one.project.as_deref().unwrap_or_default(), one.name);
+        Listed { key, name: &one.name, state: one.role }
+    })?;
+    Ok(CredentialList { credentials, next }.into())
 }
 
 /// Creates a credential.

@@ -5,20 +5,21 @@ use std::time::Duration;
 use axum::Extension;
 use axum::extract::State;
 use flock::{
-    Committed, CopyRequest, EstimateRequest, Estimated, FlockList, FlockView, JobList, JobView,
+    Committed, CopyRequest, EstimateRequest, Estimated, FlockSummary, FlockView, JobView,
     LaunchRequest, Launched, MoveRequest, PromoteRequest, ProtectRequest, Protected, PruneRequest,
     RemoveRequest, Removed, RestoreRequest, Restored, SnapshotRequest, StopRequest, Stopped, Until,
     Verified,
 };
 use format::Name;
-use serde::Deserialize;
-use utoipa::IntoParams;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Api;
 use super::auth::{Caller, Scope};
 use super::extract::{Json, Path, Query, Reply, reply};
+use super::paging::{Listed, Listing};
 use crate::{Role, Which};
 
 const WAIT_MS_MAX: u64 = 60_000;
@@ -104,11 +105,30 @@ action! {
     estimate "/v1/flocks/{flock}/estimate" EstimateRequest -> Estimated, estimate_for;
 }
 
+#[derive(Serialize, ToSchema)]
+struct FlockPage {
+    /// By name.
+    flocks: Vec<FlockSummary>,
+    /// Absent on the last page.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    next: Option<String>,
+}
+
 /// Lists a project's flocks.
-#[utoipa::path(get, path = "/v1/flocks", tag = "flocks", params(Scope),
-    responses((status = OK, body = FlockList)))]
-async fn list(State(api): State<Api>, Extension(caller): Extension<Caller>) -> Reply<FlockList> {
-    reply(api.flocks.list(&caller.project(Role::ReadOnly)?).await)
+#[utoipa::path(get, path = "/v1/flocks", tag = "flocks", params(Listing, Scope),
+    responses((status = OK, body = FlockPage)))]
+async fn list(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Query(listing): Query<Listing>,
+) -> Reply<FlockPage> {
+    let all = api.flocks.list(&caller.project(Role::ReadOnly)?).await?.flocks;
+    let (flocks, next) = listing.page(all, |flock| Listed {
+        key: flock.name.clone(),
+        name: &flock.name,
+        state: flock.state,
+    })?;
+    Ok(FlockPage { flocks, next }.into())
 }
 
 /// Describes a flock, or one of its snapshots.
@@ -138,12 +158,29 @@ async fn verify(
     reply(api.flocks.verify(&project, &flock, which.snapshot.as_ref()).await)
 }
 
+#[derive(Serialize, ToSchema)]
+struct JobPage {
+    /// Oldest first.
+    jobs: Vec<JobView>,
+    /// Absent on the last page.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    next: Option<String>,
+}
+
 /// Lists jobs: one project's, or all that the credential may see.
-#[utoipa::path(get, path = "/v1/jobs", tag = "jobs", params(Scope),
-    responses((status = OK, body = JobList)))]
-async fn list_jobs(State(api): State<Api>, Extension(caller): Extension<Caller>) -> Reply<JobList> {
-    let JobList { jobs } = api.flocks.jobs(caller.projects(Role::ReadOnly)?).await?;
-    Ok(JobList { jobs: jobs.into_iter().map(|job| job_for(&caller, job)).collect() }.into())
+#[utoipa::path(get, path = "/v1/jobs", tag = "jobs", params(Listing, Scope),
+    responses((status = OK, body = JobPage)))]
+async fn list_jobs(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Query(listing): Query<Listing>,
+) -> Reply<JobPage> {
+    let all = api.flocks.jobs(caller.projects(Role::ReadOnly)?).await?.jobs;
+    let (jobs, next) = listing.page(all, |job| {
+        let key = format!("{:020}.{}", job.created.as_nanosecond(), job.job);
+        Listed { key, name: &job.flock, state: job.state }
+    })?;
+    Ok(JobPage { jobs: jobs.into_iter().map(|job| job_for(&caller, job)).collect(), next }.into())
 }
 
 #[derive(Deserialize, IntoParams)]

@@ -13,6 +13,7 @@ mod networks;
 mod night;
 mod once;
 mod operate;
+mod paging;
 mod rebase;
 mod recent;
 mod signer;
@@ -36,7 +37,7 @@ use rustls::server::ResolvesServerCert;
 use serde_json::Value;
 use tokio_util::sync::CancellationToken;
 use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::openapi::{Content, OpenApi, Ref, ResponseBuilder};
+use utoipa::openapi::{Content, OpenApi, Ref, RefOr, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 
 use self::recent::Recent;
@@ -107,6 +108,7 @@ pub async fn serve(server: Server, stop: CancellationToken) -> io::Result<()> {
         imports: Recent::default(),
         exports: Recent::default(),
     }));
+    tokio::spawn(stop.clone().run_until_cancelled_owned(night::problems::watch(api.clone())));
     // Both halves are wrapped whole, so that no route can be left open by oversight.
     let control = axum::Router::from(control_routes())
         .fallback(unknown)
@@ -178,6 +180,11 @@ pub fn openapi() -> OpenApi {
         .build();
     for path in document.paths.paths.values_mut() {
         for operation in path.get.iter_mut().chain(&mut path.post) {
+            if let Some(RefOr::T(success)) = operation.responses.responses.get_mut("200")
+                && success.description.is_empty()
+            {
+                success.description = "Success".into();
+            }
             operation.responses.responses.insert("default".into(), failure.clone().into());
         }
     }

@@ -29,11 +29,15 @@ const FILES: [(&str, &str, &str); 3] = [
 ];
 
 pub fn routes() -> OpenApiRouter<Api> {
-    let routes = OpenApiRouter::new().routes(routes!(night)).routes(routes!(link_history)).routes(routes!(job_map));
+    let routes = OpenApiRouter::new()
+        .routes(routes!(night))
+        .routes(routes!(link_history))
+        .routes(routes!(job_map));
     FILES.into_iter().fold(routes, |routes, (path, kind, text)| {
         let file = move |Extension(caller): Extension<Caller>| async move {
             match caller.whole_site(Role::ReadOnly) {
-                Ok(()) => ([(CONTENT_TYPE, kind), (CONTENT_SECURITY_POLICY, POLICY)], text).into_response(),
+                Ok(()) => ([(CONTENT_TYPE, kind), (CONTENT_SECURITY_POLICY, POLICY)], text)
+                    .into_response(),
                 Err(problem) => refusal(problem),
             }
         };

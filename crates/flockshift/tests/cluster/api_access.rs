@@ -218,3 +218,44 @@ async fn knowing_a_fingerprint_grants_no_read() -> Result<()> {
     }
     Ok(())
 }
+
+#[tokio::test]
+async fn lists_are_filtered_and_paged_while_they_change() -> Result<()> {
+    let lab = small_lab().await?;
+    let east = api::Config::load(Some(&lab.dir().join("config.toml")))?.access("east")?.client()?;
+    let list = async |kind: &str, query: &str, field: &str| {
+        let page: Value = east.get(&format!("/v1/{kind}?{query}")).await?;
+        let names =
+            page[kind].as_array().into_iter().flatten().filter_map(|one| one[field].as_str());
+        anyhow::Ok((Vec::from_iter(names).join(" "), page["next"].as_str().map(str::to_owned)))
+    };
+    for name in ["web-b", "db", "web-a", "web-c"] {
+        lab.json(&["import", &flock_of(lab.dir(), name, &noise(1, 4096))?, "east"]).await?;
+        lab.json(&["copy", &format!("east:{name}"), "west"]).await?;
+    }
+    lab.json(&["launch", "east:web-c", "--disks-only"]).await?;
+    assert_eq!(list("flocks", "state=running", "name").await?, ("web-c".into(), None));
+
+    let (first, next) = list("flocks", "name=web&limit=2", "name").await?;
+    assert_eq!(first, "web-a web-b");
+    lab.json(&["rm", "east:web-b", "--yes"]).await?;
+    let rest = format!("name=web&limit=2&after={}", next.unwrap_or_default());
+    assert_eq!(list("flocks", &rest, "name").await?, ("web-c".into(), None));
+
+    let (first, next) = list("jobs", "state=done,failed&limit=3", "flock").await?;
+    assert_eq!(first, "web-b db web-a");
+    assert_eq!(
+        list("jobs", &format!("after={}", next.unwrap_or_default()), "flock").await?.0,
+        "web-c"
+    );
+
+    credential(&lab, "viewer", &["--role", "read-only"]).await?;
+    assert_eq!(list("credentials", "state=read-only", "name").await?.0, "viewer");
+    for query in ["state=finished", "limit=0", "limt=1"] {
+        assert_eq!(
+            code(east.get::<Value>(&format!("/v1/jobs?{query}")).await),
+            Some(Code::Invalid)
+        );
+    }
+    Ok(())
+}

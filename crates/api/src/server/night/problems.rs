@@ -46,7 +46,10 @@ pub async fn date(api: &Api, status: &Status) -> Result<Vec<StandingProblem>, Ca
         if present != known {
             tx.put(KEY, &present);
         }
-        Ok(texts.iter().map(|&text| StandingProblem { text: text.clone(), since: since(text) }).collect())
+        Ok(texts
+            .iter()
+            .map(|&text| StandingProblem { text: text.clone(), since: since(text) })
+            .collect())
     };
     api.site.catalog().transact(date).await
 }

@@ -32,7 +32,8 @@ pub fn serve(flocks: &Flocks, wan: &Router) {
         async move {
             let sites = flocks.catalog().list::<PairedSite>("").await?;
             let caller = sites.iter().find(|(_, site)| call.is_signed_by(&site.ca_pem));
-            let (to, _) = caller.ok_or_else(|| Error::Invalid("the sites are not paired".into()))?;
+            let (to, _) =
+                caller.ok_or_else(|| Error::Invalid("the sites are not paired".into()))?;
             let mut jobs = flocks.jobs_to_watch().await?;
             jobs.retain(|job| job.to.as_ref() == Some(to) && is_unoffered(job));
             Ok(serde_json::to_string(&jobs).expect("a job has only text keys"))

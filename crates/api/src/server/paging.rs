@@ -1,0 +1,56 @@
+//! Pages and filters of lists.
+//!
+//! A page starts after a key, not at a position, so what comes and goes meanwhile shifts nothing.
+
+use std::num::NonZeroUsize;
+
+use serde::Deserialize;
+use utoipa::IntoParams;
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Listing {
+    /// Only those whose name contains this. A job has the name of its flock.
+    name: Option<String>,
+    /// Only those in one of these states, with commas between. A credential's state is its role.
+    state: Option<String>,
+    /// The most to return. By default, all.
+    #[param(value_type = Option<usize>, minimum = 1)]
+    limit: Option<NonZeroUsize>,
+    /// The `next` of the page before.
+    after: Option<String>,
+}
+
+/// What a list is filtered and ordered by.
+pub struct Listed<'a, State> {
+    pub key: String,
+    pub name: &'a str,
+    pub state: State,
+}
+
+impl Listing {
+    /// The page, and where the next begins if there is one.
+    pub fn page<T, State: PartialEq + serde::de::DeserializeOwned>(
+        &self,
+        mut all: Vec<T>,
+        listed: impl Fn(&T) -> Listed<State>,
+    ) -> Result<(Vec<T>, Option<String>), crate::Problem> {
+        let words = self.state.iter().flat_map(|states| states.split(','));
+        let states: Result<Vec<State>, _> =
+            words.map(|word| serde_json::from_value(word.into())).collect();
+        let states =
+            states.map_err(|error| crate::Code::Invalid.because(format!("state: {error}")))?;
+        all.retain(|one| {
+            let Listed { key, name, state } = listed(one);
+            self.name.as_ref().is_none_or(|part| name.contains(part))
+                && (states.is_empty() || states.contains(&state))
+                && self.after.as_ref().is_none_or(|after| key > *after)
+        });
+        all.sort_by_cached_key(|one| listed(one).key);
+        let limit = self.limit.map_or(usize::MAX, NonZeroUsize::get);
+        let next = (all.len() > limit).then(|| listed(&all[limit - 1]).key);
+        all.truncate(limit);
+        Ok((all, next))
+    }
+}
