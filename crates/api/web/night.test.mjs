@@ -116,7 +116,8 @@ test("a wrong token gets a page that says what to do", async () => {
   const tab = await open("wrong");
   await tab.authenticate({ username: "anyone", password: "wrong" });
   assert.equal((await tab.goto(url)).status(), 401);
-  assert.match(await tab.$eval("h1 + p", (text) => text.textContent), /does not know this token/);
+  const said = await tab.waitForSelector("h1 + p", { timeout: 20000 }).catch(async () => assert.fail(await tab.content()));
+  assert.match(await said.evaluate((text) => text.textContent), /does not know this token/);
 });
 
 test("a site that does not answer is not called ok", async () => {

@@ -49,7 +49,8 @@ pub fn routes() -> OpenApiRouter<Api> {
 pub fn refusal(problem: Problem) -> Response {
     let cause = problem.error.replace('&', "&amp;").replace('<', "&lt;");
     let page = include_str!("../../web/refused.html").replace("{cause}", &cause);
-    let (head, _) = problem.into_response().into_parts();
+    let (mut head, _) = problem.into_response().into_parts();
+    head.headers.remove(CONTENT_TYPE);
     (head, [(CONTENT_TYPE, FILES[0].1), (CONTENT_SECURITY_POLICY, POLICY)], page).into_response()
 }
 
