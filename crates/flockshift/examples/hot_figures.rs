@@ -20,9 +20,8 @@ use rand::seq::{IndexedRandom, SliceRandom};
 use tokio::time::{sleep, timeout};
 
 const MOVE: [&str; 5] = ["move", "east:flock0", "west", "--disks-only", "--force"];
-const DISK_BYTES: u64 = 1 << 30;
-/// Each 4 KiB of the tenth is read about once.
-const READS_BEFORE: u64 = DISK_BYTES / 10 / 4096;
+/// So that a run takes as long on any link.
+const DISK_BYTES_PER_MBIT: u64 = 40 << 20;
 const READERS: u64 = 4;
 
 #[tokio::main]
@@ -34,7 +33,8 @@ async fn main() -> Result<()> {
     };
     let link = format!("{mbit}mbit");
     let lab = &Lab::up(binary, &["--nodes", "3", "--hosts", "1", "--link", &link]).await?;
-    let flock = World { own: 0.9, packages: 0.05, ..World::new(1, DISK_BYTES) }.flock(0, 1, 1);
+    let size = mbit.parse::<u64>()? * DISK_BYTES_PER_MBIT;
+    let flock = World { own: 0.9, packages: 0.05, ..World::new(1, size) }.flock(0, 1, 1);
     flock.import(lab, "east", &[]).await?;
     let estimate = lab.json(&["copy", "east:flock0", "west", "--dry-run"]).await?;
     let bytes = estimate["link_bytes"].as_f64().context("no estimate")?;
@@ -46,15 +46,21 @@ async fn main() -> Result<()> {
         ["hot", kib, multiple, age @ ..] => {
             sleep(Duration::from_secs(age.first().map_or(Ok(301), |age| age.parse())?)).await;
             let allowed = link_time.mul_f64(multiple.parse::<f64>()? / 10.0);
-            hot(lab, &disk, kib.parse::<u64>()? << 10, allowed).await
+            hot(lab, &disk, size, kib.parse::<u64>()? << 10, allowed).await
         }
-        ["within", share] => within(lab, &disk, link_time.div_f64(share.parse()?)).await,
+        ["within", share] => within(lab, &disk, size, link_time.div_f64(share.parse()?)).await,
         _ => bail!("see the usage in this example's source"),
     }
 }
 
-async fn hot(lab: &Lab, disk: &nbd::Client, extent: u64, allowed: Duration) -> Result<()> {
-    let mut extents = Vec::from_iter(0..DISK_BYTES / extent);
+async fn hot(
+    lab: &Lab,
+    disk: &nbd::Client,
+    size: u64,
+    extent: u64,
+    allowed: Duration,
+) -> Result<()> {
+    let mut extents = Vec::from_iter(0..size / extent);
     extents.shuffle(&mut rand::rng());
     let (tenth, rest) = extents.split_at(extents.len() / 10);
     let within = |extents: &[u64]| {
@@ -63,7 +69,8 @@ async fn hot(lab: &Lab, disk: &nbd::Client, extent: u64, allowed: Duration) -> R
     };
     let next = || within(if rand::random_ratio(9, 10) { tenth } else { rest });
     let before = (0..READERS).map(async |_| {
-        for _ in 0..READS_BEFORE / READERS {
+        // One read for each 8 KiB of the tenth.
+        for _ in 0..size / 10 / (8 << 10) / READERS {
             disk.read(next(), 4096).await?;
         }
         anyhow::Ok(())
@@ -98,10 +105,10 @@ async fn hot(lab: &Lab, disk: &nbd::Client, extent: u64, allowed: Duration) -> R
     Ok(())
 }
 
-async fn within(lab: &Lab, disk: &nbd::Client, allowed: Duration) -> Result<()> {
+async fn within(lab: &Lab, disk: &nbd::Client, size: u64, allowed: Duration) -> Result<()> {
     let write = async {
         loop {
-            let offset = rand::random_range(0..DISK_BYTES / 4096) * 4096;
+            let offset = rand::random_range(0..size / 4096) * 4096;
             _ = disk.write(offset, Vec::from(rand::random::<[u8; 4096]>()).into(), false).await;
             sleep(Duration::from_millis(20)).await;
         }

@@ -12,7 +12,7 @@ use format::{BLOCK_BYTES, Fingerprint, Root};
 use futures::future::BoxFuture;
 use futures::{TryStreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
-use tokio::sync::{MutexGuard, Semaphore};
+use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
 use tree::ChunkSource;
 
@@ -28,9 +28,6 @@ use crate::{Class, LinkError};
 
 /// A link node hands back the rest of a task that turns out to lack more than this.
 const TASK_LACKING_BYTES_MAX: u64 = 128 << 20;
-/// A short sparse task that meets dense data does so sooner, since it keeps a slot from comparing.
-const SPARSE_LACKING_BYTES_MIN: u64 = 32 << 20;
-const SPARSE_LACKING_PARTS: u64 = 8;
 /// A link node holds a task's leaves in memory, and those of their basis.
 const TASK_LEAVES_MAX: usize = 256;
 /// Fewer new leaves than this stay with their neighbours, to be coded in the same stream.
@@ -86,20 +83,14 @@ fn by_kind(leaves: &[Placed], basis: &HashMap<u64, Fingerprint>) -> (Vec<Placed>
     (dense, sparse)
 }
 
-/// Splits off a task of about `bytes`. Sparse ones come from the end: where the basis is another
-/// clone, nothing but a look shows that the disk's own data lies there, and the link needs it early.
-fn cut(kind: Kind, leaves: &[Placed], leaves_max: usize, mut bytes: f64) -> (&[Placed], &[Placed]) {
+/// Splits off a task of about `bytes`.
+fn cut(leaves: &[Placed], leaves_max: usize, mut bytes: f64) -> (&[Placed], &[Placed]) {
     let fits = |leaf: &&Placed| {
         let fits = bytes > 0.0;
         bytes -= data_bytes(&[**leaf]) as f64;
         fits
     };
-    if kind == Kind::Dense {
-        return leaves.split_at(leaves.iter().take(leaves_max).take_while(fits).count());
-    }
-    let count = leaves.iter().rev().take(leaves_max).take_while(fits).count();
-    let (rest, task) = leaves.split_at(leaves.len() - count);
-    (task, rest)
+    leaves.split_at(leaves.iter().take(leaves_max).take_while(fits).count())
 }
 
 impl<'a> Sweep<'a> {
@@ -178,20 +169,16 @@ impl<'a> Sweep<'a> {
             Role::Alone => BRANCHES_PER_BATCH,
             _ => pages.len().div_ceil(FAMILY_BATCHES).clamp(1, BRANCHES_PER_BATCH),
         };
-        // From the end, where a clone tends to have data of its own. That is then at hand to fill
-        // the link for as long as the rest is being compared.
-        let batches = Vec::from_iter(pages.rchunks(size));
+        let batches = Vec::from_iter(pages.chunks(size));
         // Disks take turns at the room.
-        let last = pages.last();
         let door = &tokio::sync::Mutex::new(());
         let batches = batches.iter().zip(role.plan(&batches)).map(|(batch, sealed)| async move {
             role.follow(batch).await;
             let turn = door.lock().await;
             let _room = self.branches.acquire_many(batch.len().max(BATCH_WEIGHT_MIN) as u32).await;
-            // Every disk's end is reached before the slots fill with the rest of the first few.
-            let turn = Some(turn).filter(|_| batch.last() == last);
+            drop(turn);
             let work = Work { disk, follows: matches!(role, Role::Younger(_)) };
-            self.batch(work, lowest, batch, turn).await.map(|()| sealed.cancel())
+            self.batch(work, lowest, batch).await.map(|()| sealed.cancel())
         });
         try_join_all(Vec::from_iter(batches)).await.map(drop)
     }
@@ -212,14 +199,7 @@ impl<'a> Sweep<'a> {
     }
 
     /// The link nodes look the leaves up, so this node's calls do not grow with their number.
-    /// `turn` is dropped once the leaves are known.
-    async fn batch(
-        &self,
-        work: Work,
-        level: u8,
-        pages: &[Placed],
-        turn: Option<MutexGuard<'_, ()>>,
-    ) -> Result<(), LinkError> {
+    async fn batch(&self, work: Work, level: u8, pages: &[Placed]) -> Result<(), LinkError> {
         let disk = work.disk;
         if level == 0 {
             return self.complete(work, Kind::Sparse, pages.to_vec()).await;
@@ -232,7 +212,7 @@ impl<'a> Sweep<'a> {
             .partition(|(position, leaf)| vouched.get(position) == Some(&leaf.page));
         self.pass(data_bytes(&held));
         let (dense, sparse) = by_kind(&leaves, &vouched);
-        drop((held, leaves, vouched, turn));
+        drop((held, leaves, vouched));
         tokio::try_join!(
             self.complete(work, Kind::Dense, dense),
             self.complete(work, Kind::Sparse, sparse),
@@ -304,30 +284,23 @@ impl<'a> Sweep<'a> {
         leaves_max: usize,
     ) -> BoxFuture<'f, Result<(), LinkError>> {
         let pools = self.pools.get().expect("set before any walk");
-        pools.expect(kind, data_bytes(leaves));
         // Each task is cut only when there is a slot for it, and so by the latest experience.
         let tasks = stream::unfold((leaves, None), move |(rest, mut turn)| async move {
             rest.first()?;
             if waits_turn && turn.is_none() {
                 turn = Some(self.dense_turn.lock().await);
             }
-            let (slot, bytes) = pools.admit(kind, data_bytes(rest)).await;
-            let (task, rest) = cut(kind, rest, leaves_max, bytes);
+            let (slot, bytes) = pools.admit(kind).await;
+            let (task, rest) = cut(rest, leaves_max, bytes);
             Some((Ok((slot, task)), (rest, turn)))
         });
         Box::pin(tasks.try_for_each_concurrent(None, move |(slot, leaves)| async move {
             let Work { disk, follows } = work;
-            let lacking_max = match kind {
-                Kind::Dense => TASK_LACKING_BYTES_MAX,
-                Kind::Sparse => {
-                    (data_bytes(leaves) / SPARSE_LACKING_PARTS).max(SPARSE_LACKING_BYTES_MIN)
-                }
-            };
-            let done = self.team.complete(disk, leaves, lacking_max, follows).await?;
+            let done = self.team.complete(disk, leaves, TASK_LACKING_BYTES_MAX, follows).await?;
             let (sealed, rest) = leaves.split_at(done.leaves.min(leaves.len()));
             self.pass(data_bytes(sealed));
             self.recent.get().inspect(|all| all.note(done.lacking_bytes, data_bytes(sealed)));
-            pools.note(kind, data_bytes(leaves), data_bytes(sealed), done.lacking_bytes);
+            pools.note(kind, done.lacking_bytes, data_bytes(sealed));
             drop(slot);
             // What follows leaves that lacked much probably does too.
             let (waits_turn, leaves_max) = (kind == Kind::Sparse, (sealed.len() / 2).max(1));
@@ -358,14 +331,6 @@ mod tests {
     use format::PageRef;
 
     use super::*;
-
-    #[test]
-    fn comparing_begins_at_the_end() {
-        let page = PageRef { page: Fingerprint::of_page(b""), blocks: 1 };
-        let leaves = Vec::from_iter((0..10).map(|at| (at, page)));
-        assert_eq!(cut(Kind::Dense, &leaves, 4, 1e9), (&leaves[..4], &leaves[4..]));
-        assert_eq!(cut(Kind::Sparse, &leaves, 4, 5000.0), (&leaves[8..], &leaves[..8]));
-    }
 
     #[test]
     fn only_a_long_run_that_the_basis_lacks_is_dense() {
