@@ -55,7 +55,7 @@ async fn read(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
-    Bulk(grants, _turn): Bulk<Vec<Grant>>,
+    Bulk(grants): Bulk<Vec<Grant>>,
 ) -> Result<Response, Problem> {
     let project = caller.project(Role::Operator)?;
     at_most(wire::GRANTS_MAX, grants.len(), "grants")?;

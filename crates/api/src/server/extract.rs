@@ -42,14 +42,14 @@ pub fn reply<T>(result: Result<T, impl Into<Problem>>) -> Reply<T> {
 }
 
 /// A postcard body.
-pub struct Bulk<T>(pub T, pub ());
+pub struct Bulk<T>(pub T);
 
 impl<T: DeserializeOwned> FromRequest<Api> for Bulk<T> {
     type Rejection = Problem;
 
     async fn from_request(request: Request, api: &Api) -> Result<Self, Problem> {
         postcard::from_bytes(&Bytes::from_request(request, api).await?)
-            .map(|value| Self(value, ()))
+            .map(Self)
             .map_err(|error| Code::Invalid.because(format!("the body is malformed: {error}")))
     }
 }

@@ -74,7 +74,7 @@ async fn spans(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
-    Bulk(request, _turn): Bulk<Spans>,
+    Bulk(request): Bulk<Spans>,
 ) -> Result<Response, Problem> {
     let project = caller.project(Role::Operator)?;
     at_most(wire::SPANS_MAX, request.spans.len(), "spans")?;
@@ -108,7 +108,7 @@ async fn branches(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
-    Bulk(request, _turn): Bulk<Vec<NewBranch>>,
+    Bulk(request): Bulk<Vec<NewBranch>>,
 ) -> Result<Response, Problem> {
     let (tally, signer) = open(&api, &caller.project(Role::Operator)?, &id).await?;
     at_most(wire::BRANCHES_MAX, request.len(), "branches")?;
