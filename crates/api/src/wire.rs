@@ -138,6 +138,8 @@ pub fn roots(description: &Description) -> impl Iterator<Item = Root> {
 pub fn check(description: &Description) -> Result<(), Problem> {
     description.check()?;
     description.check_runnable()?;
+    // A move checks again, with the name of the site that it leaves.
+    description.check_size("a-long-site-name")?;
     for flock::Vm { spec, disks } in &description.vms {
         let mut files = spec.blobs().chain(disks.iter().filter_map(|image| image.profile));
         let what = if disks.iter().any(|image| image.root.size > DISK_BYTES_MAX) {

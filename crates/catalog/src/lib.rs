@@ -15,5 +15,6 @@ pub mod testing;
 pub use client::{Catalog, Mirror, Txn};
 pub use dump::Dump;
 pub use node::{Members, Node, NodeState, Role};
+pub use protocol::CHANGE_BYTES_MAX;
 pub use record::{CatalogError, Record, Restored};
 pub use server::{Server, StartError, bootstrap, restore, start};

@@ -11,8 +11,9 @@ use serde::{Deserialize, Serialize};
 
 /// A reply stops growing past this, and the client asks for the rest.
 pub const PAGE_BYTES: usize = 4 << 20;
-/// The most that one transaction may read-check and write.
-pub const CHANGE_BYTES_MAX: usize = 16 << 20;
+/// The most that one transaction may read-check and write. With the [`PAGE_BYTES`] of entries that
+/// may go before it in one message between voters, it fits in a frame.
+pub const CHANGE_BYTES_MAX: usize = 35 << 20;
 /// How long the leader keeps a long poll that has no news.
 pub const LONG_POLL: Duration = Duration::from_secs(15);
 /// How long a follower keeps a [`Find`] while it knows no newer leader.

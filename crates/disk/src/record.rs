@@ -20,13 +20,13 @@ pub(crate) struct DiskRecord {
     pub journal: Chain,
     pub profile: Option<Root>,
     /// A few chunks of the boot set, by which other disks find a profile to borrow.
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub boot_sample: Vec<u64>,
     #[serde(default)]
     pub arriving: Option<Arriving>,
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Option::is_none")]
     pub feeds: Option<Feeds>,
-    #[serde(default)]
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cuts: Vec<Kept>,
 }
 
@@ -180,6 +180,9 @@ pub async fn create(
     arriving: Option<Transfer>,
 ) -> Result<(), CatalogError> {
     let replaced = tx.get::<DiskRecord>(id).await?;
+    if replaced.is_some() {
+        close_fold_hold(tx, id);
+    }
     let record = DiskRecord {
         incarnation: rand::random(),
         attachment: replaced.map_or(0, |replaced| replaced.attachment + 1),
@@ -193,7 +196,6 @@ pub async fn create(
         cuts: Vec::new(),
     };
     record.save(tx, id);
-    close_fold_hold(tx, id);
     Ok(())
 }
 

@@ -70,7 +70,7 @@ async fn a_table_larger_than_a_frame_is_listed_and_copied_to_a_new_voter() {
     for (n, key) in keys.iter().enumerate() {
         catalog.put(key, &text(n)).await.unwrap();
     }
-    let huge = catalog.put("huge", &Text("x".repeat(17 << 20))).await;
+    let huge = catalog.put("huge", &Text("x".repeat(catalog::CHANGE_BYTES_MAX))).await;
     assert!(matches!(huge, Err(CatalogError::TooLarge { .. })));
 
     cluster.add().await;
@@ -83,6 +83,15 @@ async fn a_table_larger_than_a_frame_is_listed_and_copied_to_a_new_voter() {
     let keys = &keys;
     let got = catalog.transact(|tx| async move { tx.get_many::<Text>(keys).await }).await.unwrap();
     assert!(got.into_iter().eq((0..45).map(|n| Some(text(n)))));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn the_largest_change_survives_its_leader() {
+    let mut cluster = Cluster::start(3).await;
+    let (catalog, largest) = (cluster.catalog(), Text("x".repeat(catalog::CHANGE_BYTES_MAX - 100)));
+    catalog.put("largest", &largest).await.unwrap();
+    cluster.stop(cluster.leader().await).await;
+    assert!(catalog.get("largest").await.unwrap() == Some(largest));
 }
 
 #[tokio::test(flavor = "multi_thread")]

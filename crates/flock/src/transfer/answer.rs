@@ -255,6 +255,9 @@ pub fn obstacle(
     if !is_move {
         return Ok(None);
     }
+    if let Err(error) = cargo.description.check_size(&letter.from) {
+        return Ok(Some(error));
+    }
     if flock.standing.live && flock.standing.term >= letter.term {
         return Ok(Some(Error::Conflict(format!("{key} already lives at site {site}"))));
     }

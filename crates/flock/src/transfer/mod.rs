@@ -19,6 +19,9 @@ mod live;
 pub mod outgoing;
 mod prepare;
 pub mod rounds;
+mod size;
+#[cfg(test)]
+mod size_tests;
 pub mod wire;
 
 use std::time::Duration;
