@@ -13,7 +13,7 @@ use utoipa::ToSchema;
 
 use crate::{Error, Flocks, Result};
 
-const DEFAULT_PROJECT: &str = "default";
+pub const DEFAULT_PROJECT: &str = "default";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Network {

@@ -13,6 +13,7 @@ use site::Pin;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
+use super::blur;
 use super::hold;
 use super::prepare::{prepare, prewarm};
 use crate::handover::{Arrival, Ask};
@@ -103,7 +104,7 @@ async fn launch(runner: &Runner) -> Result<()> {
 
 /// Brings a whole round, and commits its snapshot if it has one. False if it must be walked again.
 async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Cargo) -> Result<bool> {
-    let link = &runner.flocks.link;
+    let (link, began) = (&runner.flocks.link, tokio::time::Instant::now());
     let (sender, pulled) = watch::channel(link::Progress::default());
     let [nearly_staged, staged, mapped] = [(); 3].map(|()| CancellationToken::new());
     let is_in_use = job.task.arrival == Some(Arrival::Taken);
@@ -160,6 +161,7 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
     if job.task.arrival == Some(Arrival::Expected) {
         prewarm(runner, job, transfer, cargo).await;
     }
+    blur::wait(job, cargo, began).await;
     report(runner, |progress| (progress.stalled, progress.bytes_remaining) = (None, Some(0))).await;
     let record = |tx: Txn, job| async move {
         let is_intact = hold::is_intact(&tx, transfer).await?;

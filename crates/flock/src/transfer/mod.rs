@@ -10,6 +10,7 @@
 mod answer;
 #[cfg(test)]
 mod answer_tests;
+mod blur;
 mod cargo;
 mod estimate;
 mod exchange;

@@ -1,10 +1,11 @@
-//! Slow and silent clients hold up no other project.
+//! A project neither holds up another nor learns what it stores.
 
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use lab::harness::PATIENCE;
+use lab::wait::until;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::TcpStream;
 use tokio_rustls::client::TlsStream;
@@ -79,5 +80,27 @@ async fn connections_that_make_no_request_are_closed() -> Result<()> {
         let _ended =
             tokio::time::timeout(PATIENCE, connection.read_to_end(&mut Vec::new())).await?;
     }
+    Ok(())
+}
+
+/// A bound from below, which no slow machine can break.
+#[tokio::test]
+async fn a_project_cannot_see_that_a_copy_found_everything_there() -> Result<()> {
+    let lab = small_lab().await?;
+    let (spy, _) = credential(&lab, "spy", &["--role", "operator", "--project", "spy"]).await?;
+    let file = flock_of(lab.dir(), "f", &noise(1, 32 << 10))?;
+    lab.json(&["import", &file, "east"]).await?;
+    lab.json(&["copy", "east:f", "west"]).await?;
+    spy.json(&["import", &file, "east"]).await?;
+
+    let began = Instant::now();
+    spy.json(&["copy", "east:f", "west", "--detach"]).await?;
+    until("the snapshot", PATIENCE, async || {
+        let shown = spy.json(&["show", "west:f"]).await?;
+        ensure!(shown["snapshots"][0].is_object(), "{shown}");
+        Ok(())
+    })
+    .await?;
+    assert!(began.elapsed() >= Duration::from_secs(2));
     Ok(())
 }
