@@ -60,6 +60,7 @@ async fn current(runner: &Runner) -> Result<(Flock, Disks, Vec<Assignment>)> {
 /// none the flock is left stopped.
 pub async fn launch(runner: &Runner) -> Result<Result<Vec<VmView>>> {
     let hosts = &runner.flocks.hosts;
+    let mut rebooted = Vec::new();
     loop {
         let (assigned, are_paused) = assign(runner).await?;
         let (_, stranded) = by_liveness(runner, &assigned);
@@ -68,10 +69,18 @@ pub async fn launch(runner: &Runner) -> Result<Result<Vec<VmView>>> {
             let specs: Vec<_> = stranded.iter().map(|vm| vm.spec.clone()).collect();
             hosts.choose(&specs, &Default::default()).await?;
             withdraw(runner, &stranded).await?;
+            rebooted.extend(
+                stranded.into_iter().filter(|vm| vm.guest.is_some()).map(|vm| vm.spec.name),
+            );
             continue;
         }
         let error = match start(runner, &assigned, are_paused).await {
-            Ok(statuses) => return Ok(Ok(statuses.into_iter().map(view).collect())),
+            Ok(mut statuses) => {
+                for status in statuses.iter_mut().filter(|vm| rebooted.contains(&vm.name)) {
+                    status.error.get_or_insert(host::MEMORY_LOST.into());
+                }
+                return Ok(Ok(statuses.into_iter().map(view).collect()));
+            }
             Err(error @ HostError::DidNotStart { .. }) => error,
             Err(error) => return Err(error.into()),
         };

@@ -32,7 +32,7 @@ pub use qemu::Hardware;
 pub use record::{Assignment, Mode, after_restore, assign, assignments, unassign, vm_counts};
 pub use sockets::Sockets;
 pub use spec::{DiskSpec, Nic, VmSpec, waves};
-pub use status::{CutDisk, DiskStatus, HostError, VmState, VmStatus};
+pub use status::{CutDisk, DiskStatus, HostError, MEMORY_LOST, VmState, VmStatus};
 
 /// Answers `M` with a handler that needs `state`.
 fn handle<S, M, F>(

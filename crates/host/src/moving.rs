@@ -53,6 +53,8 @@ impl Method for Tend<Prepare> {
 #[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Round {
     pub route: Route,
+    /// The host that notes which pages have been sent.
+    pub keeper: Name,
     pub is_slowed: bool,
 }
 
@@ -97,7 +99,10 @@ impl Hosts {
         route: &Route,
         is_slowed: bool,
     ) -> Result<Sent, HostError> {
-        self.tend(berths, Round { route: route.clone(), is_slowed }).await.map(total)
+        let Some(keeper) = berths.first().map(|berth| berth.host.clone()) else {
+            return Ok(Sent::default());
+        };
+        self.tend(berths, Round { route: route.clone(), keeper, is_slowed }).await.map(total)
     }
 
     /// At the source, once the launches have been [released](Self::release): returns when the

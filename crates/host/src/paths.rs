@@ -154,6 +154,8 @@ pub enum Mark {
     Connected,
     /// The guest came from another host, and has yet to be announced.
     Arrived,
+    /// The guest should have gone on from its memory, but that was lost.
+    Rebooted,
 }
 
 impl Mark {
@@ -163,6 +165,7 @@ impl Mark {
             Self::Started => "started",
             Self::Connected => "connected",
             Self::Arrived => "arrived",
+            Self::Rebooted => "rebooted",
         }
     }
 }

@@ -5,6 +5,10 @@ use std::time::Duration;
 use format::{Name, Root};
 use serde::{Deserialize, Serialize};
 
+/// The [`VmStatus::error`] of a guest that was moved live but could not go on.
+pub const MEMORY_LOST: &str =
+    "its memory was lost with its host, so it booted as after a power cut";
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VmStatus {
     pub name: Name,

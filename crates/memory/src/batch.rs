@@ -33,8 +33,8 @@ pub(crate) enum Content {
 pub enum Reference {
     /// On the guest's disk. `check` is part of its [`key`], to tell which blocks have changed since.
     Disk { place: Place, check: [u8; 2] },
-    /// Among the pages that it has received whole, by [`key`].
-    Sibling([u8; 8]),
+    /// Among the pages that one of the destination's hosts has received whole, by [`key`].
+    Sibling { holder: u16, key: [u8; 8] },
 }
 
 impl Reference {
@@ -46,7 +46,7 @@ impl Reference {
         match *self {
             _ if page.len() != PAGE_BYTES => false,
             Self::Disk { place, .. } => Self::on_disk(place, key(page)) == *self,
-            Self::Sibling(_) => true,
+            Self::Sibling { .. } => true,
         }
     }
 }

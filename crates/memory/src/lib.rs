@@ -6,6 +6,7 @@
 
 mod batch;
 mod delta;
+mod draft;
 mod loader;
 mod packer;
 mod parser;
@@ -15,8 +16,9 @@ mod stream;
 mod tests;
 
 pub use batch::{Batch, Receipt, Reference};
+pub use draft::{Draft, Referred};
 pub use loader::Loader;
-pub use packer::{Packer, Referred, Siblings, Tally};
+pub use packer::{Packer, Tally};
 pub use parser::{Parser, Record};
 pub use served::{Place, Served};
 pub use stream::Layout;

@@ -1,6 +1,6 @@
 //! Streams as QEMU writes them, sent through both ends and loaded as QEMU would.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
@@ -82,13 +82,17 @@ fn send(
     lag: usize,
     served: Served,
     find: impl Fn(Reference) -> Option<Bytes>,
-) -> (Vec<u8>, Tally) {
-    let mut packer = Packer::new(Arc::new(served), Arc::default());
+) -> (Vec<u8>, Tally, usize) {
+    let mut packer = Packer::new(Arc::new(served));
+    let mut claimed = BTreeSet::new();
     let (mut parser, mut loader, mut buffer) =
         (Parser::default(), Loader::default(), BytesMut::new());
-    let (mut out, mut flights) = (Vec::new(), Vec::new());
+    let (mut out, mut flights, mut carried) = (Vec::new(), Vec::new(), 0);
     let mut cross = |packer: &mut Packer, devices, lag| {
-        let (batch, referred) = packer.take(devices);
+        let draft = packer.take(devices);
+        let holders = draft.keys().into_iter().map(|key| (!claimed.insert(key)).then_some(0));
+        let (batch, referred) = draft.finish(holders.collect());
+        carried += batch.whole_pages().count();
         let mut batch = Batch::decode(&batch.encode()).unwrap();
         flights.push((referred, batch.resolve(batch.references().map(&find).collect())));
         out.extend(loader.write(batch).unwrap());
@@ -108,7 +112,7 @@ fn send(
     assert!(parser.is_at_devices());
     cross(&mut packer, None, 0);
     cross(&mut packer, Some(buffer.freeze()), 0);
-    (out, packer.tally)
+    (out, packer.tally, carried)
 }
 
 fn page(fill: u8, edits: &[(usize, u8)]) -> Vec<u8> {
@@ -132,7 +136,7 @@ proptest! {
         let served = Served::new(1 << 20);
         served.note(0, 0, &page(1, &[]));
         let find = |_| found.map(|fill| page(fill, &[]).into());
-        let (sent, _) = send(&stream(&writes), step, lag, served, find);
+        let (sent, ..) = send(&stream(&writes), step, lag, served, find);
         prop_assert_eq!(load(&sent), BTreeMap::from_iter(writes));
     }
 
@@ -155,8 +159,9 @@ fn each_page_takes_its_cheapest_form() {
     let find = |reference| match reference {
         Reference::Disk { place: Place { disk: 3, block: 1 }, .. } => Some(page(1, &[]).into()),
         Reference::Disk { .. } => None,
-        Reference::Sibling(_) => Some(page(2, &[]).into()),
+        Reference::Sibling { .. } => Some(page(2, &[]).into()),
     };
-    let (_, tally) = send(&stream(&[&first[..], &again].concat()), 5000, 0, served, find);
-    assert_eq!(tally, Tally { zero: 1, on_disk: 1, of_sibling: 1, whole: 2, delta: 1, lacking: 0 });
+    let (_, tally, carried) = send(&stream(&[&first[..], &again].concat()), 5000, 0, served, find);
+    assert_eq!(tally, Tally { zero: 1, on_disk: 1, whole: 3, delta: 1, lacking: 0 });
+    assert_eq!(carried, 2);
 }

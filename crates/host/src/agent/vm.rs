@@ -261,7 +261,8 @@ impl Vm {
             Mode::Qemu { network } => self.start_qemu(network, run).await,
             Mode::DisksOnly => self.start_foreign(run).await,
         };
-        *self.error.lock() = started.as_ref().err().map(ToString::to_string);
+        let lost = self.dir.has(Mark::Rebooted).then(|| crate::MEMORY_LOST.into());
+        *self.error.lock() = started.as_ref().err().map(ToString::to_string).or(lost);
         started
     }
 
@@ -289,8 +290,8 @@ impl Vm {
 
     async fn start_qemu(self: &Arc<Self>, network: bool, run: bool) -> Result<(), HostError> {
         let spec = &self.assignment.spec;
-        let is_new = self.guest.lock().is_none();
-        if is_new && self.assignment.guest.is_some() {
+        let is_taking_over = self.guest.lock().is_none() && self.assignment.guest.is_some();
+        if is_taking_over {
             self.take_over().await;
         }
         let running = self.guest();
@@ -322,6 +323,7 @@ impl Vm {
                     dir: &self.dir,
                 };
                 self.dir.set(Mark::Arrived, false);
+                self.dir.set(Mark::Rebooted, is_taking_over);
                 console::begin_afresh(machine.console, self.first_disk());
                 let spawned = Guest::spawn(&self.host.config, &machine).await;
                 let guest = Arc::new(spawned.map_err(|error| self.did_not_start(error))?);

@@ -6,56 +6,32 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use format::Name;
-use futures::future::{OptionFuture, join_all};
+use futures::future::{OptionFuture, join, join_all};
 use link::Class;
-use memory::{Batch, Loader, PAGE_BYTES, Place, Receipt, Reference, Served, Siblings};
+use memory::{Batch, Loader, PAGE_BYTES, Place, Receipt, Reference, Served};
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
-use tokio::sync::Notify;
-use tokio::time::{Instant, timeout, timeout_at};
+use tokio::time::timeout;
 use tree::{ChunkSource, ReadError};
 
+use super::siblings::{Share, Siblings};
 use super::{Answer, Held, stand_in};
 use crate::agent::{Host, ability, console};
 use crate::paths::{self, Mark};
 use crate::qemu::{Guest, Machine, Wish};
 use crate::{HostError, Landing};
 
-/// A sibling's page left before the reference to it, but may have been overtaken.
-const SIBLING_WAIT: Duration = Duration::from_millis(300);
 /// After this, the source sends the pages that the disks should have had.
 const DISK_WAIT: Duration = Duration::from_secs(30);
 const LAST_WORDS_WAIT: Duration = Duration::from_secs(2);
 
-/// The pages that one job has sent to this host whole.
-pub struct Pages {
-    by_key: quick_cache::sync::Cache<u64, Bytes>,
-    added: Notify,
-}
-
-impl Default for Pages {
-    fn default() -> Self {
-        Self { by_key: quick_cache::sync::Cache::new(Siblings::PAGES_MAX), added: Notify::new() }
-    }
-}
-
-impl Pages {
-    async fn get(&self, key: u64, deadline: Instant) -> Option<Bytes> {
-        loop {
-            let added = self.added.notified();
-            match self.by_key.get(&key) {
-                None => timeout_at(deadline, added).await.ok()?,
-                found => return found,
-            }
-        }
-    }
-}
-
 pub struct Arrival {
+    host: Arc<Host>,
+    job: String,
     landing: Landing,
     guest: Arc<Guest>,
     chunks: Box<dyn ChunkSource>,
-    pages: Arc<Pages>,
+    siblings: Arc<Siblings>,
     /// For the guest's next move, since this host never served what it has cached.
     pub served: Arc<Served>,
     feed: tokio::sync::Mutex<Feed>,
@@ -72,7 +48,7 @@ struct Feed {
 }
 
 impl Arrival {
-    pub async fn open(host: &Host, held: &Held) -> Result<Self, HostError> {
+    pub async fn open(host: &Arc<Host>, held: &Held) -> Result<Self, HostError> {
         let (berth, dir) = (&held.berth, &held.dir);
         let here = |cause: String| held.fault(format!("on host {}, {cause}", host.me));
         let failed = |error: std::io::Error| here(error.to_string());
@@ -121,7 +97,9 @@ impl Arrival {
                 Some(transfer) => Box::new(host.link.source(transfer, Class::Bulk)),
                 None => Box::new(host.site.clone()),
             },
-            pages: host.berths.pages_received.get(berth.job.clone()),
+            siblings: held.siblings.clone(),
+            host: host.clone(),
+            job: berth.job.clone(),
             served: Arc::new(Served::new(spec.memory_bytes)),
             feed: Feed { socket, loader, next, early, receipts }.into(),
             landing,
@@ -133,18 +111,15 @@ impl Arrival {
     }
 
     /// The last batch is answered only once QEMU has the whole guest.
-    pub async fn receive(&self, number: u64, coded: Bytes) -> Answer {
-        let pages = self.pages.clone();
+    pub async fn receive(&self, number: u64, holders: &[Name], coded: Bytes) -> Answer {
+        let siblings = self.siblings.clone();
         let decode = move || {
             let batch = Batch::decode(&coded).map_err(|error| error.to_string())?;
-            for page in batch.whole_pages() {
-                pages.by_key.insert(memory::key(page), page.clone());
-            }
-            pages.added.notify_waiters();
+            siblings.keep(batch.whole_pages());
             Ok::<_, String>(batch)
         };
         let mut batch = rpc::joined(rpc::spawn_blocking(decode)).await?;
-        let found = self.find(Vec::from_iter(batch.references())).await;
+        let found = self.find(Vec::from_iter(batch.references()), holders).await;
         let (receipt, is_last) = (batch.resolve(found), batch.is_last());
         let fed = self.feed.lock().await.take(number, batch, receipt).await;
         match fed {
@@ -159,31 +134,35 @@ impl Arrival {
         .map_err(|error| format!("at the destination, {error}"))
     }
 
-    async fn find(&self, references: Vec<Reference>) -> Vec<Option<Bytes>> {
-        let deadline = Instant::now() + SIBLING_WAIT;
-        let mut blocks = vec![Vec::new(); self.landing.roots.len()];
+    async fn find(&self, references: Vec<Reference>, holders: &[Name]) -> Vec<Option<Bytes>> {
+        let (mut blocks, mut keys) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::<_, Vec<_>>::new());
         for reference in &references {
-            if let Reference::Disk { place, .. } = reference
-                && let Some(blocks) = blocks.get_mut(usize::from(place.disk))
-            {
-                blocks.push(place.block);
+            match *reference {
+                Reference::Disk { place, .. } => {
+                    blocks.entry(place.disk).or_default().push(place.block)
+                }
+                Reference::Sibling { holder, key } => {
+                    keys.entry(holder).or_default().push(u64::from_le_bytes(key))
+                }
             }
         }
-        let reads = blocks.into_iter().enumerate().map(|(disk, blocks)| async move {
-            let read = timeout(DISK_WAIT, self.read(disk as u8, blocks)).await;
-            read.ok().and_then(Result::ok).unwrap_or_default()
+        let reads = blocks.into_iter().map(|(disk, blocks)| async move {
+            let read = timeout(DISK_WAIT, self.read(disk, blocks)).await;
+            (disk, read.ok().and_then(Result::ok).unwrap_or_default())
         });
-        let disks = join_all(Vec::from_iter(reads)).await;
-        let mut found = Vec::new();
-        for reference in references {
-            found.push(match reference {
-                Reference::Sibling(key) => self.pages.get(u64::from_le_bytes(key), deadline).await,
-                Reference::Disk { place, .. } => disks
-                    .get(usize::from(place.disk))
-                    .and_then(|disk| disk.get(&place.block).cloned()),
-            });
-        }
-        found
+        let shares = keys.into_iter().map(|(holder, keys)| async move {
+            let share = Share { job: self.job.clone(), keys };
+            let pages = async { self.host.ask(holders.get(usize::from(holder))?, &share).await };
+            (holder, pages.await.unwrap_or_default().into_iter())
+        });
+        let (disks, shared) =
+            join(join_all(Vec::from_iter(reads)), join_all(Vec::from_iter(shares))).await;
+        let (disks, mut shared) = (BTreeMap::from_iter(disks), BTreeMap::from_iter(shared));
+        let find = |reference| match reference {
+            Reference::Disk { place, .. } => disks[&place.disk].get(&place.block).cloned(),
+            Reference::Sibling { holder, .. } => shared.get_mut(&holder)?.next()?,
+        };
+        references.into_iter().map(find).collect()
     }
 
     /// What this site lacks of the blocks crosses as disk data, which it would have to anyway.
@@ -193,7 +172,9 @@ impl Arrival {
         mut blocks: Vec<u64>,
     ) -> Result<BTreeMap<u64, Bytes>, ReadError> {
         const BLOCK: u64 = PAGE_BYTES as u64;
-        let root = self.landing.roots[usize::from(disk)];
+        let Some(&root) = self.landing.roots.get(usize::from(disk)) else {
+            return Ok(BTreeMap::new());
+        };
         blocks.retain(|block| *block < root.size / BLOCK);
         if blocks.is_empty() {
             return Ok(BTreeMap::new());

@@ -1,22 +1,21 @@
 //! Sends one guest's memory, a round at a time. Between rounds QEMU waits, since nobody reads it.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeSet, VecDeque};
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use format::Name;
-use link::{LinkError, Parcel};
-use memory::{Batch, Packer, Parser, Receipt, Referred, Served};
+use memory::{Packer, Parser, Served};
 use tokio::io::AsyncReadExt;
 use tokio::net::UnixStream;
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::{Answer, Held, Load};
+use super::Held;
+use super::carrier::{Carrier, Landed};
 use crate::agent::Host;
-use crate::moving::{Route, Sent};
+use crate::moving::{Round, Route, Sent};
 use crate::paths::LaunchDir;
 use crate::qemu::Guest;
 
@@ -26,7 +25,6 @@ const IN_FLIGHT_BYTES_MAX: usize = 64 << 20;
 const DEVICES_BYTES_MAX: usize = 32 << 20;
 const PASS_POLL: Duration = Duration::from_millis(2);
 const CONNECT_TIME_MAX: Duration = Duration::from_secs(30);
-const RETRY_PAUSE: Duration = Duration::from_millis(100);
 const SLOWED_PERCENT: u8 = 50;
 const SLOWED_TIME_MAX: Duration = Duration::from_secs(60);
 
@@ -59,12 +57,14 @@ impl Departure {
         held: &Held,
         guest: Arc<Guest>,
         served: Arc<Served>,
-        route: &Route,
+        round: &Round,
     ) -> Arc<Self> {
         let (job, vm) = (held.berth.job.clone(), held.berth.spec.name.clone());
-        let to = route.hosts.get(&vm).unwrap_or(&host.me).clone();
-        let packer = Packer::new(served, host.berths.pages_sent.get((job.clone(), to.clone())));
-        let carrier = Carrier { host: host.clone(), site: route.site.clone(), to, job, vm };
+        let Round { route: Route { site, hosts }, keeper, .. } = round.clone();
+        let to = hosts.get(&vm).unwrap_or(&host.me).clone();
+        let holders = Vec::from_iter(BTreeSet::from_iter(hosts.into_values()));
+        let carrier = Carrier { host: host.clone(), site, to, holders, keeper, job, vm };
+        let packer = Packer::new(served);
         let ((wish, wishes), (states, state)) =
             (watch::channel(Wish::default()), watch::channel(State::default()));
         let dir = held.dir.clone();
@@ -141,9 +141,8 @@ struct Pump {
 /// A batch on its way.
 struct Flight {
     held_bytes: usize,
-    referred: Referred,
-    /// The receipt, and the bytes that it cost.
-    landed: AbortOnDropHandle<Result<(Receipt, u64)>>,
+    may_refer: bool,
+    landed: AbortOnDropHandle<Result<Landed>>,
 }
 
 impl Pump {
@@ -203,7 +202,7 @@ impl Pump {
         while self.read().await? {
             self.pack().await?;
         }
-        self.settle(|flight| !flight.referred.is_empty()).await?;
+        self.settle(|flight| flight.may_refer).await?;
         let devices = self.buffer.split().freeze();
         self.dispatch(Some(devices));
         self.settle(|_| true).await
@@ -254,64 +253,23 @@ impl Pump {
 
     fn dispatch(&mut self, devices: Option<Bytes>) {
         let held_bytes = self.packer.batch_bytes();
-        let (batch, referred) = self.packer.take(devices);
-        let carry = self.carrier.clone().carry(self.batches, batch, self.is_urgent);
+        let draft = self.packer.take(devices);
+        let may_refer = draft.may_refer();
+        let carry = self.carrier.clone().carry(self.batches, draft, self.is_urgent);
         let landed = AbortOnDropHandle::new(tokio::spawn(carry));
-        self.flights.push_back(Flight { held_bytes, referred, landed });
+        self.flights.push_back(Flight { held_bytes, may_refer, landed });
         self.batches += 1;
     }
 
     async fn land(&mut self) -> Result<()> {
-        let Some(Flight { referred, landed, .. }) = self.flights.pop_front() else { return Ok(()) };
-        let (receipt, bytes) = landed.await.map_err(|error| error.to_string())??;
+        let Some(Flight { landed, .. }) = self.flights.pop_front() else { return Ok(()) };
+        let Landed { referred, receipt, bytes } =
+            landed.await.map_err(|error| error.to_string())??;
         self.sent.bytes += bytes;
         self.packer.make_up(referred, &receipt);
         if self.packer.is_full() {
             self.dispatch(None);
         }
         Ok(())
-    }
-}
-
-struct Carrier {
-    host: Arc<Host>,
-    site: Option<Name>,
-    to: Name,
-    job: String,
-    vm: Name,
-}
-
-impl Carrier {
-    /// Waits out a cut link and the loss of link nodes.
-    async fn carry(
-        self: Arc<Self>,
-        number: u64,
-        batch: Batch,
-        is_urgent: bool,
-    ) -> Result<(Receipt, u64)> {
-        let batch = rpc::joined(rpc::spawn_blocking(move || batch.encode())).await;
-        let load = Load { job: self.job.clone(), vm: self.vm.clone(), number, batch };
-        let bytes = Bytes::from(postcard::to_stdvec(&load).map_err(|error| error.to_string())?);
-        loop {
-            match self.post(bytes.clone(), is_urgent).await {
-                Ok(answer) => {
-                    let answer: Answer =
-                        postcard::from_bytes(&answer).map_err(|e| e.to_string())?;
-                    return Ok((answer?, bytes.len() as u64));
-                }
-                Err(LinkError::Unavailable(cause)) => {
-                    tracing::debug!(vm = %self.vm, cause, "a batch of memory will be sent again");
-                    sleep(RETRY_PAUSE).await;
-                }
-                Err(error) => return Err(error.to_string()),
-            }
-        }
-    }
-
-    async fn post(&self, bytes: Bytes, is_urgent: bool) -> Result<Bytes, LinkError> {
-        match &self.site {
-            Some(site) => self.host.link.post(site, &self.to, bytes, is_urgent).await,
-            None => Parcel { from: None, bytes }.hand_to(&self.host.site, &self.to).await,
-        }
     }
 }

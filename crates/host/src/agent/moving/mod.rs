@@ -1,33 +1,39 @@
 //! This host's [berths](crate::Berth): guests whose memory is leaving or arriving.
 
 mod arrival;
+mod carrier;
 mod departure;
 pub mod requests;
+mod siblings;
 mod stand_in;
 
 use std::collections::BTreeMap;
-use std::sync::{Arc, Weak};
+use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use catalog::{CatalogError, Txn};
 use format::Name;
 use parking_lot::Mutex;
+use rpc::Method;
 use serde::{Deserialize, Serialize};
 use tokio::sync::OnceCell;
 use tokio_util::sync::CancellationToken;
 
 use self::arrival::Arrival;
 use self::departure::Departure;
-use super::Agent;
+use self::siblings::Siblings;
+use super::{Agent, Host};
 use crate::paths::LaunchDir;
 use crate::qemu::{self, Guest};
 use crate::record::VmId;
+use crate::wire::{LANE, PATIENCE};
 use crate::{Assignment, Berth, HostError};
 
+const PAGES_LANE: u8 = LANE + 1;
 const CHECK_EVERY: Duration = Duration::from_millis(500);
 /// A guest is slow to pause only while a request to its disks hangs. Detaching them ends that.
-const PAUSE_TIME_MAX: Duration = Duration::from_secs(2);
+const PAUSE_TIME_MAX: Duration = Duration::from_secs(4);
 
 /// One [`memory::Batch`], as it travels in a [`link::Parcel`].
 #[derive(Serialize, Deserialize)]
@@ -35,6 +41,8 @@ struct Load {
     job: String,
     vm: Name,
     number: u64,
+    /// The hosts that references to siblings count through.
+    holders: Vec<Name>,
     batch: Bytes,
 }
 
@@ -44,28 +52,6 @@ type Answer = Result<memory::Receipt, String>;
 #[derive(Default)]
 pub struct Berths {
     held: Mutex<BTreeMap<String, Arc<Held>>>,
-    /// By job, and by the host that the pages went to.
-    pages_sent: Shared<(String, Name), memory::Siblings>,
-    pages_received: Shared<String, arrival::Pages>,
-}
-
-/// Values that last for as long as someone uses them.
-struct Shared<K, V>(Mutex<BTreeMap<K, Weak<V>>>);
-
-impl<K, V> Default for Shared<K, V> {
-    fn default() -> Self {
-        Self(Mutex::default())
-    }
-}
-
-impl<K: Ord, V: Default> Shared<K, V> {
-    fn get(&self, key: K) -> Arc<V> {
-        let mut all = self.0.lock();
-        all.retain(|_, value| value.strong_count() > 0);
-        let value = all.get(&key).and_then(Weak::upgrade).unwrap_or_default();
-        all.insert(key, Arc::downgrade(&value));
-        value
-    }
 }
 
 /// A berth, and what this agent has under way in it.
@@ -76,6 +62,7 @@ pub struct Held {
     guest: Mutex<Option<Arc<Guest>>>,
     departure: Mutex<Option<Arc<Departure>>>,
     arrival: OnceCell<Arrival>,
+    siblings: Arc<Siblings>,
     /// The guest may have run on, so the memory that has left must never be used.
     void: CancellationToken,
 }
@@ -105,12 +92,18 @@ impl Berths {
     }
 }
 
+fn siblings_of(berths: &BTreeMap<String, Arc<Held>>, job: &str) -> Option<Arc<Siblings>> {
+    berths.values().find(|held| held.berth.job == job).map(|held| held.siblings.clone())
+}
+
 /// Pauses the guest of a launch that is ending, and has its last pages sent.
 pub async fn park(guest: Arc<Guest>, berths: &[Arc<Held>], parked: &CancellationToken) {
-    let paused = tokio::time::timeout(PAUSE_TIME_MAX, guest.pause_for_good()).await;
-    if let Ok(Ok(())) = paused {
-        parked.cancel();
+    match tokio::time::timeout(PAUSE_TIME_MAX, guest.pause_for_good()).await {
+        Ok(Ok(())) => parked.cancel(),
+        Ok(Err(error)) => tracing::warn!(%error, "cannot pause a guest"),
+        Err(_) => tracing::warn!("a guest did not pause in time; its disks may be stalled"),
     }
+    tracing::debug!("parked");
     for held in berths {
         *held.guest.lock() = Some(guest.clone());
         match &*held.departure.lock() {
@@ -142,6 +135,14 @@ impl Held {
     }
 }
 
+impl Host {
+    /// Calls another host about pages, on a connection that no cut shares.
+    async fn ask<M: Method>(&self, host: &Name, request: &M) -> Option<M::Reply> {
+        let peer = self.site.catalog().members().borrow().get(host)?.peer();
+        self.site.endpoint().call_on(PAGES_LANE, &peer, request, PATIENCE).await.ok()
+    }
+}
+
 impl Agent {
     /// Takes on the berths that an earlier agent left. What it had under way in them is lost.
     pub(super) async fn recover_berths(self: &Arc<Self>) -> Result<(), CatalogError> {
@@ -166,6 +167,7 @@ impl Agent {
 
     fn hold(self: &Arc<Self>, berth: Berth) -> Arc<Held> {
         let mut berths = self.host.berths.held.lock();
+        let siblings = siblings_of(&berths, &berth.job);
         let held = berths.entry(berth.key()).or_insert_with(|| {
             let held = Arc::new(Held {
                 dir: self.host.run_dir.launch(&berth.guest_id()),
@@ -173,6 +175,7 @@ impl Agent {
                 guest: Mutex::default(),
                 departure: Mutex::default(),
                 arrival: OnceCell::new(),
+                siblings: siblings.unwrap_or_default(),
                 void: self.host.stop.child_token(),
             });
             let keep = self.clone().keep(held.clone());

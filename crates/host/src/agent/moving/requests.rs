@@ -8,7 +8,8 @@ use rpc::{Method, Router};
 
 use super::arrival::Arrival;
 use super::departure::Departure;
-use super::{Answer, Held, Load};
+use super::siblings::{Claim, Share};
+use super::{Answer, Held, Load, siblings_of};
 use crate::agent::Agent;
 use crate::agent::requests::all;
 use crate::agent::vm::Vm;
@@ -36,6 +37,16 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
             Some(Phase::Waiting) => Ok(()),
             _ => Err(held.fault(format!("host {} lost it; try again", held.berth.host))),
         }
+    });
+    handle(router, agent, |agent, _, Claim { job, holder, keys }| async move {
+        let siblings = siblings_of(&agent.host.berths.held.lock(), &job);
+        siblings.map(|siblings| siblings.claim(holder, &keys)).unwrap_or_default()
+    });
+    handle(router, agent, |agent, _, Share { job, keys }| async move {
+        let Some(siblings) = siblings_of(&agent.host.berths.held.lock(), &job) else {
+            return Vec::new();
+        };
+        siblings.share(&keys).await
     });
     handle(router, agent, |agent, _, parcel: Parcel| async move {
         let answer: Answer = receive(agent, parcel).await;
@@ -80,7 +91,7 @@ async fn describe(agent: Arc<Agent>, held: Arc<Held>) -> Result<Hardware, HostEr
 
 async fn send_round(agent: Arc<Agent>, held: Arc<Held>, round: Round) -> Result<Sent, HostError> {
     let (vm, guest) = running(&agent, &held)?;
-    let begin = || Departure::begin(&agent.host, &held, guest, vm.served.clone(), &round.route);
+    let begin = || Departure::begin(&agent.host, &held, guest, vm.served.clone(), &round);
     let departure = held.departure.lock().get_or_insert_with(begin).clone();
     // What is folded now need not be while the guest is paused. A failure only costs that time.
     let disks = vm.disks().unwrap_or_default();
@@ -91,7 +102,7 @@ async fn send_round(agent: Arc<Agent>, held: Arc<Held>, round: Round) -> Result<
 }
 
 async fn receive(agent: Arc<Agent>, Parcel { from, bytes }: Parcel) -> Answer {
-    let Load { job, vm, number, batch } =
+    let Load { job, vm, number, holders, batch } =
         postcard::from_bytes(&bytes).map_err(|error| error.to_string())?;
     let lost = || format!("host {} is not expecting it; try again", agent.host.me);
     let held =
@@ -99,5 +110,8 @@ async fn receive(agent: Arc<Agent>, Parcel { from, bytes }: Parcel) -> Answer {
     let held = held.ok_or_else(lost)?;
     let arrival =
         held.arrival.get().filter(|arrival| arrival.is_from(from.as_ref())).ok_or_else(lost)?;
-    held.void.run_until_cancelled(arrival.receive(number, batch)).await.ok_or_else(lost)?
+    held.void
+        .run_until_cancelled(arrival.receive(number, &holders, batch))
+        .await
+        .ok_or_else(lost)?
 }
