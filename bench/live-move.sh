@@ -36,27 +36,36 @@ while True:
 JOB
 link_bytes() { dev status | jq .link.bytes; }
 settle() { for console in "$@"; do await_lines "$console" TICK; done && sleep "${SETTLE_S:-30}"; }
+# The transactions in the first or the last ten seconds that these consoles show.
+transactions() {
+    for console in "${@:2}"; do
+        grep -aoE '[0-9.]+ tps' "$console" > "$work/rates" || :
+        "$1" -10 "$work/rates"
+    done |
+        awk '{ n += $1 } END { print n + 0 }'
+}
 
 by_flockshift() {
     { echo 'name = "shop"' && for vm in "${vms[@]}"; do describe_vm "$vm"; done; } |
         sed s/2GiB/1GiB/ > "$work/flock.toml"
     fs import "$work/flock.toml" east > /dev/null
     ((held == 0)) || fs copy east:shop west > /dev/null
-    local from=east to=west consoles before began moved took done
+    local from=east to=west consoles before began moved took ended rate
     mapfile -t consoles < <(fs launch east:shop | jq -r '.vms[].console')
     settle "${consoles[@]}"
     dev link set --link "$1" > /dev/null
     for _ in $(seq "${MOVES:-1}"); do
-        before=$(link_bytes) began=$EPOCHREALTIME
+        before=$(link_bytes) rate=$(transactions tail "${consoles[@]}") began=$EPOCHREALTIME
         moved=$("$here/peers/outage.py" "$work/outage" "$work/cluster/$from-*/**/consoles" \
             "$work/cluster/$to-*/**/consoles" "$flockshift" --json move "$from:shop" "$to" --live)
-        done=$(fs job wait "$(jq -r .job <<< "$moved")") took=$(since "$began")
+        ended=$(fs job wait "$(jq -r .job <<< "$moved")") took=$(since "$began")
         mapfile -t consoles < <(jq -r '.vms[].console' <<< "$moved")
         SETTLE_S=12 settle "${consoles[@]}"
         ! grep -aE 'FLOCK-READY|aborted|panic' "${consoles[@]}" || fail "a guest did not go on"
         jq -c --argjson outside "$(cat "$work/outage")" --argjson took "$took" \
             --argjson link $(($(link_bytes) - before)) \
-            '$outside + {pause_ms, memory_bytes, complete_s: $took, link_bytes: $link}' <<< "$done"
+            --argjson pgbench "[$rate, $(transactions head "${consoles[@]}")]" \
+            '$outside + {$pgbench, pause_ms, memory_bytes, complete_s: $took, link_bytes: $link}' <<< "$ended"
         read -r from to <<< "$to $from"
     done
 }

@@ -47,7 +47,9 @@ def monitor(site, vm):
 
 
 def until(is_done):
+    deadline = time.time() + 150
     while not is_done():
+        assert time.time() < deadline, "QEMU does not converge"
         time.sleep(0.005)
 
 
@@ -68,13 +70,15 @@ def move(vm):
     east, west = monitor("east", vm), monitor("west", vm)
     for side in east, west:
         side("migrate-set-capabilities", capabilities=[{"capability": "multifd", "state": True}])
-        side("migrate-set-parameters", multifd_compression="zstd", max_bandwidth=10**10)
+        side("migrate-set-parameters", multifd_compression="zstd", max_bandwidth=10**10, downtime_limit=1000)
     disk, memory = free_port(), free_port()
     west("nbd-server-start", addr={"type": "inet", "data": {"host": "127.0.0.1", "port": str(disk)}})
     west("nbd-server-add", device="root", writable=True)
     west("migrate-incoming", uri=f"tcp:127.0.0.1:{memory}")
     target, sync = f"nbd://{front(disk)}/root", "top" if held == "1" else "full"
-    east("drive-mirror", device="root", target=target, format="raw", mode="existing", sync=sync)
+    # A mirror in the background never catches up with PostgreSQL at this distance.
+    how = {"format": "raw", "mode": "existing", "sync": sync, "copy_mode": "write-blocking"}
+    east("drive-mirror", device="root", target=target, **how)
     until(lambda: east("query-block-jobs")[0]["ready"])
     east("migrate-set-capabilities", capabilities=[{"capability": "pause-before-switchover", "state": True}])
     east("migrate", uri=f"tcp:{front(memory)}")
