@@ -12,7 +12,7 @@ const LOOK_EVERY: Duration = Duration::from_millis(60);
 /// Over and above a round trip. A read may wait this out at its host, and again at a link node.
 const PING_PATIENCE: Duration = Duration::from_millis(200);
 
-/// When the one ping that is unanswered will be overdue.
+/// When an answer will be overdue, if one is expected.
 #[derive(Clone, Default)]
 pub struct Pulse(Arc<Mutex<Option<Instant>>>);
 
@@ -21,23 +21,36 @@ impl Pulse {
         self.0.lock().is_some_and(|due| due <= Instant::now())
     }
 
+    /// For a caller that probes the node anyway, so that guests need not find out for themselves.
+    pub fn expect(&self, round_trip: Duration) {
+        self.0.lock().get_or_insert(Instant::now() + round_trip + PING_PATIENCE);
+    }
+
+    pub fn heard(&self) {
+        self.0.lock().take();
+    }
+
     /// Returns once a `ping` has gone unanswered for too long. All who wait on a node share one.
     pub async fn falls_silent<F>(&self, round_trip: Duration, ping: impl Fn() -> F)
     where
         F: Future<Output = ()> + Send + 'static,
     {
-        let mut wait = round_trip + LOOK_EVERY;
+        let mut look_at = Instant::now() + round_trip + LOOK_EVERY;
         while !self.is_silent() {
-            tokio::time::sleep(wait).await;
-            let due = *self.0.lock().get_or_insert_with(|| {
+            let due = *self.0.lock();
+            tokio::time::sleep_until(due.unwrap_or(look_at).into()).await;
+            if Instant::now() < look_at {
+                continue;
+            }
+            look_at = Instant::now() + LOOK_EVERY;
+            self.0.lock().get_or_insert_with(|| {
                 let (pulse, ping) = (self.clone(), ping());
                 tokio::spawn(async move {
                     ping.await;
-                    pulse.0.lock().take();
+                    pulse.heard();
                 });
                 Instant::now() + round_trip + PING_PATIENCE
             });
-            wait = due.saturating_duration_since(Instant::now());
         }
     }
 }

@@ -174,6 +174,7 @@ impl Remote {
             .ok()?
             .ok()?;
         let sent = Instant::now();
+        self.pulse.expect(self.round_trip().unwrap_or(TICK));
         let Ok(reply) = tokio::time::timeout(PROBE_TIME_MAX, exchange(connection.clone())).await
         else {
             // After a cut, a new connection works sooner than TCP's back-off would.
@@ -182,6 +183,7 @@ impl Remote {
             }
             return None;
         };
+        self.pulse.heard();
         let reply = reply.ok()?;
         let mut health = self.health.lock();
         (health.heard, health.round_trip, health.down) =

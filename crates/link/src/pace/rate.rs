@@ -204,7 +204,7 @@ impl Rate {
 
     /// A link that has never been full may be fast too, and coding would keep it from showing that.
     pub fn is_fast(&self) -> bool {
-        self.site_peak >= RATE_FAST || (!self.has_filled && self.share >= RATE_FAST)
+        self.site_share >= RATE_FAST && (self.site_peak >= RATE_FAST || !self.has_filled)
     }
 
     pub fn estimate(&self) -> Estimate {
