@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use async_trait::async_trait;
 use bytes::Bytes;
-use format::{Chunk, Extent, Fingerprint, Leaf, Root};
+use format::{Change, Chunk, Extent, Fingerprint, Leaf, Page, Root};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared};
 use link::LinkSource;
@@ -29,12 +29,15 @@ const PROTECTED_SHARE: f64 = 0.5;
 enum Key {
     Chunk(Fingerprint),
     Leaf(Root, u64),
+    /// A branch or a patch, each of which serves many leaves.
+    Page(Fingerprint),
 }
 
 #[derive(Clone)]
 enum Item {
     Chunk(Bytes),
     Leaf(Arc<Leaf>),
+    Page(Arc<Page>),
 }
 
 #[derive(Clone)]
@@ -45,6 +48,14 @@ impl Weighter<Key, Item> for ByBytes {
         let bytes = match item {
             Item::Chunk(bytes) => bytes.len(),
             Item::Leaf(leaf) => leaf.extents.len() * size_of::<Extent>(),
+            Item::Page(page) => {
+                size_of::<Change>()
+                    * match &**page {
+                        Page::Leaf(leaf) => leaf.extents.len(),
+                        Page::Branch(branch) => branch.children.len() + branch.patches.len(),
+                        Page::Patch(patch) => patch.changes.len(),
+                    }
+            }
         };
         (ITEM_BYTES + bytes) as u64
     }
@@ -100,7 +111,14 @@ impl Cache {
     fn chunk(&self, id: Fingerprint) -> Option<Bytes> {
         match self.items.get(&Key::Chunk(id))? {
             Item::Chunk(bytes) => Some(bytes),
-            Item::Leaf(_) => None,
+            _ => None,
+        }
+    }
+
+    fn page(&self, id: Fingerprint) -> Option<Arc<Page>> {
+        match self.items.get(&Key::Page(id))? {
+            Item::Page(page) => Some(page),
+            _ => None,
         }
     }
 
@@ -228,6 +246,14 @@ impl Reader {
         Ok(chunks)
     }
 
+    /// A branch or a patch, if it is in the cache.
+    pub async fn page_at_hand(&self, id: Fingerprint) -> Option<Arc<Page>> {
+        match self.cache.page(id) {
+            None if self.cache.absent(&[id]).is_empty() => self.pages(&[id]).await.ok()?.pop(),
+            page => page,
+        }
+    }
+
     /// The leaf of one span, empty if the span is all zeros.
     pub async fn leaf(&self, root: Root, span: u64) -> Result<Arc<Leaf>, ReadError> {
         if let Some(Item::Leaf(leaf)) = self.cache.items.get(&Key::Leaf(root, span)) {
@@ -241,7 +267,7 @@ impl Reader {
     }
 }
 
-/// For pages. It hashes them again, which the cache of decoded leaves keeps off the common path.
+/// For pages. It hashes them again, which the cache of decoded ones keeps off the common path.
 #[async_trait]
 impl ChunkSource for Reader {
     async fn get(&self, ids: &[Fingerprint]) -> Result<Vec<Chunk>, ReadError> {
@@ -249,5 +275,18 @@ impl ChunkSource for Reader {
             Chunk::verify(*id, bytes).map_err(|_| ReadError::Malformed(*id))
         };
         ids.iter().zip(self.chunks(ids).await?).map(verify).collect()
+    }
+
+    async fn pages(&self, ids: &[Fingerprint]) -> Result<Vec<Arc<Page>>, ReadError> {
+        let mut found = Vec::from_iter(ids.iter().map(|id| self.cache.page(*id)));
+        let misses = ids.iter().zip(&found).filter(|(_, found)| found.is_none());
+        let chunks = self.get(&Vec::from_iter(misses.map(|(id, _)| *id))).await?;
+        for (slot, chunk) in found.iter_mut().filter(|slot| slot.is_none()).zip(chunks) {
+            let page = slot.insert(Arc::new(Page::decode(&chunk)?));
+            if !matches!(**page, Page::Leaf(_)) {
+                self.cache.items.insert(Key::Page(chunk.id()), Item::Page(page.clone()));
+            }
+        }
+        Ok(found.into_iter().map(|page| page.expect("each miss was read")).collect())
     }
 }

@@ -1,24 +1,80 @@
 //! Which unchanged blocks a fold cuts afresh. A slice keeps its whole chunk stored, and has all of
 //! it read and sent, so a disk that is written in scattered places would otherwise grow with age.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
 
-use format::{Extent, Leaf, SPAN_BLOCKS};
-use rangemap::RangeSet;
+use bytes::Bytes;
+use format::{BLOCK_BYTES, Extent, Leaf, SPAN_BLOCKS};
+use tokio::time::timeout;
 
+use crate::cache::Reader;
+use crate::draft::join;
+
+const READ_TIMEOUT: Duration = Duration::from_secs(1);
 /// Freshly cut, a span has about 128 extents and never more than 512.
 const EXTENTS_MAX: usize = SPAN_BLOCKS * 5 / 8;
 
+/// One fold's allowance.
+pub(crate) struct Compaction {
+    blocks_left: AtomicU64,
+}
+
+impl Compaction {
+    pub fn up_to(blocks: u64) -> Self {
+        Self { blocks_left: blocks.into() }
+    }
+
+    /// The runs of blocks to cut afresh, each with its span and its first block there. They are
+    /// optional, so a chunk that is slow or unreadable must not hold up the new writes.
+    pub async fn read(
+        &self,
+        reader: &Reader,
+        leaves: &BTreeMap<u64, Leaf>,
+    ) -> Vec<(u64, usize, Bytes)> {
+        let mut chosen = Vec::new();
+        for (span, leaf) in leaves {
+            let extents = worth_recutting(leaf);
+            let blocks = extents.iter().map(|extent| u64::from(extent.blocks)).sum();
+            if self
+                .blocks_left
+                .try_update(Relaxed, Relaxed, |left| left.checked_sub(blocks))
+                .is_ok()
+            {
+                chosen.extend(extents.into_iter().map(|extent| (*span, extent)));
+            }
+        }
+        let ids = Vec::from_iter(chosen.iter().map(|(_, extent)| extent.chunk));
+        let Ok(Ok(chunks)) = timeout(READ_TIMEOUT, reader.chunks(&ids)).await else {
+            return Vec::new();
+        };
+        let mut chunks = chunks.into_iter();
+        let adjoin = |a: &(u64, Extent), b: &(u64, Extent)| {
+            a.0 == b.0 && a.1.block_range().end == b.1.block_range().start
+        };
+        let bytes_of = |run: &[(u64, Extent)]| {
+            let slice = |((_, extent), chunk): (&(u64, Extent), Bytes)| {
+                let start = usize::from(extent.chunk_block) * BLOCK_BYTES;
+                let within = start..start + usize::from(extent.blocks) * BLOCK_BYTES;
+                (within.end <= chunk.len()).then(|| chunk.slice(within))
+            };
+            let slices = run.iter().zip(&mut chunks).map(slice).collect::<Option<_>>()?;
+            Some((run[0].0, usize::from(run[0].1.block), join(slices)))
+        };
+        chosen.chunk_by(adjoin).map(bytes_of).collect::<Option<_>>().unwrap_or_default()
+    }
+}
+
 /// The extents of chunks that are at least half dead, or all of a span that is in too many pieces.
-/// `kept` is what a fold leaves of a leaf, and `dirty` the blocks that it writes there.
 ///
 /// A clone may share the old chunk with its base, and then nothing is freed. Waiting for half
 /// means that it never copies more of a chunk than its guest has overwritten.
-pub(crate) fn worth_recutting(kept: &Leaf, dirty: &RangeSet<usize>) -> Vec<Extent> {
-    if kept.extents.len() + dirty.len() > EXTENTS_MAX {
-        return kept.extents.clone();
+fn worth_recutting(leaf: &Leaf) -> Vec<Extent> {
+    if leaf.extents.len() > EXTENTS_MAX {
+        return leaf.extents.clone();
     }
-    let slices = || kept.extents.iter().filter(|extent| extent.blocks < extent.chunk_blocks);
+    let slices = || leaf.extents.iter().filter(|extent| extent.blocks < extent.chunk_blocks);
     let mut live_blocks: HashMap<_, usize> = HashMap::new();
     for slice in slices() {
         *live_blocks.entry(slice.chunk).or_default() += usize::from(slice.blocks);

@@ -11,8 +11,8 @@ use site::{Hold, Site};
 use tokio::sync::Semaphore;
 use tree::ReadError;
 
+use crate::batches::Batches;
 use crate::cache::{Cache, Reader, Route};
-use crate::fold::Batches;
 use crate::journal::{Nodes, Unreadable, recover};
 use crate::record::{Arriving, DiskRecord, close_fold_hold};
 use crate::{DiskError, LiveDisk, boot};

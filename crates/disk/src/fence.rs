@@ -5,9 +5,11 @@ use link::Link;
 use site::{Hold, Site};
 
 use crate::disks::{Need, Shared};
+use crate::draft::Draft;
 use crate::error::Backoff;
-use crate::fold::fold;
+use crate::fold::Fold;
 use crate::record::{DiskRecord, Lease, close_fold_hold, open_fold_hold};
+use crate::runs::Effort;
 use crate::{DiskError, DiskState};
 
 /// Enough for the pages of one fold.
@@ -90,12 +92,14 @@ async fn settle(
 ) -> Result<DiskState, DiskError> {
     let id = lease.disk.as_str();
     let entries = shared.recover(id, &parent).await?;
-    let reader = shared.reader(parent.arriving.as_ref(), Need::Ahead);
-    let sink = shared.sink(hold, true);
-    let root = fold(&reader, &sink, parent.root, &entries, 0).await?;
+    let reader = &shared.reader(parent.arriving.as_ref(), Need::Ahead);
+    let (nearby, sink) = (&shared.reader(None, Need::Ahead), &shared.sink(hold, true));
+    let draft = Draft::new(parent.root, parent.journal.folded);
+    let draft = draft.extend(reader, sink, draft.pending(&entries)?).await?;
+    let end = draft.position;
+    let root = Fold { reader, nearby, sink, effort: Effort::Least }.root(draft).await?;
     sink.finish().await?;
 
-    let end = entries.last().map_or(parent.journal.folded, |entry| entry.end());
     let lease = &lease;
     let commit = |tx| async move {
         let mut record = DiskRecord::require(&tx, id).await?;

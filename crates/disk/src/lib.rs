@@ -9,12 +9,14 @@
 //! returns verified bytes or it waits.
 
 mod ahead;
+mod batches;
 mod boot;
 mod borrow;
 mod cache;
 mod compact;
 mod cut;
 mod disks;
+mod draft;
 mod entry;
 mod error;
 mod fence;
@@ -25,6 +27,7 @@ mod metrics;
 mod overlay;
 mod read;
 mod record;
+mod runs;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod upkeep;

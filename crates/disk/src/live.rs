@@ -24,7 +24,7 @@ use crate::journal::{Durability, Writer};
 use crate::metrics::timed;
 use crate::overlay::{Overlay, Part};
 use crate::record::{Arriving, DiskRecord, Lease};
-use crate::upkeep::{FOLD_BYTES, Goal};
+use crate::upkeep::{Folding, Goal};
 use crate::{DiskError, DiskState, Held, Run, read};
 
 /// Writers wait when this much is unfolded, which bounds the host's memory and the journal.
@@ -63,8 +63,7 @@ pub(crate) struct Attached {
     pub ended: CancellationToken,
     pub writes_released: Notify,
     pub fold_due: Notify,
-    /// Folds take turns.
-    pub folding: tokio::sync::Mutex<()>,
+    pub folding: Folding,
     /// Set while folds fail for lack of space.
     pub site_full: watch::Sender<Option<DiskError>>,
     budget: Arc<Semaphore>,
@@ -83,6 +82,10 @@ pub(crate) struct State {
     pub end: u64,
     /// The last fold, or the first write after it if that left no entries.
     pub dirty_since: Instant,
+    /// The overlay's stretches when they were last drafted.
+    pub drafted_stretches: usize,
+    /// The bytes that cuts and checkpoints have folded since the last fold in the background.
+    pub folded_in_haste: u64,
     /// The number of [`Held`]s. New writes wait while there is one.
     pub holds: usize,
     /// The positions that cuts still need. The root must not pass any of them.
@@ -122,6 +125,8 @@ impl LiveDisk {
             overlay: recovered.iter().cloned().collect(),
             entries: recovered.into(),
             dirty_since: Instant::now(),
+            drafted_stretches: 0,
+            folded_in_haste: 0,
             holds: 0,
             cuts: Vec::new(),
             detaching: false,
@@ -138,7 +143,7 @@ impl LiveDisk {
             ended: CancellationToken::new(),
             writes_released: Notify::new(),
             fold_due: Notify::new(),
-            folding: tokio::sync::Mutex::new(()),
+            folding: Folding::default(),
             site_full: watch::Sender::new(None),
             budget: Arc::new(Semaphore::new(UNFOLDED_BYTES_MAX)),
         });
@@ -241,6 +246,7 @@ impl LiveDisk {
     }
 
     /// Folds the writes so far and stores the boot profile so far, while the guest runs on.
+    /// The root may lack a write to part of a block that has not arrived.
     pub async fn checkpoint(&self) -> Result<DiskState, DiskError> {
         Ok(self.disk.fold(Goal::Checkpoint).await?.record.state())
     }
@@ -361,7 +367,7 @@ impl Attached {
         }
     }
 
-    fn append(&self, state: &mut State, entry: Arc<Entry>) -> u64 {
+    pub fn append(&self, state: &mut State, entry: Arc<Entry>) -> u64 {
         let was_clean = state.entries.is_empty();
         if was_clean {
             state.dirty_since = Instant::now();
@@ -370,7 +376,7 @@ impl Attached {
         state.overlay.apply(entry.clone());
         state.entries.push_back(entry.clone());
         self.journal.push(entry);
-        if was_clean || state.unfolded_bytes() >= FOLD_BYTES {
+        if was_clean || state.chore().is_some() {
             self.fold_due.notify_one();
         }
         state.end

@@ -24,6 +24,11 @@ impl Overlay {
         self.0.insert(entry.range.clone(), entry);
     }
 
+    /// How many separate stretches have been written.
+    pub fn stretches(&self) -> usize {
+        self.0.len()
+    }
+
     /// Splits `range` into consecutive parts.
     pub fn parts(&self, range: Range<u64>) -> Vec<(Range<u64>, Part)> {
         let mut parts = Vec::new();

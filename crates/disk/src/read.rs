@@ -1,12 +1,16 @@
 //! The bytes of a root with an overlay on top. A range is zero only if a page or a write says so.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use format::{Root, SPAN_BYTES};
+use format::{BLOCK_BYTES, Leaf, Page, Root, SPAN_BYTES};
+use futures::FutureExt;
+use rangemap::RangeSet;
 use tree::{Mapped, ReadError};
 
-use crate::cache::Reader;
+use crate::cache::{Reader, Route};
 use crate::overlay::Part;
 
 static ZEROS: [u8; 128 << 10] = [0; 128 << 10];
@@ -73,8 +77,15 @@ async fn locate(
     pieces: &mut Vec<Piece>,
 ) -> Result<(), ReadError> {
     let mut at = range.start;
+    let mut patched = match reader.route {
+        Route::Site => None,
+        _ => from_patches_alone(reader, root, &range).boxed().await,
+    };
     for span in spans(&range) {
-        let leaf = reader.leaf(root, span).await?;
+        let leaf = match &mut patched {
+            Some(leaves) => Arc::new(leaves.remove(&span).unwrap_or_default()),
+            None => reader.leaf(root, span).await?,
+        };
         for extent in tree::map_leaf(span, &leaf, range.clone()) {
             pieces.extend((extent.offset > at).then(|| Piece::Zeros(extent.offset - at)));
             at = extent.offset + extent.length as u64;
@@ -83,6 +94,35 @@ async fn locate(
     }
     pieces.extend((range.end > at).then(|| Piece::Zeros(range.end - at)));
     Ok(())
+}
+
+/// Leaves that are right for `range`, if the newest patches cover it and are at hand. An arriving
+/// disk can then read what it has written, though the stored leaves are still at the other site.
+async fn from_patches_alone(
+    reader: &Reader,
+    root: Root,
+    range: &Range<u64>,
+) -> Option<BTreeMap<u64, Leaf>> {
+    let top = reader.page_at_hand(root.top.filter(|_| root.level() > 0)?.page).await?;
+    let Page::Branch(top) = &*top else { return None };
+    let blocks = range.start / BLOCK_BYTES as u64..range.end.div_ceil(BLOCK_BYTES as u64);
+    let (mut unknown, mut pages) = (RangeSet::from([blocks.clone()]), Vec::new());
+    for listed in top.patches.iter().rev() {
+        if unknown.overlaps(&listed.range) {
+            let page = reader.page_at_hand(listed.page).await?;
+            let Page::Patch(patch) = &*page else { return None };
+            let changes = &patch.changes[patch.overlapping(blocks.clone())];
+            changes.iter().for_each(|change| unknown.remove(change.blocks()));
+            pages.push(page);
+        }
+    }
+    let mut leaves = unknown.is_empty().then(BTreeMap::new)?;
+    for page in pages.iter().rev() {
+        if let Page::Patch(patch) = &**page {
+            patch.apply(spans(range), &mut leaves);
+        }
+    }
+    Some(leaves)
 }
 
 pub(crate) fn spans(bytes: &Range<u64>) -> Range<u64> {
@@ -103,7 +143,7 @@ pub(crate) async fn status(
     if let Some((span, _)) = leaves.get(STATUS_SPANS_MAX) {
         whole.end = span * SPAN_BYTES;
     }
-    let mut data = rangemap::RangeSet::new();
+    let mut data = RangeSet::new();
     for extent in tree::extents(reader, root, std::slice::from_ref(&whole)).await? {
         data.insert(extent.offset..extent.offset + extent.length as u64);
     }

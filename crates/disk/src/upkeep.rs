@@ -1,26 +1,37 @@
 //! When an attached disk is folded, and how the result reaches the catalog.
 
+use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use catalog::Txn;
-use format::{Root, SPAN_BYTES};
+use format::Root;
 use futures::FutureExt;
 use site::{Hold, HoldRecord};
+use tokio::sync::watch;
 use tokio::time::{Instant, sleep_until};
 
 use crate::DiskError;
 use crate::disks::Need;
+use crate::draft::{Draft, Pending};
+use crate::entry::Entry;
 use crate::error::Backoff;
-use crate::fold::fold;
-use crate::live::Attached;
+use crate::fold::Fold;
+use crate::journal::Durability;
+use crate::live::{Attached, State};
+use crate::overlay::Part;
 use crate::record::{DiskRecord, Kept, close_fold_hold, open_fold_hold};
+use crate::runs::Effort;
 
 /// A fold starts at this much, which is then about the most that a cut has left to store.
-pub(crate) const FOLD_BYTES: u64 = 16 << 20;
+const FOLD_BYTES: u64 = 16 << 20;
 /// It also starts at this age, which frees an idle disk's memory. Each costs two catalog writes.
 const FOLD_AGE: Duration = Duration::from_secs(30);
-/// The unchanged data that even a small fold may cut afresh.
-const COMPACTION_BYTES: u64 = 2 * SPAN_BYTES;
+/// Each separate write takes a chunk, so this many are drafted ahead of the fold. That needs no
+/// catalog write of its own, and leaves a cut little to do.
+const DRAFT_STRETCHES: usize = 128;
+/// The most blocks that a fold carries over. Each is at most eight writes.
+const CARRIED_BLOCKS_MAX: usize = 2048;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Goal<'a> {
@@ -36,6 +47,48 @@ pub(crate) struct Folded {
     pub record: DiskRecord,
 }
 
+/// What a disk's folds share.
+#[derive(Default)]
+pub(crate) struct Folding {
+    /// Folds take turns, and each takes up what the last has left.
+    turn: tokio::sync::Mutex<Option<Begun>>,
+    /// How many folds somebody is waiting for. Work in the background gives way to them.
+    awaited: watch::Sender<usize>,
+}
+
+/// A fold that has not been committed.
+#[derive(Clone)]
+struct Begun {
+    /// Covers the draft's chunks. `None` if there is nothing to store.
+    hold: Option<Hold>,
+    parent_position: u64,
+    draft: Draft,
+}
+
+struct Awaited<'a>(&'a watch::Sender<usize>);
+
+impl Folding {
+    fn awaited(&self) -> Awaited<'_> {
+        self.awaited.send_modify(|count| *count += 1);
+        Awaited(&self.awaited)
+    }
+
+    /// `None` if the work was dropped for a fold that somebody is waiting for.
+    async fn unless_in_the_way<T>(&self, work: impl Future<Output = T>) -> Option<T> {
+        let mut awaited = self.awaited.subscribe();
+        tokio::select! {
+            done = work => Some(done),
+            _ = awaited.wait_for(|count| *count > 0) => None,
+        }
+    }
+}
+
+impl Drop for Awaited<'_> {
+    fn drop(&mut self) {
+        self.0.send_modify(|count| *count -= 1);
+    }
+}
+
 /// What a fold has stored and now commits.
 struct Outcome {
     parent_position: u64,
@@ -47,35 +100,65 @@ struct Outcome {
     hold: Option<Hold>,
 }
 
+pub(crate) enum Chore {
+    Draft,
+    Fold,
+}
+
+impl State {
+    /// How far the root may advance.
+    fn limit(&self) -> u64 {
+        self.cuts.iter().copied().min().unwrap_or(self.end)
+    }
+
+    /// What the writes so far call for, whatever their age. Cuts leave upkeep undone, so they do
+    /// not put off the next fold in the background.
+    pub fn chore(&self) -> Option<Chore> {
+        if self.limit() <= self.folded {
+            None
+        } else if self.unfolded_bytes() + self.folded_in_haste >= FOLD_BYTES {
+            Some(Chore::Fold)
+        } else {
+            (self.overlay.stretches() >= self.drafted_stretches + DRAFT_STRETCHES)
+                .then_some(Chore::Draft)
+        }
+    }
+}
+
 impl Attached {
     pub async fn keep_folding(&self) {
-        let mut backoff = Backoff::default();
         loop {
-            self.fold_wanted().await;
+            if let Chore::Draft = self.next_chore().await {
+                self.draft_ahead().boxed().await;
+                continue;
+            }
+            let mut backoff = Backoff::default();
             while let Err(error) = self.fold(Goal::Background).await {
                 let full = matches!(error, DiskError::Full(_)).then(|| error.clone());
                 self.site_full.send_replace(full);
                 backoff.after(&self.lease.disk, "a fold", &error).await;
             }
             self.site_full.send_replace(None);
-            backoff = Backoff::default();
         }
     }
 
-    async fn fold_wanted(&self) {
+    async fn next_chore(&self) -> Chore {
         loop {
             let due = {
                 let state = self.state.lock();
-                let can_advance = state.cuts.iter().min().unwrap_or(&state.end) > &state.folded;
-                if can_advance && state.unfolded_bytes() >= FOLD_BYTES {
-                    return;
+                let due = (state.limit() > state.folded).then(|| state.dirty_since + FOLD_AGE);
+                match state.chore() {
+                    Some(chore) if due.is_none_or(|due| due > Instant::now()) => return chore,
+                    _ => due,
                 }
-                can_advance.then(|| state.dirty_since + FOLD_AGE)
             };
             tokio::select! {
+                biased;
+                () = self.journal.weakened.notified() => return Chore::Fold,
+                () = sleep_until(due.unwrap_or_else(Instant::now)), if due.is_some() => {
+                    return Chore::Fold;
+                }
                 () = self.fold_due.notified() => {}
-                () = self.journal.weakened.notified() => return,
-                () = sleep_until(due.unwrap_or_else(Instant::now)), if due.is_some() => return,
             }
         }
     }
@@ -89,15 +172,53 @@ impl Attached {
         }
     }
 
+    /// Stores the chunks of the writes so far. If that fails, the next fold will too, and say why.
+    async fn draft_ahead(&self) {
+        let mut turn = self.folding.turn.lock().await;
+        let position = {
+            let mut state = self.state.lock();
+            state.drafted_stretches = state.overlay.stretches();
+            state.limit()
+        };
+        let extend = async {
+            let mut begun = match turn.clone() {
+                Some(begun) => begun,
+                None => self.begin(Goal::Background, true).await?,
+            };
+            // Kept even if it stays empty, so that its hold is opened only once.
+            *turn = Some(begun.clone());
+            let sink = self.shared.sink(begun.hold.as_ref().expect("there is work"), false);
+            let nearby = self.shared.reader(None, Need::Ahead);
+            let pending = begun.draft.pending(&self.entries_before(position))?;
+            begun.draft = begun.draft.extend(&nearby, &sink, pending).await?;
+            sink.finish().await?;
+            *turn = Some(begun);
+            Ok::<_, DiskError>(())
+        };
+        if position > self.state.lock().folded {
+            self.folding.unless_in_the_way(extend).await;
+        }
+    }
+
     /// Safe to cancel, even while it commits: the next fold starts from what the catalog has.
     pub async fn fold(&self, goal: Goal<'_>) -> Result<Folded, DiskError> {
+        let in_background = matches!(goal, Goal::Background);
         let turn = async {
-            let _turn = self.folding.lock().await;
-            let outcome = self.store(goal).boxed().await?;
+            let _awaited = (!in_background).then(|| self.folding.awaited());
+            let (_turn, outcome) = loop {
+                let mut turn = self.folding.turn.lock().await;
+                if let Some(outcome) = self.store(goal, &mut turn).boxed().await? {
+                    break (turn, outcome);
+                }
+            };
             let commit = |tx| self.commit(tx, goal, &outcome);
             let (record, before) = self.shared.site.catalog().transact(commit).await?;
+            let folded_bytes = record.journal.folded - before.folded;
             self.shared.nodes.discard(before.dropped_from(&record.journal));
             self.adopt(&record);
+            let mut state = self.state.lock();
+            state.folded_in_haste =
+                if in_background { 0 } else { state.folded_in_haste + folded_bytes };
             Ok(Folded { root: outcome.root, record })
         };
         let folded = self.unless_ended(turn.boxed()).await;
@@ -107,20 +228,8 @@ impl Attached {
         folded
     }
 
-    async fn store(&self, goal: Goal<'_>) -> Result<Outcome, DiskError> {
-        let (position, advances, has_writes) = {
-            let state = self.state.lock();
-            let limit = state.cuts.iter().copied().min().unwrap_or(state.end);
-            let position = match goal {
-                Goal::Background | Goal::Checkpoint => limit,
-                Goal::Cut { position, .. } => position,
-                Goal::Detach => state.end,
-            };
-            let advances = position <= limit || matches!(goal, Goal::Detach);
-            (position, advances, position > state.folded)
-        };
-        let profile = self.unsaved_profile();
-        let has_work = has_writes || profile.is_some();
+    /// Starts from the catalog's root.
+    async fn begin(&self, goal: Goal<'_>, has_work: bool) -> Result<Begun, DiskError> {
         let begin = |tx| async move {
             let record = self.lease.load(&tx).await?;
             let hold = match goal {
@@ -133,32 +242,109 @@ impl Attached {
         let (parent, hold) = self.shared.site.catalog().transact(begin).await?;
         self.adopt(&parent);
         let parent_position = parent.journal.folded;
-        assert!(parent_position <= position, "a fold passed a position that was still needed");
-        let mut outcome =
-            Outcome { parent_position, position, advances, root: parent.root, profile: None, hold };
-        let Some(hold) = &outcome.hold else { return Ok(outcome) };
+        Ok(Begun { hold, parent_position, draft: Draft::new(parent.root, parent_position) })
+    }
 
-        let entries: Vec<_> = {
+    fn entries_before(&self, position: u64) -> Vec<Arc<Entry>> {
+        let state = self.state.lock();
+        state.entries.iter().take_while(|entry| entry.position < position).cloned().collect()
+    }
+
+    /// Returns `None` if it gave way to another fold, and then leaves its draft in `left`.
+    async fn store(
+        &self,
+        goal: Goal<'_>,
+        left: &mut Option<Begun>,
+    ) -> Result<Option<Outcome>, DiskError> {
+        let (position, advances, has_writes) = {
             let state = self.state.lock();
-            state.entries.iter().take_while(|entry| entry.position < position).cloned().collect()
+            let position = match goal {
+                Goal::Background | Goal::Checkpoint => state.limit(),
+                Goal::Cut { position, .. } => position,
+                Goal::Detach => state.end,
+            };
+            let advances = position <= state.limit() || matches!(goal, Goal::Detach);
+            (position, advances, position > state.folded)
         };
-        let in_background = matches!(goal, Goal::Background);
-        // Compaction must not wait for the link, lengthen a stop, or cost much more than the writes.
-        let compaction_bytes = match goal {
-            _ if parent.arriving.is_some() => 0,
-            Goal::Background => COMPACTION_BYTES + 2 * (position - parent_position),
-            Goal::Cut { .. } => COMPACTION_BYTES,
-            Goal::Checkpoint | Goal::Detach => 0,
+        let profile = self.unsaved_profile();
+        let Begun { hold, parent_position, draft } = match left.take() {
+            Some(begun) => begun,
+            None => self.begin(goal, has_writes || profile.is_some()).await?,
         };
-        let reader = self.shared.reader(parent.arriving.as_ref(), Need::Ahead);
-        let sink = self.shared.sink(hold, !in_background);
-        outcome.root = fold(&reader, &sink, parent.root, &entries, compaction_bytes).await?;
+        assert!(draft.position <= position, "a fold passed a position that was still needed");
+        let mut outcome = Outcome {
+            parent_position,
+            position,
+            advances,
+            root: draft.parent,
+            profile: None,
+            hold,
+        };
+        let Some(hold) = &outcome.hold else { return Ok(Some(outcome)) };
+
+        let arriving = self.state.lock().arriving.clone();
+        let reader = &self.shared.reader(arriving.as_deref(), Need::Ahead);
+        let nearby = &self.shared.reader(None, Need::Ahead);
+        let effort = match goal {
+            Goal::Background => Effort::Full,
+            Goal::Cut { .. } => Effort::Little,
+            Goal::Checkpoint | Goal::Detach => Effort::Least,
+        };
+        let sink = &self.shared.sink(hold, effort != Effort::Full);
+        let mut pending = draft.pending(&self.entries_before(position))?;
+        if matches!(goal, Goal::Background | Goal::Checkpoint) && arriving.is_some() {
+            self.carry_over(&mut pending).await?;
+        }
+        let draft = draft.extend(reader, sink, pending).await?;
+        let fold = Fold { reader, nearby, sink, effort };
+        outcome.root = if effort == Effort::Full {
+            sink.finish().await?;
+            let Some(root) = self.folding.unless_in_the_way(fold.root(draft.clone())).await else {
+                *left = Some(Begun { hold: outcome.hold, parent_position, draft });
+                return Ok(None);
+            };
+            root?
+        } else {
+            fold.root(draft).await?
+        };
         if let Some((profile, sample)) = profile {
-            let stored = tree::write_blob(&*sink, profile.encode().into()).await?;
+            let stored = tree::write_blob(&**sink, profile.encode().into()).await?;
             outcome.profile = Some((stored, sample));
         }
         sink.finish().await?;
-        Ok(outcome)
+        Ok(Some(outcome))
+    }
+
+    /// Keeps a fold, and so in the end the guest's writes, from waiting for the link. Writes to part
+    /// of a block that has not arrived are journalled again, for a later fold. Every later cut has them.
+    async fn carry_over(&self, pending: &mut Pending) -> Result<(), DiskError> {
+        let blocks = pending.unreadable(&self.shared.reader(None, Need::Ahead)).await;
+        let end = {
+            let mut state = self.state.lock();
+            let is_needed_now = !state.cuts.is_empty() || state.detaching;
+            if blocks.is_empty() || blocks.len() > CARRIED_BLOCKS_MAX || is_needed_now {
+                return Ok(());
+            }
+            let parts = blocks.iter().flat_map(|block| state.overlay.parts(block.clone()));
+            for (range, part) in Vec::from_iter(parts) {
+                let data = match part {
+                    Part::Written(bytes) => Some(Bytes::copy_from_slice(&bytes)),
+                    Part::Zeroed => None,
+                    Part::Inherited => continue,
+                };
+                let entry = Entry { position: state.end, range, data, _budget: None };
+                self.append(&mut state, Arc::new(entry));
+            }
+            state.end
+        };
+        blocks.iter().for_each(|block| pending.leave_out(block));
+        let (reader, root) = self.ahead();
+        tokio::spawn(self.ended.clone().run_until_cancelled_owned(async move {
+            let extents = tree::extents(&reader, root, &blocks).await?;
+            reader.warm(&Vec::from_iter(extents.iter().map(|extent| extent.chunk))).await
+        }));
+        // The commit lets go of the first copies, which may have been flushed.
+        self.journal.reach(end, Durability::Synced).await
     }
 
     async fn commit(
@@ -183,6 +369,7 @@ impl Attached {
             (record.profile, record.boot_sample) = (Some(*profile), sample.clone());
         }
         if let Goal::Cut { hold, .. } = goal {
+            hold.require(&tx).await?;
             let roots = [outcome.root].into_iter().chain(record.profile).collect();
             record.cuts.push(Kept { hold: hold.id.clone(), roots });
         }
@@ -204,6 +391,7 @@ impl Attached {
             return;
         }
         (state.root, state.folded, state.dirty_since) = (record.root, folded, Instant::now());
+        state.drafted_stretches = 0;
         let count = state.entries.partition_point(|entry| entry.position < folded);
         let unfolded = state.entries.split_off(count);
         let overlay = std::mem::replace(&mut state.overlay, unfolded.iter().cloned().collect());

@@ -83,8 +83,13 @@ impl Leaf {
         chunks
     }
 
+    /// Replaces the extent's blocks.
+    pub fn insert(&mut self, extent: Extent) {
+        self.replace(extent.block_range(), [extent]);
+    }
+
     pub fn zero(&mut self, blocks: Range<usize>) {
-        self.replace(blocks, Vec::new());
+        self.replace(blocks, []);
     }
 
     /// The extents that touch `blocks`, unclipped.
@@ -105,7 +110,7 @@ impl Leaf {
             ..self.extents.partition_point(|extent| extent.block_range().start < blocks.end)
     }
 
-    fn replace(&mut self, blocks: Range<usize>, with: Vec<Extent>) {
+    fn replace(&mut self, blocks: Range<usize>, with: impl IntoIterator<Item = Extent>) {
         assert!(blocks.end <= SPAN_BLOCKS, "blocks {blocks:?} leave the span");
         let positions = self.positions(&blocks);
         let touched = &self.extents[positions.clone()];

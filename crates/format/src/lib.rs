@@ -10,6 +10,7 @@ mod fingerprint;
 mod leaf;
 mod name;
 mod page;
+mod patch;
 pub mod profile;
 mod root;
 
@@ -19,6 +20,7 @@ pub use fingerprint::Fingerprint;
 pub use leaf::{Extent, Leaf};
 pub use name::{BadName, Name};
 pub use page::{Branch, Malformed, Page};
+pub use patch::{Change, Patch, PatchRef};
 pub use profile::Profile;
 pub use root::{PageRef, Root};
 

@@ -1,23 +1,35 @@
 //! The pages of a map, and their encoding.
 //!
 //! ```text
-//! page   = version:u8 level:u8 entry+          level 0 is a leaf
+//! page   = 1:u8 0:u8 leaf+
+//!        | 1:u8 level:u8 branch+
+//!        | 2:u8 level:u8 count:u16le patch{count} branch*      a top page with patches
 //! leaf   = block:u16le blocks:u8 chunk_block:u8 chunk_blocks:u8 chunk:32
 //! branch = slot:u8 blocks:u64le page:32
+//! patch  = first_block:u64le end_block:u64le blocks:u64le changes:u16le leaves:u16le page:32
 //! ```
 //!
-//! A page does not say where on the disk it lies, so equal spans share one page. There is no empty
-//! page: a range with no data has no entry in its parent.
+//! These pages do not say where on the disk they lie, so equal spans share one page. There is no empty
+//! page: a range with no data has no entry in its parent. [`Patch`] is the remaining kind of page.
 
 use std::collections::BTreeMap;
 
 use bytes::{Buf, BufMut};
 
 use crate::root::LEVEL_MAX;
-use crate::{CHUNK_BLOCKS_MAX, Chunk, Extent, FANOUT, Fingerprint, Leaf, PageRef, SPAN_BLOCKS};
+use crate::{
+    CHUNK_BLOCKS_MAX, Chunk, Extent, FANOUT, Fingerprint, Leaf, PageRef, Patch, PatchRef,
+    SPAN_BLOCKS,
+};
 
 const VERSION: u8 = 1;
-const LEAF_ENTRY_BYTES: usize = 37;
+/// A release that would overlook patches refuses these pages.
+const PATCHED_VERSION: u8 = 2;
+const PATCH_LEVEL: u8 = u8::MAX;
+pub(crate) const PATCH_HEADER: [u8; 2] = [PATCHED_VERSION, PATCH_LEVEL];
+/// An extent without its place.
+const SLICE_BYTES: usize = 35;
+const LEAF_ENTRY_BYTES: usize = 2 + SLICE_BYTES;
 const BRANCH_ENTRY_BYTES: usize = 41;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, thiserror::Error)]
@@ -30,27 +42,45 @@ pub struct Branch {
     pub level: u8,
     /// By slot. Slot `n` covers the `n`th 256th of this page's range.
     pub children: BTreeMap<u8, PageRef>,
+    /// What lies over the leaves below, oldest first. Only a top page has any.
+    pub patches: Vec<PatchRef>,
 }
 
 #[derive(Debug, Clone, PartialEq, Eq)]
 pub enum Page {
     Leaf(Leaf),
     Branch(Branch),
+    Patch(Patch),
 }
 
 impl Page {
+    /// A patch is on a level of its own.
     pub fn level(&self) -> u8 {
         match self {
             Self::Leaf(_) => 0,
             Self::Branch(branch) => branch.level,
+            Self::Patch(_) => PATCH_LEVEL,
         }
     }
 
-    /// The chunks or pages directly below, in disk order. One may appear more than once.
+    /// The chunks or pages directly below, in disk order and with any patches last. One may appear more than once.
     pub fn children(&self) -> Vec<Fingerprint> {
         match self {
             Self::Leaf(leaf) => leaf.extents.iter().map(|extent| extent.chunk).collect(),
-            Self::Branch(branch) => branch.children.values().map(|child| child.page).collect(),
+            Self::Branch(branch) => {
+                let children = branch.children.values().map(|child| child.page);
+                children.chain(branch.patches.iter().map(|patch| patch.page)).collect()
+            }
+            Self::Patch(patch) => patch.extents().map(|(_, _, extent)| extent.chunk).collect(),
+        }
+    }
+
+    /// What it says of chunks of data, which for a branch is nothing.
+    pub fn extents(&self) -> Vec<Extent> {
+        match self {
+            Self::Leaf(leaf) => leaf.extents.clone(),
+            Self::Branch(_) => Vec::new(),
+            Self::Patch(patch) => patch.extents().map(|(_, _, extent)| *extent).collect(),
         }
     }
 
@@ -59,7 +89,16 @@ impl Page {
         match self {
             Self::Leaf(leaf) => leaf.encode(),
             Self::Branch(branch) => branch.encode(),
+            Self::Patch(patch) => {
+                let (PatchRef { page, blocks, .. }, chunk) = patch.encode()?;
+                Some((PageRef { page, blocks }, chunk))
+            }
         }
+    }
+
+    /// False for most pages, without decoding them.
+    pub fn may_list_patches(chunk: &Chunk) -> bool {
+        chunk.bytes().first() == Some(&PATCHED_VERSION)
     }
 
     pub fn decode(chunk: &Chunk) -> Result<Self, Malformed> {
@@ -74,8 +113,36 @@ impl Page {
             [VERSION, level @ 1..=LEVEL_MAX, entries @ ..] => {
                 Branch::parse(*level, entries).map(Self::Branch)
             }
+            [PATCHED_VERSION, PATCH_LEVEL, entries @ ..] => Patch::parse(entries).map(Self::Patch),
+            [PATCHED_VERSION, level @ 1..=LEVEL_MAX, low, high, entries @ ..] => {
+                let count = usize::from(u16::from_le_bytes([*low, *high]));
+                let (patches, entries) = entries.split_at_checked(count * PatchRef::BYTES)?;
+                let patches = patches.as_chunks().0.iter().map(PatchRef::parse);
+                let patches = patches.collect::<Option<_>>().filter(|_| count > 0)?;
+                Some(Self::Branch(Branch { patches, ..Branch::parse(*level, entries)? }))
+            }
             _ => None,
         }
+    }
+}
+
+impl Extent {
+    /// Encodes all but its place.
+    pub(crate) fn put_slice(&self, bytes: &mut Vec<u8>) {
+        bytes.extend([self.blocks, self.chunk_block, self.chunk_blocks]);
+        bytes.extend(self.chunk.as_bytes());
+    }
+
+    pub(crate) fn parse(block: u16, slice: &[u8; SLICE_BYTES]) -> Option<Self> {
+        let [blocks, chunk_block, chunk_blocks, chunk @ ..] = *slice;
+        let chunk = Fingerprint::from_bytes(chunk);
+        let extent = Self { block, blocks, chunk, chunk_block, chunk_blocks };
+        let valid = blocks > 0
+            && extent.block_range().end <= SPAN_BLOCKS
+            && usize::from(chunk_block) + usize::from(blocks) <= chunk_blocks.into()
+            && usize::from(chunk_blocks) <= CHUNK_BLOCKS_MAX
+            && !chunk.is_page();
+        valid.then_some(extent)
     }
 }
 
@@ -86,8 +153,7 @@ impl Leaf {
         bytes.extend([VERSION, 0]);
         for extent in &self.extents {
             bytes.put_u16_le(extent.block);
-            bytes.extend([extent.blocks, extent.chunk_block, extent.chunk_blocks]);
-            bytes.extend(extent.chunk.as_bytes());
+            extent.put_slice(&mut bytes);
         }
         finish(bytes, self.blocks())
     }
@@ -96,26 +162,12 @@ impl Leaf {
         let (entries, []) = entries.as_chunks::<LEAF_ENTRY_BYTES>() else { return None };
         let mut extents = Vec::with_capacity(entries.len());
         let mut free_from = 0;
-        for entry in entries {
-            let mut entry = &entry[..];
-            let extent = Extent {
-                block: entry.get_u16_le(),
-                blocks: entry.get_u8(),
-                chunk_block: entry.get_u8(),
-                chunk_blocks: entry.get_u8(),
-                chunk: Fingerprint::from_bytes(entry.try_into().ok()?),
-            };
-            let range = extent.block_range();
-            let valid = !range.is_empty()
-                && range.start >= free_from
-                && range.end <= SPAN_BLOCKS
-                && usize::from(extent.chunk_block) + range.len() <= extent.chunk_blocks.into()
-                && usize::from(extent.chunk_blocks) <= CHUNK_BLOCKS_MAX
-                && !extent.chunk.is_page();
-            if !valid {
+        for [low, high, slice @ ..] in entries {
+            let extent = Extent::parse(u16::from_le_bytes([*low, *high]), slice)?;
+            if usize::from(extent.block) < free_from {
                 return None;
             }
-            free_from = range.end;
+            free_from = extent.block_range().end;
             extents.push(extent);
         }
         Some(Self { extents })
@@ -123,16 +175,30 @@ impl Leaf {
 }
 
 impl Branch {
+    pub fn new(level: u8, children: BTreeMap<u8, PageRef>) -> Self {
+        Self { level, children, patches: Vec::new() }
+    }
+
     /// See [`Page::encode`].
     pub fn encode(&self) -> Option<(PageRef, Chunk)> {
         let mut bytes = Vec::with_capacity(2 + self.children.len() * BRANCH_ENTRY_BYTES);
-        bytes.extend([VERSION, self.level]);
+        if self.patches.is_empty() {
+            bytes.extend([VERSION, self.level]);
+        } else {
+            bytes.extend([PATCHED_VERSION, self.level]);
+            bytes.put_u16_le(self.patches.len() as u16);
+            self.patches.iter().for_each(|patch| patch.put(&mut bytes));
+        }
         for (slot, child) in &self.children {
             bytes.put_u8(*slot);
             bytes.put_u64_le(child.blocks);
             bytes.extend(child.page.as_bytes());
         }
-        finish(bytes, self.children.values().map(|child| child.blocks).sum())
+        assert!(bytes.len() <= crate::CHUNK_BYTES_MAX, "a top page has too many patches");
+        // Only the leaves could tell whether a change adds a block or replaces one.
+        let changes = self.patches.iter().map(|patch| u64::from(patch.changes)).sum::<u64>();
+        let blocks: u64 = self.children.values().map(|child| child.blocks).sum();
+        finish(bytes, blocks.max(changes).max(self.patches.len() as u64))
     }
 
     /// How many spans each child covers.
@@ -142,7 +208,7 @@ impl Branch {
 
     fn parse(level: u8, entries: &[u8]) -> Option<Self> {
         let (entries, []) = entries.as_chunks::<BRANCH_ENTRY_BYTES>() else { return None };
-        let mut branch = Self { level, children: BTreeMap::new() };
+        let mut branch = Self::new(level, BTreeMap::new());
         let blocks_max = branch.spans_per_child() * SPAN_BLOCKS as u64;
         let mut last_slot = None;
         for entry in entries {

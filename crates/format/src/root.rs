@@ -38,7 +38,7 @@ impl Root {
             .unwrap_or(LEVEL_MAX)
     }
 
-    /// The bytes in blocks that are not zero.
+    /// The bytes in blocks that are not zero. It is an estimate if the map has patches.
     pub fn data_bytes(&self) -> u64 {
         self.top.map_or(0, |top| top.blocks.saturating_mul(BLOCK_BYTES as u64))
     }

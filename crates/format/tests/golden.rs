@@ -23,7 +23,7 @@ fn text() -> Chunk {
 fn the_same_bytes_give_the_same_pages() {
     let (leaf, _) = Leaf::cut(disk());
     let (leaf_ref, leaf_page) = leaf.encode().unwrap();
-    let branch = Branch { level: 1, children: [(0, leaf_ref), (200, leaf_ref)].into() };
+    let branch = Branch::new(1, [(0, leaf_ref), (200, leaf_ref)].into());
     let (top, branch_page) = branch.encode().unwrap();
     assert_eq!(leaf_page.bytes(), LEAF);
     assert_eq!(branch_page.bytes(), BRANCH);

@@ -8,7 +8,7 @@ use rpc::{Method, RpcError};
 use serde::{Deserialize, Serialize};
 use site::Holder;
 
-use crate::maps::Placed;
+use crate::maps::{Listed, Placed};
 use crate::wire::Disk;
 use crate::{Class, Guide, LinkError, Stats, Transfer, Usage};
 
@@ -98,6 +98,8 @@ pub enum Part {
     /// As [`Part::Chunks`], for a guest that has this many bytes of its profile to read first. They
     /// are left to staging while that goes on.
     Ahead(Vec<Fingerprint>, u64),
+    /// These patches and all their chunks. The patches are then sealed.
+    Patches(Disk, Vec<Listed>),
 }
 
 impl Method for Task {

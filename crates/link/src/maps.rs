@@ -7,7 +7,8 @@ use std::sync::Arc;
 
 use bytes::Bytes;
 use format::{
-    BLOCK_BYTES, Chunk, Extent, FANOUT, Fingerprint, Leaf, Page, PageRef, Root, SPAN_BYTES,
+    BLOCK_BYTES, Change, Chunk, Extent, FANOUT, Fingerprint, Leaf, Page, PageRef, Patch, PatchRef,
+    Root, SPAN_BYTES,
 };
 use futures::future::join_all;
 use quick_cache::sync::{Cache, DefaultLifecycle};
@@ -128,8 +129,51 @@ pub fn children(page: &Chunk, level: u8, position: u64) -> Result<Vec<Placed>, R
 pub fn extents(page: &Chunk) -> Result<Vec<Extent>, ReadError> {
     match Page::decode(page)? {
         Page::Leaf(leaf) => Ok(leaf.extents),
-        Page::Branch(_) => Err(ReadError::Malformed(page.id())),
+        _ => Err(ReadError::Malformed(page.id())),
     }
+}
+
+/// A patch's place in its top page's list, and its page.
+pub type Listed = (u16, Fingerprint);
+
+/// Empty for any page but a top one.
+pub fn patch_refs(page: &Chunk) -> Result<Vec<PatchRef>, ReadError> {
+    if !Page::may_list_patches(page) {
+        return Ok(Vec::new());
+    }
+    match Page::decode(page)? {
+        Page::Branch(branch) => Ok(branch.patches),
+        _ => Err(ReadError::Malformed(page.id())),
+    }
+}
+
+pub fn patch(page: &Chunk) -> Result<Patch, ReadError> {
+    match Page::decode(page)? {
+        Page::Patch(patch) => Ok(patch),
+        _ => Err(ReadError::Malformed(page.id())),
+    }
+}
+
+/// The span and extent of each change that is named by its patch's place and its own.
+pub async fn patched(
+    pages: &Pages,
+    root: Root,
+    changes: &[(u16, u16)],
+) -> Result<HashMap<(u16, u16), (u64, Extent)>, ReadError> {
+    if changes.is_empty() {
+        return Ok(HashMap::new());
+    }
+    let numbers = BTreeSet::from_iter(changes.iter().map(|(patch, _)| *patch));
+    let listed = (0..).zip(tree::patch_refs(pages, root).await?);
+    let (numbers, refs): (Vec<u16>, Vec<_>) = listed.filter(|(at, _)| numbers.contains(at)).unzip();
+    let patches: HashMap<_, _> =
+        numbers.into_iter().zip(tree::patches(pages, &refs).await?).collect();
+    let find =
+        |place: &(u16, u16)| match patches.get(&place.0)?.changes.get(usize::from(place.1))? {
+            Change::Data { span, extent } => Some((*place, (*span, *extent))),
+            Change::Zeros(_) => None,
+        };
+    Ok(changes.iter().filter_map(find).collect())
 }
 
 pub fn ids(pages: &[Placed]) -> Vec<Fingerprint> {

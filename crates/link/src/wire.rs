@@ -31,6 +31,11 @@ pub enum Item {
         span: u64,
         extent: u16,
     },
+    /// As [`Item::At`], for a change in one of the patches that the disk's top page lists.
+    Patched {
+        patch: u16,
+        change: u16,
+    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]

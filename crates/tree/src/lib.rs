@@ -8,6 +8,9 @@ mod store;
 mod write;
 
 pub use memory::Memory;
-pub use read::{Mapped, assemble, extents, leaf_refs, leaves, map_leaf, read, read_blob};
+pub use read::{
+    Mapped, assemble, extents, leaf_refs, leaves, map_leaf, patch_refs, patches, read, read_blob,
+    stored_leaves,
+};
 pub use store::{ChunkSink, ChunkSource, ReadError, UpdateError, WriteError};
-pub use write::{build, update, write_blob, write_span};
+pub use write::{build, repatch, update, write_blob, write_span};

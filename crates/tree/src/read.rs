@@ -1,10 +1,13 @@
 //! From byte ranges to leaves, extents and bytes.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::ops::Range;
+use std::sync::Arc;
 
 use bytes::Bytes;
-use format::{BLOCK_BYTES, Branch, Chunk, Fingerprint, Leaf, Page, PageRef, Root, SPAN_BYTES};
+use format::{
+    BLOCK_BYTES, Branch, Chunk, Fingerprint, Leaf, Page, PageRef, Patch, PatchRef, Root, SPAN_BYTES,
+};
 
 use crate::{ChunkSource, ReadError};
 
@@ -19,64 +22,14 @@ pub struct Mapped {
     pub chunk_offset: usize,
 }
 
-/// Walks down to the leaves of `spans`, which are sorted and disjoint. `visit` sees each branch on
-/// the way, with its position among the pages of its level.
-pub(crate) async fn descend(
-    source: &dyn ChunkSource,
-    root: Root,
-    spans: &[Range<u64>],
-    mut visit: impl FnMut(u64, Branch),
-) -> Result<Vec<(u64, PageRef)>, ReadError> {
-    let wanted = |covered: Range<u64>| {
-        let first = spans.partition_point(|range| range.end <= covered.start);
-        spans.get(first).is_some_and(|range| range.start < covered.end)
-    };
-    let top = root.top.filter(|_| wanted(0..root.spans()));
-    let mut frontier: Vec<(u64, PageRef)> = top.map(|top| (0, top)).into_iter().collect();
-    for level in (1..=root.level()).rev() {
-        let pages = fetch(source, &frontier).await?;
-        let mut below = Vec::new();
-        for ((position, parent), page) in frontier.into_iter().zip(pages) {
-            let branch = match page {
-                Page::Branch(branch) if branch.level == level => branch,
-                _ => return Err(ReadError::Malformed(parent.page)),
-            };
-            let width = branch.spans_per_child();
-            for (slot, child) in &branch.children {
-                let position = position * format::FANOUT + u64::from(*slot);
-                if wanted(position * width..(position + 1) * width) {
-                    below.push((position, *child));
-                }
-            }
-            visit(position, branch);
-        }
-        frontier = below;
-    }
-    Ok(frontier)
+/// Whether any of `spans`, which are sorted and disjoint, lies in `covered`.
+fn touches(spans: &[Range<u64>], covered: Range<u64>) -> bool {
+    let first = spans.partition_point(|range| range.end <= covered.start);
+    spans.get(first).is_some_and(|range| range.start < covered.end)
 }
 
-async fn fetch(source: &dyn ChunkSource, refs: &[(u64, PageRef)]) -> Result<Vec<Page>, ReadError> {
-    let ids: Vec<_> = refs.iter().map(|(_, page)| page.page).collect();
-    get(source, &ids).await?.iter().map(|chunk| Ok(Page::decode(chunk)?)).collect()
-}
-
-/// A short or reordered answer would otherwise read as zeros, or as another part of the disk.
-async fn get(source: &dyn ChunkSource, ids: &[Fingerprint]) -> Result<Vec<Chunk>, ReadError> {
-    if ids.is_empty() {
-        return Ok(Vec::new());
-    }
-    let chunks = source.get(ids).await?;
-    assert!(chunks.iter().map(Chunk::id).eq(ids.iter().copied()), "a source answers in order");
-    Ok(chunks)
-}
-
-/// The leaf page of each span that `ranges` (of bytes, in any order) touch and that holds data,
-/// by ascending span number. Only branch pages are read.
-pub async fn leaf_refs(
-    source: &dyn ChunkSource,
-    root: Root,
-    ranges: &[Range<u64>],
-) -> Result<Vec<(u64, PageRef)>, ReadError> {
+/// The spans that these bytes lie in, sorted and disjoint.
+fn spans_of(ranges: &[Range<u64>]) -> Vec<Range<u64>> {
     let mut touched: Vec<_> = ranges
         .iter()
         .filter(|range| !range.is_empty())
@@ -90,22 +43,144 @@ pub async fn leaf_refs(
         }
         joins
     });
-    descend(source, root, &touched, |_, _| ()).await
+    touched
+}
+
+/// Walks down to the leaves of `spans`, which are sorted and disjoint. `visit` sees each branch on
+/// the way, with its position among the pages of its level.
+pub(crate) async fn descend(
+    source: &dyn ChunkSource,
+    root: Root,
+    spans: &[Range<u64>],
+    mut visit: impl FnMut(u64, &Branch),
+) -> Result<Vec<(u64, PageRef)>, ReadError> {
+    let top = root.top.filter(|_| touches(spans, 0..root.spans()));
+    let mut frontier: Vec<(u64, PageRef)> = top.map(|top| (0, top)).into_iter().collect();
+    for level in (1..=root.level()).rev() {
+        let pages = fetch(source, &frontier).await?;
+        let mut below = Vec::new();
+        for ((position, parent), page) in frontier.into_iter().zip(pages) {
+            let may_have_patches = level == root.level();
+            let branch = match &*page {
+                Page::Branch(branch)
+                    if branch.level == level && (may_have_patches || branch.patches.is_empty()) =>
+                {
+                    branch
+                }
+                _ => return Err(ReadError::Malformed(parent.page)),
+            };
+            let width = branch.spans_per_child();
+            for (slot, child) in &branch.children {
+                let position = position * format::FANOUT + u64::from(*slot);
+                if touches(spans, position * width..(position + 1) * width) {
+                    below.push((position, *child));
+                }
+            }
+            visit(position, branch);
+        }
+        frontier = below;
+    }
+    Ok(frontier)
+}
+
+async fn fetch(
+    source: &dyn ChunkSource,
+    refs: &[(u64, PageRef)],
+) -> Result<Vec<Arc<Page>>, ReadError> {
+    source.pages(&Vec::from_iter(refs.iter().map(|(_, page)| page.page))).await
+}
+
+/// A short or reordered answer would otherwise read as zeros, or as another part of the disk.
+pub(crate) async fn get(
+    source: &(impl ChunkSource + ?Sized),
+    ids: &[Fingerprint],
+) -> Result<Vec<Chunk>, ReadError> {
+    if ids.is_empty() {
+        return Ok(Vec::new());
+    }
+    let chunks = source.get(ids).await?;
+    assert!(chunks.iter().map(Chunk::id).eq(ids.iter().copied()), "a source answers in order");
+    Ok(chunks)
+}
+
+/// The stored leaf of each span that `ranges` (of bytes, in any order) touch and that has one, by
+/// ascending span number. Only branch pages are read, and patches are left out.
+pub async fn leaf_refs(
+    source: &dyn ChunkSource,
+    root: Root,
+    ranges: &[Range<u64>],
+) -> Result<Vec<(u64, PageRef)>, ReadError> {
+    descend(source, root, &spans_of(ranges), |_, _| ()).await
 }
 
 /// As [`leaf_refs`], with the leaves read. They take about a thousandth of the bytes they describe.
-pub async fn leaves(
+pub async fn stored_leaves(
     source: &dyn ChunkSource,
     root: Root,
     ranges: &[Range<u64>],
 ) -> Result<Vec<(u64, Leaf)>, ReadError> {
     let refs = leaf_refs(source, root, ranges).await?;
     let pages = fetch(source, &refs).await?;
-    let leaves = refs.into_iter().zip(pages).map(|((span, parent), page)| match page {
+    refs.into_iter().zip(pages).map(as_leaf).collect()
+}
+
+fn as_leaf(((span, parent), page): ((u64, PageRef), Arc<Page>)) -> Result<(u64, Leaf), ReadError> {
+    match Arc::unwrap_or_clone(page) {
         Page::Leaf(leaf) => Ok((span, leaf)),
-        Page::Branch(_) => Err(ReadError::Malformed(parent.page)),
-    });
-    leaves.collect()
+        _ => Err(ReadError::Malformed(parent.page)),
+    }
+}
+
+/// What the disk holds in each span that `ranges` touch and that is not all zeros: its stored leaf
+/// with the map's patches applied. Patches are read together with the leaves.
+pub async fn leaves(
+    source: &dyn ChunkSource,
+    root: Root,
+    ranges: &[Range<u64>],
+) -> Result<Vec<(u64, Leaf)>, ReadError> {
+    let (spans, mut patches) = (spans_of(ranges), Vec::new());
+    let note_patches = |_, branch: &Branch| {
+        let over = branch.patches.iter().filter(|patch| touches(&spans, patch.spans()));
+        patches.extend(over.map(|patch| (patch.page, patch.spans())));
+    };
+    let refs = descend(source, root, &spans, note_patches).await?;
+    let ids = refs.iter().map(|(_, leaf)| leaf.page).chain(patches.iter().map(|(id, _)| *id));
+    let mut pages = source.pages(&Vec::from_iter(ids)).await?.into_iter();
+    let mut leaves: BTreeMap<_, _> =
+        refs.into_iter().zip(&mut pages).map(as_leaf).collect::<Result<_, _>>()?;
+    for ((id, covered), page) in patches.into_iter().zip(pages) {
+        let Page::Patch(patch) = &*page else { return Err(ReadError::Malformed(id)) };
+        let first = spans.partition_point(|range| range.end <= covered.start);
+        for range in spans[first..].iter().take_while(|range| range.start < covered.end) {
+            patch.apply(range.clone(), &mut leaves);
+        }
+    }
+    Ok(leaves.into_iter().filter(|(_, leaf)| !leaf.extents.is_empty()).collect())
+}
+
+/// The patches that the map's top page lists, oldest first.
+pub async fn patch_refs(source: &dyn ChunkSource, root: Root) -> Result<Vec<PatchRef>, ReadError> {
+    Ok(top_branch(source, root).await?.map(|top| top.patches).unwrap_or_default())
+}
+
+pub(crate) async fn top_branch(
+    source: &dyn ChunkSource,
+    root: Root,
+) -> Result<Option<Branch>, ReadError> {
+    let Some(top) = root.top.filter(|_| root.level() > 0) else { return Ok(None) };
+    match source.pages(&[top.page]).await?.pop().map(Arc::unwrap_or_clone) {
+        Some(Page::Branch(branch)) if branch.level == root.level() => Ok(Some(branch)),
+        _ => Err(ReadError::Malformed(top.page)),
+    }
+}
+
+pub async fn patches(source: &dyn ChunkSource, refs: &[PatchRef]) -> Result<Vec<Patch>, ReadError> {
+    let ids = Vec::from_iter(refs.iter().map(|patch| patch.page));
+    let as_patch = |(page, id): (Arc<Page>, &Fingerprint)| match Arc::unwrap_or_clone(page) {
+        Page::Patch(patch) => Ok(patch),
+        _ => Err(ReadError::Malformed(*id)),
+    };
+    source.pages(&ids).await?.into_iter().zip(&ids).map(as_patch).collect()
 }
 
 /// The parts of the byte range `range` that span number `span` keeps in chunks.

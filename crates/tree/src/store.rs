@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use format::{Chunk, Fingerprint, Malformed};
+use format::{Chunk, Fingerprint, Malformed, Page};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -45,6 +45,12 @@ pub enum UpdateError {
 pub trait ChunkSource: Send + Sync {
     /// One chunk for each id, in the same order. An id may be repeated.
     async fn get(&self, ids: &[Fingerprint]) -> Result<Vec<Chunk>, ReadError>;
+
+    /// As [`Self::get`], decoded. A source may keep what it has decoded.
+    async fn pages(&self, ids: &[Fingerprint]) -> Result<Vec<Arc<Page>>, ReadError> {
+        let chunks = crate::read::get(self, ids).await?;
+        chunks.iter().map(|chunk| Ok(Arc::new(Page::decode(chunk)?))).collect()
+    }
 }
 
 #[async_trait]
@@ -60,5 +66,9 @@ pub trait ChunkSink: Send + Sync {
 impl<S: ChunkSource + ?Sized> ChunkSource for Arc<S> {
     async fn get(&self, ids: &[Fingerprint]) -> Result<Vec<Chunk>, ReadError> {
         S::get(self, ids).await
+    }
+
+    async fn pages(&self, ids: &[Fingerprint]) -> Result<Vec<Arc<Page>>, ReadError> {
+        S::pages(self, ids).await
     }
 }

@@ -3,10 +3,10 @@
 use std::collections::{BTreeMap, HashMap};
 
 use bytes::Bytes;
-use format::{Branch, Chunk, FANOUT, Leaf, PageRef, Root, SPAN_BYTES};
+use format::{Branch, Chunk, FANOUT, Leaf, PageRef, PatchRef, Root, SPAN_BYTES};
 use futures::{StreamExt, TryStreamExt, stream};
 
-use crate::read::descend;
+use crate::read::{descend, top_branch};
 use crate::{ChunkSink, ChunkSource, UpdateError, WriteError};
 
 const BLOB_SPANS_IN_FLIGHT: usize = 8;
@@ -38,7 +38,8 @@ pub async fn build(
     Ok(root)
 }
 
-/// Replaces the leaves of some spans (`None` for zeros), and stores the branches that change.
+/// Replaces the stored leaves of some spans (`None` for zeros), and stores the branches that change.
+/// The map's patches stay, and so lie over the new leaves.
 ///
 /// The caller stores the new leaves and their chunks. Nothing is sealed, because what the new
 /// branches inherit from `root` has not been checked.
@@ -48,12 +49,26 @@ pub async fn update(
     root: Root,
     changed: BTreeMap<u64, Option<PageRef>>,
 ) -> Result<Root, UpdateError> {
+    repatch(source, sink, root, changed, crate::patch_refs(source, root).await?).await
+}
+
+/// As [`update`], with `patches` in place of the map's. A map of one span can have none.
+pub async fn repatch(
+    source: &dyn ChunkSource,
+    sink: &dyn ChunkSink,
+    root: Root,
+    changed: BTreeMap<u64, Option<PageRef>>,
+    patches: Vec<PatchRef>,
+) -> Result<Root, UpdateError> {
     let spans: Vec<_> = changed.keys().map(|span| *span..span + 1).collect();
-    let mut branches = HashMap::new();
+    let (level, mut branches) = (root.level(), HashMap::new());
+    assert!(level > 0 || patches.is_empty(), "a leaf cannot list patches");
     descend(source, root, &spans, |position, branch| {
-        branches.insert((branch.level, position), branch);
+        branches.insert((branch.level, position), branch.clone());
     })
     .await?;
+    let children = top_branch(source, root).await?.map(|top| top.children).unwrap_or_default();
+    branches.insert((level, 0), Branch { level, children, patches });
     let (root, levels) = rebuild(root, branches, changed);
     let pages = levels.concat();
     if !pages.is_empty() {
@@ -62,7 +77,7 @@ pub async fn update(
     Ok(root)
 }
 
-/// The new root and its new pages by level, given every old branch above a changed leaf.
+/// The new root and its new pages by level, given the top and every old branch above a changed leaf.
 fn rebuild(
     root: Root,
     mut old: HashMap<(u8, u64), Branch>,
@@ -71,11 +86,12 @@ fn rebuild(
     assert!(changed.keys().all(|span| *span < root.spans()), "a leaf lies past the end");
     let mut levels = Vec::new();
     for level in 1..=root.level() {
-        let mut branches = BTreeMap::new();
+        let top = if level == root.level() { old.remove(&(level, 0)) } else { None };
+        let mut branches = BTreeMap::from_iter(top.map(|top| (0, top)));
         for (position, child) in changed {
             let (parent, slot) = (position / FANOUT, (position % FANOUT) as u8);
             let branch = branches.entry(parent).or_insert_with(|| {
-                old.remove(&(level, parent)).unwrap_or(Branch { level, children: BTreeMap::new() })
+                old.remove(&(level, parent)).unwrap_or(Branch::new(level, BTreeMap::new()))
             });
             match child {
                 Some(child) => branch.children.insert(slot, child),

@@ -120,7 +120,7 @@ async fn branches(
             return Err(Code::Invalid.because("a branch needs children of one level, up to 2"));
         }
         let children = children.into_iter().map(|(slot, child)| (slot, child.page)).collect();
-        let (page, chunk) = Branch { level: below + 1, children }.encode().expect("not empty");
+        let (page, chunk) = Branch::new(below + 1, children).encode().expect("not empty");
         receipts.push(signer.receipt(page, below + 1));
         pages.push(chunk);
     }

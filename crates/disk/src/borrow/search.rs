@@ -164,6 +164,6 @@ impl Shared {
 fn decode(page: &Chunk) -> Result<Leaf, ReadError> {
     match Page::decode(page)? {
         Page::Leaf(leaf) => Ok(leaf),
-        Page::Branch(_) => Err(ReadError::Malformed(page.id())),
+        _ => Err(ReadError::Malformed(page.id())),
     }
 }

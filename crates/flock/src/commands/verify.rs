@@ -88,13 +88,8 @@ async fn check(site: &Site, ids: &[Fingerprint], depth: Depth) -> Result<Checked
     };
     let pages: Vec<_> = found.iter().map(|chunk| Page::decode(chunk.as_ref()?).ok()).collect();
     let mut sizes: BTreeMap<_, _> = ids.iter().map(|id| (*id, 0)).collect();
-    for page in &pages {
-        if let Some(Page::Leaf(leaf)) = page {
-            let size = |blocks| u64::from(blocks) * BLOCK_BYTES as u64;
-            sizes.extend(
-                leaf.extents.iter().map(|extent| (extent.chunk, size(extent.chunk_blocks))),
-            );
-        }
+    for extent in pages.iter().flatten().flat_map(Page::extents) {
+        sizes.insert(extent.chunk, u64::from(extent.chunk_blocks) * BLOCK_BYTES as u64);
     }
     let all: Vec<_> = sizes.keys().copied().collect();
     let counts = match depth {
@@ -104,9 +99,7 @@ async fn check(site: &Site, ids: &[Fingerprint], depth: Depth) -> Result<Checked
     let copies: HashMap<_, _> = all.into_iter().zip(counts).collect();
     let judge = |page: Option<Page>| match page {
         Some(page @ Page::Branch(_)) => Found::Branch(page.children().into_iter().collect()),
-        Some(Page::Leaf(leaf)) if leaf.extents.iter().all(|extent| copies[&extent.chunk] > 0) => {
-            Found::Whole
-        }
+        Some(page) if page.extents().iter().all(|extent| copies[&extent.chunk] > 0) => Found::Whole,
         _ => Found::Damaged,
     };
     let mut checked = Checked {

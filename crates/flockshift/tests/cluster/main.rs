@@ -25,6 +25,7 @@ mod move_kernels;
 mod nbd_tools;
 mod networks;
 mod node_folders;
+mod patched_disks;
 mod protect;
 mod release_fixture;
 mod safe_defaults;

@@ -15,12 +15,14 @@ use tokio::sync::{Semaphore, mpsc};
 
 use super::loads::{Chunks, Load, Loads};
 use super::output::Output;
+use super::patches::{Granting, Patches};
 use crate::{Error, Progress, blocking, cores, spawn};
 
 const DISKS_AT_ONCE: usize = 32;
 /// Rows in progress, beyond one for each core: they cover the latency of the site and the files.
 const ROWS_SPARE: usize = 12;
 const WRITES_AT_ONCE: usize = 16;
+const OUT_OF_PLACE: &str = "a map page is out of place";
 
 #[derive(Clone)]
 pub struct Fetch(Arc<Shared>);
@@ -39,6 +41,13 @@ struct Span {
     leaf: Leaf,
     /// One for each extent.
     grants: Vec<Grant>,
+}
+
+/// One disk's walk.
+struct Walk<'a> {
+    output: &'a Arc<Output>,
+    spans: mpsc::Sender<Span>,
+    patches: Patches,
 }
 
 /// The spans that some disks have at one place.
@@ -90,7 +99,9 @@ impl Fetch {
         let walks = outputs.iter().zip(senders).map(|(output, spans)| async move {
             let Some(top) = output.root.top else { return Ok(()) };
             let grant = self.0.tops.get(&top.page).ok_or_else(|| damaged("a root is missing"))?;
-            self.descend(output, output.root.level(), vec![(0, *grant)], &spans).await
+            let mut walk = Walk { output, spans, patches: Patches::default() };
+            self.descend(&mut walk, output.root.level(), vec![(0, *grant)]).await?;
+            self.emit(&mut walk, Vec::new(), output.root.spans()).await
         });
         let merge = async {
             let mut next: Vec<Option<Span>> = disks.iter().map(|_| None).collect();
@@ -112,42 +123,70 @@ impl Fetch {
     /// `pages` are of one `level`, each with its position in that level.
     async fn descend(
         &self,
-        output: &Arc<Output>,
+        walk: &mut Walk<'_>,
         level: u8,
         pages: Vec<(u64, Grant)>,
-        spans: &mpsc::Sender<Span>,
     ) -> Result<(), Error> {
         for pages in pages.chunks(GRANTS_MAX) {
-            let grants: Vec<_> = pages.iter().map(|(_, grant)| *grant).collect();
-            let mut below = Vec::new();
-            for ((position, grant), granted) in pages.iter().zip(self.read(&grants).await?) {
-                let page = granted.packed.open(grant.id).map_err(damaged)?;
-                let page = Page::decode(&page).map_err(damaged)?;
-                let children = page.children();
-                if page.level() != level || children.len() != granted.children.len() {
-                    return Err(damaged("a map page is out of place"));
-                }
-                let grants =
-                    children.into_iter().zip(granted.children).map(|(id, mac)| Grant { id, mac });
+            let (positions, grants): (Vec<_>, Vec<_>) = pages.iter().copied().unzip();
+            let (mut below, mut leaves) = (Vec::new(), Vec::new());
+            for (position, (page, mut grants)) in
+                positions.into_iter().zip(self.open(&grants).await?)
+            {
                 match page {
-                    Page::Branch(branch) => {
+                    Page::Branch(branch) if branch.level == level => {
+                        walk.patches.list(branch.patches, grants.split_off(branch.children.len()));
                         let slots = branch.children.into_keys();
                         below.extend(
                             slots.map(|slot| position * FANOUT + u64::from(slot)).zip(grants),
                         );
                     }
-                    Page::Leaf(leaf) => {
-                        let (output, grants) = (output.clone(), grants.collect());
-                        // The receiver goes away only with an error of its own.
-                        let _ = spans.send(Span { output, number: *position, leaf, grants }).await;
-                    }
+                    Page::Leaf(leaf) if level == 0 => leaves.push((position, (leaf, grants))),
+                    _ => return Err(damaged(OUT_OF_PLACE)),
                 }
             }
-            if level > 0 {
-                Box::pin(self.descend(output, level - 1, below, spans)).await?;
+            match leaves.last().map(|(last, _)| last + 1) {
+                Some(end) => self.emit(walk, leaves, end).await?,
+                None => Box::pin(self.descend(walk, level - 1, below)).await?,
             }
         }
         Ok(())
+    }
+
+    /// Hands on every span before `end` that has data. `leaves` are their stored leaves.
+    async fn emit(
+        &self,
+        walk: &mut Walk<'_>,
+        leaves: Vec<(u64, Granting)>,
+        end: u64,
+    ) -> Result<(), Error> {
+        for grants in walk.patches.unread_before(end).chunks(GRANTS_MAX) {
+            for (grant, (page, grants)) in grants.iter().zip(self.open(grants).await?) {
+                let Page::Patch(patch) = page else { return Err(damaged(OUT_OF_PLACE)) };
+                walk.patches.add(grant.id, patch, grants);
+            }
+        }
+        for (number, (leaf, grants)) in walk.patches.apply(leaves, end) {
+            let span = Span { output: walk.output.clone(), number, leaf, grants };
+            // The receiver goes away only with an error of its own.
+            let _ = walk.spans.send(span).await;
+        }
+        Ok(())
+    }
+
+    /// Each page, with a grant for each of its children.
+    async fn open(&self, grants: &[Grant]) -> Result<Vec<(Page, Vec<Grant>)>, Error> {
+        let open = |(grant, granted): (&Grant, Granted)| {
+            let page = granted.packed.open(grant.id).map_err(damaged)?;
+            let page = Page::decode(&page).map_err(damaged)?;
+            let children = page.children();
+            if children.len() != granted.children.len() {
+                return Err(damaged(OUT_OF_PLACE));
+            }
+            let grants = children.into_iter().zip(granted.children);
+            Ok((page, grants.map(|(id, mac)| Grant { id, mac }).collect()))
+        };
+        grants.iter().zip(self.read(grants).await?).map(open).collect()
     }
 
     async fn read(&self, grants: &[Grant]) -> Result<Vec<Granted>, Error> {

@@ -6,6 +6,7 @@ mod buffer;
 mod fetch;
 mod loads;
 mod output;
+mod patches;
 
 use std::ffi::OsStr;
 use std::fs::{self, File};

@@ -100,6 +100,10 @@ impl Kin {
     async fn leaves(&self, root: Option<Root>, spans: &BTreeSet<u64>) -> HashMap<u64, Leaf> {
         let Some(root) = root else { return HashMap::new() };
         let ranges = Vec::from_iter(spans.iter().copied().map(maps::span_range));
-        tree::leaves(&self.pages, root, &ranges).await.unwrap_or_default().into_iter().collect()
+        tree::stored_leaves(&self.pages, root, &ranges)
+            .await
+            .unwrap_or_default()
+            .into_iter()
+            .collect()
     }
 }

@@ -88,7 +88,8 @@ impl LinkNode {
         let behind = if reach > NEXT_BYTES { reach / BEHIND_WEIGHT } else { 0 };
         let errand = errand(job.clone(), Class::Boot, Tier::Next, root);
         let ranges = either_side(read, behind, reach);
-        let leaves = tree::leaves(&Urgently(self, job), root, &ranges).await?.into_iter().collect();
+        let leaves =
+            tree::stored_leaves(&Urgently(self, job), root, &ranges).await?.into_iter().collect();
         let mut next = by_distance(read, wants_of(&errand, &leaves, &ranges));
         next.retain(|want| want.due >= hurried);
         let leading = ((rate * LEADING_S) as u64).clamp(LEADING_BYTES_MIN, NEXT_BYTES);

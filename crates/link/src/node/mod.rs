@@ -12,6 +12,7 @@ mod lanes;
 mod overtake;
 mod pages;
 mod pairing;
+mod patches;
 
 mod queue;
 mod rooms;

@@ -76,6 +76,9 @@ impl LinkNode {
             Part::Pages(disk, level, pages) => {
                 self.bring_pages(&errand(Tier::Pages, Some(disk)), level, &pages).await.map(|_| 0)
             }
+            Part::Patches(disk, listed) => {
+                self.complete_patches(&errand(Tier::Sweep, Some(disk)), listed).await
+            }
             Part::Ranges(disk, ranges) => {
                 let errand = errand(Tier::Profile, Some(disk));
                 let survey = (order.class == Class::Boot).then(|| job.surveys.clone());
@@ -154,6 +157,25 @@ impl LinkNode {
         let within = |range: &Range<u64>| range.start..range.end.min(disk.root.size);
         let ranges = &Vec::from_iter(ranges.iter().map(within));
         let spans: BTreeSet<u64> = ranges.iter().flat_map(spans_of).collect();
+        let (leaves, patched) = tokio::try_join!(
+            self.unsealed_leaves(errand, disk, &spans),
+            self.patched_in(errand, disk, ranges),
+        )?;
+        let in_range = |(range, mut wants): (&Range<u64>, Vec<_>)| {
+            wants.extend(wants_of(errand, &leaves, std::slice::from_ref(range)));
+            wants.sort_by_key(|(offset, _)| *offset);
+            wants
+        };
+        Ok(ranges.iter().zip(patched).flat_map(in_range).collect())
+    }
+
+    /// Makes the leaves of `spans` durable, and reads those that no seal covers.
+    async fn unsealed_leaves(
+        self: &Arc<Self>,
+        errand: &Errand,
+        disk: Disk,
+        spans: &BTreeSet<u64>,
+    ) -> Result<HashMap<u64, Leaf>, LinkError> {
         let frontier =
             self.leaves_in(errand, disk, |below| spans.range(below).next().is_some()).await?;
         let (unsealed, ()) = tokio::try_join!(
@@ -165,7 +187,7 @@ impl LinkNode {
         for (page, (span, _)) in pages.iter().zip(unsealed) {
             leaves.insert(span, Leaf { extents: maps::extents(page)? });
         }
-        Ok(wants_of(errand, &leaves, ranges))
+        Ok(leaves)
     }
 
     /// As [`Self::lacking`] for wants in order of span, but may leave out the spans after the one
@@ -289,14 +311,18 @@ fn span_reaching(wants: &[Want], bytes: u64) -> Option<u64> {
     })?)
 }
 
-/// Names a chunk by its place, if the source is known to hold the disk.
 fn want(errand: &Errand, span: u64, index: usize, extent: &Extent) -> Want {
+    want_as(errand, Item::At { span, extent: index as u16 }, span, extent)
+}
+
+/// Names a chunk by its place, which is `item`, if the source is known to hold the disk.
+pub(super) fn want_as(errand: &Errand, item: Item, span: u64, extent: &Extent) -> Want {
     let want =
         Want { bytes: usize::from(extent.chunk_blocks) * BLOCK_BYTES, ..Want::by_id(extent.chunk) };
     let Some(disk) = errand.disk else { return want };
     let against =
         disk.basis.map_or(Against::Nothing, |_| Against::Range(maps::basis_range(span, extent)));
-    Want { item: Item::At { span, extent: index as u16 }, against, ..want }
+    Want { item, against, ..want }
 }
 
 /// Marks chunks as being read in this order.

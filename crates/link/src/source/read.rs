@@ -4,7 +4,7 @@ use std::collections::HashMap;
 use std::time::Duration;
 
 use bytes::Bytes;
-use format::{CHUNK_BYTES_MAX, Fingerprint};
+use format::{CHUNK_BYTES_MAX, Extent, Fingerprint};
 use tree::{ChunkSource, ReadError};
 
 use super::stream::Line;
@@ -123,11 +123,26 @@ async fn locate(pages: &Pages, disk: Option<Disk>, items: &[Item]) -> Result<Loc
         Item::At { span, .. } => Some(maps::span_range(*span)),
         _ => None,
     });
-    let leaves: HashMap<_, _> = match disk {
-        Some(disk) => {
-            tree::leaves(pages, disk.root, &Vec::from_iter(spans)).await?.into_iter().collect()
-        }
-        None => HashMap::new(),
+    let changes = items.iter().filter_map(|item| match item {
+        Item::Patched { patch, change } => Some((*patch, *change)),
+        _ => None,
+    });
+    let (spans, changes) = (Vec::from_iter(spans), Vec::from_iter(changes));
+    let (leaves, patched): (HashMap<_, _>, _) = match disk {
+        Some(Disk { root, .. }) => (
+            tree::stored_leaves(pages, root, &spans).await?.into_iter().collect(),
+            maps::patched(pages, root, &changes).await?,
+        ),
+        None => Default::default(),
+    };
+    let at = |found: Option<(u64, Extent)>| {
+        let (span, extent) = found.ok_or_else(|| bad("a place that holds no data"))?;
+        let range = Against::Range(maps::basis_range(span, &extent));
+        Ok::<_, ReadError>((
+            extent.chunk,
+            range,
+            usize::from(extent.chunk_blocks) * format::BLOCK_BYTES,
+        ))
     };
     let (mut ids, mut against, mut bytes_max) = (Vec::new(), Vec::new(), 0);
     for item in items {
@@ -138,10 +153,9 @@ async fn locate(pages: &Pages, disk: Option<Disk>, items: &[Item]) -> Result<Loc
             Item::At { span, extent } => {
                 let extent =
                     leaves.get(&span).and_then(|leaf| leaf.extents.get(usize::from(extent)));
-                let extent = extent.ok_or_else(|| bad("a place that holds no data"))?;
-                let range = Against::Range(maps::basis_range(span, extent));
-                (extent.chunk, range, usize::from(extent.chunk_blocks) * format::BLOCK_BYTES)
+                at(extent.map(|extent| (span, *extent)))?
             }
+            Item::Patched { patch, change } => at(patched.get(&(patch, change)).copied())?,
         };
         ids.push(id);
         against.push(basis);

@@ -2,7 +2,7 @@
 
 use std::collections::HashSet;
 
-use format::{BLOCK_BYTES, Chunk, Extent, Fingerprint, Name};
+use format::{BLOCK_BYTES, Chunk, Extent, Fingerprint, Name, PatchRef};
 use futures::future::try_join_all;
 use parking_lot::Mutex;
 use site::Site;
@@ -126,7 +126,7 @@ async fn sample(
     seen: &Mutex<HashSet<Fingerprint>>,
 ) -> Result<Sample, LinkError> {
     let (mut frontier, mut scale) = (Vec::from_iter(disk.root.top.map(|top| (0, top))), 1.0);
-    let (mut chunks, mut page_bytes) = (Vec::new(), 0.0);
+    let (mut chunks, mut page_bytes, mut patches) = (Vec::new(), 0.0, Vec::new());
     for level in (0..=disk.root.level()).rev() {
         let unsealed = crate::unsealed(site, std::mem::take(&mut frontier), FLOOR).await?;
         let mut sample =
@@ -140,6 +140,7 @@ async fn sample(
             page_bytes += scale * page.bytes().len() as f64;
             if level > 0 {
                 frontier.extend(maps::children(page, level, position)?);
+                patches.extend(maps::patch_refs(page)?);
             } else {
                 let extents = maps::extents(page)?.into_iter().enumerate();
                 chunks.extend(extents.map(|(index, extent)| {
@@ -149,20 +150,60 @@ async fn sample(
         }
     }
     let extents = chunks.len().max(1);
-    chunks.retain(|(_, extent)| seen.lock().insert(extent.chunk));
-    let ids: Vec<_> = chunks.iter().map(|(_, extent)| extent.chunk).collect();
-    let mut held = site.have(&ids, FLOOR).await?.into_iter();
-    chunks.retain(|_| held.next() == Some(false));
-    let missing: usize =
-        chunks.iter().map(|(_, extent)| usize::from(extent.chunk_blocks) * BLOCK_BYTES).sum();
+    let mut sample = Sample::lacking(site, chunks, scale, seen).await?;
     if disk.basis.is_some() {
         // Against a basis, a page costs about what its new entries do.
-        page_bytes *= chunks.len() as f64 / extents as f64;
+        page_bytes *= sample.chunks.len() as f64 / extents as f64;
     }
-    Ok(Sample { chunks, chunk_bytes: scale * missing as f64, page_bytes })
+    let patched = sample_patches(site, source, patches, seen).await?;
+    sample.chunks.extend(patched.chunks);
+    sample.chunk_bytes += patched.chunk_bytes;
+    sample.page_bytes = page_bytes + patched.page_bytes;
+    Ok(sample)
+}
+
+async fn sample_patches(
+    site: &Site,
+    source: &dyn ChunkSource,
+    patches: Vec<PatchRef>,
+    seen: &Mutex<HashSet<Fingerprint>>,
+) -> Result<Sample, LinkError> {
+    let ids = Vec::from_iter(patches.iter().map(|patch| patch.page));
+    let mut listed = Vec::from_iter((0..).zip(patches).zip(site.sealed(&ids, FLOOR).await?));
+    listed.retain(|((_, patch), sealed)| !sealed && seen.lock().insert(patch.page));
+    let (mut chunks, mut page_bytes) = (Vec::new(), 0);
+    let some = spread(&listed, PAGES_PER_DISK_MIN);
+    let scale = listed.len() as f64 / some.len().max(1) as f64;
+    let ids = Vec::from_iter(some.iter().map(|((_, patch), _)| patch.page));
+    for (page, ((patch, _), _)) in source.get(&ids).await?.iter().zip(some) {
+        page_bytes += page.bytes().len();
+        chunks.extend(
+            maps::patch(page)?.extents().map(|(change, _, extent)| {
+                (Item::Patched { patch, change: change as u16 }, *extent)
+            }),
+        );
+    }
+    let sample = Sample::lacking(site, chunks, scale, seen).await?;
+    Ok(Sample { page_bytes: scale * page_bytes as f64, ..sample })
 }
 
 impl Sample {
+    /// Each of `chunks` stands for `scale` of the disk's.
+    async fn lacking(
+        site: &Site,
+        mut chunks: Vec<(Item, Extent)>,
+        scale: f64,
+        seen: &Mutex<HashSet<Fingerprint>>,
+    ) -> Result<Self, LinkError> {
+        chunks.retain(|(_, extent)| seen.lock().insert(extent.chunk));
+        let ids: Vec<_> = chunks.iter().map(|(_, extent)| extent.chunk).collect();
+        let mut held = site.have(&ids, FLOOR).await?.into_iter();
+        chunks.retain(|_| held.next() == Some(false));
+        let missing: usize =
+            chunks.iter().map(|(_, extent)| usize::from(extent.chunk_blocks) * BLOCK_BYTES).sum();
+        Ok(Self { chunks, chunk_bytes: scale * missing as f64, page_bytes: 0.0 })
+    }
+
     /// The disk's link bytes, from how the source codes this many runs of its chunks.
     async fn weigh(&self, peek: &Peek<'_>, disk: Disk, runs: usize) -> Result<f64, LinkError> {
         let runs = spread(&Vec::from_iter(self.chunks.chunks(WEIGHED_RUN_CHUNKS)), runs);

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use format::{BLOCK_BYTES, Fingerprint, Root};
+use format::{BLOCK_BYTES, Fingerprint, PatchRef, Root};
 use futures::future::BoxFuture;
 use futures::{TryStreamExt, future::try_join_all, stream};
 use parking_lot::Mutex;
@@ -39,6 +39,9 @@ const BRANCHES_PER_BATCH: usize = 16;
 const FAMILY_BATCHES: usize = 16;
 /// A batch counts for at least this many branches, since it also makes calls of its own.
 const BATCH_WEIGHT_MIN: usize = 8;
+/// A task takes this many patches, and this many such tasks run for each link node.
+const TASK_PATCHES: usize = 2;
+const PATCH_TASKS_PER_NODE: usize = 32;
 
 pub struct Sweep<'a> {
     team: &'a Team,
@@ -50,6 +53,7 @@ pub struct Sweep<'a> {
     /// none of an elder's would be complete until all were.
     dense_turn: tokio::sync::Mutex<()>,
     branches: Semaphore,
+    patch_tasks: Semaphore,
     /// The branches of the disks' bases, which clones share.
     basis_pages: Pages,
     /// The lowest branches that some disk's walk has taken on.
@@ -102,6 +106,7 @@ impl<'a> Sweep<'a> {
             pools: OnceLock::new(),
             dense_turn: Default::default(),
             branches: Semaphore::new(BRANCHES_MAX),
+            patch_tasks: Semaphore::new(0),
             basis_pages: Pages::new(team.site.clone()),
             seen: Mutex::default(),
             upper: Mutex::default(),
@@ -117,7 +122,9 @@ impl<'a> Sweep<'a> {
         self.left_bytes.store(disks.iter().map(|disk| disk.root.data_bytes()).sum(), Relaxed);
         let has_basis = disks.iter().any(|disk| disk.basis.is_some());
         _ = self.recent.set(Recent::expecting(if has_basis { Kind::Sparse } else { Kind::Dense }));
-        _ = self.pools.set(Pools::new(self.team.size().await?));
+        let nodes = self.team.size().await?;
+        _ = self.pools.set(Pools::new(nodes));
+        self.patch_tasks.add_permits(PATCH_TASKS_PER_NODE * nodes);
         let (groups, others) = families::by_size(disks);
         tokio::try_join!(
             try_join_all(Vec::from_iter(groups.iter().map(|roots| self.walk_alike(roots)))),
@@ -157,7 +164,7 @@ impl<'a> Sweep<'a> {
     /// taken on.
     async fn walk(&self, disk: Disk, role: Role<'_>) -> Result<(), LinkError> {
         role.begin().await;
-        let mut levels = self.descend(disk).await?;
+        let (mut levels, patches) = self.descend(disk).await?;
         let (lowest, mut pages) = levels.pop().expect("the top is a level");
         for (level, pages) in levels {
             self.upper.lock().entry(level).or_default().extend(maps::ids(&pages));
@@ -180,7 +187,7 @@ impl<'a> Sweep<'a> {
             let work = Work { disk, follows: matches!(role, Role::Younger(_)) };
             self.batch(work, lowest, batch).await.map(|()| sealed.cancel())
         });
-        try_join_all(Vec::from_iter(batches)).await.map(drop)
+        tokio::try_join!(try_join_all(Vec::from_iter(batches)), self.patch(disk, patches)).map(drop)
     }
 
     fn source(&self, class: Class) -> LinkSource {
@@ -188,14 +195,20 @@ impl<'a> Sweep<'a> {
     }
 
     /// The unsealed pages of each level, from the top down to the branches just above the leaves.
-    async fn descend(&self, disk: Disk) -> Result<Vec<(u8, Vec<Placed>)>, LinkError> {
+    /// With them come the top's patches, if it had to be read.
+    async fn descend(
+        &self,
+        disk: Disk,
+    ) -> Result<(Vec<(u8, Vec<Placed>)>, Vec<PatchRef>), LinkError> {
+        let mut patches = Vec::new();
         let mut levels =
             vec![(disk.root.level(), Vec::from_iter(disk.root.top.map(|top| (0, top))))];
         while let Some((level @ 2.., pages)) = levels.last() {
-            let below = self.children(disk, *level, pages).await?.concat();
+            let (below, listed) = self.children(disk, *level, pages).await?;
+            patches.extend(listed);
             levels.push((level - 1, self.unsealed(below).await?));
         }
-        Ok(levels)
+        Ok((levels, patches))
     }
 
     /// The link nodes look the leaves up, so this node's calls do not grow with their number.
@@ -204,11 +217,11 @@ impl<'a> Sweep<'a> {
         if level == 0 {
             return self.complete(work, Kind::Sparse, pages.to_vec()).await;
         }
-        let (leaves, vouched) =
+        let (below, vouched) =
             tokio::join!(self.children(disk, level, pages), self.vouched_for(disk, pages));
-        let (held, leaves): (Vec<_>, _) = leaves?
+        let (leaves, patches) = below?;
+        let (held, leaves): (Vec<_>, _) = leaves
             .into_iter()
-            .flatten()
             .partition(|(position, leaf)| vouched.get(position) == Some(&leaf.page));
         self.pass(data_bytes(&held));
         let (dense, sparse) = by_kind(&leaves, &vouched);
@@ -216,6 +229,7 @@ impl<'a> Sweep<'a> {
         tokio::try_join!(
             self.complete(work, Kind::Dense, dense),
             self.complete(work, Kind::Sparse, sparse),
+            self.patch(disk, patches),
         )?;
         self.seal(&maps::ids(pages)).await
     }
@@ -229,25 +243,44 @@ impl<'a> Sweep<'a> {
         leaves.flatten().map(|(position, leaf)| (position, leaf.page)).collect()
     }
 
-    /// Makes the branches durable here, and reads them.
+    /// Makes the branches durable here. Returns their children, and the patches of one that is a top.
     async fn children(
         &self,
         disk: Disk,
         level: u8,
         branches: &[Placed],
-    ) -> Result<Vec<Vec<Placed>>, LinkError> {
-        if branches.is_empty() {
-            return Ok(Vec::new());
+    ) -> Result<(Vec<Placed>, Vec<PatchRef>), LinkError> {
+        let (mut children, mut patches) = (Vec::new(), Vec::new());
+        if !branches.is_empty() {
+            self.team.run(Part::Pages(disk, level, branches.to_vec())).await?;
+            let (source, ids) = (self.source(Class::Demand), maps::ids(branches));
+            let pages = self.team.persist(|| source.get(&ids)).await?;
+            for (page, (position, _)) in pages.iter().zip(branches) {
+                children.extend(maps::children(page, level, *position)?);
+                patches.extend(maps::patch_refs(page)?);
+            }
         }
-        self.team.run(Part::Pages(disk, level, branches.to_vec())).await?;
-        let source = self.source(Class::Demand);
-        let ids = maps::ids(branches);
-        let pages = self.team.persist(|| source.get(&ids)).await?;
-        pages
-            .iter()
-            .zip(branches)
-            .map(|(page, (position, _))| Ok(maps::children(page, level, *position)?))
-            .collect()
+        Ok((children, patches))
+    }
+
+    /// Returns once the disk's patches are sealed.
+    async fn patch(&self, disk: Disk, patches: Vec<PatchRef>) -> Result<(), LinkError> {
+        if patches.is_empty() {
+            return Ok(());
+        }
+        let ids = Vec::from_iter(patches.iter().map(|patch| patch.page));
+        let sealed = self.team.persist(|| self.team.site.sealed(&ids, self.team.floor())).await?;
+        let listed = (0..).zip(patches).zip(sealed);
+        let unsealed = Vec::from_iter(listed.filter(|(_, sealed)| !sealed).map(|(patch, _)| patch));
+        let task = async |patches: &[(u16, PatchRef)]| {
+            let changes = patches.iter().map(|(_, patch)| u64::from(patch.changes));
+            let bytes = changes.sum::<u64>() * BLOCK_BYTES as u64;
+            self.left_bytes.fetch_add(bytes, Relaxed);
+            let _slot = self.patch_tasks.acquire().await;
+            let listed = patches.iter().map(|(number, patch)| (*number, patch.page)).collect();
+            self.team.run(Part::Patches(disk, listed)).await.map(|_| self.pass(bytes))
+        };
+        try_join_all(Vec::from_iter(unsealed.chunks(TASK_PATCHES).map(task))).await.map(drop)
     }
 
     /// Returns once the leaves are sealed, by these tasks or by those of another branch.

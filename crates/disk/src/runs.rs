@@ -1,0 +1,112 @@
+//! Which of a map's patches a fold merges, and which it pushes down into the leaves.
+//!
+//! Patches that follow one another along the disk are a *run*. Each fold adds a run, and merges it
+//! with those before it that are not much longer. So runs are few, and a change is rewritten only a
+//! few times before its leaf has enough of them to be worth replacing. journal/patches.md has the costs.
+
+use std::cmp::Reverse;
+
+use format::{Patch, PatchRef};
+use rangemap::RangeSet;
+
+/// A leaf is replaced for this many changed blocks, which then pay about 300 bytes each for it.
+const RIPE_BLOCKS: u64 = 16;
+/// A run this short costs less to rewrite than the top page that lists it.
+const SHORT_RUN_CHANGES: u64 = 256;
+/// A compressed block weighs about as much as this many changes.
+const CHANGES_PER_BLOCK: u64 = 48;
+/// A read looks in one patch of each run.
+const RUNS_MAX: usize = 12;
+/// Beyond this many, background folds push down patches that are not ripe.
+const PATCHES_WANTED: usize = 1024;
+/// Beyond this many, every fold must. A top page has room for 2,000.
+pub(crate) const PATCHES_MAX: usize = 1536;
+
+/// How much a fold does beyond adding its run.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Effort {
+    /// Somebody waits: no more than its own writes pay for, and no compaction.
+    Least,
+    /// As that, with a little compaction, since some disks are snapshotted more often than folded.
+    Little,
+    Full,
+}
+
+/// The run that a fold is making.
+pub(crate) struct Run {
+    pub patch: Patch,
+    effort: Effort,
+    /// Of the fold's own writes.
+    new_blocks: u64,
+    new_changes: u64,
+    /// The blocks that merging has found written twice. Older runs probably have them too.
+    rewritten_blocks: u64,
+}
+
+impl Run {
+    pub fn new(patch: Patch, effort: Effort) -> Self {
+        let (new_blocks, new_changes) = (patch.blocks(), patch.changes.len() as u64);
+        Self { patch, effort, new_blocks, new_changes, rewritten_blocks: 0 }
+    }
+
+    /// The last run of `older`, if it should be merged into this one.
+    pub fn next_to_merge<'a>(&self, older: &'a [PatchRef]) -> Option<&'a [PatchRef]> {
+        let mut runs = older.chunk_by(|a, b| a.range.end <= b.range.start);
+        let last = runs.next_back()?;
+        let changes: u64 = last.iter().map(|patch| u64::from(patch.changes)).sum();
+        let worth =
+            SHORT_RUN_CHANGES + 2 * self.patch.blocks() + CHANGES_PER_BLOCK * self.rewritten_blocks;
+        let affordable = match self.effort {
+            Effort::Full => u64::MAX,
+            _ => 4096 + self.new_changes + self.new_blocks / 16,
+        };
+        (changes <= worth.min(affordable) || runs.count() + 2 > RUNS_MAX).then_some(last)
+    }
+
+    pub fn merge(&mut self, older: Vec<Patch>) {
+        let older = Patch { changes: older.into_iter().flat_map(|page| page.changes).collect() };
+        let apart = self.patch.blocks() + older.blocks();
+        self.patch = self.patch.over(&older);
+        self.rewritten_blocks = self.rewritten_blocks.max(apart - self.patch.blocks());
+    }
+
+    /// The indexes of the patches to push down, ascending. The first `old` are not this run's.
+    pub fn to_push(&self, patches: &[PatchRef], old: usize) -> Vec<usize> {
+        let (mut leaves_left, first, patches_max) = match self.effort {
+            Effort::Full => (512 + self.new_blocks / 8, 0, PATCHES_WANTED),
+            _ => (64 + self.new_blocks / 256, old, PATCHES_MAX),
+        };
+        let mut chosen = Vec::new();
+        for index in lowest(patches, &[]) {
+            let PatchRef { blocks, leaves, .. } = patches[index];
+            let is_ripe = index >= first && blocks >= RIPE_BLOCKS * u64::from(leaves);
+            if let Some(left) = leaves_left.checked_sub(leaves.into()).filter(|_| is_ripe) {
+                leaves_left = left;
+                chosen.push(index);
+            }
+        }
+        // An old disk may start far above the mark, and gets there a little at a time.
+        let own = patches.len() - old;
+        let most = patches.len() - own.min(self.new_changes.div_ceil(256) as usize);
+        let left_max = patches_max.max(most).min(PATCHES_MAX);
+        while patches.len() - chosen.len() > left_max {
+            let excess = patches.len() - chosen.len() - left_max;
+            chosen.extend(lowest(patches, &chosen).into_iter().take(excess));
+        }
+        chosen.sort_unstable();
+        chosen
+    }
+}
+
+/// The patches that lie over no other, apart from those `gone`, densest first. Only they can be
+/// pushed down, or an older change would come to hide a newer one.
+fn lowest(patches: &[PatchRef], gone: &[usize]) -> Vec<usize> {
+    let (mut covered, mut lowest) = (RangeSet::new(), Vec::new());
+    for (index, patch) in patches.iter().enumerate().filter(|(index, _)| !gone.contains(index)) {
+        lowest.extend((!covered.overlaps(&patch.range)).then_some(index));
+        covered.insert(patch.range.clone());
+    }
+    let density = |patch: &PatchRef| 16 * patch.blocks / u64::from(patch.leaves.max(1));
+    lowest.sort_by_key(|index| Reverse(density(&patches[*index])));
+    lowest
+}

@@ -1,0 +1,200 @@
+//! Disks whose scattered writes lie over their leaves, as patches.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use disk::{Disks, LiveDisk, testing};
+use format::{FANOUT, Fingerprint, Page, Root, SPAN_BYTES};
+use futures::future::try_join_all;
+use link::testing::{Options, Pair};
+use link::{Progress, Wanted};
+use rand::RngExt;
+use site::Site;
+use tokio::time::timeout;
+use tree::ChunkSource;
+
+use crate::{MIB, assert_same, eventually, noise, read_all, seeded};
+
+const BLOCK: u64 = 4096;
+const PATIENCE: Duration = Duration::from_secs(120);
+
+/// A disk whose spans all hold the same bytes, and the blocks written to it since.
+#[derive(Clone)]
+struct Model {
+    size: u64,
+    span: Bytes,
+    written: HashMap<u64, Bytes>,
+}
+
+impl Model {
+    async fn create(site: &Site, spans: u64) -> (Self, Root) {
+        let (size, span) = (spans * SPAN_BYTES, noise(1, 4 * MIB));
+        let writer = site.writer(&site.open_hold("base", "import").await.unwrap());
+        let leaf = tree::write_span(&writer, span.clone()).await.unwrap().unwrap();
+        let root = tree::build(&writer, size, (0..spans).map(|span| (span, leaf))).await.unwrap();
+        let create = |tx| async move { disk::create(&tx, "d", root, None, None).await };
+        site.catalog().transact(create).await.unwrap();
+        (Self { size, span, written: HashMap::new() }, root)
+    }
+
+    fn block(&self, offset: u64) -> Bytes {
+        let within = (offset % SPAN_BYTES) as usize;
+        self.written.get(&offset).cloned().unwrap_or(self.span.slice(within..within + 4096))
+    }
+
+    /// A quarter go to a few busy blocks, and one in ten is of zeros.
+    async fn scatter(&mut self, disk: &LiveDisk, seed: u64, count: usize) {
+        let (mut rng, mut blocks) = (seeded(seed), HashMap::new());
+        for _ in 0..count {
+            let place = if rng.random_bool(0.25) { rng.random_range(0..50) } else { rng.random() };
+            let offset = seeded(place).random_range(0..self.size / BLOCK) * BLOCK;
+            let data =
+                if rng.random_bool(0.1) { vec![0; 4096].into() } else { noise(rng.random(), 4096) };
+            blocks.insert(offset, data);
+        }
+        try_join_all(blocks.iter().map(|(at, data)| disk.write(*at, data.clone(), false)))
+            .await
+            .unwrap();
+        self.written.extend(blocks);
+    }
+
+    /// Every written block, and the one after it.
+    async fn check(&self, site: &Site, root: Root) {
+        let offsets = self.written.keys().flat_map(|at| [*at, (at + BLOCK) % self.size]);
+        let ranges = Vec::from_iter(offsets.map(|at| at..at + BLOCK));
+        let extents = tree::extents(site, root, &ranges).await.unwrap();
+        let chunks =
+            Vec::from_iter(HashSet::<Fingerprint>::from_iter(extents.iter().map(|at| at.chunk)));
+        let chunks: HashMap<_, _> =
+            chunks.iter().copied().zip(site.get(&chunks).await.unwrap()).collect();
+        let found: HashMap<_, _> = extents
+            .iter()
+            .map(|at| (at.offset, &chunks[&at.chunk].bytes()[at.chunk_offset..][..at.length]))
+            .collect();
+        for range in ranges {
+            let found = found.get(&range.start).copied().unwrap_or(&[0; 4096]);
+            assert_same(found, &self.block(range.start), &format!("the block at {}", range.start));
+        }
+    }
+}
+
+async fn pair() -> Pair {
+    let site =
+        site::testing::Options { hook: Arc::new(testing::serve_journal), ..Default::default() };
+    Pair::with_options(Options { site, ..Options::default() }).await
+}
+
+async fn leaves_replaced(site: &Site, base: Root, root: Root) -> usize {
+    let whole = 0..base.size;
+    let [old, new] =
+        [base, root].map(|root| tree::leaf_refs(site, root, std::slice::from_ref(&whole)));
+    old.await.unwrap().into_iter().zip(new.await.unwrap()).filter(|(old, new)| old != new).count()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn scattered_writes_replace_no_leaf_until_it_has_many() {
+    let cluster = testing::cluster(3).await;
+    let site = cluster.site();
+    let (mut model, base) = Model::create(&site, FANOUT + 44).await;
+    let disk = testing::host(&cluster, "host").attach("d").await.unwrap();
+    let (hold, mut snapshots) = (site.open_hold("snapshot", "snapshot").await.unwrap(), Vec::new());
+    for round in 0..30 {
+        model.scatter(&disk, round, 600).await;
+        let root = disk.hold_writes().release().root(&hold).await.unwrap().root;
+        snapshots.extend((round % 7 == 1).then(|| (root, model.clone())));
+    }
+    assert_eq!(leaves_replaced(&site, base, snapshots[0].0).await, 0);
+    let last = snapshots.last().unwrap().0;
+    assert!(leaves_replaced(&site, base, last).await > 250);
+    assert!(tree::patch_refs(&site, last).await.unwrap().len() < 24);
+    for (root, model) in snapshots {
+        model.check(&site, root).await;
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_trim_of_a_patched_disk_lets_go_of_everything() {
+    let cluster = testing::cluster(3).await;
+    let site = cluster.site();
+    let (mut model, _) = Model::create(&site, 4 * FANOUT).await;
+    let disk = testing::host(&cluster, "host").attach("d").await.unwrap();
+    model.scatter(&disk, 1, 2000).await;
+    disk.checkpoint().await.unwrap();
+    disk.zero(0, model.size, false).await.unwrap();
+    assert_eq!(disk.detach().await.unwrap().root, Root::zeros(model.size));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn patches_cross_the_link_once_and_against_their_basis() {
+    for spans in [100, 2 * FANOUT] {
+        let Pair { east, west, wire } = pair().await;
+        let (mut model, _) = Model::create(&east.site(), spans).await;
+        let host = Disks::new(east.site(), east.link(), "host".parse().unwrap(), 64 << 20);
+        let disk = host.attach("d").await.unwrap();
+        let pull = async |job: &str, root, basis| {
+            let (transfer, before) = (west.transfer_from(&east, job).await, wire.bytes());
+            let (progress, _) = tokio::sync::watch::channel(Progress::default());
+            west.link()
+                .pull(&transfer, &[Wanted { root, basis, profile: None }], progress)
+                .await
+                .unwrap();
+            wire.bytes() - before
+        };
+        model.scatter(&disk, 1, 800).await;
+        let first = disk.checkpoint().await.unwrap().root;
+        pull("first", first, None).await;
+        model.check(&west.site(), first).await;
+
+        for offset in (0..200).map(|n| n * 409 * BLOCK) {
+            let block = Bytes::from([b"a small change", &model.block(offset)[14..]].concat());
+            disk.write(offset, block.slice(..14), false).await.unwrap();
+            model.written.insert(offset, block);
+        }
+        let second = disk.checkpoint().await.unwrap().root;
+        let carried = pull("second", second, Some(first)).await;
+        assert!(carried < 100_000, "200 small changes took {carried} bytes");
+        model.check(&west.site(), second).await;
+        let top = west.site().pages(&[second.top.unwrap().page]).await.unwrap().remove(0);
+        assert!(matches!(&*top, Page::Branch(top) if !top.patches.is_empty()));
+        assert!(!west.site().sealed(&top.children(), 0).await.unwrap().contains(&false));
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn writes_to_part_of_a_block_that_has_not_arrived_hold_up_no_others() {
+    let Pair { east, west, wire } = pair().await;
+    let mut model = noise(1, 48 * MIB).to_vec();
+    let root = testing::create(&east.site(), "d", model.clone()).await;
+    let (site, transfer) = (west.site(), &west.transfer_from(&east, "job").await);
+    let create =
+        |tx| async move { disk::create(&tx, "d", root, None, Some(transfer.clone())).await };
+    site.catalog().transact(create).await.unwrap();
+    let host = Disks::new(site.clone(), west.link(), "host".parse().unwrap(), 256 << 20);
+    let disk = host.attach("d").await.unwrap();
+    disk.read(0, 512).await.unwrap();
+    let site = &site;
+    eventually("the top page", async || tree::patch_refs(site, root).await.is_ok()).await;
+
+    wire.cut();
+    let mut write = async |offset: usize, data: Bytes| {
+        model[offset..][..data.len()].copy_from_slice(&data);
+        timeout(PATIENCE, disk.write(offset as u64, data, false)).await.unwrap().unwrap();
+    };
+    write(44 * MIB, noise(2, 4096)).await;
+    // Twice what a disk may leave unfolded.
+    for round in 0..128 {
+        write(20 * MIB + round * 100_000, noise(round as u64, 512)).await;
+        write((8 + round % 3) * MIB, noise(round as u64, MIB)).await;
+    }
+    let own = timeout(PATIENCE, disk.read(44 << 20, 4096)).await.unwrap().unwrap();
+    assert_same(&own.concat(), &noise(2, 4096), "a folded write whose leaf has not arrived");
+    drop(disk);
+    wire.heal();
+    assert_same(
+        &read_all(&host.attach("d").await.unwrap()).await,
+        &model,
+        "the disk after a crash",
+    );
+}
