@@ -1,0 +1,28 @@
+#!/bin/bash
+# Snapshots and repeat moves of old, busy flocks, for each of some builds in turn.
+#
+#   cargo build --release --example busy
+#   bench/busy.sh target/release/examples/busy 'CASE...' FLOCKSHIFT...
+#
+# A `launch` or `complete` is seconds from the request. `stored` is for each copy, before any collection.
+set -euo pipefail
+busy=$1 cases=$2
+shift 2
+
+declare -A options=(
+    [idle]='--size 100GiB --snapshots 2'
+    [snapshot]='--size 100GiB --rate 100 --snapshots 3 --gap 17'
+    [busier]='--size 100GiB --vms 60 --rate 500 --snapshots 3 --gap 7'
+    [move]='--size 100GiB --rate 100 --gap 48'
+    [scattered]='--size 100GiB --vms 10 --change 0.0008'
+    [runs]='--size 100GiB --vms 10 --change 0.0008 --run 256'
+    [stored]='--size 16GiB --vms 1 --change 0.1'
+    [stored-old]='--size 4GiB --vms 1 --age 30 --change 0.1'
+    [night]='--size 2GiB --flocks 20 --vms 4 --age 30 --change 0.01 --rate 50 --gap 5'
+)
+for name in $cases; do
+    read -ra words <<< "${options[$name]}"
+    for flockshift in "$@"; do
+        echo "$name $flockshift: $("$busy" "$flockshift" "${words[@]}" 2>&1 | tail -n 1)"
+    done
+done
