@@ -205,7 +205,9 @@ impl LiveDisk {
     /// Returns once the write would survive the loss of this host and of any one storage node.
     /// With `fua`, returns once it would survive a power cut of the whole site too.
     pub async fn write(&self, offset: u64, mut data: Bytes, fua: bool) -> Result<(), DiskError> {
-        let Range { start: mut offset, .. } = self.range(offset, data.len() as u64)?;
+        let written = self.range(offset, data.len() as u64)?;
+        self.disk.record_use(&written);
+        let mut offset = written.start;
         let write = async {
             let mut end = 0;
             while !data.is_empty() {

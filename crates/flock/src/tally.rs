@@ -48,7 +48,7 @@ impl Pages {
                     break;
                 }
                 level += 1;
-                let list = Branch { level, children: (0..).zip(loose.drain(..)).collect() };
+                let list = Branch::new(level, (0..).zip(loose.drain(..)).collect());
                 let (listing, chunk) = list.encode().expect("not empty");
                 lists.push(chunk);
                 page = listing;
