@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs a guest on a real bridge, moves it to a site with another bridge, and pings it at both.
+# Runs a guest on a real bridge, moves it to a site with another bridge and back, and pings it.
 #   check-bridge.sh BINARY
 #
 # The nodes run as a user without rights, as under the packaged service. Root is needed to prepare
@@ -68,7 +68,9 @@ flockshift launch east:tiny
 answers_on east0
 flockshift move east:tiny west
 answers_on west0
-flockshift stop west:tiny
+flockshift move west:tiny east --live
+answers_on east0
+flockshift stop east:tiny
 until [[ -z $(ip link show type tun) ]]; do
   ((SECONDS < 600)) || { echo "a tap device was left behind" && exit 1; }
   sleep 0.1
