@@ -54,6 +54,13 @@ pub enum Basis {
     Hashes(Bytes),
 }
 
+/// Whether coding a chunk against `basis` saves more than compression alone would.
+pub fn helps(chunk: &Chunk, basis: &[u8]) -> bool {
+    let compressed = |bytes: &[u8]| zstd::bulk::compress(bytes, 1).map_or(0, |frame| frame.len());
+    let delta = delta::encode(chunk.bytes(), basis, false);
+    delta.is_some_and(|delta| compressed(&delta) < compressed(chunk.bytes()) * 15 / 16)
+}
+
 /// How far back a frame looks, which is what its memory buys.
 #[derive(Clone, Copy)]
 pub enum Reach {

@@ -1,5 +1,7 @@
 //! Reads what a request names, once there is room for it in memory.
 
+mod probes;
+
 use std::collections::HashMap;
 use std::time::Duration;
 
@@ -56,7 +58,7 @@ impl Source {
         if let Some(line) = &mut line {
             line.reach_front().await;
         }
-        let ((ids, against, bytes), basis) = (located?, disk.and_then(|disk| disk.basis));
+        let ((ids, mut against, bytes), basis) = (located?, disk.and_then(|disk| disk.basis));
         let has_bases = basis.is_some() || matches!(against[0], Against::Page(_));
         let copies = 1 + usize::from(has_bases);
         self.rooms[class as usize].set_depth(room::depth(&self.site, class));
@@ -65,6 +67,10 @@ impl Source {
 
         let site = crate::site_for(&self.site, class);
         let bases = async {
+            if let Some(basis) = basis.filter(|_| class == Class::Bulk) {
+                let pruning = probes::prune(&site, &pages, basis, &ids, &mut against);
+                _ = tokio::time::timeout(BASIS_TIME_MAX, pruning).await;
+            }
             let read = maps::bases(&site, &pages, basis, &against);
             let read = tokio::time::timeout(BASIS_TIME_MAX, read).await.unwrap_or_default();
             let mut bases = Vec::from_iter(read.into_iter().map(|bytes| bytes.map(Basis::Bytes)));
@@ -84,8 +90,9 @@ impl Source {
         let inputs: Vec<_> = if forwards {
             // A chunk that did not open at the destination is asked for again by its fingerprint.
             let bases = bases.await;
-            let is_forwarded =
-                |at: &usize| bases[*at].is_none() && matches!(items[*at], Item::At { .. });
+            let is_forwarded = |at: &usize| {
+                bases[*at].is_none() && matches!(items[*at], Item::At { .. } | Item::Patched { .. })
+            };
             let (forwarded, coded): (Vec<_>, Vec<_>) = (0..ids.len()).partition(is_forwarded);
             let [forwarded_ids, coded_ids] =
                 [&forwarded, &coded].map(|places| Vec::from_iter(places.iter().map(|at| ids[*at])));
