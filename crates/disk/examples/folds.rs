@@ -3,7 +3,7 @@
 //! - `folds cut DISKS WRITES` times one cut of full 100 GiB disks that have each taken that many
 //!   scattered 4 KiB writes.
 //! - `folds age CLONES NIGHTS` overwrites 3% of each clone of a 32 MiB disk every night, in runs of
-//!   one to four blocks, and counts the chunks and leaves that their maps name.
+//!   one to four blocks, and counts the chunks and pages that their maps name.
 
 use std::collections::HashMap;
 use std::sync::Arc;
@@ -11,13 +11,13 @@ use std::time::Instant;
 
 use bytes::Bytes;
 use disk::{LiveDisk, testing};
-use format::{BLOCK_BYTES, Leaf, Root, SPAN_BYTES};
+use format::{BLOCK_BYTES, Fingerprint, Leaf, Page, Root, SPAN_BYTES};
 use futures::future::join_all;
 use rand::Rng;
 use rand::seq::SliceRandom;
 use site::Site;
 use site::testing::Cluster;
-use tree::ChunkSink;
+use tree::{ChunkSink, ChunkSource};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 const FULL_BYTES: u64 = 100 << 30;
@@ -116,20 +116,38 @@ async fn cut(cluster: &Cluster, count: usize, writes: usize) {
     println!("cut in {seconds:.3} s and {spent:.2} processor seconds");
 }
 
-/// The bytes of the distinct chunks and leaves of these disks, over those of the base's data.
+/// The bytes of the distinct chunks and pages of these disks, over those of the base's data.
 async fn footprint(site: &Site, roots: &[Root]) -> f64 {
-    let mut sizes = HashMap::new();
-    for root in roots {
-        let whole = 0..root.size;
-        for (_, leaf) in tree::leaves(site, *root, &[whole]).await.unwrap() {
-            let (page, encoded) = leaf.encode().unwrap();
-            sizes.insert(page.page, encoded.bytes().len());
-            for extent in leaf.extents {
+    let (mut sizes, mut pages) =
+        (HashMap::new(), Vec::from_iter(roots.iter().map(|root| root.top.unwrap().page)));
+    while !pages.is_empty() {
+        for chunk in site.get(&std::mem::take(&mut pages)).await.unwrap() {
+            let page = Page::decode(&chunk).unwrap();
+            sizes.insert(chunk.id(), chunk.bytes().len());
+            pages.extend(page.children().into_iter().filter(Fingerprint::is_page));
+            for extent in page.extents() {
                 sizes.insert(extent.chunk, usize::from(extent.chunk_blocks) * BLOCK_BYTES);
             }
         }
     }
     sizes.values().sum::<usize>() as f64 / (BASE_BLOCKS * BLOCK_BYTES) as f64
+}
+
+/// The least time and processor time of five sequential reads, each by a host with an empty cache.
+async fn scan(cluster: &Cluster, root: Root) -> (f64, f64) {
+    let mut least = (f64::MAX, f64::MAX);
+    for _ in 0..5 {
+        let disk = clones(cluster, root, 1).await.remove(0);
+        let (began, before) = (Instant::now(), processor_seconds());
+        for offset in (0..root.size).step_by(1 << 20) {
+            disk.read(offset, 1 << 20).await.unwrap();
+        }
+        least = (
+            began.elapsed().as_secs_f64().min(least.0),
+            (processor_seconds() - before).min(least.1),
+        );
+    }
+    least
 }
 
 async fn age(cluster: &Cluster, count: usize, nights: usize) {
@@ -158,4 +176,7 @@ async fn age(cluster: &Cluster, count: usize, nights: usize) {
     for (root, model) in history[history.len() - count..].iter().zip(models) {
         assert!(tree::read_blob(&site, *root).await.unwrap() == model, "a disk differs");
     }
+    drop(disks);
+    let (fresh, old) = (scan(cluster, base).await, scan(cluster, history[history.len() - 1]).await);
+    println!("a scan's seconds and processor seconds: fresh {fresh:.3?}, old {old:.3?}");
 }
