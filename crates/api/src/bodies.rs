@@ -45,6 +45,8 @@ pub struct Status {
     pub health: site::Health,
     pub link: LinkStatus,
     pub collection: collect::Status,
+    #[serde(default)]
+    pub imports: Vec<flock::OpenImport>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

@@ -15,6 +15,7 @@ use site::{Hold, Pin};
 use tokio::sync::oneshot;
 
 use crate::commands::lease::{Import, Lease};
+use crate::transfer::room;
 use crate::{Error, Flocks, Result};
 
 /// This many pages of one level are listed in a page of the next, which keeps the record small.
@@ -88,6 +89,8 @@ struct Waiting {
 impl Tally {
     /// From now on, the import keeps only what goes through [`Tally::keep`].
     pub async fn open(flocks: &Flocks, import: Import) -> Result<Self> {
+        // Its size is not known, so an import stops once only reserved room is left.
+        room::require(flocks, 0).await?;
         let first = &import.hold;
         let open = |tx: Txn| async move {
             if !first.gives_way(&tx).await? {

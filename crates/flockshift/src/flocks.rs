@@ -83,6 +83,9 @@ pub enum Command {
         /// Do not ask
         #[arg(long, short)]
         yes: bool,
+        /// Only end the flock's open imports, such as one whose client was killed
+        #[arg(long)]
+        imports: bool,
     },
     /// Delete the snapshots that no rule keeps
     #[command(mut_group("Rules", |rules| rules.required(true)))]
@@ -193,7 +196,12 @@ impl Command {
                 head.extend(view.protection.as_ref().map(protect::describe));
                 session.print(&view, [head, text::vms(&view.vms), snapshots(&view)].join("\n"))
             }
-            Self::Rm { target, yes } => {
+            Self::Rm { target, imports: true, .. } => {
+                let done: api::Empty =
+                    act(session, &target, "abort-imports", &api::Empty {}).await?;
+                session.print(&done, format!("No import of {target} is open any more."))
+            }
+            Self::Rm { target, yes, imports: false } => {
                 if !yes {
                     confirm(&target)?;
                 }

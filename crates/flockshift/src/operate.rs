@@ -309,7 +309,7 @@ async fn status(client: &Client) -> anyhow::Result<Status> {
     Ok(client.get("/v1/status").await?)
 }
 
-fn describe(Status { site, health, link, collection }: &Status) -> String {
+fn describe(Status { site, health, link, imports, collection }: &Status) -> String {
     let up = health.nodes.iter().filter(|node| node.up).count();
     let [stored, free] = [health.stored_bytes, health.free_bytes].map(bytes);
     let mut lines = vec![format!("{site} is {}", word(health.state).replace('_', " "))];
@@ -323,6 +323,12 @@ fn describe(Status { site, health, link, collection }: &Status) -> String {
         collection.last.iter().map(|last| format!("Last collection: {}", describe_cycle(last))),
     );
     lines.extend(collection.error.iter().map(|error| format!("Collection is failing: {error}")));
+    lines.extend(imports.iter().map(|flock::OpenImport { project, flock, .. }| {
+        format!(
+            "Import: {flock} of project {project} is open; if its client has gone, \
+             run `rm {site}:{flock} --imports --project {project}`"
+        )
+    }));
     for pair in &link.paired {
         let trip = or_dash(link.round_trip_ms.map(|ms| format!("{ms:.0} ms")));
         lines.push(format!(

@@ -99,16 +99,15 @@ impl Link {
         crate::survey::estimate(&self.crew, from, wanted).await
     }
 
-    /// Whether what this site lacks of `wanted` would fit in `room` bytes even uncompressed, going by
-    /// a sample. It is much quicker than [`Link::estimate`], and keeps the pages that it reads.
-    pub async fn fits(
+    /// What this site lacks of `wanted`, uncompressed, going by a sample. It is much quicker than
+    /// [`Link::estimate`], and keeps the pages that it reads.
+    pub async fn missing_bytes(
         &self,
         transfer: &Transfer,
         wanted: &[Wanted],
-        room: u64,
-    ) -> Result<bool, LinkError> {
+    ) -> Result<u64, LinkError> {
         let pages = self.source(transfer, Class::Demand);
-        Ok(crate::survey::missing_bytes(&self.crew.site, &pages, wanted).await? <= room)
+        crate::survey::missing_bytes(&self.crew.site, &pages, wanted).await
     }
 
     /// A link node that dies takes up to two seconds of its counts with it.

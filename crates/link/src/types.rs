@@ -113,6 +113,8 @@ pub struct Estimate {
     pub missing_bytes: u64,
     /// What would cross the link.
     pub link_bytes: u64,
+    /// What one copy of it would take here, where each chunk is compressed alone.
+    pub stored_bytes: u64,
     /// `None` until a transfer has shown how fast the link is, or a cap says so.
     pub seconds: Option<f64>,
 }

@@ -156,9 +156,10 @@ pub struct Weigh {
 pub struct Weight {
     pub raw_bytes: u64,
     pub coded_bytes: u64,
+    pub stored_bytes: u64,
 }
 
 impl Method for Weigh {
-    const NAME: &str = "link.wan.weigh.v1";
+    const NAME: &str = "link.wan.weigh.v2";
     type Reply = Result<Weight, String>;
 }

@@ -385,12 +385,12 @@ async fn an_estimate_stores_nothing_and_is_close() {
     let estimate = west.link().estimate(&east.name, &[wanted(root), wanted(root)]).await.unwrap();
     assert_eq!((estimate.logical_bytes, estimate.missing_bytes), (48 << 20, 24 << 20));
     assert!((12 << 20..14 << 20).contains(&estimate.link_bytes), "{estimate:?}");
+    assert!((12 << 20..15 << 20).contains(&estimate.stored_bytes), "{estimate:?}");
     assert!(west.site().find(&[root.top.unwrap().page]).await.unwrap()[0].is_none());
 
     let (link, transfer) = (west.link(), west.transfer_from(&east, "job").await);
-    let fits =
-        async |room| link.fits(&transfer, &[wanted(root), wanted(root)], room).await.unwrap();
-    assert_eq!((fits(23 << 20).await, fits(25 << 20).await), (false, true));
+    let missing = link.missing_bytes(&transfer, &[wanted(root), wanted(root)]).await.unwrap();
+    assert!((24 << 20..25 << 20).contains(&missing), "{missing}");
 }
 
 #[derive(Serialize, Deserialize)]

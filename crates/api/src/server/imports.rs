@@ -23,7 +23,11 @@ use crate::{Code, Empty, Problem, Role};
 const LEVEL_MAX: u8 = 3;
 
 pub fn routes() -> OpenApiRouter<Api> {
-    OpenApiRouter::new().routes(routes!(import)).routes(routes!(commit)).routes(routes!(abort))
+    OpenApiRouter::new()
+        .routes(routes!(import))
+        .routes(routes!(commit))
+        .routes(routes!(abort))
+        .routes(routes!(abort_all))
 }
 
 pub fn bulk_routes() -> OpenApiRouter<Api> {
@@ -175,4 +179,15 @@ async fn abort(
     Path(id): Path<String>,
 ) -> Reply<Empty> {
     reply(api.flocks.import_abort(&caller.project(Role::Operator)?, &id).await.map(|()| Empty {}))
+}
+
+/// Gives up every open import of a flock, such as one whose client was killed.
+#[utoipa::path(post, path = "/v1/flocks/{flock}/abort-imports", tag = "imports",
+    params(("flock" = String, Path), Scope), responses((status = OK, body = Empty)))]
+async fn abort_all(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Path(flock): Path<Name>,
+) -> Reply<Empty> {
+    reply(api.flocks.end_imports(&caller.project(Role::Operator)?, &flock).await.map(|()| Empty {}))
 }

@@ -113,7 +113,8 @@ pub async fn status(api: &Api) -> Result<Status, Problem> {
     let vms = host::vm_counts(api.site.catalog()).await?;
     health.nodes.iter_mut().for_each(|node| node.vms = vms.get(&node.name).copied().unwrap_or(0));
     api.flocks.add_problems(&mut health).await?;
-    Ok(Status { site: api.name.to_string(), health, link, collection: collection? })
+    let imports = api.flocks.open_imports().await?;
+    Ok(Status { site: api.name.to_string(), health, link, imports, collection: collection? })
 }
 
 /// Runs one whole collection cycle.

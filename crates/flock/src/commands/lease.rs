@@ -7,6 +7,7 @@ use format::Name;
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 use site::{Hold, Loss, Pin};
+use utoipa::ToSchema;
 
 use crate::flocks::{Once, optional_name};
 use crate::handover::Standing;
@@ -149,7 +150,39 @@ fn ended(id: &str) -> Error {
     ))
 }
 
+/// An import that has been neither committed nor ended. Its client may have gone.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct OpenImport {
+    pub project: String,
+    pub flock: String,
+    /// It was last heard of within five minutes of this long ago, and ends after an idle hour.
+    pub idle_s: u64,
+}
+
 impl Flocks {
+    pub async fn open_imports(&self) -> Result<Vec<OpenImport>> {
+        let mut leases = self.catalog().list::<Lease>("").await?;
+        leases.retain(|(_, lease)| matches!(lease.purpose, Purpose::Import { .. }));
+        let view = |(_, Lease { flock, touched, .. })| OpenImport {
+            project: flock.project.to_string(),
+            flock: flock.name.to_string(),
+            idle_s: Timestamp::now().duration_since(touched).as_secs().max(0) as u64,
+        };
+        Ok(leases.into_iter().map(view).collect())
+    }
+
+    /// Ends the flock's open imports, whoever began them. The flock itself is not changed.
+    pub async fn end_imports(&self, project: &Name, flock: &Name) -> Result<()> {
+        let key = &Key::new(project, flock);
+        self.transact(|tx| async move {
+            let leases = tx.list::<Lease>("").await?.into_iter().map(|(_, lease)| lease);
+            let imports = leases.filter(|lease| matches!(lease.purpose, Purpose::Import { .. }));
+            imports.filter(|lease| lease.flock == *key).for_each(|lease| lease.end(&tx));
+            Ok(())
+        })
+        .await
+    }
+
     /// Opens a hold for an import's chunks. Nothing shows in the flock until the commit.
     pub async fn import_begin(
         &self,

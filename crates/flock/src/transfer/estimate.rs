@@ -4,8 +4,8 @@ use format::Name;
 use host::Mode;
 
 use super::answer::{obstacle, other_lineage};
-use super::prepare::too_full;
 use super::require_movable;
+use super::room;
 use super::wire::{Body, Letter, TrialMove};
 use crate::flocks::optional_name;
 use crate::handover::Standing;
@@ -65,9 +65,7 @@ pub async fn answer(flocks: &Flocks, letter: &Letter, cargo: &Cargo) -> Result<E
         cargo.unpack(&tx, &letter.flock, None).await
     };
     let estimate = flocks.link.estimate(&letter.from, &flocks.transact(unpack).await?).await?;
-    if let Some(room) = flocks.site.room().await.filter(|room| estimate.link_bytes > *room) {
-        return Err(too_full(flocks, estimate.link_bytes, room));
-    }
+    room::require(flocks, estimate.stored_bytes).await?;
     Ok(Estimated {
         flock: letter.flock.to_string(),
         logical_bytes: cargo.description.logical_bytes(),

@@ -11,6 +11,7 @@ use jiff::SignedDuration;
 use link::Transfer;
 use site::{Loss, Pin};
 
+use super::room::Reservation;
 use crate::Result;
 use crate::handover::Arrival;
 use crate::records::{Cargo, Incoming, Job, Progress, Reached};
@@ -36,8 +37,10 @@ pub async fn give_way(tx: &Txn, job: &Job<Incoming>, cargo: &Cargo) -> Result<()
     Ok(hold.give_way(tx, grace).await?)
 }
 
+/// Closes the hold, with all that lasts as long.
 pub fn close(tx: &Txn, transfer: &Transfer) {
     transfer.hold.close(tx);
+    tx.delete::<Reservation>(&transfer.id);
     (0..2).for_each(|round| tx.delete::<Pin>(&pin_key(&transfer.id, round)));
 }
 

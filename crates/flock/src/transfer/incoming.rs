@@ -13,9 +13,8 @@ use site::Pin;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use super::blur;
-use super::hold;
 use super::prepare::{prepare, prewarm};
+use super::{blur, hold, room};
 use crate::handover::{Arrival, Ask};
 use crate::records::{Cargo, Entry, Flock, Incoming, Job, Key, Outcome, Placed, Progress, Reached};
 use crate::runner::Runner;
@@ -51,6 +50,10 @@ pub async fn step(runner: &Runner) -> Result<()> {
         }
         if (cargo.snapshot.is_some() || cargo.head_start) && job.task.reached < Reached::Committed {
             runner.take_turn().await;
+            // Guests that depend on it are better off with whatever does fit.
+            if job.task.arrival != Some(Arrival::Taken) && job.task.dependents.is_empty() {
+                Box::pin(room::admit(runner, transfer, cargo)).await?;
+            }
             let pull = async |transfer| pull(runner, job, &transfer, cargo).await;
             hold::until_intact(runner, transfer, pull).await?;
         }

@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use bytesize::ByteSize;
 use catalog::Txn;
 use futures::future::try_join_all;
 use host::Warm;
@@ -10,9 +9,10 @@ use link::{Class, Transfer};
 use tokio_util::sync::CancellationToken;
 
 use super::incoming::{REPORT_PERIOD, report};
+use super::room;
 use crate::records::{Cargo, Incoming, Job, Reached};
 use crate::runner::Runner;
-use crate::{Error, Flocks, Result};
+use crate::{Error, Result};
 
 /// The guests are stopped when about this much of the boot set's time remains. Their shutdown, the
 /// hand-over and the first of their boots then overlap it.
@@ -23,7 +23,7 @@ const STOP_LEAD_MAX: Duration = Duration::from_secs(4);
 
 type Received = Job<Incoming>;
 
-/// Brings the kernels, and then brings the boot set while it warms the hosts. Checks for room meanwhile.
+/// Brings the kernels, and then brings the boot set while it warms the hosts. Reserves room meanwhile.
 pub async fn prepare(
     runner: &Runner,
     job: &Received,
@@ -50,7 +50,7 @@ pub async fn prepare(
     }));
     let nearly_staged = &CancellationToken::new();
     let checked = async {
-        Box::pin(require_room(&runner.flocks, transfer, cargo)).await?;
+        Box::pin(room::admit(runner, transfer, cargo)).await?;
         tracing::debug!(job = job.id, "there is room");
         // A repeat move lacks little of its boot set, so waiting for it would mostly add round trips.
         let is_repeat =
@@ -98,34 +98,6 @@ pub async fn prepare(
 
 fn stop_lead(boot_ranges: usize) -> Duration {
     STOP_LEAD_PER_RANGE.mul_f64(boot_ranges as f64).clamp(STOP_LEAD, STOP_LEAD_MAX)
-}
-
-/// Refuses a flock that would not fit. Once it runs here, running out of room stalls its guests.
-///
-/// Only a site too full for the flock's whole size pays the round trips that an estimate takes.
-async fn require_room(flocks: &Flocks, transfer: &Transfer, cargo: &Cargo) -> Result<()> {
-    let Some(room) = flocks.site.room().await else { return Ok(()) };
-    tracing::debug!(job = transfer.id, room, "the site's room is known");
-    if cargo.description.logical_bytes() <= room
-        || flocks.link.fits(transfer, &cargo.wanted, room).await?
-    {
-        return Ok(());
-    }
-    let needed = flocks.link.estimate(&transfer.from, &cargo.wanted).await?.link_bytes;
-    if needed <= room {
-        return Ok(());
-    }
-    Err(too_full(flocks, needed, room))
-}
-
-pub fn too_full(flocks: &Flocks, needed: u64, room: u64) -> Error {
-    Error::Full(format!(
-        "site {} is too full: the flock needs about {} and there is room for {}; \
-         delete snapshots there and run `gc`, or add storage nodes",
-        flocks.name,
-        ByteSize(needed),
-        ByteSize(room)
-    ))
 }
 
 /// Chooses the VMs' hosts and has them start filling their caches. A failure only costs time.

@@ -181,3 +181,33 @@ async fn a_hole_that_only_a_reader_meets_is_named() -> Result<()> {
     assert!(nbd::Client::connect(&uris[0]).await?.read(0, MIB).await? == noise(3, MIB));
     Ok(())
 }
+
+#[tokio::test]
+async fn a_damaged_map_stops_collection_until_it_is_mended_or_deleted() -> Result<()> {
+    let lab = &small_lab().await?;
+    for (seed, is_mended) in [(1, true), (2, false)] {
+        let disk = noise(seed, 9 * MIB);
+        lab.json(&["import", &flock_of(lab.dir(), "f", &disk)?, "east", "--snapshot", "s"]).await?;
+        let leaf = format::Leaf::cut(disk[..4 * MIB].to_vec().into()).0.encode().expect("data").1;
+        rot_every_copy(lab, Side::East, &leaf.pack().bytes()[100..164]).await?;
+        refused(lab, "gc east", "damaged").await?;
+        let status = status_when(lab, "east", "f@s").await?;
+        says(&status["collection"]["error"].to_string(), &["damaged"]);
+
+        if is_mended {
+            lab.json(&["import", &flock_of(lab.dir(), "fresh", &disk)?, "east"]).await?;
+            run(lab, "rm east:fresh --yes").await?;
+            for _ in 0..2 {
+                run(lab, "gc east").await?;
+            }
+            assert!(first_disk(lab, lab.dir(), "east:f@s").await? == disk);
+        }
+        run(lab, "rm east:f --yes").await?;
+        for _ in 0..2 {
+            run(lab, "gc east").await?;
+        }
+        lab.healthy(Side::East).await?;
+        assert_eq!(run(lab, "status east").await?["stored_bytes"], 0);
+    }
+    Ok(())
+}

@@ -8,9 +8,10 @@ use format::Name;
 use image::{Import, Upload};
 use lab::emulator::Side;
 use lab::harness::{Lab, nbd_uris};
+use serde_json::json;
 
 use crate::flock_support::*;
-use crate::user::{MIB, first_disk, flock_of, noise, small_lab};
+use crate::user::{MIB, credential, first_disk, flock_of, noise, small_lab};
 
 async fn import(lab: &Lab, site: &str, name: &str, bytes: &[u8]) -> Result<()> {
     let file = flock_of(lab.dir(), name, bytes)?;
@@ -130,5 +131,88 @@ async fn an_import_ends_though_cycles_never_rest() -> Result<()> {
         failed = collecting => return failed,
     }
     assert!(first_disk(lab, lab.dir(), "east:shop@s").await? == disk);
+    Ok(())
+}
+
+#[tokio::test]
+async fn an_admin_sees_a_projects_killed_import_and_ends_it() -> Result<()> {
+    let lab = &small_lab().await?;
+    let acme = credential(lab, "acme", &["--role", "operator", "--project", "acme"]).await?;
+    let client = acme.1.client("east")?;
+    for end in ["rm east:shop --imports --project acme", "rm east:shop --yes --project acme"] {
+        let open = Import::begin(&client, &Name::new("shop")?, &ImportRequest::default()).await?;
+        let image::Begun::Open(open) = open else { panic!("it was never committed") };
+        let source = Arc::new(bytes::Bytes::from(noise(1, MIB)));
+        open.upload(Upload { source, disk: None }).await?;
+        lab.healthy(Side::East).await?;
+        let listed = &run(lab, "status east").await?["imports"][0];
+        assert_eq!([field(listed, "project"), field(listed, "flock")], ["acme", "shop"]);
+
+        run(lab, end).await?;
+        for _ in 0..2 {
+            run(lab, "gc east").await?;
+        }
+        let status = run(lab, "status east").await?;
+        assert_eq!((number(&status, "stored_bytes"), &status["imports"]), (0, &json!([])));
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn room_that_a_move_has_reserved_goes_to_nobody_else() -> Result<()> {
+    let lab = &cluster(&["--capacity", "96MiB", "--link", "8mbit", "--rtt", "2ms"]).await?;
+    import(lab, "west", "old", &noise(1, 44 * MIB)).await?;
+    let disks = [2, 3].map(|seed| noise(seed, 28 * MIB));
+    import(lab, "east", "a", &disks[0]).await?;
+    import(lab, "east", "b", &disks[1]).await?;
+    // It is larger than the room, but shares all of that with `old`.
+    import(lab, "east", "twin", &noise(1, 44 * MIB)[..16 * MIB].repeat(3)).await?;
+
+    let job = field(&run(lab, "move east:a west --disks-only").await?, "job");
+    for command in ["move east:b west --dry-run", "move east:b west", "copy east:b@s west"] {
+        refused(lab, command, "have reserved").await?;
+    }
+    assert_ne!(run(lab, format!("job show {job}")).await?["state"], "done");
+    run(lab, "copy east:twin@s west").await?;
+
+    run(lab, "rm west:old --yes").await?;
+    for _ in 0..2 {
+        run(lab, "gc west").await?;
+    }
+    lab.set_rate("1gbit").await?;
+    run(lab, "copy east:b@s west").await?;
+    finish(lab, &job).await?;
+    assert!(first_disk(lab, lab.dir(), "west:a").await? == disks[0]);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_move_whose_destination_fills_goes_on_once_something_is_deleted() -> Result<()> {
+    let lab = &cluster(&["--capacity", "96MiB", "--link", "8mbit", "--rtt", "2ms"]).await?;
+    let disk = noise(1, 32 * MIB);
+    import(lab, "east", "shop", &disk).await?;
+    import(lab, "west", "old", &noise(2, 36 * MIB)).await?;
+    let greedy = &flock_of(lab.dir(), "greedy", &vec![0; 32 * MIB])?;
+    lab.json(&["import", greedy, "west"]).await?;
+    run(lab, "gc west").await?;
+    let job = field(&run(lab, "move east:shop west --disks-only").await?, "job");
+
+    // Guests' writes take no notice of reservations.
+    let uri = &served(lab, "launch west:greedy --disks-only").await?[0];
+    let guest = nbd::Client::connect(uri).await?;
+    for at in 0..28 {
+        guest.write(at << 20, noise(10 + at, MIB).into(), true).await?;
+    }
+    drop(guest);
+    run(lab, "stop west:greedy --force").await?;
+    lab.set_rate("1gbit").await?;
+    job_when(lab, "west", &job, |view| view["state"] == "stalled").await?;
+
+    run(lab, "rm west:old --yes").await?;
+    for _ in 0..2 {
+        run(lab, "gc west").await?;
+    }
+    finish(lab, &job).await?;
+    assert!(first_disk(lab, lab.dir(), "west:shop").await? == disk);
     Ok(())
 }

@@ -216,8 +216,14 @@ impl Source {
         let _core = self.coding.acquire().await;
         let coding = blocking(Class::Bulk, move || {
             let piece = Encoder::new(Step::USUAL, Reach::Long).piece(&inputs, usize::MAX);
+            let inputs = &inputs[..piece.count as usize];
+            let stored = |input: &Input| match input {
+                Input::Coded(chunk, _) => chunk.pack().bytes().len(),
+                Input::Forwarded(packed) => packed.bytes().len(),
+            };
             Weight {
-                raw_bytes: raw_bytes(&inputs[..piece.count as usize]) as u64,
+                raw_bytes: raw_bytes(inputs) as u64,
+                stored_bytes: inputs.iter().map(stored).sum::<usize>() as u64,
                 coded_bytes: piece.len() as u64,
             }
         });

@@ -13,7 +13,7 @@ use crate::calls::GetRate;
 use crate::code::Decoder;
 use crate::crew::Crew;
 use crate::maps::{self, Placed};
-use crate::wire::{Ask, Disk, Item, Weigh};
+use crate::wire::{Ask, Disk, Item, Weigh, Weight};
 use crate::{Class, Estimate, LinkError, Wanted};
 
 /// How many pages of one level are read, over all disks. Leaves are about 5 KiB each.
@@ -71,13 +71,16 @@ pub async fn estimate(crew: &Crew, from: &Name, wanted: &[Wanted]) -> Result<Est
     let samples = sample_all(&crew.site.bulk(), &peek, &disks).await?;
     let runs = WEIGHED_RUNS.div_ceil(large(&disks));
     let each = disks.iter().zip(&samples).map(|(disk, sample)| sample.weigh(&peek, *disk, runs));
-    let coded: f64 = try_join_all(Vec::from_iter(each)).await?.iter().sum();
+    let weights = try_join_all(Vec::from_iter(each)).await?;
+    let (coded, stored) =
+        weights.iter().fold((0.0, 0.0), |sum, one| (sum.0 + one.0, sum.1 + one.1));
     let missing: f64 = samples.iter().map(|sample| sample.chunk_bytes).sum();
     let rate = crew.call_first(&GetRate(from.clone())).await?.1;
     Ok(Estimate {
         logical_bytes: wanted.iter().map(|wanted| wanted.root.data_bytes()).sum(),
         missing_bytes: missing as u64,
         link_bytes: coded as u64,
+        stored_bytes: stored as u64,
         seconds: rate.map(|rate| coded / rate).or((coded == 0.0).then_some(0.0)),
     })
 }
@@ -204,18 +207,23 @@ impl Sample {
         Ok(Self { chunks, chunk_bytes: scale * missing as f64, page_bytes: 0.0 })
     }
 
-    /// The disk's link bytes, from how the source codes this many runs of its chunks.
-    async fn weigh(&self, peek: &Peek<'_>, disk: Disk, runs: usize) -> Result<f64, LinkError> {
+    /// The disk's link bytes and stored bytes, from how the source codes this many runs of its chunks.
+    async fn weigh(
+        &self,
+        peek: &Peek<'_>,
+        disk: Disk,
+        runs: usize,
+    ) -> Result<(f64, f64), LinkError> {
         let runs = spread(&Vec::from_iter(self.chunks.chunks(WEIGHED_RUN_CHUNKS)), runs);
         let weigh = |run: &[(Item, Extent)]| {
             let weigh = Weigh { disk, items: run.iter().map(|(item, _)| *item).collect() };
             async move { peek.crew.relay(peek.from, &weigh).await?.map_err(LinkError::Unavailable) }
         };
         let weights = try_join_all(Vec::from_iter(runs.into_iter().map(weigh))).await?;
-        let (raw, coded) = weights
-            .iter()
-            .fold((1, 0), |sum, weight| (sum.0 + weight.raw_bytes, sum.1 + weight.coded_bytes));
-        Ok(self.chunk_bytes * coded as f64 / raw as f64 + self.page_bytes)
+        let sum = |bytes: fn(&Weight) -> u64| weights.iter().map(bytes).sum::<u64>() as f64;
+        let scale = self.chunk_bytes / sum(|weight| weight.raw_bytes).max(1.0);
+        let whole = |bytes| scale * sum(bytes) + self.page_bytes;
+        Ok((whole(|weight| weight.coded_bytes), whole(|weight| weight.stored_bytes)))
     }
 }
 

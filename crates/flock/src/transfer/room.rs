@@ -1,0 +1,137 @@
+//! Admitting a transfer only if there is room for it beside those that were admitted before.
+//!
+//! A flock that runs out of room while it arrives stalls its guests, so each transfer reserves what
+//! it may still store. That starts as the flock's whole size, which costs no round trip. Only when
+//! the site seems short is anything measured, first uncompressed and then as it would be stored.
+
+use std::collections::HashMap;
+use std::time::Duration;
+
+use bytesize::ByteSize;
+use catalog::{Record, Txn};
+use futures::{StreamExt, stream};
+use link::Transfer;
+use serde::{Deserialize, Serialize};
+
+use crate::records::{Cargo, Incoming, Job, Progress};
+use crate::runner::Runner;
+use crate::{Error, Flocks, Result};
+
+const MEASURED_AT_ONCE: usize = 8;
+/// A transfer whose source is out of reach keeps what it has reserved.
+const MEASURING_TIME_MAX: Duration = Duration::from_secs(10);
+
+/// The most that a transfer may still store, in one copy. Keyed by the job.
+#[derive(Clone, Copy, Serialize, Deserialize)]
+pub struct Reservation {
+    bytes: u64,
+}
+
+impl Record for Reservation {
+    const TABLE: &str = "reservation";
+}
+
+/// Reserves room for the job's first round, or refuses it. Later rounds bring only changes.
+pub async fn admit(runner: &Runner, transfer: &Transfer, cargo: &Cargo) -> Result<()> {
+    let flocks = &runner.flocks;
+    let (admitted, room) =
+        tokio::join!(flocks.catalog().get::<Reservation>(&runner.id), flocks.site.room());
+    if admitted?.is_some() {
+        return Ok(());
+    }
+    // Says how much is left if that is too little.
+    let reserve = |room: Option<u64>, bytes| {
+        runner.update(move |tx, _: Job| async move {
+            let reserved = reserved(&tx, &runner.id).await?;
+            let short = room.filter(|room| bytes > room.saturating_sub(reserved));
+            if short.is_none() {
+                tx.put(&runner.id, &Reservation { bytes });
+            }
+            Ok(short.map(|room| too_full(flocks, bytes, room, reserved)))
+        })
+    };
+    if reserve(room, cargo.description.logical_bytes()).await?.is_none() {
+        return Ok(());
+    }
+    let missing = Box::pin(flocks.link.missing_bytes(transfer, &cargo.wanted)).await?;
+    if reserve(room, missing).await?.is_none() {
+        return Ok(());
+    }
+    let (estimate, measured) = tokio::join!(
+        Box::pin(flocks.link.estimate(&transfer.from, &cargo.wanted)),
+        Box::pin(measure_all(flocks))
+    );
+    let needed = measured.and(Ok(estimate?.stored_bytes))?.min(missing);
+    reserve(flocks.site.room().await.or(room), needed).await?.map_or(Ok(()), Err)
+}
+
+/// Fails if `bytes` more would take room that is reserved. It reserves nothing itself.
+pub async fn require(flocks: &Flocks, bytes: u64) -> Result<()> {
+    let refusal = async || {
+        let reserved = flocks.transact(|tx| async move { reserved(&tx, "").await }).await?;
+        let room = if bytes + reserved > 0 { flocks.site.room().await } else { None };
+        let short = room.filter(|&room| bytes + reserved > room);
+        Ok::<_, Error>(short.map(|room| too_full(flocks, bytes, room, reserved)))
+    };
+    if refusal().await?.is_none() {
+        return Ok(());
+    }
+    Box::pin(measure_all(flocks)).await?;
+    refusal().await?.map_or(Ok(()), Err)
+}
+
+/// What all transfers but one may still store.
+async fn reserved(tx: &Txn, but: &str) -> Result<u64> {
+    let reservations = tx.list::<Reservation>("").await?.into_iter();
+    let others = reservations.filter(|(id, _)| id != but);
+    Ok(others.fold(0, |sum, (_, reservation)| reservation.bytes.saturating_add(sum)))
+}
+
+/// Lowers every reservation to what its transfer still lacks.
+async fn measure_all(flocks: &Flocks) -> Result<()> {
+    let (reservations, progress) = flocks.catalog().snapshot2::<Reservation, Progress>().await?;
+    let progress: &HashMap<_, _> = &progress.into_iter().collect();
+    let measure = |(id, _): (String, Reservation)| async move {
+        let measured = tokio::time::timeout(MEASURING_TIME_MAX, missing_bytes(flocks, &id)).await;
+        let reported = || progress.get(&id)?.bytes_remaining;
+        let Some(bytes) = measured.ok().and_then(Result::ok).or_else(reported) else {
+            return Ok(());
+        };
+        let id = &id;
+        let lower = |tx: Txn| async move {
+            if tx.get::<Reservation>(id).await?.is_some_and(|known| known.bytes > bytes) {
+                tx.put(id, &Reservation { bytes });
+            }
+            Ok(())
+        };
+        flocks.transact(lower).await
+    };
+    let lowered = stream::iter(reservations).map(measure).buffer_unordered(MEASURED_AT_ONCE);
+    lowered.collect::<Vec<_>>().await.into_iter().collect()
+}
+
+async fn missing_bytes(flocks: &Flocks, id: &str) -> Result<u64> {
+    let read = |tx: Txn| async move {
+        let job = Job::<Incoming>::load(&tx, id).await?;
+        Ok((job.cargo(&tx).await?, job.task.transfer))
+    };
+    match flocks.transact(read).await? {
+        (cargo, Some(transfer)) => Ok(flocks.link.missing_bytes(&transfer, &cargo.wanted).await?),
+        (_, None) => Ok(0),
+    }
+}
+
+fn too_full(flocks: &Flocks, needed: u64, room: u64, reserved: u64) -> Error {
+    let mut facts = vec![format!("there is room for {}", ByteSize(room))];
+    if reserved > 0 {
+        facts.push(format!("flocks that are arriving have reserved {}", ByteSize(reserved)));
+    }
+    if needed > 0 {
+        facts.push(format!("this one needs about {}", ByteSize(needed)));
+    }
+    Error::Full(format!(
+        "site {} is too full: {}; delete snapshots there and run `gc` twice, or add storage nodes",
+        flocks.name,
+        facts.join(", ")
+    ))
+}
