@@ -17,3 +17,20 @@ record a format. The chain is therefore walked with `qemu-img info`, one layer a
 libvirt 9.0's validator rejects `<reconnect>` on an NBD source, and no newer libvirt was at hand.
 That one element follows the example in the libvirt patch that added it, and the test validates it
 only where libvirt is 9.2 or later. The rest of the XML is validated everywhere.
+
+## Images that were misread
+
+QEMU reads what lies past the end of a file as zeros, so a half-copied qcow2 or VMDK imported as whole. Each layer now passes
+`qemu-img check`. That does not cover VHD, or a flat extent, so the import also compares each extent's length, and each
+offset in `qemu-img map`, with the file's size. A raw file that is cut short cannot be told from a smaller disk.
+
+A compressed download or an archive imported as a raw disk of its packed bytes. They are now unpacked by libraries into a
+sparse temporary file, as their extensions say from the outside in. Streaming would save that space, but qcow2 and VMDK need
+random access. The rule that content never picks the format stands: a signature under a plain name only stops the import, and
+that now includes a fixed VHD's footer. An image from an archive may name no file outside it, since its author is a stranger.
+
+QEMU looks for a qcow2's relative data file in its current folder, so one VM could get another's data. Its tools now run in
+the image's folder.
+
+A GPT header at byte 4,096 and none at 512 means 4,096-byte sectors. A guest writes those bytes, so they only stop the import
+until the flock file states `sector_size`.

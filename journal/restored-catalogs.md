@@ -1,0 +1,22 @@
+# A restored catalog cannot vouch for its own pairings
+
+## The problem
+
+A restored flock may have moved away since the backup, so it waits until every paired site has answered. But the list of
+paired sites came from the backup too. One from before the pairing asked nobody, and both sites then took writes.
+
+## Options
+
+| Option | Built | Outcome |
+|---|---|---|
+| Always require `promote --force` after a restore | no | Safe only if the operator checks, and it teaches them to force |
+| Have the other site announce itself | no | The restored site no longer trusts its certificate, and the link may be down |
+| The restoring node keeps the paired sites' names outside the catalog | yes, first | Misses a pairing made while that node was down |
+| Every node keeps them, and all must report | no | A restore follows the loss of machines, so it would always wait for some |
+| Every node keeps them, and a majority must report | yes | Chosen |
+
+A restore lists the backup's nodes as witnesses. Each node waits on its own record, and answers with the names in its folder.
+Nodes that have been removed do not count. The test deletes the restoring node's list, and the host's is enough.
+
+This is not a proof. It fails if most of the backup's nodes missed the pairing, or have been removed by force, as when a site
+was replaced almost whole since the backup. Release 0.5.0 keeps no list, but a node writes one as soon as it is upgraded.
