@@ -14,7 +14,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::flocks::heir;
 use crate::records::{Flock, Key, random_id};
-use crate::{Flocks, Result};
+use crate::{Error, Flocks, Result};
 
 /// Damage that stays is looked at again after this many times as long as the last look took.
 const REST_FACTOR: u32 = 10;
@@ -179,6 +179,21 @@ pub async fn note(tx: &Txn, key: &Key, snapshot: Option<&Name>, is_whole: bool) 
         Loss::record(tx).await?;
     }
     save(tx, &key.path(), &damage).await
+}
+
+/// Refuses to send a snapshot, or else the present state, that is known to lack chunks. The job would
+/// never end, and a moved flock would depend on its source for ever.
+pub async fn require_undamaged(tx: &Txn, key: &Key, snapshot: Option<&Name>) -> Result<()> {
+    let damage = tx.get::<Damage>(&key.path()).await?.unwrap_or_default();
+    let what = match snapshot {
+        None if damage.present_state => key.to_string(),
+        Some(name) if damage.snapshots.contains(name) => format!("{key}@{name}"),
+        _ => return Ok(()),
+    };
+    Err(Error::Conflict(format!(
+        "{what} is damaged, because every copy of some chunks is lost; mend it as `status` says, \
+         or send another snapshot"
+    )))
 }
 
 fn mark(damage: &mut Damage, snapshot: Option<&Name>, is_whole: bool) {

@@ -123,6 +123,9 @@ pub struct FlockView {
     /// The move that is taking it away or bringing it here.
     pub job: Option<String>,
     pub vms: Vec<VmView>,
+    /// The disks whose sectors have 4,096 bytes and not 512, as `VM/DISK`.
+    #[serde(default)]
+    pub large_sectors: Vec<String>,
     /// Committed snapshots, oldest first.
     pub snapshots: Vec<SnapshotView>,
     /// Snapshots that are still arriving. They can be launched.
@@ -216,6 +219,9 @@ pub struct JobView {
     pub bytes_remaining: Option<u64>,
     pub chunks_sent: Option<u64>,
     pub chunks_sent_again: Option<u64>,
+    /// All that a moved flock is expected to read as it boots is durable at the destination.
+    #[serde(default)]
+    pub boot_set_here: bool,
     /// From asking the guests to stop until they were launched, less one trip over the link.
     /// Their boot comes on top.
     pub downtime_s: Option<f64>,

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
-use flock::VmView;
+use flock::{FlockView, VmView};
 use format::Name;
 use nbd::{Address, Uri};
 use serde_json::json;
@@ -13,6 +13,9 @@ use crate::session::Session;
 
 /// A day. QEMU holds a guest's requests this long while the host agent is away.
 const RECONNECT_DELAY_S: u32 = 86_400;
+/// All that a virtio disk shows of its serial number.
+const SERIAL_CHARS: usize = 20;
+const LARGE_SECTORS: &str = "\n  <blockio logical_block_size='4096' physical_block_size='4096'/>";
 
 /// Print libvirt disk XML for a flock that was launched with --disks-only
 #[derive(clap::Args)]
@@ -24,6 +27,9 @@ pub struct Libvirt {
     /// One VM's disks, as a hook is given them. No site is asked, so no credential is needed
     #[arg(long, value_name = "URI", num_args = 1.., conflicts_with = "target")]
     disks: Vec<String>,
+    /// Those of --disks whose sectors have 4,096 bytes, by name. A hook is given them in the variable
+    #[arg(long, value_name = "DISKS", value_delimiter = ',', env = "FLOCKSHIFT_LARGE_SECTORS")]
+    large_sectors: Vec<String>,
     /// Leave out `<reconnect>`, which libvirt before 9.2 rejects. A restart of the host agent then
     /// pauses the guest for good
     #[arg(long)]
@@ -33,33 +39,43 @@ pub struct Libvirt {
 impl Libvirt {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         let Some(target) = &self.target else {
-            let xml = elements(self.disks.iter().map(String::as_str), !self.no_reconnect)?;
+            let is_large = |disk: &str| self.large_sectors.iter().any(|large| large == disk);
+            let xml =
+                elements(self.disks.iter().map(String::as_str), is_large, !self.no_reconnect)?;
             return session.print(&json!({ "xml": xml }), xml);
         };
-        let mut vms = crate::flocks::view(session, target).await?.vms;
+        let FlockView { mut vms, large_sectors, .. } = crate::flocks::view(session, target).await?;
         vms.retain(|vm| self.vm.as_ref().is_none_or(|name| vm.name == **name));
         ensure!(!vms.is_empty(), "{target} has no VM of that name; `show {target}` lists them");
         let mut xml = BTreeMap::new();
         for vm in &vms {
             let unserved =
                 || format!("the disks are not served; run `launch {target} --disks-only`");
-            xml.insert(&vm.name, disks(vm, !self.no_reconnect).with_context(unserved)?);
+            xml.insert(
+                &vm.name,
+                disks(vm, &large_sectors, !self.no_reconnect).with_context(unserved)?,
+            );
         }
         let text: String = xml.values().map(String::as_str).collect();
         session.print(&json!({ "vms": xml }), text)
     }
 }
 
-fn disks(vm: &VmView, reconnect: bool) -> Option<String> {
+fn disks(vm: &VmView, large_sectors: &[String], reconnect: bool) -> Option<String> {
     // A comment cannot hold two dashes in a row.
     let title = format!("{} on host {}", vm.name, vm.host.as_ref()?)
         .replace("--", "- -")
         .replace("--", "- -");
     let uris: Option<Vec<_>> = vm.disks.iter().map(|disk| disk.nbd_uri.as_deref()).collect();
-    Some(format!("<!-- {title} -->\n{}", elements(uris?.into_iter(), reconnect).ok()?))
+    let is_large = |disk: &str| large_sectors.contains(&format!("{}/{disk}", vm.name));
+    Some(format!("<!-- {title} -->\n{}", elements(uris?.into_iter(), is_large, reconnect).ok()?))
 }
 
-fn elements<'a>(uris: impl Iterator<Item = &'a str>, reconnect: bool) -> anyhow::Result<String> {
+fn elements<'a>(
+    uris: impl Iterator<Item = &'a str>,
+    is_large: impl Fn(&str) -> bool,
+    reconnect: bool,
+) -> anyhow::Result<String> {
     let mut xml = String::new();
     let element = format!("\n    <reconnect delay='{RECONNECT_DELAY_S}'/>");
     let reconnect = if reconnect { element.as_str() } else { "" };
@@ -77,6 +93,8 @@ fn elements<'a>(uris: impl Iterator<Item = &'a str>, reconnect: bool) -> anyhow:
             }
         };
         let export = escape(&uri.export);
+        let serial = escape(&String::from_iter(uri.export.chars().take(SERIAL_CHARS)));
+        let sectors = if is_large(&uri.export) { LARGE_SECTORS } else { "" };
         xml += &format!(
             "\
 <disk type='network' device='disk'>
@@ -85,6 +103,7 @@ fn elements<'a>(uris: impl Iterator<Item = &'a str>, reconnect: bool) -> anyhow:
     <host {host}/>{reconnect}
   </source>
   <target dev='vd{letter}' bus='virtio'/>
+  <serial>{serial}</serial>{sectors}
 </disk>
 "
         );

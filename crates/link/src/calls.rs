@@ -166,7 +166,7 @@ pub struct Standing {
 }
 
 impl Method for Poll {
-    const NAME: &str = "link.poll.v1";
+    const NAME: &str = "link.poll.v2";
     type Reply = Standing;
 }
 

@@ -110,7 +110,7 @@ impl Link {
         crate::survey::missing_bytes(&self.crew.site, &pages, wanted).await
     }
 
-    /// A link node that dies takes up to two seconds of its counts with it.
+    /// A link node that dies takes its last quarter second of counts with it.
     pub async fn stats(&self, transfer_id: &str) -> Stats {
         let (poll, prefix) = (
             Poll { transfer: transfer_id.into(), remaining_bytes: None },
@@ -131,6 +131,7 @@ impl Link {
             link_bytes: sum.link_bytes + count.link_bytes,
             chunks_sent: sum.chunks_sent + count.chunks_sent,
             chunks_sent_again: sum.chunks_sent_again + count.chunks_sent_again,
+            landed_bytes: sum.landed_bytes + count.landed_bytes,
         })
     }
 

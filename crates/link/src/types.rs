@@ -102,6 +102,9 @@ pub struct Stats {
     pub chunks_sent: u64,
     /// Those of them that had been asked for before, by an attempt that was never confirmed.
     pub chunks_sent_again: u64,
+    /// The data in those chunks that is durable, before any coding.
+    #[serde(default)]
+    pub landed_bytes: u64,
 }
 
 /// What a transfer would cost, from a sample of its maps.

@@ -87,7 +87,7 @@ async fn what_the_site_holds_is_read_with_the_link_cut() {
 struct Poll(String, Option<u64>);
 
 impl rpc::Method for Poll {
-    const NAME: &str = "link.poll.v1";
+    const NAME: &str = "link.poll.v2";
     type Reply = (u64, Stats, u64);
 }
 

@@ -50,6 +50,7 @@ fn job_for(caller: &Caller, mut job: JobView) -> JobView {
     if caller.is_limited() {
         (job.link_bytes, job.bytes_remaining) = (None, None);
         (job.chunks_sent, job.chunks_sent_again) = (None, None);
+        job.boot_set_here = job.state == flock::JobState::Done;
     }
     job
 }

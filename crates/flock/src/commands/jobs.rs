@@ -196,6 +196,7 @@ impl Flocks {
             }),
             chunks_sent: Some(progress.stats.chunks_sent),
             chunks_sent_again: Some(progress.stats.chunks_sent_again),
+            boot_set_here: whole || progress.boot_set_here,
             downtime_s: job.downtime_s,
             pause_ms: memory_bytes.and(job.downtime_s).map(|seconds| (seconds * 1e3).ceil() as u64),
             memory_bytes,

@@ -66,6 +66,10 @@ impl Flocks {
                 .map_or(flock.arriving().is_some(), |entry| entry.arriving.is_some()),
             job: flock.moving.clone().or(flock.arriving().map(|transfer| transfer.id.clone())),
             vms: specs.iter().map(vm).collect(),
+            large_sectors: specs
+                .iter()
+                .flat_map(|vm| vm.large_sectors.iter().map(|disk| format!("{}/{disk}", vm.name)))
+                .collect(),
             snapshots: flock.committed().map(snapshot_view).collect(),
             arriving: flock
                 .snapshots

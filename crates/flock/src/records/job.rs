@@ -260,6 +260,8 @@ pub struct Progress {
     pub waiting: Option<String>,
     pub stalled: Option<String>,
     pub bytes_remaining: Option<u64>,
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub boot_set_here: bool,
     pub stats: link::Stats,
 }
 

@@ -26,6 +26,7 @@ impl Flocks {
         let write = |tx| async move {
             let flock = Flock::load(&tx, key).await?;
             self.require_destination(&tx, to).await?;
+            crate::mend::require_undamaged(&tx, key, snapshot.as_ref()).await?;
             if is_move {
                 require_movable(&flock)?;
             }

@@ -146,12 +146,15 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
         loop {
             tokio::time::sleep(REPORT_PERIOD).await;
             let now = pulled.borrow().clone();
-            // A move shows no progress before its boot set is durable, so any means that it is.
-            let is_known = now.logical_bytes > 0 && (staged.is_cancelled() || !is_in_use);
-            let left = is_known.then_some(now.bytes_remaining.min(job.logical_bytes));
-            report(runner, |progress| {
+            let left =
+                (now.logical_bytes > 0).then_some(now.bytes_remaining.min(job.logical_bytes));
+            report(runner, job, |progress| {
                 progress.stalled = now.stalled;
-                progress.bytes_remaining = left.or(progress.bytes_remaining);
+                progress.boot_set_here = staged.is_cancelled();
+                // Both are upper bounds. A zero is the round before's.
+                let known = progress.bytes_remaining.filter(|known| *known > 0);
+                progress.bytes_remaining =
+                    left.into_iter().chain(known).min().or(progress.bytes_remaining);
             })
             .await;
         }
@@ -165,7 +168,8 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
         prewarm(runner, job, transfer, cargo).await;
     }
     blur::wait(job, cargo, began).await;
-    report(runner, |progress| (progress.stalled, progress.bytes_remaining) = (None, Some(0))).await;
+    report(runner, job, |progress| (progress.stalled, progress.bytes_remaining) = (None, Some(0)))
+        .await;
     let record = |tx: Txn, job| async move {
         let is_intact = hold::is_intact(&tx, transfer).await?;
         if is_intact {
@@ -177,15 +181,21 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
 }
 
 /// Notes what the job has cost so far, along with `change`.
-pub async fn report(runner: &Runner, change: impl FnOnce(&mut Progress)) {
+pub async fn report(runner: &Runner, job: &Received, change: impl FnOnce(&mut Progress)) {
     let stats = runner.flocks.link.stats(&runner.id);
     let stats = tokio::time::timeout(STATS_TIMEOUT, stats).await.unwrap_or_default();
     let note = |progress: &mut Progress| {
-        change(progress);
         // A link node that restarts forgets its last few.
         if stats.link_bytes >= progress.stats.link_bytes {
+            // The walk learns late of what boot sets and guests bring, so that is counted off here.
+            let landed = stats.landed_bytes.saturating_sub(progress.stats.landed_bytes);
+            let left = progress.bytes_remaining.unwrap_or(job.logical_bytes);
+            if landed > 0 && left > 0 {
+                progress.bytes_remaining = Some(left.saturating_sub(landed).max(1));
+            }
             progress.stats = stats;
         }
+        change(progress);
     };
     runner.note(note).await;
 }

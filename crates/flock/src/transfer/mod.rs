@@ -55,8 +55,11 @@ impl Flocks {
         let (snapshot, detach) = (&optional_name(request.snapshot.as_ref())?, request.detach);
         let once = Once::new("copy", key, &request, request.request_id.as_ref())?;
         let begin = |tx: Txn| async move {
-            let (mut flock, ()) =
-                tokio::try_join!(Flock::load(&tx, key), self.require_destination(&tx, to))?;
+            let (mut flock, (), ()) = tokio::try_join!(
+                Flock::load(&tx, key),
+                self.require_destination(&tx, to),
+                crate::mend::require_undamaged(&tx, key, snapshot.as_ref())
+            )?;
             let mut job = self.outgoing(&flock, to, detach, None);
             // Whatever can be pinned now is, so that deleting it next does not fail the job.
             if snapshot.is_some() || !flock.standing.live {
@@ -110,8 +113,11 @@ impl Flocks {
         require_coherent(plan)?;
         let once = Once::new("move", key, &request, request.request_id.as_ref())?;
         let begin = |tx: Txn| async move {
-            let (mut flock, ()) =
-                tokio::try_join!(Flock::load(&tx, key), self.require_destination(&tx, to))?;
+            let (mut flock, (), ()) = tokio::try_join!(
+                Flock::load(&tx, key),
+                self.require_destination(&tx, to),
+                crate::mend::require_undamaged(&tx, key, None)
+            )?;
             require_movable(&flock)?;
             if plan.live.is_some() {
                 live::require_running(&flock)?;

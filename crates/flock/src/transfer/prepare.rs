@@ -85,7 +85,7 @@ pub async fn prepare(
     let reporting = async {
         loop {
             tokio::time::sleep(REPORT_PERIOD).await;
-            report(runner, |_| {}).await;
+            report(runner, job, |_| {}).await;
         }
     };
     tokio::select! {

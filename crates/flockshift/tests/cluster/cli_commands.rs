@@ -141,12 +141,17 @@ async fn commands_and_jobs_outlast_api_nodes_and_the_source_site() -> Result<()>
 async fn libvirt_accepts_the_disk_xml() -> Result<()> {
     let lab = small_lab().await?;
     let dir = lab.dir();
-    lab.json(&["import", &flock_of(dir, "shop", &noise(1, MIB))?, "east"]).await?;
+    let file = flock_of(dir, "shop", &noise(1, MIB))?;
+    fs::write(&file, fs::read_to_string(&file)?.replace(" },", ", sector_size = 4096 },"))?;
+    lab.json(&["import", &file, "east"]).await?;
     says(&lab.fails(&["libvirt", "east:shop"]).await?, &["--disks-only"]);
     lab.json(&words("launch east:shop --disks-only")).await?;
     let xml = async |line| anyhow::Ok(String::from_utf8(lab.output(&words(line)).await?.stdout)?);
     let mut disks = xml("libvirt east:shop vm").await?;
     says(&disks, &["<reconnect delay=", "error_policy='stop' rerror_policy='stop'", "name='d0'"]);
+    says(&disks, &["<serial>d0</serial>", "<blockio logical_block_size='4096'"]);
+    let for_a_hook = xml("libvirt --large-sectors b --disks nbd://h:1/a nbd://h:1/b").await?;
+    says(&for_a_hook, &["<serial>a</serial>\n</disk>", "<serial>b</serial>\n  <blockio"]);
 
     let version = run(dir, "virsh --version")?;
     let version: Vec<u32> = version.trim().split('.').map(str::parse).collect::<Result<_, _>>()?;

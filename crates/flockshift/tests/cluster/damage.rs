@@ -163,6 +163,9 @@ async fn a_hole_that_only_a_reader_meets_is_named() -> Result<()> {
     refused(lab, format!("export east:f@s {}", lab.dir().join("out").display()), "no good copy")
         .await?;
     status_when(lab, "east", "f@s").await?;
+    for command in ["copy east:f@s west", "copy east:f west --dry-run", "move east:f west"] {
+        refused(lab, command, "is damaged").await?;
+    }
     run(lab, "rm east:f --yes").await?;
 
     lab.json(&["import", &flock_of(lab.dir(), "sent", &noise(4, MIB))?, "east", "--snapshot", "s"])

@@ -212,14 +212,14 @@ async fn the_source_may_delete_and_collect_a_flock_that_runs_lazily_elsewhere() 
 async fn a_destination_that_restarts_with_the_link_cut_serves_what_has_arrived() -> Result<()> {
     let lab = &cluster(&["--link", "2mbit"]).await?;
     let flock = World { boot_reads: 8, ..World::new(1, 32 << 20) }.flock(1, 2, 1);
-    // A move shows progress once its boot set is durable. A guest's read is answered sooner than that.
+    // A guest's read is answered before the boot set is durable, so only the job can say that it is.
     let boot = flock.boot(0);
     boot.replay(&serve_at_east(lab, &flock).await?).await?;
     let moved = run(lab, "move east:flock1 west --disks-only").await?;
     let uris = nbd_uris(&moved)?;
     lab::wait::until("the boot set", lab::harness::PATIENCE, async || {
         let job = run(lab, format!("job show {}", field(&moved, "job"))).await?;
-        anyhow::ensure!(number(&job, "bytes_remaining") < number(&job, "logical_bytes"), "{job}");
+        anyhow::ensure!(job["boot_set_here"] == true, "{job}");
         Ok(())
     })
     .await?;
@@ -345,4 +345,24 @@ async fn a_flock_that_cannot_finish_stopping_without_its_source_can_be_deleted()
     }
     assert_eq!(run(lab, "status west").await?["stored_bytes"], 0);
     Ok(())
+}
+
+#[tokio::test]
+async fn what_is_left_falls_while_a_boot_set_crosses() -> Result<()> {
+    let lab = &cluster(&["--link", "2mbit"]).await?;
+    let disk = crate::user::noise(1, 32 << 20);
+    lab.json(&["import", &crate::user::flock_of(lab.dir(), "f", &disk)?, "east"]).await?;
+    let uris = served(lab, "launch east:f --disks-only").await?;
+    let guest = nbd::Client::connect(&uris[0]).await?;
+    for at in (0..32 << 20).step_by(1 << 20) {
+        guest.read(at, 1 << 20).await?;
+    }
+    drop(guest);
+    let job = detach(lab, "move east:f west").await?;
+    let seen = job_when(lab, "west", &job, |job| number(job, "bytes_remaining") < 31 << 20).await?;
+    assert_eq!(seen["boot_set_here"], false, "{seen}");
+    let counted = (32 << 20) - number(&seen, "bytes_remaining");
+    assert!(counted <= number(&seen, "link_bytes"), "{seen}");
+    lab.set_rate("10gbit").await?;
+    finish(lab, &job).await.map(drop)
 }

@@ -128,6 +128,8 @@ pub struct Flight {
     /// For a demand, the chunks that turned out to be in the site, and those that have arrived.
     pub found: Vec<Chunk>,
     pub arrived: Arrived,
+    /// The length of the data among them.
+    data_bytes: u64,
 
     /// The room for the coded piece, and later for the packed chunks.
     pub room: Option<Held>,
@@ -199,6 +201,7 @@ impl Flight {
             later,
             found,
             arrived: Arc::default(),
+            data_bytes: 0,
 
             room: None,
         })
@@ -304,6 +307,8 @@ impl Flight {
             }
         }
 
+        let data = chunks.iter().filter(|chunk| !chunk.id().is_page());
+        self.data_bytes = data.map(|chunk| chunk.bytes().len() as u64).sum();
         let again = chunks.iter().filter(|chunk| self.again.contains(&chunk.id())).count() as u64;
         METRICS.count_chunks(self.class, chunks.len() as u64);
         METRICS.chunks_again.inc_by(again);
@@ -340,6 +345,7 @@ impl Flight {
             };
             let store = site.put_packed(self.arrived.to_vec(), self.job.floor());
             timed(self.class, "store", store).await?;
+            self.job.stats.lock().landed_bytes += self.data_bytes;
         }
         self.arrived.iter().for_each(|(id, _)| _ = self.claims.unconfirmed.remove(id));
         self.claims.release_at_leisure();
