@@ -1,6 +1,7 @@
 //! One cycle, from the coordinator's side. Its own work grows with the pins and the nodes only.
 
 use std::collections::HashSet;
+use std::ops::ControlFlow;
 
 use catalog::{CatalogError, Restored, Txn};
 use futures::future::join_all;
@@ -234,17 +235,21 @@ async fn finish(tx: Txn, finished: Finished, bounds: Bounds) -> Result<Option<Sw
 }
 
 async fn list(site: &Site) -> Result<Listing, CatalogError> {
-    let (pins, mut holds) = site.catalog().snapshot2::<Pin, HoldRecord>().await?;
-    let open: HashSet<_> = holds.iter().map(|(id, _)| id).collect();
-    let (arriving, whole): (Vec<_>, Vec<_>) = pins
-        .into_iter()
-        .partition(|(_, pin)| pin.covered_by.as_ref().is_some_and(|id| open.contains(id)));
-    let tops = |pins: Vec<(String, Pin)>| {
-        let tops = |pin: Pin| pin.roots.iter().filter_map(|root| Some(root.top?.page)).collect();
-        pins.into_iter().map(|(key, pin)| (key, tops(pin))).collect()
+    let read = |tx: Txn| async move {
+        let mut holds = tx.list::<HoldRecord>("").await?;
+        let open: HashSet<_> = holds.iter().map(|(id, _)| id).collect();
+        let (mut whole, mut arriving) = (Pins::new(), Pins::new());
+        let sort = |key, pin: Pin| {
+            let is_arriving = pin.covered_by.as_ref().is_some_and(|id| open.contains(id));
+            let tops = pin.roots.iter().filter_map(|root| Some(root.top?.page)).collect();
+            if is_arriving { &mut arriving } else { &mut whole }.push((key, tops));
+            ControlFlow::Continue(())
+        };
+        tx.scan("", sort).await?;
+        holds.retain(|(_, hold)| !hold.overtaken);
+        Ok(Listing { whole, arriving, holds })
     };
-    holds.retain(|(_, hold)| !hold.overtaken);
-    Ok(Listing { whole: tops(whole), arriving: tops(arriving), holds })
+    site.catalog().transact(read).await
 }
 
 fn oldest<'a>(

@@ -34,6 +34,19 @@ impl Record for DiskRecord {
     const TABLE: &str = "disk";
 }
 
+/// What a disk that has booted offers to those that have not, keyed by its id. It is kept apart so
+/// that an import reads nothing about the other disks.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub(crate) struct Donor {
+    pub root: Root,
+    pub profile: Root,
+    pub boot_sample: Vec<u64>,
+}
+
+impl Record for Donor {
+    const TABLE: &str = "disk_donor";
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub(crate) struct Arriving {
     pub transfer: Transfer,
@@ -101,6 +114,9 @@ impl DiskRecord {
         roots.dedup();
         let covered_by = self.arriving.as_ref().map(|arriving| arriving.transfer.hold.id.clone());
         tx.put(id, self);
+        if let Some(profile) = self.profile.filter(|_| !self.boot_sample.is_empty()) {
+            tx.put(id, &Donor { root: self.root, profile, boot_sample: self.boot_sample.clone() });
+        }
         tx.put(&pin_key(id), &Pin { roots, covered_by });
     }
 
@@ -182,6 +198,7 @@ pub async fn create(
     let replaced = tx.get::<DiskRecord>(id).await?;
     if replaced.is_some() {
         close_fold_hold(tx, id);
+        tx.delete::<Donor>(id);
     }
     let record = DiskRecord {
         incarnation: rand::random(),
@@ -202,6 +219,7 @@ pub async fn create(
 /// Deletes a disk, if it exists. Its journal's nodes notice by themselves.
 pub async fn remove(tx: &Txn, id: &str) -> Result<(), CatalogError> {
     tx.delete::<DiskRecord>(id);
+    tx.delete::<Donor>(id);
     tx.delete::<Pin>(&pin_key(id));
     close_fold_hold(tx, id);
     Ok(())

@@ -186,6 +186,12 @@ pub struct Pin {
     pub covered_by: Option<String>,
 }
 
+impl Pin {
+    /// Starts the keys of snapshots' pins. They grow with time and sort after all others, so a reader
+    /// that wants only what is current can stop there.
+    pub const HISTORY: &str = "snapshot/";
+}
+
 impl Record for Pin {
     const TABLE: &str = "pin";
 }

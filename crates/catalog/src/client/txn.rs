@@ -5,7 +5,7 @@
 //! it only if none of that has changed.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::Bound;
+use std::ops::{Bound, ControlFlow};
 use std::pin::pin;
 use std::sync::Arc;
 
@@ -112,12 +112,14 @@ impl Txn {
     pub async fn scan<R: Record>(
         &self,
         prefix: &str,
-        mut each: impl FnMut(String, R),
+        mut each: impl FnMut(String, R) -> ControlFlow<()>,
     ) -> Result<(), CatalogError> {
         let mut pages = pin!(self.clone().pages(path::<R>(prefix)));
         while let Some(page) = pages.try_next().await? {
             for (path, row) in page.rows {
-                each(key_of::<R>(&path), decode(&path, &row.value)?);
+                if each(key_of::<R>(&path), decode(&path, &row.value)?).is_break() {
+                    return Ok(());
+                }
             }
         }
         Ok(())

@@ -11,7 +11,6 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 use std::sync::Arc;
 
-use catalog::Txn;
 use foldhash::{HashMap, HashSet};
 use format::profile::Profile;
 use format::{BLOCK_BYTES, Root};
@@ -22,8 +21,8 @@ use site::{Hold, Site};
 use tree::{ChunkSource, Mapped};
 
 use self::search::Searcher;
-use crate::record::DiskRecord;
-use crate::{DiskError, DiskId, boot};
+use crate::record::Donor;
+use crate::{DiskError, boot};
 
 const SAMPLE_CHUNKS: usize = 16;
 const DONORS_MAX: usize = 3;
@@ -42,19 +41,19 @@ pub(crate) fn sample(extents: &[Mapped]) -> Vec<u64> {
     prefixes.into_iter().take(SAMPLE_CHUNKS).collect()
 }
 
-/// Stores, under `hold`, a profile for each root that resembles one of `lenders` that has booted.
+/// Stores, under `hold`, a profile for each root that resembles a disk that has booted, and whose id
+/// starts with `lenders`.
 /// It reads every leaf of each root, so it belongs at import and not on the way to a launch.
 ///
-/// A profile shows what its lender holds and reads, so name only disks that the borrower may see.
+/// A profile shows what its lender holds and reads, so cover only disks that the borrower may see.
 pub async fn borrow_profiles(
     site: &Site,
     hold: &Hold,
-    lenders: &[DiskId],
+    lenders: &str,
     roots: &[Root],
 ) -> Result<Vec<Option<Root>>, DiskError> {
-    let read = |tx: Txn| async move { tx.get_many::<DiskRecord>(lenders).await };
-    let records = site.catalog().transact(read).await?.into_iter().flatten();
-    let donors: Vec<_> = records.filter(|donor| !donor.boot_sample.is_empty()).collect();
+    let donors = site.catalog().list::<Donor>(lenders).await?;
+    let donors = donors.into_iter().map(|(_, donor)| donor).collect();
     let site = &site.bulk();
     let library = &Library::new(Arc::new(site.clone()), donors);
     let borrow = |root| async move {
@@ -74,7 +73,7 @@ pub async fn borrow_profiles(
 struct Library {
     source: Arc<dyn ChunkSource>,
     searcher: Searcher,
-    donors: Vec<DiskRecord>,
+    donors: Vec<Donor>,
     /// The chunks of all their samples.
     sampled: Arc<HashSet<u64>>,
     /// By place in `donors`.
@@ -82,7 +81,7 @@ struct Library {
 }
 
 impl Library {
-    fn new(source: Arc<dyn ChunkSource>, donors: Vec<DiskRecord>) -> Self {
+    fn new(source: Arc<dyn ChunkSource>, donors: Vec<Donor>) -> Self {
         let sampled = Arc::new(donors.iter().flat_map(|d| &d.boot_sample).copied().collect());
         let (searcher, reads) = (Searcher::new(source.clone()), Cache::new(DONORS_REMEMBERED));
         Self { source, searcher, donors, sampled, reads }
@@ -95,7 +94,7 @@ impl Library {
         let disk = self.searcher.open(root).await?;
         let held = disk.first_spans(self.sampled.clone()).await?;
         let mut ranked = Vec::new();
-        for (index, DiskRecord { boot_sample, .. }) in self.donors.iter().enumerate() {
+        for (index, Donor { boot_sample, .. }) in self.donors.iter().enumerate() {
             let shared = boot_sample.iter().filter(|prefix| held.contains_key(prefix)).count();
             if shared >= SHARED_MIN.min(boot_sample.len()) {
                 ranked.push((shared, index));
@@ -151,7 +150,7 @@ fn span_of(start: u64, read: &Mapped, root: Root) -> Range<u64> {
     start.min(end)..start.saturating_add(read.length as u64).min(end)
 }
 
-async fn boot_reads(source: &dyn ChunkSource, donor: &DiskRecord) -> Option<Arc<[Mapped]>> {
-    let ranges: Vec<_> = boot::load(source, donor.profile?).await.ok()?.boot_ranges().collect();
+async fn boot_reads(source: &dyn ChunkSource, donor: &Donor) -> Option<Arc<[Mapped]>> {
+    let ranges: Vec<_> = boot::load(source, donor.profile).await.ok()?.boot_ranges().collect();
     tree::extents(source, donor.root, &ranges).await.ok().map(Arc::from)
 }

@@ -43,21 +43,10 @@ async fn booted(
     sink: &dyn ChunkSink,
     root: Root,
     reads: Vec<Range<u64>>,
-) -> DiskRecord {
+) -> Donor {
     let boot_sample = sample(&tree::extents(source, root, &reads).await.unwrap());
     let profile = tree::write_blob(sink, Profile::from_ranges(reads).encode().into()).await;
-    DiskRecord {
-        incarnation: 0,
-        attachment: 0,
-        holder: None,
-        root,
-        journal: Default::default(),
-        profile: Some(profile.unwrap()),
-        boot_sample,
-        arriving: None,
-        feeds: None,
-        cuts: Vec::new(),
-    }
+    Donor { root, profile: profile.unwrap(), boot_sample }
 }
 
 #[derive(Default)]
@@ -82,7 +71,7 @@ async fn chunks_are_found_where_they_first_lie_and_few_leaves_are_read_twice() {
     let (source, read) = (Arc::new(Counting::default()), [700, 3, 300, 301]);
     let memory = &source.memory;
     let donor = booted(memory, memory, store(memory, 8, |n| n).await, chunk_ranges(read)).await;
-    let gone = DiskRecord { root: store(&Memory::default(), 9, |n| n).await, ..donor.clone() };
+    let gone = Donor { root: store(&Memory::default(), 9, |n| n).await, ..donor.clone() };
     let library = Library::new(source.clone(), vec![gone, donor]);
     let name = |n: u64| n.checked_sub(SHIFT).map_or(n | 1 << 32, |n| n % (1500 * LEAF_CHUNKS));
     let borrow = async |root| {
@@ -143,7 +132,7 @@ async fn full_size() {
     }
     for _ in 0..3 {
         let began = Instant::now();
-        let profiles = borrow_profiles(&site, &hold, &lenders, roots).await.unwrap();
+        let profiles = borrow_profiles(&site, &hold, "donor", roots).await.unwrap();
         let (took, all) = (began.elapsed(), xxh3_64(format!("{profiles:?}").as_bytes()));
         println!(
             "{} profiles, which hash to {all:x}: {took:.2?}",

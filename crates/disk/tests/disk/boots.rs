@@ -60,9 +60,11 @@ async fn a_clone_teaches_its_parent_and_a_stranger_borrows_by_content() {
     let moved = testing::create(&site, "moved", [noise(2, shift as usize), bytes].concat()).await;
     let unrelated = testing::create(&site, "unrelated", noise(3, 8 * MIB)).await;
     let hold = site.open_hold("import", "import").await.unwrap();
-    let lenders = ["parent".into(), "clone".into(), "removed".into()];
-    let borrowed =
-        disk::borrow_profiles(&site, &hold, &lenders, &[moved, unrelated]).await.unwrap();
+    let borrow = async |lenders| {
+        disk::borrow_profiles(&site, &hold, lenders, &[moved, unrelated]).await.unwrap()
+    };
+    assert_eq!(borrow("another project/").await, [None; 2]);
+    let borrowed = borrow("parent").await;
     assert_eq!(borrowed[1], None);
     let found: rangemap::RangeSet<u64> = ranges(&site, borrowed[0]).await.into_iter().collect();
     for read in READS {

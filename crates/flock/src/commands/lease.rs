@@ -398,10 +398,7 @@ impl Flocks {
         let images = description.vms.iter_mut().flat_map(|vm| &mut vm.disks);
         let lacking: Vec<_> = images.filter(|image| image.profile.is_none()).collect();
         let roots: Vec<_> = lacking.iter().map(|image| image.root).collect();
-        let flocks = self.catalog().list::<Flock>(&format!("{project}/")).await?;
-        let disks = flocks.iter().filter_map(|(_, flock)| flock.disks.as_ref());
-        let lenders: Vec<_> =
-            disks.flat_map(|disks| disks.vms.iter().flat_map(|vm| disks.ids(vm))).collect();
+        let lenders = format!("{project}/");
         let profiles = disk::borrow_profiles(&self.site, hold, &lenders, &roots).await?;
         lacking.into_iter().zip(profiles).for_each(|(image, profile)| image.profile = profile);
         Ok(())

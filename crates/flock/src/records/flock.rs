@@ -89,7 +89,8 @@ impl Record for Remnant {
 /// A flock's present state.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Disks {
-    /// Starts each disk's id. It is never reused, so a late fence cannot reach newer disks.
+    /// Starts each disk's id. It is never reused, so a late fence cannot reach newer disks. It
+    /// starts with the project, which is how an import finds the disks that it may borrow from.
     pub id: String,
     pub vms: Vec<VmSpec>,
     /// How the VMs were launched. `None` only while every disk is fenced and folded.
@@ -280,7 +281,7 @@ impl Flock {
     ) -> Result<()> {
         self.remove_disks(tx).await?;
         let disks = Disks {
-            id: random_id(),
+            id: format!("{}/{}", self.key.project, random_id()),
             vms: description.specs().cloned().collect(),
             mode: None,
             arriving,
@@ -427,10 +428,8 @@ impl Flock {
     ) -> &mut Entry {
         let key = self.contents_key(&label.id);
         tx.put(&key, &Contents(description.clone()));
-        tx.put(
-            &pin_key(&key),
-            &Pin { roots: description.roots(), covered_by: covered_by(arriving.as_ref()) },
-        );
+        let pin = Pin { roots: description.roots(), covered_by: covered_by(arriving.as_ref()) };
+        tx.put(&pin_key(&key), &pin);
         let index = self
             .snapshots
             .iter()
@@ -450,6 +449,9 @@ impl Flock {
                 index
             });
         self.snapshots[index].arriving = arriving;
+        if self.committed().next_back().is_some_and(|newest| newest.label.id == label.id) {
+            tx.put(&self.newest_pin_key(), &pin);
+        }
         &mut self.snapshots[index]
     }
 
@@ -482,13 +484,22 @@ impl Flock {
         tx: &Txn,
         mut doomed: impl FnMut(&Entry) -> bool,
     ) -> Vec<Entry> {
+        let newest = self.committed().next_back().map(|entry| entry.label.id.clone());
         let removed: Vec<_> = self.snapshots.extract_if(.., |entry| doomed(entry)).collect();
+        if newest.is_some_and(|id| self.entry_by_id(&id).is_none()) {
+            tx.delete::<Pin>(&self.newest_pin_key());
+        }
         for entry in &removed {
             let key = self.contents_key(&entry.label.id);
             tx.delete::<Contents>(&key);
             tx.delete::<Pin>(&pin_key(&key));
         }
         removed
+    }
+
+    /// A second pin on the newest snapshot, by which it is found as a basis among a year of others.
+    fn newest_pin_key(&self) -> String {
+        format!("newest/{}", self.key.path())
     }
 
     fn contents_key(&self, id: &str) -> String {
@@ -506,5 +517,5 @@ fn covered_by(arriving: Option<&Transfer>) -> Option<String> {
 }
 
 fn pin_key(contents_key: &str) -> String {
-    format!("snapshot/{contents_key}")
+    format!("{}{contents_key}", Pin::HISTORY)
 }

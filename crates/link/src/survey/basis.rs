@@ -6,6 +6,7 @@
 //! sampled leaves. Only those leaves cross the link, and they would have crossed anyway.
 
 use std::collections::{BTreeSet, HashMap};
+use std::ops::ControlFlow;
 
 use format::{Chunk, Extent, Fingerprint, Name, Root};
 use futures::future::{join_all, try_join_all};
@@ -22,6 +23,8 @@ const SAMPLED_LEAVES: usize = 24;
 const SAMPLED_BRANCHES: usize = 4;
 /// Of each size. With more, the search may miss the best.
 const CANDIDATES_MAX: usize = 128;
+/// About a page of the catalog. A year of snapshots is hundreds, and would hold up every first copy.
+const HISTORY_ROOTS_MAX: usize = 30_000;
 const PROMPT_PAGES_MAX: usize = 8;
 
 /// Gives a basis to each disk that has none, if there is a good one. `source` reads their pages.
@@ -54,14 +57,24 @@ pub async fn infer(crew: &Crew, from: &Name, source: &dyn ChunkSource, disks: &m
     }
 }
 
-/// The complete roots that are pinned here, by size and then the likeliest base first.
+/// The complete roots that are pinned here, but for most of a long history, by size and then the likeliest base first.
 pub async fn pinned(site: &Site) -> Vec<Root> {
-    let pins = site.catalog().list::<Pin>("").await.unwrap_or_default();
-    let mut pinned: HashMap<Root, usize> = HashMap::new();
-    let complete = pins.into_iter().filter(|(_, pin)| pin.covered_by.is_none());
-    for root in complete.flat_map(|(_, pin)| pin.roots).filter(|root| root.top.is_some()) {
-        *pinned.entry(root).or_default() += 1;
-    }
+    let read = |tx: catalog::Txn| async move {
+        let (mut pinned, mut history) = (HashMap::<Root, usize>::new(), 0);
+        let count = |key: String, pin: Pin| {
+            history += if key.starts_with(Pin::HISTORY) { pin.roots.len() } else { 0 };
+            let whole =
+                pin.roots.iter().filter(|root| root.top.is_some() && pin.covered_by.is_none());
+            whole.for_each(|root| *pinned.entry(*root).or_default() += 1);
+            if history < HISTORY_ROOTS_MAX {
+                ControlFlow::Continue(())
+            } else {
+                ControlFlow::Break(())
+            }
+        };
+        tx.scan("", count).await.map(|()| pinned)
+    };
+    let pinned = site.catalog().transact(read).await.unwrap_or_default();
     // A base tends to be pinned often, and to hold less than its clones.
     let mut roots = Vec::from_iter(pinned.keys().copied());
     roots
