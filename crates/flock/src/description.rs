@@ -228,7 +228,7 @@ fn unrunnable(spec: &VmSpec) -> Option<String> {
     };
     if spec.cpus > CPUS_MAX {
         Some(format!("QEMU's machine takes {CPUS_MAX} `cpus` at most"))
-    } else if disks().count() + spec.nics.len() > PCI_SLOTS {
+    } else if disks().count() + spec.nics.len() + usize::from(spec.freeze) > PCI_SLOTS {
         Some(format!("its disks and network cards need more than the {PCI_SLOTS} PCI slots"))
     } else if spec.cmdline.as_ref().is_some_and(|line| line.len() > CMDLINE_BYTES_MAX) {
         Some(format!("Linux takes a `cmdline` of {CMDLINE_BYTES_MAX} bytes at most"))

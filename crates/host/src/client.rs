@@ -318,7 +318,7 @@ impl Hosts {
     }
 
     /// Has an entry for every VM.
-    async fn each<M, T>(
+    pub(crate) async fn each<M, T>(
         &self,
         vms: &[&Assignment],
         request: impl Fn(Vec<VmId>) -> M,

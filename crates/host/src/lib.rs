@@ -8,6 +8,7 @@ mod berth;
 mod client;
 mod config;
 mod cut;
+mod freeze;
 mod moving;
 mod paths;
 mod placement;

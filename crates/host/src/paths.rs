@@ -98,6 +98,10 @@ impl LaunchDir {
         self.0.join("ram.sock")
     }
 
+    pub fn guest_agent_socket(&self) -> PathBuf {
+        self.0.join("qga")
+    }
+
     pub fn qmp_socket(&self) -> PathBuf {
         self.0.join("qmp.sock")
     }
@@ -156,6 +160,8 @@ pub enum Mark {
     Arrived,
     /// The guest should have gone on from its memory, but that was lost.
     Rebooted,
+    /// The guest has been asked to freeze its file systems, and has not confirmed a thaw.
+    Frozen,
 }
 
 impl Mark {
@@ -166,6 +172,7 @@ impl Mark {
             Self::Connected => "connected",
             Self::Arrived => "arrived",
             Self::Rebooted => "rebooted",
+            Self::Frozen => "frozen",
         }
     }
 }

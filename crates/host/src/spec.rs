@@ -34,6 +34,9 @@ pub struct VmSpec {
     /// Small files that travel with the VM and are never interpreted, by file name.
     #[serde(default)]
     pub files: BTreeMap<String, Root>,
+    /// The guest runs QEMU's guest agent, which freezes its file systems for each snapshot.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub freeze: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -69,6 +72,7 @@ impl VmSpec {
             large_sectors: BTreeSet::new(),
             nics: Vec::new(),
             files: BTreeMap::new(),
+            freeze: false,
         }
     }
 

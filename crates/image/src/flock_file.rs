@@ -29,6 +29,9 @@ pub struct VmEntry {
     pub kernel: Option<PathBuf>,
     pub initrd: Option<PathBuf>,
     pub cmdline: Option<String>,
+    /// Freezes the guest's file systems for each snapshot, through QEMU's guest agent.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub freeze: bool,
     /// A raw image of the UEFI variables.
     pub firmware_vars: Option<PathBuf>,
     /// Small files that are kept with each snapshot under their own names.

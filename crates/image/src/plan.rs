@@ -117,6 +117,7 @@ fn describe(file: &FlockFile, mut roots: impl Iterator<Item = Root>) -> Result<D
         spec.kernel = vm.kernel.as_ref().map(|_| root());
         spec.initrd = vm.initrd.as_ref().map(|_| root());
         spec.cmdline = vm.cmdline.clone();
+        spec.freeze = vm.freeze;
         spec.firmware_vars = firmware_vars;
         for disk in &vm.disks {
             match disk.sector_size {

@@ -11,7 +11,7 @@ use crate::flocks::{Once, optional_name};
 use crate::records::{Disks, Flock, Job, Key, Outcome, Rescue, SCHEDULED, Task, is_scheduled};
 use crate::runner::Runner;
 use crate::transfer::incoming;
-use crate::{Committed, Flocks, RestoreRequest, Restored, Result, SnapshotRequest, vms};
+use crate::{Committed, Error, Flocks, RestoreRequest, Restored, Result, SnapshotRequest, vms};
 
 impl Flocks {
     /// Cuts all the flock's disks at one instant. If the flock is still arriving, the cut is made now
@@ -155,8 +155,16 @@ pub async fn take(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result
 
 /// Lists a cut of the present state as a snapshot. Returns its name, and whether it is committed.
 async fn cut(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result<(Name, bool)> {
-    runner.lock().await?;
-    let (description, hold) = &vms::cut(runner, Duration::ZERO).await?;
+    let flock = &runner.lock().await?;
+    let guests = match flock.disks.iter().flat_map(|disks| &disks.vms).any(|vm| vm.freeze) {
+        true => {
+            let read = |tx| async move { Ok(host::assignments(&tx, &flock.key.path()).await?) };
+            runner.flocks.transact(read).await?
+        }
+        false => Vec::new(),
+    };
+    let cut = runner.flocks.hosts.frozen(&guests, vms::cut(runner, Duration::ZERO));
+    let (description, hold) = &cut.await.map_err(Error::Failed)??;
     let record = |tx: Txn, mut job: Job| async move {
         let mut flock = job.locked_flock(&tx).await?;
         if let Some(hold) = hold {

@@ -10,6 +10,7 @@ mod disk_durability;
 mod flock_commands;
 mod flock_support;
 mod full_disk;
+mod guest_freeze;
 mod guest_move;
 mod import_downloads;
 mod import_failures;

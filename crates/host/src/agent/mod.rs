@@ -5,6 +5,7 @@ mod boot_files;
 mod clients;
 mod console;
 mod export;
+mod freezer;
 mod hook;
 mod moving;
 mod occupancy;
@@ -303,6 +304,7 @@ impl Agent {
         tokio::select! {
             () = console::keep_small(&console) => {}
             () = vm.witness_departures() => {}
+            () = vm.freezer.tend() => {}
             () = vm.ended.cancelled() => {}
             () = vm.fenced() => tracing::warn!(vm = %vm.name(), "a disk was fenced, so its guest is ended"),
             () = self.withdrawn(&vm.assignment, loads) => {}

@@ -12,6 +12,7 @@ use site::Hold;
 use super::vm::Vm;
 use super::{Agent, ability};
 use crate::cut::{self, Writers};
+use crate::freeze::{Freeze, Thaw};
 use crate::record::VmId;
 use crate::wire::{self, Report};
 use crate::{CutDisk, HostError, VmState, handle};
@@ -68,6 +69,16 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
             .await;
     });
     super::moving::requests::register(router, agent);
+    handle(router, agent, |agent, _, Freeze { vms, id }| async move {
+        let vms = agent.open(&vms).await?.into_iter();
+        all(vms
+            .map(|vm| async move { Ok(vm.freezer.freeze(id).await.err().map(|e| e.to_string())) }))
+        .await
+    });
+    handle(router, agent, |agent, _, Thaw { vms, id }| async move {
+        let vms = agent.open(&vms).await?.into_iter();
+        all(vms.map(|vm| async move { Ok(vm.freezer.thaw(id).await) })).await
+    });
     cut::participate(router, Arc::new(Cutting(agent.clone())), rand::random());
 }
 

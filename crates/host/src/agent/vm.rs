@@ -17,6 +17,7 @@ use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::export::{Access, Door, Gate, Guard};
+use super::freezer::Freezer;
 use super::occupancy::Occupancy;
 use super::{Host, RETRY_PAUSE, console, hook, moving};
 use crate::paths::{self, LaunchDir, Mark};
@@ -38,6 +39,7 @@ pub type Disks = Arc<[(Name, Arc<LiveDisk>)]>;
 pub struct Vm {
     pub assignment: Assignment,
     pub served: Arc<Served>,
+    pub freezer: Freezer,
     host: Arc<Host>,
     dir: LaunchDir,
     gate: Arc<Gate>,
@@ -75,6 +77,7 @@ impl Vm {
             hang_up: host.stop.child_token(),
             assignment,
             gate: Arc::new(Gate::new(dir.clone())),
+            freezer: Freezer::new(dir.clone()),
             occupancy: Occupancy::default(),
             dir,
             disks: watch::Sender::new(None),

@@ -108,6 +108,12 @@ impl Machine<'_> {
             let device = json!({"driver": "virtio-net-pci", "netdev": netdev, "mac": nic.mac, "romfile": ""});
             add("-device", device.to_string());
         }
+        if spec.freeze {
+            let path = escape(&text(&self.dir.guest_agent_socket()));
+            add("-chardev", format!("socket,id=agent,server=on,wait=off,path={path}"));
+            add("-device", "virtio-serial-pci,max_ports=2".into());
+            add("-device", "virtserialport,chardev=agent,name=org.qemu.guest_agent.0".into());
+        }
         all
     }
 

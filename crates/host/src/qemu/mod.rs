@@ -2,6 +2,7 @@
 
 mod command;
 mod guest;
+mod guest_agent;
 mod kvm;
 mod migration;
 mod qmp;
@@ -11,6 +12,7 @@ mod tests;
 
 pub use command::Machine;
 pub use guest::{Guest, Phase, Wish, kill};
+pub use guest_agent::GuestAgent;
 pub use kvm::kvm_works;
 pub use migration::{EMULATED_UNSAFE_MULTIPLE_BYTES, Hardware};
 pub use tap::open_tap;

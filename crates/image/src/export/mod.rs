@@ -179,6 +179,7 @@ fn plan(
             kernel: spec.kernel.map(|root| add("kernel", root, Format::Raw)),
             initrd: spec.initrd.map(|root| add("initrd", root, Format::Raw)),
             cmdline: spec.cmdline.clone(),
+            freeze: spec.freeze,
             firmware_vars: None,
             disks: Vec::new(),
             nics: spec.nics.iter().map(nic).collect(),

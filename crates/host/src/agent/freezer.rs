@@ -1,0 +1,161 @@
+//! Freezing a guest's file systems for a cut.
+//!
+//! The thaw depends on nobody who asked for the freeze. A mark is set before the guest is asked, and
+//! is cleared only once it has confirmed a thaw. [`Freezer::tend`] works towards that from the
+//! deadline on, or from the start in an agent that finds the mark.
+
+use std::io;
+use std::time::Duration;
+
+use tokio::sync::{Mutex, watch};
+use tokio::time::{Instant, sleep, timeout, timeout_at};
+
+use crate::paths::{LaunchDir, Mark};
+use crate::qemu::GuestAgent;
+
+/// From the request to the thaw. It covers the guest's flush, the other guests', and the cut.
+const FREEZE_TIME_MAX: Duration = Duration::from_secs(20);
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(5);
+const RETRY_PAUSE: Duration = Duration::from_millis(500);
+
+pub struct Freezer {
+    dir: LaunchDir,
+    /// The freeze that must not be ended yet, and its deadline.
+    wanted: watch::Sender<Option<(u64, Instant)>>,
+    /// The guest's agent takes one client at a time.
+    turn: Mutex<()>,
+}
+
+impl Freezer {
+    pub fn new(dir: LaunchDir) -> Self {
+        Self { dir, wanted: watch::Sender::new(None), turn: Mutex::default() }
+    }
+
+    /// Ends any earlier freeze. A guest that is off has nothing to freeze, and counts as frozen.
+    pub async fn freeze(&self, id: u64) -> io::Result<()> {
+        let _turn = self.turn.lock().await;
+        let deadline = Instant::now() + FREEZE_TIME_MAX;
+        self.wanted.send_replace(None);
+        self.undo().await?;
+        let agent = self.connect().await?;
+        self.wanted.send_replace(Some((id, deadline)));
+        let Some(mut agent) = agent else { return Ok(()) };
+        self.dir.set(Mark::Frozen, true);
+        let frozen = timeout_at(deadline, agent.execute("guest-fsfreeze-freeze")).await;
+        let frozen = frozen.unwrap_or_else(|_| Err(io::Error::other("its agent took too long")));
+        frozen.inspect_err(|_| _ = self.wanted.send_replace(None))
+    }
+
+    /// Returns whether freeze `id` had lasted until now.
+    pub async fn thaw(&self, id: u64) -> bool {
+        let _turn = self.turn.lock().await;
+        let lasted = self.wanted.send_if_modified(|it| it.take_if(|it| it.0 == id).is_some());
+        if lasted {
+            let _left_to_tend = self.undo().await;
+        }
+        lasted
+    }
+
+    /// Thaws a guest that nobody else has. Never returns.
+    pub async fn tend(&self) {
+        let mut wanted = self.wanted.subscribe();
+        loop {
+            let turn = self.turn.lock().await;
+            self.wanted.send_if_modified(|it| it.take_if(|it| it.1 <= Instant::now()).is_some());
+            let deadline = wanted.borrow_and_update().map(|(_, deadline)| deadline);
+            let thawed = if deadline.is_none() { self.undo().await } else { Ok(()) };
+            drop(turn);
+            match (thawed, deadline) {
+                (Err(error), _) => {
+                    tracing::warn!(%error, dir = %self.dir.0.display(), "a guest may still be frozen");
+                    sleep(RETRY_PAUSE).await;
+                }
+                (Ok(()), Some(deadline)) => _ = timeout_at(deadline, wanted.changed()).await,
+                (Ok(()), None) => _ = wanted.changed().await,
+            }
+        }
+    }
+
+    /// The agent works in order, so this also undoes a freeze that it has yet to finish.
+    async fn undo(&self) -> io::Result<()> {
+        if self.dir.has(Mark::Frozen) {
+            if let Some(mut agent) = self.connect().await? {
+                timeout(ANSWER_TIME_MAX, agent.execute("guest-fsfreeze-thaw")).await??;
+            }
+            self.dir.set(Mark::Frozen, false);
+        }
+        Ok(())
+    }
+
+    async fn connect(&self) -> io::Result<Option<GuestAgent>> {
+        let socket = self.dir.guest_agent_socket();
+        let connected = timeout(ANSWER_TIME_MAX, GuestAgent::connect(&socket)).await;
+        connected.unwrap_or_else(|_| Err(io::Error::other("its agent does not answer")))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::sync::Arc;
+
+    use serde_json::{Value, json};
+    use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader};
+
+    use super::*;
+
+    /// A guest whose agent starts each connection with the end of an old answer. Says if it is frozen.
+    fn guest(dir: &LaunchDir) -> watch::Receiver<bool> {
+        let listener = crate::bind(&dir.guest_agent_socket()).unwrap();
+        let (frozen, is_frozen) = watch::channel(false);
+        tokio::spawn(async move {
+            while let Ok((mut stream, _)) = listener.accept().await {
+                let (reader, mut writer) = stream.split();
+                let mut lines = BufReader::new(reader).split(b'\n');
+                while let Ok(Some(line)) = lines.next_segment().await {
+                    let (line, mut answer) = match line.strip_prefix(b"\xff") {
+                        Some(sync) => (sync, b"{\"return\": 7}\n{\"retu\xff".to_vec()),
+                        None => (&line[..], Vec::new()),
+                    };
+                    let asked: Value = serde_json::from_slice(line).unwrap();
+                    if answer.is_empty() {
+                        frozen.send_replace(asked["execute"] == "guest-fsfreeze-freeze");
+                    }
+                    answer.extend(
+                        format!("{}\n", json!({"return": asked["arguments"]["id"]})).bytes(),
+                    );
+                    writer.write_all(&answer).await.unwrap();
+                }
+            }
+        });
+        is_frozen
+    }
+
+    #[tokio::test]
+    async fn a_guest_thaws_when_asked_at_the_deadline_and_under_the_next_agent() {
+        let folder = tempfile::tempdir().unwrap();
+        let dir = LaunchDir(folder.path().into());
+        let mut is_frozen = guest(&dir);
+        let agent = || {
+            let freezer = Arc::new(Freezer::new(dir.clone()));
+            let tended = freezer.clone();
+            (freezer, tokio::spawn(async move { tended.tend().await }))
+        };
+        let (freezer, tending) = agent();
+        freezer.freeze(1).await.unwrap();
+        assert!(!freezer.thaw(0).await && *is_frozen.borrow());
+        assert!(freezer.thaw(1).await && !*is_frozen.borrow());
+
+        freezer.freeze(2).await.unwrap();
+        assert!(*is_frozen.borrow());
+        freezer.wanted.send_replace(Some((2, Instant::now() + Duration::from_millis(50))));
+        is_frozen.wait_for(|is_frozen| !is_frozen).await.unwrap();
+        assert!(!freezer.thaw(2).await);
+
+        freezer.freeze(3).await.unwrap();
+        tending.abort();
+        assert!(*is_frozen.borrow());
+        let (next, _) = agent();
+        is_frozen.wait_for(|is_frozen| !is_frozen).await.unwrap();
+        assert!(!next.thaw(3).await);
+    }
+}

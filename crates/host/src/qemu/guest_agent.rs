@@ -1,0 +1,60 @@
+//! Just enough of the protocol of QEMU's guest agent. The guest may answer anything, or nothing, so
+//! callers set deadlines.
+
+use std::io;
+use std::path::Path;
+
+use serde_json::{Value, json};
+use tokio::io::{AsyncBufReadExt, AsyncReadExt, AsyncWriteExt, BufReader, Take};
+use tokio::net::UnixStream;
+
+/// Never part of JSON. It resets the agent's parser, and starts the agent's answer to a sync.
+const DELIMITER: u8 = 0xff;
+const ANSWERS_BYTES_MAX: u64 = 1 << 16;
+
+pub struct GuestAgent(BufReader<Take<UnixStream>>);
+
+impl GuestAgent {
+    /// Returns once the agent has answered, past whatever an earlier client left in the channel.
+    /// `None` if QEMU is not running.
+    pub async fn connect(socket: &Path) -> io::Result<Option<Self>> {
+        let stream = match UnixStream::connect(socket).await {
+            Err(error) if is_nobody_there(&error) => return Ok(None),
+            stream => stream?,
+        };
+        let mut agent = Self(BufReader::new(stream.take(ANSWERS_BYTES_MAX)));
+        let id = rand::random::<u32>();
+        agent.send(&[DELIMITER]).await?;
+        let sync = json!({"execute": "guest-sync-delimited", "arguments": {"id": id}});
+        agent.send(format!("{sync}\n").as_bytes()).await?;
+        while agent.answer().await?["return"] != id {}
+        Ok(Some(agent))
+    }
+
+    pub async fn execute(&mut self, command: &str) -> io::Result<()> {
+        self.send(format!("{}\n", json!({"execute": command})).as_bytes()).await?;
+        let answer = self.answer().await?;
+        match answer.get("return") {
+            Some(_) => Ok(()),
+            None => Err(io::Error::other(format!("its agent said {}", answer["error"]["desc"]))),
+        }
+    }
+
+    async fn send(&mut self, bytes: &[u8]) -> io::Result<()> {
+        self.0.get_mut().get_mut().write_all(bytes).await
+    }
+
+    /// Null for a line that is not JSON.
+    async fn answer(&mut self) -> io::Result<Value> {
+        let mut line = Vec::new();
+        if self.0.read_until(b'\n', &mut line).await? == 0 {
+            return Err(io::ErrorKind::UnexpectedEof.into());
+        }
+        let last = line.rsplit(|byte| *byte == DELIMITER).next().unwrap_or_default();
+        Ok(serde_json::from_slice(last).unwrap_or_default())
+    }
+}
+
+fn is_nobody_there(error: &io::Error) -> bool {
+    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::ConnectionRefused)
+}
