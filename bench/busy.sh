@@ -16,7 +16,7 @@ declare -A options=(
     [move]='--size 100GiB --rate 100 --gap 48'
     [scattered]='--size 16GiB --vms 20 --change 0.001'
     [runs]='--size 16GiB --vms 20 --change 0.001 --run 256'
-    [stored]='--size 16GiB --vms 1 --change 0.1'
+    [stored]='--size 16GiB --vms 1 --change 0.04'
     [stored-old]='--size 4GiB --vms 1 --age 30 --change 0.1'
     [night]='--size 1GiB --flocks 20 --vms 4 --age 30 --change 0.01 --rate 50 --gap 5'
 )
