@@ -125,7 +125,7 @@ class Rules(unittest.TestCase):
         self.assertFalse(verdict(before, Console(2, 1, "aaad;#aaaaaaae;")))
         for after in ("#aaaaaaac;", "aaad;!", "B#aaaaaaac;"):
             self.assertEqual(verdict(before, Console(2, 1, after)), {"P8"})
-        lost_host = Fault("kill host", "east", "", 0.5, 0.9)
+        lost_host = Fault("lose host", "east", "", 0.5, 0.5)
         self.assertFalse(verdict(before, lost_host, Console(2, 1, "B#aaaaaaac;")))
 
     def test_past_one_failure(self) -> None:

@@ -7,7 +7,7 @@ import itertools
 from . import ordeals
 from .client import Client
 from .cluster import Cluster, Node, delete, shell
-from .history import SITES, Fault
+from .history import SITES, Fault, now
 from .machines import Machines
 from .processes import Processes
 
@@ -136,6 +136,8 @@ class Saboteur:
         async with self.cluster.killed([node], first):
             if kind == "wipe" or (kind == "kill host" and self.random.random() < 0.5):
                 await self.cluster.wipe(node)
+                if kind == "kill host":
+                    self.cluster.history.add(Fault("lose host", self.site, node.name, now(), now()))
             if kind == "roll back":
                 delete(node.data)
                 self._old_copy.rename(node.data)

@@ -148,6 +148,7 @@ async def _load(actors: Actors, cluster: Cluster | None, options: Options) -> bo
     actors.start("churn", partial(workload.churn, shared=shared))
     if isinstance(cluster, Processes):
         actors.start("protected", partial(standing.protected, shared=shared))
+        actors.start("live", partial(standing.live, cluster=cluster))
     for site in SITES if options.fast_link else ():
         actors.start(f"freight from {site}", partial(workload.freight, site=site))
     end = now() + options.seconds

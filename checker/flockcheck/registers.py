@@ -56,7 +56,7 @@ def overlap(first: list[Span], second: list[Span]) -> list[Span]:
     return merged
 
 
-def kills_hosts(fault: Fault, site: str, since: float) -> bool:
+def _kills_hosts(fault: Fault, site: str, since: float) -> bool:
     kinds = {
         *_SITE_CRASHES,
         "kill host",
@@ -90,7 +90,7 @@ class Registers:
                 latest = crash.end if crash.kind == "outage" else crash.begin + 1
                 if crash.site in ("", site) and io.begin < latest and crash.begin < saved:
                     # A host that outlives the storage nodes still has the write to flush.
-                    forgets = (f.begin for f in faults if kills_hosts(f, site, crash.begin))
+                    forgets = (f.begin for f in faults if _kills_hosts(f, site, crash.begin))
                     if flushed >= min(forgets, default=math.inf):
                         return io.op != "fua"
             return False

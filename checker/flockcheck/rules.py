@@ -29,14 +29,14 @@ from .history import (
     Stuck,
     Timeline,
 )
-from .registers import Registers, Span, kills_hosts, overlap
+from .registers import Registers, Span, overlap
 
 # TLS, maps, job records, probes, and chunks that straddle the edge of shared data.
 _LINK_OVERHEAD = 0.1
 # A chunk and its page for the boot profile of each of a flock's three disks.
 _PROFILE_CHUNKS = 6
 _EMPTY_SITE_BYTES = 1 << 20
-_REBOOT_SECONDS = 10
+_REBOOT_SECONDS = 30
 # From some node, that is. It may be the one that runs a `verify`.
 _HIDE_SEVERAL_NODES = {
     *("restart site", "restart storage", "restart both sites", "crash and restart site"),
@@ -273,7 +273,7 @@ def _one_guest(history: History) -> Found:
     numbers = Counter(n for text in texts.values() for n in re.findall("(?<!B)#[a-p]{8};", text))
     if twice := [number for number, times in numbers.items() if times > 1]:
         yield Violation("P8", f"a guest ran twice: {len(twice)} numbers repeat, from {twice[0]}")
-    excuses = [fault for fault in history.all(Fault) if kills_hosts(fault, fault.site, 0)]
+    excuses = [fault for fault in history.all(Fault) if fault.kind == "lose host"]
     for at in boots[1:]:
         if not any(fault.begin < at < fault.end + _REBOOT_SECONDS for fault in excuses):
-            yield Violation("P8", f"at {at:.3f}, a guest booted although no host had failed")
+            yield Violation("P8", f"at {at:.3f}, a guest booted although no host was lost")
