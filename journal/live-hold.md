@@ -41,9 +41,11 @@ end of the stream took 12 ms and 136 kB, and `cont` worked afterwards.
 - QEMU flushes each NBD disk again as it ends the stream, even with nothing written since `stop`. We first hung up on it once the disks were
   detached. Small guests always won that race. Two of six Debian guests lost it in their first move, and waited for ever. The move
   failed after its 6 s, as it should. A parked guest's flush now succeeds, and its connection stays until a launch takes over.
+- QEMU dials a disk again only at its next request. For a disk that the guest had not touched since its last move, that was the flush inside `stop`,
+  and by then the ending launch took no new connections. Every second move of the Debian guests failed so, and the tests, with one busy disk each, saw nothing.
 
 ## Risk
 
 This leans on an accident of QEMU's accounting. By our recollection of its source, from 9.0 it collects written pages only while *everything* left is under the
-threshold. The bitmap would then stop the rounds from seeing new writes: the guest would still arrive whole, but all that it wrote would cross in the
-pause. Those releases should use `switchover-ack` instead.
+threshold. No round would then end, so a live move from those releases is refused. They should use `switchover-ack` instead, and we had none to try it on.
+The source of 8.1 leaves the bitmap out of that decision, as 7.2 does.

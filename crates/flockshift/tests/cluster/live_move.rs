@@ -29,6 +29,7 @@ impl Guests {
     async fn launch(count: usize, options: &[&str]) -> anyhow::Result<Self> {
         let lab = Lab::up(BINARY, &[&["--nodes", "3"], options].concat()).await?;
         let one = describe_tiny(&lab, "flock=write flock=memory")?;
+        let one = one.replace("}]", r#"}, { name = "idle", image = "root.raw" }]"#);
         let (head, vm) = one.split_at(one.find("[[vm]]").context("no VM")?);
         let vms = (0..count).map(|i| vm.replace("\"tiny\"", &format!("\"vm{i}\"")));
         let file = lab.dir().join("flock.toml");
@@ -47,13 +48,18 @@ impl Guests {
         Ok(moved["job"].as_str().context("no job")?.into())
     }
 
+    /// Returns as soon as east has reached the step.
     async fn reach_step(&self, job: &str, step: &str) -> anyhow::Result<()> {
-        until(step, PATIENCE, async || {
-            let shown = self.lab.json(&["job", "show", job]).await?;
-            ensure!(shown["step"].as_str().is_some_and(|now| now.contains(step)), "{shown}");
-            Ok(())
-        })
-        .await
+        loop {
+            let listed = self.lab.json(&["job", "ls", "east"]).await?;
+            let mut jobs = listed["jobs"].as_array().into_iter().flatten();
+            let shown = jobs.find(|shown| shown["job"] == job).context("no such job")?;
+            ensure!(shown["ended"].is_null(), "{shown}");
+            if shown["step"].as_str().is_some_and(|now| now.contains(step)) {
+                return Ok(());
+            }
+            tokio::time::sleep(Duration::from_millis(20)).await;
+        }
     }
 
     /// Waits until every guest has gone on at `site`, and checks that none has booted again, lost a
@@ -206,5 +212,32 @@ async fn a_drain_moves_one_hosts_guests_and_leaves_the_others_running() -> anyho
     let refusal = guests.lab.fails(&["node", "drain", "east", &hosts[1], "--wait"]).await?;
     assert!(refusal.contains("add a host"), "{refusal}");
     guests.run_on_at("east").await?;
+    guests.leave_nothing_behind().await
+}
+
+#[tokio::test]
+async fn paused_guests_go_on_at_the_source_if_the_destination_cannot_have_them()
+-> anyhow::Result<()> {
+    let mut guests = Guests::launch(1, &["--hosts", "1"]).await?;
+    // A long way makes each step of the pause last long enough to be interrupted.
+    guests.lab.dev(&["link", "set", "--rtt", "1500ms"]).await?;
+
+    let job = guests.begin_move("east", "west", &[]).await?;
+    guests.reach_step(&job, "stopping").await?;
+    guests.lab.cut().await?;
+    let failure = guests.lab.fails(&["job", "wait", &job]).await?;
+    assert!(failure.contains("while the guests were paused"), "{failure}");
+    guests.run_on_at("east").await?;
+    guests.lab.heal().await?;
+    guests.leave_nothing_behind().await?;
+
+    let job = guests.begin_move("east", "west", &[]).await?;
+    let host = guests.lab.nodes(Side::West, Role::Host).remove(0);
+    guests.reach_step(&job, "handing over").await?;
+    guests.lab.kill(&host)?;
+    let failure = guests.lab.fails(&["job", "wait", &job]).await?;
+    assert!(failure.contains("at site west"), "{failure}");
+    guests.run_on_at("east").await?;
+    guests.lab.start(&host).await?;
     guests.leave_nothing_behind().await
 }

@@ -244,15 +244,20 @@ impl Vm {
             }
         }
         for (listener, access, guard) in doors {
+            // QEMU dials an idle disk again only when it next needs it, which may be to pause.
+            let (ended, stop) = match access {
+                Access::Guest => (&self.hang_up, &self.hang_up),
+                _ => (&self.ended, &self.host.stop),
+            };
             let door = Door {
                 vm: self.assignment.id(),
                 disks: disks.clone(),
                 served: self.served.clone(),
                 access,
                 guard,
-                ended: self.ended.clone(),
+                ended: ended.clone(),
                 parked: self.parked.clone(),
-                stop: self.hang_up.clone(),
+                stop: stop.clone(),
             };
             tokio::spawn(door.serve(listener));
         }
@@ -524,11 +529,10 @@ impl Vm {
         }
         if berths.is_empty() {
             let _never_made = std::fs::remove_dir_all(&self.dir.0);
-        } else {
-            // So that the guest dials whichever launch takes it over.
-            let hang_up = self.hang_up.clone();
-            tokio::spawn(moving::all_void(berths).map(move |()| hang_up.cancel()));
         }
+        // So that a parked guest dials whichever launch takes it over.
+        let hang_up = self.hang_up.clone();
+        tokio::spawn(moving::all_void(berths).map(move |()| hang_up.cancel()));
         let Some(disks) = self.disks() else { return false };
         let (run_dir, vm) = (&self.host.run_dir, &self.assignment);
         for socket in run_dir.retired_sockets(vm).into_iter().chain([run_dir.socket(vm)]) {

@@ -13,6 +13,8 @@ use super::{Guest, Phase, Wish};
 /// until the very end. So an empty bitmap of a disk that does not exist holds every guest, until
 /// [`Guest::pause_for_good`] raises the limit. See `journal/live-hold.md`.
 const ANCHOR: &str = "anchor";
+/// Later releases would not look for written pages while it holds them, so no round would end.
+const ANCHOR_RELEASE_MAX: u64 = 8;
 /// Counts as twice what [`BYTES_PER_S_MAX`] sends in the least limit, of 1 ms.
 const ANCHOR_DISK_BYTES: u64 = 4 << 30;
 const BYTES_PER_S_MAX: u64 = 4 << 30;
@@ -51,6 +53,10 @@ impl Guest {
 
     /// Has QEMU send the guest's memory to `socket`, again and again, for as long as that is read.
     pub async fn send_to(&self, socket: &Path) -> io::Result<()> {
+        if self.query("query-version").await?["qemu"]["major"].as_u64() > Some(ANCHOR_RELEASE_MAX) {
+            let cause = "only QEMU 7 and 8 can move a guest live so far; move it without --live";
+            return Err(io::Error::other(cause));
+        }
         let disk = json!({"driver": "null-co", "node-name": ANCHOR, "size": ANCHOR_DISK_BYTES});
         // It is there already if an earlier move failed.
         _ = self.execute("blockdev-add", disk).await;
