@@ -47,5 +47,5 @@ end of the stream took 12 ms and 136 kB, and `cont` worked afterwards.
 ## Risk
 
 This leans on an accident of QEMU's accounting. By our recollection of its source, from 9.0 it collects written pages only while *everything* left is under the
-threshold. No round would then end, so a live move from those releases is refused. They should use `switchover-ack` instead, and we had none to try it on.
+threshold. No round would then end, so a live move from those releases is refused. They should use `switchover-ack` instead, which is not built yet.
 The source of 8.1 leaves the bitmap out of that decision, as 7.2 does.

@@ -68,7 +68,20 @@ flockshift launch east:tiny
 answers_on east0
 flockshift move east:tiny west
 answers_on west0
-flockshift move west:tiny east --live
+
+# A guest that comes back live announces itself before anyone asks for it, and the hook is run.
+# shellcheck disable=SC2016
+printf '#!/bin/sh\necho "$1 $2" >%s/arrived\n' "$work" >hook
+chmod +x hook
+sed -i "/^\[host\]/a arrive_hook = \"$work/hook\"" lab/east-host-1/node/node.toml
+kill -9 "$(flockshift dev status --dir lab | jq '.nodes[] | select(.name == "east-host-1").pid')"
+flockshift dev start east-host-1 --dir lab
+flockshift job wait "$(flockshift --json job ls west | jq -r '.jobs[-1].job')"
+flockshift move west:tiny east --live --max-pause 30s
+until bridge fdb show br east0 | grep 52:54:00:0a:00:01 && grep -s 'acme/tiny tiny' arrived; do
+  ((SECONDS < 600)) || { echo "the guest was not announced" && exit 1; }
+  sleep 0.1
+done
 answers_on east0
 flockshift stop east:tiny
 until [[ -z $(ip link show type tun) ]]; do
