@@ -101,6 +101,9 @@ pub struct Commit {
     /// One for the top page of each root in the description.
     #[schema(value_type = Vec<Object>)]
     pub receipts: Vec<Receipt>,
+    /// For an update: the description has only what is added to the flock.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub addition: Option<flock::Addition>,
 }
 
 /// Leave to read one chunk or page during an export.
@@ -152,4 +155,14 @@ pub fn check(description: &Description) -> Result<(), Problem> {
         return Err(Code::Invalid.because(format!("VM {} has {what}", spec.name)));
     }
     Ok(())
+}
+
+/// As [`check`]. An addition may start after VMs that only the flock has.
+pub fn check_as(
+    description: &Description,
+    addition: Option<flock::Addition>,
+) -> Result<(), Problem> {
+    let mut alone = description.clone();
+    alone.vms.iter_mut().filter(|_| addition.is_some()).for_each(|vm| vm.spec.after.clear());
+    check(&alone)
 }

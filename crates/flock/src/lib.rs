@@ -26,6 +26,7 @@ mod tidy;
 mod transfer;
 mod vms;
 
+pub use commands::change::{Addition, Change, ChangeRequest, Changed};
 pub use commands::lease::{Begun, Export, Import, OpenImport};
 pub use description::{DISKS_PER_VM_MAX, Description, Image, VMS_MAX, Vm};
 pub use error::{Error, Result};

@@ -15,6 +15,7 @@ use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use crate::args::{self, Target};
+use crate::changes;
 use crate::protect::{self, Protect, Rules};
 use crate::session::{Session, Usage, spin};
 use crate::text::{self, bytes, table, word};
@@ -51,6 +52,9 @@ pub enum Command {
     Restore {
         #[arg(value_name = "SITE:FLOCK@SNAP", value_parser = args::snapshot)]
         target: Target,
+        /// Only this VM. May be repeated
+        #[arg(long = "vm", value_name = "NAME")]
+        vms: Vec<String>,
     },
     /// Make a complete copy the live flock, when its home site is lost
     Promote {
@@ -151,7 +155,11 @@ impl Command {
                 });
                 session.print(&done, format!("Stopped {target}.{rest}"))
             }
-            Self::Restore { target } => {
+            Self::Restore { target, vms } if !vms.is_empty() => {
+                let snapshot = target.snapshot().unwrap_or_default();
+                changes::change(session, &target, flock::Change::RestoreVms { snapshot, vms }).await
+            }
+            Self::Restore { target, vms: _ } => {
                 let request =
                     RestoreRequest { snapshot: target.snapshot().unwrap_or_default(), request_id };
                 let done = act(session, &target, "restore", &request).await?;
@@ -203,7 +211,9 @@ impl Command {
             }
             Self::Rm { target, yes, imports: false } => {
                 if !yes {
-                    confirm(&target)?;
+                    let all =
+                        if target.snapshot.is_none() { " with all its snapshots" } else { "" };
+                    confirm(&format!("{target}{all}"))?;
                 }
                 let request = RemoveRequest { snapshot: target.snapshot(), request_id };
                 let done: Removed = act(session, &target, "remove", &request).await?;
@@ -281,14 +291,11 @@ async fn verify(session: &Session, target: &Target) -> anyhow::Result<()> {
     Ok(())
 }
 
-fn confirm(target: &Target) -> anyhow::Result<()> {
-    let all = if target.snapshot.is_none() { " with all its snapshots" } else { "" };
+pub fn confirm(what: &str) -> anyhow::Result<()> {
     if !std::io::stdin().is_terminal() {
-        return Err(
-            Usage(format!("this deletes {target}{all} for good; add --yes to do so")).into()
-        );
+        return Err(Usage(format!("this deletes {what} for good; add --yes to do so")).into());
     }
-    eprint!("Delete {target}{all} for good? [y/N] ");
+    eprint!("Delete {what} for good? [y/N] ");
     let answer = std::io::stdin().lines().next().transpose()?.unwrap_or_default();
     ensure!(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"), "nothing was deleted");
     Ok(())

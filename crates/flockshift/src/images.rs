@@ -64,6 +64,9 @@ pub struct Export {
     /// The images' format. A disk whose size is no multiple of 512 bytes stays raw
     #[arg(long, default_value = "raw", value_parser = ["raw", "qcow2"])]
     format: String,
+    /// Only this VM. May be repeated
+    #[arg(long = "vm", value_name = "NAME")]
+    vms: Vec<Name>,
     /// Replace files that are in the way
     #[arg(long)]
     force: bool,
@@ -73,8 +76,12 @@ impl Export {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         let Target { site, flock, snapshot } = self.target.clone();
         let client = session.client(&site)?;
-        let options =
-            ExportOptions { snapshot, qcow2: self.format == "qcow2", overwrite: self.force };
+        let options = ExportOptions {
+            snapshot,
+            vms: self.vms,
+            qcow2: self.format == "qcow2",
+            overwrite: self.force,
+        };
         let progress = Arc::<Progress>::default();
         let export =
             image::export(&client, &flock, &self.dir, &options, progress.clone(), interrupt()?);
@@ -85,7 +92,7 @@ impl Export {
 }
 
 /// Completes at the first Ctrl-C or SIGTERM, so that the command can tidy up. A second one ends it.
-fn interrupt() -> anyhow::Result<impl Future<Output = ()>> {
+pub fn interrupt() -> anyhow::Result<impl Future<Output = ()>> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let (first, asked) = tokio::sync::oneshot::channel();
@@ -101,7 +108,7 @@ fn interrupt() -> anyhow::Result<impl Future<Output = ()>> {
     Ok(async { drop(asked.await) })
 }
 
-async fn watch<T>(message: &str, progress: &Progress, work: impl Future<Output = T>) -> T {
+pub async fn watch<T>(message: &str, progress: &Progress, work: impl Future<Output = T>) -> T {
     let bar = bar(message);
     let mut work = std::pin::pin!(work);
     loop {

@@ -1,6 +1,7 @@
 //! The one binary: a node, a local lab, and the client of both.
 
 mod args;
+mod changes;
 mod credentials;
 mod flocks;
 mod images;
@@ -70,6 +71,12 @@ enum Command {
     Export(images::Export),
     #[command(flatten)]
     Flock(flocks::Command),
+    /// Add, grow and remove the disks of a stopped flock
+    #[command(subcommand)]
+    Disk(changes::DiskCommand),
+    /// Add, change and remove the VMs of a stopped flock
+    #[command(subcommand)]
+    Vm(changes::VmCommand),
     Copy(jobs::Copy),
     Move(jobs::Move),
     Libvirt(libvirt::Libvirt),
@@ -98,6 +105,8 @@ impl Command {
             Self::Import(command) => command.run(session).await,
             Self::Export(command) => command.run(session).await,
             Self::Flock(command) => command.run(session).await,
+            Self::Disk(command) => command.run(session).await,
+            Self::Vm(command) => command.run(session).await,
             Self::Copy(command) => command.run(session).await,
             Self::Move(command) => command.run(session).await,
             Self::Libvirt(command) => command.run(session).await,

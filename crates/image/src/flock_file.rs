@@ -47,7 +47,9 @@ pub struct VmEntry {
 pub struct DiskEntry {
     pub name: Name,
     /// A path or an NBD URI.
-    pub image: String,
+    pub image: Option<String>,
+    /// Instead of an image: the disk starts empty.
+    pub size: Option<Memory>,
     /// By default the image's extension decides. Its content never does.
     pub format: Option<Format>,
     /// The size of sector that the guest sees: 512 unless it is 4096.
@@ -91,7 +93,7 @@ impl TryFrom<toml::Value> for Memory {
     type Error = &'static str;
 
     fn try_from(value: toml::Value) -> Result<Self, Self::Error> {
-        const HINT: &str = r#"give memory with a unit, in quotes, such as "512MiB" or "2GiB""#;
+        const HINT: &str = r#"give a size with a unit, in quotes, such as "512MiB" or "2GiB""#;
         let text = value.as_str().ok_or(HINT)?.trim().to_ascii_uppercase();
         let (number, unit) = text.split_at(text.find(char::is_alphabetic).ok_or(HINT)?);
         let power = UNITS.iter().position(|known| {
@@ -126,7 +128,7 @@ mod tests {
     fn files_as_people_save_them_mean_the_same() {
         let clean = read(CLEAN).unwrap();
         assert_eq!(clean.vms[0].memory, Some(Memory(2 << 30)));
-        assert_eq!(clean.vms[0].disks[0].image, "données 1/db.raw");
+        assert_eq!(clean.vms[0].disks[0].image.as_deref(), Some("données 1/db.raw"));
         let mut variants = vec![CLEAN.replace('\n', "\r\n"), format!("\u{feff}{CLEAN}")];
         for size in ["2G", "2 GiB", "2gb", "2048M", " 2.0 G ", "2\u{a0}GB", "2147483648B"] {
             variants.push(CLEAN.replace("2GiB", size));

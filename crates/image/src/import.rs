@@ -176,8 +176,21 @@ impl Import {
         description: Description,
         uploaded: &[Uploaded],
     ) -> Result<Committed, Error> {
+        self.commit_as(description, uploaded, None).await
+    }
+
+    /// With an `addition`, the description has only what an update adds to the flock.
+    pub async fn commit_as(
+        &self,
+        description: Description,
+        uploaded: &[Uploaded],
+        addition: Option<flock::Addition>,
+    ) -> Result<Committed, Error> {
         let receipts = uploaded.iter().filter_map(|uploaded| uploaded.top).collect();
-        Ok(self.client.post(&self.path("commit"), &Commit { description, receipts }).await?)
+        Ok(self
+            .client
+            .post(&self.path("commit"), &Commit { description, receipts, addition })
+            .await?)
     }
 
     pub async fn abort(&self) -> Result<(), Error> {

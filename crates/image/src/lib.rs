@@ -17,7 +17,7 @@ pub use error::Error;
 pub use export::{ExportOptions, Exported, export};
 pub use flock_file::{DiskEntry, FlockFile, Memory, NicEntry, VmEntry};
 pub use import::{Begun, Import, Upload};
-pub use plan::{FIRMWARE_VARS, import_file};
+pub use plan::{FIRMWARE_VARS, import, import_file};
 pub use source::{Format, Source, open};
 
 /// How far an import or an export has got, in bytes.

@@ -1,10 +1,12 @@
 //! From a flock file to a snapshot. Every image is opened and checked before the site is asked.
 
+use std::io;
+use std::ops::Range;
 use std::path::Path;
 use std::sync::Arc;
 
 use api::{Client, ClientError};
-use flock::{Committed, Description, Image, ImportRequest, Vm};
+use flock::{Addition, Committed, Description, Image, ImportRequest, Vm};
 use format::{Name, Root};
 use host::{DiskSpec, Nic, VmSpec};
 
@@ -23,20 +25,32 @@ pub async fn import_file(
     progress: Arc<Progress>,
     interrupted: impl Future<Output = ()>,
 ) -> Result<Committed, Error> {
-    let file = FlockFile::read(path)?;
+    import(client, &FlockFile::read(path)?, path, request, None, progress, interrupted).await
+}
+
+/// As [`import_file`], for a `file` that was read from `path` or made up for it.
+pub async fn import(
+    client: &Client,
+    file: &FlockFile,
+    path: &Path,
+    request: &ImportRequest,
+    addition: Option<Addition>,
+    progress: Arc<Progress>,
+    interrupted: impl Future<Output = ()>,
+) -> Result<Committed, Error> {
     let folder = path.parent().unwrap_or(Path::new(""));
     let check = |description: &Description| {
-        api::wire::check(description).map_err(|problem| {
+        api::wire::check_as(description, addition).map_err(|problem| {
             Error::Invalid(format!("{} cannot be imported: {problem}", path.display()))
         })
     };
     // Once with every size zero, so that a file past the limits opens no image.
-    check(&describe(&file, std::iter::repeat(Root::zeros(0)))?)?;
+    check(&describe(file, std::iter::repeat(Root::zeros(0)))?)?;
     let mut uploads = Vec::new();
     for vm in &file.vms {
         uploads.extend(open_all(folder, vm).await?);
     }
-    check(&describe(&file, uploads.iter().map(|upload| Root::zeros(upload.source.size())))?)?;
+    check(&describe(file, uploads.iter().map(|upload| Root::zeros(upload.source.size())))?)?;
 
     let notices = uploads.iter().filter_map(|Upload { source, .. }| {
         Some(format!("Of {}, {} are not imported.", source.name(), source.left_behind()?))
@@ -54,7 +68,8 @@ pub async fn import_file(
     };
     let outcome = async {
         let uploaded = uploaded?;
-        import.commit(describe(&file, uploaded.iter().map(|one| one.root()))?, &uploaded).await
+        let description = describe(file, uploaded.iter().map(|one| one.root()))?;
+        import.commit_as(description, &uploaded, addition).await
     };
     match outcome.await {
         Ok(committed) => Ok(committed),
@@ -73,7 +88,14 @@ async fn open_all(folder: &Path, vm: &VmEntry) -> Result<Vec<Upload>, Error> {
     let named = |disk: &Name| Some((vm.name.clone(), disk.clone()));
     let mut uploads = Vec::new();
     for disk in &vm.disks {
-        let source = open(folder, &disk.image, disk.format).await?;
+        let source = match (&disk.image, disk.size) {
+            (Some(image), None) => open(folder, image, disk.format).await?,
+            (None, Some(size)) => Arc::new(Empty(size.0)),
+            _ => {
+                let (vm, disk) = (&vm.name, &disk.name);
+                return Err(Error::Invalid(format!("{vm}/{disk}: give either an image or a size")));
+            }
+        };
         if disk.sector_size.is_none() {
             require_small_sectors(source.clone()).await?;
         }
@@ -85,6 +107,27 @@ async fn open_all(folder: &Path, vm: &VmEntry) -> Result<Vec<Upload>, Error> {
         uploads.push(Upload { source: open_plain(&folder.join(path))?, disk });
     }
     Ok(uploads)
+}
+
+/// A disk of this many zeros.
+struct Empty(u64);
+
+impl Source for Empty {
+    fn name(&self) -> String {
+        "an empty disk".into()
+    }
+
+    fn size(&self) -> u64 {
+        self.0
+    }
+
+    fn next_data(&self, _: u64) -> io::Result<Option<Range<u64>>> {
+        Ok(None)
+    }
+
+    fn read(&self, range: Range<u64>) -> io::Result<bytes::Bytes> {
+        Ok(vec![0; (range.end - range.start) as usize].into())
+    }
 }
 
 async fn require_small_sectors(source: Arc<dyn Source>) -> Result<(), Error> {

@@ -13,4 +13,4 @@ pub use read::{
     stored_leaves,
 };
 pub use store::{ChunkSink, ChunkSource, ReadError, UpdateError, WriteError};
-pub use write::{build, repatch, update, write_blob, write_span};
+pub use write::{build, grow, repatch, update, write_blob, write_span};

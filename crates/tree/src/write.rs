@@ -77,6 +77,42 @@ pub async fn repatch(
     Ok(root)
 }
 
+/// The same bytes followed by zeros up to `size`. It stores a page for each level that the map gains.
+/// As with [`update`], nothing is sealed.
+pub async fn grow(
+    source: &dyn ChunkSource,
+    sink: &dyn ChunkSink,
+    root: Root,
+    size: u64,
+) -> Result<Root, UpdateError> {
+    assert!(size >= root.size, "growing would drop bytes");
+    let mut grown = Root { size, ..root };
+    let Some(top) = root.top.filter(|_| grown.level() > root.level()) else { return Ok(grown) };
+    let mut pages = Vec::new();
+    let mut store = |branch: Branch| {
+        let (page, chunk) = branch.encode().unzip();
+        pages.extend(chunk);
+        page
+    };
+    // Only a top page may list patches, so they move up.
+    let mut patches = Vec::new();
+    let old = format::Page::decode(&source.get(&[top.page]).await?[0]);
+    if let format::Page::Branch(mut old) = old.map_err(crate::ReadError::from)? {
+        patches = std::mem::take(&mut old.patches);
+        grown.top = store(old);
+    }
+    for level in root.level() + 1..=grown.level() {
+        let mut branch =
+            Branch::new(level, grown.top.map(|below| (0, below)).into_iter().collect());
+        if level == grown.level() {
+            branch.patches = std::mem::take(&mut patches);
+        }
+        grown.top = store(branch);
+    }
+    sink.put(pages).await?;
+    Ok(grown)
+}
+
 /// The new root and its new pages by level, given the top and every old branch above a changed leaf.
 fn rebuild(
     root: Root,

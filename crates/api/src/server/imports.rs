@@ -151,10 +151,10 @@ async fn commit(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
-    Json(Commit { description, receipts }): Json<Commit>,
+    Json(Commit { description, receipts, addition }): Json<Commit>,
 ) -> Reply<Committed> {
     let project = caller.project(Role::Operator)?;
-    wire::check(&description)?;
+    wire::check_as(&description, addition)?;
     if caller.is_limited() {
         let networks = api.flocks.networks().await?;
         description.vms.iter().try_for_each(|vm| networks.require_granted(&project, &vm.spec))?;
@@ -167,7 +167,7 @@ async fn commit(
             return Err(Code::Forbidden.because("a root has no receipt; upload it in this import"));
         }
     }
-    reply(api.flocks.import_commit(&project, &id, description).await)
+    reply(api.flocks.import_commit_as(&project, &id, description, addition).await)
 }
 
 /// Gives up an import. What it uploaded stays until collection, which lets a new one resume.

@@ -2,6 +2,7 @@
 
 mod arrival;
 mod auth;
+mod changes;
 mod credentials;
 mod exports;
 mod extract;
@@ -142,6 +143,7 @@ pub async fn serve(server: Server, stop: CancellationToken) -> io::Result<()> {
 
 fn control_routes() -> OpenApiRouter<Api> {
     flocks::routes()
+        .merge(changes::routes())
         .merge(imports::routes())
         .merge(exports::routes())
         .merge(operate::routes())

@@ -12,7 +12,7 @@ use utoipa::ToSchema;
 use crate::flocks::{Once, optional_name};
 use crate::handover::Standing;
 use crate::records::{Flock, Key, Receipt, Rescue, random_id};
-use crate::{Committed, Description, Error, Flocks, ImportRequest, Result, tally};
+use crate::{Addition, Committed, Description, Error, Flocks, ImportRequest, Result, tally};
 
 pub const IDLE_MAX: SignedDuration = SignedDuration::from_hours(1);
 /// How long a commit keeps collection from overtaking its hold.
@@ -232,9 +232,20 @@ impl Flocks {
         &self,
         project: &Name,
         id: &str,
-        mut description: Description,
+        description: Description,
     ) -> Result<Committed> {
         description.check()?;
+        self.import_commit_as(project, id, description, None).await
+    }
+
+    /// As [`Self::import_commit`]. With an `addition`, the snapshot also has all that the flock had.
+    pub async fn import_commit_as(
+        &self,
+        project: &Name,
+        id: &str,
+        mut description: Description,
+        addition: Option<Addition>,
+    ) -> Result<Committed> {
         let import = match self.begun(project, id).await? {
             Begun::Open(import) => import,
             Begun::Done(committed) => return Ok(committed),
@@ -279,10 +290,18 @@ impl Flocks {
                     lease.flock
                 )));
             }
-            if let Some(disks) = flock.disks.as_ref().filter(|_| !discard) {
-                description.require_covers(&disks.vms)?;
-            }
-            flock.save_later_writes(&tx, Rescue::BeforeImport).await?;
+            let description = &match addition {
+                Some(addition) => {
+                    flock.live()?.describe(&tx).await?.adding(addition, description)?
+                }
+                None => {
+                    if let Some(disks) = flock.disks.as_ref().filter(|_| !discard) {
+                        description.require_covers(&disks.vms)?;
+                    }
+                    flock.save_later_writes(&tx, Rescue::BeforeImport).await?;
+                    description.clone()
+                }
+            };
             let label = flock.label(snapshot, "import");
             flock.require_free(&label.name)?;
             flock.put_snapshot(&tx, &label, description, None);

@@ -1,5 +1,6 @@
 //! The commands that stay within one site.
 
+pub mod change;
 pub mod evacuate;
 mod health;
 pub mod jobs;

@@ -3,6 +3,7 @@
 mod api_access;
 mod api_neighbours;
 mod api_night;
+mod changes;
 mod cli_commands;
 mod cut;
 mod damage;

@@ -36,6 +36,8 @@ const SECTOR_BYTES: u64 = 512;
 pub struct ExportOptions {
     /// By default, the flock's present state.
     pub snapshot: Option<Name>,
+    /// By default, all of them.
+    pub vms: Vec<Name>,
     pub qcow2: bool,
     /// Replaces files that are in the way.
     pub overwrite: bool,
@@ -69,8 +71,16 @@ pub async fn export(
     let client = &client.clone().with_all_nodes().await?;
     let which = Which { snapshot: options.snapshot.clone() };
     let begun: ExportBegun = client.post(&format!("/v1/flocks/{flock}/export"), &which).await?;
+    let writing = async {
+        let mut description = begun.description.clone();
+        for name in &options.vms {
+            description.vm_mut(name).map_err(|error| Error::Invalid(error.to_string()))?;
+        }
+        description.retain_vms(|name| options.vms.is_empty() || options.vms.contains(name));
+        write(Fetch::new(client, &begun, progress), flock, &description, folder, options).await
+    };
     let written = tokio::select! {
-        written = write(Fetch::new(client, &begun, progress), flock, &begun.description, folder, options) => written,
+        written = writing => written,
         () = interrupted => Err(Error::Interrupted),
     };
     // The site drops an export that nobody ends, so this may fail.
@@ -196,7 +206,8 @@ fn plan(
                 let sector_size = spec.large_sectors.contains(&disk.name).then_some(4096);
                 vm.disks.push(DiskEntry {
                     name: disk.name.clone(),
-                    image,
+                    image: Some(image),
+                    size: None,
                     format: None,
                     sector_size,
                 });

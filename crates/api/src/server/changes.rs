@@ -1,0 +1,34 @@
+//! The route that changes a flock in place. What brings new bytes is an import.
+
+use axum::Extension;
+use axum::extract::State;
+use flock::{Change, ChangeRequest, Changed};
+use format::Name;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::Api;
+use super::auth::{Caller, Scope};
+use super::extract::{Json, Path, Reply, reply};
+use crate::{Code, Role, wire};
+
+pub fn routes() -> OpenApiRouter<Api> {
+    OpenApiRouter::new().routes(routes!(change))
+}
+
+/// Grows or removes a disk of a stopped flock, or changes, removes or restores VMs.
+#[utoipa::path(post, path = "/v1/flocks/{flock}/change", tag = "flocks",
+    params(("flock" = String, Path), Scope), request_body = ChangeRequest,
+    responses((status = OK, body = Changed)))]
+async fn change(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Path(flock): Path<Name>,
+    Json(request): Json<ChangeRequest>,
+) -> Reply<Changed> {
+    let project = caller.project(Role::Operator)?;
+    if matches!(request.change, Change::GrowDisk { size, .. } if size > wire::DISK_BYTES_MAX) {
+        return Err(Code::Invalid.because("a disk holds at most 64 TiB; add another"));
+    }
+    reply(api.flocks.change(&project, &flock, request).await)
+}
