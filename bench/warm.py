@@ -228,13 +228,13 @@ async def imports():
     run("dev up --dir lab --nodes 3")
     disk = image("disk.raw", 256)
 
-    def small(name):
-        return timed(f"import {flock_file(name, [image(f'{name}.raw', 256)])} east")
+    def small(name, project="default"):
+        return timed(f"import {flock_file(name, [image(f'{name}.raw', 256)])} east --project {project}")
 
     empty = statistics.median(small(f"before{n}") for n in range(11))
     with ThreadPoolExecutor(8) as pool:
         list(pool.map(lambda n: run(f"import {flock_file(f'shop{n}', [disk] * 10)} east"), range(number)))
-    pairs = [(small(f"after{n}"), timed(f"import after{n}.toml east --project empty")) for n in range(11)]
+    pairs = [(small(f"after{n}"), small(f"other{n}", "empty")) for n in range(31)]
     return {"empty_site_s": empty, "full_project_s": statistics.median(full for full, _ in pairs),
             "empty_project_s": statistics.median(other for _, other in pairs)}
 
