@@ -25,31 +25,47 @@ const STALL_MAX: Duration = Duration::from_secs(3);
 const FETCHES_AT_ONCE: usize = 4;
 
 pub async fn run(flocks: Flocks) {
+    tokio::join!(settle_doubts(&flocks), mend(&flocks));
+}
+
+fn is_mine(flocks: &Flocks) -> bool {
+    heir(&flocks.members(), "mend").is_some_and(|node| node.name == flocks.me)
+}
+
+/// Apart from [`mend`], whose rests would leave a new loss unrecorded for minutes.
+async fn settle_doubts(flocks: &Flocks) {
+    let mut doubts = flocks.site.doubts().await;
+    while doubts.wait_for(|doubts| !doubts.is_empty()).await.is_ok() {
+        let doubted = Vec::from_iter(doubts.borrow().values().map(|doubt| doubt.top));
+        if is_mine(flocks)
+            && let Err(error) = look_into(flocks, &doubted).await
+        {
+            tracing::warn!(%error, "could not look into a missing chunk; trying again");
+        }
+        sleep(REST_MIN).await;
+    }
+}
+
+async fn mend(flocks: &Flocks) {
     let catalog = flocks.catalog();
-    let (mut doubts, mut losses, damage, mut members) = tokio::join!(
-        flocks.site.doubts(),
+    let (mut losses, damage, mut members) = tokio::join!(
         catalog.mirror::<Loss>(""),
         catalog.mirror::<Damage>(""),
         catalog.members_loaded()
     );
     loop {
         let loss = losses.borrow_and_update().get(Loss::KEY).copied().unwrap_or_default();
-        let doubted = Vec::from_iter(doubts.borrow_and_update().values().map(|doubt| doubt.top));
-        let is_due =
-            loss.surveyed < loss.floor || !damage.borrow().is_empty() || !doubted.is_empty();
-        let is_mine =
-            heir(&members.borrow_and_update(), "mend").is_some_and(|node| node.name == flocks.me);
+        let is_due = loss.surveyed < loss.floor || !damage.borrow().is_empty();
         let began = Instant::now();
         if is_due
-            && is_mine
-            && let Err(error) = pass(&flocks, &doubted).await
+            && is_mine(flocks)
+            && let Err(error) = pass(flocks, loss).await
         {
             tracing::warn!(%error, "could not look for damaged snapshots; trying again");
         }
         tokio::select! {
             Ok(()) = losses.changed() => {}
             Ok(()) = members.changed() => {}
-            Ok(()) = doubts.changed(), if !is_due => {}
             () = sleep((began.elapsed() * REST_FACTOR).clamp(REST_MIN, REST_MAX)), if is_due => {}
             else => return,
         }
@@ -57,12 +73,8 @@ pub async fn run(flocks: Flocks) {
 }
 
 /// Surveys every flock after a new loss, and then mends those that are damaged.
-async fn pass(flocks: &Flocks, doubted: &[Fingerprint]) -> Result<()> {
+async fn pass(flocks: &Flocks, loss: Loss) -> Result<()> {
     let catalog = flocks.catalog();
-    if !doubted.is_empty() {
-        look_into(flocks, doubted).await?;
-    }
-    let loss = catalog.get::<Loss>(Loss::KEY).await?.unwrap_or_default();
     if loss.surveyed < loss.floor {
         for (path, _) in catalog.list::<Flock>("").await? {
             survey(flocks, &path).await?;

@@ -142,6 +142,9 @@ pub struct EstimateRequest {
     /// The move would start no hypervisor.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub disks_only: bool,
+    /// The move would take the guests' memory, which the estimate leaves out.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub live: bool,
 }
 
 /// Makes a complete copy the live flock, when its home site is lost.

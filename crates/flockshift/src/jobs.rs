@@ -111,7 +111,9 @@ impl Copy {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         let (to, snapshot) = (self.sending.to.to_string(), self.target.snapshot());
         let request = CopyRequest { to, snapshot, detach: self.sending.detach, request_id: None };
-        self.sending.send(session, &self.target, "copy", &request, Until::Ended, false).await
+        self.sending
+            .send(session, &self.target, "copy", &request, Until::Ended, EstimateRequest::default())
+            .await
     }
 }
 
@@ -129,9 +131,9 @@ impl Move {
             timeout_s: self.shutdown.timeout_s(),
             request_id: None,
         };
-        self.sending
-            .send(session, &self.target, "move", &request, Until::Launched, self.disks_only)
-            .await
+        let Self { disks_only, live, .. } = self;
+        let trial = EstimateRequest { is_move: true, disks_only, live, ..Default::default() };
+        self.sending.send(session, &self.target, "move", &request, Until::Launched, trial).await
     }
 }
 
@@ -143,16 +145,12 @@ impl Sending {
         action: &str,
         request: &impl serde::Serialize,
         until: Until,
-        disks_only: bool,
+        trial: EstimateRequest,
     ) -> anyhow::Result<()> {
         let source = session.client(&target.site)?;
         if self.dry_run {
-            let request = EstimateRequest {
-                to: self.to.to_string(),
-                snapshot: target.snapshot(),
-                is_move: action == "move",
-                disks_only,
-            };
+            let request =
+                EstimateRequest { to: self.to.to_string(), snapshot: target.snapshot(), ..trial };
             let estimate =
                 spin("estimating", source.post(&target.route("estimate"), &request)).await?;
             return session.print(&estimate, describe_estimate(&estimate));

@@ -22,13 +22,16 @@ impl Flocks {
     ) -> Result<Estimated> {
         let (key, to) = (&Key::new(project, flock), &Name::new(&request.to)?);
         let snapshot = &optional_name(request.snapshot.as_ref())?;
-        let EstimateRequest { is_move, disks_only, .. } = request;
+        let EstimateRequest { is_move, disks_only, live, .. } = request;
         let write = |tx| async move {
             let flock = Flock::load(&tx, key).await?;
             self.require_destination(&tx, to).await?;
             crate::mend::require_undamaged(&tx, key, snapshot.as_ref()).await?;
             if is_move {
                 require_movable(&flock)?;
+            }
+            if live {
+                super::live::require_running(&flock)?;
             }
             let (description, entry) = flock.state(&tx, snapshot.as_ref()).await?;
             match &entry {

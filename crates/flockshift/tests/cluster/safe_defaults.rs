@@ -85,6 +85,7 @@ async fn a_move_that_fails_at_its_source_has_failed_at_both_sites() -> Result<()
     let lab = &cluster(&[]).await?;
     let uris = serve_at_east(lab, &sample(1, 1, 1)).await?;
     let _in_use = nbd::Client::connect(&uris[0]).await?;
+    refused(lab, "move east:flock1 west --live --dry-run", "another hypervisor").await?;
     let job = detach(lab, "move east:flock1 west --timeout 3").await?;
     refused(lab, "move east:flock1 west --dry-run", "already moving").await?;
     for site in ["east", "west"] {
