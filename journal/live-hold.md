@@ -6,7 +6,7 @@ QEMU ends a migration by itself, and pauses its guest, as soon as what is left w
 `downtime-limit`. A flock must pause at one moment that we choose. An idle guest that is ready early
 would otherwise stay paused until the busiest is, which can be minutes.
 
-The study before this work held QEMU by leaving the tail of each pass unread. That depends on the guest writing
+An earlier study held QEMU by leaving the tail of each pass unread. That depends on the guest writing
 something between two of QEMU's looks at it. An idle guest paused early in 9 of 9 runs with fixed rounds, and in 1 of 8
 with the best timing found.
 

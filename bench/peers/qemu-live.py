@@ -76,7 +76,7 @@ def move(vm):
     west("nbd-server-add", device="root", writable=True)
     west("migrate-incoming", uri=f"tcp:127.0.0.1:{memory}")
     target, sync = f"nbd://{front(disk)}/root", "top" if held == "1" else "full"
-    # A mirror in the background never catches up with PostgreSQL at this distance.
+    # With a mirror in the background, the PostgreSQL guests did not move in four minutes.
     how = {"format": "raw", "mode": "existing", "sync": sync, "copy_mode": "write-blocking"}
     east("drive-mirror", device="root", target=target, **how)
     until(lambda: east("query-block-jobs")[0]["ready"])
