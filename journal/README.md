@@ -1,0 +1,142 @@
+# The journal
+
+Each entry records one design decision: the problem, the options with their numbers, what failed, and the choice.
+An entry describes the product as it was when written, and [the manual](../docs) describes it today.
+[The glossary](../docs/glossary.md) explains the words. A folder beside an entry holds its scripts and the patches that lost.
+
+## Chunks and maps
+
+| Entry | Outcome |
+|---|---|
+| [Chunk size](chunk-size.md) | Chunks average 32 KiB. An import cuts them by content, and a guest's write keeps slices of the old ones |
+| [The shape of a map](map-shape.md) | A leaf covers 4 MiB and a branch lists 256 pages, so a 60 GB disk has three levels |
+| [Maps that grow by patches](patches.md) | Scattered writes go into sorted pages of changes, and are stored at 1.06 times their size instead of 2.73 |
+| [Folds of busy and old disks](compaction.md) | A chunk is copied once it is half overwritten. Its grouping of spans left cuts slow, which [patches](patches.md) fixed |
+
+## Storage and collection
+
+| Entry | Outcome |
+|---|---|
+| [A node's index](index.md) | The packs are the only log, and an LSM tree is a checkpoint of them, so a write needs one fsync |
+| [Several data folders](data-folders.md) | Each disk has a whole store, chosen by fingerprint. A node for each disk was unsafe |
+| [Placement](placement.md) | A stored table of 4,096 partitions. Rendezvous hashing would have left 15 to 39% of the disks unusable |
+| [Replication](replication.md) | One version number for the site keeps a wiped node's acknowledgement from counting. Health is the sum of the nodes' backlogs |
+| [Two of three owners down](stand-ins.md) | The client writes to one owner and one of three fixed stand-ins, with no change of layout |
+| [Lost chunks](lost-chunks.md) | A loss voids every seal, so nothing vouches for missing data. A reader only raises a doubt, which is then checked |
+| [Marks](marks.md) | Collection keeps sorted 8-byte prefixes for each cycle. A Bloom filter could not find absent chunks |
+| [Collection beside open transfers](overtaking-holds.md) | A stalled transfer or import keeps only its own data, and a transfer reserves room before it starts |
+
+## The catalog and membership
+
+| Entry | Outcome |
+|---|---|
+| [A key-value store](catalog-as-a-key-value-store.md) | The catalog offers optimistic transactions over opaque records, and knows nothing of flocks |
+| [Transactions, failover and restore](catalog-transactions.md) | Reads are at one revision, a refused connection starts an election, and a restore raises every counter to the time |
+| [A voter with an old or empty disk](voter-recovery.md) | It polls its peers before it votes, and doubts those that did not answer. Three simpler rules lose data in the model |
+| [Restored catalogs](restored-catalogs.md) | Every node keeps the paired sites' names, and a restore waits for a majority's lists |
+| [A year of snapshots](a-year-of-snapshots.md) | Voters compress records in memory and stream backups: 0.8 GB at rest instead of 3 |
+| [Founding and joining a site](enrolment.md) | A site is founded once, offline. A removed node's key is revoked for good |
+
+## Live disks and hosts
+
+| Entry | Outcome |
+|---|---|
+| [Where a guest's writes wait](disk-journal.md) | A write is answered once all of its journal's storage nodes have it, so a host keeps nothing |
+| [Damaged journals](journal-damage.md) | Recovery takes each entry from any sound copy, and a mark of the last sync tells damage from a torn tail |
+| [One cut across hosts](cut.md) | All hosts hold writes before any releases them. No clock is used |
+| [The NBD server](nbd-server.md) | A request gets its own task only if it must wait: 1.5 times as fast at QEMU's queue depth |
+| [Guests that outlive their agent](guests.md) | The agent binds QEMU's control socket itself, so after a restart it always finds the guest |
+| [A hypervisor left running](forgotten-hypervisors.md) | Each connection had a ticket. Superseded: such a socket is now [retired](../docs/hosts.md#retired-sockets) |
+| [Hot chunks in a boot storm](hot-chunks.md) | One cache for each host. Extra copies, and hosts that serve each other, both lost |
+| [Networks](networks.md) | The agent opens taps for QEMU. Each site grants networks and MAC prefixes to projects |
+
+## Moves and jobs
+
+| Entry | Outcome |
+|---|---|
+| [The hand-over](hand-over.md) | Both sites repeat their state until they agree: two round trips, and no lease |
+| [Jobs](jobs.md) | Every command with two steps is a job, and a cancel resumes it just as a takeover does |
+| [Starting at once, or waiting for the boot set](boot-set-wait.md) | A first move sends most of its boot set before it stops the guests. A repeat move stops them at once |
+| [Kernels first](kernels-first.md) | Kernels cross before the boot set: 2.5 s sooner at 100 Mbit/s, and 0.3 s later at 1 Gbit/s |
+| [What a job has left](bytes-left.md) | `bytes_remaining` falls with every chunk that becomes durable, the boot set's included |
+| [The largest flock](largest-flock.md) | A transaction may have 35 MiB and a flock 12,288 disks. A larger one is refused before it stops |
+| [Changing a flock in place](changing-a-flock.md) | Each change is one transaction on a stopped flock, and reads none of its data |
+| [Schedules](schedules.md) | A record that starts ordinary snapshots and copies, and follows its flock. The host alone thaws a frozen guest |
+
+## Live moves
+
+| Entry | Outcome |
+|---|---|
+| [Who may let a paused guest run](live-hand-over.md) | Only a launch that has the disks. A second record keeps a QEMU alive but cannot run it |
+| [Holding QEMU back](live-hold.md) | An empty dirty bitmap keeps a migration from ending until the whole flock is ready |
+| [Pages that need not cross](live-pages.md) | Pages that a disk or a sibling has are sent as references: 29% of QEMU's bytes, against a target of 25% |
+
+## Bytes on the link
+
+| Entry | Outcome |
+|---|---|
+| [Claims](link-claims.md) | A fetch claims each chunk at a storage node first: 1.006 copies cross instead of 3.85 |
+| [Coding against a basis](link-coding.md) | Runs of 128 bytes or more are copied from the earlier version, or from similar chunks at the destination |
+| [Bundles, streams and levels](link-streams.md) | A connection is one long zstd stream, so small pieces cost no extra bytes |
+| [When the zstd level falls](link-level.md) | It falls from 9 only after a node has coded 1.6 GB for a link with room. Revised by the next entry |
+| [Level 1 comes back](level-one.md) | Levels are 1, 3, 9, 16 and 19. Level 1 sends 16% more of real disks, and is used when processors are the limit |
+
+## Filling and sharing the link
+
+| Entry | Outcome |
+|---|---|
+| [Transport](transport.md) | Bulk takes TCP with BBR, and guests' misses take QUIC |
+| [Pacing](link-pacing.md) | One rate for the site, applied at the source, beat a window at the destination. Superseded by [pacing by pairs](pacing-by-pairs.md) |
+| [Slow pairs](slow-pairs.md) | A window for each pair of link nodes under that one rate. Superseded by [pacing by pairs](pacing-by-pairs.md), and its advice against BBR by [transport](transport.md) |
+| [Queues that the pacer cannot see](hidden-queues.md) | Two fixes for fair-queueing routers were tried, and neither adopted. Superseded by [pacing by pairs](pacing-by-pairs.md) |
+| [The order of bulk](link-order.md) | The shortest job goes first, and one piece in eight goes to the job that has waited longest |
+| [Clones that follow their elder](follow-the-elder.md) | Starting on clones while the first is still crossing showed no gain on one machine. Adopted later, in the next entry |
+| [Mixed copies](mixed-copies.md) | Comparing clones' maps runs beside sending new data: 90% fill instead of 55% |
+| [Link nodes that fall behind](stragglers.md) | A task that is 4 s old also goes to a second node, and the first to end wins |
+| [Bulk on the nodes kept for guests](spare-link-nodes.md) | They carried bulk while no guest missed. Superseded by [hedged misses](hedged-misses.md): all nodes carry bulk |
+
+## Booting while data arrives
+
+| Entry | Outcome |
+|---|---|
+| [Borrowed profiles](borrowed-profiles.md) | A disk that never booted borrows from up to three similar disks, by content. That covered 96% of a like server's boot |
+| [Reading around a miss](read-around.md) | A narrow window goes first and wider ones follow at lower priority, sized by the link's rate |
+| [Misses on large disks](large-misses.md) | One clone's leaves come early and predict the others'. Its link nodes kept free of bulk were [removed](hedged-misses.md#what-this-replaced) |
+| [One call for a miss](one-call-a-miss.md) | A host sends a miss straight to a link node, and the source reads at once: 103 ms instead of 118 |
+| [A chunk that bulk has asked for](overtaking.md) | A guest's chunk is taken out of its queued piece and sent alone, so it still crosses once |
+| [Bulk after boots](bulk-after-boots.md) | A large flock's bulk waits up to 12 s while its guests miss, so they run sooner and the copy ends later |
+| [Slow link nodes](slow-link-nodes.md) | Hosts avoided nodes that lagged, and nothing tried helped boot sets. Superseded by the next entry |
+| [Hedged misses](hedged-misses.md) | A miss also asks another node once its own has been silent for 260 ms |
+| [Boot storms](boot-storms.md) | A prefetch takes a host's slots only once its chunks are in the site, and sockets wake less often |
+
+## Imports, exports and tenants
+
+| Entry | Outcome |
+|---|---|
+| [The import protocol](import-protocol.md) | The client offers each leaf and uploads only what is asked for. 2.6 times borg's speed, against a target of 3 |
+| [Image formats](image-formats.md) | Other formats are read through `qemu-nbd`, and content never picks the format |
+| [How an export writes](export-writes.md) | The same span of up to 32 disks at a time, with direct writes from huge pages: about as fast as `cp` |
+| [Slow clients](slow-clients.md) | Each project may take only a share of a node's free request slots |
+| [Timing between projects](timing-between-projects.md) | A project's copy commits after a random delay. A guest's reads of an arriving disk still show what the site holds |
+
+## Scale and measurements
+
+| Entry | Outcome |
+|---|---|
+| [The baseline](baseline.md) | The figures of the first working build, before any tuning |
+| [Time to running](time-to-running.md) | On a slow link a boot is bound by bytes, not round trips. Guests stop when 1.5 s of the boot set remain |
+| [A night's moves](night.md) | An apparent regression was the machine's load. Boot sets got a window of their own |
+| [A link node's memory](memory.md) | Most was freed memory that allocators kept. The fix was jemalloc, and a bound on each stage |
+| [Hundreds of nodes](hundreds-of-nodes.md) | Different steps share calls, and one clone goes first: 8.3 calls a chunk instead of 45 |
+| [Calls on a beat](calls-on-a-beat.md) | Bulk calls to each storage node are gathered and leave on that node's own timer. Small copies pay for the wait |
+| [Six hundred machines](six-hundred-machines.md) | Four runs at full size took a 3 TB flock's time to running from 35 s to 18, and showed faults that one machine had hidden |
+
+## Testing
+
+| Entry | Outcome |
+|---|---|
+| [The promise checker](promise-checker.md) | A black-box checker that shares no code with the system, proved by removing guards and syncs |
+| [Its runs of release 0.5.0](promise-checker-0.5.0.md) | The runs passed, one on 673 machines, but dealt one failure at a time. See the next entry |
+| [Checking past one failure](checking-past-one-failure.md) | Faults that damage every copy, take two nodes or fill a site. Each catches release 0.5.0 |
+| [Simulation](simulation.md) | Replacing the C library's clock and randomness makes a seed replay exactly |
+| [systemd, libvirt and upgrades](real-systems.md) | They are run in an emulated Debian 13 machine, outside CI. The upgrade check allows no command to fail |
