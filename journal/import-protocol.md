@@ -104,6 +104,9 @@ The first three rows cannot go without giving up bytes or verification, and alon
 three times is not ruled out, but the rest is spread thinly. A plain `cp --sparse=always` and sync is only 3.1 to 4.0
 times as fast as borg here. borg imports on one core, so the ratio also follows the number of cores.
 
+In three later turns on six shared cores, release 0.2.0 imported the real flock in 4.4, 6.2 and 8.5 s, and exported it
+in 4.6, 6.2 and 7.4. The code that followed it took 3.8, 3.8 and 3.9 s, and 3.5, 2.6 and 2.8.
+
 ## Holes
 
 Skipping spans that are all hole was not enough. A 4 TiB file with 2,000 pieces of 64 KiB cost 12.6 s

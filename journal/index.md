@@ -61,3 +61,16 @@ an import or a move there is always something to sync, and "do you have these?" 
 chunks. Each recent change now remembers where its record ends, and an answer waits only for the records behind it.
 Skipping the sync only when nothing is found would have been simpler, but a batch that finds one old chunk would
 still wait. The gain was not measured apart from the other changes in [the import's](import-protocol.md).
+
+## Throughput
+
+`cargo run --release -p flockshift-store --example throughput -- DIR`, in single runs on a 32-core AMD EPYC VM with ext4.
+These are of an earlier release, at load averages of 70 to 160. Packed chunks are 16 KiB.
+Puts are synced, and reads come from the page cache.
+
+| Callers × chunks per call | Put MB/s | Put median / p99 | Get MB/s |
+|---|--:|--:|--:|
+| 1 × 1 | 31 | 0.4 / 1.6 ms | 1,400 |
+| 16 × 1 | 114 | 2.1 / 7.2 ms | 9,600 |
+| 1 × 64 | 281 | 3.5 / 6.4 ms | 2,800 |
+| 8 × 64 | 655 | 12 / 29 ms | 5,300 |

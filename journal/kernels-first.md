@@ -51,6 +51,11 @@ the cores in the runs marked \*.
 The stop comes about 2.4 s sooner, and the boots wait no longer for their disks. The downtime is nearly all the emulated shutdown, which
 varies by more than that gain: the mean is 8.5 s before and 8.7 s after. So the runs with no shutdown are the better measure of it.
 
+### The manual's runs
+
+Of the five runs in [Real guests](../docs/real-flock.md), three are of `8528f7d`, at a load average of 14 to 49, and
+during two of those a compiler shared the ten cores. Two are of `883b6a8`, at 32 to 166.
+
 ## Choice
 
 - **`parts` gained nothing**, though it was the favourite. The guess was that a link node already puts a kernel first, and that the
