@@ -12,7 +12,7 @@ const PAUSE_USUAL: Duration = Duration::from_secs(2);
 const HEADWAY_SHARE: f64 = 0.9;
 /// A move with a bound gives up after this many rounds in a row without headway. One may be a burst.
 const FUTILE_ROUNDS_MAX: usize = 3;
-/// The last fold, the hand-over and the launch get a tenth of `--within`, and at least this.
+/// The last fold, the hand-over and the launch get a twentieth of `--within`, and at least this.
 const MARGIN_MIN: Duration = Duration::from_secs(2);
 /// What guests are expected to need for a shutdown, unless `--timeout` gives them less.
 const SHUTDOWN_USUAL: Duration = Duration::from_secs(30);
@@ -58,7 +58,7 @@ pub struct Deadlines {
 impl Deadlines {
     /// `halt` is `None` if there are no guests to wait for.
     pub fn new(within: Duration, halt: Option<Halt>) -> Self {
-        let margin = (within / 10).max(MARGIN_MIN);
+        let margin = (within / 20).max(MARGIN_MIN);
         let shutdown = match halt {
             Some(Halt::Ask(timeout) | Halt::AskThenForce(timeout)) => timeout.min(SHUTDOWN_USUAL),
             Some(Halt::Force) | None => Duration::ZERO,
@@ -111,8 +111,8 @@ mod tests {
     fn a_deadline_leaves_time_for_the_shutdown_and_the_launch() {
         let secs = Duration::from_secs;
         let stop = |within, halt| Deadlines::new(secs(within), halt).stop;
-        assert_eq!(stop(600, Some(Halt::Ask(secs(120)))), secs(510));
-        assert_eq!(stop(60, Some(Halt::Ask(secs(4)))), secs(50));
+        assert_eq!(stop(600, Some(Halt::Ask(secs(120)))), secs(540));
+        assert_eq!(stop(60, Some(Halt::Ask(secs(4)))), secs(53));
         assert_eq!(stop(10, Some(Halt::Force)), secs(8));
         assert_eq!(stop(1, None), secs(0));
     }

@@ -11,7 +11,7 @@ async fn a_move_whose_rest_would_outlast_the_pause_never_stops_its_guests() -> R
     let flock = sample(1, 8, 1);
     let guest = Counter::start(&serve_at_east(lab, &flock).await?[0]).await?;
     let command = "move east:flock1 west --disks-only --force";
-    refused(lab, format!("{command} --max-pause 1s"), "add --when complete").await?;
+    refused(lab, format!("{command} --max-pause 1s"), "add --live or --when complete").await?;
     // No round can take less than the link's round trip.
     refused(lab, format!("{command} --when complete --max-pause 50ms"), "over --max-pause").await?;
     assert!(guest.is_writing());
