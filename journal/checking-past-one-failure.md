@@ -37,6 +37,18 @@ One run each, with `--only` and 30 s of load.
 | Two nodes down | Snapshots failed, and a move and an import hung |
 | A site filled (on the commit before collection passed open holds) | Two cycles freed nothing, both moves stalled, and `stop --force` failed |
 
+Mutants P1, P2, P3 and P4 were run again on 56feb01, and each was caught. The other seven were not repeated.
+
+## What it found in 0.6.0
+
+Two runs of 56feb01, on 32 cores with a load near 250, each met a race that the runs before had not.
+
+- **A live move booted its guest although no host was lost.** The destination's agent was killed just after the hand-over,
+  and was back 4 s later. Within 0.7 s the job had given that host up, and booted the guest on another. The first version
+  of the rule excused a boot near any killed agent, and would have passed this.
+- **A refused import stopped collection on a full site.** It was tried again each second. No cycle ran for 35 s, until about 30 s
+  after its last refusal, which is the grace that a commit takes.
+
 ## Upgrading 100 machines a rack at a time
 
 East had 100 storage nodes in ten racks, on separate VMs of one core. Five had two cores, and were also voters and link
