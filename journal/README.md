@@ -58,6 +58,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Jobs](jobs.md) | Every command with two steps is a job, and a cancel resumes it just as a takeover does |
 | [Starting at once, or waiting for the boot set](boot-set-wait.md) | A first move sends most of its boot set before it stops the guests. A repeat move stops them at once |
 | [Kernels first](kernels-first.md) | Kernels cross before the boot set: 2.5 s sooner at 100 Mbit/s, and 0.3 s later at 1 Gbit/s |
+| [Bounded moves](bounded-moves.md) | `--max-pause` forecasts from the last two rounds. `--within` sends until just before its deadline, and missed its target of landing complete |
 | [What a job has left](bytes-left.md) | `bytes_remaining` falls with every chunk that becomes durable, the boot set's included |
 | [The largest flock](largest-flock.md) | A transaction may have 35 MiB and a flock 12,288 disks. A larger one is refused before it stops |
 | [Changing a flock in place](changing-a-flock.md) | Each change is one transaction on a stopped flock, and reads none of its data |
@@ -77,6 +78,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 |---|---|
 | [Claims](link-claims.md) | A fetch claims each chunk at a storage node first: 1.006 copies cross instead of 3.85 |
 | [Coding against a basis](link-coding.md) | Runs of 128 bytes or more are copied from the earlier version, or from similar chunks at the destination |
+| [Small files in other orders](small-files.md) | They send 1.5 to 3.3 times the minimum. Only a shared index of blocks would fix that, and it is not built |
 | [Bundles, streams and levels](link-streams.md) | A connection is one long zstd stream, so small pieces cost no extra bytes |
 | [When the zstd level falls](link-level.md) | It falls from 9 only after a node has coded 1.6 GB for a link with room. Revised by the next entry |
 | [Level 1 comes back](level-one.md) | Levels are 1, 3, 9, 16 and 19. Level 1 sends 16% more of real disks, and is used when processors are the limit |
@@ -91,8 +93,9 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Queues that the pacer cannot see](hidden-queues.md) | Two fixes for fair-queueing routers were tried, and neither adopted. Superseded by [pacing by pairs](pacing-by-pairs.md) |
 | [The order of bulk](link-order.md) | The shortest job goes first, and one piece in eight goes to the job that has waited longest |
 | [Clones that follow their elder](follow-the-elder.md) | Starting on clones while the first is still crossing showed no gain on one machine. Adopted later, in the next entry |
-| [Mixed copies](mixed-copies.md) | Comparing clones' maps runs beside sending new data: 90% fill instead of 55% |
+| [Mixed copies](mixed-copies.md) | Comparing clones' maps runs beside sending new data: 90% fill instead of 55%. Parts were [removed later](walk-ablation.md#the-choice) |
 | [Link nodes that fall behind](stragglers.md) | A task that is 4 s old also goes to a second node, and the first to end wins |
+| [The walk's mechanisms, each alone](walk-ablation.md) | Walking from the end and pacing the comparison gained nothing, and were removed. The rest stay |
 | [Bulk on the nodes kept for guests](spare-link-nodes.md) | They carried bulk while no guest missed. Superseded by [hedged misses](hedged-misses.md): all nodes carry bulk |
 
 ## Booting while data arrives
@@ -108,6 +111,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Slow link nodes](slow-link-nodes.md) | Hosts avoided nodes that lagged, and nothing tried helped boot sets. Superseded by the next entry |
 | [Hedged misses](hedged-misses.md) | A miss also asks another node once its own has been silent for 260 ms |
 | [Boot storms](boot-storms.md) | A prefetch takes a host's slots only once its chunks are in the site, and sockets wake less often |
+| [Hot data](hot-data.md) | Hosts count each disk's use, and a move sends the most used parts right after the boot set |
 
 ## Imports, exports and tenants
 
