@@ -2,10 +2,10 @@
 # Upgrades two local sites from one binary to another, node by node as the manual says, under load.
 #   check-upgrade.sh OLD NEW
 #
-# At each site a guest writes and reads throughout. Meanwhile another flock goes round: it is
-# imported, written, moved, moved back, exported and compared, by each binary's command line in
-# turn. A whole round must pass after every restart, so each mix of releases carries moves both
-# ways. Any failed command or wrong byte fails the check, which then keeps its folder.
+# At each site a guest writes and reads throughout. Before and after, another flock goes round: it
+# is imported, written, moved, moved back, exported and compared, afterwards by both binaries'
+# command lines. A move that is asked for in between must wait, with its flock running, and then
+# finish. Any failed command or wrong byte fails the check, which then keeps its folder.
 set -euo pipefail
 old=$(realpath "$1")
 new=$(realpath "$2")
@@ -90,15 +90,9 @@ round() (
   for site in east west; do "$flockshift" rm "$site:$name" --yes; done
 )
 
-rounds() {
-  local n=0 binaries=("$old" "$new") sites=(east west)
-  until [[ -e stop ]]; do
-    round "${binaries[n % 2]}" $n "${sites[n / 2 % 2]}" "${sites[1 - n / 2 % 2]}"
-    echo $((++n)) >count && mv count rounds
-  done
+waits_for_the_upgrade() {
+  "$new" job show "$1" --json | jq -e '.state == "stalled" and (.error | contains("earlier release"))'
 }
-
-has_done() { (($(<rounds) >= $1)); }
 is_healthy() { "$new" status "$1" --json | jq -e '.healthy'; }
 is_gone() { [[ $("$new" dev status --dir lab --json | jq ".nodes[] | select(.name == \"$1\").pid") == null ]]; }
 
@@ -116,15 +110,16 @@ for site in east west; do
   ) >"guest-$site.log" 2>&1 &
   load+=($!)
 done
-echo 0 >rounds
-(
-  trap '(($? == 0)) || touch failed' EXIT
-  rounds
-) >rounds.log 2>&1 &
-load+=($!)
+round "$old" 0 east west >rounds.log 2>&1
+describe waiting
+cp base.raw waiting.raw
+"$old" import waiting.toml east >/dev/null
+"$old" launch east:waiting --disks-only >/dev/null
 
+# Link nodes come first, then hosts.
+in_order='.nodes | sort_by(.roles | [contains(["link"]), contains(["host"])] | map(not))[].name'
 for site in east west; do
-  for node in $("$old" node ls $site --json | jq -r '.nodes[].name'); do
+  for node in $("$old" node ls $site --json | jq -r "$in_order"); do
     await "$new" node ok-to-stop $site "$node" --restart
     "$new" node maintenance $site "$node" on >/dev/null
     kill "$(<"lab/$node/pid")"
@@ -132,12 +127,23 @@ for site in east west; do
     "$new" dev start --dir lab "$node" >/dev/null
     "$new" node maintenance $site "$node" off >/dev/null
     await is_healthy $site
-    await has_done $(($(<rounds) + 2))
-    await "$new" gc $site
-    echo "$node is upgraded, after $(<rounds) rounds"
+    await "$new" snapshot "$site:guest-$site"
+    echo "$node is upgraded"
   done
-  if [[ $site == east ]]; then await has_done $(($(<rounds) + 4)); fi
+  if [[ $site == east ]]; then
+    job=$("$new" move east:waiting west --disks-only --detach --json | jq -r .job)
+    await waits_for_the_upgrade "$job"
+    on_disk east:waiting -c 'write -q -P 7 1M 4k' -c flush
+  fi
 done
+
+"$new" job wait "$job" --timeout ${patience}s >/dev/null
+on_disk west:waiting -c 'read -q -P 7 1M 4k'
+{
+  round "$old" 1 west east
+  round "$new" 2 east west
+} >>rounds.log 2>&1
+for site in east west; do await "$new" gc $site; done
 
 touch stop
 for pid in "${load[@]}"; do wait "$pid"; done
@@ -149,4 +155,4 @@ for site in east west; do
   "$new" snapshot "$site:guest-$site@last" >/dev/null
   "$new" verify "$site:guest-$site@last" >/dev/null
 done
-echo "$("$old" --version) to $("$new" --version): $(<rounds) rounds and $(($(<writes-east) + $(<writes-west))) guest writes, all correct"
+echo "$("$old" --version) to $("$new" --version): $(($(<writes-east) + $(<writes-west))) guest writes, all correct"

@@ -37,6 +37,8 @@ pub struct Flocks {
     pub(crate) hosts: Hosts,
     /// Since when no host has been up, while that is so.
     pub(crate) hostless: Arc<Mutex<Option<Instant>>>,
+    /// The sites that this one has been found to share its release with.
+    pub(crate) upgraded: Arc<Mutex<std::collections::BTreeSet<Name>>>,
 }
 
 /// Runs jobs and answers other sites until `stop`, on link node `me` of the site `site_name`.
@@ -52,6 +54,7 @@ pub fn start(
     let flocks = Flocks::new(site_name, me, site, link);
     commands::verify::serve(&flocks, router);
     transfer::wire::serve(&flocks, wan);
+    transfer::releases::serve(&flocks, wan);
     queue::serve(&flocks, wan);
     tokio::spawn(stop.clone().run_until_cancelled_owned(runner::supervise(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(mend::run(flocks.clone())));
@@ -101,7 +104,7 @@ impl Once {
 impl Flocks {
     pub(crate) fn new(name: Name, me: Name, site: Site, link: Link) -> Self {
         let hosts = Hosts::new(site.clone(), link.clone());
-        Self { name, me, site, link, hosts, hostless: Arc::default() }
+        Self { name, me, site, link, hosts, hostless: Arc::default(), upgraded: Arc::default() }
     }
 
     pub fn site_name(&self) -> &Name {

@@ -19,6 +19,7 @@ pub mod incoming;
 mod live;
 pub mod outgoing;
 mod prepare;
+pub mod releases;
 pub mod room;
 pub mod rounds;
 mod size;

@@ -175,19 +175,23 @@ impl Letter {
             CALL_TIMEOUT + waiting + Duration::from_secs_f64(post.0.len() as f64 / BYTES_PER_S_MIN);
         let mut answer: Answer = match flocks.link.call(to, &post, timeout).await {
             Ok(reply) => decode(&reply?)?,
-            Err(_) if flocks.catalog().get::<PairedSite>(to).await?.is_none() => {
-                return Err(not_paired(to));
-            }
-            Err(error) => {
-                return Err(Error::Unavailable(format!(
-                    "site {to} is unreachable ({error}); check the link and that site's link nodes"
-                )));
-            }
+            Err(error) => return Err(unanswered(flocks, to, error).await),
         };
         if let Some(term) = answer.term.as_ref().filter(|term| **term > self.term) {
             flocks.learn(&self.flock, &self.lineage, term).await?;
         }
         answer.error.take().map_or(Ok(answer), Err)
+    }
+}
+
+/// Why a call to another site failed.
+pub async fn unanswered(flocks: &Flocks, to: &Name, error: rpc::RpcError) -> Error {
+    match flocks.catalog().get::<PairedSite>(to).await {
+        Ok(None) => not_paired(to),
+        Ok(Some(_)) => Error::Unavailable(format!(
+            "site {to} is unreachable ({error}); check the link and that site's link nodes"
+        )),
+        Err(error) => error.into(),
     }
 }
 
