@@ -104,7 +104,7 @@ it. A link node's calls then follow the number of storage nodes and the clock, a
 The runs above moved only 1,000 chunks a second, which is the slow end. With the later changes to boot sets, the same
 move took 7.5 calls a chunk, 123 and 49 processor seconds, and 33 s. Eight clones of 8 GB that compress very well
 crossed at 6,000 chunks a second and took **1.7 calls a chunk**, 0.5 of them offers: 606,000 calls for 366,000
-chunks, with 209 processor seconds on the storage nodes and 96 on the link nodes. [Scale](../docs/scale.md) has
+chunks, with 209 processor seconds on the storage nodes and 96 on the link nodes. [Scale](scale-0.5.0.md) has
 the runs on separate machines.
 
 A process that makes few calls never waits, or a small job would pay the wait at each of a dozen steps.

@@ -89,4 +89,4 @@ instead of 32, and the cache of pages is halved. A test stalls storage and count
 so, the bounds would have to fall to what the smallest flock uses. They hold 0.4 s of a node that carries 150 MB/s, and on separate machines
 a claim alone has taken 0.65 s. The bounds have not run on a real 10 Gbit/s link.
 
-[Performance](../docs/performance.md#memory) has the present figures.
+[Performance](figures-0.5.0.md#memory) has the present figures.

@@ -61,6 +61,6 @@ The rows from the second on, and the third run of the first, include `joined-rea
   nothing on an idle machine, and was not timed on a busy one. It was left out.
 - Reordering the queue only moved the wait, and would take the order of moves away from the operator.
 - The overdraft works: 75 MB of boot sets cross in the first 14 s, against 22. The product has it in another form: boot sets have a window of their own, 64 pieces a
-  request, and room for 256 pages on the lead lane. [Performance](../docs/performance.md#moves) has the night and the misses with it.
+  request, and room for 256 pages on the lead lane. [Performance](figures-0.5.0.md#moves) has the night and the misses with it.
 - What then remains is ten turns of about 1.2 s each. Cutting a flock while it is still in the queue would save a sixth of that.
   It was not built.

@@ -64,9 +64,26 @@ Fill counts from the request to the end, so 1.5 to 3.6 s of launch are in it. A 
 | | | 11.8 | 16.4 | 3,604 | 18% | 150, 568, 766 | 0 | 252 |
 
 \* Commit `1902200`, which is the other side of this choice. It had [the decoder's bug](forwarding.md#what-went-wrong), and forwarded at this rate. So its bytes, repeats and processor time say nothing of its pacer,
-and **these runs do not show that pacing by pairs is faster than one pacer.** Most of the gain under loss is [BBR's](transport.md). Pacing by pairs was chosen because it did no worse, sees every queue, and needs no second controller.
+and **these runs do not show that pacing by pairs is faster than one pacer.** Most of the gain under loss is [BBR's](transport.md). Pacing by pairs was chosen because it did no worse here, sees every queue, and needs no second controller.
 
 † The burst after the pause made the link look fast, so chunks were forwarded. That now takes a high rate as well as a high peak.
+
+## What it costs
+
+On a clean link with one queue, one pacer is better for guests that miss. These are `bench/moves.sh` on three seeds, each build in turn on the same 8-core VMs. Cells are seconds to running.
+
+| | 0.5.0 | One pacer, BBR and QUIC | By pairs | **With the advance** |
+|---|--:|--:|--:|--:|
+| Base missing | 5.3, 5.2, 5.4 | 5.2, 5.5, 5.6 | 5.1, 5.1, 5.6 | 5.0, 5.3, 5.2 |
+| Never booted | 7.0, 6.7, 7.2 | 7.1, 6.9, 7.3 | 8.0, 7.1, 7.7 | 7.8, 7.4, 7.8 |
+| Twenty moves, the last | 8.3, 7.8, 8.3 | 8.5, 9.4, 7.3 | 8.6, 10.0, 9.0 | 7.3, 8.2, 8.8 |
+| Base at both sites, 1 Gbit/s | 1.7, 2.6, 2.4 | 2.2 to 3.9 \* | 2.3, 3.5, 2.9 | 2.3, 3.0, 2.9 |
+
+I guessed that what follows a miss waited too long at a gate that has a third of the link's rate, and let boot pieces leave 40 ms before their turn. That is the advance. It mended the twenty moves, and did nothing for the flock that never booted.
+There a miss's median is 1.4 round trips against 1.25. The likely cause is that one gate made up for every reply to a guest at once, where now only the gate that sent it does, so its queue drains at a third of the rate.
+Sharing each node's demand bytes through the parts might mend that, and was not tried. The 1 Gbit/s row is as slow with one pacer, which points at QUIC, or at the emulator's relay of its datagrams. That was not followed up.
+
+So this design costs a flock without a boot profile a tenth of its time on such a link, though nothing was meant to get worse.
 
 ## The limits that remain
 

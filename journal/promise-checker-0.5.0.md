@@ -32,7 +32,7 @@ Commit cb033d8 differs from 6f85f42 in which leaves cross behind a miss. The las
 
 ## On 673 machines
 
-Each site had 299 storage nodes, 32 link nodes and two hosts, and the flocks of [Scale](../docs/scale.md), which took 799 GB at east and
+Each site had 299 storage nodes, 32 link nodes and two hosts, and the flocks of [Scale](scale-0.5.0.md), which took 799 GB at east and
 555 GB at west. Storage nodes ran 5dd1d0e, whose storage code is the same, until they restarted.
 
 | Seconds into the load | Fault |

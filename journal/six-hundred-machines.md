@@ -1,6 +1,6 @@
 # What separate machines showed
 
-[Scale](../docs/scale.md) has the present figures. There were four runs, with time for about one try of each case.
+[Scale](scale-0.5.0.md) has the present figures. There were four runs, with time for about one try of each case.
 Every problem below had passed all the tests on one machine.
 
 | | Release 0.2.0, on 565 machines | `7ed1806`, on 673 |

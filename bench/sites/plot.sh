@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Draws docs/scale.svg from docs/scale.csv, which is the output of several runs of sweep.sh.
+# Draws journal/scale.svg from journal/scale.csv, which is the output of several runs of sweep.sh.
 # A point is one run, and a line joins their means. Needs gnuplot.
 set -euo pipefail
 cd "$(dirname "$0")/../../docs"
