@@ -218,3 +218,56 @@ on twelve cores at a load of 8, with the data in memory.
 - Real guests with hardware virtualisation.
 - Peers on more than one real VM.
 - `long` and `large` on an idle machine.
+
+## The link
+
+Unless noted, these are single runs at 80 ms on one 32-core AMD EPYC machine that was busy with other work. The link is
+emulated, with no loss and no TCP slow start. Each site has three storage nodes and two link nodes.
+
+### Bytes
+
+Six Debian VMs cloned from one base that the destination holds, with 5.5 GB of data. The second night
+changes 395 MB. Every byte in both directions is counted, by `scripts/link-bytes.sh IMAGES RATE`.
+
+| Copy | Target | At 10 Gbit/s | At 1 Gbit/s | At 100 Mbit/s |
+|---|--:|--:|--:|--:|
+| First night | 381 | 367.8 (368.0) | 367.5 (367.8) | 366.8 (367.4) |
+| Second night | 41 | 38.6 (39.1) | 38.8 (39.0) | 38.5 (38.9) |
+
+Cells are MB, the median of three runs of `8528f7d` with the worst in brackets. Both sites shared ten cores, with their data in memory.
+In a much longer copy, a source that is short of CPU lowers its level to fill the link, which costs bytes.
+
+### Filling the link, and reads beside it
+
+`cargo run --release -p flockshift --example link_figures -- BINARY MBIT_PER_S` copies a synthetic flock
+while four guests read it at random. Both rows ran at once on six shared cores, at commit `c95859d`. A miss is a
+4 KiB read that took a round trip or more, with its map page already loaded.
+
+| Link | Bulk alone | With guests faulting | Miss, median and p99, in round trips | Bulk beside traffic that offers 50% | That traffic gets |
+|---|--:|--:|--:|--:|--:|
+| 5 Mbit/s | 90% | 95% | 1.9, 3.8 | 47% | 50% |
+| 20 Mbit/s | 99% | 99% | 1.3, 1.8 | 50% | 50% |
+
+At 5 Mbit/s one chunk is a third of a round trip. [Performance](../docs/performance.md) has 100 Mbit/s, and
+`crates/link/src/pace/credits_tests.rs` simulates up to 10 Gbit/s.
+
+### Learning what is missing
+
+`cargo run --release -p flockshift-link --example negotiation -- 80 1 50:SHARE` uses the full maps of 50 disks
+of 60 GB whose chunks the destination holds, so every byte is a page or a request. Changes are 32 KiB each, at
+random places. Both sites are in one process of `4cc464c` on seven cores, each with one storage node and two link
+nodes of one thread. The time is nearly all CPU.
+
+| Changed, of 3 TB | Pages sent | Link bytes | Of the changed bytes | Time |
+|---|--:|--:|--:|--:|
+| none | 0 | 0 | | 1 ms |
+| 0.1% | 88,497 | 14.4 MB | 0.5% | 5.4 s |
+| 3% | 703,485 | 184 MB | 0.2% | 41 s |
+| all | 718,100 | 2.81 GB | 0.1% | 292 s |
+
+In the last row the one storage node answers for all 92 million extents. They are drawn from a million
+fingerprints, so the pages compress a little. Real ones would take 3.4 GB.
+
+Round trips follow the map's depth, which is three levels here, and not the number of disks. With a round trip of
+1 s, a few changed chunks in one disk took 3.1 s over warm connections and 5.1 s over new ones. A few in each of
+50 disks took 5.1 s. The data adds one more. Larger changes stream, and are limited by pacing and processors.

@@ -2,7 +2,7 @@
 # Draws journal/scale.svg from journal/scale.csv, which is the output of several runs of sweep.sh.
 # A point is one run, and a line joins their means. Needs gnuplot.
 set -euo pipefail
-cd "$(dirname "$0")/../../docs"
+cd "$(dirname "$0")/../../journal"
 gnuplot <<'END'
 set terminal svg size 1080,560 font "sans,11" background "white"
 set output "scale.svg"
