@@ -102,12 +102,15 @@ async fn a_move_onto_nodes_that_came_back_empty_brings_everything() -> Result<()
     Ok(())
 }
 
-#[tokio::test]
-async fn a_journal_is_pieced_together_or_else_refused() -> Result<()> {
-    let lab = &small_lab().await?;
+/// A site that was killed, and restarted with a different one of `writes` spoilt on each node, and
+/// the write to the flock `last` on all. Returns the URI of the disk that took `writes`.
+///
+/// `None` if a slow node made a host replace a segment, so that the writes are not where they went.
+async fn spoilt_journals(writes: &[Vec<u8>; 3]) -> Result<Option<(Lab, String)>> {
+    let owned = small_lab().await?;
+    let lab = &owned;
     let (hosts, storage) =
         (lab.nodes(Side::East, Role::Host), lab.nodes(Side::East, Role::Storage));
-    let writes = [1, 2, 3].map(|seed| noise(seed, 4096));
     let mut uris = Vec::new();
     for (name, writes) in [("spread", &writes[..]), ("last", &[noise(4, 4096)])] {
         lab.json(&["import", &flock_of(lab.dir(), name, &noise(9, MIB))?, "east"]).await?;
@@ -118,13 +121,28 @@ async fn a_journal_is_pieced_together_or_else_refused() -> Result<()> {
         }
     }
     hosts.iter().chain(&storage).try_for_each(|node| lab.kill(node))?;
-    for (node, write) in storage.iter().zip(&writes) {
+    for (node, write) in storage.iter().zip(writes) {
         let journal = lab.node(node)?.data_dir.join("journal");
-        assert_eq!((rot(&journal, write)?, rot(&journal, &noise(4, 4096))?), (1, 1));
+        if (rot(&journal, write)?, rot(&journal, &noise(4, 4096))?) != (1, 1) {
+            return Ok(None);
+        }
     }
     try_join_all(storage.iter().chain(&hosts).map(|node| lab.start(node))).await?;
+    Ok(Some((owned, uris.swap_remove(0))))
+}
 
-    let connect = async || Ok(nbd::Client::connect(&uris[0]).await?);
+#[tokio::test]
+async fn a_journal_is_pieced_together_or_else_refused() -> Result<()> {
+    let writes = [1, 2, 3].map(|seed| noise(seed, 4096));
+    let mut staged = None;
+    for _ in 0..5 {
+        staged = spoilt_journals(&writes).await?;
+        if staged.is_some() {
+            break;
+        }
+    }
+    let (lab, uri) = &staged.expect("a run in which each node holds each write once");
+    let connect = async || Ok(nbd::Client::connect(uri).await?);
     let disk = until("the disk", PATIENCE, connect).await?;
     assert!(disk.read(0, 3 * 4096).await? == writes.concat());
     refused(lab, "stop east:last --force", "damaged or gone").await?;
