@@ -12,13 +12,13 @@ shift 2
 declare -A options=(
     [idle]='--size 100GiB --snapshots 2'
     [snapshot]='--size 100GiB --rate 100 --snapshots 3 --gap 17'
-    [busier]='--size 100GiB --vms 60 --rate 500 --snapshots 3 --gap 5'
+    [busier]='--size 32GiB --vms 60 --rate 500 --snapshots 2 --gap 4'
     [move]='--size 100GiB --rate 100 --gap 48'
     [scattered]='--size 16GiB --vms 20 --change 0.001'
     [runs]='--size 16GiB --vms 20 --change 0.001 --run 256'
     [stored]='--size 16GiB --vms 1 --change 0.04'
     [stored-old]='--size 4GiB --vms 1 --age 30 --change 0.1'
-    [night]='--size 1GiB --flocks 20 --vms 4 --age 30 --change 0.01 --rate 50 --gap 5'
+    [night]='--size 1GiB --flocks 20 --vms 3 --age 20 --change 0.01 --rate 50 --gap 5'
 )
 for name in $cases; do
     read -ra words <<< "${options[$name]}"

@@ -59,8 +59,30 @@ and a chunk a dozen times its length. **Probes** try one in 12, and skip the oth
 which is the best case for that. A first idea for a probe, "does a delta exist", would have been fooled by padding, which matches any basis
 and which zstd removes anyway. So a probe compares compressed sizes. What remains is spread over the calls and writes for each chunk, much of it in the kernel.
 
+## On an idle machine
+
+One run each, in turn, on 32 cores that ran nothing else, with the data in memory. `busier` is 60 disks of 32 GiB, each taking 500 writes a second,
+and was checked around every write. `night` is 20 flocks of three 1 GiB disks that are 20 nights old, and every byte was checked.
+
+| | `busier`: 0.5.0 | Now | `night`: 0.5.0 | Now |
+|---|--:|--:|--:|--:|
+| Two snapshots, seconds | 1.50, 4.64 | 0.08, 0.08 | | |
+| Worst launch | 7.99 | 1.66 | 1.29 | 1.00 |
+| Worst time to running | 8.74 | 1.88 | 2.41 | 1.30 |
+| Worst outage | 2.15 | 0.62 | 1.77 | 0.80 |
+| All complete | 29.5 | 8.7 | 5.15 | 3.46 |
+| Flocks an hour | | | 14,000 | 20,800 |
+| MB written | 2,192 | 1,588 | 710 | 708 |
+| The moves' processor seconds for each GB written | 356 | 125 | 188 | 128 |
+| Stored | 3.21 | 1.08 | 1.97 | 1.23 |
+| Link | 1.072 | 1.025 | 1.030 | 1.026 |
+
+Guests write until they are stopped, so the slower release has more to send. With disks of 100 GiB neither release finished
+within the 125 s allowed for a run, set-up included, so the cases of that size have no figures.
+
 ## What is still missed
 
+- **A repeat move takes a third of the processor time,** against a target of a fifth, and the night is 1.5 times as fast, against 2.
 - **An old disk stores 2.3 times its writes** before collection, against a target of 1.3. Compaction copies up to a block for each one overwritten.
   The other design, not compacting, leaves 1.8 times the disk stored for good.
 - **A large change gains little processor time in its move**, since its leaves have been replaced anyway.
