@@ -49,6 +49,8 @@ Two runs of 56feb01, on 32 cores with a load near 250, each met a race that the 
 - **A refused import stopped collection on a full site.** It was tried again each second. No cycle ran for 35 s, until about 30 s
   after its last refusal, which is the grace that a commit takes.
 
+Both were then fixed by reading, since neither repeats on demand. A launch now waits 20 s for the host that has a guest's memory, and an import whose request fails gives its grace back.
+
 ## Upgrading 100 machines a rack at a time
 
 East had 100 storage nodes in ten racks, on separate VMs of one core. Five had two cores, and were also voters and link

@@ -54,7 +54,7 @@ Each site had 299 storage nodes, 32 link nodes and two hosts, and the flocks of 
 
 ## With lowered limits
 
-The checker's flocks are too small to take some paths through the code. Apply a patch from `checker/tight/` before
+The checker's flocks are too small to take some paths through the code. Apply a patch from `promise-checker-0.5.0/`, for release 0.5.0, before
 building, and they do. Every promise must still hold.
 
 | Patch | What then happens |

@@ -146,7 +146,7 @@ was fixed.
 
 The checker's disks hold under 10 MB, and its link carries 100 Mbit/s. So no run had filled one of a link node's rooms,
 brought a large disk's leaves early, sent a file in a miss's own round trip, or cut the power on an index that saved
-checkpoints under load. Larger flocks would have meant fewer faults. `checker/tight/` lowers the limits instead.
+checkpoints under load. Larger flocks would have meant fewer faults. `promise-checker-0.5.0/`, for release 0.5.0, lowers the limits instead.
 
 A room of one byte is a lock, so a cycle of waits among rooms would stall a job at once. On processes none did.
 On emulated machines, with both patches on e29cf53, seed 42 **failed** the trial of P5 and nothing else: 5.57 MB crossed where

@@ -89,8 +89,6 @@ struct Waiting {
 impl Tally {
     /// From now on, the import keeps only what goes through [`Tally::keep`].
     pub async fn open(flocks: &Flocks, import: Import) -> Result<Self> {
-        // Its size is not known, so an import stops once only reserved room is left.
-        room::require(flocks, 0).await?;
         let first = &import.hold;
         let open = |tx: Txn| async move {
             if !first.gives_way(&tx).await? {
@@ -99,12 +97,25 @@ impl Tally {
             Ok(first.renew(&tx, SignedDuration::ZERO).await?)
         };
         let hold = flocks.transact(open).await?.into();
+        // Its size is not known, so an import stops once only reserved room is left.
+        room::require(flocks, 0).await?;
         let (waiting, writing) = Default::default();
         Ok(Self { flocks: flocks.clone(), import, hold, waiting, writing })
     }
 
     /// Runs `store` at a floor that holds until the pages that it returns are pinned.
     pub async fn keep<T, E: From<Error>, F: Future<Output = Result<(T, Vec<Stored>), E>>>(
+        &self,
+        store: impl Fn(u64) -> F,
+    ) -> Result<T, E> {
+        let kept = self.try_keep(store).await;
+        if kept.is_err() {
+            end_grace(&self.flocks, &self.import.hold).await;
+        }
+        kept
+    }
+
+    async fn try_keep<T, E: From<Error>, F: Future<Output = Result<(T, Vec<Stored>), E>>>(
         &self,
         store: impl Fn(u64) -> F,
     ) -> Result<T, E> {
@@ -158,6 +169,19 @@ impl Tally {
         tx.put(&key, &pages.pin());
         Ok(true)
     }
+}
+
+/// For an import whose request has failed. On a full site it may be waiting for the very collection
+/// that its grace would hold up.
+pub(crate) async fn end_grace(flocks: &Flocks, hold: &Hold) {
+    let end = |tx: Txn| async move {
+        if hold.gives_way(&tx).await? {
+            hold.give_way(&tx, SignedDuration::ZERO).await?;
+        }
+        Ok(())
+    };
+    // The grace runs out by itself too.
+    _ = flocks.transact(end).await;
 }
 
 #[cfg(test)]

@@ -18,7 +18,7 @@ use crate::records::{Cargo, Disks, Flock, Halt, Incoming, Job, random_id};
 use crate::runner::Runner;
 use crate::{Description, DiskView, Error, Flocks, Image, Result, VmView, memory, network};
 
-/// How long a graceful halt waits for a host that does not answer, as during its restart.
+/// How long a graceful halt, or a guest that has just arrived, waits for a host that does not answer, as during its restart.
 const HOST_PATIENCE: Duration = Duration::from_secs(20);
 const HOST_RETRY_PAUSE: Duration = Duration::from_millis(200);
 const SHUTDOWN_TIMEOUT_DEFAULT: Duration = Duration::from_secs(120);
@@ -60,10 +60,15 @@ async fn current(runner: &Runner) -> Result<(Flock, Disks, Vec<Assignment>)> {
 /// none the flock is left stopped.
 pub async fn launch(runner: &Runner) -> Result<Result<Vec<VmView>>> {
     let hosts = &runner.flocks.hosts;
-    let mut rebooted = Vec::new();
+    let (mut rebooted, began) = (Vec::new(), Instant::now());
     loop {
         let (assigned, are_paused) = assign(runner).await?;
         let (_, stranded) = by_liveness(runner, &assigned);
+        // A guest's memory is on its host, whose agent may only be restarting.
+        if stranded.iter().any(|vm| vm.guest.is_some()) && began.elapsed() < HOST_PATIENCE {
+            tokio::time::sleep(HOST_RETRY_PAUSE).await;
+            continue;
+        }
         if !stranded.is_empty() {
             // With nowhere else to go, they keep their place and wait for their host.
             let specs: Vec<_> = stranded.iter().map(|vm| vm.spec.clone()).collect();

@@ -243,13 +243,28 @@ impl Flocks {
         &self,
         project: &Name,
         id: &str,
-        mut description: Description,
+        description: Description,
         addition: Option<Addition>,
     ) -> Result<Committed> {
         let import = match self.begun(project, id).await? {
             Begun::Open(import) => import,
             Begun::Done(committed) => return Ok(committed),
         };
+        let committed = self.commit(project, &import, description, addition).await;
+        if committed.is_err() {
+            crate::tally::end_grace(self, &import.hold).await;
+        }
+        committed
+    }
+
+    async fn commit(
+        &self,
+        project: &Name,
+        import: &Import,
+        mut description: Description,
+        addition: Option<Addition>,
+    ) -> Result<Committed> {
+        let id = import.id.as_str();
         import.parent.iter().for_each(|parent| description.take_profiles(parent));
         let first = &import.hold;
         let renew = |tx: Txn| async move { Ok(first.renew(&tx, COMMIT_GRACE).await?) };
