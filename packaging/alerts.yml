@@ -74,7 +74,7 @@ groups:
           and max by (site) (flockshift_status_oldest_hold_seconds) > 12 * 3600
         labels: { severity: warning }
         annotations:
-          summary: An unfinished transfer or import has kept {{ $labels.site }} from freeing space for 12 hours.
+          summary: A hold has kept {{ $labels.site }} from freeing space for 12 hours.
           description: "`flockshift status {{ $labels.site }}` names it. Let it finish, or cancel it."
 
       - alert: FlockshiftCollectionFailing

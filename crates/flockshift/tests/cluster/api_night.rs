@@ -2,7 +2,7 @@
 
 use std::path::Path;
 
-use anyhow::{Result, ensure};
+use anyhow::{Context, Result, ensure};
 use lab::harness::{Lab, PATIENCE, text};
 use lab::wait::until;
 use serde_json::{Value, json};
@@ -100,6 +100,12 @@ async fn the_alert_rules_fire_on_a_troubled_site() -> Result<()> {
     }
 
     // The site stays as it is for 13 hours, and its holds and copies grow older.
+    // The stalled move's hold gives way to collection, so that alert is tried on a gauge that is set here.
+    let blocked =
+        metrics.lines().find(|line| line.starts_with("flockshift_status_collection_blocked"));
+    let blocked =
+        blocked.and_then(|line| line.strip_suffix(" 0")).context("a hold blocks collection")?;
+    let metrics = metrics.replace(&format!("{blocked} 0"), &format!("{blocked} 1"));
     let samples = metrics.lines().filter(|line| !line.starts_with('#'));
     let series = samples.filter_map(|line| line.rsplit_once(' ')).map(|(series, value)| {
         let growth = if series.ends_with("oldest_hold_seconds") || series.contains("_age_seconds") {
