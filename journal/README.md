@@ -82,12 +82,14 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Bundles, streams and levels](link-streams.md) | A connection is one long zstd stream, so small pieces cost no extra bytes |
 | [When the zstd level falls](link-level.md) | It falls from 9 only after a node has coded 1.6 GB for a link with room. Revised by the next entry |
 | [Level 1 comes back](level-one.md) | Levels are 1, 3, 9, 16 and 19. Level 1 sends 16% more of real disks, and is used when processors are the limit |
+| [Forwarding stored chunks](forwarding.md) | On a fast link, a disk that the destination has nothing of crosses as it is stored. That saves processor time, and costs about a quarter more bytes |
 
 ## Filling and sharing the link
 
 | Entry | Outcome |
 |---|---|
 | [Transport](transport.md) | Bulk takes TCP with BBR, and guests' misses take QUIC |
+| [Pacing by pairs](pacing-by-pairs.md) | Each pair of link nodes paces its own part of the link. It needs no second controller, was not shown to be faster, and slows a flock that never booted by a tenth |
 | [Pacing](link-pacing.md) | One rate for the site, applied at the source, beat a window at the destination. Superseded by [pacing by pairs](pacing-by-pairs.md) |
 | [Slow pairs](slow-pairs.md) | A window for each pair of link nodes under that one rate. Superseded by [pacing by pairs](pacing-by-pairs.md), and its advice against BBR by [transport](transport.md) |
 | [Queues that the pacer cannot see](hidden-queues.md) | Two fixes for fair-queueing routers were tried, and neither adopted. Superseded by [pacing by pairs](pacing-by-pairs.md) |
@@ -128,12 +130,14 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | Entry | Outcome |
 |---|---|
 | [The baseline](baseline.md) | The figures of the first working build, before any tuning |
+| [Figures of releases 0.2.0 to 0.5.0](figures-0.5.0.md) | The earlier manual's measurements on one machine. [Performance](../docs/performance.md) has the present ones |
 | [Time to running](time-to-running.md) | On a slow link a boot is bound by bytes, not round trips. Guests stop when 1.5 s of the boot set remain |
 | [A night's moves](night.md) | An apparent regression was the machine's load. Boot sets got a window of their own |
 | [A link node's memory](memory.md) | Most was freed memory that allocators kept. The fix was jemalloc, and a bound on each stage |
 | [Hundreds of nodes](hundreds-of-nodes.md) | Different steps share calls, and one clone goes first: 8.3 calls a chunk instead of 45 |
 | [Calls on a beat](calls-on-a-beat.md) | Bulk calls to each storage node are gathered and leave on that node's own timer. Small copies pay for the wait |
 | [Six hundred machines](six-hundred-machines.md) | Four runs at full size took a 3 TB flock's time to running from 35 s to 18, and showed faults that one machine had hidden |
+| [Release 0.5.0 on up to 1,000 nodes](scale-0.5.0.md) | A 3 TB flock ran 14 to 18 s after the request. These runs have not been repeated on 0.6.0 |
 
 ## Testing
 
