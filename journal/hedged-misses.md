@@ -20,6 +20,8 @@ One read could wait that out twice. Following a miss through the code showed fiv
 - **Ping beside the call.** A call that outlasts its round trip by 60 ms sends one ping, shared by all who wait on that node. The node is silent if the ping takes 200 ms more than a round trip,
   and stays so until it is answered, so later reads wait for nothing. Chosen. The first call is not dropped, so a false alarm costs a chunk's bytes and no time.
 
+The first version slept until a deadline from the system's clock. In the simulation, whose timers run on another, it spun for ever. It now sleeps for a duration.
+
 ## What this replaced
 
 | Removed | What it had gained | Why it could go |

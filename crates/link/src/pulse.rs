@@ -38,7 +38,8 @@ impl Pulse {
         let mut look_at = Instant::now() + round_trip + LOOK_EVERY;
         while !self.is_silent() {
             let due = *self.0.lock();
-            tokio::time::sleep_until(due.unwrap_or(look_at).into()).await;
+            tokio::time::sleep(due.unwrap_or(look_at).saturating_duration_since(Instant::now()))
+                .await;
             if Instant::now() < look_at {
                 continue;
             }

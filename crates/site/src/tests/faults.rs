@@ -171,22 +171,24 @@ async fn damaged_packs_are_never_served_and_are_repaired() {
     let (site, stored) = (cluster.site(), chunks(1, 600));
     site.put(stored.clone(), 3).await.unwrap();
     cluster.settled().await;
-    let damage = |node| {
+    let damage = |node, shift: u64| {
         let largest = files(&cluster.dir(node))
             .into_iter()
             .filter(|path| path.to_string_lossy().contains("pack"));
         let path = largest.max_by_key(|path| path.metadata().unwrap().len()).unwrap();
         let file = std::fs::File::options().write(true).open(path).unwrap();
-        (1..20).for_each(|at| file.write_all_at(&[0xA5; 3000], at * 200_000).unwrap());
+        (1..20).for_each(|at| file.write_all_at(&[0xA5; 3000], at * 200_000 + shift).unwrap());
     };
 
-    damage(0);
+    damage(0, 0);
     assert_eq!(site.get(&ids(&stored)).await.unwrap(), stored);
+    // Hedged reads may have met all of that damage, and had it repaired already.
+    damage(0, 100_000);
     let counted = site.copies(&ids(&stored)).await.unwrap();
     assert!(counted.contains(&2) && counted.iter().all(|&copies| copies >= 2));
     assert_fully_stored(&cluster, &ids(&stored), 3).await;
 
-    damage(1);
+    damage(1, 0);
     assert!(cluster.node(1).storage.store().scrub().unwrap() > 0);
     assert_fully_stored(&cluster, &ids(&stored), 3).await;
     assert_eq!(site.copies(&ids(&stored)).await.unwrap(), [3; 600]);
