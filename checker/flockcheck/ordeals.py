@@ -189,6 +189,17 @@ async def _count_copies(client: Client, nodes: list[Node], values: range) -> Non
     client.world.history.add(Copies(nodes[0].site, now(), least))
 
 
+async def _whole_cycle(client: Client, site: str) -> None:
+    """The manual lets a restarted node sit cycles out, and a transfer put one off."""
+    while True:
+        cycle = await client.succeed("gc", site)
+        warnings, blocker = str(cycle["warnings"]), cycle["blocked_by"] or ""
+        put_off = "no cycle ran" in warnings and not blocker.startswith("import/")
+        if not put_off and "did not sweep" not in warnings:
+            return
+        await client.nap(0.2)
+
+
 async def fill(client: Client, cluster: Processes, site: str) -> None:
     """The site fills while a flock moves to it. Deleting another must let the move finish."""
     ballast, *_ = await _flock(client, site, "ballast", _BALLAST_BLOCKS)
@@ -208,7 +219,7 @@ async def fill(client: Client, cluster: Processes, site: str) -> None:
         deleted = now()
         await ballast.destroy()
         for _ in range(2):
-            await client.succeed("gc", site)
+            await _whole_cycle(client, site)
         client.world.history.add(Deleted(site, deleted, now(), 2 * _BALLAST_BLOCKS * BLOCK))
         await client.succeed("link", "cap", site, other(site), "off")
         if job and (view := await mover.arrive(job))["launched"]:

@@ -107,19 +107,25 @@ class Processes(Cluster):
     async def shrunk(self, site: str, room: int) -> AsyncIterator[None]:
         """Leaves each storage node that many bytes more than the fullest stores now."""
         nodes = self.nodes(site, "storage")
-        usage = (await self.client.succeed("node", "ls", site))["nodes"]
+        usage = await self._listed(site)
         await self._set_capacity(nodes, max(node["stored_bytes"] for node in usage) + room)
         yield
         await self._set_capacity(nodes, None)
 
     async def _set_capacity(self, nodes: list[Node], capacity: int | None) -> None:
-        async with self.fault("restart storage", nodes[0].site):
+        site = nodes[0].site
+        async with self.fault("restart storage", site):
             async with self.killed(nodes):
                 for path in (node.data.with_name("node") / "node.toml" for node in nodes):
                     setting = f"capacity_bytes = {capacity}\n" if capacity else ""
                     rest = re.sub(r"(?m)^capacity_bytes = .*\n", "", path.read_text())
                     path.write_text(setting + rest)
-            await self.client.healthy(nodes[0].site)
+            # The load may fill the site at once, and a full site is never `healthy`.
+            while not all(n["up"] for n in await self._listed(site) if "storage" in n["roles"]):
+                await asyncio.sleep(0.2)
+
+    async def _listed(self, site: str) -> list[Json]:
+        return list((await self.client.succeed("node", "ls", site))["nodes"])
 
     async def cut_link(self, deaf: str = "") -> None:
         await self._dev("link", "cut", *(["--to", deaf] if deaf else []))
