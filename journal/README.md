@@ -55,6 +55,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | Entry | Outcome |
 |---|---|
 | [The hand-over](hand-over.md) | Both sites repeat their state until they agree: two round trips, and no lease |
+| [Jobs wait for upgrades](jobs-wait-for-upgrades.md) | A new copy or move waits until both sites' link nodes and hosts run the same release. |
 | [Jobs](jobs.md) | Every command with two steps is a job, and a cancel resumes it just as a takeover does |
 | [Starting at once, or waiting for the boot set](boot-set-wait.md) | A first move sends most of its boot set before it stops the guests. A repeat move stops them at once |
 | [Kernels first](kernels-first.md) | Kernels cross before the boot set: 2.5 s sooner at 100 Mbit/s, and 0.3 s later at 1 Gbit/s |
