@@ -1,6 +1,8 @@
 //! A VM's disks behind its sockets.
 
 use std::collections::hash_map::{Entry, HashMap};
+use std::os::unix::fs::PermissionsExt;
+use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,7 +12,7 @@ use format::Name;
 use memory::Served;
 use nbd::{Errno, Extent, Piece};
 use parking_lot::Mutex;
-use tokio::net::UnixListener;
+use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
@@ -122,8 +124,6 @@ impl Drop for Pass {
 /// Who comes in by a socket.
 #[derive(Clone)]
 pub enum Access {
-    /// The agent's own QEMU.
-    Guest,
     /// Anyone who looks at a disk that the agent's QEMU is writing.
     ReadOnly,
     /// Someone else's hypervisor.
@@ -147,15 +147,11 @@ pub enum Guard {
 pub struct Door {
     pub vm: VmId,
     pub disks: Arc<[(Name, Arc<LiveDisk>)]>,
-    pub served: Arc<Served>,
     pub access: Access,
     pub guard: Guard,
     /// The launch is over.
     pub ended: CancellationToken,
-    /// The guest has been paused with all its writes flushed. QEMU flushes again before it ends its
-    /// stream, by when the disks may be detached.
-    pub parked: CancellationToken,
-    /// Hang up: the agent is stopping, or the guest is to dial a later launch.
+    /// Hang up: the agent is stopping.
     pub stop: CancellationToken,
 }
 
@@ -163,25 +159,45 @@ impl Door {
     /// Accepts until the launch ends. Connections are then left open, answering with errors: a
     /// hypervisor that was hung up on would keep dialling, and its guest would never learn why.
     pub async fn serve(self, listener: UnixListener) {
-        let door = Arc::new(self);
-        while let Some(accepted) = door.ended.run_until_cancelled(listener.accept()).await {
-            match accepted {
-                Ok(_) if Arc::strong_count(&door) > CONNECTIONS_MAX => {}
-                Ok((stream, _)) => {
-                    let process = Process::behind(&stream);
-                    let caller = Caller { door: door.clone(), process, tickets: Mutex::default() };
-                    tokio::spawn(async move {
-                        let serve = async { nbd::serve(nbd::Socket::new(stream)?, &caller).await };
-                        let served = caller.door.stop.run_until_cancelled(serve).await;
-                        if let Some(Err(error)) = served {
-                            tracing::debug!(%error, "an NBD connection broke");
-                        }
-                    });
-                }
-                Err(error) => {
-                    tracing::warn!(%error, "cannot accept an NBD connection");
-                    tokio::time::sleep(ACCEPT_RETRY).await;
-                }
+        let (ended, stop, door) = (self.ended.clone(), self.stop.clone(), Arc::new(self));
+        let caller = move |stream: &_| Caller {
+            door: door.clone(),
+            process: Process::behind(stream),
+            tickets: Mutex::default(),
+        };
+        accept(listener, ended, stop, caller).await;
+    }
+}
+
+/// Another user's hypervisor gets in if the operator opens the run folder to its group.
+pub fn bind_for_group(path: &Path) -> std::io::Result<UnixListener> {
+    let listener = crate::bind(path)?;
+    std::fs::set_permissions(path, PermissionsExt::from_mode(0o660)).map(|()| listener)
+}
+
+/// Takes connections until `ended`, and serves each until `stop`.
+pub async fn accept<C: nbd::Exports + Send + 'static>(
+    listener: UnixListener,
+    ended: CancellationToken,
+    stop: CancellationToken,
+    caller: impl Fn(&UnixStream) -> C,
+) {
+    let stop = Arc::new(stop);
+    while let Some(accepted) = ended.run_until_cancelled(listener.accept()).await {
+        match accepted {
+            Ok(_) if Arc::strong_count(&stop) > CONNECTIONS_MAX => {}
+            Ok((stream, _)) => {
+                let (caller, stop) = (caller(&stream), stop.clone());
+                tokio::spawn(async move {
+                    let serve = async { nbd::serve(nbd::Socket::new(stream)?, &caller).await };
+                    if let Some(Err(error)) = stop.run_until_cancelled(serve).await {
+                        tracing::debug!(%error, "an NBD connection broke");
+                    }
+                });
+            }
+            Err(error) => {
+                tracing::warn!(%error, "cannot accept an NBD connection");
+                tokio::time::sleep(ACCEPT_RETRY).await;
             }
         }
     }
@@ -225,12 +241,12 @@ impl nbd::Exports for Caller {
 
     fn open(&self, name: &str) -> Result<Export, String> {
         let Door { vm, disks, access, stop, .. } = &*self.door;
-        let found = (0..).zip(disks.iter()).find(|(_, (disk, _))| disk.as_str() == name);
-        let (number, (_, disk)) =
+        let found = disks.iter().find(|(disk, _)| disk.as_str() == name);
+        let (_, disk) =
             found.ok_or_else(|| format!("this VM's disks are {}", self.names().join(", ")))?;
         let gate = match access {
             Access::Through(gate) => Some(gate),
-            Access::Guest | Access::ReadOnly => None,
+            Access::ReadOnly => None,
         };
         // First, since a refusal must not use up a ticket.
         if gate.is_some_and(|gate| gate.is_shut()) {
@@ -247,25 +263,28 @@ impl nbd::Exports for Caller {
             disk: (!is_stale).then(|| disk.clone()),
             // A hypervisor that found its disk read-only would hang up, and dial again.
             read_only: matches!(access, Access::ReadOnly) && !is_stale,
-            served: matches!(access, Access::Guest).then(|| (self.door.served.clone(), number)),
-            parked: self.door.parked.clone(),
+            served: None,
             _pass: pass.transpose()?,
         })
     }
 }
 
-struct Export {
+pub struct Export {
     size: u64,
     /// `None` for a client of an earlier launch.
     disk: Option<Arc<LiveDisk>>,
     read_only: bool,
     /// With the disk's number, for a guest whose memory may move.
     served: Option<(Arc<Served>, u8)>,
-    parked: CancellationToken,
     _pass: Option<Pass>,
 }
 
 impl Export {
+    pub fn for_guest(disk: Arc<LiveDisk>, served: Arc<Served>, number: u8) -> Self {
+        let (size, served) = (disk.size(), Some((served, number)));
+        Self { size, disk: Some(disk), read_only: false, served, _pass: None }
+    }
+
     fn note(&self, mut offset: u64, parts: &[Bytes]) {
         let Some((served, disk)) = &self.served else { return };
         for part in parts {
@@ -304,10 +323,7 @@ impl nbd::Export for Export {
     }
 
     async fn flush(&self) -> Result<(), Errno> {
-        match self.disk()?.flush().await {
-            Err(_) if self.parked.is_cancelled() => Ok(()),
-            flushed => flushed.map_err(errno),
-        }
+        self.disk()?.flush().await.map_err(errno)
     }
 
     async fn block_status(&self, offset: u64, len: u32) -> Result<Vec<Extent>, Errno> {

@@ -4,6 +4,7 @@ mod ability;
 mod boot_files;
 mod clients;
 mod console;
+mod doorway;
 mod export;
 mod freezer;
 mod hook;

@@ -1,7 +1,5 @@
 //! One launch of one VM on this host, from attaching its disks to letting them go.
 
-use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -16,7 +14,8 @@ use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
-use super::export::{Access, Door, Gate, Guard};
+use super::doorway::{Behind, Doorway};
+use super::export::{Access, Door, Gate, Guard, bind_for_group};
 use super::freezer::Freezer;
 use super::occupancy::Occupancy;
 use super::{Host, RETRY_PAUSE, console, hook, moving};
@@ -47,6 +46,7 @@ pub struct Vm {
     /// Set when the disks are attached and the sockets are listening.
     disks: watch::Sender<Option<Disks>>,
     guest: Mutex<Option<Arc<Guest>>>,
+    doorway: Mutex<Option<Arc<Doorway>>>,
     error: Mutex<Option<String>>,
     /// Orders starting, shutting down and ending.
     busy: tokio::sync::Mutex<()>,
@@ -55,8 +55,6 @@ pub struct Vm {
     /// Until when a client of the previous agent may still be on its way back.
     expected_back: OnceLock<Instant>,
     pub ended: CancellationToken,
-    parked: CancellationToken,
-    hang_up: CancellationToken,
     /// Set once everything is let go, to whether the disks were detached cleanly.
     pub done: watch::Sender<Option<bool>>,
 }
@@ -73,8 +71,6 @@ impl Vm {
             || Arc::new(Served::new(if is_ours { assignment.spec.memory_bytes } else { 0 }));
         Self {
             served: host.berths.served(&assignment.guest_id()).unwrap_or_else(blank),
-            parked: CancellationToken::new(),
-            hang_up: host.stop.child_token(),
             assignment,
             gate: Arc::new(Gate::new(dir.clone())),
             freezer: Freezer::new(dir.clone()),
@@ -82,6 +78,7 @@ impl Vm {
             dir,
             disks: watch::Sender::new(None),
             guest: Mutex::default(),
+            doorway: Mutex::default(),
             error: Mutex::default(),
             busy: tokio::sync::Mutex::default(),
             earlier,
@@ -218,49 +215,49 @@ impl Vm {
 
     fn listen(&self, disks: &Disks) -> std::io::Result<()> {
         paths::create_private(&self.dir.0)?;
-        let public = |path: &Path| {
-            let listener = crate::bind(path)?;
-            // Another user's hypervisor gets in if the operator opens the run folder to its group.
-            std::fs::set_permissions(path, PermissionsExt::from_mode(0o660)).map(|()| listener)
-        };
-        let (access, mut doors) = match self.assignment.mode {
-            Mode::DisksOnly => (Access::Through(self.gate.clone()), Vec::new()),
-            Mode::Qemu { .. } => {
-                let own = crate::bind(&self.dir.disk_socket())?;
-                (Access::ReadOnly, vec![(own, Access::Guest, Guard::Unneeded)])
-            }
+        let access = match self.assignment.mode {
+            Mode::DisksOnly => Access::Through(self.gate.clone()),
+            Mode::Qemu { .. } => self.let_guest_in(disks).map(|()| Access::ReadOnly)?,
         };
         let guard = match self.assignment.sockets.is_first() {
             true => Guard::Tickets(self.host.clients.clone()),
             false => Guard::Unneeded,
         };
-        doors.push((public(&self.host.run_dir.socket(&self.assignment))?, access.clone(), guard));
+        let present = bind_for_group(&self.host.run_dir.socket(&self.assignment))?;
+        let mut doors = vec![(present, access.clone(), guard)];
         if let [first, rest @ ..] = &self.host.run_dir.retired_sockets(&self.assignment)[..] {
             let guard = Guard::Retired { served_since: self.dir.first_served()? };
-            doors.push((public(first)?, access, guard));
+            doors.push((bind_for_group(first)?, access, guard));
             for path in rest {
                 let _nothing_there = std::fs::remove_file(path);
                 std::fs::hard_link(first, path)?;
             }
         }
         for (listener, access, guard) in doors {
-            // QEMU dials an idle disk again only when it next needs it, which may be to pause.
-            let (ended, stop) = match access {
-                Access::Guest => (&self.hang_up, &self.hang_up),
-                _ => (&self.ended, &self.host.stop),
-            };
             let door = Door {
                 vm: self.assignment.id(),
                 disks: disks.clone(),
-                served: self.served.clone(),
                 access,
                 guard,
-                ended: ended.clone(),
-                parked: self.parked.clone(),
-                stop: stop.clone(),
+                ended: self.ended.clone(),
+                stop: self.host.stop.clone(),
             };
             tokio::spawn(door.serve(listener));
         }
+        Ok(())
+    }
+
+    /// A guest that waits in a berth is connected already.
+    fn let_guest_in(&self, disks: &Disks) -> std::io::Result<()> {
+        let behind = Behind::Disks(disks.clone(), self.served.clone());
+        let doorway = match self.host.berths.doorway(&self.assignment.guest_id()) {
+            Some(doorway) => {
+                doorway.lead_to(behind);
+                doorway
+            }
+            None => Doorway::open(&self.dir.disk_socket(), behind, &self.host.stop)?,
+        };
+        *self.doorway.lock() = Some(doorway);
         Ok(())
     }
 
@@ -514,13 +511,13 @@ impl Vm {
     pub async fn end(&self) -> bool {
         self.ended.cancel();
         let _turn = self.busy.lock().await;
-        let guest = self.guest.lock().take();
+        let (guest, doorway) = (self.guest.lock().take(), self.doorway.lock().take());
         let berths = self.host.berths.keeping(&self.assignment.guest_id());
         if let Err(error) = self.host.clients.note_end(&self.assignment.id()) {
             tracing::warn!(%error, "cannot note which clients have outstayed a launch");
         }
         match guest.filter(|_| !berths.is_empty()) {
-            Some(guest) => moving::park(guest, &berths, &self.parked).await,
+            Some(guest) => moving::park(guest, doorway, &berths).await,
             None if berths.is_empty() => qemu::kill(&self.dir).await,
             None => {}
         }
@@ -530,9 +527,6 @@ impl Vm {
         if berths.is_empty() {
             let _never_made = std::fs::remove_dir_all(&self.dir.0);
         }
-        // So that a parked guest dials whichever launch takes it over.
-        let hang_up = self.hang_up.clone();
-        tokio::spawn(moving::all_void(berths).map(move |()| hang_up.cancel()));
         let Some(disks) = self.disks() else { return false };
         let (run_dir, vm) = (&self.host.run_dir, &self.assignment);
         for socket in run_dir.retired_sockets(vm).into_iter().chain([run_dir.socket(vm)]) {

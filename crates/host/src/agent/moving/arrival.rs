@@ -15,7 +15,8 @@ use tokio::time::timeout;
 use tree::{ChunkSource, ReadError};
 
 use super::siblings::{Share, Siblings};
-use super::{Answer, Held, stand_in};
+use super::{Answer, Held};
+use crate::agent::doorway::{Behind, Doorway};
 use crate::agent::{Host, ability, console};
 use crate::paths::{self, Mark};
 use crate::qemu::{Guest, Machine, Wish};
@@ -76,7 +77,8 @@ impl Arrival {
         paths::create_private(&dir.0).map_err(failed)?;
         dir.set(Mark::Arrived, true);
         console::begin_afresh(machine.console, "");
-        let stand_in = stand_in::serve(&dir.disk_socket(), spec).map_err(failed)?;
+        let blanks = Behind::Blanks(spec.disks.clone());
+        let doorway = Doorway::open(&dir.disk_socket(), blanks, &host.stop).map_err(failed)?;
         let guest = Arc::new(Guest::spawn(&host.config, &machine).await.map_err(failed)?);
         guest.wish.send_replace(Wish::Pause);
         if guest.hardware().await.map_err(failed)? != landing.hardware {
@@ -86,7 +88,8 @@ impl Arrival {
                     .into(),
             ));
         }
-        drop(stand_in);
+        doorway.lead_to(Behind::Nothing);
+        *held.doorway.lock() = Some(doorway);
         guest.receive_at(&dir.memory_socket()).await.map_err(failed)?;
         let socket = UnixStream::connect(dir.memory_socket()).await.map_err(failed)?;
         *held.guest.lock() = Some(guest.clone());

@@ -5,7 +5,6 @@ mod carrier;
 mod departure;
 pub mod requests;
 mod siblings;
-mod stand_in;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -23,6 +22,7 @@ use tokio_util::sync::CancellationToken;
 use self::arrival::Arrival;
 use self::departure::Departure;
 use self::siblings::Siblings;
+use super::doorway::{Behind, Doorway};
 use super::{Agent, Host};
 use crate::paths::LaunchDir;
 use crate::qemu::{self, Guest};
@@ -60,6 +60,7 @@ pub struct Held {
     dir: LaunchDir,
     /// While no launch has the guest.
     guest: Mutex<Option<Arc<Guest>>>,
+    doorway: Mutex<Option<Arc<Doorway>>>,
     departure: Mutex<Option<Arc<Departure>>>,
     arrival: OnceCell<Arrival>,
     siblings: Arc<Siblings>,
@@ -87,6 +88,10 @@ impl Berths {
         self.keeping(guest).iter().find_map(|held| Some(held.arrival.get()?.served.clone()))
     }
 
+    pub fn doorway(&self, guest: &VmId) -> Option<Arc<Doorway>> {
+        self.keeping(guest).iter().find_map(|held| held.doorway.lock().clone())
+    }
+
     pub fn take_guest(&self, guest: &VmId) -> Option<Arc<Guest>> {
         Vec::from_iter(self.keeping(guest).iter().filter_map(|held| held.guest.lock().take())).pop()
     }
@@ -97,25 +102,21 @@ fn siblings_of(berths: &BTreeMap<String, Arc<Held>>, job: &str) -> Option<Arc<Si
 }
 
 /// Pauses the guest of a launch that is ending, and has its last pages sent.
-pub async fn park(guest: Arc<Guest>, berths: &[Arc<Held>], parked: &CancellationToken) {
-    match tokio::time::timeout(PAUSE_TIME_MAX, guest.pause_for_good()).await {
-        Ok(Ok(())) => parked.cancel(),
+pub async fn park(guest: Arc<Guest>, doorway: Option<Arc<Doorway>>, berths: &[Arc<Held>]) {
+    let paused = tokio::time::timeout(PAUSE_TIME_MAX, guest.pause_for_good()).await;
+    match &paused {
+        Ok(Ok(())) => doorway.iter().for_each(|doorway| doorway.lead_to(Behind::Nothing)),
         Ok(Err(error)) => tracing::warn!(%error, "cannot pause a guest"),
         Err(_) => tracing::warn!("a guest did not pause in time; its disks may be stalled"),
     }
     tracing::debug!("parked");
     for held in berths {
         *held.guest.lock() = Some(guest.clone());
-        match &*held.departure.lock() {
-            Some(departure) if parked.is_cancelled() => departure.finish(),
+        held.doorway.lock().clone_from(&doorway);
+        match (&*held.departure.lock(), &paused) {
+            (Some(departure), Ok(Ok(()))) => departure.finish(),
             _ => held.void.cancel(),
         }
-    }
-}
-
-pub async fn all_void(berths: Vec<Arc<Held>>) {
-    for held in berths {
-        held.void.cancelled().await;
     }
 }
 
@@ -173,6 +174,7 @@ impl Agent {
                 dir: self.host.run_dir.launch(&berth.guest_id()),
                 berth,
                 guest: Mutex::default(),
+                doorway: Mutex::default(),
                 departure: Mutex::default(),
                 arrival: OnceCell::new(),
                 siblings: siblings.unwrap_or_default(),

@@ -1,0 +1,129 @@
+//! The socket by which a guest's QEMU reaches its disks.
+//!
+//! A guest that moves outlives its launch, or is there before it, and not every QEMU dials again in
+//! time. So the connections stay, and what lies behind them changes while the guest is paused.
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+
+use bytes::Bytes;
+use memory::Served;
+use nbd::{Errno, Extent, Piece};
+use tokio::sync::watch;
+use tokio_util::sync::{CancellationToken, DropGuard};
+
+use super::export::{self, Export};
+use super::vm::Disks;
+use crate::DiskSpec;
+
+/// Dropping it hangs up.
+pub struct Doorway {
+    behind: watch::Sender<Behind>,
+    _open: DropGuard,
+}
+
+pub enum Behind {
+    /// QEMU will not start without disks, and looks at a sector or two. Never for a guest that can run.
+    Blanks(Vec<DiskSpec>),
+    Disks(Disks, Arc<Served>),
+    /// The guest is paused, with nothing unflushed. QEMU flushes again before it ends its stream.
+    Nothing,
+}
+
+impl Doorway {
+    pub fn open(socket: &Path, behind: Behind, stop: &CancellationToken) -> io::Result<Arc<Self>> {
+        let (listener, open) = (export::bind_for_group(socket)?, stop.child_token());
+        let (behind, caller) = watch::channel(behind);
+        let caller = move |_: &_| Caller(caller.clone());
+        tokio::spawn(export::accept(listener, open.clone(), open.clone(), caller));
+        Ok(Arc::new(Self { behind, _open: open.drop_guard() }))
+    }
+
+    pub fn lead_to(&self, behind: Behind) {
+        self.behind.send_replace(behind);
+    }
+}
+
+struct Caller(watch::Receiver<Behind>);
+
+impl Caller {
+    fn sizes(&self) -> Vec<(String, u64)> {
+        match &*self.0.borrow() {
+            Behind::Blanks(disks) => {
+                disks.iter().map(|it| (it.name.to_string(), it.size)).collect()
+            }
+            Behind::Disks(disks, _) => {
+                disks.iter().map(|(name, disk)| (name.to_string(), disk.size())).collect()
+            }
+            Behind::Nothing => Vec::new(),
+        }
+    }
+}
+
+impl nbd::Exports for Caller {
+    type Export = Passage;
+
+    fn names(&self) -> Vec<String> {
+        self.sizes().into_iter().map(|(name, _)| name).collect()
+    }
+
+    fn open(&self, name: &str) -> Result<Passage, String> {
+        let found = self.sizes().into_iter().find(|(disk, _)| disk == name);
+        let (name, size) = found.ok_or_else(|| format!("this VM has no disk {name} now"))?;
+        Ok(Passage { name, size, behind: self.0.clone() })
+    }
+}
+
+/// One connection, to whichever disk has its name at the time of each request.
+struct Passage {
+    name: String,
+    size: u64,
+    behind: watch::Receiver<Behind>,
+}
+
+impl Passage {
+    fn disk(&self) -> Result<Export, Errno> {
+        let Behind::Disks(disks, served) = &*self.behind.borrow() else { return Err(Errno::IO) };
+        let found = (0..).zip(disks.iter()).find(|(_, (name, _))| name.as_str() == self.name);
+        let (number, (_, disk)) = found.ok_or(Errno::IO)?;
+        Ok(Export::for_guest(disk.clone(), served.clone(), number))
+    }
+
+    fn is_blank(&self) -> bool {
+        matches!(*self.behind.borrow(), Behind::Blanks(_))
+    }
+}
+
+impl nbd::Export for Passage {
+    fn size(&self) -> u64 {
+        self.size
+    }
+
+    async fn read(&self, offset: u64, len: u32) -> Result<Vec<Piece>, Errno> {
+        if self.is_blank() {
+            return Ok(vec![Piece::Data(vec![0; len as usize].into())]);
+        }
+        self.disk()?.read(offset, len).await
+    }
+
+    async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), Errno> {
+        self.disk()?.write(offset, data, fua).await
+    }
+
+    async fn zero(&self, offset: u64, len: u32, fua: bool) -> Result<(), Errno> {
+        self.disk()?.zero(offset, len, fua).await
+    }
+
+    async fn flush(&self) -> Result<(), Errno> {
+        let has_disks = matches!(*self.behind.borrow(), Behind::Disks(..));
+        if has_disks { self.disk()?.flush().await } else { Ok(()) }
+    }
+
+    async fn block_status(&self, offset: u64, len: u32) -> Result<Vec<Extent>, Errno> {
+        if self.is_blank() {
+            return Ok(vec![Extent { len, zero: false }]);
+        }
+        self.disk()?.block_status(offset, len).await
+    }
+}
