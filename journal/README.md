@@ -25,6 +25,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Lost chunks](lost-chunks.md) | A loss voids every seal, so nothing vouches for missing data. A reader only raises a doubt, which is then checked |
 | [Marks](marks.md) | Collection keeps sorted 8-byte prefixes for each cycle. A Bloom filter could not find absent chunks |
 | [Collection beside open transfers](overtaking-holds.md) | A stalled transfer or import keeps only its own data, and a transfer reserves room before it starts |
+| [Sweeping while behind](sweeping-while-behind.md) | A restarted node may sweep once it has its peers' stamps, so a full one can make room to catch up |
 
 ## The catalog and membership
 

@@ -51,11 +51,8 @@ Two runs of 56feb01, on 32 cores with a load near 250, each met a race that the 
 
 Both were then fixed by reading, since neither repeats on demand. A launch now waits 20 s for the host that has a guest's memory, and an import whose request fails gives its grace back.
 
-### Still open: a full node that restarts
-
-A storage node that restarts while it is full stayed "catching up", never swept, and so stayed full after deletions. It happened in two runs of two, with
-`checker/run.sh BINARY --only fill --seconds 120 --patience 60`. By reading, it cannot store the chunks that it missed, and it may not sweep until it has.
-Letting it sweep once it has caught up on stamps alone would end that. That touches P4, so the collection model must cover it first, and it does not yet.
+A third run left a site full for good, because its nodes had restarted while full. [That has its own entry](sweeping-while-behind.md).
+The checker now restarts every storage node of the site that it has filled.
 
 ## Upgrading 100 machines a rack at a time
 

@@ -201,7 +201,7 @@ async def _whole_cycle(client: Client, site: str) -> None:
 
 
 async def fill(client: Client, cluster: Processes, site: str) -> None:
-    """The site fills while a flock moves to it. Deleting another must let the move finish."""
+    """The site fills during a move to it, and restarts. A deletion must let the move finish."""
     ballast, *_ = await _flock(client, site, "ballast", _BALLAST_BLOCKS)
     mover, *_ = await _flock(client, other(site), "mover", _BALLAST_BLOCKS // 4)
     await mover.launch()
@@ -216,6 +216,7 @@ async def fill(client: Client, cluster: Processes, site: str) -> None:
             filling = {_DISK: list(client.world.numbers(_FILLER_BLOCKS))}
             if not await fillers[-1].load(filling, unless="full"):
                 break
+        await cluster.restart_storage(site)
         deleted = now()
         await ballast.destroy()
         for _ in range(2):

@@ -106,20 +106,22 @@ class Processes(Cluster):
     @contextlib.asynccontextmanager
     async def shrunk(self, site: str, room: int) -> AsyncIterator[None]:
         """Leaves each storage node that many bytes more than the fullest stores now."""
-        nodes = self.nodes(site, "storage")
         usage = await self._listed(site)
-        await self._set_capacity(nodes, max(node["stored_bytes"] for node in usage) + room)
+        await self._set_capacity(site, max(node["stored_bytes"] for node in usage) + room)
         yield
-        await self._set_capacity(nodes, None)
+        await self._set_capacity(site, None)
 
-    async def _set_capacity(self, nodes: list[Node], capacity: int | None) -> None:
-        site = nodes[0].site
+    async def _set_capacity(self, site: str, capacity: int | None) -> None:
+        for node in self.nodes(site, "storage"):
+            path = node.data.with_name("node") / "node.toml"
+            setting = f"capacity_bytes = {capacity}\n" if capacity else ""
+            path.write_text(setting + re.sub(r"(?m)^capacity_bytes = .*\n", "", path.read_text()))
+        await self.restart_storage(site)
+
+    async def restart_storage(self, site: str) -> None:
         async with self.fault("restart storage", site):
-            async with self.killed(nodes):
-                for path in (node.data.with_name("node") / "node.toml" for node in nodes):
-                    setting = f"capacity_bytes = {capacity}\n" if capacity else ""
-                    rest = re.sub(r"(?m)^capacity_bytes = .*\n", "", path.read_text())
-                    path.write_text(setting + rest)
+            async with self.killed(self.nodes(site, "storage")):
+                pass
             # The load may fill the site at once, and a full site is never `healthy`.
             while not all(n["up"] for n in await self._listed(site) if "storage" in n["roles"]):
                 await asyncio.sleep(0.2)

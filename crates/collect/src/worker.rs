@@ -23,7 +23,7 @@ struct Worker {
 }
 
 struct Part {
-    /// A node sweeps only if it was caught up at the start and nothing has changed since.
+    /// A node sweeps only if its stamps were up to date at the start and nothing has changed since.
     standing: Option<Standing>,
     frontier: Mutex<Frontier>,
     marking: Mutex<Option<Marking>>,

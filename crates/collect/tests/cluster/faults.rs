@@ -2,6 +2,7 @@
 
 use catalog::Restored;
 use collect::Error;
+use format::Chunk;
 use site::Generation;
 
 use super::*;
@@ -94,6 +95,49 @@ async fn a_full_site_still_collects() {
     assert!(cycles(site, 2).await.bytes_freed > 6 << 20);
     kept.assert_whole(site).await;
     Disk::import(site, "next", 100).await.assert_whole(site).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn nodes_that_restart_while_full_sweep_and_then_catch_up() {
+    let mut options = options(Duration::from_secs(1 << 20));
+    options.store.capacity_bytes = Some(4 << 20);
+    let mut cluster = Cluster::with_options(3, options).await;
+    let site = &cluster.site();
+    let kept = Disk::import(site, "kept", 0).await;
+    let relied_on = Disk::import(site, "deleted", 5).await;
+    cluster.settled().await;
+    cycles(site, 1).await;
+    unpin(site, "deleted").await;
+    let bound = cycles(site, 1).await.generation;
+
+    // Only a stamp keeps these chunks from the next sweep, and node0 misses it.
+    let ids = relied_on.ids(site).await;
+    for node in [1, 2] {
+        cluster.node(node).storage.store().have(&ids, bound).unwrap();
+    }
+    // Each node fills with garbage that the others lack, so none can ever copy all of another's.
+    let mut seeds = 100..;
+    for node in cluster.running() {
+        let chunks = seeds.by_ref().map(|seed| Chunk::data(noise(seed, 8 * BLOCK_BYTES)));
+        let mut stored = chunks.map(|c| node.storage.store().put(&[(c.id(), c.pack())], bound - 1));
+        assert_eq!(stored.find_map(Result::err), Some(store::Error::Full));
+    }
+    for node in 0..3 {
+        cluster.stop(node).await;
+    }
+    for node in 0..3 {
+        cluster.restart(node).await;
+    }
+    let may_sweep = |node: &site::testing::Node| node.storage.standing().is_some();
+    eventually("every node may sweep", async || cluster.running().all(may_sweep)).await;
+    assert!(!cluster.running().any(|node| node.storage.caught_up()));
+
+    assert!(cycles(site, 1).await.bytes_freed > 6 << 20);
+    assert!(!cluster.node(0).storage.store().entries(&ids).unwrap().contains(&None));
+    cluster.settled().await;
+    assert!(cluster.running().all(|node| node.storage.caught_up()));
+    kept.assert_whole(site).await;
+    Disk::import(site, "next", 50).await.assert_whole(site).await;
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]

@@ -68,7 +68,8 @@ impl Limits {
         for node in state.nodes_but(absent) {
             node.marks.retain(|cycle, _| sweep.cycles.contains(cycle));
             node.marks.insert(finished.cycle, whole | arriving);
-            node.sweep = (!node.behind).then(|| sweep.clone());
+            let may_sweep = node.has_every_stamp() || self.breaks(Break::SweepOnOldStamps);
+            node.sweep = may_sweep.then(|| sweep.clone());
         }
         Some(())
     }

@@ -8,7 +8,8 @@
 //! pins each page as it goes. A fold replaces `ROOT` by `FOLDED`, which inherits `LEAF` unchecked and
 //! is not sealed. Pins are deleted, holds are closed or overtaken under their owners, writes miss a
 //! node, cycles die or miss a node, sweeps run arbitrarily late, a disk is wiped or rolled back, and
-//! every copy of a chunk is lost. The bounds and the choice of marks come from `collect::rules`.
+//! every copy of a chunk is lost. A node that catches up may be full for any length of time, and then
+//! copies stamps but only some chunks. The bounds and the choice of marks come from `collect::rules`.
 
 mod cycle;
 mod state;
@@ -27,6 +28,7 @@ enum Break {
     SweepBelowTheNewGeneration,
     UseOnlyTheNewestMarks,
     SweepDespiteMissedMarks,
+    SweepOnOldStamps,
     MarkOnlyBelowSeals,
     FoldAnUnpinnedParent,
     CommitWithoutTheHold,
@@ -48,6 +50,8 @@ struct Limits {
     writers: u8,
     /// Missed cycles, dead coordinators and lost disks. At most one is a lost disk.
     faults: u8,
+    /// Whether the node that lost its disk may be full while it catches up.
+    fills: bool,
     /// How often a hold is overtaken.
     overtakings: u8,
     /// How often every copy of a chunk is lost.
@@ -60,11 +64,13 @@ const PLAIN: Limits = Limits {
     cycles: 3,
     writers: 1,
     faults: 0,
+    fills: false,
     overtakings: 0,
     losses: 0,
     kinds: &[Kind::Transfer, Kind::Fold],
     broken: None,
 };
+const FULL: Limits = Limits { cycles: 2, faults: 1, fills: true, ..PLAIN };
 const OVERTAKEN: Limits = Limits { cycles: 2, writers: 2, overtakings: 1, ..PLAIN };
 const IMPORTING: Limits = Limits { cycles: 3, writers: 1, kinds: &[Kind::Import], ..OVERTAKEN };
 const IMPORTING_AND_SENDING: Limits =
@@ -109,6 +115,14 @@ enum Action {
         node: usize,
         empty: bool,
     },
+    /// A full node raises the stamps of what it has, and copies nothing.
+    TakeStamps(usize),
+    /// It then copies one peer's chunk, whose stamp may be older than the other peer's.
+    Fetch {
+        node: usize,
+        peer: usize,
+        chunk: usize,
+    },
     CatchUp(usize),
     LoseChunk(usize),
     NoticeLoss,
@@ -145,6 +159,12 @@ impl Model for Limits {
         for node in NODES {
             actions.extend([Action::Claim(Some(node)), Action::Sweep(node), Action::CatchUp(node)]);
             actions.extend([true, false].map(|empty| Action::LoseDisk { node, empty }));
+            if self.fills && state.nodes[node].behind.is_some() {
+                actions.push(Action::TakeStamps(node));
+                for peer in NODES {
+                    actions.extend(members(!0).map(|chunk| Action::Fetch { node, peer, chunk }));
+                }
+            }
         }
     }
 
@@ -189,10 +209,27 @@ impl Model for Limits {
             Action::LoseDisk { node, empty } => {
                 (!std::mem::replace(&mut state.disk_lost, true)).then(|| state.faults += 1)?;
                 let disk = if empty { Node::default() } else { Node::imported() };
-                state.nodes[node] = Node { behind: true, ..disk };
+                let lacked = if empty { !0 } else { 1 << FOLDED };
+                let behind = Some(Behind { lacked, has_stamps: false, has_fetched: false });
+                state.nodes[node] = Node { behind, ..disk };
+            }
+            Action::TakeStamps(node) => {
+                let node = &mut state.nodes[node];
+                (!std::mem::replace(&mut node.behind.as_mut()?.has_stamps, true)).then_some(())?;
+                for chunk in members(!0) {
+                    if node.copies[chunk].is_some() {
+                        last.copies(chunk).for_each(|copy| node.put(chunk, copy));
+                    }
+                }
+            }
+            Action::Fetch { node, peer, chunk } => {
+                let node = &mut state.nodes[node];
+                node.behind.as_mut().filter(|b| b.has_stamps && !b.has_fetched)?.has_fetched = true;
+                node.copies[chunk].is_none().then_some(())?;
+                node.put(chunk, last.nodes[peer].copies[chunk]?);
             }
             Action::CatchUp(node) => {
-                std::mem::take(&mut state.nodes[node].behind).then_some(())?;
+                state.nodes[node].behind.take()?;
                 for chunk in members(!0) {
                     last.copies(chunk).for_each(|copy| state.nodes[node].put(chunk, copy));
                 }
@@ -215,18 +252,29 @@ impl Model for Limits {
 
     fn properties(&self) -> Vec<Property<Self>> {
         let mut properties = vec![Property::always(SAFE, |_, state: &State| {
-            let needed = if state.nodes.iter().any(|node| node.behind) { 1 } else { 2 };
-            members(state.promised()).all(|chunk| state.copies(chunk).count() >= needed)
+            let lacked = state.nodes.iter().find_map(|node| node.behind).map_or(0, |b| b.lacked);
+            let needed = |chunk| 2 - usize::from(lacked >> chunk & 1);
+            members(state.promised()).all(|chunk| state.copies(chunk).count() >= needed(chunk))
         })];
         let mut sometimes = |is_due: bool, name, happens: fn(&Self, &State) -> bool| {
             let is_due = is_due && self.broken.is_none();
             properties.extend(is_due.then(|| Property::sometimes(name, happens)));
         };
-        let is_plain = self.overtakings + self.losses == 0;
+        let is_plain = self.overtakings + self.losses == 0 && !self.fills;
         sometimes(is_plain, "all garbage goes", |_, state| state.is_empty());
         sometimes(is_plain, "a transfer trusts a cycle's seal", |_, state| state.trusted_a_reseal);
         sometimes(is_plain, "a fold outlives its parent", |_, state| {
             state.pin == Some((FOLDED, false)) && state.copies(ROOT).count() == 0
+        });
+        sometimes(self.fills, "a node sweeps while it lacks a chunk", |_, state| {
+            let has_swept =
+                |node: &Node| node.copies[ROOT].is_none() && node.copies[LEAF].is_some();
+            state.pin == Some((FOLDED, false))
+                && state.nodes.iter().any(|node| {
+                    node.behind.is_some_and(|behind| behind.lacked == 1 << FOLDED)
+                        && node.copies[FOLDED].is_none()
+                        && has_swept(node)
+                })
         });
         sometimes(self.overtakings > 0, "garbage goes past an older hold", |_, state| {
             state.writers.iter().any(|writer| writer.floor == 1 && writer.kind != Kind::Fold)
@@ -239,7 +287,7 @@ impl Model for Limits {
     }
 }
 
-const SAFE: &str = "a promised chunk has two copies, or one while a lost disk catches up";
+const SAFE: &str = "a promised chunk has two copies, or one while a disk that lost it catches up";
 
 fn check(limits: Limits) -> impl Checker<Limits> {
     let threads = std::thread::available_parallelism().map_or(2, usize::from).min(8);
@@ -255,6 +303,11 @@ fn assert_safe(limits: Limits) {
 #[test]
 fn one_writer_and_a_fault() {
     assert_safe(Limits { faults: 1, ..PLAIN });
+}
+
+#[test]
+fn a_full_node_sweeps_before_it_has_caught_up() {
+    assert_safe(FULL);
 }
 
 #[test]
@@ -289,6 +342,7 @@ fn deeper() {
     assert_safe(Limits { overtakings: 1, ..LOSING });
     assert_safe(Limits { cycles: 1, ..LOSING_TWICE });
     assert_safe(IMPORTING_AND_SENDING);
+    assert_safe(Limits { cycles: 3, ..FULL });
 }
 
 #[test]
@@ -299,6 +353,7 @@ fn each_guard_is_needed() {
         (Break::SweepBelowTheNewGeneration, PLAIN),
         (Break::UseOnlyTheNewestMarks, PLAIN),
         (Break::SweepDespiteMissedMarks, Limits { faults: 2, ..PLAIN }),
+        (Break::SweepOnOldStamps, FULL),
         (Break::MarkOnlyBelowSeals, PLAIN),
         (Break::FoldAnUnpinnedParent, PLAIN),
         (Break::CommitWithoutTheHold, PLAIN),

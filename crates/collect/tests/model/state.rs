@@ -28,7 +28,17 @@ pub struct Node {
     pub copies: [Option<(u8, u8)>; 4],
     pub marks: BTreeMap<u64, Chunks>,
     pub sweep: Option<Sweep>,
-    pub behind: bool,
+    /// Since its disk was lost, until it has caught up.
+    pub behind: Option<Behind>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Behind {
+    /// What the disk came back without. Only these may be down to one copy.
+    pub lacked: Chunks,
+    pub has_stamps: bool,
+    /// It has found room for one chunk since it took the stamps.
+    pub has_fetched: bool,
 }
 
 impl Node {
@@ -39,6 +49,10 @@ impl Node {
     pub fn put(&mut self, chunk: usize, (stamp, seal): (u8, u8)) {
         let copy = self.copies[chunk].get_or_insert_default();
         *copy = (copy.0.max(stamp), copy.1.max(seal));
+    }
+
+    pub fn has_every_stamp(&self) -> bool {
+        self.behind.is_none_or(|behind| behind.has_stamps)
     }
 
     pub fn seal(&mut self, page: usize, stamp: u8) {

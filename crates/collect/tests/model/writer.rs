@@ -100,7 +100,7 @@ impl Limits {
     pub fn advance(&self, state: &mut State, index: usize) {
         let Writer { kind, stage, first_floor, floor, is_held, misses, .. } = state.writers[index];
         // A node that is catching up confirms nothing, so the write goes to the other two.
-        let absent = state.nodes.iter().position(|node| node.behind).or(Some(misses));
+        let absent = state.nodes.iter().position(|node| node.behind.is_some()).or(Some(misses));
         let put = |state: &mut State, chunk| {
             state.nodes_but(absent).for_each(|n| n.put(chunk, (floor, 0)))
         };

@@ -27,8 +27,8 @@ const PULL_PARTITIONS_MAX: usize = 512;
 
 #[derive(Debug, PartialEq)]
 pub(super) enum Task {
-    /// Copy what the peer has in these partitions and this node lacks.
-    Pull(Vec<Partition>),
+    /// Copy what the peer has in these partitions and this node lacks. They all lag alike.
+    Pull(Vec<Partition>, Lag),
     Offer(Vec<Entry>),
     Invite(Vec<Partition>),
 }
@@ -37,10 +37,20 @@ pub(super) enum Task {
 /// strike out a chore that was noted again while it ran.
 type Serial = u64;
 
+/// What a node may have forgotten of a partition, until it has pulled it from a peer.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Lag {
+    #[default]
+    None,
+    /// Its "no" does not count.
+    Chunks,
+    /// Nor may it sweep.
+    ChunksAndStamps,
+}
+
 #[derive(Default)]
 struct PeerChores {
-    /// True for a pull that must be done before this node's "no" counts.
-    pulls: BTreeMap<Partition, (Serial, bool)>,
+    pulls: BTreeMap<Partition, (Serial, Lag)>,
     invites: BTreeMap<Partition, Serial>,
     owed: VecDeque<(Serial, Entry)>,
 }
@@ -140,7 +150,7 @@ impl Chores {
         let Some(layout) = &self.layout else { return };
         for owner in layout.owners(partition).iter().filter(|&owner| Some(owner) != self.position) {
             let chores = self.peers.entry(layout.members[owner].name.clone()).or_default();
-            chores.pulls.insert(partition, (self.serial, true));
+            chores.pulls.insert(partition, (self.serial, Lag::ChunksAndStamps));
         }
     }
 
@@ -289,11 +299,12 @@ impl Chores {
     pub fn next(&self, peer: &Name, pulling: bool) -> Option<(Task, Serial)> {
         let chores = self.peers.get(peer)?;
         let task = if pulling {
-            let first = chores.pulls.iter().filter(|(_, pull)| pull.1);
-            let pulls = first.chain(chores.pulls.iter().filter(|(_, pull)| !pull.1));
-            let partitions: Vec<Partition> =
-                pulls.map(|(&partition, _)| partition).take(PULL_PARTITIONS_MAX).collect();
-            (!partitions.is_empty()).then_some(Task::Pull(partitions))?
+            let lag = chores.lag()?;
+            let pulls = chores.pulls.iter().filter(|(_, pull)| pull.1 == lag);
+            Task::Pull(
+                pulls.map(|(&partition, _)| partition).take(PULL_PARTITIONS_MAX).collect(),
+                lag,
+            )
         } else if !chores.invites.is_empty() {
             Task::Invite(chores.invites.keys().copied().collect())
         } else {
@@ -307,7 +318,7 @@ impl Chores {
     pub fn finish(&mut self, peer: &Name, task: &Task, begun: Serial) {
         let Some(chores) = self.peers.get_mut(peer) else { return };
         match task {
-            Task::Pull(partitions) => {
+            Task::Pull(partitions, _) => {
                 for partition in partitions {
                     if chores.pulls.get(partition).is_some_and(|&(noted, _)| noted <= begun) {
                         chores.pulls.remove(partition);
@@ -324,6 +335,16 @@ impl Chores {
         }
         if chores.is_empty() {
             self.peers.remove(peer);
+        }
+    }
+
+    /// Ends a pull that took all the peer's stamps but not all its chunks, which stay to be pulled.
+    pub fn finish_stamps(&mut self, peer: &Name, partitions: &[Partition], begun: Serial) {
+        let Some(chores) = self.peers.get_mut(peer) else { return };
+        for partition in partitions {
+            if let Some((_, lag)) = chores.pulls.get_mut(partition).filter(|pull| pull.0 <= begun) {
+                *lag = Lag::Chunks.min(*lag);
+            }
         }
     }
 
@@ -353,8 +374,13 @@ impl Chores {
 
     /// Whether every catch-up is done, with no owner left out.
     pub fn is_caught_up(&self) -> bool {
-        self.layout.is_some()
-            && !self.peers.values().any(|chores| chores.pulls.values().any(|pull| pull.1))
+        self.lag() == Lag::None
+    }
+
+    /// The worst of any partition, behind any owner.
+    pub fn lag(&self) -> Lag {
+        let worst = self.peers.values().filter_map(PeerChores::lag).max().unwrap_or_default();
+        if self.layout.is_some() { worst } else { Lag::ChunksAndStamps }
     }
 
     /// Counts the chores, leaving out writes that were listed after `up_to`.
@@ -372,7 +398,8 @@ impl Chores {
             let position = layout.position(name);
             let is_owner =
                 |partition| position.is_some_and(|peer| layout.owners(partition).contains(peer));
-            for (&partition, &(_, behind)) in &chores.pulls {
+            for (&partition, &(_, lag)) in &chores.pulls {
+                let behind = lag > Lag::None;
                 work.repair_partitions += u64::from(self.owns(partition) && is_owner(partition));
                 if behind && !self.owns(partition) {
                     incoming.insert(partition);
@@ -415,7 +442,12 @@ impl PeerChores {
     }
 
     fn is_behind(&self, partition: Partition) -> bool {
-        self.pulls.get(&partition).is_some_and(|pull| pull.1)
+        self.pulls.get(&partition).is_some_and(|pull| pull.1 > Lag::None)
+    }
+
+    /// None if there is nothing to pull.
+    fn lag(&self) -> Option<Lag> {
+        self.pulls.values().map(|pull| pull.1).max()
     }
 }
 

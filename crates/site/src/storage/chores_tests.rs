@@ -48,6 +48,23 @@ fn no_counts_only_after_catching_up_and_a_blank_disk_may_leave_nobody_out() {
 }
 
 #[test]
+fn a_node_that_can_store_nothing_gets_to_every_stamp_and_stays_unsure() {
+    let mut chores = started(0, false);
+    for peer in [name(1), name(2)] {
+        assert_eq!(chores.lag(), Lag::ChunksAndStamps);
+        while let Some((Task::Pull(partitions, Lag::ChunksAndStamps), begun)) =
+            chores.next(&peer, true)
+        {
+            chores.finish_stamps(&peer, &partitions, begun);
+        }
+    }
+    assert_eq!(chores.lag(), Lag::Chunks);
+    assert!(!chores.is_sure(Partition::of_prefix(0), |_| true));
+    (1..3).for_each(|peer| do_all(&mut chores, peer));
+    assert!(chores.is_caught_up());
+}
+
+#[test]
 fn a_pull_that_began_before_a_new_layout_does_not_count_for_it() {
     let old = replan(None, members(3), 1).unwrap();
     let moving = replan(Some(&old), members(4), 2).unwrap();
@@ -59,6 +76,8 @@ fn a_pull_that_began_before_a_new_layout_does_not_count_for_it() {
     let before = chores.peers[&name(0)].pulls.len();
     chores.finish(&name(0), &task, begun);
     assert_eq!(chores.peers[&name(0)].pulls.len(), before);
+    chores.finish_stamps(&name(0), &Vec::from_iter(Partition::all()), begun);
+    assert!(chores.peers[&name(0)].pulls.values().all(|pull| pull.1 == Lag::ChunksAndStamps));
 }
 
 #[test]

@@ -13,6 +13,7 @@ use tokio::sync::{Semaphore, watch};
 use tokio::time::Instant;
 
 use super::Service;
+use super::chores::Lag;
 use crate::layout::Partition;
 use crate::metrics::METRICS;
 use crate::wire::{
@@ -28,6 +29,13 @@ const GUEST_WINDOW: Duration = Duration::from_millis(100);
 /// While it makes way, repair rests this many times as long as it works.
 const REST_FACTOR: u32 = 3;
 const REST_MAX: Duration = Duration::from_millis(200);
+
+#[derive(PartialEq)]
+pub(super) enum Pulled {
+    Everything,
+    /// Those of the chunks that are here, and not every chunk that is not.
+    Stamps,
+}
 
 pub(super) struct Copier {
     /// Chunks being fetched, so that two peers offering one chunk cost one fetch.
@@ -99,11 +107,15 @@ impl Drop for Claim<'_> {
 
 impl Service {
     /// Copies whatever the peer has in these partitions and this node lacks, raising the peer's version first.
+    ///
+    /// A node that lags in stamps goes on taking them when it cannot take chunks. It needs them to
+    /// sweep, and if it is full then it must sweep before it can store anything.
     pub(super) async fn pull(
         self: &Arc<Self>,
         peer: &Name,
         partitions: &[Partition],
-    ) -> Result<(), String> {
+        lag: Lag,
+    ) -> Result<Pulled, String> {
         let wanted = partitions.to_vec();
         let digests = self.on_disk(move |service| {
             wanted
@@ -116,13 +128,20 @@ impl Service {
         let (version, partitions) = self.call(peer, &compare).await?;
         self.raise(version);
 
-        let mut list = List { partitions, after: None };
+        let (mut list, mut pulled) = (List { partitions, after: None }, Pulled::Everything);
         while !list.partitions.is_empty() {
             let listing = self.call(peer, &list).await??;
             list.advance(&listing);
-            self.absorb(peer, listing.entries).await?;
+            let merged = self.on_disk(move |service| service.merge(listing.entries));
+            let missing = merged.await.map_err(text)?;
+            if pulled == Pulled::Everything && !missing.is_empty() {
+                match self.absorb(peer, missing).await {
+                    Err(_) if lag == Lag::ChunksAndStamps => pulled = Pulled::Stamps,
+                    absorbed => absorbed?,
+                }
+            }
         }
-        Ok(())
+        Ok(pulled)
     }
 
     /// Returns once this node durably has each entry, unless the peer has since dropped it or it is garbage here.

@@ -22,7 +22,7 @@ use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
 
 use self::answer::Turns;
-use self::chores::Chores;
+use self::chores::{Chores, Lag};
 use self::copy::Copier;
 use crate::Site;
 use crate::layout::Partition;
@@ -138,13 +138,13 @@ impl Storage {
 
     /// Whether the node has copied everything that its peers had when it started or gained a partition.
     pub fn caught_up(&self) -> bool {
-        self.standing().is_some()
+        self.0.chores.lock().is_caught_up()
     }
 
-    /// None until the node has caught up.
+    /// None until the node's copies have the other owners' stamps. It may still lack chunks.
     pub fn standing(&self) -> Option<Standing> {
         let chores = self.0.chores.lock();
-        let layout = chores.layout().filter(|_| chores.is_caught_up())?.version;
+        let layout = chores.layout().filter(|_| chores.lag() < Lag::ChunksAndStamps)?.version;
         Some(Standing { epoch: *self.0.epoch.get()?, layout })
     }
 

@@ -12,6 +12,7 @@ use tokio::time::{Instant, sleep, sleep_until};
 
 use super::Service;
 use super::chores::Task;
+use super::copy::Pulled;
 use crate::layout::{Layout, Partition};
 use crate::loss::{self, Loss};
 use crate::metrics::METRICS;
@@ -198,7 +199,12 @@ impl Service {
         };
         let Some((task, begun)) = self.chores.lock().next(peer, pulling) else { return Ok(()) };
         match &task {
-            Task::Pull(partitions) => self.pull(peer, partitions).await?,
+            Task::Pull(partitions, lag) => {
+                if self.pull(peer, partitions, *lag).await? == Pulled::Stamps {
+                    self.chores.lock().finish_stamps(peer, partitions, begun);
+                    return Ok(());
+                }
+            }
             Task::Offer(entries) => self.offer(peer, entries.clone()).await?,
             Task::Invite(partitions) => self.invite(peer, partitions.clone()).await?,
         }
