@@ -15,6 +15,7 @@ while read -r -a command; do
     "$flockshift" --json "${command[@]}" < /dev/null > /dev/null
     awk "BEGIN { printf \"%.2f %s\n\", $EPOCHREALTIME - $began, \"${command[*]}\" }"
 done << 'COMMANDS'
+project set east default --disk 1000TiB --snapshots 100 --disk-iops 100000
 launch east:flock0 --disks-only
 snapshot east:flock0@a
 ls east
@@ -28,6 +29,8 @@ copy east:flock0@a west --dry-run
 verify east:flock0@a
 prune east:flock0 --keep-last 1 --yes
 job ls
+project ls east
+audit east flock0
 status east
 gc east
 COMMANDS

@@ -1,6 +1,9 @@
 //! The JSON bodies of routes that concern the site itself.
 
+use std::num::NonZeroUsize;
+
 use format::Name;
+use jiff::Timestamp;
 use rpc::Peer;
 use serde::{Deserialize, Serialize};
 use utoipa::{IntoParams, ToSchema};
@@ -149,4 +152,50 @@ pub struct CredentialList {
 #[serde(deny_unknown_fields)]
 pub struct Once {
     pub request_id: Option<String>,
+}
+
+/// One request in the audit log.
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AuditEntry {
+    #[schema(value_type = String, format = DateTime)]
+    pub at: Timestamp,
+    /// The credential's name.
+    pub credential: String,
+    /// The project that the credential is limited to.
+    pub credential_project: Option<String>,
+    /// The client's, or its proxy's.
+    pub address: String,
+    /// The project that the request worked in.
+    pub project: Option<String>,
+    pub path: String,
+    /// The names, numbers and flags of the request, and the job or snapshot that it made.
+    pub details: String,
+    /// `ok` or a failure's code. `null` while it runs, and for good if its client or node went away.
+    pub outcome: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct AuditSearch {
+    /// Only entries that have each of these words, or parts of words.
+    pub text: Option<String>,
+    /// Only those of the credential with this name.
+    pub credential: Option<String>,
+    #[param(value_type = Option<String>, format = DateTime)]
+    pub since: Option<Timestamp>,
+    /// The most to return. By default 100.
+    #[param(value_type = Option<usize>, minimum = 1)]
+    pub limit: Option<NonZeroUsize>,
+    /// The `next` of the page before, which held later entries.
+    pub before: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct AuditLog {
+    /// Oldest first.
+    pub entries: Vec<AuditEntry>,
+    /// Absent if no earlier entry matches.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next: Option<String>,
 }

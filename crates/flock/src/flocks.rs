@@ -17,6 +17,7 @@ use serde::de::DeserializeOwned;
 use site::Site;
 use tokio_util::sync::CancellationToken;
 
+use crate::project::ledger;
 use crate::records::{Flock, Job, Key, Kind, Lane, Outcome, Progress, Receipt, Run, no_such_job};
 use crate::{Error, Result, commands, mend, protect, runner, tidy, transfer};
 
@@ -124,14 +125,22 @@ impl Flocks {
     where
         F: Future<Output = Result<T>>,
     {
-        Box::pin(self.catalog().transact(|tx| Box::pin(body(tx)))).await
+        let attempt = |tx: Txn| {
+            let work = Box::pin(body(tx.clone()));
+            async move {
+                let reply = work.await?;
+                Box::pin(ledger::post(&tx)).await.map(|()| reply)
+            }
+        };
+        Box::pin(self.catalog().transact(attempt)).await
     }
 
     pub(crate) async fn flock(&self, key: &Key) -> Result<Flock> {
         self.transact(|tx| async move { Flock::load(&tx, key).await }).await
     }
 
-    /// A transaction that stores its answer with its writes, so that a repeat only reads it back.
+    /// A command's transaction. It is held to the project's quota, and stores its answer with its
+    /// writes, so that a repeat only reads it back.
     pub(crate) async fn once<T, F>(&self, once: &Once, body: impl Fn(Txn) -> F) -> Result<T>
     where
         T: Serialize + DeserializeOwned,
@@ -143,6 +152,7 @@ impl Flocks {
                 return Ok(reply);
             }
             let reply = Box::pin(body(tx.clone())).await?;
+            Box::pin(self.enforce_quota(&tx)).await?;
             if let Some(key) = &once.key {
                 let receipt = Receipt {
                     request: once.request.clone(),

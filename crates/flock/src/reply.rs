@@ -94,6 +94,8 @@ pub enum FlockState {
 /// One line of `ls SITE`.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 pub struct FlockSummary {
+    #[serde(default)]
+    pub project: String,
     pub name: String,
     pub state: FlockState,
     /// The site where it lives, as far as this one knows.

@@ -68,7 +68,7 @@ impl Flocks {
                 self.transact(|tx| async move { delete_job(&tx, job).await }).await?;
             }
         }
-        Ok(())
+        self.recount_projects().await
     }
 }
 

@@ -75,3 +75,9 @@ pub fn duration(text: &str) -> Result<Duration, String> {
     let sane = parsed.filter(|duration| duration.as_secs() <= u32::MAX.into());
     sane.ok_or("write a time as 90, 90s or 5m".into())
 }
+
+/// Bytes, or a size with a unit as in a flock file.
+pub fn size(text: &str) -> Result<u64, &'static str> {
+    let with_unit = |_| serde_json::from_value(text.into()).map(|image::Memory(bytes)| bytes);
+    text.parse().or_else(with_unit).map_err(|_| "give a size such as 512MiB or 2GiB")
+}

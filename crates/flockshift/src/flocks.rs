@@ -70,7 +70,7 @@ pub enum Command {
         #[arg(value_name = "SITE:FLOCK[@SNAP]", value_parser = args::target)]
         target: Target,
     },
-    /// List a site's flocks, or a flock's snapshots
+    /// List a site's flocks in every project that the credential may see, or a flock's snapshots
     Ls {
         #[arg(value_name = "SITE[:FLOCK]", value_parser = args::site_or_flock)]
         place: (Name, Option<Target>),
@@ -182,6 +182,7 @@ impl Command {
                     let (vms, snapshots) =
                         (flock.vm_count.to_string(), flock.snapshot_count.to_string());
                     [
+                        flock.project.clone(),
                         flock.name.clone(),
                         word(flock.state) + arriving,
                         flock.home.clone(),
@@ -189,7 +190,10 @@ impl Command {
                         snapshots,
                     ]
                 });
-                session.print(&list, table(["FLOCK", "STATE", "HOME", "VMS", "SNAPSHOTS"], rows))
+                session.print(
+                    &list,
+                    table(["PROJECT", "FLOCK", "STATE", "HOME", "VMS", "SNAPSHOTS"], rows),
+                )
             }
             Self::Ls { place: (_, Some(target)) } => {
                 let view = view(session, &target).await?;

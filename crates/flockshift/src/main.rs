@@ -1,6 +1,7 @@
 //! The one binary: a node, a local lab, and the client of both.
 
 mod args;
+mod audit;
 mod changes;
 mod credentials;
 mod flocks;
@@ -10,6 +11,7 @@ mod libvirt;
 mod manual;
 mod networks;
 mod operate;
+mod projects;
 mod protect;
 mod session;
 mod text;
@@ -91,6 +93,10 @@ enum Command {
     /// Name networks and grant them to projects
     #[command(subcommand)]
     Network(networks::Command),
+    /// List projects, and set their quotas
+    #[command(subcommand)]
+    Project(projects::Command),
+    Audit(audit::Audit),
     Demo(lab::cli::Demo),
     Dev(lab::cli::Dev),
     Bench(lab::cli::Bench),
@@ -114,6 +120,8 @@ impl Command {
             Self::Operate(command) => command.run(session).await,
             Self::Credential(command) => command.run(session).await,
             Self::Network(command) => command.run(session).await,
+            Self::Project(command) => command.run(session).await,
+            Self::Audit(command) => command.run(session).await,
             Self::Demo(command) => command.run(session.json()).await,
             Self::Dev(command) => command.run(session.json()).await,
             Self::Bench(command) => command.run(session.json()).await,

@@ -30,7 +30,9 @@ pub use client::{Hosts, Warm};
 pub use config::Config;
 pub use moving::{Route, Sent};
 pub use qemu::Hardware;
-pub use record::{Assignment, Mode, after_restore, assign, assignments, unassign, vm_counts};
+pub use record::{
+    Assignment, DiskLimit, Mode, after_restore, assign, assignments, unassign, vm_counts,
+};
 pub use sockets::Sockets;
 pub use spec::{DiskSpec, Nic, VmSpec, waves};
 pub use status::{CutDisk, DiskStatus, HostError, MEMORY_LOST, VmState, VmStatus};

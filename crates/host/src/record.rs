@@ -3,6 +3,7 @@
 //! A host may attach a disk only in a transaction that finds the VM's [`Assignment`]. Once the
 //! assignment is gone and the disks are fenced, no agent can write again, however late it wakes.
 
+use std::num::NonZeroU64;
 use std::path::PathBuf;
 
 use catalog::{Catalog, CatalogError, Dump, Record, Txn};
@@ -77,6 +78,17 @@ pub(crate) struct Load {
 
 impl Record for Load {
     const TABLE: &str = "host_load";
+}
+
+/// The most I/O that each disk of a project gets, keyed by the project. Every agent watches these.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DiskLimit {
+    pub iops: Option<NonZeroU64>,
+    pub bytes_per_s: Option<NonZeroU64>,
+}
+
+impl Record for DiskLimit {
+    const TABLE: &str = "disk_limit";
 }
 
 /// What others need to know of a host, written by its agent and keyed by its name.

@@ -50,7 +50,8 @@ pub async fn import(
     for vm in &file.vms {
         uploads.extend(open_all(folder, vm).await?);
     }
-    check(&describe(file, uploads.iter().map(|upload| Root::zeros(upload.source.size())))?)?;
+    let sized = describe(file, uploads.iter().map(|upload| Root::zeros(upload.source.size())))?;
+    check(&sized)?;
 
     let notices = uploads.iter().filter_map(|Upload { source, .. }| {
         Some(format!("Of {}, {} are not imported.", source.name(), source.left_behind()?))
@@ -58,7 +59,7 @@ pub async fn import(
     progress.notices.lock().extend(notices);
 
     let client = client.clone().with_all_nodes().await?;
-    let import = match Import::begin(&client, &file.name, request).await? {
+    let import = match Import::begin_sized(&client, &file.name, request, sized.usage()).await? {
         Begun::Open(import) => import.with_progress(progress),
         Begun::Done(committed) => return Ok(committed),
     };

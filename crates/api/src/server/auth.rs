@@ -45,13 +45,18 @@ impl Caller {
         }
         match (project, &self.asked) {
             (Some(own), Some(asked)) if own != asked => Err(self.limited(own)),
-            (own, asked) => Ok(own.as_ref().or(asked.as_ref())),
+            _ => Ok(self.named_project()),
         }
+    }
+
+    /// The credential's own project, or else the one that the request names. Checks nothing.
+    pub fn named_project(&self) -> Option<&Name> {
+        self.credential.project.as_ref().or(self.asked.as_ref())
     }
 
     /// The one project that the request works in.
     pub fn project(&self, needed: Role) -> Result<Name, Problem> {
-        let default = || Name::new("default").expect("a valid name");
+        let default = || Name::new(flock::DEFAULT_PROJECT).expect("a valid name");
         Ok(self.projects(needed)?.cloned().unwrap_or_else(default))
     }
 

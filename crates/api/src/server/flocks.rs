@@ -108,14 +108,14 @@ action! {
 
 #[derive(Serialize, ToSchema)]
 struct FlockPage {
-    /// By name.
+    /// By project and name.
     flocks: Vec<FlockSummary>,
     /// Absent on the last page.
     #[serde(skip_serializing_if = "Option::is_none")]
     next: Option<String>,
 }
 
-/// Lists a project's flocks.
+/// Lists flocks: one project's, or all that the credential may see.
 #[utoipa::path(get, path = "/v1/flocks", tag = "flocks", params(Listing, Scope),
     responses((status = OK, body = FlockPage)))]
 async fn list(
@@ -123,9 +123,9 @@ async fn list(
     Extension(caller): Extension<Caller>,
     Query(listing): Query<Listing>,
 ) -> Reply<FlockPage> {
-    let all = api.flocks.list(&caller.project(Role::ReadOnly)?).await?.flocks;
+    let all = api.flocks.list(caller.projects(Role::ReadOnly)?).await?.flocks;
     let (flocks, next) = listing.page(all, |flock| Listed {
-        key: flock.name.clone(),
+        key: format!("{},{}", flock.project, flock.name),
         name: &flock.name,
         state: flock.state,
     })?;

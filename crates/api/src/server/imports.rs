@@ -6,14 +6,14 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::extract::State;
 use axum::response::Response;
-use flock::{Begun, Committed, ImportRequest, Tally};
+use flock::{Begun, Committed, ImportRequest, Tally, Usage};
 use format::{Branch, Name};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Api;
 use super::auth::{Caller, Scope};
-use super::extract::{Bulk, Json, Path, Reply, at_most, postcard_reply, reply};
+use super::extract::{Bulk, Json, Path, Query, Reply, at_most, postcard_reply, reply};
 use super::signer::Signer;
 use super::spans::Intake;
 use crate::wire::{self, Commit, ImportBegun, NewBranch, Outcome, Spans};
@@ -48,20 +48,25 @@ async fn signer(api: &Api, project: &Name, id: &str) -> Result<Signer, Problem> 
     Ok(Signer::of(api).await?.within(&("pinned import", project, id)))
 }
 
-/// Starts an import.
+/// Starts an import. If its VMs' totals are given, a quota refuses it now and not at its commit.
 #[utoipa::path(post, path = "/v1/flocks/{flock}/import", tag = "imports",
-    params(("flock" = String, Path), Scope), request_body = ImportRequest,
+    params(("flock" = String, Path), Usage, Scope), request_body = ImportRequest,
     responses((status = OK, body = ImportBegun)))]
 async fn import(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     Path(flock): Path<Name>,
+    Query(vms): Query<Usage>,
     Json(request): Json<ImportRequest>,
 ) -> Reply<ImportBegun> {
     let project = caller.project(Role::Operator)?;
     let begun = match api.flocks.import_begin(&project, &flock, request).await? {
-        // Opened now, so that even an import that never sends anything gives way to collection.
         Begun::Open(new) => {
+            if let Err(error) = api.flocks.admit_import(&project, &flock, vms).await {
+                api.flocks.import_abort(&project, &new.id).await?;
+                return Err(error.into());
+            }
+            // Opened now, so that even an import that never sends anything gives way to collection.
             open(&api, &project, &new.id).await.map(|_| ImportBegun::Open(new.id))?
         }
         Begun::Done(committed) => ImportBegun::Done(committed),

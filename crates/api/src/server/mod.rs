@@ -1,6 +1,7 @@
 //! The HTTPS server. It keeps no state that matters, so any link node can answer any request.
 
 mod arrival;
+mod audit;
 mod auth;
 mod changes;
 mod credentials;
@@ -15,6 +16,7 @@ mod night;
 mod once;
 mod operate;
 mod paging;
+mod projects;
 mod rebase;
 mod recent;
 mod signer;
@@ -22,6 +24,7 @@ mod spans;
 mod turns;
 
 use std::io;
+use std::net::SocketAddr;
 use std::ops::Deref;
 use std::sync::Arc;
 use std::time::Duration;
@@ -114,6 +117,7 @@ pub async fn serve(server: Server, stop: CancellationToken) -> io::Result<()> {
     let control = axum::Router::from(control_routes())
         .fallback(unknown)
         .method_not_allowed_fallback(unknown)
+        .layer(from_fn_with_state(api.clone(), audit::record))
         .layer(from_fn_with_state(api.clone(), turns::if_large))
         .layer(from_fn_with_state(api.clone(), auth::fresh));
     let bulk = axum::Router::from(bulk_routes())
@@ -135,8 +139,8 @@ pub async fn serve(server: Server, stop: CancellationToken) -> io::Result<()> {
     let mut server =
         axum_server::from_tcp(listener)?.acceptor(tls).handle(handle.clone()).http1_only();
     server.http_builder().http1().header_read_timeout(IDLE_MAX);
-    let served =
-        stop.run_until_cancelled(server.serve(app.with_state(api).into_make_service())).await;
+    let service = app.with_state(api).into_make_service_with_connect_info::<SocketAddr>();
+    let served = stop.run_until_cancelled(server.serve(service)).await;
     handle.shutdown();
     served.unwrap_or(Ok(()))
 }
@@ -149,6 +153,8 @@ fn control_routes() -> OpenApiRouter<Api> {
         .merge(operate::routes())
         .merge(credentials::routes())
         .merge(networks::routes())
+        .merge(projects::routes())
+        .merge(audit::routes())
         .merge(metrics::routes())
         .merge(night::routes())
 }

@@ -19,7 +19,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::mirror::Mirror;
 use self::route::{DEADLINE, Route};
-pub use self::txn::Txn;
+pub use self::txn::{Changed, Txn};
 use crate::protocol::Commit;
 use crate::{CatalogError, Members, Record, dump};
 

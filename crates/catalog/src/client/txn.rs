@@ -45,6 +45,13 @@ struct Seen {
     failed: Option<CatalogError>,
 }
 
+/// A record that a transaction has written or deleted.
+pub struct Changed<R> {
+    /// `None` also if the transaction did not read it.
+    pub before: Option<R>,
+    pub after: Option<R>,
+}
+
 fn under<'a, V>(
     map: &'a BTreeMap<String, V>,
     prefix: &'a str,
@@ -149,6 +156,21 @@ impl Txn {
 
     pub fn delete<R: Record>(&self, key: &str) {
         self.0.seen.lock().writes.insert(path::<R>(key), None);
+    }
+
+    pub fn has_written<R: Record>(&self, key: &str) -> bool {
+        self.0.seen.lock().writes.contains_key(&path::<R>(key))
+    }
+
+    /// What the transaction has done to one table so far.
+    pub fn changes<R: Record>(&self) -> Result<Vec<Changed<R>>, CatalogError> {
+        let (seen, table) = (self.0.seen.lock(), path::<R>(""));
+        let change = |(path, written): (&String, &Option<Bytes>)| {
+            let before = seen.rows.get(path).map(|row| decode(path, &row.value)).transpose()?;
+            let after = written.as_ref().map(|value| decode(path, value)).transpose()?;
+            Ok(Changed { before, after })
+        };
+        under(&seen.writes, &table).map(change).collect()
     }
 
     /// The next value of a counter that must never repeat, such as a fencing number.

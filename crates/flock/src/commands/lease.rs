@@ -322,6 +322,7 @@ impl Flocks {
             flock.put_snapshot(&tx, &label, description, None);
             flock.set_disks(&tx, description, None).await?;
             flock.save(&tx);
+            self.enforce_quota(&tx).await?;
             hold.close(&tx);
             lease.unpin(&tx);
             let committed =

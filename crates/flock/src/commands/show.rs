@@ -7,8 +7,10 @@ use crate::records::{Entry, Flock, Key};
 use crate::{FlockList, FlockState, FlockSummary, FlockView, Flocks, Result, SnapshotView, vms};
 
 impl Flocks {
-    pub async fn list(&self, project: &Name) -> Result<FlockList> {
+    /// With no `project`, everyone's.
+    pub async fn list(&self, project: Option<&Name>) -> Result<FlockList> {
         let summarise = |(_, flock): (String, Flock)| FlockSummary {
+            project: flock.key.project.to_string(),
             name: flock.key.to_string(),
             state: state(&flock),
             home: flock.standing.term.home.to_string(),
@@ -19,7 +21,8 @@ impl Flocks {
             snapshot_count: flock.committed().count(),
             depends_on_source: flock.arriving().is_some(),
         };
-        let flocks = self.catalog().list::<Flock>(&format!("{project}/")).await?;
+        let prefix = project.map(|project| format!("{project}/")).unwrap_or_default();
+        let flocks = self.catalog().list::<Flock>(&prefix).await?;
         Ok(FlockList { flocks: flocks.into_iter().map(summarise).collect() })
     }
 

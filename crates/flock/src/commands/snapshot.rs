@@ -11,7 +11,9 @@ use crate::flocks::{Once, optional_name};
 use crate::records::{Disks, Flock, Job, Key, Outcome, Rescue, SCHEDULED, Task, is_scheduled};
 use crate::runner::Runner;
 use crate::transfer::incoming;
-use crate::{Committed, Error, Flocks, RestoreRequest, Restored, Result, SnapshotRequest, vms};
+use crate::{
+    Committed, Error, Flocks, RestoreRequest, Restored, Result, SnapshotRequest, Usage, vms,
+};
 
 impl Flocks {
     /// Cuts all the flock's disks at one instant. If the flock is still arriving, the cut is made now
@@ -105,6 +107,7 @@ impl Flocks {
             let mut flock = Flock::load(&tx, key).await?;
             flock.live()?;
             name.iter().try_for_each(|name| flock.require_free(name))?;
+            self.require_room(&tx, &key.project, Usage::SNAPSHOT).await?;
             let mut job = Job::new(&self.name, &flock, Task::Snapshot { name: name.clone() });
             if job.try_lock(&mut flock) {
                 flock.save(&tx);
@@ -182,6 +185,7 @@ async fn cut(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result<(Nam
             job.save(&tx);
             flock.save(&tx);
         }
+        runner.flocks.enforce_quota(&tx).await?;
         Ok((label.name, is_whole))
     };
     runner.update(record).await

@@ -17,10 +17,10 @@ use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::flocks::heir;
-use crate::records::{Flock, Job, Label, Plan, Rule, SCHEDULED, Schedule, Task};
+use crate::records::{Flock, Job, Label, Outcome, Plan, Rule, SCHEDULED, Schedule, Task};
 use crate::transfer::outgoing;
 use crate::transfer::wire::{self, Body, Letter};
-use crate::{Flocks, Result};
+use crate::{Flocks, Result, Usage};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
@@ -147,7 +147,10 @@ fn prune(tx: &Txn, flock: &mut Flock, schedule: &Schedule, rule: &Rule, me: &Nam
 async fn cut(flocks: &Flocks, tx: &Txn, flock: &mut Flock) -> Result<Option<String>> {
     let label = flock.label(None, SCHEDULED);
     // With no room for a snapshot, the job is what fails and says so.
-    if flock.mode().is_none() && flock.require_free(&label.name).is_ok() {
+    if flock.mode().is_none()
+        && flock.require_free(&label.name).is_ok()
+        && flocks.lack_of_room(tx, &flock.key.project, Usage::SNAPSHOT).await?.is_none()
+    {
         let description = flock.live()?.describe(tx).await?;
         flock.put_snapshot(tx, &label, &description, None);
         return Ok(None);
@@ -177,9 +180,13 @@ async fn copy(
     let was_tried = |id: &String| schedule.copy.as_ref().is_some_and(|(tried, _)| tried == id);
     let Some(entry) = newest.filter(|entry| !was_tried(&entry.label.id)) else { return Ok(None) };
     let mut job = flocks.outgoing(flock, to, true, None).scheduled();
+    schedule.copy = Some((entry.label.id.clone(), job.id.clone()));
+    if let Some(refusal) = flocks.lack_of_room(tx, &flock.key.project, Usage::JOB).await? {
+        job.finish(tx, None, Outcome::Failed(refusal));
+        return Ok(None);
+    }
     let description = flock.contents(tx, entry).await?;
     outgoing::load(tx, &mut job, flock, Some(entry.label.clone()), description).await?;
-    schedule.copy = Some((entry.label.id.clone(), job.id.clone()));
     Ok(Some(flocks.enqueue(tx, &job, None)))
 }
 

@@ -17,7 +17,7 @@ use site::Pin;
 
 use super::{Label, Rescue, Schedule, random_id};
 use crate::handover::{Standing, Term};
-use crate::{Description, Error, Image, Result, Vm};
+use crate::{Description, Error, Image, Result, Usage, Vm};
 
 /// Keeps the flock's record small enough to rewrite at every snapshot.
 pub const SNAPSHOTS_MAX: usize = 4096;
@@ -71,6 +71,9 @@ pub struct Flock {
     pub moving: Option<String>,
     /// The record is from a backup, and the flock may have moved away since.
     pub unconfirmed: bool,
+    /// A move to this site, and what the flock counts for against a quota while that is `moving`.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub awaited: Option<(String, Usage)>,
 }
 
 impl Record for Flock {
@@ -110,6 +113,9 @@ pub struct Entry {
     pub label: Label,
     pub vm_count: usize,
     pub logical_bytes: u64,
+    /// The sum of its disks' sizes.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub disk_bytes: Option<u64>,
     /// The transfer that it waits for. `None` once it is committed.
     pub arriving: Option<Transfer>,
     /// Other sites that held it when last heard from.
@@ -184,6 +190,7 @@ impl Flock {
             busy: None,
             moving: None,
             unconfirmed: false,
+            awaited: None,
         }
     }
 
@@ -441,6 +448,7 @@ impl Flock {
                     label: label.clone(),
                     vm_count: description.vms.len(),
                     logical_bytes: description.logical_bytes(),
+                    disk_bytes: Some(description.usage().disk_bytes),
                     arriving: None,
                     shared: BTreeSet::new(),
                     interim_of: None,

@@ -38,6 +38,7 @@ fn the_first_releases_records_and_letters_open() {
     shop.disks =
         Some(Disks { id: "d1".into(), vms: vec![vm("db").spec], mode, arriving: arriving.clone() });
     shop.snapshots.push(Entry {
+        disk_bytes: None,
         label: label("s1"),
         vm_count: 1,
         logical_bytes: 4096,

@@ -17,7 +17,7 @@ use crate::records::{
 };
 use crate::runner::interrupt;
 use crate::tidy::horizon_key;
-use crate::{Error, Flocks, Result};
+use crate::{Error, Flocks, Result, Usage};
 
 /// How long a move waits for a site none of whose hosts is up, as after a restart.
 const HOSTLESS_PATIENCE: Duration = Duration::from_secs(15);
@@ -170,7 +170,7 @@ async fn open(
         None => Some(withdrawn(asked)),
         Some(_) if is_foreign => Some(Outcome::Failed(other_lineage(flocks, &letter.flock))),
         Some(cargo) => match pruned(flocks, tx, letter, asked).await? {
-            None => obstacle(flocks, letter, asked.is_move, cargo, &flock)?,
+            None => obstacle(flocks, tx, letter, asked.is_move, cargo, &flock).await?,
             refusal => refusal,
         }
         .map(Outcome::Failed),
@@ -206,6 +206,8 @@ async fn open(
     job.task.transfer = Some(Transfer { id: job.id.clone(), from: letter.from.clone(), hold });
     if asked.is_move {
         flock.moving = Some(job.id.clone());
+        // Room is kept from now on, so that no quota has a say in the hand-over.
+        flock.awaited = Some((job.id.clone(), cargo.description.usage().plus(Usage::SNAPSHOT)));
     }
     let lane = unload(tx, &mut job, &mut flock, cargo).await?;
     flock.save(tx);
@@ -235,8 +237,9 @@ async fn pruned(
 }
 
 /// Why a new job must be refused. One that only has to wait is an error, and is offered again.
-pub fn obstacle(
+pub async fn obstacle(
     flocks: &Flocks,
+    tx: &Txn,
     letter: &Letter,
     is_move: bool,
     cargo: &Cargo,
@@ -252,8 +255,9 @@ pub fn obstacle(
     {
         return Ok(Some(Error::Conflict(format!("at site {site}, {error}"))));
     }
+    let lack_of_room = || flocks.lack_of_room(tx, &key.project, flock.gain_from(cargo, is_move));
     if !is_move {
-        return Ok(None);
+        return lack_of_room().await;
     }
     if let Err(error) = cargo.description.check_size(&letter.from) {
         return Ok(Some(error));
@@ -266,7 +270,10 @@ pub fn obstacle(
             "site {site} is still ending an earlier job on {key}"
         )));
     }
-    lack_of_hosts(flocks)
+    match lack_of_hosts(flocks)? {
+        None => lack_of_room().await,
+        refusal => Ok(refusal),
+    }
 }
 
 fn lack_of_hosts(flocks: &Flocks) -> Result<Option<Error>> {
@@ -339,7 +346,7 @@ async fn take(tx: &Txn, job: &mut Received, flock: &mut Flock, round: u32) -> Re
         .filter(|entry| entry.label.id == label.id)
         .for_each(|entry| entry.interim_of = None);
     flock.set_disks(tx, &cargo.description, arriving).await?;
-    flock.moving = None;
+    (flock.moving, flock.awaited) = (None, None);
     job.seize(flock);
     choose_mode(flock, job.task.disks_only, false)
 }

@@ -125,6 +125,7 @@ mod tests {
             label: label(id),
             vm_count: 1,
             logical_bytes: 0,
+            disk_bytes: None,
             arriving: None,
             shared: is_shared.then(|| name("west")).into_iter().collect(),
             interim_of: None,

@@ -10,7 +10,7 @@ use super::wire::{Body, Letter, TrialMove};
 use crate::flocks::optional_name;
 use crate::handover::Standing;
 use crate::records::{Cargo, Flock, Key};
-use crate::{Error, EstimateRequest, Estimated, Flocks, Result, vms};
+use crate::{Error, EstimateRequest, Estimated, Flocks, Result, Usage, vms};
 
 impl Flocks {
     /// What sending a snapshot would cost. A running flock's disks are taken as last folded.
@@ -27,6 +27,7 @@ impl Flocks {
             let flock = Flock::load(&tx, key).await?;
             self.require_destination(&tx, to).await?;
             crate::mend::require_undamaged(&tx, key, snapshot.as_ref()).await?;
+            self.require_room(&tx, project, Usage::JOB).await?;
             if is_move {
                 require_movable(&flock)?;
             }
@@ -60,7 +61,8 @@ pub async fn answer(flocks: &Flocks, letter: &Letter, cargo: &Cargo) -> Result<E
         if flock.lineage != letter.lineage {
             return Err(other_lineage(flocks, &letter.flock));
         }
-        if let Some(refusal) = obstacle(flocks, letter, letter.trial.is_some(), cargo, &flock)? {
+        let is_move = letter.trial.is_some();
+        if let Some(refusal) = obstacle(flocks, &tx, letter, is_move, cargo, &flock).await? {
             return Err(refusal);
         }
         if letter.trial.as_ref().is_some_and(|trial| !trial.disks_only) {

@@ -103,6 +103,10 @@ async fn begin(runner: &Runner, moving: Option<&Move>) -> Result<()> {
         job.unlock(&tx, Some(&mut flock));
         job.save(&tx);
         flock.save(&tx);
+        // A flock may always move away.
+        if moving.is_none() {
+            runner.flocks.enforce_quota(&tx).await?;
+        }
         Ok(())
     };
     runner.update(record).await

@@ -49,7 +49,8 @@ async fn no_route_is_open_without_a_token_or_to_a_lesser_role() -> Result<()> {
             };
             // A body that does not fit its route is refused before the role is looked at.
             let refused = |status| status == 403 || (status == 400 && method == "post");
-            let for_admins = ["/v1/backup", "/v1/credentials"].contains(&path.as_str());
+            let for_admins =
+                ["/v1/audit", "/v1/backup", "/v1/credentials"].contains(&path.as_str());
             assert_eq!(
                 refused(with(&viewer.token).await?),
                 method == "post" || for_admins,
@@ -128,7 +129,11 @@ async fn projects_share_a_name_and_learn_nothing_of_each_other() -> Result<()> {
     bolt.json(&["import", &flock_of(dir, "shop", &theirs)?, "east"]).await?;
     assert!(first_disk(&acme, dir, "east:shop").await? == ours);
     assert!(first_disk(&bolt, dir, "east:shop").await? == theirs);
-    assert_eq!(lab.json(&["ls", "east"]).await?["flocks"], json!([]));
+    for (cli, expected) in [(&*lab, &["acme", "bolt"][..]), (&acme, &["acme"])] {
+        let listed = cli.json(&["ls", "east"]).await?["flocks"].clone();
+        let projects = listed.as_array().into_iter().flatten().map(|flock| &flock["project"]);
+        assert_eq!(Vec::from_iter(projects), Vec::from_iter(expected));
+    }
     assert_eq!(lab.json(&["ls", "east", "--project", "bolt"]).await?["flocks"][0]["name"], "shop");
 
     // Bytes that another project has stored cost as much as new ones. A project's own cost nothing.

@@ -28,6 +28,7 @@ mod nbd_tools;
 mod networks;
 mod node_folders;
 mod patched_disks;
+mod projects;
 mod protect;
 mod release_fixture;
 mod safe_defaults;

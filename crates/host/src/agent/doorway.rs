@@ -14,6 +14,7 @@ use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::export::{self, Export};
+use super::throttle::Throttles;
 use super::vm::Disks;
 use crate::DiskSpec;
 
@@ -26,7 +27,7 @@ pub struct Doorway {
 pub enum Behind {
     /// QEMU will not start without disks, and looks at a sector or two. Never for a guest that can run.
     Blanks(Vec<DiskSpec>),
-    Disks(Disks, Arc<Served>),
+    Disks(Disks, Arc<Served>, Arc<Throttles>),
     /// The guest is paused, with nothing unflushed. QEMU flushes again before it ends its stream.
     Nothing,
 }
@@ -53,7 +54,7 @@ impl Caller {
             Behind::Blanks(disks) => {
                 disks.iter().map(|it| (it.name.to_string(), it.size)).collect()
             }
-            Behind::Disks(disks, _) => {
+            Behind::Disks(disks, ..) => {
                 disks.iter().map(|(name, disk)| (name.to_string(), disk.size())).collect()
             }
             Behind::Nothing => Vec::new(),
@@ -84,10 +85,12 @@ struct Passage {
 
 impl Passage {
     fn disk(&self) -> Result<Export, Errno> {
-        let Behind::Disks(disks, served) = &*self.behind.borrow() else { return Err(Errno::IO) };
+        let Behind::Disks(disks, served, throttles) = &*self.behind.borrow() else {
+            return Err(Errno::IO);
+        };
         let found = (0..).zip(disks.iter()).find(|(_, (name, _))| name.as_str() == self.name);
-        let (number, (_, disk)) = found.ok_or(Errno::IO)?;
-        Ok(Export::for_guest(disk.clone(), served.clone(), number))
+        let (number, (name, disk)) = found.ok_or(Errno::IO)?;
+        Ok(Export::for_guest(disk.clone(), served.clone(), number, throttles.of(name)))
     }
 
     fn is_blank(&self) -> bool {

@@ -17,6 +17,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use super::clients::{Clients, Process, Ticket};
+use super::throttle::{Throttle, Throttles};
 use crate::paths::{LaunchDir, Mark};
 use crate::record::VmId;
 
@@ -149,6 +150,7 @@ pub struct Door {
     pub disks: Arc<[(Name, Arc<LiveDisk>)]>,
     pub access: Access,
     pub guard: Guard,
+    pub throttles: Arc<Throttles>,
     /// The launch is over.
     pub ended: CancellationToken,
     /// Hang up: the agent is stopping.
@@ -242,7 +244,7 @@ impl nbd::Exports for Caller {
     fn open(&self, name: &str) -> Result<Export, String> {
         let Door { vm, disks, access, stop, .. } = &*self.door;
         let found = disks.iter().find(|(disk, _)| disk.as_str() == name);
-        let (_, disk) =
+        let (disk_name, disk) =
             found.ok_or_else(|| format!("this VM's disks are {}", self.names().join(", ")))?;
         let gate = match access {
             Access::Through(gate) => Some(gate),
@@ -264,6 +266,7 @@ impl nbd::Exports for Caller {
             // A hypervisor that found its disk read-only would hang up, and dial again.
             read_only: matches!(access, Access::ReadOnly) && !is_stale,
             served: None,
+            throttle: self.door.throttles.of(disk_name),
             _pass: pass.transpose()?,
         })
     }
@@ -276,13 +279,19 @@ pub struct Export {
     read_only: bool,
     /// With the disk's number, for a guest whose memory may move.
     served: Option<(Arc<Served>, u8)>,
+    throttle: Throttle,
     _pass: Option<Pass>,
 }
 
 impl Export {
-    pub fn for_guest(disk: Arc<LiveDisk>, served: Arc<Served>, number: u8) -> Self {
+    pub fn for_guest(
+        disk: Arc<LiveDisk>,
+        served: Arc<Served>,
+        number: u8,
+        throttle: Throttle,
+    ) -> Self {
         let (size, served) = (disk.size(), Some((served, number)));
-        Self { size, disk: Some(disk), read_only: false, served, _pass: None }
+        Self { size, disk: Some(disk), read_only: false, served, throttle, _pass: None }
     }
 
     fn note(&self, mut offset: u64, parts: &[Bytes]) {
@@ -296,6 +305,12 @@ impl Export {
     fn disk(&self) -> Result<&LiveDisk, Errno> {
         self.disk.as_deref().ok_or(Errno::IO)
     }
+
+    /// The disk, once its limit allows a request that carries `bytes`.
+    async fn admitted(&self, bytes: u64) -> Result<&LiveDisk, Errno> {
+        self.throttle.admit(bytes).await;
+        self.disk()
+    }
 }
 
 impl nbd::Export for Export {
@@ -308,18 +323,19 @@ impl nbd::Export for Export {
     }
 
     async fn read(&self, offset: u64, len: u32) -> Result<Vec<Piece>, Errno> {
-        let parts = self.disk()?.read(offset, len.into()).await.map_err(errno)?;
+        let parts =
+            self.admitted(len.into()).await?.read(offset, len.into()).await.map_err(errno)?;
         self.note(offset, &parts);
         Ok(parts.into_iter().map(Piece::Data).collect())
     }
 
     async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), Errno> {
         self.note(offset, std::slice::from_ref(&data));
-        self.disk()?.write(offset, data, fua).await.map_err(errno)
+        self.admitted(data.len() as u64).await?.write(offset, data, fua).await.map_err(errno)
     }
 
     async fn zero(&self, offset: u64, len: u32, fua: bool) -> Result<(), Errno> {
-        self.disk()?.zero(offset, len.into(), fua).await.map_err(errno)
+        self.admitted(0).await?.zero(offset, len.into(), fua).await.map_err(errno)
     }
 
     async fn flush(&self) -> Result<(), Errno> {
@@ -327,7 +343,7 @@ impl nbd::Export for Export {
     }
 
     async fn block_status(&self, offset: u64, len: u32) -> Result<Vec<Extent>, Errno> {
-        let runs = self.disk()?.block_status(offset, len.into()).await.map_err(errno)?;
+        let runs = self.admitted(0).await?.block_status(offset, len.into()).await.map_err(errno)?;
         Ok(runs.into_iter().map(|run| Extent { len: run.len as u32, zero: run.zero }).collect())
     }
 }

@@ -11,6 +11,7 @@ mod hook;
 mod moving;
 mod occupancy;
 mod requests;
+mod throttle;
 mod vm;
 
 use std::collections::BTreeMap;
@@ -34,6 +35,7 @@ use tokio_util::sync::CancellationToken;
 use self::boot_files::BootFiles;
 use self::clients::Clients;
 use self::moving::Berths;
+use self::throttle::Limiter;
 use self::vm::Vm;
 use crate::paths::{self, RunDir};
 use crate::record::{HostFacts, Load, VmId};
@@ -74,6 +76,7 @@ pub async fn start(
         clients: Clients::open(&run_dir.clients(), stop.clone())?,
         run_dir,
         berths: Berths::default(),
+        limiter: Limiter::default(),
         boot_files: BootFiles::new(data_dir.join("boot"))?,
         consoles,
         kvm,
@@ -86,6 +89,10 @@ pub async fn start(
     let agent =
         Arc::new(Agent { host: Arc::new(host), vms: Mutex::default(), loads: SetOnce::new() });
     requests::register(router, &agent);
+    let host = agent.host.clone();
+    tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
+        host.limiter.follow(host.site.catalog().mirror("").await).await;
+    }));
     let recovering = agent.clone();
     tokio::spawn(stop.run_until_cancelled_owned(async move {
         while let Err(error) = recovering.recover().await {
@@ -120,6 +127,7 @@ struct Host {
     disks: Disks,
     run_dir: RunDir,
     berths: Berths,
+    limiter: Limiter,
     clients: Arc<Clients>,
     consoles: PathBuf,
     boot_files: BootFiles,

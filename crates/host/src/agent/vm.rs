@@ -18,6 +18,7 @@ use super::doorway::{Behind, Doorway};
 use super::export::{Access, Door, Gate, Guard, bind_for_group};
 use super::freezer::Freezer;
 use super::occupancy::Occupancy;
+use super::throttle::Throttles;
 use super::{Host, RETRY_PAUSE, console, hook, moving};
 use crate::paths::{self, LaunchDir, Mark};
 use crate::qemu::{self, Guest, Machine, Phase, Wish};
@@ -55,6 +56,7 @@ pub struct Vm {
     /// Until when a client of the previous agent may still be on its way back.
     expected_back: OnceLock<Instant>,
     pub ended: CancellationToken,
+    throttles: Arc<Throttles>,
     /// Set once everything is let go, to whether the disks were detached cleanly.
     pub done: watch::Sender<Option<bool>>,
 }
@@ -69,7 +71,9 @@ impl Vm {
         let is_ours = assignment.mode != Mode::DisksOnly;
         let blank =
             || Arc::new(Served::new(if is_ours { assignment.spec.memory_bytes } else { 0 }));
+        let ended = host.stop.child_token();
         Self {
+            throttles: host.limiter.for_vm(&assignment.flock, ended.clone()),
             served: host.berths.served(&assignment.guest_id()).unwrap_or_else(blank),
             assignment,
             gate: Arc::new(Gate::new(dir.clone())),
@@ -83,7 +87,7 @@ impl Vm {
             busy: tokio::sync::Mutex::default(),
             earlier,
             expected_back: OnceLock::new(),
-            ended: host.stop.child_token(),
+            ended,
             done: watch::Sender::new(None),
             host,
         }
@@ -239,6 +243,7 @@ impl Vm {
                 disks: disks.clone(),
                 access,
                 guard,
+                throttles: self.throttles.clone(),
                 ended: self.ended.clone(),
                 stop: self.host.stop.clone(),
             };
@@ -249,7 +254,7 @@ impl Vm {
 
     /// A guest that waits in a berth is connected already.
     fn let_guest_in(&self, disks: &Disks) -> std::io::Result<()> {
-        let behind = Behind::Disks(disks.clone(), self.served.clone());
+        let behind = Behind::Disks(disks.clone(), self.served.clone(), self.throttles.clone());
         let doorway = match self.host.berths.doorway(&self.assignment.guest_id()) {
             Some(doorway) => {
                 doorway.lead_to(behind);

@@ -56,7 +56,7 @@ async fn under_faults(
 
     for side in sides {
         let clear = async || {
-            for flock in side.flocks.list(&name("p")).await?.flocks {
+            for flock in side.flocks.list(Some(&name("p"))).await?.flocks {
                 let flock = &name(&flock.name);
                 let force = StopRequest { force: true, ..Default::default() };
                 let _only_a_copy = side.flocks.stop(&name("p"), flock, force).await;

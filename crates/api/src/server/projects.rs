@@ -1,0 +1,48 @@
+//! Routes that list projects and set their quotas.
+
+use axum::Extension;
+use axum::extract::State;
+use flock::{ProjectList, QuotaRequest};
+use format::Name;
+use jiff::Timestamp;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::Api;
+use super::auth::{Caller, Scope};
+use super::extract::{Json, Path, Reply, reply};
+use super::once::once;
+use crate::{Credential, Empty, Role};
+
+pub fn routes() -> OpenApiRouter<Api> {
+    OpenApiRouter::new().routes(routes!(list_projects)).routes(routes!(change_quota))
+}
+
+/// Gives the usage and the quota of the request's project, or with none of every project.
+#[utoipa::path(get, path = "/v1/projects", tag = "projects", params(Scope),
+    responses((status = OK, description = "The projects", body = ProjectList)))]
+async fn list_projects(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+) -> Reply<ProjectList> {
+    let only = caller.projects(Role::ReadOnly)?;
+    let credentials = api.site.catalog().list::<Credential>("").await?.into_iter();
+    let working = credentials.filter(|(_, one)| one.works_at(Timestamp::now()));
+    let with_credentials = Vec::from_iter(working.filter_map(|(_, one)| one.project));
+    reply(api.flocks.projects(only, &with_credentials).await)
+}
+
+/// Changes a project's quota at this site.
+#[utoipa::path(post, path = "/v1/projects/{name}", tag = "projects",
+    params(("name" = String, Path)), request_body = QuotaRequest,
+    responses((status = OK, description = "It is done", body = Empty)))]
+async fn change_quota(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Path(name): Path<Name>,
+    Json(QuotaRequest { quota, request_id }): Json<QuotaRequest>,
+) -> Reply<Empty> {
+    caller.whole_site(Role::Admin)?;
+    let apply = async { Ok(api.flocks.change_quota(&name, &quota).await?) };
+    once(&api, request_id.as_deref(), ("quota", &name, &quota), apply).await
+}

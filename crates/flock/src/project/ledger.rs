@@ -1,0 +1,112 @@
+//! The running total of each project that has a quota, so that a check need not read every flock.
+//!
+//! Every transaction that changes such a project's usage appends a [`Posting`] under a key of its
+//! own. That never conflicts, so no quota holds up a hand-over or a deletion. Only a check reads the
+//! postings, and it folds them into the [`Total`]. Two checks of one project both write the total,
+//! so one of them runs again and sees what the other added. See journal/quotas.md.
+
+use std::collections::BTreeMap;
+use std::ops::ControlFlow;
+
+use catalog::{Record, Txn};
+use format::Name;
+use serde::{Deserialize, Serialize};
+
+use super::{Quota, Usage};
+use crate::Result;
+use crate::records::{Flock, Job, random_id};
+
+/// Keyed by the project. Without it, the next check counts the project's records.
+#[derive(Serialize, Deserialize)]
+#[serde(transparent)]
+pub struct Total(Usage);
+
+impl Record for Total {
+    const TABLE: &str = "project_total";
+}
+
+/// What the records that one transaction wrote counted for, before and after it.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Posting {
+    pub before: Usage,
+    pub after: Usage,
+}
+
+impl Record for Posting {
+    const TABLE: &str = "project_posting";
+}
+
+/// The projects whose usage the transaction has changed so far.
+pub fn pending(tx: &Txn) -> Result<BTreeMap<Name, Posting>> {
+    let mut postings = BTreeMap::new();
+    add_changes(tx, &mut postings, |flock: Flock| (flock.usage(), flock.key.project))?;
+    add_changes(tx, &mut postings, |job: Job| (job.usage(), job.flock.project))?;
+    postings.retain(|_, posting| posting.before != posting.after);
+    Ok(postings)
+}
+
+fn add_changes<R: Record>(
+    tx: &Txn,
+    postings: &mut BTreeMap<Name, Posting>,
+    count: impl Fn(R) -> (Usage, Name),
+) -> Result<()> {
+    for catalog::Changed { before, after } in tx.changes::<R>()? {
+        if let Some((usage, project)) = before.map(&count) {
+            let posting = postings.entry(project).or_default();
+            posting.before = posting.before.plus(usage);
+        }
+        if let Some((usage, project)) = after.map(&count) {
+            let posting = postings.entry(project).or_default();
+            posting.after = posting.after.plus(usage);
+        }
+    }
+    Ok(())
+}
+
+/// The last step of every transaction on flocks and jobs.
+pub async fn post(tx: &Txn) -> Result<()> {
+    for (project, posting) in pending(tx)? {
+        if tx.get::<Quota>(&project).await?.is_some() {
+            tx.put(&format!("{project}/{}", random_id()), &posting);
+        }
+    }
+    Ok(())
+}
+
+/// The project's usage as the transaction began. With `recount`, from its flocks and jobs.
+pub async fn settle(tx: &Txn, project: &Name, recount: bool) -> Result<Usage> {
+    // A scan would find the postings that this transaction has folded already.
+    if tx.has_written::<Total>(project)
+        && let Some(Total(total)) = tx.get(project).await?
+    {
+        return Ok(total);
+    }
+    let (prefix, mut sum) = (format!("{project}/"), Posting::default());
+    let postings = tx.scan(&prefix, |key, Posting { before, after }| {
+        sum = Posting { before: sum.before.plus(before), after: sum.after.plus(after) };
+        tx.delete::<Posting>(&key);
+        ControlFlow::Continue(())
+    });
+    let usage = match tokio::try_join!(tx.get::<Total>(project), postings)? {
+        (Some(Total(total)), ()) if !recount => total.plus(sum.after).over(sum.before),
+        _ => count(tx, Some(project)).await?.remove(project).unwrap_or_default().1,
+    };
+    tx.put(project, &Total(usage));
+    Ok(usage)
+}
+
+/// The number of flocks and the usage of one project, or of each. Causes no conflict.
+pub async fn count(tx: &Txn, project: Option<&Name>) -> Result<BTreeMap<Name, (u64, Usage)>> {
+    let mut counts = BTreeMap::<Name, (u64, Usage)>::new();
+    let mut add = |owner: Name, flocks: u64, usage: Usage| {
+        if project.is_none_or(|project| *project == owner) && (flocks, usage) != (0, Usage::NONE) {
+            let count = counts.entry(owner).or_default();
+            *count = (count.0 + flocks, count.1.plus(usage));
+        }
+        ControlFlow::Continue(())
+    };
+    let prefix = project.map(|project| format!("{project}/")).unwrap_or_default();
+    tx.scan(&prefix, |_, flock: Flock| add(flock.key.project.clone(), 1, flock.usage())).await?;
+    tx.scan("", |_, job: Job| add(job.flock.project.clone(), 0, job.usage())).await?;
+    Ok(counts)
+}

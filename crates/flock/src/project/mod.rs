@@ -1,0 +1,208 @@
+//! Projects and their quotas.
+//!
+//! A quota refuses only what would raise a figure past it, and only where work begins. Whatever has
+//! been admitted, or saves data, goes through even if it leaves the project over its quota.
+
+pub(crate) mod ledger;
+#[cfg(test)]
+mod tests;
+mod usage;
+
+use std::num::NonZeroU64;
+
+use catalog::{Record, Txn};
+use format::Name;
+use host::DiskLimit;
+use serde::{Deserialize, Serialize};
+use serde_json::{Map, Value};
+use utoipa::ToSchema;
+
+pub use self::usage::Usage;
+use crate::records::{Flock, Key};
+use crate::{Error, Flocks, Result};
+
+/// The most that a project may have at one site. `null` is no limit.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
+#[serde(default)]
+pub struct Quota {
+    pub disk_bytes: Option<u64>,
+    pub snapshots: Option<u64>,
+    pub cpus: Option<u64>,
+    pub memory_bytes: Option<u64>,
+    pub jobs: Option<u64>,
+    /// Reads and writes a second, of each disk.
+    #[schema(value_type = Option<u64>, minimum = 1)]
+    pub disk_iops: Option<NonZeroU64>,
+    /// Bytes read and written a second, of each disk.
+    #[schema(value_type = Option<u64>, minimum = 1)]
+    pub disk_bytes_per_s: Option<NonZeroU64>,
+}
+
+/// Keyed by the project, and absent if nothing is limited.
+impl Record for Quota {
+    const TABLE: &str = "project_quota";
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct QuotaRequest {
+    /// A limit that is left out stays as it is, and `null` lifts one.
+    #[schema(value_type = Quota)]
+    pub quota: Map<String, Value>,
+    pub request_id: Option<String>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
+pub struct Project {
+    pub name: String,
+    pub flocks: u64,
+    pub usage: Usage,
+    pub quota: Quota,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct ProjectList {
+    /// By name.
+    pub projects: Vec<Project>,
+}
+
+impl Quota {
+    fn changed(self, changes: &Map<String, Value>) -> Result<Self> {
+        let invalid = |cause| Error::Invalid(format!("the quota cannot be set: {cause}"));
+        let mut quota = serde_json::json!(self);
+        for (name, limit) in changes {
+            let known = quota.get_mut(name).ok_or_else(|| invalid(format!("no limit is {name}")));
+            known?.clone_from(limit);
+        }
+        serde_json::from_value(quota).map_err(|error| invalid(error.to_string()))
+    }
+
+    /// Says which figures `gain` would take past their limits, if any.
+    fn excess(&self, used: Usage, gain: Usage) -> Option<String> {
+        let count: fn(u64) -> String = |count| count.to_string();
+        let bytes: fn(u64) -> String =
+            |bytes| bytesize::ByteSize(bytes).display().iec().to_string();
+        let figures = [
+            ("disk size", bytes, self.disk_bytes, used.disk_bytes, gain.disk_bytes),
+            ("snapshots", count, self.snapshots, used.snapshots, gain.snapshots),
+            ("CPUs", count, self.cpus, used.cpus, gain.cpus),
+            ("memory", bytes, self.memory_bytes, used.memory_bytes, gain.memory_bytes),
+            ("jobs", count, self.jobs, used.jobs, gain.jobs),
+        ];
+        let passed = figures.into_iter().filter_map(|(name, show, limit, used, gain)| {
+            let limit = limit.filter(|limit| gain > limit.saturating_sub(used))?;
+            Some(format!(
+                "{name} ({} of {} used, {} more needed)",
+                show(used),
+                show(limit),
+                show(gain)
+            ))
+        });
+        passed.reduce(|all, next| format!("{all} and {next}"))
+    }
+}
+
+impl Flocks {
+    /// Each project that has a flock, a job or a quota, or that is one of `also`. Or `only` one.
+    pub async fn projects(&self, only: Option<&Name>, also: &[Name]) -> Result<ProjectList> {
+        self.transact(|tx| async move {
+            let mut counts = ledger::count(&tx, only).await?;
+            let quotas = std::collections::BTreeMap::from_iter(tx.list::<Quota>("").await?);
+            let named = quotas.keys().filter_map(|name| Name::new(name).ok());
+            named.chain(also.iter().chain(only).cloned()).for_each(|name| {
+                counts.entry(name).or_default();
+            });
+            counts.retain(|name, _| only.is_none_or(|only| only == name));
+            let project = |(name, (flocks, usage)): (Name, _)| {
+                let quota = quotas.get(name.as_str()).copied().unwrap_or_default();
+                Project { name: name.to_string(), flocks, usage, quota }
+            };
+            Ok(ProjectList { projects: counts.into_iter().map(project).collect() })
+        })
+        .await
+    }
+
+    /// A quota may be set below what the project has. That stops nothing and deletes nothing.
+    pub async fn change_quota(&self, project: &Name, changes: &Map<String, Value>) -> Result<()> {
+        self.transact(|tx| async move {
+            let quota = tx.get::<Quota>(project).await?.unwrap_or_default().changed(changes)?;
+            let limit = DiskLimit { iops: quota.disk_iops, bytes_per_s: quota.disk_bytes_per_s };
+            if quota == Quota::default() {
+                // Drops the postings.
+                ledger::settle(&tx, project, false).await?;
+                tx.delete::<Quota>(project);
+                tx.delete::<DiskLimit>(project);
+            } else {
+                tx.put(project, &quota);
+                tx.put(project, &limit);
+            }
+            // A count made now would miss what commits before the quota does, and posts nothing.
+            tx.delete::<ledger::Total>(project);
+            Ok(())
+        })
+        .await?;
+        // Spares the next check a count.
+        self.settle(project, false).await
+    }
+
+    /// Takes in what a node of an older release changed without posting it.
+    pub(crate) async fn recount_projects(&self) -> Result<()> {
+        for (project, _) in self.catalog().list::<Quota>("").await? {
+            self.settle(&Name::new(project)?, true).await?;
+        }
+        Ok(())
+    }
+
+    async fn settle(&self, project: &Name, recount: bool) -> Result<()> {
+        self.transact(|tx| async move {
+            if tx.get::<Quota>(project).await?.is_some() {
+                ledger::settle(&tx, project, recount).await?;
+            }
+            Ok(())
+        })
+        .await
+    }
+
+    /// Refuses an import whose VMs could not be committed, before it uploads them.
+    pub async fn admit_import(&self, project: &Name, flock: &Name, vms: Usage) -> Result<()> {
+        let key = &Key::new(project, flock);
+        self.transact(|tx| async move {
+            let has = Flock::find(&tx, key).await?.map(|flock| flock.usage()).unwrap_or_default();
+            self.require_room(&tx, project, vms.over(has).plus(Usage::SNAPSHOT)).await
+        })
+        .await
+    }
+
+    /// Refuses the transaction if what it has written so far takes a project past its quota.
+    pub(crate) async fn enforce_quota(&self, tx: &Txn) -> Result<()> {
+        for (project, posting) in ledger::pending(tx)? {
+            self.require_room(tx, &project, posting.after.over(posting.before)).await?;
+        }
+        Ok(())
+    }
+
+    pub(crate) async fn require_room(&self, tx: &Txn, project: &Name, gain: Usage) -> Result<()> {
+        self.lack_of_room(tx, project, gain).await?.map_or(Ok(()), Err)
+    }
+
+    /// Why the transaction may not add `gain` to the project.
+    pub(crate) async fn lack_of_room(
+        &self,
+        tx: &Txn,
+        project: &Name,
+        gain: Usage,
+    ) -> Result<Option<Error>> {
+        if gain == Usage::NONE {
+            return Ok(None);
+        }
+        let Some(quota) = tx.get::<Quota>(project).await? else { return Ok(None) };
+        let excess = quota.excess(ledger::settle(tx, project, false).await?, gain);
+        Ok(excess.map(|excess| {
+            Error::Conflict(format!(
+                "project {project} would pass its quota at site {} on {excess}; \
+                 free some, or ask a site admin to raise it with `project set`",
+                self.name
+            ))
+        }))
+    }
+}

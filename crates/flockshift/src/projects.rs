@@ -1,0 +1,131 @@
+//! Projects' usage and quotas.
+
+use api::Empty;
+use flock::{Project, ProjectList, Quota, QuotaRequest};
+use format::Name;
+use serde_json::json;
+
+use crate::args;
+use crate::session::Session;
+use crate::text::{or_dash, table};
+
+#[derive(clap::Subcommand)]
+pub enum Command {
+    /// List the projects, with what each uses of its quota
+    Ls {
+        #[arg(value_parser = args::site)]
+        site: Name,
+    },
+    /// Change a project's quota at one site. `none` lifts a limit
+    Set {
+        #[arg(value_parser = args::site)]
+        site: Name,
+        #[arg(value_name = "PROJECT")]
+        name: Name,
+        #[command(flatten)]
+        limits: Limits,
+    },
+}
+
+/// `None` is no limit.
+#[derive(Clone, Copy)]
+struct Limit(Option<u64>);
+
+#[derive(clap::Args)]
+#[group(required = true)]
+pub struct Limits {
+    /// The sizes of all its disks, such as 2TiB
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    disk: Option<Limit>,
+    /// The snapshots of all its flocks
+    #[arg(long, value_name = "N", value_parser = count)]
+    snapshots: Option<Limit>,
+    /// The CPUs of all its VMs, running or not
+    #[arg(long, value_name = "N", value_parser = count)]
+    cpus: Option<Limit>,
+    /// The memory of all its VMs, running or not
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    memory: Option<Limit>,
+    /// Its copies and moves that are queued or running
+    #[arg(long, value_name = "N", value_parser = count)]
+    jobs: Option<Limit>,
+    /// Each disk's reads and writes a second
+    #[arg(long, value_name = "N", value_parser = count)]
+    disk_iops: Option<Limit>,
+    /// Each disk's bytes read and written a second, such as 100MiB
+    #[arg(long, value_name = "SIZE", value_parser = size)]
+    disk_throughput: Option<Limit>,
+}
+
+fn count(text: &str) -> Result<Limit, &'static str> {
+    limit(text, text.parse().ok()).ok_or("give a whole number, or `none`")
+}
+
+fn size(text: &str) -> Result<Limit, &'static str> {
+    limit(text, args::size(text).ok()).ok_or("give a size such as 100MiB or 2TiB, or `none`")
+}
+
+fn limit(text: &str, number: Option<u64>) -> Option<Limit> {
+    (number.is_some() || text == "none").then_some(Limit(number))
+}
+
+impl Command {
+    pub async fn run(self, session: &Session) -> anyhow::Result<()> {
+        match self {
+            Self::Ls { site } => {
+                let list: ProjectList = session.client(&site)?.get("/v1/projects").await?;
+                session.print(&list, describe(&list.projects))
+            }
+            Self::Set { site, name, limits } => {
+                let client = session.client(&site)?.in_project(Some(name.to_string()));
+                client.change::<Empty>(&format!("/v1/projects/{name}"), &limits.request()).await?;
+                let ProjectList { projects } = client.get("/v1/projects").await?;
+                session.print(&projects.first(), describe(&projects))
+            }
+        }
+    }
+}
+
+impl Limits {
+    fn request(self) -> QuotaRequest {
+        let all = [
+            ("disk_bytes", self.disk),
+            ("snapshots", self.snapshots),
+            ("cpus", self.cpus),
+            ("memory_bytes", self.memory),
+            ("jobs", self.jobs),
+            ("disk_iops", self.disk_iops),
+            ("disk_bytes_per_s", self.disk_throughput),
+        ];
+        let given =
+            all.into_iter().filter_map(|(name, limit)| Some((name.into(), json!(limit?.0))));
+        QuotaRequest { quota: given.collect(), request_id: None }
+    }
+}
+
+fn describe(projects: &[Project]) -> String {
+    let share = |show: fn(u64) -> String, used: u64, limit: Option<u64>| match limit {
+        Some(limit) => format!("{} of {}", show(used), show(limit)),
+        None => show(used),
+    };
+    // In the units in which sizes are given.
+    let bytes = |count: u64| bytesize::ByteSize(count).display().iec().to_string();
+    let number = |count: u64| count.to_string();
+    let row = |Project { name, flocks, usage, quota }: &Project| {
+        let Quota { disk_iops, disk_bytes_per_s, .. } = quota;
+        [
+            name.clone(),
+            number(*flocks),
+            share(bytes, usage.disk_bytes, quota.disk_bytes),
+            share(number, usage.snapshots, quota.snapshots),
+            share(number, usage.cpus, quota.cpus),
+            share(bytes, usage.memory_bytes, quota.memory_bytes),
+            share(number, usage.jobs, quota.jobs),
+            or_dash(*disk_iops),
+            or_dash(disk_bytes_per_s.map(|rate| bytes(rate.get()) + "/s")),
+        ]
+    };
+    let heads =
+        ["PROJECT", "FLOCKS", "DISK", "SNAPSHOTS", "CPUS", "MEMORY", "JOBS", "IOPS", "THROUGHPUT"];
+    table(heads, projects.iter().map(row))
+}
