@@ -44,10 +44,8 @@ impl Chunk {
 
     /// A frame is used only if it gives the bytes back, since all copies are made from this one.
     pub fn pack(&self) -> Packed {
-        let gives_back = |frame: &[u8]| {
-            let mut bytes = Vec::with_capacity(self.bytes.len());
-            codec::decompress(frame, &mut bytes).is_some() && bytes == self.bytes
-        };
+        let gives_back =
+            |frame: &[u8]| codec::peek(frame, |bytes| bytes == self.bytes) == Some(true);
         let packed = codec::compress(&self.bytes, |frame| {
             if frame.len() < self.bytes.len() && gives_back(frame) {
                 [&[ZSTD], frame].concat()
@@ -97,10 +95,11 @@ impl Packed {
         &self.0
     }
 
-    /// Unpacks and verifies, in bounded memory whatever the bytes are.
+    /// Unpacks and verifies, in bounded memory whatever the bytes are. The chunk shares no
+    /// memory with this, which may be part of a large message.
     pub fn open(&self, want: Fingerprint) -> Result<Chunk, Corrupt> {
         let bytes = match self.0.split_first() {
-            Some((&RAW, _)) => self.0.slice(1..),
+            Some((&RAW, bytes)) => Bytes::copy_from_slice(bytes),
             Some((&ZSTD, frame)) => {
                 let mut bytes = Vec::with_capacity(codec::length(frame).ok_or(Corrupt(want))?);
                 codec::decompress(frame, &mut bytes).ok_or(Corrupt(want))?;
@@ -109,6 +108,18 @@ impl Packed {
             _ => return Err(Corrupt(want)),
         };
         Chunk::verify(want, bytes)
+    }
+
+    /// As [`Self::open`], for a caller that needs only the chunk's length. It allocates nothing.
+    pub fn verify(&self, want: Fingerprint) -> Result<usize, Corrupt> {
+        match self.0.split_first() {
+            Some((&RAW, bytes)) => verify(want, bytes).map(|()| bytes.len()),
+            Some((&ZSTD, frame)) => {
+                let check = |bytes: &[u8]| verify(want, bytes).map(|()| bytes.len());
+                codec::peek(frame, check).ok_or(Corrupt(want))?
+            }
+            _ => Err(Corrupt(want)),
+        }
     }
 
     /// As [`Self::open`], into the start of `out`. Returns the length, which must fit there.
@@ -123,6 +134,12 @@ impl Packed {
         };
         let length = unpack().ok_or(Corrupt(want))?;
         verify(want, &out[..length]).map(|()| length)
+    }
+}
+
+impl From<Bytes> for Packed {
+    fn from(bytes: Bytes) -> Self {
+        Self(bytes)
     }
 }
 

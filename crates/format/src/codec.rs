@@ -14,7 +14,7 @@ const LEVEL: i32 = 1;
 const IDLE_MAX: usize = 32;
 
 static COMPRESSORS: Pool<(Compressor, Vec<u8>)> = Pool(Mutex::new(Vec::new()));
-static DECOMPRESSORS: Pool<Decompressor> = Pool(Mutex::new(Vec::new()));
+static DECOMPRESSORS: Pool<(Decompressor, Vec<u8>)> = Pool(Mutex::new(Vec::new()));
 
 struct Pool<T>(Mutex<Vec<T>>);
 
@@ -51,6 +51,19 @@ pub fn length(frame: &[u8]) -> Option<usize> {
 
 /// Returns the length written, unless the frame is damaged or does not fit.
 pub fn decompress(frame: &[u8], out: &mut (impl WriteBuf + ?Sized)) -> Option<usize> {
-    let new = || Decompressor::new().expect("no dictionary to load");
-    DECOMPRESSORS.with(new, |context| context.decompress_to_buffer(frame, out).ok())
+    DECOMPRESSORS.with(decompressor, |(context, _)| context.decompress_to_buffer(frame, out).ok())
+}
+
+/// Shows `look` a frame's bytes, unless it is damaged or does not declare a chunk's length.
+pub fn peek<R>(frame: &[u8], look: impl FnOnce(&[u8]) -> R) -> Option<R> {
+    let declared = length(frame)?;
+    DECOMPRESSORS.with(decompressor, |(context, bytes)| {
+        bytes.clear();
+        bytes.reserve_exact(CHUNK_BYTES_MAX);
+        (context.decompress_to_buffer(frame, bytes).ok()? == declared).then(|| look(bytes))
+    })
+}
+
+fn decompressor() -> (Decompressor<'static>, Vec<u8>) {
+    (Decompressor::new().expect("no dictionary to load"), Vec::new())
 }

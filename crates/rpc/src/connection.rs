@@ -10,14 +10,18 @@ use arc_swap::ArcSwap;
 use format::Name;
 use parking_lot::Mutex;
 use tokio::io::AsyncRead;
-use tokio::sync::oneshot;
-use tokio_rustls::client::TlsStream;
+use tokio::sync::{Semaphore, oneshot};
 use tokio_util::sync::{CancellationToken, DropGuard};
 
-use crate::frame::{self, Header};
+use crate::frame::{self, Frame, Header, PAYLOAD_BYTES_MAX, Sink};
+use crate::outbox::Outbox;
+use crate::records::Session;
 use crate::tls::{Revoked, Tls};
-use crate::wire::{Meter, Metered, Outbox};
+use crate::wire::{Meter, Metered};
 use crate::{Method, Peer, Release, RpcError, Traffic, quic};
+
+/// Callers wait while this much is queued on a connection.
+const QUEUED_BYTES_MAX: usize = PAYLOAD_BYTES_MAX + (1 << 20);
 
 /// Calls that await a reply's tag and payload. `None` once the connection has ended.
 type Waiting = Mutex<Option<BTreeMap<u32, oneshot::Sender<(u32, Vec<u8>)>>>>;
@@ -30,6 +34,7 @@ struct Inner {
     peer: Name,
     release: Release,
     outbox: Outbox,
+    room: Arc<Semaphore>,
     quic: Arc<quic::Path>,
     waiting: Arc<Waiting>,
     next_call: AtomicU32,
@@ -43,14 +48,13 @@ struct Inner {
 impl Connection {
     pub(crate) fn spawn(
         peer: Name,
-        release: Release,
-        stream: TlsStream<Metered>,
+        session: Session<Metered>,
+        meter: Arc<Meter>,
         closed: CancellationToken,
         shut_out: CancellationToken,
     ) -> Self {
-        let meter = stream.get_ref().0.meter.clone();
-        let (reader, writer) = tokio::io::split(stream);
-        let (outbox, drain) = Outbox::new(writer);
+        let Session { release, reader, sealer, writer, .. } = session;
+        let (outbox, drain) = Outbox::new(sealer, writer);
         let waiting = Arc::new(Mutex::new(Some(BTreeMap::new())));
         tokio::spawn({
             let (waiting, closed) = (waiting.clone(), closed.clone());
@@ -69,6 +73,7 @@ impl Connection {
             peer,
             release,
             outbox,
+            room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)),
             quic: Arc::default(),
             waiting,
             next_call: AtomicU32::new(0),
@@ -93,22 +98,19 @@ impl Connection {
     /// Waits for as long as the connection lasts. Dropping the future forgets the reply, but does
     /// not recall a request that is already queued.
     pub async fn call<M: Method>(&self, request: &M) -> Result<M::Reply, RpcError> {
-        let payload = self.exchange(M::NAME, |call, tag| frame::encode(call, tag, request)).await?;
-        postcard::from_bytes(&payload).map_err(|_| self.refused(M::NAME, "the reply is malformed"))
+        let payload = self.exchange(M::NAME, |call, tag| frame::of(call, tag, request)).await?;
+        frame::decode(payload).map_err(|_| self.refused(M::NAME, "the reply is malformed"))
     }
 
     /// As [`Self::call`], for a relay that has the request already encoded.
     pub async fn call_raw(&self, method: &str, request: &[u8]) -> Result<Vec<u8>, RpcError> {
-        self.exchange(method, |call, tag| {
-            frame::start(call, tag, request.len()).map(|header| [&header, request].concat())
-        })
-        .await
+        self.exchange(method, |call, tag| frame::raw(call, tag, request)).await
     }
 
-    async fn exchange(
+    async fn exchange<W: Fn(&mut Sink)>(
         &self,
         method: &str,
-        encode: impl FnOnce(u32, u32) -> Option<Vec<u8>>,
+        encode: impl FnOnce(u32, u32) -> Option<Frame<W>>,
     ) -> Result<Vec<u8>, RpcError> {
         let Inner { peer, next_call, quic, meter, .. } = &*self.0;
         let refused = |why| self.refused(method, why);
@@ -117,9 +119,10 @@ impl Connection {
         let frame = encode(call, frame::method_tag(method))
             .ok_or_else(|| refused("the request is too large"))?;
         let (tag, payload) = match quic.stream().await {
-            Some(stream) => {
-                stream.exchange(frame, meter).await.map_err(|_| RpcError::Lost(peer.clone()))?
-            }
+            Some(stream) => stream
+                .exchange(frame.to_vec(), meter)
+                .await
+                .map_err(|_| RpcError::Lost(peer.clone()))?,
             None => self.exchange_on_tcp(call, frame).await?,
         };
         match tag {
@@ -137,13 +140,18 @@ impl Connection {
         }
     }
 
-    async fn exchange_on_tcp(&self, call: u32, frame: Vec<u8>) -> Result<(u32, Vec<u8>), RpcError> {
-        let Inner { peer, outbox, waiting, .. } = &*self.0;
+    async fn exchange_on_tcp(
+        &self,
+        call: u32,
+        frame: Frame<impl Fn(&mut Sink)>,
+    ) -> Result<(u32, Vec<u8>), RpcError> {
+        let Inner { peer, outbox, room, waiting, .. } = &*self.0;
         let unsent = || RpcError::Unreachable(format!("{peer}: the connection is closed"));
         let (sender, reply) = oneshot::channel();
         waiting.lock().as_mut().ok_or_else(unsent)?.insert(call, sender);
         let _forget = Forget { waiting, call };
-        if !outbox.send(frame).await {
+        let room = Arc::clone(room).acquire_many_owned(frame.bytes() as u32).await;
+        if !outbox.send(&|sink| frame.write(sink), room.expect("never closed")) {
             return Err(unsent());
         }
         reply.await.map_err(|_| RpcError::Lost(peer.clone()))
@@ -187,6 +195,7 @@ async fn deliver(mut reader: impl AsyncRead + Unpin, waiting: &Waiting) -> io::R
         if let Some(caller) = caller {
             _ = caller.send((header.tag, payload));
         }
+        header.make_way().await;
     }
 }
 

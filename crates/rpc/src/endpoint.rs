@@ -12,7 +12,6 @@ use futures::future::{BoxFuture, Shared};
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use tokio::time::{Instant, timeout, timeout_at};
-use tokio_rustls::TlsConnector;
 use tokio_util::sync::CancellationToken;
 
 use crate::network::LongTcp;
@@ -21,7 +20,7 @@ use crate::tls::{Revoked, Tls};
 use crate::wire::Metered;
 use crate::{
     CertificateError, Connection, Identity, KeyId, Method, Network, Peer, Release, Router,
-    RpcError, Tcp, certificate, quic,
+    RpcError, Tcp, certificate, quic, records,
 };
 
 /// A pooled connection that was silent for this long, and all through a call that timed out, is
@@ -214,16 +213,16 @@ impl Endpoint {
                 let name = ServerName::try_from(certificate::tls_name(&peer.name))
                     .map_err(io::Error::other)?;
                 let stream = Metered::new(network.connect(&peer.address).await?);
-                let stream = TlsConnector::from(tls.client.clone()).connect(name, stream).await?;
-                let session = stream.get_ref().1;
-                revoked.admit(session.peer_certificates())?;
-                Ok((Release::agreed(session.alpn_protocol())?, stream))
+                let meter = Arc::clone(&stream.meter);
+                let session = records::connect(stream, tls.client.clone(), name).await?;
+                revoked.admit(session.chain.as_deref())?;
+                Ok((session, meter))
             };
             match timeout(HANDSHAKE_TIME_MAX, handshake).await {
-                Ok(Ok((release, stream))) => {
+                Ok(Ok((session, meter))) => {
                     let name = peer.name.clone();
-                    let connection = Connection::spawn(name, release, stream, closed, shut_out);
-                    if with_quic && release >= Release::V0_6 {
+                    let connection = Connection::spawn(name, session, meter, closed, shut_out);
+                    if with_quic && connection.release() >= Release::V0_6 {
                         connection.keep_quic(peer, renewed, revoked);
                     }
                     Ok(connection)

@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use format::Name;
 use serde::{Deserialize, Serialize};
 
-use crate::wire::Outbox;
+use crate::reply::Route;
 use crate::{Call, Method, Peer, Release, Router, frame, server};
 
 /// Has the shapes that real requests are made of.
@@ -21,15 +21,15 @@ impl Method for Echo {
 pub fn requests(bytes: &[u8]) {
     let router = Router::new();
     router.handle(|_, echo: Echo| async { echo });
-    let header = frame::start(0, frame::method_tag(Echo::NAME), bytes.len()).unwrap_or_default();
+    let frame = frame::raw(0, frame::method_tag(Echo::NAME), bytes);
+    let frame = frame.map_or_else(Vec::new, |frame| frame.to_vec());
     let runtime = tokio::runtime::Builder::new_current_thread().enable_time().build().unwrap();
-    for input in [bytes, &[&header, bytes].concat()] {
+    for input in [bytes, &frame] {
         let caller = Name::new("caller").unwrap();
         let call = Call::new(caller, None, Release::CURRENT, Default::default());
         runtime.block_on(async {
-            let (outbox, drain) = Outbox::new(tokio::io::sink());
-            tokio::spawn(drain);
-            assert!(server::dispatch(input, outbox, router.clone(), call, || false).await.is_err());
+            let route = || Route::Quic(tokio::sync::oneshot::channel().0);
+            assert!(server::dispatch(input, route, router.clone(), call, || false).await.is_err());
             tokio::task::yield_now().await;
         });
     }

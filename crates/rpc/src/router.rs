@@ -1,7 +1,6 @@
 //! Which function answers which method.
 
 use std::collections::HashMap;
-use std::panic::AssertUnwindSafe;
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
@@ -11,9 +10,9 @@ use futures::future::BoxFuture;
 use parking_lot::RwLock;
 use tokio_util::sync::CancellationToken;
 
-use crate::frame::{self, Header};
+use crate::frame;
 use crate::metrics::WIRE;
-use crate::{Method, Release};
+use crate::{Method, Release, Reply};
 
 /// Where a request came from.
 #[derive(Debug, Clone)]
@@ -46,8 +45,8 @@ impl Call {
     }
 }
 
-/// Takes the call's number and payload, and gives the reply's frame.
-type Handler = Arc<dyn Fn(Call, u32, Vec<u8>) -> BoxFuture<'static, Vec<u8>> + Send + Sync>;
+/// Takes the request's payload.
+type Handler = Arc<dyn Fn(Call, Vec<u8>, Reply<()>) -> BoxFuture<'static, ()> + Send + Sync>;
 
 #[derive(Clone, Default)]
 pub struct Router(Arc<RwLock<HashMap<u32, (&'static str, Handler)>>>);
@@ -66,18 +65,27 @@ impl Router {
         M: Method,
         F: Future<Output = M::Reply> + Send + 'static,
     {
+        self.handle_with_reply(move |call, request, reply| {
+            handler(call, request).map(|message| reply.send(message))
+        });
+    }
+
+    /// As [`Self::handle`], for a handler that ends on another thread. Replying from there saves
+    /// waking this one.
+    pub fn handle_with_reply<M, F>(
+        &self,
+        handler: impl Fn(Call, M, Reply<M::Reply>) -> F + Send + Sync + 'static,
+    ) where
+        M: Method,
+        F: Future<Output = ()> + Send + 'static,
+    {
         let answered = WIRE.answered.get_or_create(&[("method", M::NAME)]).clone();
-        let erased: Handler = Arc::new(move |call, number, payload| {
+        let erased: Handler = Arc::new(move |call, payload, reply| {
             answered.inc();
-            let reply = postcard::from_bytes(&payload).map(|request| handler(call, request));
-            Box::pin(async move {
-                let Ok(reply) = reply else { return frame::refusal(number, frame::MALFORMED) };
-                match AssertUnwindSafe(reply).catch_unwind().await {
-                    Ok(reply) => frame::encode(number, frame::ANSWERED, &reply)
-                        .unwrap_or_else(|| frame::refusal(number, frame::TOO_LARGE)),
-                    Err(_) => frame::refusal(number, frame::FAILED),
-                }
-            })
+            match frame::decode(payload) {
+                Ok(request) => Box::pin(handler(call, request, reply.of())),
+                Err(_) => Box::pin(async { reply.refuse(frame::MALFORMED) }),
+            }
         });
         if let Some((name, _)) =
             self.0.write().insert(frame::method_tag(M::NAME), (M::NAME, erased))
@@ -91,11 +99,11 @@ impl Router {
         self.0.write().clear();
     }
 
-    pub(crate) async fn answer(&self, call: Call, header: Header, payload: Vec<u8>) -> Vec<u8> {
-        let handler = self.0.read().get(&header.tag).map(|(_, handler)| handler.clone());
+    pub(crate) async fn answer(&self, call: Call, tag: u32, payload: Vec<u8>, reply: Reply<()>) {
+        let handler = self.0.read().get(&tag).map(|(_, handler)| handler.clone());
         match handler {
-            Some(handler) => handler(call, header.call, payload).await,
-            None => frame::refusal(header.call, frame::UNKNOWN_METHOD),
+            Some(handler) => handler(call, payload, reply).await,
+            None => reply.refuse(frame::UNKNOWN_METHOD),
         }
     }
 }

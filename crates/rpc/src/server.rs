@@ -8,14 +8,16 @@ use arc_swap::ArcSwap;
 use tokio::io::AsyncRead;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use tokio::time::{sleep, timeout};
-use tokio_rustls::TlsAcceptor;
 use tokio_util::sync::CancellationToken;
 
 use crate::frame::{self, Header, PAYLOAD_BYTES_MAX};
 use crate::metrics::WIRE;
+use crate::outbox::Outbox;
+use crate::records::{self, Session};
+use crate::reply::{Reply, Route};
 use crate::tls::{Revoked, Tls};
-use crate::wire::{Metered, Outbox};
-use crate::{Call, Listener, Release, Router, Stream, certificate};
+use crate::wire::Metered;
+use crate::{Call, Listener, Router, Stream, certificate};
 
 pub(crate) const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
 /// A connection is not read while its unanswered requests add up to this much.
@@ -60,28 +62,23 @@ async fn serve(
     router: Router,
     closed: CancellationToken,
 ) -> io::Result<()> {
-    let handshake = TlsAcceptor::from(tls.server.clone()).accept(Metered::new(stream));
-    let stream = timeout(HANDSHAKE_TIME_MAX, handshake).await??;
-    let session = stream.get_ref().1;
-    let (caller, key) = certificate::holder(session.peer_certificates())?;
-    let call = Call::new(
-        caller,
-        tls.authority_of(session.peer_certificates()),
-        Release::agreed(session.alpn_protocol())?,
-        closed,
-    );
-    let (reader, writer) = tokio::io::split(stream);
-    let (outbox, drain) = Outbox::new(writer);
+    let handshake = records::accept(Metered::new(stream), tls.server.clone());
+    let Session { chain, release, reader, sealer, writer } =
+        timeout(HANDSHAKE_TIME_MAX, handshake).await??;
+    let (caller, key) = certificate::holder(chain.as_deref())?;
+    let call = Call::new(caller, tls.authority_of(chain.as_deref()), release, closed);
+    let (outbox, drain) = Outbox::new(sealer, writer);
+    let route = || Route::Tcp(outbox.clone());
     tokio::select! {
         biased;
         ended = drain => ended,
-        ended = dispatch(reader, outbox, router, call, || revoked.includes(&key)) => ended,
+        ended = dispatch(reader, route, router, call, || revoked.includes(&key)) => ended,
     }
 }
 
 pub(crate) async fn dispatch(
     mut reader: impl AsyncRead + Unpin,
-    outbox: Outbox,
+    route: impl Fn() -> Route,
     router: Router,
     call: Call,
     is_revoked: impl Fn() -> bool,
@@ -89,12 +86,9 @@ pub(crate) async fn dispatch(
     let unanswered = Unanswered::default();
     loop {
         let request = unanswered.read(&mut reader).await?;
-        let answer = request.answer(router.clone(), call.clone(), is_revoked());
-        let outbox = outbox.clone();
-        tokio::spawn(async move {
-            let (reply, _room) = answer.await;
-            outbox.send(reply).await
-        });
+        let header = request.header;
+        tokio::spawn(request.answer(route(), router.clone(), call.clone(), is_revoked()));
+        header.make_way().await;
     }
 }
 
@@ -125,18 +119,14 @@ pub(crate) struct Request {
 }
 
 impl Request {
-    /// The reply's frame, and the request's room, to be kept until that is queued. Revocation is
-    /// judged for each request, so that it reaches open connections and the caller learns the cause.
-    pub async fn answer(
-        self,
-        router: Router,
-        call: Call,
-        revoked: bool,
-    ) -> (Vec<u8>, OwnedSemaphorePermit) {
+    /// Revocation is judged for each request, so that it reaches open connections and the caller
+    /// learns the cause.
+    pub async fn answer(self, route: Route, router: Router, call: Call, revoked: bool) {
+        let reply = Reply::new(self.header.call, route, self.room);
         if revoked {
-            return (frame::refusal(self.header.call, frame::REVOKED), self.room);
+            return reply.refuse(frame::REVOKED);
         }
         WIRE.requests.inc();
-        (router.answer(call, self.header, self.payload).await, self.room)
+        router.answer(call, self.header.tag, self.payload, reply).await
     }
 }

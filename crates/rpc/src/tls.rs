@@ -82,6 +82,7 @@ impl Tls {
             .with_root_certificates(roots.clone())
             .with_client_auth_cert(chain.clone(), key.clone_key())?;
         client.alpn_protocols = Release::protocols();
+        client.enable_secret_extraction = true;
         client.resumption = rustls::client::Resumption::disabled();
 
         let verifier =
@@ -91,6 +92,7 @@ impl Tls {
             .with_client_cert_verifier(verifier)
             .with_single_cert(chain, key)?;
         server.alpn_protocols = Release::protocols();
+        server.enable_secret_extraction = true;
         server.send_tls13_tickets = 0;
 
         Ok(Self {

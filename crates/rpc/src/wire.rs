@@ -1,4 +1,4 @@
-//! What both ends of a connection share: counting its bytes, and queueing its frames.
+//! Counts a connection's bytes.
 
 use std::io;
 use std::pin::Pin;
@@ -7,18 +7,11 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::task::{Context, Poll, ready};
 use std::time::Duration;
 
-use tokio::io::{AsyncRead, AsyncWrite, AsyncWriteExt, ReadBuf};
-use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
+use tokio::io::{AsyncRead, AsyncWrite, ReadBuf};
 use tokio::time::Instant;
 
 use crate::Stream;
-use crate::frame::PAYLOAD_BYTES_MAX;
 use crate::metrics::WIRE;
-
-/// Senders wait while this much is queued on a connection.
-const QUEUED_BYTES_MAX: usize = PAYLOAD_BYTES_MAX + (1 << 20);
-/// Small frames that are queued together leave in one write of up to this size.
-const COALESCED_BYTES_MAX: usize = 64 << 10;
 
 /// Bytes on the wire, TLS included.
 #[derive(Debug, Clone, Copy, Default, PartialEq, Eq)]
@@ -68,11 +61,6 @@ impl Metered {
         let meter = Meter { opened: Instant::now(), sent, received, heard_after_us };
         Self { stream, meter: Arc::new(meter) }
     }
-
-    fn count_sent(&self, written: io::Result<usize>) -> Poll<io::Result<usize>> {
-        self.meter.count_sent(*written.as_ref().unwrap_or(&0));
-        Poll::Ready(written)
-    }
 }
 
 impl Drop for Metered {
@@ -100,21 +88,9 @@ impl AsyncWrite for Metered {
         cx: &mut Context<'_>,
         bytes: &[u8],
     ) -> Poll<io::Result<usize>> {
-        let written = ready!(Pin::new(&mut self.stream).poll_write(cx, bytes));
-        self.count_sent(written)
-    }
-
-    fn poll_write_vectored(
-        mut self: Pin<&mut Self>,
-        cx: &mut Context<'_>,
-        slices: &[io::IoSlice<'_>],
-    ) -> Poll<io::Result<usize>> {
-        let written = ready!(Pin::new(&mut self.stream).poll_write_vectored(cx, slices));
-        self.count_sent(written)
-    }
-
-    fn is_write_vectored(&self) -> bool {
-        self.stream.is_write_vectored()
+        let written = ready!(Pin::new(&mut self.stream).poll_write(cx, bytes))?;
+        self.meter.count_sent(written);
+        Poll::Ready(Ok(written))
     }
 
     fn poll_flush(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
@@ -123,47 +99,5 @@ impl AsyncWrite for Metered {
 
     fn poll_shutdown(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<io::Result<()>> {
         Pin::new(&mut self.stream).poll_shutdown(cx)
-    }
-}
-
-type Queued = (Vec<u8>, OwnedSemaphorePermit);
-
-/// Frames waiting to be written, bounded in bytes. A frame is queued whole or not at all, so a
-/// sender may be dropped at any point.
-#[derive(Clone)]
-pub(crate) struct Outbox {
-    frames: mpsc::UnboundedSender<Queued>,
-    room: Arc<Semaphore>,
-}
-
-impl Outbox {
-    /// The queue, and the future that writes it to `stream` until that fails.
-    pub fn new(
-        mut stream: impl AsyncWrite + Unpin,
-    ) -> (Self, impl Future<Output = io::Result<()>>) {
-        let (frames, mut queue) = mpsc::unbounded_channel::<Queued>();
-        let drain = async move {
-            while let Some((mut bytes, _room)) = queue.recv().await {
-                while bytes.len() < COALESCED_BYTES_MAX
-                    && let Ok((next, _room)) = queue.try_recv()
-                {
-                    if next.len() < COALESCED_BYTES_MAX {
-                        bytes.extend_from_slice(&next);
-                    } else {
-                        stream.write_all(&std::mem::replace(&mut bytes, next)).await?;
-                    }
-                }
-                stream.write_all(&bytes).await?;
-                stream.flush().await?;
-            }
-            Ok(())
-        };
-        (Self { frames, room: Arc::new(Semaphore::new(QUEUED_BYTES_MAX)) }, drain)
-    }
-
-    /// False if the connection has ended.
-    pub async fn send(&self, frame: Vec<u8>) -> bool {
-        let room = self.room.clone().acquire_many_owned(frame.len() as u32).await;
-        self.frames.send((frame, room.expect("never closed"))).is_ok()
     }
 }

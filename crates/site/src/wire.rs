@@ -49,7 +49,7 @@ pub(crate) enum Question {
     Read,
     /// Read and hash the copy, and discard it if it is bad.
     Check,
-    Put(u64, Packed),
+    Put(u64, #[serde(deserialize_with = "rpc::in_place")] Packed),
     Have(u64),
     Seal(u64),
     Sealed(u64),
@@ -86,7 +86,7 @@ impl Question {
 
 #[derive(Debug, PartialEq, Serialize, Deserialize)]
 pub(crate) enum Answer {
-    Bytes(Packed),
+    Bytes(#[serde(deserialize_with = "rpc::in_place")] Packed),
     Yes,
     /// The node has caught up on this partition, and lacks it.
     No,

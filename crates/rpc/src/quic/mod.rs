@@ -15,12 +15,14 @@ use quinn::crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig};
 use quinn::{RecvStream, SendStream, TransportConfig};
 use rustls::pki_types::CertificateDer;
 use socket2::SockRef;
+use tokio::sync::oneshot;
 use tokio::time::{sleep, timeout};
 use tokio_util::sync::CancellationToken;
 
 use crate::frame::{HEADER_BYTES, Header};
 use crate::metrics::WIRE;
 use crate::network::{KEEPALIVE_AFTER, SILENCE_MAX, resolve};
+use crate::reply::Route;
 use crate::server::{HANDSHAKE_TIME_MAX, Unanswered};
 use crate::tls::{Revoked, Tls};
 use crate::wire::Meter;
@@ -160,7 +162,9 @@ async fn serve(
         let is_revoked = revoked.includes(&key);
         tokio::spawn(async move {
             let request = unanswered.read(&mut receive).await?;
-            let (reply, _room) = request.answer(router, call, is_revoked).await;
+            let (route, reply) = oneshot::channel();
+            request.answer(Route::Quic(route), router, call, is_revoked).await;
+            let (reply, _room) = reply.await.map_err(io::Error::other)?;
             WIRE.sent.inc_by(reply.len() as u64);
             io::Result::Ok(send.write_chunk(reply.into()).await?)
         });

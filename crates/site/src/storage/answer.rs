@@ -6,7 +6,7 @@ use std::time::{Duration, Instant};
 use format::{Fingerprint, Name, Packed};
 use rpc::Call;
 use store::Entry;
-use tokio::sync::Semaphore;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 
 use super::Service;
 use crate::layout::Partition;
@@ -25,18 +25,33 @@ const OTHER_THREADS: usize = 32;
 /// How long a report waits for live peers to acknowledge recent writes.
 const FLUSH_WAIT: Duration = Duration::from_secs(2);
 
+pub(super) type Answers = (Version, Vec<Answer>);
+
 pub(super) struct Turns {
-    bulk_reads: Semaphore,
-    guest_reads: Semaphore,
-    bulk_changes: Semaphore,
-    guest_changes: Semaphore,
+    bulk_reads: Arc<Semaphore>,
+    guest_reads: Arc<Semaphore>,
+    bulk_changes: Arc<Semaphore>,
+    guest_changes: Arc<Semaphore>,
 }
 
 impl Default for Turns {
     fn default() -> Self {
+        let threads = [BULK_READ_THREADS, OTHER_THREADS, OTHER_THREADS, OTHER_THREADS];
         let [bulk_reads, guest_reads, bulk_changes, guest_changes] =
-            [BULK_READ_THREADS, OTHER_THREADS, OTHER_THREADS, OTHER_THREADS].map(Semaphore::new);
+            threads.map(Semaphore::new).map(Arc::new);
         Self { bulk_reads, guest_reads, bulk_changes, guest_changes }
+    }
+}
+
+impl Turns {
+    async fn take(&self, urgent: bool, is_reading: bool) -> OwnedSemaphorePermit {
+        let turns = match (urgent, is_reading) {
+            (false, true) => &self.bulk_reads,
+            (true, true) => &self.guest_reads,
+            (false, false) => &self.bulk_changes,
+            (true, false) => &self.guest_changes,
+        };
+        Arc::clone(turns).acquire_owned().await.expect("never closed")
     }
 }
 
@@ -46,12 +61,16 @@ impl Service {
         self: Arc<Self>,
         call: Call,
         AskClaiming(mut ask): AskClaiming,
-    ) -> (Version, Vec<Answer>) {
+        reply: impl FnOnce(Answers) + Send + 'static,
+    ) {
         let settled = self.settle_claims(&call, &ask.questions);
         count(&Vec::from_iter(ask.questions.extract_if(.., |(_, asked)| asked.is_about_claims())));
-        let (version, rest) = self.answer(call, ask).await;
-        let mut rest = rest.into_iter();
-        (version, settled.into_iter().filter_map(|answer| answer.or_else(|| rest.next())).collect())
+        let merge = move |(version, rest): Answers| {
+            let mut rest = rest.into_iter();
+            let answers = settled.into_iter().filter_map(|answer| answer.or_else(|| rest.next()));
+            reply((version, answers.collect()))
+        };
+        self.answer(ask, merge).await
     }
 
     /// None for each question that is not about claims.
@@ -82,7 +101,12 @@ impl Service {
         questions.iter().map(settle).collect()
     }
 
-    pub(super) async fn answer(self: Arc<Self>, _: Call, ask: Ask) -> (Version, Vec<Answer>) {
+    /// Where one thread does the disk's work, it also replies. A small call costs mostly wake-ups.
+    pub(super) async fn answer(
+        self: Arc<Self>,
+        ask: Ask,
+        reply: impl FnOnce(Answers) + Send + 'static,
+    ) {
         let Ask { version, urgent, questions } = ask;
         self.raise(version);
         count(&questions);
@@ -96,7 +120,7 @@ impl Service {
             || (reads != 0 && reads != questions.len())
         {
             // No client sends such a batch, unless empty, and one that did would take this for a failure.
-            return (self.version(), Vec::new());
+            return reply((self.version(), Vec::new()));
         }
         if urgent && questions.iter().all(|(_, question)| !matches!(question, Question::Put(..))) {
             self.copier.note_guest();
@@ -104,23 +128,41 @@ impl Service {
         // Whether "no" counts is judged before the look-up too, or a catch-up could finish in between.
         let ids: Vec<Fingerprint> = questions.iter().map(|(id, _)| *id).collect();
         let sure_before = self.sure_of(&ids);
+        let finish =
+            move |service: &Self, answers| reply(service.judge(&ids, sure_before, answers));
 
-        let mut answers = if reads == 0 {
-            let _turn = if urgent { &self.turns.guest_changes } else { &self.turns.bulk_changes }
-                .acquire()
-                .await;
-            self.on_disk_for(urgent, move |service| service.change(&questions)).await
-        } else {
-            let parts: Vec<_> = questions
-                .chunks(READS_PER_THREAD)
-                .map(|part| self.read_in_turn(urgent, part.to_vec()))
-                .collect();
-            futures::future::join_all(parts).await.into_iter().flatten().collect()
+        if reads > READS_PER_THREAD {
+            let read = async |part: Vec<_>| {
+                let _turn = self.turns.take(urgent, true).await;
+                self.on_disk_for(urgent, move |service| service.read(&part)).await
+            };
+            let parts = questions.chunks(READS_PER_THREAD).map(<[_]>::to_vec).map(read);
+            let parts = futures::future::join_all(Vec::from_iter(parts)).await;
+            return finish(&self, parts.into_iter().flatten().collect());
+        }
+        let turn = self.turns.take(urgent, reads > 0).await;
+        let work = move |service: &Self| {
+            let _turn = turn;
+            if reads > 0 { service.read(&questions) } else { service.change(&questions) }
         };
+        if self.makes_way(urgent) {
+            // A thread of low priority must not hold the connection's lock.
+            finish(&self, self.on_disk_for(urgent, work).await);
+        } else {
+            rpc::spawn_blocking(move || finish(&self, work(&self)));
+        }
+    }
 
+    /// Withdraws each "no" that does not count.
+    fn judge(
+        &self,
+        ids: &[Fingerprint],
+        sure_before: Vec<bool>,
+        mut answers: Vec<Answer>,
+    ) -> Answers {
         if answers.iter().any(|answer| matches!(answer, Answer::No)) {
             self.collect_damage();
-            let sure = sure_before.into_iter().zip(self.sure_of(&ids));
+            let sure = sure_before.into_iter().zip(self.sure_of(ids));
             for (answer, (before, after)) in answers.iter_mut().zip(sure) {
                 if matches!(answer, Answer::No) && !(before && after) {
                     *answer = Answer::Unsure;
@@ -153,23 +195,17 @@ impl Service {
         }
     }
 
-    async fn read_in_turn(
-        self: &Arc<Self>,
-        urgent: bool,
-        questions: Vec<(Fingerprint, Question)>,
-    ) -> Vec<Answer> {
-        let _turn =
-            if urgent { &self.turns.guest_reads } else { &self.turns.bulk_reads }.acquire().await;
-        self.on_disk_for(urgent, move |service| service.read(&questions)).await
+    /// While guests are asking, bulk gets the processor time that they leave.
+    fn makes_way(&self, urgent: bool) -> bool {
+        !urgent && self.copier.has_guests()
     }
 
-    /// While guests are asking, bulk gets the processor time that they leave.
     async fn on_disk_for<T: Send + 'static>(
         self: &Arc<Self>,
         urgent: bool,
         work: impl FnOnce(&Self) -> T + Send + 'static,
     ) -> T {
-        if urgent || !self.copier.has_guests() {
+        if !self.makes_way(urgent) {
             return self.on_disk(work).await;
         }
         let service = Arc::clone(self);
@@ -187,7 +223,7 @@ impl Service {
                 METRICS.served_bytes.inc_by(packed.bytes().len() as u64);
                 Ok(Answer::Bytes(packed))
             }
-            (Some(packed), _) if packed.open(*id).is_ok() => Ok(Answer::Yes),
+            (Some(packed), _) if packed.verify(*id).is_ok() => Ok(Answer::Yes),
             (Some(_), _) => self.store.discard(&[*id]).map(|()| Answer::No),
         };
         questions

@@ -27,7 +27,7 @@ use self::copy::Copier;
 use crate::Site;
 use crate::layout::Partition;
 use crate::plan::Settings;
-use crate::wire::Version;
+use crate::wire::{Ask, AskClaiming, Version};
 
 /// An empty file, made when a node first catches up. Without it the disk may be a wiped one.
 pub const CAUGHT_UP_FILE: &str = "caught-up";
@@ -116,8 +116,14 @@ pub fn serve_with(
         turns: Turns::default(),
         last_error: Mutex::new(None),
     });
-    service.route(router, Service::answer);
-    service.route(router, Service::answer_claiming);
+    let answering = Arc::clone(&service);
+    router.handle_with_reply(move |_, ask: Ask, reply| {
+        Arc::clone(&answering).answer(ask, |answers| reply.send(answers))
+    });
+    let answering = Arc::clone(&service);
+    router.handle_with_reply(move |call, ask: AskClaiming, reply| {
+        Arc::clone(&answering).answer_claiming(call, ask, |answers| reply.send(answers))
+    });
     service.route(router, Service::inspect);
     service.route(router, Service::is_in_step);
     service.route(router, Service::compare);
@@ -158,20 +164,10 @@ impl Storage {
 #[cfg(test)]
 impl Storage {
     /// Lets a test put its own handler in front of the real one.
-    pub(crate) async fn answer(
-        self,
-        call: Call,
-        ask: crate::wire::Ask,
-    ) -> (Version, Vec<crate::wire::Answer>) {
-        self.0.answer(call, ask).await
-    }
-
-    pub(crate) async fn answer_claiming(
-        self,
-        call: Call,
-        ask: crate::wire::Ask,
-    ) -> (Version, Vec<crate::wire::Answer>) {
-        self.0.answer_claiming(call, crate::wire::AskClaiming(ask)).await
+    pub(crate) async fn answer(self, call: Call, ask: Ask) -> answer::Answers {
+        let (reply, answers) = tokio::sync::oneshot::channel();
+        self.0.answer_claiming(call, AskClaiming(ask), |answers| _ = reply.send(answers)).await;
+        answers.await.expect("every call is answered")
     }
 }
 

@@ -42,13 +42,13 @@ async fn a_chunk_stored_between_the_look_up_and_the_claim_is_not_granted() {
             let (storage, looked, mut open) = (storage.clone(), looked.clone(), open.subscribe());
             async move {
                 if call.caller.as_str() != "slow" || *open.borrow() {
-                    return storage.answer_claiming(call, ask).await;
+                    return storage.answer(call, ask).await;
                 }
                 let look = Ask { questions: ask.questions.split_off(1), ..ask };
                 looked.send_modify(|count| *count += look.questions.len());
                 let (_, stale) = storage.clone().answer(call.clone(), look).await;
                 open.wait_for(|&open| open).await.unwrap();
-                let (version, mut answers) = storage.answer_claiming(call, ask).await;
+                let (version, mut answers) = storage.answer(call, ask).await;
                 answers.extend(stale);
                 (version, answers)
             }
