@@ -4,7 +4,6 @@ use format::Name;
 use host::Mode;
 
 use super::answer::{obstacle, other_lineage};
-use super::require_movable;
 use super::room;
 use super::wire::{Body, Letter, TrialMove};
 use crate::flocks::optional_name;
@@ -29,7 +28,7 @@ impl Flocks {
             crate::mend::require_undamaged(&tx, key, snapshot.as_ref()).await?;
             self.require_room(&tx, project, Usage::JOB).await?;
             if is_move {
-                require_movable(&flock)?;
+                self.require_movable(&tx, &flock).await?;
             }
             if live {
                 super::live::require_running(&flock)?;

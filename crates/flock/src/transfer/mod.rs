@@ -40,7 +40,7 @@ use crate::flocks::{Once, optional_name};
 use crate::handover::{Ask, Departure};
 use crate::records::{Flock, Halt, Job, Key, Live, Move, Outcome, Outgoing, Step};
 use crate::runner::interrupt;
-use crate::{CopyRequest, Error, Flocks, JobView, MoveRequest, Result, When};
+use crate::{CopyRequest, Error, Flocks, JobView, MoveRequest, Result, Usage, When};
 
 const LIVE_PAUSE_DEFAULT: Duration = Duration::from_secs(1);
 
@@ -119,7 +119,7 @@ impl Flocks {
                 self.require_destination(&tx, to),
                 crate::mend::require_undamaged(&tx, key, None)
             )?;
-            require_movable(&flock)?;
+            self.require_movable(&tx, &flock).await?;
             if plan.live.is_some() {
                 live::require_running(&flock)?;
             }
@@ -153,6 +153,21 @@ impl Flocks {
         Job::new(&self.name, flock, task)
     }
 
+    async fn require_movable(&self, tx: &Txn, flock: &Flock) -> Result<()> {
+        flock.live()?;
+        if let Some(other) = &flock.moving {
+            return Err(Error::Conflict(format!(
+                "job {other} is already moving {}; wait for it, or cancel it",
+                flock.key
+            )));
+        }
+        // A flock may leave whatever its quota, but moves that fail must not pile snapshots up.
+        if flock.snapshots.iter().any(|entry| entry.interim_of.is_some()) {
+            self.require_room(tx, &flock.key.project, Usage::SNAPSHOT).await?;
+        }
+        Ok(())
+    }
+
     pub(crate) async fn require_destination(&self, tx: &Txn, to: &Name) -> Result<()> {
         if *to == self.name {
             return Err(Error::Invalid(format!(
@@ -182,17 +197,6 @@ fn require_coherent(plan: &Move) -> Result<()> {
         _ => return Ok(()),
     };
     Err(Error::Invalid(fault.into()))
-}
-
-fn require_movable(flock: &Flock) -> Result<()> {
-    flock.live()?;
-    match &flock.moving {
-        None => Ok(()),
-        Some(other) => Err(Error::Conflict(format!(
-            "job {other} is already moving {}; wait for it, or cancel it",
-            flock.key
-        ))),
-    }
 }
 
 /// Cancels a job at its source. The destination is asked first wherever it could object.

@@ -103,7 +103,7 @@ async fn begin(runner: &Runner, moving: Option<&Move>) -> Result<()> {
         job.unlock(&tx, Some(&mut flock));
         job.save(&tx);
         flock.save(&tx);
-        // A flock may always move away.
+        // A move was checked when it was queued.
         if moving.is_none() {
             runner.flocks.enforce_quota(&tx).await?;
         }

@@ -91,6 +91,14 @@ async fn a_destination_refuses_before_guests_stop_or_not_at_all() -> Result<()> 
     }
     assert_eq!(served(lab, "show east:shop").await?, uris, "it was never stopped");
 
+    // A failed move leaves the snapshot that it was sending, which the next one counts.
+    run(lab, "project set west default --cpus 0").await?;
+    run(lab, "project set east default --snapshots 0").await?;
+    for cause in ["at site west on CPUs", "at site east on snapshots"] {
+        refused(lab, "move east:shop west --when complete", cause).await?;
+    }
+    run(lab, "project set east default --snapshots none").await?;
+
     // With its queue held, the move has been admitted and waits.
     run(lab, "project set west default --cpus 1").await?;
     run(lab, "project set east default --jobs 1").await?;
