@@ -17,6 +17,8 @@ pub trait Exports: Sync {
 ///
 /// Each call is first polled on the connection's own task, so one that needs no waiting costs no
 /// task switch. `read` and `block_status` are dropped if the client leaves; the rest always finish.
+///
+/// The defaults suit a disk that takes no writes. One that does must also implement `flush`.
 pub trait Export: Send + Sync + 'static {
     fn size(&self) -> u64;
 
@@ -32,28 +34,36 @@ pub trait Export: Send + Sync + 'static {
     /// `data` owns an allocation of exactly its own size, so keeping it pins nothing else.
     fn write(
         &self,
-        offset: u64,
-        data: Bytes,
-        fua: bool,
-    ) -> impl Future<Output = Result<(), Errno>> + Send;
+        _offset: u64,
+        _data: Bytes,
+        _fua: bool,
+    ) -> impl Future<Output = Result<(), Errno>> + Send {
+        async { Err(Errno::IO) }
+    }
 
     /// Serves both TRIM and WRITE_ZEROES.
     fn zero(
         &self,
-        offset: u64,
-        len: u32,
-        fua: bool,
-    ) -> impl Future<Output = Result<(), Errno>> + Send;
+        _offset: u64,
+        _len: u32,
+        _fua: bool,
+    ) -> impl Future<Output = Result<(), Errno>> + Send {
+        async { Err(Errno::IO) }
+    }
 
     /// Must cover every change acknowledged on any connection to this disk.
-    fn flush(&self) -> impl Future<Output = Result<(), Errno>> + Send;
+    fn flush(&self) -> impl Future<Output = Result<(), Errno>> + Send {
+        async { Ok(()) }
+    }
 
     /// Consecutive extents from `offset`. They may stop short of `len`.
     fn block_status(
         &self,
-        offset: u64,
+        _offset: u64,
         len: u32,
-    ) -> impl Future<Output = Result<Vec<Extent>, Errno>> + Send;
+    ) -> impl Future<Output = Result<Vec<Extent>, Errno>> + Send {
+        async move { Ok(vec![Extent { len, zero: false }]) }
+    }
 }
 
 /// Part of the answer to a read.

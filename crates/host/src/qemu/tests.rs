@@ -4,7 +4,7 @@ use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::Bytes;
-use nbd::{Errno, Extent, Piece};
+use nbd::{Errno, Piece};
 use tokio::time::{sleep, timeout};
 
 use super::*;
@@ -43,22 +43,6 @@ impl nbd::Export for Flaky {
         image.resize(SIZE, 0);
         let data = Bytes::from(image).slice(offset as usize..).slice(..len as usize);
         self.mended.load(SeqCst).then(|| vec![Piece::Data(data)]).ok_or(Errno::IO)
-    }
-
-    async fn write(&self, _: u64, _: Bytes, _: bool) -> Result<(), Errno> {
-        Err(Errno::IO)
-    }
-
-    async fn zero(&self, _: u64, _: u32, _: bool) -> Result<(), Errno> {
-        Err(Errno::IO)
-    }
-
-    async fn flush(&self) -> Result<(), Errno> {
-        Ok(())
-    }
-
-    async fn block_status(&self, _: u64, len: u32) -> Result<Vec<Extent>, Errno> {
-        Ok(vec![Extent { len, zero: false }])
     }
 }
 

@@ -10,7 +10,7 @@ use bytes::Bytes;
 use format::{BLOCK_BYTES, SPAN_BLOCKS};
 use futures::{StreamExt, TryStreamExt, stream};
 use lab::synthetic::rng;
-use nbd::{Client, Errno, Extent, Piece};
+use nbd::{Client, Errno, Piece};
 use rand::{Rng, RngExt};
 
 pub const BLOCK: u64 = BLOCK_BYTES as u64;
@@ -178,21 +178,5 @@ impl nbd::Export for Base {
             pieces.push(Piece::Data(bytes));
         }
         Ok(pieces)
-    }
-
-    async fn write(&self, _: u64, _: Bytes, _: bool) -> Result<(), Errno> {
-        Err(Errno::IO)
-    }
-
-    async fn zero(&self, _: u64, _: u32, _: bool) -> Result<(), Errno> {
-        Err(Errno::IO)
-    }
-
-    async fn flush(&self) -> Result<(), Errno> {
-        Ok(())
-    }
-
-    async fn block_status(&self, _: u64, len: u32) -> Result<Vec<Extent>, Errno> {
-        Ok(vec![Extent { len, zero: false }])
     }
 }

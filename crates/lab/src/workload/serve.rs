@@ -4,7 +4,6 @@ use std::io;
 use std::path::Path;
 use std::sync::Arc;
 
-use bytes::Bytes;
 use nbd::{Errno, Extent, Piece};
 use tokio::net::UnixListener;
 use tokio::task::{JoinSet, spawn_blocking};
@@ -51,18 +50,6 @@ impl nbd::Export for Export {
         let image = self.0.clone();
         let bytes = spawn_blocking(move || image.read(offset..offset + u64::from(len))).await;
         Ok(vec![Piece::Data(bytes.map_err(|_| Errno::IO)?.into())])
-    }
-
-    async fn write(&self, _: u64, _: Bytes, _: bool) -> Result<(), Errno> {
-        Err(Errno::IO)
-    }
-
-    async fn zero(&self, _: u64, _: u32, _: bool) -> Result<(), Errno> {
-        Err(Errno::IO)
-    }
-
-    async fn flush(&self) -> Result<(), Errno> {
-        Ok(())
     }
 
     async fn block_status(&self, offset: u64, len: u32) -> Result<Vec<Extent>, Errno> {
