@@ -22,5 +22,5 @@ def total($prefix): [to_entries[] | select(.key | startswith($prefix)) | .value]
   })
 | group_by(.group)[]
 | . as $nodes
-| {group: .[0].group, nodes: length}
+| {group: .[0].group, nodes: length, all_cpu_s: (map(.cpu_s) | add | round)}
   + (.[0] | del(.group) | with_entries(.key as $key | .value = ($nodes | spread(.[$key])) | select(.value != [0, 0])))

@@ -2,25 +2,51 @@
 # A host's start hook that stands in for a hypervisor. It replays a synthetic VM's boot, and sends
 # one line of JSON to the `measure.sh collect` at $COLLECTOR, which is HOST/PORT.
 #
-# With BOOT=usual, as at the source, it replays the boot that is to be recorded. Elsewhere a tenth
-# of the reads differ. A clone named checkPARTofPARTS-NUMBER checks that part of its disks instead,
-# and one named local-NUMBER also boots from a plain file.
+# With BOOT=usual, as at the source, it replays the boot that is to be recorded. Elsewhere it replays
+# another. After the first night, a guest at the source writes that night's changes instead, and then
+# goes on writing. Words in a flock's name choose the rest:
+#
+#   debian            the boots are a real Debian server's, of two nights
+#   local-            also boot from a plain file
+#   kept-             count the scattered writes that the disk holds
+#   checkPARTofPARTS  check that part of the disks
 set -euo pipefail
+here=$(dirname "$0")
 # shellcheck source=bench/sites/worlds.sh
-source "$(dirname "$0")/worlds.sh"
+source "$here/worlds.sh"
 flock=$1 vm=$2 uri=$3
 
-if [[ $flock =~ check([0-9]+)of([0-9]+) ]]; then
-  action=(check --part "${BASH_REMATCH[1]}" --parts "${BASH_REMATCH[2]}")
-elif [[ ${BOOT:-} == usual ]]; then
-  action=(boot)
-else
-  action=(boot --number "$(cksum <<<"$flock" | cut -d' ' -f1)")
-  if [[ $flock == *local-* ]]; then action+=(--local /var/tmp); fi
-fi
-read -ra options < <(world "${flock##*[!0-9]}")
-{
-  line=$(flockshift synth "${options[@]}" "${action[@]}" "$flock" "$vm" "$uri" 2>&1) ||
+report() {
+  local line
+  line=$(flockshift synth "${options[@]}" --night "$night" "$@" "$flock" "$vm" "$uri" 2>&1) ||
     line=$(jq -nc --arg flock "$flock" --arg error "$line" '{$flock, $error}')
-  echo "$line" >"/dev/tcp/$COLLECTOR"
-} &
+  echo "$line" >&3
+}
+
+guest() {
+  local night options usual=() other
+  read -r night <&3
+  read -ra options < <(world "${flock##*[!0-9]}")
+  if [[ $flock == *debian* ]]; then
+    usual=(--trace "$here/../traces/web1-night1.csv") other=(--trace "$here/../traces/web1-night2.csv")
+  else
+    other=(--number "$(cksum <<<"${flock/kept-/}" | cut -d' ' -f1)")
+  fi
+
+  if [[ $flock =~ check([0-9]+)of([0-9]+) ]]; then
+    report check --part "${BASH_REMATCH[1]}" --parts "${BASH_REMATCH[2]}"
+  elif [[ $flock == *kept-* ]]; then
+    report scatter "${other[@]}" --count
+  elif [[ $flock == *local-* ]]; then
+    report boot "${other[@]}" --local /var/tmp
+  elif [[ ${BOOT:-} != usual ]]; then
+    report boot "${other[@]}"
+  elif ((night == 1)); then
+    report boot "${usual[@]}"
+  else
+    report write
+    report scatter "${other[@]}"
+  fi
+}
+
+guest 3<>"/dev/tcp/$COLLECTOR" &

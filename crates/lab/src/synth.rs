@@ -15,8 +15,8 @@ use format::SPAN_BYTES;
 use image::{Begun, Import, Upload, Uploaded};
 use serde_json::{Value, json};
 
-use crate::synthetic::{Image, World};
-use crate::workload::Flock;
+use crate::synthetic::{Image, Read, World};
+use crate::workload::{Flock, writer};
 
 /// Import, boot, write to and check synthetic flocks on real sites. Prints JSON
 #[derive(Debug, clap::Args)]
@@ -86,15 +86,27 @@ enum Command {
     Boot {
         #[command(flatten)]
         disk: Disk,
-        /// Boot 0 is the usual one. Any other differs from it by a tenth
-        #[arg(long, default_value_t = 0)]
-        number: u64,
+        #[command(flatten)]
+        boot: BootOptions,
         /// Also time the same boot from a plain file in this folder
         #[arg(long, value_name = "DIR")]
         local: Option<PathBuf>,
     },
     /// Write what changed since the night before
     Write(Disk),
+    /// Write single blocks all over a disk until it refuses, sparing those that a boot reads
+    Scatter {
+        #[command(flatten)]
+        disk: Disk,
+        #[command(flatten)]
+        boot: BootOptions,
+        /// Writes a second
+        #[arg(long, default_value_t = 100, value_parser = clap::value_parser!(u32).range(1..))]
+        rate: u32,
+        /// Write nothing, and count how many of those writes the disk holds
+        #[arg(long)]
+        count: bool,
+    },
     /// Read and check every byte
     Check {
         #[command(flatten)]
@@ -110,6 +122,25 @@ enum Command {
         #[command(flatten)]
         share: Share,
     },
+}
+
+#[derive(Debug, clap::Args)]
+struct BootOptions {
+    /// Boot 0 is the usual one. Any other differs from it by a tenth
+    #[arg(long, default_value_t = 0)]
+    number: u64,
+    /// Make the reads of a recorded boot instead, such as those in bench/traces
+    #[arg(long, value_name = "FILE", conflicts_with = "number")]
+    trace: Option<PathBuf>,
+}
+
+impl BootOptions {
+    fn reads(&self, image: &Image) -> anyhow::Result<Vec<Read>> {
+        let Some(file) = &self.trace else { return Ok(image.boot(self.number)) };
+        let parse = || anyhow::Ok(Read::parse_trace(&std::fs::read_to_string(file)?)?);
+        let trace = parse().with_context(|| format!("cannot read {}", file.display()))?;
+        Ok(image.recorded_boot(&trace))
+    }
 }
 
 /// One of several equal parts, for work that machines share.
@@ -184,17 +215,35 @@ impl Synth {
                     _ => commit(&import, &flock, upload(&import, &flock, 0, 1).await?).await?,
                 }
             }
-            Command::Boot { disk, number, local } => {
-                let (boot, replayed) =
-                    disk.on(world, night)?.boot_at_once(number, disk.uris()).await?;
+            Command::Boot { disk, boot: options, local } => {
+                let flock = disk.on(world, night)?;
+                let reads = options.reads(&flock.images[0])?;
+                let (boot, replayed) = flock.boot_at_once(|_| reads.clone(), disk.uris()).await?;
                 let local = local.map(|dir| boot.replay_locally(&dir)).transpose()?;
+                // The reads that the usual boot does not make, by their place in `latencies_us`.
+                let unusual = options.trace.is_none().then(|| {
+                    let usual = flock.images[0].boot(0);
+                    Vec::from_iter((0..reads.len()).filter(|at| !usual.contains(&reads[*at])))
+                });
                 json!({
                     "flock": disk.flock,
                     "vm": disk.vm,
                     "running_at": unix_seconds(replayed.ended.elapsed()),
                     "local_boot_s": local.map(|time| time.as_secs_f64()),
                     "latencies_us": Vec::from_iter(replayed.latencies.iter().map(Duration::as_micros)),
+                    "unusual": unusual,
                 })
+            }
+            Command::Scatter { disk, boot, rate, count } => {
+                let image = &disk.on(world, night)?.images[0];
+                let writes = image.scattered_writes(&boot.reads(image)?);
+                let client = nbd::Client::connect(&disk.nbd_uri).await?;
+                let writes = if count {
+                    writer::count_kept(&client, writes).await?
+                } else {
+                    writer::write_until_refused(&client, writes, rate).await
+                };
+                json!({ "flock": disk.flock, "vm": disk.vm, "writes": writes })
             }
             Command::Write(disk) => {
                 let earlier = disk.on(world, night.saturating_sub(1))?;

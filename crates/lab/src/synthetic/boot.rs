@@ -1,6 +1,10 @@
 //! The reads of one boot.
 
+use std::num::ParseIntError;
+use std::ops::Range;
+
 use rand::RngExt;
+use rand::seq::IndexedRandom;
 use serde::{Deserialize, Serialize};
 
 use super::image::{BLOCK, File, Part};
@@ -15,6 +19,8 @@ const LENGTHS: [(u64, f64); 4] = [(1, 0.36), (4, 0.18), (16, 0.11), (64, 0.35)];
 const READS_PER_FILE_MAX: u64 = 6;
 /// The share of the files that each boot opens in place of the usual ones.
 const DRIFT: f64 = 0.1;
+/// Reads of a recorded boot that fall in one region of this size stay neighbours.
+const REGION_BYTES: u64 = 8 << 20;
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Read {
@@ -22,7 +28,36 @@ pub struct Read {
     pub length: u64,
 }
 
+impl Read {
+    /// The reads of a trace, whose lines are: time, `R`, offset, length. Other lines are skipped.
+    pub fn parse_trace(text: &str) -> Result<Vec<Self>, ParseIntError> {
+        let reads = text.lines().filter_map(|line| line.split_once(",R,")?.1.split_once(','));
+        reads
+            .map(|(at, length)| Ok(Self { offset: at.parse()?, length: length.parse()? }))
+            .collect()
+    }
+
+    pub(super) fn blocks(self) -> Range<u64> {
+        self.offset / BLOCK..(self.offset + self.length).div_ceil(BLOCK)
+    }
+}
+
 impl Image {
+    /// A real disk's boot, laid over this one. Each region of that disk gets a fixed place here, in
+    /// the base, the packages or the VM's own data, so two boots differ as the real ones did.
+    pub fn recorded_boot(&self, trace: &[Read]) -> Vec<Read> {
+        let parts = PARTS.map(|(part, share)| (self.bytes_of(part), share));
+        let place = |read: &Read| {
+            let mut rng = rng(&[read.offset / REGION_BYTES]);
+            let (part, _) = parts.choose_weighted(&mut rng, |part| part.1).expect("valid shares");
+            let regions = ((part.end - part.start) / REGION_BYTES).max(1);
+            let start = part.start + rng.random_range(0..regions) * REGION_BYTES;
+            let offset = (start + read.offset % REGION_BYTES).min(self.size() - read.length);
+            Read { offset, ..*read }
+        };
+        trace.iter().map(place).collect()
+    }
+
     /// Boot 0 is the usual one, and about a tenth of any other boot's reads are elsewhere. VMs
     /// that share a base or a package read the same files of it.
     pub fn boot(&self, number: u64) -> Vec<Read> {

@@ -1,12 +1,13 @@
 //! Which file lies where on a synthetic disk.
 
+use std::collections::HashSet;
 use std::ops::Range;
 
 use format::BLOCK_BYTES;
 use rand::RngExt;
 use rand::seq::SliceRandom;
 
-use super::{World, chance, content, mix, rng};
+use super::{Read, World, chance, content, mix, rng};
 
 pub(super) const BLOCK: u64 = BLOCK_BYTES as u64;
 /// File sizes are spread evenly on a log scale, from one block to this many.
@@ -16,8 +17,11 @@ const BASE_OVERWRITTEN: f64 = 0.002;
 /// There are this many times more packages than one VM installs.
 const PACKAGE_CHOICE: u64 = 3;
 const DATABASE_PAGE_BLOCKS: u64 = 2;
+/// A prime above any disk's count of blocks, so that steps of this length visit each block once.
+const SCATTER_BLOCKS: u64 = 2_654_435_761;
 
-#[derive(Debug, Clone, Copy, PartialEq, Eq)]
+/// In their order on the disk.
+#[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Part {
     Base,
     Package,
@@ -74,6 +78,36 @@ impl Image {
     /// Every byte from here on is zero, and none of the blocks before is.
     pub fn data_bytes(&self) -> u64 {
         self.files.last().map_or(0, |file| (file.first_block + file.blocks) * BLOCK)
+    }
+
+    /// No night changes a byte outside this range.
+    pub fn changing(&self) -> Range<u64> {
+        self.bytes_of(Part::Database).start..self.data_bytes()
+    }
+
+    pub(super) fn bytes_of(&self, part: Part) -> Range<u64> {
+        let offset = |index: usize| {
+            self.files.get(index).map_or(self.data_bytes(), |file| file.first_block * BLOCK)
+        };
+        offset(self.files.partition_point(|file| file.part < part))
+            ..offset(self.files.partition_point(|file| file.part <= part))
+    }
+
+    /// A busy guest's writes on this night, as offsets and blocks. They fall all over the first
+    /// night's data, never twice on one block, and on none that `spared` reads.
+    pub fn scattered_writes(
+        &self,
+        spared: &[Read],
+    ) -> impl Iterator<Item = (u64, Vec<u8>)> + use<> {
+        let spared: HashSet<_> = spared.iter().flat_map(|read| read.blocks()).collect();
+        let id = mix(&[self.vm.unwrap_or(0), 5, self.night]);
+        let (blocks, repeats) = (self.bytes_of(Part::Log).start / BLOCK, 1 << self.world.squeeze);
+        let places = (0..blocks).map(move |write| (id % blocks + write * SCATTER_BLOCKS) % blocks);
+        places.filter(move |block| !spared.contains(block)).map(move |block| {
+            let mut bytes = vec![0; BLOCK_BYTES];
+            content::fill(&mut bytes, id, block, 0, repeats);
+            (block * BLOCK, bytes)
+        })
     }
 
     /// The number of the base that this disk was cloned from.

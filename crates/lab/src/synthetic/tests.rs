@@ -63,3 +63,41 @@ fn boots_differ_by_about_a_tenth() {
     assert_eq!(next.len(), 1600);
     assert!((100..220).contains(&new), "{new}");
 }
+
+#[test]
+fn nights_change_nothing_outside_the_changing_range() {
+    let [first, third] = [1, 3].map(|night| world().vm(0, 0, night));
+    let before = 0..third.changing().start;
+    assert!(before.end > first.data_bytes() / 2);
+    assert!(first.read(before.clone()) == third.read(before));
+}
+
+#[test]
+fn recorded_boots_differ_as_the_real_ones_did() {
+    let image = World::new(7, 60_000_000_000).vm(0, 0, 1);
+    let traces = [
+        include_str!("../../../../bench/traces/web1-night1.csv"),
+        include_str!("../../../../bench/traces/web1-night2.csv"),
+    ]
+    .map(|text| Read::parse_trace(text).unwrap());
+    let placed = traces.each_ref().map(|trace| image.recorded_boot(trace));
+    let unforeseen = |[first, second]: &[Vec<Read>; 2]| {
+        let known: HashSet<_> = first.iter().flat_map(|read| read.blocks()).collect();
+        second.iter().filter(|read| !read.blocks().all(|block| known.contains(&block))).count()
+    };
+    assert!(unforeseen(&traces) > 20);
+    assert_eq!(unforeseen(&placed), unforeseen(&traces));
+    let base = image.bytes_of(image::Part::Base);
+    let in_base = placed[1].iter().filter(|read| base.contains(&read.offset)).count();
+    assert!((0.5..0.8).contains(&(in_base as f64 / placed[1].len() as f64)), "{in_base}");
+}
+
+#[test]
+fn scattered_writes_spare_the_boot_and_each_other() {
+    let image = World::new(7, 16 << 20).vm(0, 0, 2);
+    let boot = image.boot(1);
+    let mut taken: HashSet<_> = boot.iter().flat_map(|read| read.blocks()).collect();
+    let writes = Vec::from_iter(image.scattered_writes(&boot));
+    assert!(writes.len() > 1000);
+    assert!(writes.iter().all(|(offset, _)| taken.insert(offset / BLOCK_BYTES as u64)));
+}

@@ -3,6 +3,7 @@
 mod minimum;
 mod replay;
 mod serve;
+pub mod writer;
 
 use std::fmt::Write;
 use std::ops::Range;
@@ -93,8 +94,7 @@ impl Flock {
 
     /// Writes to disks that hold `earlier` the blocks in which this flock differs, and flushes.
     pub async fn write_changes(&self, earlier: &Flock, uris: &[String]) -> anyhow::Result<()> {
-        let data = |image: &Image| 0..image.data_bytes();
-        self.each_piece(uris, data, async |disk, vm, range| {
+        self.each_piece(uris, Image::changing, async |disk, vm, range| {
             let (old, new) = (earlier.images[vm].clone(), self.images[vm].clone());
             let runs = spawn_blocking(move || changed_runs(&old, &new, range)).await?;
             let writes = runs.into_iter().map(|(at, bytes)| disk.write(at, bytes.into(), false));

@@ -31,9 +31,13 @@ pub struct Replayed {
 impl Flock {
     /// See [`crate::synthetic::Image::boot`].
     pub fn boot(&self, number: u64) -> Boot {
+        self.boot_with(|image| image.boot(number))
+    }
+
+    fn boot_with(&self, reads: impl Fn(&Image) -> Vec<Read> + Sync) -> Boot {
         let reads = self.images.par_iter().map(|image| {
             let answer = |read: Read| xxh3_128(&image.read(read.offset..read.offset + read.length));
-            image.boot(number).into_iter().map(|read| (read, answer(read))).collect()
+            reads(image).into_iter().map(|read| (read, answer(read))).collect()
         });
         Boot { flock: self.clone(), reads: reads.collect() }
     }
@@ -42,11 +46,11 @@ impl Flock {
     /// begin at once.
     pub async fn boot_at_once(
         &self,
-        number: u64,
+        reads: impl Fn(&Image) -> Vec<Read> + Sync,
         uris: &[String],
     ) -> anyhow::Result<(Boot, Replayed)> {
-        let heard = self.hear(self.images.iter().map(|image| image.boot(number)), uris).await?;
-        let boot = self.boot(number);
+        let heard = self.hear(self.images.iter().map(|image| reads(image)), uris).await?;
+        let boot = self.boot_with(reads);
         let replayed = boot.check(heard)?;
         Ok((boot, replayed))
     }
