@@ -44,8 +44,18 @@ end of the stream took 12 ms and 136 kB, and `cont` worked afterwards.
 - QEMU dials a disk again only at its next request. For a disk that the guest had not touched since its last move, that was the flush inside `stop`,
   and by then the ending launch took no new connections. Every second move of the Debian guests failed so, and the tests, with one busy disk each, saw nothing.
 
-## Risk
+## From QEMU 9
 
-This leans on an accident of QEMU's accounting. By our recollection of its source, from 9.0 it collects written pages only while *everything* left is under the
-threshold. No round would then end, so a live move from those releases is refused. They should use `switchover-ack` instead, which is not built yet.
-The source of 8.1 leaves the bitmap out of that decision, as 7.2 does.
+The bitmap leans on an accident of QEMU's accounting. The source of 10.0 collects written pages only while *everything* left is under the
+threshold, so no round would ever end. Those releases have `switchover-ack`: QEMU does not finish until the destination says so on the return path, or the guest is paused.
+
+- We never say so. We write the return path's closing message as soon as QEMU connects, which ends its listening thread without an error. Otherwise QEMU would wait for that
+  message before it closed the stream, and the end of the stream is how we know that the devices' state is whole. The parser drops the two commands that open the path.
+- QEMU collects again when less than its threshold is left, and derives that from how fast we read, which between rounds is not at all. `avail-switchover-bandwidth` fixes it at 64 KiB.
+- **Any pause releases this hold,** such as one on a disk error. QEMU would finish, the agent would resume the guest, and the move would later deliver a guest from the past.
+  So the pause first asks whether the migration is still active, and the move fails if not. The bitmap has no such case, which is why 7 and 8 keep it.
+
+Tests move a guest from 7.2 to 10.0 and on between two of 10.0, beside one that has nothing to boot. No release between them was run.
+
+A guest with `cpu_model = "Nehalem"` kept that model at a host whose default is another. A paused guest's clock is stepped through its guest agent, but only if it lags by more than twice
+the agent's round trip: the new time is stale by its way in, and must not set the clock back.

@@ -6,7 +6,7 @@
 # commands the host.
 set -eu
 export LIBVIRT_DEFAULT_URI="${LIBVIRT_DEFAULT_URI:-qemu:///system}"
-template=/etc/flockshift/domains/$1/$2.xml
+template=${FLOCKSHIFT_DOMAINS:-/etc/flockshift/domains}/$1/$2.xml
 name=$(echo "$1/$2" | tr / :)
 shift 2
 
@@ -20,9 +20,11 @@ trap 'rm -r "$work"' EXIT
 libvirt=$(virsh --version)
 if printf '%s\n' 9.2 "$libvirt" | sort -CV; then old=; else old=--no-reconnect; fi
 flockshift libvirt ${old:+"$old"} --disks "$@" >"$work/disks"
-sed -e "s/@NAME@/$name/" -e "/@DISKS@/{r $work/disks" -e 'd}' "$template" >"$work/domain.xml"
+# The QEMU hook has edits and an option of its own.
+sed -e "s/@NAME@/$name/" -e "/@DISKS@/{r $work/disks" -e 'd}' -e "${FLOCKSHIFT_EDITS-}" "$template" \
+  >"$work/domain.xml"
 # The agent reports one line, and virsh gives the cause over several.
-said=$(virsh create --validate "$work/domain.xml" 2>&1) || {
+said=$(virsh create --validate ${FLOCKSHIFT_CREATE:+"$FLOCKSHIFT_CREATE"} "$work/domain.xml" 2>&1) || {
   echo "$said" | paste -s -d ' ' >&2
   exit 1
 }

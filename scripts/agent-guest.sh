@@ -6,7 +6,9 @@ set -euo pipefail
 work=$(mktemp -d)
 trap 'rm -rf "$work"' EXIT
 cd "$work"
-mkdir -p initrd/{bin,modules,run}
+mkdir -p initrd/{bin,sbin,modules,run}
+# Without it, the agent refuses to set the time.
+ln -s /bin/busybox initrd/sbin/hwclock
 kernel=$(apt-cache depends linux-image-cloud-amd64 | awk '/Depends: linux-image/ { print $2 }')
 apt-get -qq -o APT::Sandbox::User="$(id -un)" download "$kernel" qemu-guest-agent >&2
 for deb in ./*.deb; do dpkg-deb -x "$deb" unpacked; done

@@ -15,6 +15,7 @@ put() { install -D -m "$1" "$2" "$root/$3"; }
 install -D -s "$binary" "$root/usr/bin/flockshift"
 put 644 packaging/flockshift.service lib/systemd/system/flockshift.service
 put 755 packaging/libvirt-start.sh usr/share/flockshift/libvirt-start
+put 755 packaging/libvirt-qemu.sh usr/share/flockshift/libvirt-qemu
 put 755 packaging/libvirt-stop.sh usr/share/flockshift/libvirt-stop
 put 644 packaging/alerts.yml usr/share/flockshift/alerts.yml
 put 644 packaging/modules-load.conf usr/lib/modules-load.d/flockshift.conf

@@ -3,8 +3,8 @@
 set -euo pipefail
 
 packages=(build-essential busybox-static bzip2 ca-certificates chromium cpio curl e2fsprogs fio git
-  iproute2 jq libcap2-bin libnbd-bin libvirt-clients libxml2-utils lintian ovmf prometheus python3-venv
-  qemu-system-x86 qemu-utils shellcheck xz-utils zstd)
+  iproute2 jq libcap2-bin libnbd-bin libvirt-clients libvirt-daemon libxml2-utils lintian ovmf
+  prometheus python3-venv qemu-system-x86 qemu-utils shellcheck xz-utils zstd)
 
 as_root() { if ((EUID == 0)); then "$@"; else sudo "$@"; fi; }
 installed() { [[ $(dpkg-query -W -f '${db:Status-Status}' "$1" 2>/dev/null) == installed ]]; }

@@ -26,6 +26,9 @@ pub struct Config {
     pub start_hook: Option<PathBuf>,
     /// Run to shut a `--disks-only` VM down.
     pub stop_hook: Option<PathBuf>,
+    /// Starts and destroys a `--disks-only` VM's QEMU, which the agent then steers and can move live.
+    /// It takes the place of the start and stop hooks.
+    pub qemu_hook: Option<PathBuf>,
     /// Run when a guest has come to this host with its memory, to move its routes.
     pub arrive_hook: Option<PathBuf>,
 }
@@ -42,6 +45,7 @@ impl Default for Config {
             firmware: "/usr/share/OVMF/OVMF_CODE_4M.fd".into(),
             start_hook: None,
             stop_hook: None,
+            qemu_hook: None,
             arrive_hook: None,
         }
     }

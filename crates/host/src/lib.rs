@@ -9,6 +9,7 @@ mod client;
 mod config;
 mod cut;
 mod freeze;
+mod hook;
 mod moving;
 mod paths;
 mod placement;
@@ -21,6 +22,7 @@ mod status;
 pub mod testing;
 mod wire;
 
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -55,4 +57,10 @@ fn handle<S, M, F>(
 fn bind(path: &Path) -> std::io::Result<tokio::net::UnixListener> {
     let _nothing_there = std::fs::remove_file(path);
     tokio::net::UnixListener::bind(path)
+}
+
+/// Another user's hypervisor gets in if the operator opens the run folder to its group.
+fn bind_for_group(path: &Path) -> std::io::Result<tokio::net::UnixListener> {
+    let listener = bind(path)?;
+    std::fs::set_permissions(path, PermissionsExt::from_mode(0o660)).map(|()| listener)
 }

@@ -65,8 +65,7 @@ impl RunDir {
     }
 
     pub fn uri(&self, vm: &Assignment, disk: &Name) -> String {
-        nbd::Uri { address: nbd::Address::Unix(self.socket(vm)), export: disk.to_string() }
-            .to_string()
+        uri(self.socket(vm), disk)
     }
 
     pub fn launch(&self, id: &VmId) -> LaunchDir {
@@ -93,7 +92,26 @@ impl LaunchDir {
         self.0.join("disk.sock")
     }
 
-    /// Carries the guest's memory between QEMU and the agent.
+    /// Says which hook started the guest, if one did.
+    pub fn hook_file(&self) -> PathBuf {
+        self.0.join("hook.json")
+    }
+
+    pub fn is_hooked(&self) -> bool {
+        self.hook_file().exists()
+    }
+
+    /// Where a QEMU that a hook started makes its sockets.
+    pub fn qemus_folder(&self) -> PathBuf {
+        self.0.join("q")
+    }
+
+    /// Where QEMU listens for the memory of a guest that arrives.
+    pub fn incoming_socket(&self) -> PathBuf {
+        if self.is_hooked() { self.qemus_folder().join("ram") } else { self.memory_socket() }
+    }
+
+    /// Where the agent listens for the memory of a guest that leaves.
     pub fn memory_socket(&self) -> PathBuf {
         self.0.join("ram.sock")
     }
@@ -103,7 +121,7 @@ impl LaunchDir {
     }
 
     pub fn qmp_socket(&self) -> PathBuf {
-        self.0.join("qmp.sock")
+        if self.is_hooked() { self.qemus_folder().join("qmp") } else { self.0.join("qmp.sock") }
     }
 
     /// QEMU holds a lock on it for as long as it lives.
@@ -156,6 +174,8 @@ pub enum Mark {
     Started,
     /// Someone else's hypervisor is connected, and will come back after a restart.
     Connected,
+    /// A guest that a hook started has run under this launch, so a pause is its hypervisor's doing.
+    Begun,
     /// The guest came from another host, and has yet to be announced.
     Arrived,
     /// The guest should have gone on from its memory, but that was lost.
@@ -170,6 +190,7 @@ impl Mark {
             Self::Off => "off",
             Self::Started => "started",
             Self::Connected => "connected",
+            Self::Begun => "begun",
             Self::Arrived => "arrived",
             Self::Rebooted => "rebooted",
             Self::Frozen => "frozen",
@@ -187,6 +208,10 @@ pub fn user_dir() -> io::Result<PathBuf> {
 /// The file that receives the serial console of every launch of a VM.
 pub fn console(consoles: &Path, id: &VmId) -> PathBuf {
     consoles.join(format!("{}.log", hash(id.key().as_bytes())))
+}
+
+pub fn uri(socket: PathBuf, disk: &Name) -> String {
+    nbd::Uri { address: nbd::Address::Unix(socket), export: disk.to_string() }.to_string()
 }
 
 pub fn hash(bytes: &[u8]) -> String {

@@ -6,8 +6,9 @@ use crate::stream::{Block, flag, section};
 use crate::{Layout, Malformed, PAGE_BYTES};
 
 const MAGIC: &[u8] = b"QEVM\0\0\0\x03";
-/// Commands that only announce what will not be used: post-copy, and the start of the switch-over.
-const IDLE_COMMANDS: [u16; 2] = [3, 11];
+/// Commands that the destination does without: the return path and its ping, post-copy, and the start
+/// of the switch-over.
+const IDLE_COMMANDS: [u16; 4] = [1, 2, 3, 11];
 
 /// The flags of a record about a block dirty bitmap.
 mod bitmap {

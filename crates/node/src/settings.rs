@@ -67,6 +67,9 @@ pub struct Options {
     /// What a host runs, with FLOCK VM URI..., to shut a --disks-only VM down
     #[arg(long, value_name = "PROGRAM")]
     pub stop_hook: Option<PathBuf>,
+    /// What a host runs in place of those two, to start a --disks-only VM's QEMU so that it can move live
+    #[arg(long, value_name = "PROGRAM", conflicts_with_all = ["start_hook", "stop_hook"])]
+    pub qemu_hook: Option<PathBuf>,
 }
 
 fn role(text: &str) -> Result<Role, serde_json::Error> {
@@ -133,6 +136,7 @@ impl Options {
         host.run_dir = absolute(self.run_dir)?.or(host.run_dir);
         host.start_hook = absolute(self.start_hook)?.or(host.start_hook);
         host.stop_hook = absolute(self.stop_hook)?.or(host.stop_hook);
+        host.qemu_hook = absolute(self.qemu_hook)?.or(host.qemu_hook);
         let settings = Settings {
             site,
             name: self.name,

@@ -22,7 +22,7 @@ impl Flocks {
     /// Starts a job for each flock with guests that `host` runs, unless it has one.
     pub async fn evacuate(&self, host: &Name) -> Result<()> {
         let all = self.catalog().list::<Assignment>("").await?.into_iter().map(|(_, vm)| vm);
-        let here = all.filter(|vm| vm.host == *host && vm.mode != Mode::DisksOnly);
+        let here = all.filter(|vm| vm.host == *host);
         for path in &BTreeSet::from_iter(here.map(|vm| vm.flock)) {
             let begin = |tx: Txn| async move {
                 let Some(flock) = tx.get::<Flock>(path).await? else { return Ok(()) };

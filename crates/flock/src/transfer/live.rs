@@ -26,12 +26,8 @@ type Sent = Job<Outgoing>;
 type Received = Job<Incoming>;
 
 pub fn require_running(flock: &Flock) -> Result<()> {
-    let fault = match flock.mode() {
-        Some(Mode::Qemu { .. }) => return Ok(()),
-        Some(Mode::DisksOnly) => "runs under another hypervisor",
-        None => "is stopped",
-    };
-    Err(Error::Conflict(format!("{} {fault}; move it without --live", flock.key)))
+    let stopped = || Error::Conflict(format!("{} is stopped; move it without --live", flock.key));
+    flock.mode().map(drop).ok_or_else(stopped)
 }
 
 /// [`Step::Copying`]: sends memory while the guests run, until the rest would fit in the pause.
@@ -126,7 +122,7 @@ pub async fn prepare(
             return Ok(berths);
         }
         let (flock, cargo) = tokio::try_join!(job.load_flock(&tx), job.cargo(&tx))?;
-        let network = !cargo.isolated;
+        let network = !cargo.isolated && !job.task.disks_only;
         let specs = vms::as_run(&tx, &flock, Mode::Qemu { network }, cargo.description.specs());
         let specs = specs.await?;
         let hosts = flocks.hosts.choose_with_room(&specs, &flock.hosts, None).await?;

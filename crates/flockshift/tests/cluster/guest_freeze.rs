@@ -1,15 +1,11 @@
 //! Snapshots of a real Linux guest that its own QEMU guest agent has frozen.
 
-use std::io::Write;
-use std::path::Path;
-use std::process::Command;
-
 use anyhow::{Result, ensure};
 use lab::harness::{Lab, PATIENCE, text};
 use lab::wait::until;
 
 use crate::flock_support::{field, refused, run, snapshots};
-use crate::guest_move::{describe_tiny, writes};
+use crate::guest_move::{add_agent, describe_tiny, writes};
 use crate::user::{export, small_lab};
 
 /// Whether the snapshot's ext4 has its flag `needs_recovery`, which a freeze or an unmount clears.
@@ -33,13 +29,7 @@ async fn writes_on(lab: &Lab, flock: &str) -> Result<()> {
 async fn a_frozen_guests_snapshot_is_clean_and_one_with_no_agent_is_refused() -> Result<()> {
     let lab = &small_lab().await?;
     let plain = describe_tiny(lab, "flock=write")?;
-    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/agent-guest.sh");
-    let agent = Command::new(script).output()?;
-    ensure!(agent.status.success(), "{}", String::from_utf8_lossy(&agent.stderr));
-    std::fs::File::options()
-        .append(true)
-        .open(lab.dir().join("initrd.img"))?
-        .write_all(&agent.stdout)?;
+    add_agent(lab)?;
     let asking = format!("{plain}freeze = true\n");
     let able = asking.replace("quiet", "quiet rdinit=/with-agent");
     for (name, description) in [("plain", plain), ("asking", asking), ("able", able)] {

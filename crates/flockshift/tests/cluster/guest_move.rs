@@ -1,5 +1,6 @@
 //! A real Linux guest, moved and booted before its disk has arrived.
 
+use std::io::Write;
 use std::path::Path;
 use std::process::Command;
 
@@ -9,12 +10,24 @@ use lab::wait::until;
 
 const BINARY: &str = env!("CARGO_BIN_EXE_flockshift");
 
+/// What one of the repository's scripts prints.
+pub fn script(name: &str) -> anyhow::Result<Vec<u8>> {
+    let scripts = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts");
+    let ran = Command::new(scripts.join(name)).output()?;
+    ensure!(ran.status.success(), "{}", String::from_utf8_lossy(&ran.stderr));
+    Ok(ran.stdout)
+}
+
+/// Puts QEMU's guest agent in the lab's tiny guest, for those that boot with `rdinit=/with-agent`.
+pub fn add_agent(lab: &Lab) -> anyhow::Result<()> {
+    let mut initrd = std::fs::File::options().append(true).open(lab.dir().join("initrd.img"))?;
+    Ok(initrd.write_all(&script("agent-guest.sh")?)?)
+}
+
 /// Puts the tiny guest in the lab's folder. Returns its flock file, with more words on its command line.
 pub fn describe_tiny(lab: &Lab, words: &str) -> anyhow::Result<String> {
-    let script = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../scripts/tiny-guest.sh");
-    let built = Command::new(script).output()?;
-    ensure!(built.status.success(), "{}", String::from_utf8_lossy(&built.stderr));
-    let guest = Path::new(str::from_utf8(&built.stdout)?.trim_end());
+    let built = script("tiny-guest.sh")?;
+    let guest = Path::new(str::from_utf8(&built)?.trim_end());
     for file in ["vmlinuz", "initrd.img", "root.raw"] {
         std::fs::copy(guest.join(file), lab.dir().join(file))?;
     }

@@ -15,10 +15,22 @@ use crate::guest_move::{describe_tiny, writes};
 const BINARY: &str = env!("CARGO_BIN_EXE_flockshift");
 /// These tests are of what a move keeps, and must pass on a slow machine.
 const MOVE: [&str; 5] = ["move", "--live", "--max-pause", "30s", "--detach"];
+pub const WORDS: &str = "flock=write flock=memory";
+
+/// Restarts a host's agent with a new value for a key of its `[host]` settings.
+pub async fn configure(lab: &Lab, host: &str, key: &str, value: &str) -> anyhow::Result<()> {
+    let file = lab.dir().join(host).join("node/node.toml");
+    let mut settings: toml::Table = std::fs::read_to_string(&file)?.parse()?;
+    settings["host"].as_table_mut().context("no [host]")?.insert(key.into(), value.into());
+    lab.kill(host)?;
+    std::fs::write(file, settings.to_string())?;
+    lab.start(host).await
+}
 
 /// Guests that count on their disks and check their memory, wherever they run.
-struct Guests {
-    lab: Lab,
+pub struct Guests {
+    pub lab: Lab,
+    vms: usize,
     /// For each VM, every console that it has had.
     consoles: Vec<Vec<PathBuf>>,
     /// For each VM, the text of those that were replaced.
@@ -27,29 +39,65 @@ struct Guests {
 
 impl Guests {
     async fn launch(count: usize, options: &[&str]) -> anyhow::Result<Self> {
-        let lab = Lab::up(BINARY, &[&["--nodes", "3"], options].concat()).await?;
-        let one = describe_tiny(&lab, "flock=write flock=memory")?;
+        let lab = Self::lab(options).await?;
+        let one = describe_tiny(&lab, WORDS)?;
+        Self::launch_in(lab, &one, count, &[]).await
+    }
+
+    pub async fn lab(options: &[&str]) -> anyhow::Result<Lab> {
+        Lab::up(BINARY, &[&["--nodes", "3"], options].concat()).await
+    }
+
+    /// Launches copies of the VM of a flock file. One that has no console of the host's writes
+    /// to `VM.console` in the lab's folder.
+    pub async fn launch_in(
+        lab: Lab,
+        one: &str,
+        count: usize,
+        options: &[&str],
+    ) -> anyhow::Result<Self> {
         let one = one.replace("}]", r#"}, { name = "idle", image = "root.raw" }]"#);
         let (head, vm) = one.split_at(one.find("[[vm]]").context("no VM")?);
-        let vms = (0..count).map(|i| vm.replace("\"tiny\"", &format!("\"vm{i}\"")));
+        let copies = (0..count).map(|i| vm.replace("\"tiny\"", &format!("\"vm{i}\"")));
         let file = lab.dir().join("flock.toml");
-        std::fs::write(&file, head.to_owned() + &String::from_iter(vms))?;
+        std::fs::write(&file, head.to_owned() + &String::from_iter(copies))?;
         lab.json(&["import", text(&file), "east"]).await?;
-        lab.json(&["launch", "east:tiny"]).await?;
+        let launched = lab.json(&[&["launch", "east:tiny"], options].concat()).await?;
+        let vms = launched["vms"].as_array().context("no VMs")?.len();
         let mut guests =
-            Self { lab, consoles: vec![vec![]; count], earlier: vec![String::new(); count] };
+            Self { lab, vms, consoles: vec![vec![]; count], earlier: vec![String::new(); count] };
         guests.run_on_at("east").await?;
         Ok(guests)
     }
 
-    async fn begin_move(&self, from: &str, to: &str, more: &[&str]) -> anyhow::Result<String> {
+    /// Returns the finished job, once the guests have gone on and their old QEMUs have gone.
+    pub async fn fly(&mut self, from: &str, to: &str, more: &[&str]) -> anyhow::Result<Value> {
+        let job = self.begin_move(from, to, more).await?;
+        let done = self.lab.json(&["job", "wait", &job]).await?;
+        eprintln!("paused for {} ms, and sent {}", number(&done, "pause_ms"), done["memory_bytes"]);
+        self.run_on_at(to).await?;
+        self.leave_nothing_behind().await.map(|()| done)
+    }
+
+    /// Returns the job as soon as memory is crossing a slow link.
+    pub async fn begin_sending(&self, from: &str, to: &str) -> anyhow::Result<String> {
+        let (job, before) = (self.begin_move(from, to, &[]).await?, self.lab.link_bytes().await?);
+        until("memory to be on its way", PATIENCE, async || {
+            ensure!(self.lab.link_bytes().await? > before + (1 << 20));
+            Ok(())
+        })
+        .await?;
+        Ok(job)
+    }
+
+    pub async fn begin_move(&self, from: &str, to: &str, more: &[&str]) -> anyhow::Result<String> {
         let moved =
             self.lab.json(&[&MOVE, &[&format!("{from}:tiny"), to][..], more].concat()).await?;
         Ok(moved["job"].as_str().context("no job")?.into())
     }
 
     /// Returns as soon as east has reached the step.
-    async fn reach_step(&self, job: &str, step: &str) -> anyhow::Result<()> {
+    pub async fn reach_step(&self, job: &str, step: &str) -> anyhow::Result<()> {
         loop {
             let listed = self.lab.json(&["job", "ls", "east"]).await?;
             let mut jobs = listed["jobs"].as_array().into_iter().flatten();
@@ -64,10 +112,11 @@ impl Guests {
 
     /// Waits until every guest has gone on at `site`, and checks that none has booted again, lost a
     /// page, or made any write twice or not at all.
-    async fn run_on_at(&mut self, site: &str) -> anyhow::Result<()> {
+    pub async fn run_on_at(&mut self, site: &str) -> anyhow::Result<()> {
         let shown = self.lab.json(&["show", &format!("{site}:tiny")]).await?;
         for (i, consoles) in self.consoles.iter_mut().enumerate() {
-            let now = PathBuf::from(shown["vms"][i]["console"].as_str().context("no console")?);
+            let own = self.lab.dir().join(format!("vm{i}.console"));
+            let now = shown["vms"][i]["console"].as_str().map_or(own, PathBuf::from);
             if let Some(left) = consoles.last().filter(|last| **last != now) {
                 self.earlier[i] += &std::fs::read_to_string(left)?;
             }
@@ -93,29 +142,33 @@ impl Guests {
         Ok(())
     }
 
-    async fn hosts(&self, site: &str) -> anyhow::Result<Vec<String>> {
+    pub async fn hosts(&self, site: &str) -> anyhow::Result<Vec<String>> {
         let shown = self.lab.json(&["show", &format!("{site}:tiny")]).await?;
         let vms = shown["vms"].as_array().context("no VMs")?.iter();
         Ok(vms.filter_map(|vm| Some(vm["host"].as_str()?.to_owned())).collect())
     }
 
+    /// The command lines of the lab's QEMUs.
+    pub fn qemus(&self) -> anyhow::Result<Vec<String>> {
+        let processes = std::fs::read_dir("/proc")?.flatten();
+        let lines =
+            processes.filter_map(|p| std::fs::read_to_string(p.path().join("cmdline")).ok());
+        let is_qemu = |line: &str| line.split('\0').take(1).any(|it| it.contains("qemu-system"));
+        Ok(lines.filter(|line| is_qemu(line) && line.contains(text(self.lab.dir()))).collect())
+    }
+
     /// Waits until the lab has one QEMU for each VM.
-    async fn leave_nothing_behind(&self) -> anyhow::Result<()> {
+    pub async fn leave_nothing_behind(&self) -> anyhow::Result<()> {
         until("spare QEMUs to go", PATIENCE, async || {
-            let processes = std::fs::read_dir("/proc")?.flatten();
-            let lines =
-                processes.filter_map(|p| std::fs::read_to_string(p.path().join("cmdline")).ok());
-            let ours = lines
-                .filter(|line| line.starts_with("qemu") && line.contains(text(self.lab.dir())));
-            let count = ours.count();
-            ensure!(count == self.consoles.len(), "{count} are there");
+            let count = self.qemus()?.len();
+            ensure!(count == self.vms, "{count} are there");
             Ok(())
         })
         .await
     }
 }
 
-fn number(job: &Value, field: &str) -> u64 {
+pub fn number(job: &Value, field: &str) -> u64 {
     job[field].as_u64().unwrap_or_else(|| panic!("no {field} in {job}"))
 }
 
@@ -128,13 +181,9 @@ async fn guests_go_there_and_back_without_a_boot_and_their_cached_files_do_not_c
         ("west", "east", &["--when", "complete"]),
         ("east", "west", &["--within", "60s"]),
     ] {
-        let job = guests.begin_move(from, to, more).await?;
-        let done = guests.lab.json(&["job", "wait", &job]).await?;
-        eprintln!("paused for {} ms, and sent {}", number(&done, "pause_ms"), done["memory_bytes"]);
+        let done = guests.fly(from, to, more).await?;
         // Each guest has about 28 MiB that are on no disk, mostly kernel, and caches 24 MiB more.
         assert!((4 << 20..80 << 20).contains(&number(&done, "memory_bytes")), "{done}");
-        guests.run_on_at(to).await?;
-        guests.leave_nothing_behind().await?;
     }
     guests.lab.json(&["stop", "west:tiny"]).await.map(drop)
 }
@@ -176,13 +225,7 @@ async fn a_move_that_fails_or_is_cancelled_leaves_the_guests_running() -> anyhow
     let source = guests.hosts("east").await?.remove(0);
     let destination = guests.lab.nodes(Side::West, Role::Host).remove(0);
     for victim in [None, Some(source), Some(destination)] {
-        let (job, before) =
-            (guests.begin_move("east", "west", &[]).await?, guests.lab.link_bytes().await?);
-        until("memory to be on its way", PATIENCE, async || {
-            ensure!(guests.lab.link_bytes().await? > before + (1 << 20));
-            Ok(())
-        })
-        .await?;
+        let job = guests.begin_sending("east", "west").await?;
         match &victim {
             None => drop(guests.lab.json(&["job", "cancel", &job]).await?),
             Some(host) => {

@@ -34,7 +34,7 @@ pub enum Behind {
 
 impl Doorway {
     pub fn open(socket: &Path, behind: Behind, stop: &CancellationToken) -> io::Result<Arc<Self>> {
-        let (listener, open) = (export::bind_for_group(socket)?, stop.child_token());
+        let (listener, open) = (crate::bind_for_group(socket)?, stop.child_token());
         let (behind, caller) = watch::channel(behind);
         let caller = move |_: &_| Caller(caller.clone());
         tokio::spawn(export::accept(listener, open.clone(), open.clone(), caller));

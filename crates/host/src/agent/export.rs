@@ -1,8 +1,6 @@
 //! A VM's disks behind its sockets.
 
 use std::collections::hash_map::{Entry, HashMap};
-use std::os::unix::fs::PermissionsExt;
-use std::path::Path;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -169,12 +167,6 @@ impl Door {
         };
         accept(listener, ended, stop, caller).await;
     }
-}
-
-/// Another user's hypervisor gets in if the operator opens the run folder to its group.
-pub fn bind_for_group(path: &Path) -> std::io::Result<UnixListener> {
-    let listener = crate::bind(path)?;
-    std::fs::set_permissions(path, PermissionsExt::from_mode(0o660)).map(|()| listener)
 }
 
 /// Takes connections until `ended`, and serves each until `stop`.

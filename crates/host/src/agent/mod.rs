@@ -3,11 +3,11 @@
 mod ability;
 mod boot_files;
 mod clients;
+mod clock;
 mod console;
 mod doorway;
 mod export;
 mod freezer;
-mod hook;
 mod moving;
 mod occupancy;
 mod requests;

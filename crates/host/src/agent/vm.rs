@@ -1,5 +1,6 @@
 //! One launch of one VM on this host, from attaching its disks to letting them go.
 
+use std::path::Path;
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
@@ -15,15 +16,16 @@ use tokio::time::{Instant, timeout};
 use tokio_util::sync::CancellationToken;
 
 use super::doorway::{Behind, Doorway};
-use super::export::{Access, Door, Gate, Guard, bind_for_group};
+use super::export::{Access, Door, Gate, Guard};
 use super::freezer::Freezer;
 use super::occupancy::Occupancy;
 use super::throttle::Throttles;
-use super::{Host, RETRY_PAUSE, console, hook, moving};
+use super::{Host, RETRY_PAUSE, clock, console, moving};
+use crate::hook::{self, Hook};
 use crate::paths::{self, LaunchDir, Mark};
 use crate::qemu::{self, Guest, Machine, Phase, Wish};
 use crate::wire::Report;
-use crate::{Assignment, HostError, Mode, VmState};
+use crate::{Assignment, HostError, Mode, VmState, bind_for_group};
 
 /// Lets a client that has just hung up be seen to have gone.
 const HANG_UP_GRACE: Duration = Duration::from_secs(2);
@@ -32,12 +34,13 @@ const RECONNECT_GRACE: Duration = Duration::from_secs(18);
 /// After a shut-down that timed out, a guest that powers off within this time is taken to be
 /// obeying it late, and is booted again.
 const LATE_POWER_OFF: Duration = Duration::from_secs(600);
-const START_HOOK_TIME_MAX: Duration = Duration::from_secs(120);
 
 pub type Disks = Arc<[(Name, Arc<LiveDisk>)]>;
 
 pub struct Vm {
     pub assignment: Assignment,
+    /// The agent has the guest's monitor, whether it or the QEMU hook starts QEMU.
+    pub is_steered: bool,
     pub served: Arc<Served>,
     pub freezer: Freezer,
     host: Arc<Host>,
@@ -68,14 +71,19 @@ impl Vm {
         earlier: Vec<watch::Receiver<Option<bool>>>,
     ) -> Self {
         let dir = host.run_dir.launch(&assignment.guest_id());
-        let is_ours = assignment.mode != Mode::DisksOnly;
+        // A launch stays what it was, even if the host has been given a QEMU hook since.
+        let was_foreign = dir.has(Mark::Started) || dir.has(Mark::Connected);
+        let is_steered = assignment.mode != Mode::DisksOnly
+            || dir.is_hooked()
+            || (host.config.qemu_hook.is_some() && !was_foreign);
         let blank =
-            || Arc::new(Served::new(if is_ours { assignment.spec.memory_bytes } else { 0 }));
+            || Arc::new(Served::new(if is_steered { assignment.spec.memory_bytes } else { 0 }));
         let ended = host.stop.child_token();
         Self {
             throttles: host.limiter.for_vm(&assignment.flock, ended.clone()),
             served: host.berths.served(&assignment.guest_id()).unwrap_or_else(blank),
             assignment,
+            is_steered,
             gate: Arc::new(Gate::new(dir.clone())),
             freezer: Freezer::new(dir.clone()),
             occupancy: Occupancy::default(),
@@ -168,7 +176,7 @@ impl Vm {
             .iter()
             .map(|disk| self.host.disks.attach_if(disk, assigned))
             .collect();
-        let admits_writers = self.assignment.mode == Mode::DisksOnly && !self.gate.is_shut();
+        let admits_writers = !self.is_steered && !self.gate.is_shut();
         let occupying = OptionFuture::from(admits_writers.then(|| self.occupy()));
         let (attached, occupied) = tokio::join!(join_all(attaching), occupying);
         occupied.transpose()?;
@@ -219,9 +227,9 @@ impl Vm {
 
     fn listen(&self, disks: &Disks) -> std::io::Result<()> {
         paths::create_private(&self.dir.0)?;
-        let access = match self.assignment.mode {
-            Mode::DisksOnly => Access::Through(self.gate.clone()),
-            Mode::Qemu { .. } => self.let_guest_in(disks).map(|()| Access::ReadOnly)?,
+        let access = match self.is_steered {
+            false => Access::Through(self.gate.clone()),
+            true => self.let_guest_in(disks).map(|()| Access::ReadOnly)?,
         };
         let guard = match self.assignment.sockets.is_first() {
             true => Guard::Tickets(self.host.clients.clone()),
@@ -267,9 +275,9 @@ impl Vm {
     }
 
     async fn start_now(self: &Arc<Self>, run: bool) -> Result<(), HostError> {
-        let started = match self.assignment.mode {
-            Mode::Qemu { network } => self.start_qemu(network, run).await,
-            Mode::DisksOnly => self.start_foreign(run).await,
+        let started = match self.is_steered {
+            true => self.start_qemu(run).await,
+            false => self.start_foreign(run).await,
         };
         let lost = self.dir.has(Mark::Rebooted).then(|| crate::MEMORY_LOST.into());
         *self.error.lock() = started.as_ref().err().map(ToString::to_string).or(lost);
@@ -284,13 +292,7 @@ impl Vm {
         if run && !self.dir.has(Mark::Started) {
             self.begin_boot();
             if let Some(program) = &self.host.config.start_hook {
-                let ran = timeout(
-                    START_HOOK_TIME_MAX,
-                    hook::run(program, &self.assignment, &self.host.run_dir),
-                )
-                .await;
-                let ran = ran
-                    .unwrap_or_else(|_| Err(format!("{} is taking too long", program.display())));
+                let ran = self.hook(program).run_within(hook::START_TIME_MAX, &self.dir).await;
                 ran.map_err(|cause| self.did_not_start(cause))?;
             }
             self.dir.set(Mark::Started, true);
@@ -298,7 +300,7 @@ impl Vm {
         Ok(())
     }
 
-    async fn start_qemu(self: &Arc<Self>, network: bool, run: bool) -> Result<(), HostError> {
+    async fn start_qemu(self: &Arc<Self>, run: bool) -> Result<(), HostError> {
         let spec = &self.assignment.spec;
         let is_taking_over = self.guest.lock().is_none() && self.assignment.guest.is_some();
         if is_taking_over {
@@ -306,7 +308,8 @@ impl Vm {
         }
         let running = self.guest();
         let boot_file = |blob: Option<Root>| {
-            let blob = blob.filter(|_| running.is_none());
+            let blob =
+                blob.filter(|_| running.is_none() && self.assignment.mode != Mode::DisksOnly);
             OptionFuture::from(
                 blob.map(|blob| self.host.boot_file(blob, self.assignment.arriving.as_ref())),
             )
@@ -322,7 +325,7 @@ impl Vm {
                 self.begin_boot();
                 let machine = Machine {
                     spec,
-                    network,
+                    network: self.assignment.mode == Mode::Qemu { network: true },
                     kvm: self.host.kvm.borrow().unwrap_or(false),
                     cpu_model: self.host.config.cpu_model.as_deref(),
                     takes_over: None,
@@ -334,8 +337,7 @@ impl Vm {
                 };
                 self.dir.set(Mark::Arrived, false);
                 self.dir.set(Mark::Rebooted, is_taking_over);
-                console::begin_afresh(machine.console, self.first_disk());
-                let spawned = Guest::spawn(&self.host.config, &machine).await;
+                let spawned = self.spawn(&machine).await;
                 let guest = Arc::new(spawned.map_err(|error| self.did_not_start(error))?);
                 self.guest.lock().insert(guest).clone()
             }
@@ -343,7 +345,7 @@ impl Vm {
         match run.then(|| guest.wish.send_replace(Wish::Run)) {
             Some(Wish::PowerOff) => self.revive_if_late(guest.clone()),
             Some(Wish::Pause | Wish::Wait) if self.assignment.guest.is_some() => {
-                tokio::spawn(self.clone().announce(guest.clone()));
+                tokio::spawn(self.clone().welcome(guest.clone()));
             }
             _ => {}
         }
@@ -354,6 +356,22 @@ impl Vm {
             Phase::Gone(Some(cause)) => Err(self.did_not_start(cause)),
             _ => Ok(()),
         }
+    }
+
+    async fn spawn(&self, machine: &Machine<'_>) -> std::io::Result<Guest> {
+        let (vm, config) = (&self.assignment, &self.host.config);
+        if vm.mode != Mode::DisksOnly {
+            console::begin_afresh(machine.console, self.first_disk());
+            return Guest::spawn(config, machine).await;
+        }
+        let gone = || std::io::Error::other("the host no longer has a QEMU hook; `stop` it first");
+        self.dir.set(Mark::Begun, false);
+        let program = config.qemu_hook.as_ref().ok_or_else(gone)?;
+        Guest::spawn_by_hook(program, &vm.flock, &vm.spec, None, &self.dir).await
+    }
+
+    fn hook(&self, program: &Path) -> Hook {
+        Hook::for_launch(program, &self.assignment, &self.host.run_dir)
     }
 
     /// Finds the paused guest that a move has left here. If it is gone, the VM boots as after a crash.
@@ -367,17 +385,24 @@ impl Vm {
         }
     }
 
-    /// Draws the traffic of a guest that has come from another host, once it runs.
-    async fn announce(self: Arc<Self>, guest: Arc<Guest>) {
-        if guest.reach(|phase| *phase == Phase::Running).await != Phase::Running
-            || !self.dir.has(Mark::Arrived)
-        {
+    /// Mends the clock of a guest that was paused, once it runs, and draws its traffic here.
+    async fn welcome(self: Arc<Self>, guest: Arc<Guest>) {
+        if guest.reach(|phase| *phase == Phase::Running).await == Phase::Running {
+            let (stepped, ()) = tokio::join!(clock::catch_up(&self.dir), self.announce(&guest));
+            if let Err(error) = stepped {
+                tracing::warn!(vm = %self.name(), %error, "cannot step a guest's clock past its pause");
+            }
+        }
+    }
+
+    async fn announce(&self, guest: &Guest) {
+        if !self.dir.has(Mark::Arrived) {
             return;
         }
         _ = guest.announce().await;
         if let Some(program) = &self.host.config.arrive_hook {
-            let hook = hook::run(program, &self.assignment, &self.host.run_dir);
-            if let Err(cause) = timeout(START_HOOK_TIME_MAX, hook).await.unwrap_or(Ok(())) {
+            let hook = self.hook(program).run(&self.dir);
+            if let Err(cause) = timeout(hook::START_TIME_MAX, hook).await.unwrap_or(Ok(())) {
                 tracing::warn!(vm = %self.name(), cause, "the arrive hook failed");
                 *self.error.lock() = Some(format!("its arrive hook failed: {cause}"));
             }
@@ -422,7 +447,7 @@ impl Vm {
 
     /// Fails while a hypervisor is connected that the agent has no means to stop.
     pub async fn check_shut_down(&self) -> Result<(), HostError> {
-        if self.assignment.mode != Mode::DisksOnly || self.host.config.stop_hook.is_some() {
+        if self.is_steered || self.host.config.stop_hook.is_some() {
             return Ok(());
         }
         self.await_returning_client().await?;
@@ -448,9 +473,9 @@ impl Vm {
 
     pub async fn shut_down(self: &Arc<Self>, limit: Duration) -> Result<(), HostError> {
         let shut_down = async {
-            match self.assignment.mode {
-                Mode::Qemu { .. } => self.shut_down_qemu(limit).await?,
-                Mode::DisksOnly => {
+            match self.is_steered {
+                true => self.shut_down_qemu(limit).await?,
+                false => {
                     self.shut_down_foreign(limit).await?;
                     self.vacate(false).await?;
                 }
@@ -488,7 +513,7 @@ impl Vm {
                     host: self.host.me.clone(),
                     cause,
                 };
-                hook::run(program, &self.assignment, &self.host.run_dir).await.map_err(failed)?;
+                self.hook(program).run(&self.dir).await.map_err(failed)?;
             }
             self.gate.shut_when_vacant().await;
             self.dir.set(Mark::Started, false);
@@ -552,9 +577,7 @@ impl Vm {
             Some(Phase::Running) if self.disks().is_some() => VmState::Running,
             Some(Phase::Running | Phase::Stalled) => VmState::Stalled,
             None if self.dir.has(Mark::Off) => VmState::Off,
-            None if self.assignment.mode == Mode::DisksOnly && self.disks().is_some() => {
-                VmState::Serving
-            }
+            None if !self.is_steered && self.disks().is_some() => VmState::Serving,
             None | Some(Phase::Loading | Phase::Waiting) => VmState::Starting,
         };
         Report { state, error }

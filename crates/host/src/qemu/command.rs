@@ -28,7 +28,7 @@ pub const BARE: [&str; 8] = [
 pub const KVM: [&str; 4] = ["-accel", "kvm", "-cpu", "host"];
 /// The oldest model that today's distributions all accept. Newer ones are slower to emulate.
 const EMULATED_CPU: &str = "Westmere";
-/// See [`super::EMULATED_UNSAFE_MULTIPLE_BYTES`].
+/// See [`super::migration::EMULATED_UNSAFE_MULTIPLE_BYTES`].
 const EMULATED_EXTRA_BYTES: u64 = 8 << 10;
 
 /// A VM as one host will run it.

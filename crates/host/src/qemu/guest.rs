@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::qmp::Qmp;
-use super::{Machine, open_tap};
+use super::{Machine, hooked, open_tap};
 use crate::Config;
 use crate::paths::{LaunchDir, Mark};
 
@@ -25,6 +25,7 @@ use crate::paths::{LaunchDir, Mark};
 const REPEAT_EVERY: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(2);
 const KILL_TIME_MAX: Duration = Duration::from_secs(30);
+const HOOKED_REFUSAL: &str = "its QEMU gave up; the hypervisor's log of the VM says why";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Wish {
@@ -53,6 +54,7 @@ type Command = (&'static str, Value, oneshot::Sender<io::Result<Value>>);
 pub struct Guest {
     pub wish: watch::Sender<Wish>,
     pub phase: watch::Receiver<Phase>,
+    pub is_hooked: bool,
     commands: mpsc::Sender<Command>,
     _monitor: AbortOnDropHandle<()>,
 }
@@ -96,17 +98,19 @@ impl Guest {
         let (wish, wishes) = watch::channel(Wish::Wait);
         let (phases, phase) = watch::channel(Phase::Loading);
         let (commands, queue) = mpsc::channel(1);
-        let dir = dir.clone();
+        let (dir, is_hooked) = (dir.clone(), dir.is_hooked());
         let monitor = tokio::spawn(async move {
-            let fault = steer(stream, wishes, queue, &phases)
-                .await
-                .unwrap_or_else(|_| Some(last_words(&dir)));
+            let steered = steer(stream, wishes, queue, &phases, is_hooked.then_some(&dir)).await;
+            let fault = steered.unwrap_or_else(|_| match is_hooked {
+                true => (*phases.borrow() == Phase::Loading).then(|| HOOKED_REFUSAL.into()),
+                false => Some(last_words(&dir)),
+            });
             // Marked before the kill, or an agent that died in between would boot it again.
             dir.set(Mark::Off, true);
             kill(&dir).await;
             phases.send_replace(Phase::Gone(fault));
         });
-        Self { wish, phase, commands, _monitor: AbortOnDropHandle::new(monitor) }
+        Self { wish, phase, is_hooked, commands, _monitor: AbortOnDropHandle::new(monitor) }
     }
 
     pub(super) async fn execute(
@@ -134,19 +138,40 @@ impl Guest {
 }
 
 /// Returns when the guest has stopped for good, with the fault if there was one.
+///
+/// A guest that is `hooked` has a second master. Once it has begun, that one may pause it, and says
+/// what follows its power-off or panic.
 async fn steer(
     stream: UnixStream,
     mut wishes: watch::Receiver<Wish>,
     mut commands: mpsc::Receiver<Command>,
     phases: &watch::Sender<Phase>,
+    hooked: Option<&LaunchDir>,
 ) -> io::Result<Option<String>> {
     let mut qmp = Qmp::greet(stream).await?;
     let mut not_before = Instant::now();
+    let mut has_begun = hooked.is_some_and(|dir| dir.has(Mark::Begun));
     loop {
         let status = qmp.execute("query-status").await?;
         let status = status["status"].as_str().unwrap_or_default();
         let wish = *wishes.borrow_and_update();
+        let is_ours_to_resume = wish == Wish::Pause || status == "io-error";
+        let is_begun = !is_ours_to_resume && (has_begun || status == "running");
+        if let Some(dir) = hooked.filter(|_| is_begun != has_begun) {
+            has_begun = is_begun;
+            dir.set(Mark::Begun, has_begun);
+        }
         let (phase, nudge) = match (status, wish) {
+            // Only the other master can have let it go, and another host may be running it.
+            ("running", Wish::Pause) if *phases.borrow() == Phase::Waiting => {
+                (Phase::Waiting, Some("stop"))
+            }
+            ("paused" | "postmigrate", Wish::PowerOff) if has_begun => {
+                (Phase::Stalled, Some("cont"))
+            }
+            (status, _) if has_begun && !["running", "suspended"].contains(&status) => {
+                (Phase::Stalled, None)
+            }
             ("shutdown", _) | ("prelaunch", Wish::PowerOff) => return Ok(None),
             ("internal-error" | "guest-panicked", _) => {
                 return Ok(Some(format!("QEMU stopped it: {status}")));
@@ -193,6 +218,9 @@ fn last_words(dir: &LaunchDir) -> String {
 
 /// Pulls the plug on the launch's QEMU, if there is one, and waits until it is gone.
 pub async fn kill(dir: &LaunchDir) {
+    if dir.is_hooked() {
+        return hooked::kill(dir).await;
+    }
     let holder = || {
         fcntl_getlk(File::open(dir.pid_file()).ok()?, &Flock::from(FlockType::WriteLock)).ok()??.pid
     };

@@ -19,7 +19,7 @@ impl GuestAgent {
     /// `None` if QEMU is not running.
     pub async fn connect(socket: &Path) -> io::Result<Option<Self>> {
         let stream = match UnixStream::connect(socket).await {
-            Err(error) if is_nobody_there(&error) => return Ok(None),
+            Err(error) if super::is_nobody_there(&error) => return Ok(None),
             stream => stream?,
         };
         let mut agent = Self(BufReader::new(stream.take(ANSWERS_BYTES_MAX)));
@@ -32,10 +32,15 @@ impl GuestAgent {
     }
 
     pub async fn execute(&mut self, command: &str) -> io::Result<()> {
-        self.send(format!("{}\n", json!({"execute": command})).as_bytes()).await?;
-        let answer = self.answer().await?;
-        match answer.get("return") {
-            Some(_) => Ok(()),
+        self.call(command, json!({})).await.map(drop)
+    }
+
+    pub async fn call(&mut self, command: &str, arguments: Value) -> io::Result<Value> {
+        let request = json!({"execute": command, "arguments": arguments});
+        self.send(format!("{request}\n").as_bytes()).await?;
+        let mut answer = self.answer().await?;
+        match answer.get_mut("return") {
+            Some(result) => Ok(result.take()),
             None => Err(io::Error::other(format!("its agent said {}", answer["error"]["desc"]))),
         }
     }
@@ -53,8 +58,4 @@ impl GuestAgent {
         let last = line.rsplit(|byte| *byte == DELIMITER).next().unwrap_or_default();
         Ok(serde_json::from_slice(last).unwrap_or_default())
     }
-}
-
-fn is_nobody_there(error: &io::Error) -> bool {
-    matches!(error.kind(), io::ErrorKind::NotFound | io::ErrorKind::ConnectionRefused)
 }

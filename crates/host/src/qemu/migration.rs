@@ -2,25 +2,35 @@
 
 use std::io;
 use std::path::Path;
+use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use tokio::io::AsyncWriteExt;
+use tokio::net::UnixStream;
+use tokio::time::timeout;
 
 use super::{Guest, Phase, Wish};
 
 /// QEMU pauses a guest by itself once what is left would cross within its downtime limit, and even
-/// the least limit does not hold an idle guest. But it counts a block dirty bitmap as left to send
-/// until the very end. So an empty bitmap of a disk that does not exist holds every guest, until
-/// [`Guest::pause_for_good`] raises the limit. See `journal/live-hold.md`.
+/// the least limit does not hold an idle guest. From this release, it can be made to wait for a word
+/// from the destination, which never comes, or for the guest to be paused. See `journal/live-hold.md`.
+const ACKNOWLEDGING_RELEASE: u64 = 9;
+/// Earlier ones count a block dirty bitmap as left to send until the very end. So an empty bitmap of
+/// a disk that does not exist holds every guest, until [`Guest::pause_for_good`] raises the limit.
 const ANCHOR: &str = "anchor";
-/// Later releases would not look for written pages while it holds them, so no round would end.
-const ANCHOR_RELEASE_MAX: u64 = 8;
+/// The destination's last word on the return path: all is well. Said first, it ends QEMU's listening.
+const FAREWELL: [u8; 8] = [0, 1, 0, 4, 0, 0, 0, 0];
+/// QEMU looks for written pages again when it has a thousandth of this left to send.
+const SWITCHOVER_BYTES_PER_S: u64 = 64 << 20;
+const CONNECT_TIME_MAX: Duration = Duration::from_secs(30);
 /// Counts as twice what [`BYTES_PER_S_MAX`] sends in the least limit, of 1 ms.
 const ANCHOR_DISK_BYTES: u64 = 4 << 30;
 const BYTES_PER_S_MAX: u64 = 4 << 30;
 const DOWNTIME_MS_MAX: u64 = 2_000_000;
-/// Before release 9.0, emulation can miss writes to memory whose size is a multiple of this.
-pub const EMULATED_UNSAFE_MULTIPLE_BYTES: u64 = 256 << 10;
+const EMULATION_MENDED_RELEASE: u64 = 9;
+/// Before that release, emulation can miss writes to memory whose size is a multiple of this.
+pub(super) const EMULATED_UNSAFE_MULTIPLE_BYTES: u64 = 256 << 10;
 
 /// What a running guest has been shown of its machine. The QEMU that takes it over must show the same.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -32,6 +42,8 @@ pub struct Hardware {
     pub(crate) cpu_features: String,
     pub(crate) kvm: bool,
     pub(crate) memory_bytes: u64,
+    /// The QEMU hook built the machine, so it must build the next.
+    pub(crate) is_hooked: bool,
 }
 
 impl Guest {
@@ -48,26 +60,60 @@ impl Guest {
             cpu_features: hash_features(&features),
             kvm: self.query("query-kvm").await?["enabled"] == true,
             memory_bytes: memory["base-memory"].as_u64().unwrap_or_default(),
+            is_hooked: self.is_hooked,
         })
     }
 
-    /// Has QEMU send the guest's memory to `socket`, again and again, for as long as that is read.
-    pub async fn send_to(&self, socket: &Path) -> io::Result<()> {
-        if self.query("query-version").await?["qemu"]["major"].as_u64() > Some(ANCHOR_RELEASE_MAX) {
-            let cause = "only QEMU 7 and 8 can move a guest live so far; move it without --live";
-            return Err(io::Error::other(cause));
+    /// The hardware of a guest that is about to leave. Fails if it should not.
+    pub async fn describe(&self) -> io::Result<Hardware> {
+        let hardware = self.hardware().await?;
+        let is_unsafe = !hardware.kvm
+            && hardware.memory_bytes.is_multiple_of(EMULATED_UNSAFE_MULTIPLE_BYTES)
+            && self.release().await? < EMULATION_MENDED_RELEASE;
+        Err(io::Error::other(match self.is_hooked {
+            true if *self.phase.borrow() == Phase::Stalled => "it is paused; resume it first",
+            true if is_unsafe => {
+                "QEMU before 9.0 can corrupt an emulated guest that moves; run it under KVM or a \
+                 later QEMU, or move it without --live"
+            }
+            false if is_unsafe => {
+                "an earlier release started it in a way in which emulation can corrupt a guest \
+                 that moves; `stop` and `launch` it once"
+            }
+            _ => return Ok(hardware),
+        }))
+    }
+
+    /// Has QEMU send the guest's memory by way of `socket`, again and again, for as long as that is read.
+    pub async fn send_to(&self, socket: &Path) -> io::Result<UnixStream> {
+        let listener = crate::bind_for_group(socket)?;
+        let is_acknowledging = self.release().await? >= ACKNOWLEDGING_RELEASE;
+        if is_acknowledging {
+            self.enable(&["return-path", "switchover-ack"]).await?;
+            self.set(json!({"avail-switchover-bandwidth": SWITCHOVER_BYTES_PER_S})).await?;
+        } else {
+            self.drop_anchor().await?;
         }
+        self.enable(&["events", "auto-converge"]).await?;
+        self.set(json!({"downtime-limit": 1, "max-bandwidth": BYTES_PER_S_MAX})).await?;
+        // Throttling cannot be switched on later, so it begins at the least that QEMU allows.
+        self.throttle(1).await?;
+        self.execute("migrate", uri(socket)).await?;
+        let (mut stream, _) = timeout(CONNECT_TIME_MAX, listener.accept()).await??;
+        if is_acknowledging {
+            stream.write_all(&FAREWELL).await?;
+        }
+        Ok(stream)
+    }
+
+    async fn drop_anchor(&self) -> io::Result<()> {
         let disk = json!({"driver": "null-co", "node-name": ANCHOR, "size": ANCHOR_DISK_BYTES});
         // It is there already if an earlier move failed.
         _ = self.execute("blockdev-add", disk).await;
         let bitmap = json!({"node": ANCHOR, "name": ANCHOR, "granularity": 512});
         _ = self.execute("block-dirty-bitmap-add", bitmap).await;
         self.execute("block-dirty-bitmap-clear", json!({"node": ANCHOR, "name": ANCHOR})).await?;
-        self.enable(&["events", "dirty-bitmaps", "auto-converge"]).await?;
-        self.set(json!({"downtime-limit": 1, "max-bandwidth": BYTES_PER_S_MAX})).await?;
-        // Throttling cannot be switched on later, so it begins at the least that QEMU allows.
-        self.throttle(1).await?;
-        self.execute("migrate", uri(socket)).await.map(drop)
+        self.enable(&["dirty-bitmaps"]).await
     }
 
     pub async fn throttle(&self, percent: u8) -> io::Result<()> {
@@ -84,11 +130,14 @@ impl Guest {
         Ok(state["ram"]["dirty-sync-count"].as_u64().unwrap_or_default())
     }
 
-    /// Pauses the guest with no disk request under way, and lets QEMU end its stream.
-    pub async fn pause_for_good(&self) -> io::Result<()> {
+    /// Pauses the guest with no disk request under way, and lets QEMU end its stream. Returns false
+    /// if that had ended already, as it does when something else pauses the guest for a moment. The
+    /// stream is then of a guest that has run on since.
+    pub async fn pause_for_good(&self) -> io::Result<bool> {
         self.wish.send_replace(Wish::Pause);
+        let is_sending = self.query("query-migrate").await?["status"] == "active";
         self.query("stop").await?;
-        self.set(json!({"downtime-limit": DOWNTIME_MS_MAX})).await
+        self.set(json!({"downtime-limit": DOWNTIME_MS_MAX})).await.map(|()| is_sending)
     }
 
     /// Has a QEMU that was started to take a guest over listen at `socket`.
@@ -111,6 +160,10 @@ impl Guest {
     pub async fn announce(&self) -> io::Result<()> {
         let schedule = json!({"initial": 50, "max": 550, "rounds": 5, "step": 100});
         self.execute("announce-self", schedule).await.map(drop)
+    }
+
+    async fn release(&self) -> io::Result<u64> {
+        Ok(self.query("query-version").await?["qemu"]["major"].as_u64().unwrap_or_default())
     }
 
     async fn enable(&self, capabilities: &[&str]) -> io::Result<()> {

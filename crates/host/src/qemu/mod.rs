@@ -3,6 +3,7 @@
 mod command;
 mod guest;
 mod guest_agent;
+mod hooked;
 mod kvm;
 mod migration;
 mod qmp;
@@ -14,5 +15,10 @@ pub use command::Machine;
 pub use guest::{Guest, Phase, Wish, kill};
 pub use guest_agent::GuestAgent;
 pub use kvm::kvm_works;
-pub use migration::{EMULATED_UNSAFE_MULTIPLE_BYTES, Hardware};
+pub use migration::Hardware;
 pub use tap::open_tap;
+
+fn is_nobody_there(error: &std::io::Error) -> bool {
+    use std::io::ErrorKind::{ConnectionRefused, NotFound};
+    matches!(error.kind(), NotFound | ConnectionRefused)
+}

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use format::Name;
-use futures::future::{OptionFuture, join, join_all};
+use futures::future::{join, join_all};
 use link::Class;
 use memory::{Batch, Loader, PAGE_BYTES, Place, Receipt, Reference, Served};
 use tokio::io::AsyncWriteExt;
@@ -15,11 +15,11 @@ use tokio::time::timeout;
 use tree::{ChunkSource, ReadError};
 
 use super::siblings::{Share, Siblings};
-use super::{Answer, Held};
+use super::{Answer, Held, receiver};
+use crate::agent::Host;
 use crate::agent::doorway::{Behind, Doorway};
-use crate::agent::{Host, ability, console};
 use crate::paths::{self, Mark};
-use crate::qemu::{Guest, Machine, Wish};
+use crate::qemu::{Guest, Wish};
 use crate::{HostError, Landing};
 
 /// After this, the source sends the pages that the disks should have had.
@@ -55,43 +55,19 @@ impl Arrival {
         let failed = |error: std::io::Error| here(error.to_string());
         let landing = berth.landing.clone().ok_or_else(|| held.fault("it is leaving this host"))?;
         let (spec, arriving) = (&berth.spec, landing.arriving.as_ref());
-        let obstacles =
-            ability::obstacles(&host.config, std::slice::from_ref(spec), landing.network);
-        obstacles.await.into_iter().flatten().try_for_each(|cause| Err(here(cause)))?;
-        let boot_file =
-            |blob: Option<_>| OptionFuture::from(blob.map(|b| host.boot_file(b, arriving)));
-        let (kernel, initrd) = tokio::join!(boot_file(spec.kernel), boot_file(spec.initrd));
-        let (kernel, initrd) = (kernel.transpose()?, initrd.transpose()?);
-        let machine = Machine {
-            spec,
-            network: landing.network,
-            kvm: landing.hardware.kvm,
-            cpu_model: None,
-            takes_over: Some(&landing.hardware),
-            kernel: kernel.as_ref().map(|file| file.to_path_buf()),
-            initrd: initrd.as_ref().map(|file| file.to_path_buf()),
-            firmware: &host.config.firmware,
-            console: &paths::console(&host.consoles, &berth.guest_id()),
-            dir,
-        };
         paths::create_private(&dir.0).map_err(failed)?;
         dir.set(Mark::Arrived, true);
-        console::begin_afresh(machine.console, "");
         let blanks = Behind::Blanks(spec.disks.clone());
         let doorway = Doorway::open(&dir.disk_socket(), blanks, &host.stop).map_err(failed)?;
-        let guest = Arc::new(Guest::spawn(&host.config, &machine).await.map_err(failed)?);
+        let guest = Arc::new(receiver::spawn(host, held, &landing).await?);
         guest.wish.send_replace(Wish::Pause);
         if guest.hardware().await.map_err(failed)? != landing.hardware {
-            return Err(here(
-                "the processor differs from the one that the guest has; set `cpu_model` on both \
-                 hosts to one that they share, and restart the guest once"
-                    .into(),
-            ));
+            return Err(here(receiver::mismatch(&landing.hardware).into()));
         }
         doorway.lead_to(Behind::Nothing);
         *held.doorway.lock() = Some(doorway);
-        guest.receive_at(&dir.memory_socket()).await.map_err(failed)?;
-        let socket = UnixStream::connect(dir.memory_socket()).await.map_err(failed)?;
+        guest.receive_at(&dir.incoming_socket()).await.map_err(failed)?;
+        let socket = UnixStream::connect(dir.incoming_socket()).await.map_err(failed)?;
         *held.guest.lock() = Some(guest.clone());
         let (loader, next, early, receipts) = Default::default();
         Ok(Self {

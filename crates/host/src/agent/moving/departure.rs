@@ -16,7 +16,6 @@ use super::Held;
 use super::carrier::{Carrier, Landed};
 use crate::agent::Host;
 use crate::moving::{Round, Route, Sent};
-use crate::paths::LaunchDir;
 use crate::qemu::Guest;
 
 const READ_BYTES: usize = 256 << 10;
@@ -24,7 +23,6 @@ const READ_BYTES: usize = 256 << 10;
 const IN_FLIGHT_BYTES_MAX: usize = 64 << 20;
 const DEVICES_BYTES_MAX: usize = 32 << 20;
 const PASS_POLL: Duration = Duration::from_millis(2);
-const CONNECT_TIME_MAX: Duration = Duration::from_secs(30);
 const SLOWED_PERCENT: u8 = 50;
 const SLOWED_TIME_MAX: Duration = Duration::from_secs(60);
 
@@ -67,10 +65,10 @@ impl Departure {
         let packer = Packer::new(served);
         let ((wish, wishes), (states, state)) =
             (watch::channel(Wish::default()), watch::channel(State::default()));
-        let dir = held.dir.clone();
+        let socket = held.dir.memory_socket();
         tokio::spawn(held.void.clone().run_until_cancelled_owned(async move {
             let sending = async {
-                let socket = connect(&guest, &dir).await.map_err(|error| error.to_string())?;
+                let socket = guest.send_to(&socket).await.map_err(|error| error.to_string())?;
                 Pump::new(socket, packer, carrier).run(&guest, wishes.clone(), &states).await
             };
             let ended = tokio::select! {
@@ -106,12 +104,6 @@ impl Departure {
         let state = state.map_err(|_| "its move has ended")?;
         state.ended.clone().unwrap_or(Ok(())).map(|()| state.sent)
     }
-}
-
-async fn connect(guest: &Guest, dir: &LaunchDir) -> std::io::Result<UnixStream> {
-    let listener = crate::bind(&dir.memory_socket())?;
-    guest.send_to(&dir.memory_socket()).await?;
-    Ok(timeout(CONNECT_TIME_MAX, listener.accept()).await??.0)
 }
 
 /// Slows the guest once asked to, and fails when that has lasted too long.

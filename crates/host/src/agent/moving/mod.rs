@@ -3,6 +3,7 @@
 mod arrival;
 mod carrier;
 mod departure;
+mod receiver;
 pub mod requests;
 mod siblings;
 
@@ -105,7 +106,7 @@ fn siblings_of(berths: &BTreeMap<String, Arc<Held>>, job: &str) -> Option<Arc<Si
 pub async fn park(guest: Arc<Guest>, doorway: Option<Arc<Doorway>>, berths: &[Arc<Held>]) {
     let paused = tokio::time::timeout(PAUSE_TIME_MAX, guest.pause_for_good()).await;
     match &paused {
-        Ok(Ok(())) => doorway.iter().for_each(|doorway| doorway.lead_to(Behind::Nothing)),
+        Ok(Ok(_)) => doorway.iter().for_each(|doorway| doorway.lead_to(Behind::Nothing)),
         Ok(Err(error)) => tracing::warn!(%error, "cannot pause a guest"),
         Err(_) => tracing::warn!("a guest did not pause in time; its disks may be stalled"),
     }
@@ -114,7 +115,7 @@ pub async fn park(guest: Arc<Guest>, doorway: Option<Arc<Doorway>>, berths: &[Ar
         *held.guest.lock() = Some(guest.clone());
         held.doorway.lock().clone_from(&doorway);
         match (&*held.departure.lock(), &paused) {
-            (Some(departure), Ok(Ok(()))) => departure.finish(),
+            (Some(departure), Ok(Ok(true))) => departure.finish(),
             _ => held.void.cancel(),
         }
     }

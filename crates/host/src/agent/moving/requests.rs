@@ -14,7 +14,7 @@ use crate::agent::Agent;
 use crate::agent::requests::all;
 use crate::agent::vm::Vm;
 use crate::moving::{Confirm, Describe, Finish, Prepare, Round, Sent, Tend};
-use crate::qemu::{EMULATED_UNSAFE_MULTIPLE_BYTES, Guest, Phase};
+use crate::qemu::{Guest, Phase};
 use crate::{Hardware, HostError, handle};
 
 pub fn register(router: &Router, agent: &Arc<Agent>) {
@@ -76,17 +76,18 @@ fn running(agent: &Agent, held: &Held) -> Result<(Arc<Vm>, Arc<Guest>), HostErro
     let mut launches = vms.values().filter(|vm| vm.assignment.guest_id() == id);
     let found = launches.find_map(|vm| Some((vm.clone(), vm.guest()?)));
     let found = found.filter(|(vm, _)| !vm.ended.is_cancelled());
-    found.ok_or_else(|| held.fault("it is not running; `launch` it, or move without --live"))
+    found.ok_or_else(|| {
+        held.fault(match vms.values().any(|vm| vm.assignment.guest_id() == id && !vm.is_steered) {
+            true => {
+                "no QEMU hook started it; give its host one and restart it, or move without --live"
+            }
+            false => "it is not running; `launch` it, or move without --live",
+        })
+    })
 }
 
 async fn describe(agent: Arc<Agent>, held: Arc<Held>) -> Result<Hardware, HostError> {
-    let hardware = running(&agent, &held)?.1.hardware().await.map_err(|cause| held.fault(cause))?;
-    if !hardware.kvm && hardware.memory_bytes.is_multiple_of(EMULATED_UNSAFE_MULTIPLE_BYTES) {
-        let cause = "an earlier release started it in a way in which emulation can corrupt a \
-                     guest that moves; `stop` and `launch` it once";
-        return Err(held.fault(cause));
-    }
-    Ok(hardware)
+    running(&agent, &held)?.1.describe().await.map_err(|cause| held.fault(cause))
 }
 
 async fn send_round(agent: Arc<Agent>, held: Arc<Held>, round: Round) -> Result<Sent, HostError> {

@@ -1,0 +1,185 @@
+//! Live moves of guests that a real libvirt runs, through the packaged QEMU hook.
+
+use std::os::unix::fs::{PermissionsExt, symlink};
+use std::path::Path;
+use std::process::Stdio;
+
+use anyhow::{Result, ensure};
+use lab::Role;
+use lab::emulator::Side;
+use lab::harness::{PATIENCE, text};
+use lab::wait::until;
+use tempfile::TempDir;
+use tokio::process::{Child, Command};
+
+use crate::guest_move::describe_tiny;
+use crate::live_move::{Guests, WORDS, configure, number};
+
+const PACKAGING: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging");
+
+/// The odd size keeps clear of a fault in QEMU 7's emulation.
+const DOMAIN: &str = "\
+<domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>
+  <name>@NAME@</name>
+  <memory unit='MiB'>128</memory>
+  <os>
+    <type arch='x86_64' machine='q35'>hvm</type>
+    <kernel>LAB/vmlinuz</kernel>
+    <initrd>LAB/initrd.img</initrd>
+    <cmdline>console=ttyS0 quiet no_timer_check WORDS</cmdline>
+  </os>
+  <features><acpi/></features>
+  <devices>
+    @DISKS@
+    <serial type='file'><source path='LAB/GUEST.console' append='on'/></serial>
+  </devices>
+  <qemu:commandline>
+    <qemu:arg value='-object'/><qemu:arg value='memory-backend-ram,id=odd,size=131080K'/>
+    <qemu:arg value='-machine'/><qemu:arg value='memory-backend=odd'/>
+    <qemu:arg value='-m'/><qemu:arg value='size=131080K'/>
+  </qemu:commandline>
+</domain>
+";
+
+/// One host's libvirt, which shares nothing with the machine's.
+struct Libvirt {
+    host: String,
+    _daemon: Child,
+    home: TempDir,
+}
+
+impl Libvirt {
+    async fn start(host: String, lab: &Path, vms: usize) -> Result<Self> {
+        let home = tempfile::tempdir()?;
+        let at = home.path();
+        std::fs::create_dir_all(at.join("default/tiny"))?;
+        for vm in (0..vms).map(|i| format!("vm{i}")) {
+            let domain = DOMAIN.replace("WORDS", WORDS).replace("GUEST", &vm);
+            let file = at.join(format!("default/tiny/{vm}.xml"));
+            std::fs::write(file, domain.replace("LAB", text(lab)))?;
+        }
+        for hook in ["libvirt-qemu", "libvirt-start"] {
+            symlink(format!("{PACKAGING}/{hook}.sh"), at.join(hook))?;
+        }
+        symlink(env!("CARGO_BIN_EXE_flockshift"), at.join("flockshift"))?;
+        let (folder, uri) = (text(at), uri(at));
+        let hook = format!(
+            "#!/bin/sh\nPATH={folder}:$PATH FLOCKSHIFT_DOMAINS={folder} LIBVIRT_DEFAULT_URI='{uri}' \
+             exec libvirt-qemu \"$@\"\n"
+        );
+        std::fs::write(at.join("hook"), hook)?;
+        std::fs::set_permissions(at.join("hook"), PermissionsExt::from_mode(0o755))?;
+        std::fs::create_dir(at.join("libvirt"))?;
+        std::fs::write(at.join("libvirt/qemu.conf"), "stdio_handler = \"file\"\n")?;
+        // A libvirt that took itself for root's would use the machine's folders.
+        let mut daemon = Command::new("unshare");
+        daemon.args(["--user", "--map-user=1000", "/usr/sbin/libvirtd"]);
+        daemon.envs(["HOME", "XDG_RUNTIME_DIR", "XDG_CONFIG_HOME"].map(|name| (name, at)));
+        let _daemon = daemon.stderr(Stdio::null()).kill_on_drop(true).spawn()?;
+        let libvirt = Self { host, _daemon, home };
+        until("libvirt", PATIENCE, async || libvirt.virsh(&["list"]).await).await?;
+        Ok(libvirt)
+    }
+
+    async fn virsh(&self, args: &[&str]) -> Result<String> {
+        let mut virsh = Command::new("virsh");
+        let ran = virsh.args(["-c", &uri(self.home.path())]).args(args).output().await?;
+        ensure!(ran.status.success(), "{}", String::from_utf8_lossy(&ran.stderr));
+        Ok(String::from_utf8(ran.stdout)?)
+    }
+
+    async fn running(&self) -> Result<usize> {
+        Ok(self.virsh(&["list", "--name", "--state-running"]).await?.split_whitespace().count())
+    }
+}
+
+fn uri(home: &Path) -> String {
+    format!("qemu+unix:///session?socket={}/libvirt/libvirt-sock", text(home))
+}
+
+/// The guests go first, while there is a libvirt to destroy them.
+struct Sites {
+    guests: Guests,
+    /// East's hosts, then west's.
+    libvirts: Vec<Libvirt>,
+}
+
+async fn launch(vms: usize, hosts: &str) -> Result<Sites> {
+    let mut libvirts = Vec::new();
+    let lab = Guests::lab(&["--hosts", hosts]).await?;
+    for site in Side::BOTH {
+        for host in lab.nodes(site, Role::Host) {
+            let libvirt = Libvirt::start(host, lab.dir(), vms).await?;
+            let hook = libvirt.home.path().join("hook");
+            configure(&lab, &libvirt.host, "qemu_hook", text(&hook)).await?;
+            libvirts.push(libvirt);
+        }
+        lab.healthy(site).await?;
+    }
+    let one = describe_tiny(&lab, WORDS)?;
+    Ok(Sites { guests: Guests::launch_in(lab, &one, vms, &["--disks-only"]).await?, libvirts })
+}
+
+async fn running(libvirts: &[Libvirt]) -> Result<Vec<usize>> {
+    futures::future::try_join_all(libvirts.iter().map(Libvirt::running)).await
+}
+
+#[tokio::test]
+async fn domains_go_there_and_back_and_leave_a_draining_host() -> Result<()> {
+    let Sites { guests, libvirts } = &mut launch(2, "2").await?;
+    for (from, to, counts) in [("east", "west", [0, 0, 1, 1]), ("west", "east", [1, 1, 0, 0])] {
+        let done = guests.fly(from, to, &[]).await?;
+        assert!(number(&done, "memory_bytes") < 80 << 20, "cached files crossed: {done}");
+        assert_eq!(running(libvirts).await?, counts);
+    }
+    guests.lab.json(&["node", "drain", "east", &libvirts[0].host, "--wait"]).await?;
+    guests.run_on_at("east").await?;
+    assert_eq!(running(libvirts).await?, [0, 2, 0, 0]);
+
+    guests.lab.json(&["stop", "east:tiny"]).await?;
+    assert!(std::fs::read_to_string(guests.lab.dir().join("vm0.console"))?.contains("FLOCK-OFF"));
+    until("the domains to go", PATIENCE, async || {
+        ensure!(guests.qemus()?.is_empty());
+        Ok(())
+    })
+    .await
+}
+
+#[tokio::test]
+async fn a_domain_whose_move_fails_runs_on_at_the_source_and_nowhere_else() -> Result<()> {
+    const DOMAIN: &str = "default:tiny:vm0";
+    let Sites { guests, libvirts } = &mut launch(1, "1").await?;
+    let (east, west) = (&libvirts[0], &libvirts[1]);
+
+    east.virsh(&["suspend", DOMAIN]).await?;
+    let refusal = guests.lab.fails(&["move", "east:tiny", "west", "--live"]).await?;
+    assert!(refusal.contains("it is paused"), "{refusal}");
+    east.virsh(&["resume", DOMAIN]).await?;
+
+    guests.lab.set_rate("4mbit").await?;
+    for victim in [&east.host, &west.host] {
+        let job = guests.begin_sending("east", "west").await?;
+        guests.lab.kill(victim)?;
+        guests.lab.start(victim).await?;
+        guests.lab.fails(&["job", "wait", &job]).await?;
+        guests.run_on_at("east").await?;
+        guests.leave_nothing_behind().await?;
+    }
+
+    // A long way makes the pause last long enough to be interrupted.
+    guests.lab.dev(&["link", "set", "--link", "1gbit", "--rtt", "1500ms"]).await?;
+    let job = guests.begin_move("east", "west", &[]).await?;
+    guests.reach_step(&job, "stopping").await?;
+    guests.lab.cut().await?;
+    let failure = guests.lab.fails(&["job", "wait", &job]).await?;
+    assert!(failure.contains("while the guests were paused"), "{failure}");
+    guests.run_on_at("east").await?;
+    assert_eq!(running(libvirts).await?, [1, 0]);
+    guests.lab.heal().await?;
+    guests.leave_nothing_behind().await?;
+
+    guests.lab.set_rate("1gbit").await?;
+    guests.fly("east", "west", &[]).await?;
+    assert_eq!(running(libvirts).await?, [0, 1]);
+    Ok(())
+}

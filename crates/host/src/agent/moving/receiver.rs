@@ -1,0 +1,53 @@
+//! Starts the QEMU that will take an arriving guest over.
+
+use futures::future::OptionFuture;
+
+use super::Held;
+use crate::agent::{Host, ability, console};
+use crate::qemu::{Guest, Machine};
+use crate::{Hardware, HostError, Landing, paths};
+
+pub async fn spawn(host: &Host, held: &Held, landing: &Landing) -> Result<Guest, HostError> {
+    let (berth, dir, takes_over) = (&held.berth, &held.dir, Some(&landing.hardware));
+    let here = |cause: String| held.fault(format!("on host {}, {cause}", host.me));
+    let (spec, arriving) = (&berth.spec, landing.arriving.as_ref());
+    if landing.hardware.is_hooked {
+        let program = host.config.qemu_hook.as_ref();
+        let program = program.ok_or_else(|| here("there is no QEMU hook; give it one".into()))?;
+        let spawned = Guest::spawn_by_hook(program, &berth.flock, spec, takes_over, dir).await;
+        return spawned.map_err(|error| here(error.to_string()));
+    }
+    let obstacles = ability::obstacles(&host.config, std::slice::from_ref(spec), landing.network);
+    obstacles.await.into_iter().flatten().try_for_each(|cause| Err(here(cause)))?;
+    let boot_file = |blob: Option<_>| OptionFuture::from(blob.map(|b| host.boot_file(b, arriving)));
+    let (kernel, initrd) = tokio::join!(boot_file(spec.kernel), boot_file(spec.initrd));
+    let (kernel, initrd) = (kernel.transpose()?, initrd.transpose()?);
+    let machine = Machine {
+        spec,
+        network: landing.network,
+        kvm: landing.hardware.kvm,
+        cpu_model: None,
+        takes_over,
+        kernel: kernel.as_ref().map(|file| file.to_path_buf()),
+        initrd: initrd.as_ref().map(|file| file.to_path_buf()),
+        firmware: &host.config.firmware,
+        console: &paths::console(&host.consoles, &berth.guest_id()),
+        dir,
+    };
+    console::begin_afresh(machine.console, "");
+    Guest::spawn(&host.config, &machine).await.map_err(|error| here(error.to_string()))
+}
+
+/// What to tell the operator when that QEMU does not have the guest's hardware.
+pub fn mismatch(wanted: &Hardware) -> &'static str {
+    match wanted.is_hooked {
+        true => {
+            "the QEMU hook gave it another processor or size of memory than it has; give both \
+             hosts the same domain, with a CPU model that they share"
+        }
+        false => {
+            "the processor differs from the one that the guest has; set `cpu_model` on both hosts \
+             to one that they share, and restart the guest once"
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! Guests whose QEMU someone else's hypervisor starts and destroys, at the word of the QEMU hook.
+//!
+//! The hook leaves QEMU paused, with a monitor for the agent and the guest's own socket for its disks.
+//! From there on it is a guest like any other, and moves by the same steps.
+
+use std::fs::{Permissions, set_permissions};
+use std::io;
+use std::os::unix::fs::PermissionsExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use format::Name;
+use serde::{Deserialize, Serialize};
+use tokio::net::UnixStream;
+
+use super::{Guest, Hardware};
+use crate::VmSpec;
+use crate::hook::{self, Hook};
+use crate::paths::{self, LaunchDir};
+
+const KILL_TIME_MAX: Duration = Duration::from_secs(30);
+
+/// Kept in the guest's folder, so that any later agent can end the guest.
+#[derive(Serialize, Deserialize)]
+struct Origin {
+    program: PathBuf,
+    flock: String,
+    vm: Name,
+}
+
+impl Origin {
+    fn hook(&self, action: &str, dir: &LaunchDir) -> Hook {
+        Hook::new(&self.program, &self.flock, &self.vm)
+            .with("FLOCKSHIFT_ACTION", action)
+            .with("FLOCKSHIFT_MONITOR", dir.qmp_socket())
+    }
+}
+
+impl Guest {
+    /// With `takes_over`, the guest will not boot, but come from a QEMU that has that hardware.
+    pub async fn spawn_by_hook(
+        program: &Path,
+        flock: &str,
+        spec: &VmSpec,
+        takes_over: Option<&Hardware>,
+        dir: &LaunchDir,
+    ) -> io::Result<Self> {
+        let origin = Origin { program: program.into(), flock: flock.into(), vm: spec.name.clone() };
+        std::fs::write(dir.hook_file(), serde_json::to_vec(&origin)?)?;
+        open_to_group(dir)?;
+        let hook = match takes_over {
+            Some(from) => origin.hook("receive", dir).with("FLOCKSHIFT_MACHINE", &from.machine),
+            None => origin.hook("start", dir),
+        };
+        let hook = hook.with_disks(spec, |disk| paths::uri(dir.disk_socket(), disk));
+        hook.run_within(hook::START_TIME_MAX, dir).await.map_err(io::Error::other)?;
+        Self::adopt(dir).await.ok_or_else(|| {
+            io::Error::other(format!(
+                "{} left no QEMU whose monitor this user can open at {}",
+                program.display(),
+                dir.qmp_socket().display()
+            ))
+        })
+    }
+}
+
+/// QEMU may be another user's. It makes its sockets in a folder that holds nothing the agent trusts.
+fn open_to_group(dir: &LaunchDir) -> io::Result<()> {
+    let sockets = dir.qemus_folder();
+    paths::create_private(&sockets)?;
+    set_permissions(sockets, Permissions::from_mode(0o2730))?;
+    let mut above = dir.0.ancestors().take(2);
+    above.try_for_each(|folder| set_permissions(folder, Permissions::from_mode(0o710)))
+}
+
+/// Has the hook destroy the guest, unless its QEMU has gone.
+pub async fn kill(dir: &LaunchDir) {
+    if UnixStream::connect(dir.qmp_socket()).await.is_err_and(|e| super::is_nobody_there(&e)) {
+        return;
+    }
+    let destroy = async {
+        let origin = std::fs::read(dir.hook_file()).map_err(|error| error.to_string())?;
+        let origin: Origin = serde_json::from_slice(&origin).map_err(|error| error.to_string())?;
+        origin.hook("kill", dir).run_within(KILL_TIME_MAX, dir).await
+    };
+    if let Err(cause) = destroy.await {
+        tracing::error!(cause, dir = %dir.0.display(), "cannot destroy a guest, which has no disks");
+    }
+}

@@ -1,0 +1,51 @@
+#!/bin/sh
+# A QEMU hook: has libvirt start a paused QEMU that the agent can steer, or destroy one.
+# Arguments: PROJECT/FLOCK VM NBD-URI...
+#
+# The domain is the start hook's, with a second monitor. Its path tells one guest from another of
+# the same name, such as the one that an earlier move left here.
+set -eu
+export LIBVIRT_DEFAULT_URI="${LIBVIRT_DEFAULT_URI:-qemu:///system}"
+name=$(echo "$1/$2" | tr / :)
+
+# Fails if libvirt does not answer, and prints nothing if there is no such domain.
+domain() {
+  ! virsh dumpxml "$name" 2>/dev/null || return 0
+  running=$(virsh list --name) && ! echo "$running" | grep -qxF "$name"
+}
+monitor_in() { echo "$1" | sed -n "s/.*id=flockshift,.*,path=\(.*\)'.*/\1/p"; }
+
+xml=$(domain)
+if [ "$FLOCKSHIFT_ACTION" = kill ]; then
+  [ "$(monitor_in "$xml")" != "$FLOCKSHIFT_MONITOR" ] || virsh destroy "$name"
+  exit
+fi
+
+# The agent ends a guest that is in the way within a second or two, unless it died while starting it.
+for _ in $(seq 50); do
+  other=$(monitor_in "$xml")
+  [ "$other" != "$FLOCKSHIFT_MONITOR" ] || exit 0
+  [ -n "$xml" ] || break
+  [ -z "$other" ] || [ -e "$other" ] || virsh destroy "$name" || true
+  sleep 0.2
+  xml=$(domain)
+done
+[ -z "$xml" ] || { echo "libvirt has a domain $name already; destroy it" >&2; exit 1; }
+
+argument() { printf "<arg value='%s'/>" "$@"; }
+arguments=$(argument -chardev "socket,id=flockshift,server=on,wait=off,path=$FLOCKSHIFT_MONITOR" \
+  -mon chardev=flockshift,mode=control)
+edits=
+if [ "$FLOCKSHIFT_ACTION" = receive ]; then
+  # Another host chose this text.
+  case $FLOCKSHIFT_MACHINE in *[!a-z0-9.-]*) echo "unknown machine type" >&2; exit 1 ;; esac
+  arguments=$arguments$(argument -incoming defer)
+  edits="/<type[ >]/{s/ machine=.[a-z0-9.-]*.//; s/<type/& machine='$FLOCKSHIFT_MACHINE'/}"
+fi
+# libvirt takes one such element, so the template's own gets the arguments if it has one.
+arguments=$(echo "$arguments" | sed 's/<arg/<qemu:arg/g')
+element="<qemu:commandline xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>"
+FLOCKSHIFT_EDITS="$edits
+\\|</qemu:commandline>|{s||$arguments&|;h}
+\\|</domain>|{x;/./{x;b};x;s|</domain>|$element$arguments</qemu:commandline>&|}" \
+  FLOCKSHIFT_CREATE=--paused exec "$(dirname "$0")/libvirt-start" "$@"
