@@ -7,6 +7,9 @@
 //!
 //! `hot_figures BINARY MBIT_PER_S within SHARE` moves a guest that keeps writing, and whose bytes take
 //! that share of the time allowed.
+//!
+//! `hot_figures BINARY MBIT_PER_S pause LOAD MAX_PAUSE` moves, with `--when complete`, a guest whose
+//! writes need that share of the link.
 
 use std::cell::Cell;
 use std::time::{Duration, Instant};
@@ -34,6 +37,7 @@ async fn main() -> Result<()> {
     let link = format!("{mbit}mbit");
     let lab = &Lab::up(binary, &["--nodes", "3", "--hosts", "1", "--link", &link]).await?;
     let size = mbit.parse::<u64>()? * DISK_BYTES_PER_MBIT;
+    let size = if what.first() == Some(&"pause") { size / 16 } else { size };
     let flock = World { own: 0.9, packages: 0.05, ..World::new(1, size) }.flock(0, 1, 1);
     flock.import(lab, "east", &[]).await?;
     let estimate = lab.json(&["copy", "east:flock0", "west", "--dry-run"]).await?;
@@ -49,6 +53,9 @@ async fn main() -> Result<()> {
             hot(lab, &disk, size, kib.parse::<u64>()? << 10, allowed).await
         }
         ["within", share] => within(lab, &disk, size, link_time.div_f64(share.parse()?)).await,
+        ["pause", load, bound] => {
+            pause(lab, &disk, size, mbit.parse::<f64>()? * load.parse::<f64>()?, bound).await
+        }
         _ => bail!("see the usage in this example's source"),
     }
 }
@@ -102,6 +109,34 @@ async fn hot(
         here as f64 / 4.0,
         reads.get(),
     );
+    Ok(())
+}
+
+async fn pause(lab: &Lab, disk: &nbd::Client, size: u64, mbit: f64, bound: &str) -> Result<()> {
+    const WRITE_BYTES: u64 = 256 << 10;
+    let mut each_second = Vec::<u32>::new();
+    let began = Instant::now();
+    let write = async {
+        // Each write follows the same time of work, so a guest that is held up does not catch up.
+        let work = Duration::from_secs_f64(WRITE_BYTES as f64 * 8e-6 / mbit);
+        for offset in (0..size).step_by(WRITE_BYTES as usize).cycle() {
+            let mut data = vec![0; WRITE_BYTES as usize];
+            rand::fill(&mut data[..]);
+            _ = disk.write(offset, data.into(), false).await;
+            each_second.resize(began.elapsed().as_secs() as usize + 1, 0);
+            each_second.last_mut().into_iter().for_each(|writes| *writes += 1);
+            sleep(work).await;
+        }
+    };
+    let command = [&MOVE[..], &["--when", "complete", "--max-pause", bound]].concat();
+    tokio::select! {
+        moved = lab.json(&command) => match moved {
+            Ok(moved) => println!("down for {} s", moved["downtime_s"]),
+            Err(error) => println!("{error}"),
+        },
+        () = write => {}
+    }
+    println!("after {:.1?}; writes in each second: {each_second:?}", began.elapsed());
     Ok(())
 }
 

@@ -5,6 +5,7 @@
 
 mod agent;
 mod berth;
+mod brake;
 mod client;
 mod config;
 mod cut;
@@ -33,7 +34,8 @@ pub use config::Config;
 pub use moving::{Route, Sent};
 pub use qemu::Hardware;
 pub use record::{
-    Assignment, DiskLimit, Mode, after_restore, assign, assignments, unassign, vm_counts,
+    Assignment, DiskLimit, Mode, after_restore, assign, assignments, may_linger, unassign,
+    vm_counts,
 };
 pub use sockets::Sockets;
 pub use spec::{DiskSpec, Nic, VmSpec, waves};

@@ -101,6 +101,9 @@ pub(crate) struct HostFacts {
     /// An agent of release 0.2.0 or earlier serves only each VM's first socket.
     #[serde(default)]
     pub retires_sockets: bool,
+    /// It has a hook by which to shut `--disks-only` VMs down.
+    #[serde(default)]
+    pub stops_guests: bool,
 }
 
 impl Record for HostFacts {
@@ -147,6 +150,15 @@ pub fn unassign(tx: &Txn, vm: &Assignment) {
 pub async fn assignments(tx: &Txn, flock: &str) -> Result<Vec<Assignment>, CatalogError> {
     let found = tx.list::<Assignment>(&format!("{flock}\n")).await?;
     Ok(found.into_iter().map(|(_, vm)| vm).collect())
+}
+
+/// Whether a shutdown of the flock would wait for any guest. Without a hook, none is even asked.
+pub async fn may_linger(tx: &Txn, flock: &str) -> Result<bool, CatalogError> {
+    let vms = assignments(tx, flock).await?;
+    let hosts = Vec::from_iter(vms.iter().map(|vm| vm.host.to_string()));
+    let has_hook =
+        tx.get_many::<HostFacts>(&hosts).await?.iter().flatten().any(|it| it.stops_guests);
+    Ok(has_hook || vms.iter().any(|vm| vm.mode != Mode::DisksOnly))
 }
 
 /// How many VMs each host has been given.

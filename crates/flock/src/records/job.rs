@@ -113,6 +113,11 @@ pub struct Move {
     /// From the job's creation.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub within: Option<Duration>,
+    /// The longest that the guests can take to shut down.
+    #[serde(default, skip_serializing_if = "Duration::is_zero")]
+    pub shutdown: Duration,
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub slowed: Option<Slowed>,
     pub halt: Halt,
     pub disks_only: bool,
     /// How the flock had been launched here when it was handed over.
@@ -129,6 +134,13 @@ pub struct Move {
     pub whole: bool,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub live: Option<Live>,
+}
+
+/// When a move began to slow its guests' writes.
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Slowed {
+    pub since: Timestamp,
+    pub after_rounds: usize,
 }
 
 /// A move of guests with their memory.

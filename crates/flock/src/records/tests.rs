@@ -62,6 +62,8 @@ fn the_first_releases_records_and_letters_open() {
             when: When::Ready,
             max_pause: None,
             within: None,
+            shutdown: Duration::ZERO,
+            slowed: None,
             rounds: Vec::new(),
             halt: Halt::Ask(Duration::from_secs(120)),
             disks_only: false,

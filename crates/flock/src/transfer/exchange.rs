@@ -12,7 +12,7 @@ use super::rounds::{self, Next};
 use super::wire::{self, Body, JobLetter, Letter, Report, Want};
 use crate::handover::{Arrival, Ask, Departure};
 use crate::records::{
-    Cargo, Flock, Job, Live, Move, Outcome, Outgoing, Placed, Reached, Run, Schedule, Step,
+    Cargo, Flock, Job, Live, Move, Outcome, Outgoing, Placed, Reached, Run, Schedule, Slowed, Step,
 };
 use crate::runner::Runner;
 use crate::{Error, Flocks, Result, When};
@@ -129,7 +129,7 @@ async fn hear(
     if let Some(arrival) = report.arrival {
         hear_arrival(tx, me, job, flock.as_mut(), arrival, report).await?;
     }
-    let is_late = time_left(job, None).is_some_and(|left| left.hand_over.is_zero());
+    let is_late = time_left(job).is_some_and(|left| left.hand_over.is_zero());
     match (job.task.step, flock.as_mut()) {
         (Step::Sending, Some(flock)) if !flock.standing.live => drop(flock.live()?),
         (Step::Sending, Some(flock)) => advance(tx, job, flock, reached).await?,
@@ -194,7 +194,7 @@ async fn advance(
     flock: &mut Flock,
     reached: Option<Reached>,
 ) -> Result<()> {
-    let left = time_left(job, flock.mode());
+    let left = time_left(job);
     if left.is_some() && reached >= Some(Reached::Staged) {
         // The rest is bulk, which no other move's launch should queue behind.
         job.set_lane(tx, None).await?;
@@ -219,7 +219,7 @@ async fn advance(
         _ if enough < Reached::Committed || flock.mode().is_none() => Next::Stop,
         // The guests were stopped and started again since the last round.
         None => Next::Round,
-        Some(_) => rounds::next(&moving.rounds, moving.max_pause),
+        Some(_) => judge_rounds(moving),
     };
     match next {
         Next::Round => {
@@ -243,10 +243,23 @@ async fn advance(
     Ok(())
 }
 
+/// Guests that outrun the link are slowed, and then judged afresh.
+fn judge_rounds(moving: &mut Move) -> Next {
+    let Some(bound) = moving.max_pause else { return rounds::next(&moving.rounds, None) };
+    if let Some(Slowed { since: began, after_rounds }) = moving.slowed {
+        return rounds::next_slowed(&moving.rounds[after_rounds..], bound, since(began));
+    }
+    if rounds::outrun(&moving.rounds, bound) {
+        moving.slowed = Some(Slowed { since: Timestamp::now(), after_rounds: moving.rounds.len() });
+        return Next::Round;
+    }
+    rounds::next(&moving.rounds, Some(bound))
+}
+
 fn too_busy(pause: Duration, rounds: usize) -> Error {
     Error::Conflict(format!(
-        "after {rounds} rounds the last changes would still take {:.1} s, which is over --max-pause. \
-         The guests run on; allow a longer pause, or move when they write less",
+        "after {rounds} rounds, even with the guests' writes slowed, the last changes would take {:.1} s, \
+         which is over --max-pause. The guests run on; allow a longer pause, or move when they write less",
         pause.as_secs_f64()
     ))
 }

@@ -105,6 +105,8 @@ impl Flocks {
             disks_only: request.disks_only,
             was: None,
             round_began: None,
+            shutdown: Duration::ZERO,
+            slowed: None,
             rounds: Vec::new(),
             stopped: None,
             launched: false,
@@ -124,7 +126,9 @@ impl Flocks {
                 live::require_running(&flock)?;
             }
             let disks_only = plan.disks_only || flock.mode() == Some(Mode::DisksOnly);
-            let job = self.outgoing(&flock, to, detach, Some(Move { disks_only, ..plan.clone() }));
+            let shutdown = outgoing::shutdown_time(&tx, key, plan).await?;
+            let moving = Move { disks_only, shutdown, ..plan.clone() };
+            let job = self.outgoing(&flock, to, detach, Some(moving));
             flock.moving = Some(job.id.clone());
             flock.save(&tx);
             Ok(self.enqueue(&tx, &job, outgoing::lane(plan).filter(|_| flock.arriving().is_none())))

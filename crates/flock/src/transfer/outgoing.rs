@@ -14,13 +14,13 @@ use host::Mode;
 use jiff::Timestamp;
 use site::Pin;
 
-use super::rounds::Deadlines;
+use super::rounds::{Deadlines, SLOWED_TIME_MAX};
 use super::wire::Want;
 use super::{exchange, live};
 use crate::commands::snapshot;
 use crate::handover::{Arrival, Departure};
 use crate::records::{
-    Cargo, Flock, Job, Label, Lane, Live, Move, Outcome, Outgoing, Reached, Step,
+    Cargo, Flock, Halt, Job, Key, Label, Lane, Live, Move, Outcome, Outgoing, Reached, Step,
 };
 use crate::runner::Runner;
 use crate::{Description, Error, Result, When, memory, vms};
@@ -37,6 +37,29 @@ const HEARD_AGE_MAX: Duration = Duration::from_secs(1);
 type Sent = Job<Outgoing>;
 
 pub async fn step(runner: &Runner, job: &Outgoing) -> Result<()> {
+    let slowed = job.moving.as_ref().and_then(|moving| moving.slowed);
+    let is_running = matches!(job.step, Step::Begin | Step::Sending | Step::Copying);
+    let Some(slowed) = slowed.filter(|_| is_running && job.ending.is_none()) else {
+        return take_step(runner, job).await;
+    };
+    let slowing = async {
+        let read = |tx: Txn, job: Sent| async move {
+            Ok(host::assignments(&tx, &job.flock.path()).await?)
+        };
+        let vms = runner.update(read).await?;
+        let left = SLOWED_TIME_MAX.saturating_sub(since(slowed.since));
+        if !left.is_zero() {
+            _ = tokio::time::timeout(left, runner.flocks.hosts.slow_writes(&vms)).await;
+        }
+        std::future::pending().await
+    };
+    tokio::select! {
+        taken = take_step(runner, job) => taken,
+        failed = slowing => failed,
+    }
+}
+
+async fn take_step(runner: &Runner, job: &Outgoing) -> Result<()> {
     tracing::debug!(job = runner.id, step = ?job.step, "sending");
     match (job.step, &job.moving) {
         (Step::Begin, moving) => begin(runner, moving.as_ref()).await,
@@ -253,12 +276,24 @@ pub async fn give(tx: &Txn, job: &mut Sent, flock: &mut Flock) -> Result<()> {
     Ok(())
 }
 
+/// What a move with `--within` must allow for its guests to shut down.
+pub async fn shutdown_time(tx: &Txn, flock: &Key, plan: &Move) -> Result<Duration> {
+    Ok(match plan.halt {
+        Halt::Ask(timeout) | Halt::AskThenForce(timeout)
+            if plan.within.is_some()
+                && plan.live.is_none()
+                && host::may_linger(tx, &flock.path()).await? =>
+        {
+            timeout
+        }
+        _ => Duration::ZERO,
+    })
+}
+
 /// What is left of the time to each of a move's deadlines, if it has any.
-pub fn time_left(job: &Sent, mode: Option<Mode>) -> Option<Deadlines> {
+pub fn time_left(job: &Sent) -> Option<Deadlines> {
     let moving = job.task.moving.as_ref()?;
-    let halt = matches!(mode, Some(Mode::Qemu { .. })).then_some(moving.halt);
-    let halt = halt.filter(|_| moving.live.is_none());
-    let Deadlines { stop, hand_over } = Deadlines::new(moving.within?, halt);
+    let Deadlines { stop, hand_over } = Deadlines::new(moving.within?, moving.shutdown);
     let age = since(job.created);
     Some(Deadlines { stop: stop.saturating_sub(age), hand_over: hand_over.saturating_sub(age) })
 }
@@ -269,7 +304,7 @@ pub fn since(time: Timestamp) -> Duration {
 
 /// What the source is waiting to hear, given how the flock is launched.
 pub fn want(job: &Sent, mode: Option<Mode>) -> Want {
-    let has_time = time_left(job, mode).is_some_and(|left| !left.stop.is_zero());
+    let has_time = time_left(job).is_some_and(|left| !left.stop.is_zero());
     let job = &job.task;
     match (job.step, &job.moving) {
         // Guests that keep their memory need no boot set.

@@ -4,8 +4,6 @@
 
 use std::time::Duration;
 
-use crate::records::Halt;
-
 /// With no bound on the pause, last changes that would take this long are worth no further round.
 const PAUSE_USUAL: Duration = Duration::from_secs(2);
 /// A round makes headway if it takes at most this share of the shortest before it.
@@ -14,8 +12,7 @@ const HEADWAY_SHARE: f64 = 0.9;
 const FUTILE_ROUNDS_MAX: usize = 3;
 /// The last fold, the hand-over and the launch get a twentieth of `--within`, and at least this.
 const MARGIN_MIN: Duration = Duration::from_secs(2);
-/// What guests are expected to need for a shutdown, unless `--timeout` gives them less.
-const SHUTDOWN_USUAL: Duration = Duration::from_secs(30);
+pub const SLOWED_TIME_MAX: Duration = Duration::from_secs(60);
 
 #[derive(Debug, PartialEq)]
 pub enum Next {
@@ -41,6 +38,23 @@ pub fn next(rounds: &[Duration], max_pause: Option<Duration>) -> Next {
     }
 }
 
+/// Whether the latest round was over the bound and made no headway. Waiting for more such rounds
+/// would let a backlog grow that no minute of slowing could clear.
+pub fn outrun(rounds: &[Duration], max_pause: Duration) -> bool {
+    let [earlier @ .., last] = rounds else { return false };
+    forecast(rounds).is_some_and(|pause| pause > max_pause)
+        && earlier.iter().any(|before| *last > before.mul_f64(HEADWAY_SHARE))
+}
+
+/// As [`next`], given the rounds since the guests were slowed. A round that outlasted the slowing
+/// forecasts nothing.
+pub fn next_slowed(rounds: &[Duration], max_pause: Duration, slowed_for: Duration) -> Next {
+    match rounds.last() {
+        Some(last) if slowed_for >= SLOWED_TIME_MAX => Next::GiveUp(max_pause.max(*last)),
+        _ => next(rounds, Some(max_pause)),
+    }
+}
+
 /// The first round says nothing of how fast the guests write. Rounds that grow are expected to go on
 /// growing, but ones that shrink may have met their fixed costs.
 fn forecast(rounds: &[Duration]) -> Option<Duration> {
@@ -56,13 +70,8 @@ pub struct Deadlines {
 }
 
 impl Deadlines {
-    /// `halt` is `None` if there are no guests to wait for.
-    pub fn new(within: Duration, halt: Option<Halt>) -> Self {
+    pub fn new(within: Duration, shutdown: Duration) -> Self {
         let margin = (within / 20).max(MARGIN_MIN);
-        let shutdown = match halt {
-            Some(Halt::Ask(timeout) | Halt::AskThenForce(timeout)) => timeout.min(SHUTDOWN_USUAL),
-            Some(Halt::Force) | None => Duration::ZERO,
-        };
         Self {
             stop: within.saturating_sub(margin + shutdown),
             hand_over: within.saturating_sub(margin * 3 / 4),
@@ -101,6 +110,18 @@ mod tests {
     }
 
     #[test]
+    fn guests_are_slowed_at_the_first_round_without_headway_and_for_a_minute_only() {
+        let secs = Duration::from_secs;
+        let is_outrun =
+            |rounds: &[u64]| outrun(&Vec::from_iter(rounds.iter().map(|s| secs(*s))), secs(3));
+        assert!(is_outrun(&[60, 10, 12]));
+        assert!(!is_outrun(&[60]) && !is_outrun(&[60, 30, 15]) && !is_outrun(&[60, 1, 1]));
+        let verdict = |slowed_s| next_slowed(&[secs(4), secs(2)], secs(3), secs(slowed_s));
+        assert_eq!(verdict(59), Next::Stop);
+        assert!(matches!(verdict(60), Next::GiveUp(_)));
+    }
+
+    #[test]
     fn with_no_bound_rounds_go_on_while_they_help() {
         assert_eq!(play(1.0, 0.5, None).1, 1);
         assert_eq!(play(100.0, 0.1, None).1, 3);
@@ -110,10 +131,10 @@ mod tests {
     #[test]
     fn a_deadline_leaves_time_for_the_shutdown_and_the_launch() {
         let secs = Duration::from_secs;
-        let stop = |within, halt| Deadlines::new(secs(within), halt).stop;
-        assert_eq!(stop(600, Some(Halt::Ask(secs(120)))), secs(540));
-        assert_eq!(stop(60, Some(Halt::Ask(secs(4)))), secs(53));
-        assert_eq!(stop(10, Some(Halt::Force)), secs(8));
-        assert_eq!(stop(1, None), secs(0));
+        let stop = |within, shutdown| Deadlines::new(secs(within), secs(shutdown)).stop;
+        assert_eq!(stop(600, 120), secs(450));
+        assert_eq!(stop(60, 4), secs(53));
+        assert_eq!(stop(10, 0), secs(8));
+        assert_eq!(stop(1, 0), secs(0));
     }
 }

@@ -322,6 +322,7 @@ impl nbd::Export for Export {
     }
 
     async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), Errno> {
+        self.throttle.brake().pass().await;
         self.note(offset, std::slice::from_ref(&data));
         self.admitted(data.len() as u64).await?.write(offset, data, fua).await.map_err(errno)
     }

@@ -176,6 +176,8 @@ impl Agent {
                     run_dir: host.run_dir.clone(),
                     consoles: host.consoles.clone(),
                     retires_sockets: true,
+                    stops_guests: host.config.stop_hook.is_some()
+                        || host.config.qemu_hook.is_some(),
                 },
             )
             .await?;

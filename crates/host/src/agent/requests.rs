@@ -11,6 +11,7 @@ use site::Hold;
 
 use super::vm::Vm;
 use super::{Agent, ability};
+use crate::brake::Slow;
 use crate::cut::{self, Writers};
 use crate::freeze::{Freeze, Thaw};
 use crate::record::VmId;
@@ -78,6 +79,9 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
     handle(router, agent, |agent, _, Thaw { vms, id }| async move {
         let vms = agent.open(&vms).await?.into_iter();
         all(vms.map(|vm| async move { Ok(vm.freezer.thaw(id).await) })).await
+    });
+    handle(router, agent, |agent, _, Slow(ids)| async move {
+        Ok(agent.open(&ids).await?.iter().map(|vm| vm.throttles.brake.apply()).collect())
     });
     cut::participate(router, Arc::new(Cutting(agent.clone())), rand::random());
 }

@@ -13,6 +13,7 @@ use tokio::time::{Instant, sleep_until};
 use tokio_util::sync::CancellationToken;
 
 use crate::DiskLimit;
+use crate::brake::Brake;
 
 /// How much unused allowance a disk saves up.
 const BURST: Duration = Duration::from_millis(100);
@@ -40,6 +41,7 @@ impl Limiter {
             limits: self.0.subscribe(),
             ended,
             disks: Mutex::default(),
+            brake: Brake::default(),
         })
     }
 }
@@ -52,6 +54,7 @@ pub struct Throttles {
     /// waits for that.
     ended: CancellationToken,
     disks: Mutex<HashMap<Name, Arc<Paid>>>,
+    pub(super) brake: Brake,
 }
 
 impl Throttles {
@@ -77,6 +80,10 @@ pub struct Throttle {
 }
 
 impl Throttle {
+    pub fn brake(&self) -> &Brake {
+        &self.vm.brake
+    }
+
     /// Waits until the disk has earned one request of this size. There is no debt, so a client gains
     /// nothing by hanging up, and a raised limit applies to those that wait.
     pub async fn admit(&self, bytes: u64) {

@@ -59,7 +59,7 @@ pub struct Vm {
     /// Until when a client of the previous agent may still be on its way back.
     expected_back: OnceLock<Instant>,
     pub ended: CancellationToken,
-    throttles: Arc<Throttles>,
+    pub throttles: Arc<Throttles>,
     /// Set once everything is let go, to whether the disks were detached cleanly.
     pub done: watch::Sender<Option<bool>>,
 }
