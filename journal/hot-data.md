@@ -24,7 +24,7 @@ tenth arrives within 1.5 times its own link time.
 
 ## Figures
 
-`hot_figures BINARY MBIT hot EXTENT_KIB 1.5 3` at 80 ms, on an otherwise idle 32-core machine. Four readers go on reading after the move. The link is cut at 1.5 times
+`hot_figures BINARY MBIT hot EXTENT_KIB 1.5 4 3` at 80 ms, on an otherwise idle 32-core machine. Four readers go on reading after the move. The link is cut at 1.5 times
 the tenth's link time, counted from the request, and 400 of its blocks are tried. `walk-ablation/switches.patch` gave the switches, and ended the boot's recording after 2 s
 so that the profile could not help. Cells are the median and range of six runs.
 

@@ -22,6 +22,7 @@ use crate::disks::{Need, PREFETCHED_CHUNKS_MAX, Shared};
 use crate::error::Backoff;
 use crate::live::Attached;
 use crate::record::{Arriving, DiskRecord};
+use crate::strays::Strays;
 use crate::upkeep::Goal;
 use crate::{DiskError, borrow};
 
@@ -50,6 +51,7 @@ pub(crate) struct Boot {
     hot_level: Option<u8>,
     /// A bit for each of the latest reads, set if it was not foreseen.
     unforeseen: u64,
+    strays: Strays,
     sample: Vec<u64>,
     /// The distinct bytes that the guest has read.
     progress: watch::Sender<u64>,
@@ -71,6 +73,7 @@ fn follow(disk: &Arc<Attached>, recorder: Option<Recorder>) {
         expected: RangeSet::new(),
         hot_level: None,
         unforeseen: 0,
+        strays: Strays::default(),
         sample: disk.state.lock().boot_sample.clone(),
         progress: progress.clone(),
         _tasks: tasks.clone().drop_guard(),
@@ -139,7 +142,11 @@ impl Attached {
     pub fn record_touch(self: &Arc<Self>, range: Range<u64>) {
         self.record_use(&range);
         let Some(boot) = &mut *self.boot.lock() else { return };
-        boot.unforeseen = boot.unforeseen << 1 | u64::from(!boot.foresees(range.start));
+        let is_stray = !boot.foresees(range.start);
+        boot.unforeseen = boot.unforeseen << 1 | u64::from(is_stray);
+        if is_stray {
+            boot.strays.note(&range);
+        }
         let Some(recorder) = &mut boot.recorder else { return };
         recorder.touch(boot.began.elapsed(), range);
         let read = recorder.blocks() * BLOCK_BYTES as u64;
@@ -154,7 +161,10 @@ impl Attached {
                 if boot.unforeseen.count_ones() < LOST_READS_MIN
                     && boot.earlier.as_ref().is_some_and(|earlier| !earlier.is_empty()) =>
             {
-                Need::Fault(read, Guide::Strayed)
+                match boot.strays.reward_guesses() {
+                    true => Need::Fault(read, Guide::Strayed),
+                    false => Need::Foreseen,
+                }
             }
             _ => Need::Fault(read, Guide::Lost),
         }

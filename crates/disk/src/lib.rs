@@ -28,6 +28,7 @@ mod overlay;
 mod read;
 mod record;
 mod runs;
+mod strays;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod upkeep;

@@ -1,9 +1,9 @@
 //! Measures how soon a guest's hot data arrives, and how `move --within` keeps its time.
 //!
-//! Usage: `hot_figures BINARY MBIT_PER_S hot EXTENT_KIB MULTIPLE [AGE_S]` moves a guest that sends nine
+//! Usage: `hot_figures BINARY MBIT_PER_S hot EXTENT_KIB MULTIPLE USES [AGE_S]` moves a guest that sends nine
 //! reads in ten to a tenth of its disk, scattered in extents of that size. It cuts the link after that
 //! multiple of the tenth's own link time, and counts what can be read. The guest first idles for `AGE_S`,
-//! by default until its boot profile is finished.
+//! by default until its boot profile is finished, and then reads `USES` times for each 32 KiB of the tenth.
 //!
 //! `hot_figures BINARY MBIT_PER_S within SHARE` moves a guest that keeps writing, and whose bytes take
 //! that share of the time allowed.
@@ -47,10 +47,10 @@ async fn main() -> Result<()> {
     let disk = nbd::Client::connect(&uris[0]).await?;
     disk.read(0, 4096).await?;
     match what {
-        ["hot", kib, multiple, age @ ..] => {
+        ["hot", kib, multiple, uses, age @ ..] => {
             sleep(Duration::from_secs(age.first().map_or(Ok(301), |age| age.parse())?)).await;
             let allowed = link_time.mul_f64(multiple.parse::<f64>()? / 10.0);
-            hot(lab, &disk, size, kib.parse::<u64>()? << 10, allowed).await
+            hot(lab, &disk, size, kib.parse::<u64>()? << 10, uses.parse()?, allowed).await
         }
         ["within", share] => within(lab, &disk, size, link_time.div_f64(share.parse()?)).await,
         ["pause", load, bound] => {
@@ -65,6 +65,7 @@ async fn hot(
     disk: &nbd::Client,
     size: u64,
     extent: u64,
+    uses: u64,
     allowed: Duration,
 ) -> Result<()> {
     let mut extents = Vec::from_iter(0..size / extent);
@@ -76,8 +77,7 @@ async fn hot(
     };
     let next = || within(if rand::random_ratio(9, 10) { tenth } else { rest });
     let before = (0..READERS).map(async |_| {
-        // One read for each 8 KiB of the tenth.
-        for _ in 0..size / 10 / (8 << 10) / READERS {
+        for _ in 0..size / 10 / (32 << 10) * uses / READERS {
             disk.read(next(), 4096).await?;
         }
         anyhow::Ok(())
