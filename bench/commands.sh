@@ -9,12 +9,15 @@ export FLOCKSHIFT_CONFIG=$work/config.toml
 trap '"$flockshift" dev down --dir "$work" > /dev/null; rm -rf "$work"' EXIT
 "$flockshift" dev up --dir "$work" > /dev/null
 "$flockshift" synth --seed $RANDOM --data "$3" import east flock0 --vms "$2" > /dev/null
+cd "$work"
+printf '[[vm]]\nname = "new"\ndisks = [{ name = "root", size = "50GiB" }]\n' > new.toml
+read -r vm disk < <("$flockshift" --json show east:flock0 | jq -r '.vms[0] | "\(.name) \(.disks[0].name)"')
 
 while read -r -a command; do
     began=$EPOCHREALTIME
     "$flockshift" --json "${command[@]}" < /dev/null > /dev/null
     awk "BEGIN { printf \"%.2f %s\n\", $EPOCHREALTIME - $began, \"${command[*]}\" }"
-done << 'COMMANDS'
+done << COMMANDS
 project set east default --disk 1000TiB --snapshots 100 --disk-iops 100000
 launch east:flock0 --disks-only
 snapshot east:flock0@a
@@ -23,7 +26,30 @@ show east:flock0
 launch east:flock0@a --as b --disks-only
 stop east:b
 rm east:b --yes
+disk resize east:flock0 $vm $disk 1TiB
+disk add east:flock0 $vm more --size 1TiB
+vm add east:flock0 new.toml
+launch east:flock0 --vm new
+stop east:flock0 --vm $vm
+vm set east:flock0 $vm --cpus 2
+disk resize east:flock0 $vm $disk 9MiB --yes
+disk rm east:flock0 $vm more --yes
+restore east:flock0@a --vm $vm
+launch east:flock0 --vm $vm
+export east:flock0 running --vm new
+vm rm east:flock0 new --yes
 stop east:flock0
+disk resize east:flock0 $vm $disk 1TiB
+disk add east:flock0 $vm more --size 1TiB
+vm add east:flock0 new.toml
+launch east:flock0 --vm $vm --disks-only
+stop east:flock0 --vm $vm
+vm set east:flock0 $vm --cpus 2
+disk resize east:flock0 $vm $disk 9MiB --yes
+disk rm east:flock0 $vm more --yes
+restore east:flock0@a --vm $vm
+export east:flock0 stopped --vm new
+vm rm east:flock0 new --yes
 restore east:flock0@a
 copy east:flock0@a west --dry-run
 verify east:flock0@a

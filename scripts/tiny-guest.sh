@@ -12,6 +12,8 @@
 #   flock=write   append numbers to /log, printing "FLOCK-WROTE N" once each is synced
 #   flock=memory  keep checking 2 MiB of its own, the cached /ballast, and that the disk has the
 #                 log as it is cached, printing FLOCK-INTACT each time
+#   flock=disks   print "FLOCK-DISK SERIAL SECTORS" for each disk that appears or grows, having written
+#                 that to its last sector, but for the root disk
 #   flock=deaf    ignore the power button
 #   flock=net     answer pings at 10.9.0.2
 #   flock=once    power off when ready
@@ -27,7 +29,7 @@ flock 9
 work=$(mktemp -d "$cache/building.XXXXXX")
 trap 'rm -rf "$work"' EXIT
 cd "$work"
-mkdir -p guest initrd/{bin,dev,proc,mnt,modules} disk/{boot-set,ballast}
+mkdir -p guest initrd/{bin,dev,proc,sys,mnt,modules} disk/{boot-set,ballast}
 
 kernel=$(apt-cache depends linux-image-cloud-amd64 | awk '/Depends: linux-image/ { print $2 }')
 apt-get -qq -o APT::Sandbox::User="$(id -un)" download "$kernel" busybox-static >&2
@@ -74,6 +76,19 @@ if asked memory; then
     lines=$(wc -l < log)
     [ "$(dd if=log iflag=direct bs=4k 2> /dev/null | head -n "$lines")" = "$(seq "$lines")" ] || fail log
     echo FLOCK-INTACT
+  done &
+fi
+if asked disks; then
+  mount -t sysfs sys /sys
+  while sleep 0.2; do
+    for disk in /sys/block/vd*; do
+      sectors=$(cat "$disk/size") && seen="FLOCK-DISK $(cat "$disk/serial") $sectors" || continue
+      [ ! -e "/$seen" ] && [ -b "/dev/${disk##*/}" ] || continue
+      [ "$disk" = /sys/block/vda ] || echo "$seen" |
+        dd of="/dev/${disk##*/}" seek=$((sectors - 1)) conv=sync,fsync 2> /dev/null || continue
+      : > "/$seen"
+      echo "$seen"
+    done
   done &
 fi
 if asked deaf; then

@@ -5,6 +5,7 @@
 use std::collections::HashSet;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use format::profile::{Counter, Profile, Recorder};
@@ -95,7 +96,7 @@ fn follow(disk: &Arc<Attached>, recorder: Option<Recorder>) {
         if let Some(boot) = &mut *disk.boot.lock() {
             boot.hot_level = hot.last().map(|(level, _)| *level);
             boot.expected = earlier.ranges().filter(|_| is_booting).collect();
-            boot.uses = Some(Counter::new(disk.size, &earlier.heat));
+            boot.uses = Some(Counter::new(disk.size.load(Relaxed), &earlier.heat));
             boot.earlier = Some(earlier.clone());
         }
         if !is_booting {

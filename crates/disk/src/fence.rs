@@ -109,6 +109,7 @@ async fn settle(
         let spent = record.journal.segments.clone();
         // With none left, another caller has settled it first.
         if !spent.is_empty() {
+            record.require_length(root)?;
             hold.require(&tx).await?;
             hold.close(&tx);
             record.root = root;

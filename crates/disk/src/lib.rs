@@ -27,6 +27,7 @@ mod metrics;
 mod overlay;
 mod read;
 mod record;
+mod resize;
 mod runs;
 mod strays;
 #[cfg(feature = "testing")]
@@ -41,6 +42,7 @@ pub use fence::{fence, is_silenced};
 pub use live::LiveDisk;
 pub use read::Run;
 pub use record::{DiskState, after_restore, create, feed, remove, state};
+pub use resize::resize;
 
 /// Names a disk within a site.
 pub type DiskId = String;

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -53,7 +54,7 @@ pub struct LiveDisk {
 pub(crate) struct Attached {
     pub shared: Arc<Shared>,
     pub lease: Lease,
-    pub size: u64,
+    pub size: AtomicU64,
     pub is_clone: bool,
     pub state: Mutex<State>,
     pub journal: Writer,
@@ -134,7 +135,7 @@ impl LiveDisk {
         let disk = Arc::new(Attached {
             shared,
             lease,
-            size: record.root.size,
+            size: record.root.size.into(),
             is_clone: record.feeds.is_some(),
             state: Mutex::new(state),
             journal,
@@ -156,15 +157,15 @@ impl LiveDisk {
         Arc::new(Self { _stop: disk.ended.clone().drop_guard(), disk })
     }
 
-    /// The exact length when it was attached.
+    /// The exact length when it was attached or [lengthened](Self::lengthen).
     pub fn size(&self) -> u64 {
-        self.disk.size
+        self.disk.size.load(Relaxed)
     }
 
     /// The length in whole sectors, all of which may be read and written. The bytes past
     /// [`Self::size`] are zeros, and a write to them lengthens the disk to this, as it would a file.
     pub fn capacity(&self) -> u64 {
-        whole_sectors(self.disk.size)
+        whole_sectors(self.size())
     }
 
     pub fn attachment(&self) -> u64 {

@@ -228,6 +228,14 @@ impl Attached {
         folded
     }
 
+    /// Takes up the catalog's root, and drops what has been drafted on an earlier one.
+    pub async fn reload(&self) -> Result<Root, DiskError> {
+        let _awaited = self.folding.awaited();
+        let mut turn = self.folding.turn.lock().await;
+        *turn = None;
+        Ok(self.begin(Goal::Checkpoint, false).await?.draft.parent)
+    }
+
     /// Starts from the catalog's root.
     async fn begin(&self, goal: Goal<'_>, has_work: bool) -> Result<Begun, DiskError> {
         let begin = |tx| async move {
@@ -358,6 +366,7 @@ impl Attached {
         if before.folded != outcome.parent_position {
             return Err(DiskError::Unavailable("an earlier fold committed late; try again".into()));
         }
+        record.require_length(outcome.root)?;
         if let Some(hold) = &outcome.hold {
             hold.require(&tx).await?;
         }
@@ -387,6 +396,9 @@ impl Attached {
         let folded = record.journal.folded;
         let mut state = self.state.lock();
         (state.profile, state.boot_sample) = (record.profile, record.boot_sample.clone());
+        if folded == state.folded && record.root.size > state.root.size {
+            state.root = record.root;
+        }
         if folded <= state.folded {
             return;
         }

@@ -89,6 +89,26 @@ impl Description {
         }
     }
 
+    pub fn vm(&self, name: &str) -> Result<&Vm> {
+        self.vms.iter().find(|vm| vm.spec.name.as_str() == name).ok_or_else(|| no_such_vm(name))
+    }
+
+    /// Drops the other VMs, also from the start order of those that stay.
+    pub fn retain_vms(&mut self, stays: impl Fn(&Name) -> bool) {
+        self.vms.retain(|vm| stays(&vm.spec.name));
+        self.vms.iter_mut().for_each(|vm| vm.spec.after.retain(&stays));
+    }
+
+    /// These VMs with nothing on their disks, which is enough to check them.
+    pub(crate) fn blank(vms: &[VmSpec]) -> Self {
+        let image = |disk: &host::DiskSpec| Image { root: Root::zeros(disk.size), profile: None };
+        let vm = |spec: &VmSpec| Vm {
+            spec: spec.clone(),
+            disks: spec.disks.iter().map(image).collect(),
+        };
+        Self { vms: vms.iter().map(vm).collect() }
+    }
+
     /// Refuses to replace `present` if a VM, a disk or the end of a disk would go.
     pub(crate) fn require_covers(&self, present: &[VmSpec]) -> Result<()> {
         let mut losses = Vec::new();
@@ -228,7 +248,7 @@ fn unrunnable(spec: &VmSpec) -> Option<String> {
     };
     if spec.cpus > CPUS_MAX {
         Some(format!("QEMU's machine takes {CPUS_MAX} `cpus` at most"))
-    } else if disks().count() + spec.nics.len() + usize::from(spec.freeze) > PCI_SLOTS {
+    } else if spec.disk_slots() + spec.nics.len() + usize::from(spec.freeze) > PCI_SLOTS {
         Some(format!("its disks and network cards need more than the {PCI_SLOTS} PCI slots"))
     } else if spec.cmdline.as_ref().is_some_and(|line| line.len() > CMDLINE_BYTES_MAX) {
         Some(format!("Linux takes a `cmdline` of {CMDLINE_BYTES_MAX} bytes at most"))
@@ -243,6 +263,10 @@ fn unrunnable(spec: &VmSpec) -> Option<String> {
             .find(is_ragged)
             .map(|disk| format!("disk {} is not a whole number of sectors", disk.name))
     }
+}
+
+pub(crate) fn no_such_vm(name: &str) -> Error {
+    Error::NotFound(format!("there is no VM named {name}; `show` lists them"))
 }
 
 fn repeated<T: Ord + Copy>(mut names: impl Iterator<Item = T>) -> Option<T> {

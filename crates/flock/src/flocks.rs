@@ -219,3 +219,7 @@ pub(crate) fn heir<'a>(members: &'a Members, id: &str) -> Option<&'a Node> {
 pub(crate) fn optional_name(text: Option<&String>) -> Result<Option<Name>> {
     Ok(text.map(Name::new).transpose()?)
 }
+
+pub(crate) fn names(texts: &[String]) -> Result<Vec<Name>> {
+    Ok(texts.iter().map(Name::new).collect::<Result<_, _>>()?)
+}

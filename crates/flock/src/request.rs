@@ -17,6 +17,9 @@ pub struct ImportRequest {
     /// Lets an update leave out VMs and disks that the flock has, and make disks smaller.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub discard: bool,
+    /// With `update`: the commit will only add VMs or disks, so the flock may be running.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub add: bool,
     pub request_id: Option<String>,
 }
 
@@ -42,6 +45,9 @@ pub struct LaunchRequest {
     pub disks_only: bool,
     /// Connects a clone's network cards, which have the original's addresses.
     pub network: bool,
+    /// Only these VMs. By default, all.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub vms: Vec<String>,
     pub request_id: Option<String>,
 }
 
@@ -53,6 +59,9 @@ pub struct StopRequest {
     pub force: bool,
     /// How long the guests have to shut down. By default 120 seconds.
     pub timeout_s: Option<f64>,
+    /// Only these VMs. By default, all.
+    #[serde(skip_serializing_if = "Vec::is_empty")]
+    pub vms: Vec<String>,
     pub request_id: Option<String>,
 }
 

@@ -129,10 +129,11 @@ impl Runner {
         let job: Job = self.update(|_, job| async { Ok(job) }).await?;
         let step = match &job.task {
             Task::Snapshot { name } => snapshot::run(self, name.as_ref()).boxed(),
-            Task::Launch { disks_only, network } => {
-                launch::run(self, *disks_only, *network).boxed()
+            Task::Launch { disks_only, network, vms } => {
+                launch::run(self, *disks_only, *network, vms).boxed()
             }
             Task::Stop(halt) => stop::run(self, *halt).boxed(),
+            Task::StopVms(halt, vms) => stop::run_for(self, *halt, vms).boxed(),
             Task::Fence => promote::fence(self).boxed(),
             Task::Announce(term) => promote::announce(self, &job, term).boxed(),
             Task::Confirm => recover::confirm(self, &job).boxed(),
@@ -155,7 +156,11 @@ impl Runner {
                 Task::Fence | Task::Announce(_) | Task::Confirm => false,
                 Task::Send(_) => outgoing::abandon(&tx, &job.id, outcome).await?,
                 Task::Receive(_) => incoming::abandon(&tx, &job.id, outcome).await?,
-                Task::Snapshot { .. } | Task::Launch { .. } | Task::Stop(_) | Task::Evacuate(_) => {
+                Task::Snapshot { .. }
+                | Task::Launch { .. }
+                | Task::Stop(_)
+                | Task::StopVms(..)
+                | Task::Evacuate(_) => {
                     host::give_up_berths(&tx, &job.id).await?;
                     job.finish(&tx, job.find_flock(&tx).await?, outcome);
                     true

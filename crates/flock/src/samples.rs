@@ -47,6 +47,7 @@ pub fn cargo(round: u32, snapshot: Option<Label>) -> Cargo {
         urgent: false,
         origin: None,
         isolated: false,
+        off: Default::default(),
         wanted: Vec::new(),
     }
 }

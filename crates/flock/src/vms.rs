@@ -54,15 +54,18 @@ async fn current(runner: &Runner) -> Result<(Flock, Disks, Vec<Assignment>)> {
     runner.update(|tx, job| async move { read(&tx, &job).await }).await
 }
 
-/// Launches every VM in the flock's mode, moving any whose host is down to another.
+/// Launches the VMs that are not [off](Disks::off), or `only` some, in the flock's mode, moving any
+/// whose host is down to another.
 ///
 /// A VM that will not start is the inner error. The others are left running, and if there are
 /// none the flock is left stopped.
-pub async fn launch(runner: &Runner) -> Result<Result<Vec<VmView>>> {
+pub async fn launch(runner: &Runner, only: &[Name]) -> Result<Result<Vec<VmView>>> {
     let hosts = &runner.flocks.hosts;
     let (mut rebooted, began) = (Vec::new(), Instant::now());
     loop {
-        let (assigned, are_paused) = assign(runner).await?;
+        let (all, are_paused) = assign(runner).await?;
+        let mut assigned = all.clone();
+        assigned.retain(|vm| only.is_empty() || only.contains(&vm.spec.name));
         let (_, stranded) = by_liveness(runner, &assigned);
         // A guest's memory is on its host, whose agent may only be restarting.
         if stranded.iter().any(|vm| vm.guest.is_some()) && began.elapsed() < HOST_PATIENCE {
@@ -90,7 +93,7 @@ pub async fn launch(runner: &Runner) -> Result<Result<Vec<VmView>>> {
             Err(error) => return Err(error.into()),
         };
         let is_idle = |vm: &VmStatus| matches!(vm.state, VmState::Starting | VmState::Off);
-        if hosts.status(&assigned).await.iter().all(is_idle) {
+        if hosts.status(&all).await.iter().all(is_idle) {
             halt(runner, Halt::Force).await?;
             let mark_stopped = |tx: Txn, job: Job| async move {
                 let mut flock = job.locked_flock(&tx).await?;
@@ -164,8 +167,8 @@ pub async fn resume(runner: &Runner) -> Result<()> {
         return Ok(());
     }
     let berths = runner.update(|tx, job: Job| async move { Ok(host::berths(&tx, &job.id).await?) });
-    if assigned.len() < disks.vms.len() && berths.await?.is_empty() {
-        return launch(runner).await?.map(drop);
+    if assigned.len() < disks.launched().count() && berths.await?.is_empty() {
+        return launch(runner, &[]).await?.map(drop);
     }
     let (assigned, are_paused) = assign(runner).await?;
     start(runner, &by_liveness(runner, &assigned).0, are_paused).await?;
@@ -208,7 +211,7 @@ async fn assign(runner: &Runner) -> Result<(Vec<Assignment>, bool)> {
             .mode
             .ok_or_else(|| Error::Failed(format!("no VM of {} would start", flock.key)))?;
         let is_assigned = |name| assigned.iter().any(|vm| vm.spec.name == name);
-        let homeless = Vec::from_iter(disks.vms.iter().filter(|vm| !is_assigned(vm.name.clone())));
+        let homeless = Vec::from_iter(disks.launched().filter(|vm| !is_assigned(vm.name.clone())));
         let homeless = as_run(&tx, &flock, mode, homeless.into_iter()).await?;
         if homeless.is_empty() {
             return Ok((assigned, false));
@@ -231,6 +234,7 @@ async fn assign(runner: &Runner) -> Result<(Vec<Assignment>, bool)> {
                 arriving: disks.arriving.clone(),
                 sockets: Default::default(),
                 guest: None,
+                revision: 0,
             };
             let berth = berths.iter().find(|berth| berth.spec.name == vm.spec.name);
             assigning
@@ -263,17 +267,28 @@ pub async fn halt(runner: &Runner, how: Halt) -> Result<()> {
     if disks.mode.is_none() {
         return Ok(());
     }
+    halt_assigned(runner, how, &assigned).await
+}
+
+/// As [`halt`], for some VMs only.
+pub async fn halt_only(runner: &Runner, how: Halt, only: &[Name]) -> Result<()> {
+    let (_, _, mut assigned) = current(runner).await?;
+    assigned.retain(|vm| only.contains(&vm.spec.name));
+    halt_assigned(runner, how, &assigned).await
+}
+
+async fn halt_assigned(runner: &Runner, how: Halt, assigned: &[Assignment]) -> Result<()> {
     if !assigned.is_empty() {
         match how {
-            Halt::Ask(timeout) => shut_down(runner, &assigned, timeout).await?,
+            Halt::Ask(timeout) => shut_down(runner, assigned, timeout).await?,
             Halt::AskThenForce(timeout) => {
-                let (reachable, _) = by_liveness(runner, &assigned);
+                let (reachable, _) = by_liveness(runner, assigned);
                 runner.flocks.hosts.ask_to_shut_down(&reachable, timeout).await;
             }
             Halt::Force => {}
         }
     }
-    take_away(runner, &assigned).await
+    take_away(runner, assigned).await
 }
 
 /// Withdraws these assignments, and settles the disks of every VM that then has none.
@@ -284,9 +299,7 @@ pub async fn take_away(runner: &Runner, vms: &[Assignment]) -> Result<()> {
     // An earlier runner may have died between withdrawing the assignments and fencing the disks.
     let unassigned = |tx: Txn, job: Job| async move {
         let (_, disks, assigned) = read(&tx, &job).await?;
-        let mut states = disks.states(&tx).await?;
-        states.retain(|id, _| !assigned.iter().any(|vm| vm.disks.contains(id)));
-        Ok(states)
+        disks.only(|name| assigned.iter().all(|vm| vm.spec.name != *name)).states(&tx).await
     };
     let states = runner.update(unassigned).await?;
     let (site, link) = (&runner.flocks.site, &runner.flocks.link);
@@ -327,7 +340,7 @@ pub async fn cut(runner: &Runner, patience: Duration) -> Result<(Description, Op
         if disks.mode.is_none() {
             return Ok(Err(disks.describe(&tx).await?));
         }
-        if assigned.len() < disks.vms.len() {
+        if assigned.len() < disks.launched().count() {
             let key = flock.key;
             return Err(Error::Conflict(format!(
                 "{key} is only partly launched; `launch` or `stop` it first"
@@ -357,10 +370,16 @@ async fn cut_once(
     assigned: &[Assignment],
     hold: &Hold,
 ) -> Result<Description> {
-    let cut = runner.flocks.hosts.cut(assigned, hold).await?;
+    let mut cut = runner.flocks.hosts.cut(assigned, hold).await?;
     // Not part of the commit, where every fold would conflict: what matters is that no disk had
     // another writer at the instant of the cut, and attachment numbers never go back.
     let states = runner.flocks.transact(|tx| async move { disks.states(&tx).await }).await?;
+    let stopped = disks.vms.iter().filter(|vm| disks.off.contains(&vm.name));
+    // The job's lock keeps a stopped VM's disks as they are, and so pinned.
+    for id in stopped.flat_map(|vm| disks.ids(vm)) {
+        let disk::DiskState { root, profile, attachment, journal_open, .. } = states[&id];
+        cut.extend((!journal_open).then_some((id, host::CutDisk { root, profile, attachment })));
+    }
     if !states
         .iter()
         .all(|(id, state)| cut.get(id).is_some_and(|disk| disk.attachment == state.attachment))

@@ -1,4 +1,4 @@
-//! `disk` and `vm`, which change a stopped flock in place.
+//! `disk` and `vm`, which change a flock in place.
 
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
@@ -9,9 +9,10 @@ use image::{FlockFile, Memory, Progress};
 use serde_json::json;
 
 use crate::args::{self, Target};
-use crate::flocks::{act, confirm};
+use crate::flocks::{act, confirm, view};
 use crate::images::{interrupt, watch};
 use crate::session::Session;
+use crate::text::bytes;
 
 #[derive(clap::Args)]
 pub struct Vm {
@@ -22,28 +23,31 @@ pub struct Vm {
 
 #[derive(clap::Subcommand)]
 pub enum DiskCommand {
-    /// Add a disk, empty or from an image
+    /// Add a disk, empty or from an image, also to a running VM
     Add {
         #[command(flatten)]
         at: Vm,
         disk: Name,
         /// Such as 100GiB
-        #[arg(long, value_parser = size, required_unless_present = "image")]
-        size: Option<Memory>,
+        #[arg(long, value_parser = args::size, required_unless_present = "image")]
+        size: Option<u64>,
         /// A path or an NBD URI
         #[arg(long, value_name = "FILE", conflicts_with = "size")]
         image: Option<String>,
     },
-    /// Grow a disk
+    /// Grow a disk, also under a running guest, or shrink a stopped VM's
     Resize {
         #[command(flatten)]
         at: Vm,
         disk: String,
         /// Such as 100GiB
-        #[arg(value_parser = size)]
-        size: Memory,
+        #[arg(value_parser = args::size)]
+        size: u64,
+        /// Do not ask before shrinking
+        #[arg(long, short)]
+        yes: bool,
     },
-    /// Remove a disk. Snapshots keep theirs
+    /// Remove a stopped VM's disk. Snapshots keep theirs
     Rm {
         #[command(flatten)]
         at: Vm,
@@ -56,13 +60,13 @@ pub enum DiskCommand {
 
 #[derive(clap::Subcommand)]
 pub enum VmCommand {
-    /// Add the VMs of a flock file, whatever its name
+    /// Add the VMs of a flock file, whatever its name. They are stopped until launched
     Add {
         #[arg(value_name = "SITE:FLOCK", value_parser = args::flock)]
         target: Target,
         file: PathBuf,
     },
-    /// Remove a VM with its disks. Snapshots keep theirs
+    /// Shut a VM down and remove it with its disks. Snapshots keep theirs
     Rm {
         #[command(flatten)]
         at: Vm,
@@ -70,36 +74,30 @@ pub enum VmCommand {
         #[arg(long, short)]
         yes: bool,
     },
-    /// Change a VM's CPUs or memory
+    /// Change a stopped VM's CPUs or memory
     Set {
         #[command(flatten)]
         at: Vm,
         #[arg(long, required_unless_present = "memory")]
         cpus: Option<u32>,
         /// Such as 2GiB
-        #[arg(long, value_parser = size)]
-        memory: Option<Memory>,
+        #[arg(long, value_parser = args::size)]
+        memory: Option<u64>,
     },
 }
-
-/// As in a flock file, or else a plain number of bytes.
-fn size(text: &str) -> Result<Memory, &'static str> {
-    text.parse().map(Memory).or_else(|_| serde_json::from_value(text.into()).map_err(|_| SIZE_HINT))
-}
-
-const SIZE_HINT: &str = "give a size such as 512MiB or 2GiB";
 
 impl DiskCommand {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         match self {
             Self::Add { at: Vm { target, vm }, disk, size, image } => {
-                let disks = [json!({ "name": disk, "size": size, "image": image })];
+                let disks = [json!({ "name": disk, "size": size.map(Memory), "image": image })];
                 let file = json!({ "name": target.flock, "vm": [{ "name": vm, "disks": disks }] });
                 let file = serde_json::from_value(file)?;
                 add(session, &target, file, Path::new(disk.as_str()), Addition::Disks).await
             }
-            Self::Resize { at: Vm { target, vm }, disk, size: Memory(size) } => {
-                change(session, &target, Change::GrowDisk { vm, disk, size }).await
+            Self::Resize { at: Vm { target, vm }, disk, size, yes } => {
+                let shrink = yes || confirm_shrinking(session, &target, &vm, &disk, size).await?;
+                change(session, &target, Change::ResizeDisk { vm, disk, size, shrink }).await
             }
             Self::Rm { at: Vm { target, vm }, disk, yes } => {
                 if !yes {
@@ -115,7 +113,8 @@ impl VmCommand {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         match self {
             Self::Add { target, file } => {
-                add(session, &target, FlockFile::read(&file)?, &file, Addition::Vms).await
+                let vms = FlockFile::read_for(target.flock.clone(), &file)?;
+                add(session, &target, vms, &file, Addition::Vms).await
             }
             Self::Rm { at: Vm { target, vm }, yes } => {
                 if !yes {
@@ -123,12 +122,26 @@ impl VmCommand {
                 }
                 change(session, &target, Change::RemoveVm { vm }).await
             }
-            Self::Set { at: Vm { target, vm }, cpus, memory } => {
-                let memory_bytes = memory.map(|memory| memory.0);
+            Self::Set { at: Vm { target, vm }, cpus, memory: memory_bytes } => {
                 change(session, &target, Change::SetVm { vm, cpus, memory_bytes }).await
             }
         }
     }
+}
+
+/// False if the disk would not shrink.
+async fn confirm_shrinking(
+    session: &Session,
+    target: &Target,
+    vm: &str,
+    disk: &str,
+    size: u64,
+) -> anyhow::Result<bool> {
+    let vms = view(session, target).await?.vms.into_iter().filter(|known| known.name == vm);
+    let found = vms.flat_map(|vm| vm.disks).find(|known| known.name == disk && known.size > size);
+    let Some(longer) = found else { return Ok(false) };
+    confirm(&format!("the last {} of disk {vm}/{disk} of {target}", bytes(longer.size - size)))?;
+    Ok(true)
 }
 
 pub async fn change(session: &Session, target: &Target, change: Change) -> anyhow::Result<()> {
@@ -148,8 +161,7 @@ async fn add(
     addition: Addition,
 ) -> anyhow::Result<()> {
     let (client, progress) = (session.client(&target.site)?, Arc::<Progress>::default());
-    let file = FlockFile { name: target.flock.clone(), ..file };
-    let request = ImportRequest { update: true, ..ImportRequest::default() };
+    let request = ImportRequest { update: true, add: true, ..ImportRequest::default() };
     let import = image::import(
         &client,
         &file,
@@ -161,5 +173,7 @@ async fn add(
     );
     let done = watch("importing", &progress, import).await?;
     progress.notices.lock().iter().for_each(|notice| eprintln!("{notice}"));
-    session.print(&done, format!("Added to {target}, which is now as in @{}.", done.snapshot))
+    let next = if addition == Addition::Vms { " Start them with `launch`." } else { "" };
+    session
+        .print(&Changed { flock: done.flock, saved_as: None }, format!("Added to {target}.{next}"))
 }

@@ -16,6 +16,7 @@ use serde::de::DeserializeOwned;
 
 use crate::args::{self, Target};
 use crate::changes;
+use crate::listing::{Listing, Page};
 use crate::protect::{self, Protect, Rules};
 use crate::session::{Session, Usage, spin};
 use crate::text::{self, bytes, table, word};
@@ -40,6 +41,9 @@ pub enum Command {
         /// Serve the disks for someone else's hypervisor
         #[arg(long)]
         disks_only: bool,
+        /// Only this VM. May be repeated
+        #[arg(long = "vm", value_name = "NAME")]
+        vms: Vec<String>,
     },
     /// Shut a flock's VMs down and keep their writes
     Stop {
@@ -47,12 +51,15 @@ pub enum Command {
         target: Target,
         #[command(flatten)]
         shutdown: Shutdown,
+        /// Only this VM. May be repeated
+        #[arg(long = "vm", value_name = "NAME")]
+        vms: Vec<String>,
     },
     /// Set a stopped flock back to a snapshot, first saving the state that it replaces
     Restore {
         #[arg(value_name = "SITE:FLOCK@SNAP", value_parser = args::snapshot)]
         target: Target,
-        /// Only this VM. May be repeated
+        /// Only this VM, while the others may run. May be repeated
         #[arg(long = "vm", value_name = "NAME")]
         vms: Vec<String>,
     },
@@ -74,6 +81,8 @@ pub enum Command {
     Ls {
         #[arg(value_name = "SITE[:FLOCK]", value_parser = args::site_or_flock)]
         place: (Name, Option<Target>),
+        #[command(flatten)]
+        listing: Listing,
     },
     /// Describe a flock or a snapshot
     Show {
@@ -136,24 +145,27 @@ impl Command {
                     format!("Saved {}:{}@{}.", target.site, done.flock, done.snapshot),
                 )
             }
-            Self::Launch { target, clone_as, network, disks_only } => {
+            Self::Launch { target, clone_as, network, disks_only, vms } => {
                 let (snapshot, clone_as) =
                     (target.snapshot(), clone_as.map(|name| name.to_string()));
-                let request = LaunchRequest { snapshot, clone_as, disks_only, network, request_id };
+                let request =
+                    LaunchRequest { snapshot, clone_as, disks_only, network, vms, request_id };
                 let done: Launched = act(session, &target, "launch", &request).await?;
                 let note = if done.depends_on_source { STILL_ARRIVING } else { "" };
                 let vms = text::vms(&done.vms);
                 session
                     .print(&done, format!("Launched {}:{}.\n{vms}{note}", target.site, done.flock))
             }
-            Self::Stop { target, shutdown } => {
+            Self::Stop { target, shutdown, vms } => {
                 let (force, timeout_s) = (shutdown.force, shutdown.timeout_s());
-                let request = StopRequest { force, timeout_s, request_id };
+                let which =
+                    String::from_iter(vms.first().map(|_| format!("{} of ", vms.join(", "))));
+                let request = StopRequest { force, timeout_s, vms, request_id };
                 let done: Stopped = act(session, &target, "stop", &request).await?;
                 let rest = done.finishing_job.as_ref().map_or(String::new(), |job| {
                     format!(" Its last writes are safe, and job {job} stores them once it can reach the source.")
                 });
-                session.print(&done, format!("Stopped {target}.{rest}"))
+                session.print(&done, format!("Stopped {which}{target}.{rest}"))
             }
             Self::Restore { target, vms } if !vms.is_empty() => {
                 let snapshot = target.snapshot().unwrap_or_default();
@@ -175,9 +187,10 @@ impl Command {
                 )
             }
             Self::Verify { target } => verify(session, &target).await,
-            Self::Ls { place: (site, None) } => {
-                let list: FlockList = session.client(&site)?.get("/v1/flocks").await?;
-                let rows = list.flocks.iter().map(|flock| {
+            Self::Ls { place: (site, None), listing } => {
+                let route = listing.route("/v1/flocks");
+                let page: Page<FlockList> = session.client(&site)?.get(&route).await?;
+                let rows = page.list.flocks.iter().map(|flock| {
                     let arriving = if flock.depends_on_source { ", arriving" } else { "" };
                     let (vms, snapshots) =
                         (flock.vm_count.to_string(), flock.snapshot_count.to_string());
@@ -190,12 +203,12 @@ impl Command {
                         snapshots,
                     ]
                 });
-                session.print(
-                    &list,
-                    table(["PROJECT", "FLOCK", "STATE", "HOME", "VMS", "SNAPSHOTS"], rows),
-                )
+                let head = ["PROJECT", "FLOCK", "STATE", "HOME", "VMS", "SNAPSHOTS"];
+                session.print(&page, page.text(table(head, rows)))
             }
-            Self::Ls { place: (_, Some(target)) } => {
+            Self::Ls { place: (_, Some(target)), listing } => {
+                let misuse = "filters and pages are for a site's flocks; leave out the flock";
+                ensure!(listing == Listing::default(), Usage(misuse.into()));
                 let view = view(session, &target).await?;
                 session.print(&view, snapshots(&view))
             }

@@ -40,6 +40,7 @@ impl Import {
             snapshot,
             update: self.update,
             discard: self.discard,
+            add: false,
             request_id: None,
         };
         let progress = Arc::<Progress>::default();

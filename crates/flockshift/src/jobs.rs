@@ -17,6 +17,7 @@ use tokio::time::{Instant, timeout_at};
 
 use crate::args::{self, Target};
 use crate::flocks::Shutdown;
+use crate::listing::{Listing, Page};
 use crate::session::{Session, bar, spin};
 use crate::text::{self, bytes, or_dash, table, word};
 
@@ -78,10 +79,14 @@ struct Sending {
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// List jobs, oldest first
+    #[command(mut_arg("limit", |arg| arg.requires("site")))]
+    #[command(mut_arg("after", |arg| arg.requires("site")))]
     Ls {
         /// [default: every site]
         #[arg(value_parser = args::site)]
         site: Option<Name>,
+        #[command(flatten)]
+        listing: Listing,
     },
     /// Describe a job
     Show { id: Name },
@@ -175,10 +180,10 @@ impl Sending {
 impl Command {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         match self {
-            Self::Ls { site: Some(site) } => {
-                Sites(vec![session.client(&site)?]).list(session).await
+            Self::Ls { site: Some(site), listing } => {
+                Sites(vec![session.client(&site)?]).list(session, &listing).await
             }
-            Self::Ls { site: None } => Sites::all(session)?.list(session).await,
+            Self::Ls { site: None, listing } => Sites::all(session)?.list(session, &listing).await,
             Self::Show { id } => {
                 let job = Sites::all(session)?.look(&id, "", |_| GRACE).await?;
                 session.print(&job, describe(&job))
@@ -328,13 +333,17 @@ impl Sites {
             .map_or_else(|| anyhow!("add site {from} to the client configuration"), Into::into))
     }
 
-    async fn list(&self, session: &Session) -> anyhow::Result<()> {
+    async fn list(&self, session: &Session, listing: &Listing) -> anyhow::Result<()> {
+        let route = &listing.route("/v1/jobs");
         let asks =
-            self.0.iter().map(|site| async move { (site, site.get::<JobList>("/v1/jobs").await) });
-        let (mut views, mut errors) = (Vec::new(), Vec::new());
+            self.0.iter().map(|site| async move { (site, site.get::<Page<JobList>>(route).await) });
+        let (mut views, mut errors, mut next) = (Vec::new(), Vec::new(), None);
         for (site, answer) in futures::future::join_all(asks).await {
             match answer {
-                Ok(list) => views.extend(list.jobs.into_iter().map(|job| (site.site(), job))),
+                Ok(page) => {
+                    views.extend(page.list.jobs.into_iter().map(|job| (site.site(), job)));
+                    next = page.next;
+                }
                 Err(error) => errors.push(error),
             }
         }
@@ -347,12 +356,14 @@ impl Sites {
             views.into_iter().map(|(_, job)| (job.job.clone(), job)).collect();
         let mut list = JobList { jobs: by_id.into_values().collect() };
         list.jobs.sort_by_key(|job| job.created);
-        let rows = list.jobs.iter().map(|job| {
+        let page = Page { list, next };
+        let rows = page.list.jobs.iter().map(|job| {
             let (flock, to) = (format!("{}:{}", job.from, job.flock), or_dash(job.to.as_ref()));
             let [sent, left] = [job.link_bytes, job.bytes_remaining].map(|n| or_dash(n.map(bytes)));
             [job.job.clone(), job.kind.clone(), flock, to, word(job.state), sent, left]
         });
-        session.print(&list, table(["JOB", "KIND", "FLOCK", "TO", "STATE", "LINK", "LEFT"], rows))
+        let head = ["JOB", "KIND", "FLOCK", "TO", "STATE", "LINK", "LEFT"];
+        session.print(&page, page.text(table(head, rows)))
     }
 }
 

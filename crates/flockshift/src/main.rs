@@ -8,6 +8,7 @@ mod flocks;
 mod images;
 mod jobs;
 mod libvirt;
+mod listing;
 mod manual;
 mod networks;
 mod operate;

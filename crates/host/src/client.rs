@@ -201,6 +201,11 @@ impl Hosts {
         Ok(vms.iter().map(|vm| describe(vm, reports[&vm.id()].clone(), &facts)).collect())
     }
 
+    /// Returns once the VMs have the disks that [`revise`](crate::revise) has given them.
+    pub async fn refit(&self, vms: &[Assignment]) -> Result<(), HostError> {
+        self.ask(&vms.iter().collect::<Vec<_>>(), wire::Refit).await.map(drop)
+    }
+
     /// Fails if [`shut_down`](Self::shut_down) would be refused at once. Changes nothing.
     pub async fn check_shut_down(&self, vms: &[Assignment]) -> Result<(), HostError> {
         self.ask(&vms.iter().collect::<Vec<_>>(), wire::CheckShutDown).await.map(drop)

@@ -34,7 +34,7 @@ pub use config::Config;
 pub use moving::{Route, Sent};
 pub use qemu::Hardware;
 pub use record::{
-    Assignment, DiskLimit, Mode, after_restore, assign, assignments, may_linger, unassign,
+    Assignment, DiskLimit, Mode, after_restore, assign, assignments, may_linger, revise, unassign,
     vm_counts,
 };
 pub use sockets::Sockets;

@@ -14,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use std::collections::BTreeMap;
 
 use crate::paths::RunDir;
+use crate::spec::is_zero;
 use crate::{Sockets, VmSpec, sockets};
 
 /// One VM that a host should be serving.
@@ -37,6 +38,9 @@ pub struct Assignment {
     /// Names a paused QEMU that this launch takes over. Otherwise its QEMU is named as the launch is.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub guest: Option<String>,
+    /// Counts the calls of [`revise`].
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub revision: u32,
 }
 
 /// Who runs the guest.
@@ -74,6 +78,8 @@ pub(crate) struct Load {
     pub host: Name,
     pub id: VmId,
     pub memory_bytes: u64,
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub revision: u32,
 }
 
 impl Record for Load {
@@ -124,6 +130,15 @@ impl Assignment {
         Ok(standing.is_some_and(|vm| vm.launch == self.launch))
     }
 
+    fn save(&self, tx: &Txn) {
+        let (host, memory_bytes) = (self.host.clone(), self.spec.memory_bytes);
+        tx.put(
+            &self.load_key(),
+            &Load { host, id: self.id(), memory_bytes, revision: self.revision },
+        );
+        tx.put(&self.id().key(), self);
+    }
+
     pub(crate) fn load_key(&self) -> String {
         format!("{}/{}", self.host, self.id().key())
     }
@@ -133,10 +148,14 @@ impl Assignment {
 /// Nothing runs until [`Hosts::start`](crate::Hosts::start).
 pub async fn assign(tx: &Txn, mut vm: Assignment) -> Result<Assignment, CatalogError> {
     vm.sockets = sockets::choose(tx, &vm).await?;
-    let load = Load { host: vm.host.clone(), id: vm.id(), memory_bytes: vm.spec.memory_bytes };
-    tx.put(&vm.load_key(), &load);
-    tx.put(&vm.id().key(), &vm);
+    vm.save(tx);
     Ok(vm)
+}
+
+/// Records that an assignment which was read in this transaction has more disks or longer ones. Its
+/// host follows when it notices; [`Hosts::refit`](crate::Hosts::refit) waits for that.
+pub fn revise(tx: &Txn, vm: Assignment) {
+    Assignment { revision: vm.revision + 1, ..vm }.save(tx);
 }
 
 /// Withdraws an assignment that was read in this transaction. Its host kills the guest and lets

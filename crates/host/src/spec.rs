@@ -29,6 +29,14 @@ pub struct VmSpec {
     /// The entries of `disks` whose sectors have 4,096 bytes and not 512.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub large_sectors: BTreeSet<Name>,
+    /// The entries of `disks` that were added in place. They sit on a bridge that takes devices while
+    /// the guest runs.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub added_disks: BTreeSet<Name>,
+    /// How many of its other disks were removed. Their PCI slots stay empty, since a guest names its
+    /// network cards by the slots that follow.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub empty_slots: usize,
     #[serde(default)]
     pub nics: Vec<Nic>,
     /// Small files that travel with the VM and are never interpreted, by file name.
@@ -70,10 +78,18 @@ impl VmSpec {
             cmdline: None,
             firmware_vars: None,
             large_sectors: BTreeSet::new(),
+            added_disks: BTreeSet::new(),
+            empty_slots: 0,
             nics: Vec::new(),
             files: BTreeMap::new(),
             freeze: false,
         }
+    }
+
+    /// How many slots of the root bus are for disks.
+    pub fn disk_slots(&self) -> usize {
+        let elsewhere = self.added_disks.len() + self.firmware_vars.iter().len();
+        self.disks.len().saturating_sub(elsewhere).saturating_add(self.empty_slots)
     }
 
     /// The blobs that QEMU needs whole before it can start.
@@ -85,6 +101,10 @@ impl VmSpec {
     pub fn blobs(&self) -> impl Iterator<Item = Root> {
         self.boot_blobs().chain(self.files.values().copied())
     }
+}
+
+pub(crate) fn is_zero<T: Default + PartialEq>(number: &T) -> bool {
+    *number == T::default()
 }
 
 /// Each VM's place in the start order: 0 for a VM that waits for none, otherwise one more than

@@ -103,6 +103,8 @@ pub enum HostError {
     CutVoided { host: Name, cause: String },
     #[error("the memory of VM {vm} cannot be moved: {cause}")]
     Immovable { vm: Name, cause: String },
+    #[error("the guest of VM {vm} cannot be given its changed disks: {cause}")]
+    Unfitted { vm: Name, cause: String },
 }
 
 impl HostError {

@@ -81,6 +81,15 @@ impl Method for CheckStart {
     type Reply = Vec<Option<String>>;
 }
 
+/// Gives each VM, and its guest, the disks that its assignment now has.
+#[derive(Serialize, Deserialize)]
+pub struct Refit(pub Vec<VmId>);
+
+impl Method for Refit {
+    const NAME: &'static str = "host.refit.v1";
+    type Reply = Result<Vec<()>, HostError>;
+}
+
 /// Fails if a shut-down is bound to be refused. Changes nothing.
 #[derive(Serialize, Deserialize)]
 pub struct CheckShutDown(pub Vec<VmId>);

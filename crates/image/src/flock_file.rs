@@ -73,6 +73,22 @@ const UNITS: [&str; 5] = ["B", "KiB", "MiB", "GiB", "TiB"];
 
 impl FlockFile {
     pub fn read(path: &Path) -> Result<Self, Error> {
+        Self::parse(path)
+    }
+
+    /// The file's VMs, for the flock `name`. The file may name another flock, or none.
+    pub fn read_for(name: Name, path: &Path) -> Result<Self, Error> {
+        #[derive(Deserialize)]
+        #[serde(deny_unknown_fields)]
+        struct Vms {
+            #[serde(rename = "name")]
+            _name: Option<String>,
+            vm: Vec<VmEntry>,
+        }
+        Self::parse(path).map(|file: Vms| Self { name, vms: file.vm })
+    }
+
+    fn parse<T: serde::de::DeserializeOwned>(path: &Path) -> Result<T, Error> {
         let invalid = |cause: &dyn std::fmt::Display| {
             Error::Invalid(format!("{} is not a valid flock file: {cause}", path.display()))
         };

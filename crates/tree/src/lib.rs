@@ -4,6 +4,7 @@
 
 mod memory;
 mod read;
+mod shrink;
 mod store;
 mod write;
 
@@ -12,5 +13,6 @@ pub use read::{
     Mapped, assemble, extents, leaf_refs, leaves, map_leaf, patch_refs, patches, read, read_blob,
     stored_leaves,
 };
+pub use shrink::shrink;
 pub use store::{ChunkSink, ChunkSource, ReadError, UpdateError, WriteError};
 pub use write::{build, grow, repatch, update, write_blob, write_span};

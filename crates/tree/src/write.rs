@@ -114,7 +114,7 @@ pub async fn grow(
 }
 
 /// The new root and its new pages by level, given the top and every old branch above a changed leaf.
-fn rebuild(
+pub(crate) fn rebuild(
     root: Root,
     mut old: HashMap<(u8, u64), Branch>,
     mut changed: BTreeMap<u64, Option<PageRef>>,

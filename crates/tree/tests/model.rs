@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 
 use bytes::Bytes;
-use format::{BLOCK_BYTES, Page, Root, SPAN_BLOCKS, SPAN_BYTES};
+use format::{BLOCK_BYTES, Change, Leaf, Page, Patch, Root, SPAN_BLOCKS, SPAN_BYTES};
 use futures::executor::block_on;
 use proptest::prelude::*;
 use tree::{ChunkSink, Memory};
@@ -50,6 +50,39 @@ proptest! {
         }
         prop_assert_eq!(root.data_bytes(), model.values().filter(|fill| **fill != 0).count() as u64 * BLOCK);
         prop_assert!(store.seals.lock().is_empty());
+    }
+
+    #[test]
+    fn a_map_that_shrinks_and_grows_back_has_zeros_where_its_end_was(
+        writes in prop::collection::vec((0..SPANS.len(), 0..60usize, 1..30usize, any::<bool>()), 1..12),
+        (span, within) in (0..SPANS.len(), prop_oneof![Just(0), 0..70 * BLOCK]),
+    ) {
+        let (store, size) = (&Memory::default(), SPANS[span] * SPAN_BYTES + within);
+        let (mut root, mut patch) = (Root::zeros(70_000 * SPAN_BYTES), Patch::default());
+        for (span, block, blocks, is_patch) in writes {
+            let (span, bytes) = (SPANS[span], noise(blocks * BLOCK_BYTES));
+            if is_patch {
+                let mut leaf = Leaf::default();
+                block_on(store.put(leaf.overwrite(block, bytes))).unwrap();
+                let changes = leaf.extents.into_iter().map(|extent| Change::Data { span, extent });
+                patch = Patch { changes: changes.collect() }.over(&patch);
+            } else {
+                root = block_on(write(store, root, span, block, bytes));
+            }
+        }
+        if let Some((listed, page)) = patch.encode() {
+            block_on(store.put(vec![page])).unwrap();
+            root = block_on(tree::repatch(store, store, root, [].into(), vec![listed])).unwrap();
+        }
+        let short = block_on(tree::shrink(store, store, root, size)).unwrap();
+        prop_assert_eq!(short.size, size);
+        let long = block_on(tree::grow(store, store, short, root.size)).unwrap();
+        for start in SPANS.map(|span| span * SPAN_BYTES) {
+            let read = |root| block_on(tree::read(store, root, start..start + 90 * BLOCK)).unwrap();
+            let mut expected = read(root).to_vec();
+            expected.iter_mut().skip(size.saturating_sub(start) as usize).for_each(|byte| *byte = 0);
+            prop_assert!(read(long) == expected);
+        }
     }
 }
 

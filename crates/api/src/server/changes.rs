@@ -16,7 +16,7 @@ pub fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new().routes(routes!(change))
 }
 
-/// Grows or removes a disk of a stopped flock, or changes, removes or restores VMs.
+/// Resizes or removes a disk, or changes, removes or restores VMs.
 #[utoipa::path(post, path = "/v1/flocks/{flock}/change", tag = "flocks",
     params(("flock" = String, Path), Scope), request_body = ChangeRequest,
     responses((status = OK, body = Changed)))]
@@ -27,7 +27,7 @@ async fn change(
     Json(request): Json<ChangeRequest>,
 ) -> Reply<Changed> {
     let project = caller.project(Role::Operator)?;
-    if matches!(request.change, Change::GrowDisk { size, .. } if size > wire::DISK_BYTES_MAX) {
+    if matches!(request.change, Change::ResizeDisk { size, .. } if size > wire::DISK_BYTES_MAX) {
         return Err(Code::Invalid.because("a disk holds at most 64 TiB; add another"));
     }
     reply(api.flocks.change(&project, &flock, request).await)

@@ -8,6 +8,7 @@ mod faults;
 mod folds;
 mod patches;
 mod random;
+mod resize;
 mod space;
 
 use std::path::PathBuf;

@@ -1,4 +1,5 @@
-//! Changing a stopped flock's VMs and disks in place. No change reads or writes a disk's data.
+//! Changing a flock's VMs and disks in place, in one transaction. A running VM's host then catches
+//! up with its assignment, whether or not it is asked to.
 
 use catalog::Txn;
 use format::Name;
@@ -6,9 +7,10 @@ use serde::{Deserialize, Serialize};
 use site::Hold;
 use utoipa::ToSchema;
 
-use crate::flocks::Once;
+use super::edit::Edit;
+use crate::flocks::{Once, names};
 use crate::records::{Flock, Key, Rescue, random_id};
-use crate::{Description, Error, Flocks, Result, Vm};
+use crate::{Description, Error, Flocks, Result, StopRequest};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(deny_unknown_fields)]
@@ -21,28 +23,23 @@ pub struct ChangeRequest {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(rename_all = "snake_case", deny_unknown_fields)]
 pub enum Change {
-    GrowDisk {
+    /// A running guest sees its disk grow. Only a stopped VM's disk can shrink.
+    ResizeDisk {
         vm: String,
         disk: String,
         size: u64,
+        /// Lets `size` be smaller, which drops the bytes past it.
+        #[serde(default)]
+        shrink: bool,
     },
-    RemoveDisk {
-        vm: String,
-        disk: String,
-    },
-    RemoveVm {
-        vm: String,
-    },
-    SetVm {
-        vm: String,
-        cpus: Option<u32>,
-        memory_bytes: Option<u64>,
-    },
-    /// Sets these VMs back to a snapshot, first saving the flock's state as another.
-    RestoreVms {
-        snapshot: String,
-        vms: Vec<String>,
-    },
+    /// The VM must be stopped.
+    RemoveDisk { vm: String, disk: String },
+    /// Shuts the VM down first.
+    RemoveVm { vm: String },
+    /// The VM must be stopped.
+    SetVm { vm: String, cpus: Option<u32>, memory_bytes: Option<u64> },
+    /// Sets these stopped VMs back to a snapshot, first saving the flock's state as another.
+    RestoreVms { snapshot: String, vms: Vec<String> },
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -69,113 +66,161 @@ impl Flocks {
         request: ChangeRequest,
     ) -> Result<Changed> {
         let (key, change) = (&Key::new(project, flock), &request.change);
-        let once = Once::new("change", key, &request, request.request_id.as_ref())?;
-        // For the pages that a grown disk gains. Like a fold, it inherits the rest from a pinned root.
+        let once = &Once::new("change", key, &request, request.request_id.as_ref())?;
+        let cut = match change {
+            Change::RestoreVms { snapshot, vms } => {
+                self.cut_first(key, once, snapshot, vms).await?
+            }
+            Change::RemoveVm { vm } => self.stop_first(key, once, vm).await.map(|()| None)?,
+            _ => None,
+        };
+        // For the few pages that a resize changes. Like a fold, it inherits the rest from a pinned root.
         let hold = &self.site.open_hold(&format!("change/{}", random_id()), Hold::FOLD).await?;
-        let changed = self.once(&once, |tx| self.apply(tx, key, change, hold)).await;
+        let changed = self.once(once, |tx| self.apply(tx, key, change, cut.as_ref(), hold)).await;
         // Collection closes it if this fails.
         _ = self.site.close_hold(hold).await;
+        if let (Ok(_), Change::ResizeDisk { vm, .. }) = (&changed, change) {
+            self.refit(key, &[Name::new(vm)?]).await?;
+        }
         changed
     }
 
-    async fn apply(&self, tx: Txn, key: &Key, change: &Change, hold: &Hold) -> Result<Changed> {
-        let mut flock = Flock::load(&tx, key).await?;
-        let mut description = flock.live()?.describe(&tx).await?;
-        flock.require_idle()?;
-        flock.require_whole()?;
+    async fn apply(
+        &self,
+        tx: Txn,
+        key: &Key,
+        change: &Change,
+        cut: Option<&Name>,
+        hold: &Hold,
+    ) -> Result<Changed> {
+        let mut edit = Edit::new(&tx, Flock::load(&tx, key).await?)?;
         let mut saved_as = None;
         match change {
-            Change::GrowDisk { vm, disk, size } => {
-                let vm = description.vm_mut(vm)?;
-                let at = vm.position(disk)?;
-                let root = vm.disks[at].root;
-                if *size < root.size {
-                    return Err(Error::Invalid(format!(
-                        "disk {disk} has {} bytes and can only grow; to shrink it, export it and \
-                         `import --update --discard`",
-                        root.size
+            Change::ResizeDisk { vm, disk, size, shrink } => {
+                let (vm, disk) = (&Name::new(vm)?, &Name::new(disk)?);
+                let had = edit.size(vm, disk)?;
+                if *size < had && !shrink {
+                    return Err(Error::Conflict(format!(
+                        "disk {disk} has {had} bytes, and this would drop its end; add --yes to do so"
                     )));
                 }
-                let grown = tree::grow(&self.site, &self.site.writer(hold), root, *size).await;
-                vm.disks[at].root = grown.map_err(|error| match error {
-                    tree::UpdateError::Read(error) => Error::from(error),
-                    tree::UpdateError::Write(error) => Error::from(error),
-                })?;
-                vm.spec.disks[at].size = *size;
-                hold.require(&tx).await?;
+                edit.resize(vm, disk, *size, &self.site, hold).await?;
             }
             Change::RemoveDisk { vm, disk } => {
-                let vm = description.vm_mut(vm)?;
-                let at = vm.position(disk)?;
-                vm.disks.remove(at);
-                let removed = vm.spec.disks.remove(at);
-                vm.spec.large_sectors.remove(&removed.name);
+                edit.remove_disk(&Name::new(vm)?, &Name::new(disk)?).await?;
             }
-            Change::RemoveVm { vm } => {
-                description.vm_mut(vm)?;
-                description.retain_vms(|name| name.as_str() != vm);
-            }
+            Change::RemoveVm { vm } => edit.remove_vm(&Name::new(vm)?).await?,
             Change::SetVm { vm, cpus, memory_bytes } => {
-                let spec = &mut description.vm_mut(vm)?.spec;
-                spec.cpus = cpus.unwrap_or(spec.cpus);
-                spec.memory_bytes = memory_bytes.unwrap_or(spec.memory_bytes);
-                description.check_runnable()?;
+                edit.set(&Name::new(vm)?, *cpus, *memory_bytes)?;
             }
             Change::RestoreVms { snapshot, vms } => {
-                let entry = flock.whole(Some(&Name::new(snapshot)?))?;
-                let mut then = flock.contents_to_boot(&tx, entry).await?;
-                for name in vms {
-                    let restored = then.vm_mut(name)?.clone();
-                    match description.vm_mut(name) {
-                        Ok(present) => *present = restored,
-                        Err(_) => description.vms.push(restored),
-                    }
-                }
-                saved_as = flock.save_disks(&tx, Rescue::BeforeRestore).await?;
+                saved_as = restore(&tx, &mut edit, snapshot, &names(vms)?, cut).await?;
             }
         }
-        description.check()?;
-        flock.set_disks(&tx, &description, None).await?;
-        flock.save(&tx);
+        edit.save().await?;
         Ok(Changed { flock: key.to_string(), saved_as: saved_as.map(|name| name.to_string()) })
     }
+
+    /// Shuts down a VM that is to be removed, unless that was done before or will be refused.
+    async fn stop_first(&self, key: &Key, once: &Once, vm: &str) -> Result<()> {
+        let is_due = |tx: Txn| async move {
+            let (earlier, flock) =
+                tokio::try_join!(once.earlier::<Changed>(&tx), Flock::load(&tx, key))?;
+            let disks = flock.live()?;
+            let is_running = disks.launched().any(|spec| spec.name.as_str() == vm);
+            Ok(earlier.is_none() && is_running && disks.vms.len() > 1 && flock.arriving().is_none())
+        };
+        if !self.transact(is_due).await? {
+            return Ok(());
+        }
+        let request = StopRequest { vms: vec![vm.into()], ..StopRequest::default() };
+        match self.stop(&key.project, &key.name, request).await {
+            Err(error) if !error.is_transient() => Err(Error::Conflict(format!(
+                "VM {vm} was kept, since `stop --vm {vm}` failed: {error}"
+            ))),
+            stopped => stopped.map(drop),
+        }
+    }
+
+    /// Snapshots a flock whose other VMs run, unless the restore was done before or will be refused.
+    async fn cut_first(
+        &self,
+        key: &Key,
+        once: &Once,
+        snapshot: &str,
+        vms: &[String],
+    ) -> Result<Option<Name>> {
+        let is_due = |tx: Txn| async move {
+            if once.earlier::<Changed>(&tx).await?.is_some() {
+                return Ok(false);
+            }
+            let flock = Flock::load(&tx, key).await?;
+            let then = flock.contents(&tx, flock.whole(Some(&Name::new(snapshot)?))?).await?;
+            let edit = Edit::new(&tx, flock)?;
+            vms.iter().try_for_each(|vm| edit.require_stopped(&then.vm(vm)?.spec.name))?;
+            Ok(true)
+        };
+        if self.transact(is_due).await? { self.snapshot_if_running(key).await } else { Ok(None) }
+    }
+
+    /// Returns once those of these VMs that run have their disks as the catalog has them.
+    pub(crate) async fn refit(&self, key: &Key, vms: &[Name]) -> Result<()> {
+        let read = |tx| async move { Ok(host::assignments(&tx, &key.path()).await?) };
+        let mut assigned = self.transact(read).await?;
+        assigned.retain(|vm| vms.contains(&vm.spec.name));
+        match self.hosts.refit(&assigned).await {
+            // Its next launch has the change.
+            Ok(()) | Err(host::HostError::NotAssigned { .. }) => Ok(()),
+            Err(error) if error.is_transient() => Err(Error::Unavailable(format!(
+                "the change is saved, and the VM gets it as soon as its host can: {error}"
+            ))),
+            Err(error) => Err(Error::Failed(format!(
+                "the change is saved, but the VM has it only after `stop --vm` and `launch --vm`: {error}"
+            ))),
+        }
+    }
 }
 
-impl Description {
-    pub fn vm_mut(&mut self, name: &str) -> Result<&mut Vm> {
-        let found = self.vms.iter_mut().find(|vm| vm.spec.name.as_str() == name);
-        found.ok_or_else(|| {
-            Error::NotFound(format!("there is no VM named {name}; `show` lists them"))
-        })
+/// Returns the name of a snapshot that holds what the VMs had before. In a running flock that must
+/// be `cut`, since only its hosts can make one cut of it.
+async fn restore(
+    tx: &Txn,
+    edit: &mut Edit,
+    snapshot: &str,
+    vms: &[Name],
+    cut: Option<&Name>,
+) -> Result<Option<Name>> {
+    let flock = &mut edit.flock;
+    let present = flock.live()?.only(|name| vms.contains(name)).describe(tx).await?;
+    let mut then = flock.contents(tx, flock.whole(Some(&Name::new(snapshot)?))?).await?;
+    then.take_profiles(&present);
+    let mut saved_as = cut.cloned();
+    if let Some(cut) = cut {
+        let mut saved = flock.contents(tx, flock.whole(Some(cut))?).await?;
+        saved.vms.retain(|vm| vms.contains(&vm.spec.name));
+        saved_as.take_if(|_| !saved.same_content(&present));
     }
-
-    /// Drops the other VMs, also from the start order of those that stay.
-    pub fn retain_vms(&mut self, stays: impl Fn(&Name) -> bool) {
-        self.vms.retain(|vm| stays(&vm.spec.name));
-        self.vms.iter_mut().for_each(|vm| vm.spec.after.retain(&stays));
+    if saved_as.is_none() {
+        if flock.mode().is_some() {
+            return Err(Error::Unavailable(format!("{} changed just now; try again", flock.key)));
+        }
+        saved_as = flock.save_disks(tx, Rescue::BeforeRestore).await?;
     }
+    for name in vms {
+        edit.replace_vm(then.vm(name)?).await?;
+    }
+    Ok(saved_as)
+}
 
-    pub(crate) fn adding(mut self, addition: Addition, new: &Self) -> Result<Self> {
-        for vm in new.vms.iter().cloned() {
-            match addition {
-                Addition::Vms => self.vms.push(vm),
-                Addition::Disks => {
-                    let present = self.vm_mut(&vm.spec.name)?;
-                    present.disks.extend(vm.disks);
-                    present.spec.disks.extend(vm.spec.disks);
-                    present.spec.large_sectors.extend(vm.spec.large_sectors);
-                }
+impl Addition {
+    pub(crate) async fn apply(self, tx: &Txn, flock: Flock, new: &Description) -> Result<()> {
+        let mut edit = Edit::new(tx, flock)?;
+        for vm in &new.vms {
+            match self {
+                Self::Vms => edit.add_vm(vm).await?,
+                Self::Disks => edit.add_disks(vm).await?,
             }
         }
-        self.check().and(self.check_runnable()).map(|()| self)
-    }
-}
-
-impl Vm {
-    fn position(&self, disk: &str) -> Result<usize> {
-        let missing =
-            || format!("VM {} has no disk named {disk}; `show` lists them", self.spec.name);
-        let found = self.spec.disks.iter().position(|known| known.name.as_str() == disk);
-        found.ok_or_else(|| Error::NotFound(missing()))
+        edit.save().await
     }
 }

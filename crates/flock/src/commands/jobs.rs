@@ -27,7 +27,10 @@ impl Flocks {
         let runs: HashMap<_, _> = runs.into_iter().collect();
         let mut progress: HashMap<_, _> = progress.into_iter().collect();
         let is_routine = |job: &Job| {
-            matches!(job.task, Task::Snapshot { .. } | Task::Launch { .. } | Task::Stop(_))
+            matches!(
+                job.task,
+                Task::Snapshot { .. } | Task::Launch { .. } | Task::Stop(_) | Task::StopVms(..)
+            )
         };
         let is_listed =
             |job: &Job| belongs(job, project) && (job.outcome.is_none() || !is_routine(job));
@@ -234,7 +237,7 @@ fn summarise(task: &Task) -> Summary {
     match task {
         Task::Snapshot { .. } => local("snapshot", "cutting the disks"),
         Task::Launch { .. } => local("launch", "starting the VMs"),
-        Task::Stop(_) => local("stop", "stopping the VMs"),
+        Task::Stop(_) | Task::StopVms(..) => local("stop", "stopping the VMs"),
         Task::Evacuate(_) => local("drain", "moving guests to other hosts"),
         Task::Fence => {
             local("fence", "saving the writes made since the flock was promoted elsewhere")

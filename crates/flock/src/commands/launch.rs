@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use host::Mode;
 
 use crate::commands::stop;
-use crate::flocks::{Once, optional_name};
+use crate::flocks::{Once, names, optional_name};
 use crate::handover::Standing;
 use crate::records::{Flock, Job, Key, Outcome, Placed, SnapshotRef, Task, random_id};
 use crate::runner::Runner;
@@ -16,7 +16,7 @@ use crate::{Error, Flocks, LaunchRequest, Launched, Result, vms};
 impl Flocks {
     /// Serves the flock's disks and starts its VMs, whether or not all its data has arrived.
     ///
-    /// On a flock that is launched already, it starts the VMs that are off or whose host is down.
+    /// On a flock that is launched already, it starts the VMs that are stopped, off or whose host is down.
     pub async fn launch(
         &self,
         project: &Name,
@@ -26,6 +26,7 @@ impl Flocks {
         let key = &Key::new(project, flock);
         let once = &Once::new("launch", key, &request, request.request_id.as_ref())?;
         let clone = &optional_name(request.clone_as.as_ref())?.map(|name| key.sibling(&name));
+        let vms = &names(&request.vms)?;
         let mut snapshot = optional_name(request.snapshot.as_ref())?;
         if let (None, Some(clone)) = (&snapshot, clone) {
             // A name in use is either refused below or this request's own earlier work.
@@ -43,7 +44,11 @@ impl Flocks {
             if self.hostless.lock().is_some() {
                 return Err(host::HostError::NoHosts.into());
             }
-            let mut job = Job::new(&self.name, &flock, Task::Launch { disks_only, network });
+            // Some VMs join the others in their way.
+            let disks_only =
+                disks_only || (!vms.is_empty() && flock.mode() == Some(Mode::DisksOnly));
+            let task = Task::Launch { disks_only, network, vms: vms.clone() };
+            let mut job = Job::new(&self.name, &flock, task);
             // An attachment reads the journal back, so a launch need not wait for the link.
             if stop::is_folding(&tx, &flock).await? {
                 job.seize(&mut flock);
@@ -51,9 +56,10 @@ impl Flocks {
             }
             if job.try_lock(&mut flock) {
                 let was_stopped = flock.mode().is_none();
+                flock.disks.iter_mut().try_for_each(|disks| disks.turn_on(vms))?;
                 choose_mode(&mut flock, disks_only, network)?;
                 if let Some(mode) = flock.mode().filter(|_| was_stopped) {
-                    vms::as_run(&tx, &flock, mode, flock.live()?.vms.iter()).await?;
+                    vms::as_run(&tx, &flock, mode, flock.live()?.launched()).await?;
                 }
                 flock.save(&tx);
             }
@@ -137,11 +143,12 @@ pub fn choose_mode(flock: &mut Flock, disks_only: bool, network: bool) -> Result
     Ok(())
 }
 
-pub async fn run(runner: &Runner, disks_only: bool, network: bool) -> Result<()> {
+pub async fn run(runner: &Runner, disks_only: bool, network: bool, vms: &[Name]) -> Result<()> {
     runner.lock().await?;
     let choose = |tx: Txn, job: Job| async move {
         let before = job.locked_flock(&tx).await?;
         let mut flock = before.clone();
+        flock.disks.iter_mut().try_for_each(|disks| disks.turn_on(vms))?;
         choose_mode(&mut flock, disks_only, network)?;
         if flock != before {
             flock.save(&tx);
@@ -149,7 +156,7 @@ pub async fn run(runner: &Runner, disks_only: bool, network: bool) -> Result<()>
         Ok(())
     };
     runner.update(choose).await?;
-    let placed = &Placed(vms::launch(runner).await??);
+    let placed = &Placed(vms::launch(runner, vms).await??);
     let finish = |tx: Txn, mut job: Job| async move {
         tx.put(&job.id, placed);
         let flock = job.locked_flock(&tx).await?;

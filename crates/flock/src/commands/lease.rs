@@ -193,10 +193,11 @@ impl Flocks {
         let (key, snapshot) =
             (&Key::new(project, flock), &optional_name(request.snapshot.as_ref())?);
         let once = &Once::new("import", key, &request, request.request_id.as_ref())?;
-        let ImportRequest { update, discard, .. } = request;
+        let ImportRequest { update, discard, add, .. } = request;
         let begin = |tx: Txn| async move {
-            let flock = self.import_target(&tx, key, update, snapshot.as_ref()).await?;
+            let flock = self.import_target(&tx, key, update, add, snapshot.as_ref()).await?;
             let parent = match &flock.disks {
+                Some(_) if add => Some((flock.lineage.clone(), Description::default())),
                 Some(disks) => Some((flock.lineage.clone(), disks.describe(&tx).await?)),
                 None => None,
             };
@@ -238,7 +239,8 @@ impl Flocks {
         self.import_commit_as(project, id, description, None).await
     }
 
-    /// As [`Self::import_commit`]. With an `addition`, the snapshot also has all that the flock had.
+    /// As [`Self::import_commit`]. With an `addition`, the images join the flock's present state, and
+    /// no snapshot is made.
     pub async fn import_commit_as(
         &self,
         project: &Name,
@@ -246,15 +248,21 @@ impl Flocks {
         description: Description,
         addition: Option<Addition>,
     ) -> Result<Committed> {
-        let import = match self.begun(project, id).await? {
-            Begun::Open(import) => import,
-            Begun::Done(committed) => return Ok(committed),
+        let vms = Vec::from_iter(description.specs().map(|vm| vm.name.clone()));
+        let committed = match self.begun(project, id).await? {
+            Begun::Done(committed) => committed,
+            Begun::Open(import) => {
+                let committed = self.commit(project, &import, description, addition).await;
+                if committed.is_err() {
+                    crate::tally::end_grace(self, &import.hold).await;
+                }
+                committed?
+            }
         };
-        let committed = self.commit(project, &import, description, addition).await;
-        if committed.is_err() {
-            crate::tally::end_grace(self, &import.hold).await;
+        if addition == Some(Addition::Disks) {
+            self.refit(&Key::new(project, &Name::new(&committed.flock)?), &vms).await?;
         }
-        committed
+        Ok(committed)
     }
 
     async fn commit(
@@ -297,36 +305,36 @@ impl Flocks {
                     "the site may just have lost chunks; try again".into(),
                 ));
             }
-            let mut flock =
-                self.import_target(&tx, &lease.flock, parent.is_some(), snapshot).await?;
+            let mut flock = self
+                .import_target(&tx, &lease.flock, parent.is_some(), addition.is_some(), snapshot)
+                .await?;
             if parent.as_ref().is_some_and(|(lineage, _)| *lineage != flock.lineage) {
                 return Err(Error::Conflict(format!(
                     "{} was replaced during the import; import again",
                     lease.flock
                 )));
             }
-            let description = &match addition {
+            let snapshot = match addition {
                 Some(addition) => {
-                    flock.live()?.describe(&tx).await?.adding(addition, description)?
+                    addition.apply(&tx, flock, description).await.map(|()| String::new())?
                 }
                 None => {
                     if let Some(disks) = flock.disks.as_ref().filter(|_| !discard) {
                         description.require_covers(&disks.vms)?;
                     }
                     flock.save_later_writes(&tx, Rescue::BeforeImport).await?;
-                    description.clone()
+                    let label = flock.label(snapshot, "import");
+                    flock.require_free(&label.name)?;
+                    flock.put_snapshot(&tx, &label, description, None);
+                    flock.set_disks(&tx, description, None).await?;
+                    flock.save(&tx);
+                    label.name.to_string()
                 }
             };
-            let label = flock.label(snapshot, "import");
-            flock.require_free(&label.name)?;
-            flock.put_snapshot(&tx, &label, description, None);
-            flock.set_disks(&tx, description, None).await?;
-            flock.save(&tx);
             self.enforce_quota(&tx).await?;
             hold.close(&tx);
             lease.unpin(&tx);
-            let committed =
-                Committed { flock: lease.flock.to_string(), snapshot: label.name.to_string() };
+            let committed = Committed { flock: lease.flock.to_string(), snapshot };
             Lease::open(
                 &tx,
                 lease.id.clone(),
@@ -401,6 +409,7 @@ impl Flocks {
         tx: &Txn,
         key: &Key,
         update: bool,
+        add: bool,
         snapshot: Option<&Name>,
     ) -> Result<Flock> {
         match (Flock::find(tx, key).await?, update) {
@@ -415,7 +424,7 @@ impl Flocks {
             ))),
             (Some(flock), true) => {
                 flock.live()?;
-                flock.require_idle()?;
+                if add { flock.require_staying() } else { flock.require_idle() }?;
                 flock.require_whole()?;
                 snapshot.into_iter().try_for_each(|name| flock.require_free(name))?;
                 Ok(flock)

@@ -1,6 +1,7 @@
 //! The commands that stay within one site.
 
 pub mod change;
+mod edit;
 pub mod evacuate;
 mod health;
 pub mod jobs;

@@ -4,7 +4,9 @@ use format::Name;
 
 use crate::description::idle_view;
 use crate::records::{Entry, Flock, Key};
-use crate::{FlockList, FlockState, FlockSummary, FlockView, Flocks, Result, SnapshotView, vms};
+use crate::{
+    FlockList, FlockState, FlockSummary, FlockView, Flocks, Result, SnapshotView, VmView, vms,
+};
 
 impl Flocks {
     /// With no `project`, everyone's.
@@ -54,11 +56,15 @@ impl Flocks {
             Ok((entry, flock, specs, assigned, protection))
         };
         let (entry, flock, specs, assigned, protection) = self.transact(read).await?;
+        let off = flock.off();
         let statuses = self.hosts.status(&assigned).await;
         let vm = |spec: &host::VmSpec| match statuses.iter().find(|status| status.name == spec.name)
         {
             Some(status) => vms::view(status.clone()),
-            None => idle_view(spec),
+            None => {
+                let is_off = entry.is_none() && off.contains(&spec.name);
+                VmView { state: is_off.then(|| "stopped".into()), ..idle_view(spec) }
+            }
         };
         Ok(FlockView {
             name: key.to_string(),
@@ -66,6 +72,7 @@ impl Flocks {
             state: state(&flock),
             home: flock.standing.term.home.to_string(),
             depends_on_source: entry
+                .as_ref()
                 .map_or(flock.arriving().is_some(), |entry| entry.arriving.is_some()),
             job: flock.moving.clone().or(flock.arriving().map(|transfer| transfer.id.clone())),
             vms: specs.iter().map(vm).collect(),

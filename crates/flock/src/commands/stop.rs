@@ -5,7 +5,7 @@ use std::time::Duration;
 use catalog::Txn;
 use format::Name;
 
-use crate::flocks::Once;
+use crate::flocks::{Once, names};
 use crate::records::{Flock, Halt, Job, Key, Outcome, Task};
 use crate::runner::Runner;
 use crate::{Error, Flocks, Result, StopRequest, Stopped, vms};
@@ -14,7 +14,8 @@ use crate::{Error, Flocks, Result, StopRequest, Stopped, vms};
 const FOLD_PATIENCE: Duration = Duration::from_secs(10);
 
 impl Flocks {
-    /// Stops the VMs and keeps their writes. With `force` it overrides any job that has the flock.
+    /// Stops the VMs and keeps their writes. With `force` it overrides any job that has the flock,
+    /// unless only some VMs are named: that job may have halted the others.
     pub async fn stop(
         &self,
         project: &Name,
@@ -24,11 +25,18 @@ impl Flocks {
         let key = &Key::new(project, flock);
         let halt = Halt::new(request.force, request.timeout_s)?;
         let once = Once::new("stop", key, &request, request.request_id.as_ref())?;
+        let vms = &names(&request.vms)?;
         let begin = |tx: Txn| async move {
             let mut flock = Flock::load(&tx, key).await?;
-            flock.live()?;
-            let mut job = Job::new(&self.name, &flock, Task::Stop(halt));
-            if halt == Halt::Force || flock.busy.is_none() {
+            let disks = flock.live()?;
+            for name in vms {
+                disks.vm(name).and(flock.require_staying())?;
+            }
+            let task =
+                if vms.is_empty() { Task::Stop(halt) } else { Task::StopVms(halt, vms.clone()) };
+            let overrides = task == Task::Stop(Halt::Force);
+            let mut job = Job::new(&self.name, &flock, task);
+            if overrides || flock.busy.is_none() {
                 job.seize(&mut flock);
                 flock.save(&tx);
             }
@@ -83,6 +91,22 @@ pub async fn run(runner: &Runner, halt: Halt) -> Result<()> {
     let finish = |tx: Txn, mut job: Job| async move {
         let mut flock = job.locked_flock(&tx).await?;
         flock.set_mode(None);
+        job.finish(&tx, Some(flock), Outcome::Done);
+        Ok(())
+    };
+    runner.update(finish).await
+}
+
+pub async fn run_for(runner: &Runner, halt: Halt, vms: &[Name]) -> Result<()> {
+    runner.lock().await?;
+    vms::halt_only(runner, halt, vms).await?;
+    let finish = |tx: Txn, mut job: Job| async move {
+        let mut flock = job.locked_flock(&tx).await?;
+        if let Some(disks) = &mut flock.disks {
+            // One may have been removed while the job waited.
+            let left = vms.iter().filter(|name| disks.vm(name).is_ok());
+            disks.turn_off(&Vec::from_iter(left.cloned()));
+        }
         job.finish(&tx, Some(flock), Outcome::Done);
         Ok(())
     };

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use site::Pin;
 
 use super::{Label, Rescue, Schedule, random_id};
+use crate::description::no_such_vm;
 use crate::handover::{Standing, Term};
 use crate::{Description, Error, Image, Result, Usage, Vm};
 
@@ -99,6 +100,12 @@ pub struct Disks {
     /// How the VMs were launched. `None` only while every disk is fenced and folded.
     pub mode: Option<Mode>,
     pub arriving: Option<Transfer>,
+    /// The VMs that are stopped while the others are launched. Their disks are fenced and folded.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub off: BTreeSet<Name>,
+    /// Takes the place of `id` for each disk that was added or replaced since, by `VM/DISK`.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub later_ids: BTreeMap<String, String>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -139,7 +146,42 @@ impl Disks {
     }
 
     pub fn id_of(&self, vm: &Name, disk: &Name) -> DiskId {
-        format!("{}/{vm}/{disk}", self.id)
+        let name = format!("{vm}/{disk}");
+        format!("{}/{name}", self.later_ids.get(&name).unwrap_or(&self.id))
+    }
+
+    pub fn vm(&self, name: &Name) -> Result<&VmSpec> {
+        self.vms.iter().find(|vm| vm.name == *name).ok_or_else(|| no_such_vm(name))
+    }
+
+    /// Some of the VMs. A transaction that reads only their disks conflicts with no other's folds.
+    pub fn only(&self, is_wanted: impl Fn(&Name) -> bool) -> Self {
+        let mut some = self.clone();
+        some.vms.retain(|vm| is_wanted(&vm.name));
+        some
+    }
+
+    /// The VMs that should have a host.
+    pub fn launched(&self) -> impl Iterator<Item = &VmSpec> {
+        self.vms.iter().filter(|vm| self.mode.is_some() && !self.off.contains(&vm.name))
+    }
+
+    /// Counts these VMs, or with none named all, among those to launch. Set the mode afterwards.
+    pub fn turn_on(&mut self, vms: &[Name]) -> Result<()> {
+        vms.iter().try_for_each(|name| self.vm(name).map(drop))?;
+        if self.mode.is_none() {
+            self.off = self.vms.iter().map(|vm| vm.name.clone()).collect();
+        }
+        self.off.retain(|name| !vms.is_empty() && !vms.contains(name));
+        Ok(())
+    }
+
+    /// Records that these VMs are stopped. With the last, so is the flock.
+    pub fn turn_off(&mut self, vms: &[Name]) {
+        self.off.extend(vms.iter().cloned());
+        if self.launched().next().is_none() {
+            (self.mode, self.off) = Default::default();
+        }
     }
 
     pub async fn states(&self, tx: &Txn) -> Result<BTreeMap<DiskId, DiskState>> {
@@ -168,6 +210,11 @@ impl Disks {
             disks: self.ids(spec).iter().map(&image).collect(),
         };
         Description { vms: self.vms.iter().map(vm).collect() }
+    }
+
+    pub fn pin_files(&self, tx: &Txn) {
+        let roots = self.vms.iter().flat_map(VmSpec::blobs).collect();
+        tx.put(&self.pin_key(), &Pin { roots, covered_by: covered_by(self.arriving.as_ref()) });
     }
 
     /// The pin for kernels and other files. Each disk has a pin of its own.
@@ -253,7 +300,25 @@ impl Flock {
     pub fn set_mode(&mut self, mode: Option<Mode>) {
         if let Some(disks) = &mut self.disks {
             disks.mode = mode;
+            disks.off.retain(|_| mode.is_some());
         }
+    }
+
+    /// See [`Disks::off`].
+    pub fn off(&self) -> BTreeSet<Name> {
+        self.disks.as_ref().map(|disks| disks.off.clone()).unwrap_or_default()
+    }
+
+    pub fn set_off(&mut self, off: BTreeSet<Name>) {
+        if let Some(disks) = &mut self.disks {
+            disks.off = off;
+        }
+    }
+
+    /// Refuses while a move may have told the other site what the flock's VMs are.
+    pub fn require_staying(&self) -> Result<()> {
+        let moving = |job| format!("job {job} is moving {}; wait for it, or cancel it", self.key);
+        self.moving.as_ref().map_or(Ok(()), |job| Err(Error::Conflict(moving(job))))
     }
 
     pub fn arriving(&self) -> Option<&Transfer> {
@@ -292,14 +357,15 @@ impl Flock {
             vms: description.specs().cloned().collect(),
             mode: None,
             arriving,
+            off: BTreeSet::new(),
+            later_ids: BTreeMap::new(),
         };
         let creates = description.images().map(|(vm, disk, image)| {
             let (id, arriving) = (disks.id_of(vm, disk), disks.arriving.clone());
             async move { disk::create(tx, &id, image.root, image.profile, arriving).await }
         });
         try_join_all(creates.collect::<Vec<_>>()).await?;
-        let roots = disks.vms.iter().flat_map(VmSpec::blobs).collect();
-        tx.put(&disks.pin_key(), &Pin { roots, covered_by: covered_by(disks.arriving.as_ref()) });
+        disks.pin_files(tx);
         self.disks = Some(disks);
         Ok(())
     }

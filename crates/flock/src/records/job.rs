@@ -55,8 +55,12 @@ pub enum Task {
     Launch {
         disks_only: bool,
         network: bool,
+        /// Empty for all.
+        #[serde(default, skip_serializing_if = "Vec::is_empty")]
+        vms: Vec<Name>,
     },
     Stop(Halt),
+    StopVms(Halt, Vec<Name>),
     /// Fences the disks of a flock that was promoted elsewhere, and saves their later writes.
     Fence,
     /// Tells every paired site of a promotion.
@@ -229,6 +233,9 @@ pub struct Cargo {
     pub urgent: bool,
     pub origin: Option<SnapshotRef>,
     pub isolated: bool,
+    /// The VMs that stay stopped at the destination of a move, as they were at its source.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub off: BTreeSet<Name>,
     /// Filled in by the destination.
     pub wanted: Vec<Wanted>,
 }

@@ -35,8 +35,14 @@ fn the_first_releases_records_and_letters_open() {
     let origin = SnapshotRef { flock: name("golden"), id: "s0".into() };
     let mut shop = flock("shop");
     let (mode, arriving) = (Some(Mode::Qemu { network: true }), Some(transfer));
-    shop.disks =
-        Some(Disks { id: "d1".into(), vms: vec![vm("db").spec], mode, arriving: arriving.clone() });
+    shop.disks = Some(Disks {
+        id: "d1".into(),
+        vms: vec![vm("db").spec],
+        mode,
+        arriving: arriving.clone(),
+        off: [].into(),
+        later_ids: [].into(),
+    });
     shop.snapshots.push(Entry {
         disk_bytes: None,
         label: label("s1"),
@@ -94,7 +100,7 @@ fn the_first_releases_records_and_letters_open() {
     };
     let tasks = [
         Task::Snapshot { name: Some(name("s2")) },
-        Task::Launch { disks_only: true, network: false },
+        Task::Launch { disks_only: true, network: false, vms: Vec::new() },
         Task::Stop(Halt::Force),
         Task::Fence,
         Task::Announce(term.clone()),

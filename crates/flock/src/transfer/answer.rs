@@ -346,6 +346,7 @@ async fn take(tx: &Txn, job: &mut Received, flock: &mut Flock, round: u32) -> Re
         .filter(|entry| entry.label.id == label.id)
         .for_each(|entry| entry.interim_of = None);
     flock.set_disks(tx, &cargo.description, arriving).await?;
+    flock.set_off(cargo.off);
     (flock.moving, flock.awaited) = (None, None);
     job.seize(flock);
     choose_mode(flock, job.task.disks_only, false)

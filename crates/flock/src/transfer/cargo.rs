@@ -45,6 +45,7 @@ impl Cargo {
                 urgent: false,
                 origin,
                 isolated,
+                off: flock.off(),
                 wanted: Vec::new(),
             },
             roots,

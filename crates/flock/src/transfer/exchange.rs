@@ -178,7 +178,9 @@ async fn hear_arrival(
         flock.map(|flock| flock.moving.take_if(|mover| *mover == job.id));
     } else if arrival == Arrival::Refused && job.outcome.is_none() {
         if let (true, Some(flock)) = (is_back, flock.as_deref_mut()) {
-            flock.set_disks(tx, &job.cargo(tx).await?.description, None).await?;
+            let cargo = job.cargo(tx).await?;
+            flock.set_disks(tx, &cargo.description, None).await?;
+            flock.set_off(cargo.off);
             flock.set_mode(was);
             job.seize(flock);
         }

@@ -80,7 +80,7 @@ pub fn is_settled(task: &Incoming) -> bool {
 }
 
 async fn launch(runner: &Runner) -> Result<()> {
-    let launched = &match vms::launch(runner).await {
+    let launched = &match vms::launch(runner, &[]).await {
         Err(error) if error.is_transient() => return Err(error),
         launched => launched.and_then(|started| started),
     };

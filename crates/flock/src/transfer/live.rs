@@ -94,7 +94,7 @@ pub async fn pause(runner: &Runner, live: &Live) -> Result<u64> {
         require_running(&flock)?;
         let assigned = host::assignments(&tx, &flock.key.path()).await?;
         let is_berthed = |vm| berths.contains(&Berth::departing(&job.id, vm));
-        if berths.len() != flock.live()?.vms.len() || !assigned.iter().all(is_berthed) {
+        if berths.len() != flock.live()?.launched().count() || !assigned.iter().all(is_berthed) {
             let key = flock.key;
             return Err(Error::Conflict(format!("{key} changed during its move; move it again")));
         }
@@ -121,7 +121,8 @@ pub async fn prepare(
         if !berths.is_empty() {
             return Ok(berths);
         }
-        let (flock, cargo) = tokio::try_join!(job.load_flock(&tx), job.cargo(&tx))?;
+        let (flock, mut cargo) = tokio::try_join!(job.load_flock(&tx), job.cargo(&tx))?;
+        cargo.description.vms.retain(|vm| !cargo.off.contains(&vm.spec.name));
         let network = !cargo.isolated && !job.task.disks_only;
         let specs = vms::as_run(&tx, &flock, Mode::Qemu { network }, cargo.description.specs());
         let specs = specs.await?;

@@ -233,7 +233,8 @@ async fn stop(runner: &Runner, moving: &Move) -> Result<()> {
         let description = flock.live()?.describe(&tx).await?;
         let is_kept = sent.snapshot.is_some_and(|label| flock.entry_by_id(&label.id).is_some());
         job.task.moving.iter_mut().for_each(|moving| moving.live = live.clone());
-        let is_sent = is_kept && sent.description.same_content(&description);
+        let is_sent =
+            is_kept && sent.off == flock.off() && sent.description.same_content(&description);
         if job.task.ending.is_some() {
             job.task.step = Step::Restarting;
         } else if is_sent {

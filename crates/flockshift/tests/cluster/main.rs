@@ -3,6 +3,8 @@
 mod api_access;
 mod api_neighbours;
 mod api_night;
+mod change_guests;
+mod change_races;
 mod changes;
 mod cli_commands;
 mod cut;

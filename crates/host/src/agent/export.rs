@@ -6,7 +6,6 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use disk::{DiskError, LiveDisk};
-use format::Name;
 use memory::Served;
 use nbd::{Errno, Extent, Piece};
 use parking_lot::Mutex;
@@ -16,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::clients::{Clients, Process, Ticket};
 use super::throttle::{Throttle, Throttles};
+use super::vm::Disks;
 use crate::paths::{LaunchDir, Mark};
 use crate::record::VmId;
 
@@ -145,7 +145,7 @@ pub enum Guard {
 #[derive(Clone)]
 pub struct Door {
     pub vm: VmId,
-    pub disks: Arc<[(Name, Arc<LiveDisk>)]>,
+    pub disks: Arc<Mutex<Disks>>,
     pub access: Access,
     pub guard: Guard,
     pub throttles: Arc<Throttles>,
@@ -230,11 +230,12 @@ impl nbd::Exports for Caller {
     type Export = Export;
 
     fn names(&self) -> Vec<String> {
-        self.door.disks.iter().map(|(name, _)| name.to_string()).collect()
+        self.door.disks.lock().iter().map(|(name, _)| name.to_string()).collect()
     }
 
     fn open(&self, name: &str) -> Result<Export, String> {
         let Door { vm, disks, access, stop, .. } = &*self.door;
+        let disks = disks.lock().clone();
         let found = disks.iter().find(|(disk, _)| disk.as_str() == name);
         let (disk_name, disk) =
             found.ok_or_else(|| format!("this VM's disks are {}", self.names().join(", ")))?;

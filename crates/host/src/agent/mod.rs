@@ -293,6 +293,34 @@ impl Agent {
         self.read(ids).await?.into_iter().zip(ids).map(admit).collect()
     }
 
+    /// As [`Self::open`], with each launch told of its assignment's latest revision.
+    async fn open_revised(self: &Arc<Self>, ids: &[VmId]) -> Result<Vec<Arc<Vm>>, HostError> {
+        let (vms, assigned) = (Box::pin(self.open(ids)).await?, Box::pin(self.read(ids)).await?);
+        for (vm, assignment) in vms.iter().zip(assigned) {
+            vm.revise(assignment.ok_or_else(|| HostError::NotAssigned { vm: vm.name() })?);
+        }
+        Ok(vms)
+    }
+
+    async fn refit(self: &Arc<Self>, vm: &Vm) -> Result<(), HostError> {
+        self.open_revised(&[vm.assignment.id()]).await?;
+        vm.refit().await
+    }
+
+    /// Catches up with each revision, since the request to do so may never come. Never returns.
+    async fn follow_revisions(self: &Arc<Self>, vm: &Vm, mut loads: Mirror<Load>) {
+        let (key, mut seen) = (vm.assignment.load_key(), 0);
+        let revision = |loads: &BTreeMap<String, Load>| {
+            let load = loads.get(&key).filter(|load| load.id.launch == vm.assignment.launch);
+            load.map_or(0, |load| load.revision)
+        };
+        while loads.wait_for(|loads| revision(loads) > seen).await.is_ok() {
+            seen = revision(&loads.borrow());
+            persist(|| self.refit(vm)).await;
+        }
+        std::future::pending().await
+    }
+
     fn admit(self: &Arc<Self>, assignment: Assignment, loads: &Mirror<Load>) -> Arc<Vm> {
         let id = assignment.id();
         let mut vms = self.vms.lock();
@@ -315,10 +343,11 @@ impl Agent {
         tokio::select! {
             () = console::keep_small(&console) => {}
             () = vm.witness_departures() => {}
+            () = self.follow_revisions(&vm, loads.clone()) => {}
             () = vm.freezer.tend() => {}
             () = vm.ended.cancelled() => {}
             () = vm.fenced() => tracing::warn!(vm = %vm.name(), "a disk was fenced, so its guest is ended"),
-            () = self.withdrawn(&vm.assignment, loads) => {}
+            () = self.withdrawn(&vm.assignment, loads.clone()) => {}
         }
         // A stopping agent drops its disks too, and that is no reason to kill a guest.
         if !self.host.stop.is_cancelled() {

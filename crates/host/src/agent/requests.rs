@@ -28,6 +28,10 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
         let vms = agent.open(&ids).await?.into_iter().zip(run);
         all(vms.map(|(vm, run)| async move { vm.start(run).await.map(|()| vm.report()) })).await
     });
+    handle(router, agent, |agent, _, wire::Refit(ids)| async move {
+        let vms = agent.open_revised(&ids).await?.into_iter();
+        all(vms.map(|vm| async move { vm.refit().await })).await
+    });
     handle(router, agent, |agent, _, check: wire::CheckStart| async move {
         ability::obstacles(&agent.host.config, &check.vms(), check.network).await
     });
@@ -108,7 +112,7 @@ impl Writers for Cutting {
     type Held = Vec<(Name, DiskId, Held)>;
 
     async fn ready(&self, vms: &[VmId]) -> Result<(), HostError> {
-        let waiting = self.0.open(vms).await?.into_iter().filter(|vm| vm.disks().is_none());
+        let waiting = self.0.open_revised(vms).await?.into_iter().filter(|vm| !vm.is_served());
         all(waiting.collect::<Vec<_>>().into_iter().map(|vm| async move { vm.serve().await }))
             .await
             .map(drop)
@@ -120,7 +124,7 @@ impl Writers for Cutting {
             let vm = self.0.find(id).filter(|vm| !vm.ended.is_cancelled());
             let served = vm.and_then(|vm| Some((vm.disks()?, vm)));
             let (disks, vm) = served.ok_or_else(|| HostError::NotAssigned { vm: id.vm.clone() })?;
-            for (disk_id, (_, disk)) in vm.assignment.disks.iter().zip(disks.iter()) {
+            for (disk_id, (_, disk)) in vm.revised().disks.iter().zip(disks.iter()) {
                 held.push((id.vm.clone(), disk_id.clone(), disk.hold_writes()));
             }
         }

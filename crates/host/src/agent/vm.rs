@@ -1,14 +1,16 @@
 //! One launch of one VM on this host, from attaching its disks to letting them go.
 
 use std::path::Path;
+use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use catalog::Txn;
 use disk::LiveDisk;
 use format::{Name, Root};
-use futures::FutureExt;
-use futures::future::{OptionFuture, join_all, select_all};
+use futures::future::{OptionFuture, join_all};
+use futures::stream::FuturesUnordered;
+use futures::{FutureExt, StreamExt};
 use memory::Served;
 use parking_lot::Mutex;
 use tokio::sync::watch;
@@ -38,7 +40,11 @@ const LATE_POWER_OFF: Duration = Duration::from_secs(600);
 pub type Disks = Arc<[(Name, Arc<LiveDisk>)]>;
 
 pub struct Vm {
+    /// As it was first read. Its disks may have been revised since.
     pub assignment: Assignment,
+    revised: Mutex<Arc<Assignment>>,
+    /// The last revision that the guest has been given.
+    fitted: AtomicU32,
     /// The agent has the guest's monitor, whether it or the QEMU hook starts QEMU.
     pub is_steered: bool,
     pub served: Arc<Served>,
@@ -49,6 +55,8 @@ pub struct Vm {
     occupancy: Occupancy,
     /// Set when the disks are attached and the sockets are listening.
     disks: watch::Sender<Option<Disks>>,
+    /// What the sockets offer, from just before they listen.
+    exported: Arc<Mutex<Disks>>,
     guest: Mutex<Option<Arc<Guest>>>,
     doorway: Mutex<Option<Arc<Doorway>>>,
     error: Mutex<Option<String>>,
@@ -82,6 +90,9 @@ impl Vm {
         Self {
             throttles: host.limiter.for_vm(&assignment.flock, ended.clone()),
             served: host.berths.served(&assignment.guest_id()).unwrap_or_else(blank),
+            revised: Arc::new(assignment.clone()).into(),
+            fitted: AtomicU32::new(0),
+            exported: Arc::default(),
             assignment,
             is_steered,
             gate: Arc::new(Gate::new(dir.clone())),
@@ -107,6 +118,47 @@ impl Vm {
 
     pub fn disks(&self) -> Option<Disks> {
         self.disks.borrow().clone()
+    }
+
+    pub fn revised(&self) -> Arc<Assignment> {
+        self.revised.lock().clone()
+    }
+
+    pub fn revise(&self, assignment: Assignment) {
+        let mut revised = self.revised.lock();
+        if assignment.revision > revised.revision {
+            *revised = Arc::new(assignment);
+        }
+    }
+
+    /// Whether the sockets offer every disk at its length.
+    pub fn is_served(&self) -> bool {
+        let wanted = &self.revised().spec.disks;
+        self.disks().is_some_and(|disks| {
+            disks.len() == wanted.len()
+                && disks.iter().zip(wanted).all(|((_, disk), spec)| disk.size() >= spec.size)
+        })
+    }
+
+    /// Serves the disks as revised, and shows them to the guest.
+    pub async fn refit(&self) -> Result<(), HostError> {
+        let revised = self.revised();
+        if self.fitted.load(Relaxed) >= revised.revision {
+            return Ok(());
+        }
+        let refit = async {
+            self.attach().boxed().await?;
+            if let Some(guest) = self.guest() {
+                let fitted = guest.fit(&revised.spec, &self.dir).await;
+                // One that has gone meanwhile boots with them.
+                if let (Err(error), Some(_)) = (fitted, self.guest()) {
+                    return Err(HostError::Unfitted { vm: self.name(), cause: error.to_string() });
+                }
+            }
+            self.fitted.fetch_max(revised.revision, Relaxed);
+            Ok(())
+        };
+        self.exclusively(refit.boxed()).await
     }
 
     /// Waits until the disks are attached and the sockets are listening.
@@ -164,33 +216,39 @@ impl Vm {
     }
 
     async fn attach(&self) -> Result<(), HostError> {
-        if self.disks().is_some() {
+        if self.is_served() {
             return Ok(());
         }
         self.await_earlier().await;
-        let id = &self.assignment.id();
+        let (revised, served) = (self.revised(), self.disks());
+        let mut disks = served.as_deref().unwrap_or_default().to_vec();
+        let failed = |error| HostError::of_disk(&revised.spec.name, &error);
+        for ((_, disk), spec) in disks.iter().zip(&revised.spec.disks) {
+            if disk.size() < spec.size {
+                disk.lengthen().await.map_err(failed)?;
+            }
+        }
         let assigned = |tx: Txn| async move { self.assignment.stands(&tx).await };
-        let attaching: Vec<_> = self
-            .assignment
-            .disks
-            .iter()
-            .map(|disk| self.host.disks.attach_if(disk, assigned))
-            .collect();
-        let admits_writers = !self.is_steered && !self.gate.is_shut();
+        let attach = |id| self.host.disks.attach_if(id, assigned);
+        let attaching = Vec::from_iter(revised.disks[disks.len()..].iter().map(|id| attach(id)));
+        let admits_writers = served.is_none() && !self.is_steered && !self.gate.is_shut();
         let occupying = OptionFuture::from(admits_writers.then(|| self.occupy()));
         let (attached, occupied) = tokio::join!(join_all(attaching), occupying);
         occupied.transpose()?;
-        let mut disks = Vec::new();
-        for (spec, disk) in self.assignment.spec.disks.iter().zip(attached) {
-            disks.push((
-                spec.name.clone(),
-                disk.map_err(|error| HostError::of_disk(&id.vm, &error))?,
-            ));
+        for (spec, disk) in revised.spec.disks[disks.len()..].iter().zip(attached) {
+            disks.push((spec.name.clone(), disk.map_err(failed)?));
         }
         let disks = Disks::from(disks);
-        self.listen(&disks).map_err(|error| self.did_not_start(error))?;
-        if self.dir.has(Mark::Connected) {
-            self.expected_back.get_or_init(|| Instant::now() + RECONNECT_GRACE);
+        *self.exported.lock() = disks.clone();
+        paths::create_private(&self.dir.0).map_err(|error| self.did_not_start(error))?;
+        if self.is_steered {
+            self.let_guest_in(&disks).map_err(|error| self.did_not_start(error))?;
+        }
+        if served.is_none() {
+            self.listen().map_err(|error| self.did_not_start(error))?;
+            if self.dir.has(Mark::Connected) {
+                self.expected_back.get_or_init(|| Instant::now() + RECONNECT_GRACE);
+            }
         }
         self.disks.send_replace(Some(disks));
         Ok(())
@@ -225,11 +283,10 @@ impl Vm {
         }
     }
 
-    fn listen(&self, disks: &Disks) -> std::io::Result<()> {
-        paths::create_private(&self.dir.0)?;
+    fn listen(&self) -> std::io::Result<()> {
         let access = match self.is_steered {
             false => Access::Through(self.gate.clone()),
-            true => self.let_guest_in(disks).map(|()| Access::ReadOnly)?,
+            true => Access::ReadOnly,
         };
         let guard = match self.assignment.sockets.is_first() {
             true => Guard::Tickets(self.host.clients.clone()),
@@ -248,7 +305,7 @@ impl Vm {
         for (listener, access, guard) in doors {
             let door = Door {
                 vm: self.assignment.id(),
-                disks: disks.clone(),
+                disks: self.exported.clone(),
                 access,
                 guard,
                 throttles: self.throttles.clone(),
@@ -263,7 +320,8 @@ impl Vm {
     /// A guest that waits in a berth is connected already.
     fn let_guest_in(&self, disks: &Disks) -> std::io::Result<()> {
         let behind = Behind::Disks(disks.clone(), self.served.clone(), self.throttles.clone());
-        let doorway = match self.host.berths.doorway(&self.assignment.guest_id()) {
+        let own = self.doorway.lock().clone();
+        let doorway = match own.or_else(|| self.host.berths.doorway(&self.assignment.guest_id())) {
             Some(doorway) => {
                 doorway.lead_to(behind);
                 doorway
@@ -301,7 +359,8 @@ impl Vm {
     }
 
     async fn start_qemu(self: &Arc<Self>, run: bool) -> Result<(), HostError> {
-        let spec = &self.assignment.spec;
+        let revised = self.revised();
+        let spec = &revised.spec;
         let is_taking_over = self.guest.lock().is_none() && self.assignment.guest.is_some();
         if is_taking_over {
             self.take_over().await;
@@ -339,6 +398,7 @@ impl Vm {
                 self.dir.set(Mark::Rebooted, is_taking_over);
                 let spawned = self.spawn(&machine).await;
                 let guest = Arc::new(spawned.map_err(|error| self.did_not_start(error))?);
+                self.fitted.fetch_max(revised.revision, Relaxed);
                 self.guest.lock().insert(guest).clone()
             }
         };
@@ -367,11 +427,11 @@ impl Vm {
         let gone = || std::io::Error::other("the host no longer has a QEMU hook; `stop` it first");
         self.dir.set(Mark::Begun, false);
         let program = config.qemu_hook.as_ref().ok_or_else(gone)?;
-        Guest::spawn_by_hook(program, &vm.flock, &vm.spec, None, &self.dir).await
+        Guest::spawn_by_hook(program, &vm.flock, machine.spec, None, &self.dir).await
     }
 
     fn hook(&self, program: &Path) -> Hook {
-        Hook::for_launch(program, &self.assignment, &self.host.run_dir)
+        Hook::for_launch(program, &self.revised(), &self.host.run_dir)
     }
 
     /// Finds the paused guest that a move has left here. If it is gone, the VM boots as after a crash.
@@ -526,14 +586,14 @@ impl Vm {
 
     /// Returns when another writer or an operator has taken one of the disks.
     pub async fn fenced(&self) {
-        match self.served().await.filter(|disks| !disks.is_empty()) {
-            Some(disks) => drop(
-                select_all(
-                    disks.iter().map(|(_, disk)| Box::pin(disk.fenced())).collect::<Vec<_>>(),
-                )
-                .await,
-            ),
-            None => std::future::pending().await,
+        let mut served = self.disks.subscribe();
+        loop {
+            let disks = served.borrow_and_update().clone().unwrap_or_default();
+            let mut fences = FuturesUnordered::from_iter(disks.iter().map(|disk| disk.1.fenced()));
+            tokio::select! {
+                Some(()) = fences.next() => return,
+                _ = served.changed() => {}
+            }
         }
     }
 

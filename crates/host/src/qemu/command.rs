@@ -12,6 +12,10 @@ use crate::{Nic, VmSpec};
 /// How long a guest's requests wait for a restarting agent. After it, `stop` on error takes over.
 const RECONNECT_DELAY_SECONDS: u32 = 24 * 60 * 60;
 
+/// The root bus takes no device while the guest runs, so added disks sit behind this. It is a spare
+/// function of the chipset, which leaves the root bus all its slots.
+pub const BRIDGE: &str = "added";
+
 const FIRST_TAP: RawFd = 3;
 
 /// Shared with the KVM probe, so that it tries the machine that guests get.
@@ -78,9 +82,12 @@ impl Machine<'_> {
             // Some boot loaders reset the machine if they find no screen.
             add("-device", "VGA".into());
         }
+        if self.takes_over.is_none_or(|hardware| hardware.has_bridge) {
+            add("-device", format!("pci-bridge,id={BRIDGE},chassis_nr=1,shpc=on,addr=1f.4"));
+        }
         for (i, disk) in spec.disks.iter().enumerate() {
             let node = format!("disk{i}");
-            add("-blockdev", self.nbd_node(&node, &disk.name).to_string());
+            add("-blockdev", nbd_node(self.dir, &node, &disk.name).to_string());
             if spec.firmware_vars.as_ref() == Some(&disk.name) {
                 let code = json!({
                     "driver": "file", "node-name": "code", "filename": text(self.firmware), "read-only": true,
@@ -88,24 +95,17 @@ impl Machine<'_> {
                 add("-blockdev", code.to_string());
                 add("-machine", format!("pflash0=code,pflash1={node}"));
             } else {
-                let mut device = json!({
-                    "driver": "virtio-blk-pci", "drive": node, "serial": disk.name,
-                    "rerror": "stop", "werror": "stop",
-                });
-                if spec.large_sectors.contains(&disk.name) {
-                    device["logical_block_size"] = 4096.into();
-                    device["physical_block_size"] = 4096.into();
-                }
-                if self.kernel.is_none() {
-                    device["bootindex"] = i.into();
-                }
-                add("-device", device.to_string());
+                add("-device", disk_device(spec, i, &node).to_string());
             }
         }
+        let first_slot = 1 + usize::from(self.kernel.is_none()) + spec.disk_slots();
         for (i, (tap, nic)) in self.cards().enumerate() {
             add("-netdev", format!("tap,id=net{i},fd={tap}"));
             let netdev = format!("net{i}");
-            let device = json!({"driver": "virtio-net-pci", "netdev": netdev, "mac": nic.mac, "romfile": ""});
+            let device = json!({
+                "driver": "virtio-net-pci", "netdev": netdev, "mac": nic.mac, "romfile": "",
+                "addr": format!("{:x}", first_slot + i),
+            });
             add("-device", device.to_string());
         }
         if spec.freeze {
@@ -130,17 +130,38 @@ impl Machine<'_> {
     pub fn cards(&self) -> impl Iterator<Item = (RawFd, &Nic)> {
         (FIRST_TAP..).zip(&self.spec.nics).filter(|_| self.network)
     }
+}
 
-    fn nbd_node(&self, node: &str, export: &str) -> Value {
-        json!({
-            "driver": "nbd",
-            "node-name": node,
-            "server": {"type": "unix", "path": text(&self.dir.disk_socket())},
-            "export": export,
-            "reconnect-delay": RECONNECT_DELAY_SECONDS,
-            "discard": "unmap",
-        })
+pub fn nbd_node(dir: &LaunchDir, node: &str, export: &str) -> Value {
+    json!({
+        "driver": "nbd",
+        "node-name": node,
+        "server": {"type": "unix", "path": text(&dir.disk_socket())},
+        "export": export,
+        "reconnect-delay": RECONNECT_DELAY_SECONDS,
+        "discard": "unmap",
+    })
+}
+
+/// The same whether the guest boots with disk number `i` or is given it later.
+pub fn disk_device(spec: &VmSpec, i: usize, node: &str) -> Value {
+    let name = &spec.disks[i].name;
+    let mut device = json!({
+        "driver": "virtio-blk-pci", "drive": node, "serial": name,
+        "rerror": "stop", "werror": "stop",
+    });
+    if spec.large_sectors.contains(name) {
+        device["logical_block_size"] = 4096.into();
+        device["physical_block_size"] = 4096.into();
     }
+    if spec.kernel.is_none() {
+        device["bootindex"] = i.into();
+    }
+    if spec.added_disks.contains(name) {
+        device["bus"] = BRIDGE.into();
+        device["addr"] = format!("{:x}", i + 1).into();
+    }
+    device
 }
 
 fn text(path: &Path) -> String {

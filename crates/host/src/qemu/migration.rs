@@ -10,6 +10,7 @@ use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::time::timeout;
 
+use super::command::BRIDGE;
 use super::{Guest, Phase, Wish};
 
 /// QEMU pauses a guest by itself once what is left would cross within its downtime limit, and even
@@ -44,6 +45,9 @@ pub struct Hardware {
     pub(crate) memory_bytes: u64,
     /// The QEMU hook built the machine, so it must build the next.
     pub(crate) is_hooked: bool,
+    /// For added disks. A guest that release 0.5.0 started has none.
+    #[serde(default)]
+    pub(crate) has_bridge: bool,
 }
 
 impl Guest {
@@ -61,6 +65,7 @@ impl Guest {
             kvm: self.query("query-kvm").await?["enabled"] == true,
             memory_bytes: memory["base-memory"].as_u64().unwrap_or_default(),
             is_hooked: self.is_hooked,
+            has_bridge: get(format!("/machine/peripheral/{BRIDGE}").into(), "type").await.is_ok(),
         })
     }
 

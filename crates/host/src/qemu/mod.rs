@@ -4,6 +4,7 @@ mod command;
 mod guest;
 mod guest_agent;
 mod hooked;
+mod hotplug;
 mod kvm;
 mod migration;
 mod qmp;

@@ -42,6 +42,7 @@ async fn assign(
         arriving: None,
         sockets: Default::default(),
         guest: None,
+        revision: 0,
     };
     let record = |tx: Txn| async move {
         if let Some(root) = root {

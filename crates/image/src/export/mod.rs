@@ -74,7 +74,7 @@ pub async fn export(
     let writing = async {
         let mut description = begun.description.clone();
         for name in &options.vms {
-            description.vm_mut(name).map_err(|error| Error::Invalid(error.to_string()))?;
+            description.vm(name).map_err(|error| Error::Invalid(error.to_string()))?;
         }
         description.retain_vms(|name| options.vms.is_empty() || options.vms.contains(name));
         write(Fetch::new(client, &begun, progress), flock, &description, folder, options).await

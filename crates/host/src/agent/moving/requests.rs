@@ -87,7 +87,10 @@ fn running(agent: &Agent, held: &Held) -> Result<(Arc<Vm>, Arc<Guest>), HostErro
 }
 
 async fn describe(agent: Arc<Agent>, held: Arc<Held>) -> Result<Hardware, HostError> {
-    running(&agent, &held)?.1.describe().await.map_err(|cause| held.fault(cause))
+    let (vm, guest) = running(&agent, &held)?;
+    // The QEMU that takes it over will have the disks that the catalog has.
+    agent.refit(&vm).await?;
+    guest.describe().await.map_err(|cause| held.fault(cause))
 }
 
 async fn send_round(agent: Arc<Agent>, held: Arc<Held>, round: Round) -> Result<Sent, HostError> {

@@ -1,0 +1,58 @@
+//! Showing a running guest new disks, and new lengths. Nothing is remembered between calls, so one
+//! that an agent's death cut short is finished by the next.
+
+use std::io;
+
+use serde_json::{Value, json};
+
+use super::Guest;
+use super::command::{disk_device, nbd_node};
+use crate::VmSpec;
+use crate::paths::LaunchDir;
+
+impl Guest {
+    /// The disks must be served already.
+    pub async fn fit(&self, spec: &VmSpec, dir: &LaunchDir) -> io::Result<()> {
+        if self.is_hooked {
+            return Err(io::Error::other("the QEMU hook built its machine"));
+        }
+        let drives = self.execute("query-block", json!({})).await?;
+        for (i, disk) in spec.disks.iter().enumerate() {
+            let (first, node) = (format!("disk{i}"), &format!("disk{i}-{}", disk.size));
+            let drive = drives.as_array().into_iter().flatten().find_map(|drive| {
+                let name = drive["inserted"]["node-name"].as_str()?;
+                let size = drive["inserted"]["image"]["virtual-size"].as_u64()?;
+                (name.split('-').next() == Some(&first)).then_some((&drive["qdev"], name, size))
+            });
+            let resize =
+                || self.execute("block_resize", json!({"node-name": node, "size": disk.size}));
+            match drive {
+                None => {
+                    self.connect(nbd_node(dir, node, &disk.name)).await?;
+                    self.execute("device_add", disk_device(spec, i, node)).await?;
+                }
+                // An NBD connection keeps its length, so the device is given a new one.
+                Some((device, old, size)) if size < disk.size => {
+                    self.connect(nbd_node(dir, node, &disk.name)).await?;
+                    // QEMU skips the flush of a node that has not been changed, though the guest's
+                    // next flush must cover its writes to the old one.
+                    resize().await?;
+                    let swap = json!({"path": device, "property": "drive", "value": node});
+                    self.execute("qom-set", swap).await?;
+                    // This tells the guest.
+                    resize().await?;
+                    self.execute("blockdev-del", json!({"node-name": old})).await?;
+                }
+                Some((_, name, _)) if name == node => drop(resize().await?),
+                Some(_) => {}
+            }
+        }
+        Ok(())
+    }
+
+    async fn connect(&self, node: Value) -> io::Result<()> {
+        let _unless_left_over =
+            self.execute("blockdev-del", json!({"node-name": node["node-name"]})).await;
+        self.execute("blockdev-add", node).await.map(drop)
+    }
+}
