@@ -46,4 +46,5 @@ A node still does not sweep while an owner that it has not compared with since i
 A test of damaged maps found 21 kB left two cycles after the deletion, and had been loosened to allow it. The repair that was asking the paired
 site for the lost page had a hold. Letting collection overtake that hold changed nothing: the cycle that failed on the damage left its generation
 to the next, so the hold never became old enough. A repair now opens no hold. The snapshot's pin keeps what it stores, and it commits nothing,
-which is the model's writer whose hold was taken. The test requires zero bytes again.
+which is the model's writer whose hold was taken. That alone passed six runs of seven: nodes stamp every write at the running cycle's bound, so a walk
+that went on kept the pages fresh. A repair now also ends when its snapshot is deleted. The test requires zero bytes again, and passed 22 runs of 22.

@@ -8,7 +8,7 @@ use catalog::Txn;
 use format::{Fingerprint, Name, Root};
 use futures::{StreamExt, stream};
 use link::{PairedSite, Transfer, Wanted};
-use site::{Damage, Loss};
+use site::{Damage, Generation, Hold, Loss};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -86,10 +86,10 @@ async fn pass(flocks: &Flocks, loss: Loss) -> Result<()> {
         };
         flocks.transact(done).await?;
     }
-    for (path, _) in catalog.list::<Damage>("").await? {
+    for (path, damage) in catalog.list::<Damage>("").await? {
         for (_, site) in catalog.list::<PairedSite>("").await? {
             let broken = stream::iter(survey(flocks, &path).await?);
-            let fetches = broken.map(|root| fetch(flocks, &site.name, root));
+            let fetches = broken.map(|root| fetch(flocks, &site.name, root, &path, &damage));
             fetches
                 .buffer_unordered(FETCHES_AT_ONCE)
                 .collect::<Vec<_>>()
@@ -156,12 +156,20 @@ async fn survey(flocks: &Flocks, path: &str) -> Result<Vec<Root>> {
     Ok(broken)
 }
 
-/// Brings what `root` lacks from the site `from`, as far as that site has it.
-async fn fetch(flocks: &Flocks, from: &Name, root: Root) -> Result<()> {
-    let id = format!("repair-{}", random_id());
-    let hold = flocks.site.open_hold(&id, "repair").await?;
-    let (transfer, wanted) =
-        (Transfer { id, from: from.clone(), hold }, [Wanted { root, basis: None, profile: None }]);
+/// Brings what `root` lacks from the site `from`, as far as that site has it, for the flock at `path`.
+async fn fetch(
+    flocks: &Flocks,
+    from: &Name,
+    root: Root,
+    path: &str,
+    damage: &Damage,
+) -> Result<()> {
+    // The hold is never opened. The snapshot's pin keeps all that a repair stores, and it commits
+    // nothing, so it need not delay the freeing of anything, even of that snapshot.
+    let generation = flocks.transact(|tx| async move { Ok(Generation::read(&tx).await?) }).await?;
+    let hold = Hold { id: format!("repair-{}", random_id()), floor: generation.g - 1 };
+    let transfer = Transfer { id: hold.id.clone(), from: from.clone(), hold };
+    let wanted = [Wanted { root, basis: None, profile: None }];
     let (sender, mut progress) = watch::channel(link::Progress::default());
     let stuck = async {
         while progress.wait_for(|now| now.stalled.is_some()).await.is_ok() {
@@ -171,15 +179,20 @@ async fn fetch(flocks: &Flocks, from: &Name, root: Root) -> Result<()> {
             }
         }
     };
+    // A walk that went on would stamp the deleted pages afresh.
+    let is_deleted = |flock: Option<&Flock>| {
+        flock.is_none_or(|flock| damage.snapshots.iter().any(|name| flock.entry(name).is_err()))
+    };
     tokio::select! {
         biased;
+        Ok(_) = flocks.catalog().wait(path, is_deleted) => {}
         pulled = Box::pin(flocks.link.pull(&transfer, &wanted, sender)) => {
             tracing::info!(%from, ?pulled, "fetched lost chunks again");
         }
         () = stuck => {}
     }
     flocks.link.forget(&transfer.id).await;
-    Ok(flocks.site.close_hold(&transfer.hold).await?)
+    Ok(())
 }
 
 /// Takes in that a snapshot, or else the present state, has just been found whole or damaged.

@@ -52,6 +52,15 @@ impl Folder {
 
     /// The node's key, made on first use. It is saved before anyone hears of it, so that a join
     /// that is repeated after a crash is recognised as the same node.
+    /// A client of the node's site, under the node's identity.
+    pub fn connect(&self) -> anyhow::Result<site::Site> {
+        let endpoint = rpc::Endpoint::new(self.identity(&self.required_settings()?)?)?;
+        Ok(site::Site::connect(
+            catalog::Catalog::connect(endpoint.clone(), self.seeds()?),
+            endpoint,
+        ))
+    }
+
     pub(crate) fn key(&self) -> anyhow::Result<NodeKey> {
         if let Some(pem) = self.read(KEY)? {
             return NodeKey::from_pem(&pem).with_context(|| self.invalid(KEY));

@@ -2,11 +2,12 @@
 
 use std::path::Path;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use lab::harness::{Lab, PATIENCE, text};
 use lab::wait::until;
 use serde_json::{Value, json};
 
+use crate::flock_support::inside;
 use crate::user::{BINARY, MIB, credential, flock_of, noise, run, says};
 
 /// West, half way through receiving a moved flock, with the link cut and one of its nodes dead.
@@ -88,9 +89,16 @@ async fn the_alert_rules_fire_on_a_troubled_site() -> Result<()> {
     let (lab, west, _) = troubled_night().await?;
     lab.json(&["import", &flock_of(lab.dir(), "mail", &noise(2, 4096))?, "west"]).await?;
     lab.json(&["protect", "west:mail", "east", "--every", "15m"]).await?;
-    for _ in 0..3 {
-        lab.json(&["gc", "west"]).await?;
-    }
+    let blocker = async || {
+        for _ in 0..3 {
+            lab.json(&["gc", "west"]).await?;
+        }
+        anyhow::Ok(lab.json(&["gc", "west"]).await?["blocked_by"].take())
+    };
+    assert_eq!(blocker().await?, Value::Null, "the stalled move's hold should give way");
+    // As a job leaves it whose runner stops before it has pinned its roots.
+    inside(&lab, "west-1")?.open_hold("stuck", site::Hold::TRANSFER).await?;
+    assert_eq!(blocker().await?, "stuck");
     let metrics = String::from_utf8(west.client()?.get_bytes("/metrics").await?.into())?;
     let rules = Path::new(env!("CARGO_MANIFEST_DIR")).join("../../packaging/alerts.yml");
     let rules_text = std::fs::read_to_string(&rules)?;
@@ -100,12 +108,6 @@ async fn the_alert_rules_fire_on_a_troubled_site() -> Result<()> {
     }
 
     // The site stays as it is for 13 hours, and its holds and copies grow older.
-    // The stalled move's hold gives way to collection, so that alert is tried on a gauge that is set here.
-    let blocked =
-        metrics.lines().find(|line| line.starts_with("flockshift_status_collection_blocked"));
-    let blocked =
-        blocked.and_then(|line| line.strip_suffix(" 0")).context("a hold blocks collection")?;
-    let metrics = metrics.replace(&format!("{blocked} 0"), &format!("{blocked} 1"));
     let samples = metrics.lines().filter(|line| !line.starts_with('#'));
     let series = samples.filter_map(|line| line.rsplit_once(' ')).map(|(series, value)| {
         let growth = if series.ends_with("oldest_hold_seconds") || series.contains("_age_seconds") {

@@ -228,15 +228,7 @@ async fn a_damaged_map_stops_collection_until_it_is_mended_or_deleted() -> Resul
             run(lab, "gc east").await?;
         }
         lab.healthy(Side::East).await?;
-        // A repair that was under way keeps the map's pages, which it had asked for, until it gives up.
-        let stored = async || anyhow::Ok(run(lab, "status east").await?["stored_bytes"].as_u64());
-        assert!(stored().await?.is_some_and(|bytes| bytes < 32 << 10), "data was kept");
-        until("the pages to go too", PATIENCE, async || {
-            run(lab, "gc east").await?;
-            ensure!(stored().await? == Some(0));
-            Ok(())
-        })
-        .await?;
+        assert_eq!(run(lab, "status east").await?["stored_bytes"], 0);
     }
     Ok(())
 }

@@ -13,6 +13,11 @@ pub async fn cluster(options: &[&str]) -> Result<Lab> {
     Lab::up(env!("CARGO_BIN_EXE_flockshift"), &[&["--nodes", "3"], options].concat()).await
 }
 
+/// The site as one of its nodes sees it, to set up what no command can.
+pub fn inside(lab: &Lab, node: &str) -> Result<site::Site> {
+    node::Folder::new(lab.dir().join(node).join("node")).connect()
+}
+
 /// A flock of two VMs that shares no data with a flock of another `number`.
 pub fn sample(number: u64, mib_per_vm: u64, night: u64) -> Flock {
     World::new(number, mib_per_vm << 20).flock(number, 2, night)
