@@ -73,10 +73,6 @@ impl RunDir {
         LaunchDir(self.0.join("launches").join(name))
     }
 
-    pub fn clients(&self) -> PathBuf {
-        self.0.join("clients")
-    }
-
     pub fn launches(&self) -> io::Result<Vec<LaunchDir>> {
         self.0.join("launches").read_dir()?.map(|entry| Ok(LaunchDir(entry?.path()))).collect()
     }
@@ -148,7 +144,7 @@ impl LaunchDir {
 
     pub fn has(&self, mark: Mark) -> bool {
         let Ok(boot) = std::fs::read(self.0.join(mark.file_name())) else { return false };
-        // Release 0.1.0 left marks empty.
+        // An agent that died while writing a mark left it empty.
         matches!(mark, Mark::Off) || boot.is_empty() || boot == *BOOT_ID
     }
 

@@ -104,7 +104,7 @@ pub(crate) struct HostFacts {
     /// These let a VM's URIs and console be given while the host is away.
     pub run_dir: RunDir,
     pub consoles: PathBuf,
-    /// An agent of release 0.2.0 or earlier serves only each VM's first socket.
+    /// Always true. Without it, a link node of 0.5.0 would give every launch the same socket.
     #[serde(default)]
     pub retires_sockets: bool,
     /// It has a hook by which to shut `--disks-only` VMs down.

@@ -10,7 +10,6 @@ use catalog::{CatalogError, Dump, Record, Txn};
 use serde::{Deserialize, Serialize};
 
 use crate::Assignment;
-use crate::record::HostFacts;
 
 /// Beyond this, the oldest retired socket but the first no longer listens at all.
 const SUCCESSORS_MAX: usize = 32;
@@ -74,14 +73,7 @@ pub(crate) fn after_restore(dump: &mut Dump) -> Result<(), CatalogError> {
 /// The sockets for a launch that is being assigned.
 pub(crate) async fn choose(tx: &Txn, vm: &Assignment) -> Result<Sockets, CatalogError> {
     let key = vm.load_key();
-    let (facts, found, restores) = tokio::try_join!(
-        tx.get::<HostFacts>(&vm.host),
-        tx.get::<Use>(&key),
-        tx.get::<Restores>(SITE)
-    )?;
-    if !facts.is_some_and(|facts| facts.retires_sockets) {
-        return Ok(Sockets::default());
-    }
+    let (found, restores) = tokio::try_join!(tx.get::<Use>(&key), tx.get::<Restores>(SITE))?;
     let (mut found, Restores(restores)) = (found.unwrap_or_default(), restores.unwrap_or_default());
     if found.by.is_some() || found.restores != restores {
         found.sockets.retire(&vm.launch);
@@ -100,10 +92,6 @@ pub(crate) async fn occupy(tx: Txn, vm: &Assignment) -> Result<Option<bool>, Cat
     }
     let mut found = found.unwrap_or_default();
     let before = found.by.replace(vm.launch.clone());
-    // Only a link node of release 0.2.0 assigns a launch without `choose`.
-    if before.as_ref().is_some_and(|other| *other != vm.launch) {
-        found.sockets.retire(&vm.launch);
-    }
     // Even if nothing changed, so that a `vacate` that was given up on cannot commit later.
     tx.put(&key, &found);
     Ok(Some(before.is_some()))

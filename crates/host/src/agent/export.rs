@@ -1,6 +1,5 @@
 //! A VM's disks behind its sockets.
 
-use std::collections::hash_map::{Entry, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -8,12 +7,11 @@ use bytes::Bytes;
 use disk::{DiskError, LiveDisk};
 use memory::Served;
 use nbd::{Errno, Extent, Piece};
-use parking_lot::Mutex;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use super::clients::{Clients, Process, Ticket};
+use super::process::qemu_since;
 use super::throttle::{Throttle, Throttles};
 use super::vm::Disks;
 use crate::paths::{LaunchDir, Mark};
@@ -134,12 +132,9 @@ pub enum Access {
 pub enum Guard {
     /// None of them knows it.
     Unneeded,
-    Tickets(Arc<Clients>),
     /// They may all dial it, and it lets nobody near a disk. A QEMU from before this launch gets
     /// errors, since it would dial again for ever. Anyone else is told why.
-    Retired {
-        served_since: u64,
-    },
+    Retired { served_since: u64 },
 }
 
 #[derive(Clone)]
@@ -160,11 +155,8 @@ impl Door {
     /// hypervisor that was hung up on would keep dialling, and its guest would never learn why.
     pub async fn serve(self, listener: UnixListener) {
         let (ended, stop, door) = (self.ended.clone(), self.stop.clone(), Arc::new(self));
-        let caller = move |stream: &_| Caller {
-            door: door.clone(),
-            process: Process::behind(stream),
-            tickets: Mutex::default(),
-        };
+        let caller =
+            move |stream: &_| Caller { door: door.clone(), qemu_since: qemu_since(stream) };
         accept(listener, ended, stop, caller).await;
     }
 }
@@ -200,28 +192,15 @@ pub async fn accept<C: nbd::Exports + Send + 'static>(
 /// One connection to a door.
 struct Caller {
     door: Arc<Door>,
-    process: Option<Process>,
-    /// Kept until the client hangs up, since it may ask about a disk before it opens it.
-    tickets: Mutex<HashMap<String, Ticket>>,
+    qemu_since: Option<u64>,
 }
 
 impl Caller {
-    fn is_stale(&self, disk: &str) -> Result<bool, String> {
-        match (&self.door.guard, &self.process) {
-            (Guard::Unneeded, _) | (Guard::Tickets(_), None) => Ok(false),
-            (Guard::Tickets(clients), Some(process)) => {
-                match self.tickets.lock().entry(disk.to_owned()) {
-                    Entry::Occupied(ticket) => Ok(ticket.get().is_stale),
-                    Entry::Vacant(place) => match clients.admit(process, &self.door.vm, disk) {
-                        Ok(ticket) => Ok(place.insert(ticket).is_stale),
-                        Err(error) => Err(format!("cannot write to the run_dir: {error}")),
-                    },
-                }
-            }
-            (Guard::Retired { served_since }, process) => {
-                let started = process.as_ref().and_then(Process::qemu_since).ok_or(RETIRED)?;
-                if started < *served_since { Ok(true) } else { Err(RETIRED.into()) }
-            }
+    fn is_stale(&self) -> Result<bool, String> {
+        match (&self.door.guard, self.qemu_since) {
+            (Guard::Unneeded, _) => Ok(false),
+            (Guard::Retired { served_since }, Some(started)) if started < *served_since => Ok(true),
+            (Guard::Retired { .. }, _) => Err(RETIRED.into()),
         }
     }
 }
@@ -243,11 +222,10 @@ impl nbd::Exports for Caller {
             Access::Through(gate) => Some(gate),
             Access::ReadOnly => None,
         };
-        // First, since a refusal must not use up a ticket.
         if gate.is_some_and(|gate| gate.is_shut()) {
             return Err(STOPPING.into());
         }
-        let is_stale = self.is_stale(name)?;
+        let is_stale = self.is_stale()?;
         // A client of an earlier launch must not pass for the one that this launch expects back.
         let pass = gate.filter(|_| !is_stale).map(|gate| gate.enter(stop).ok_or(STOPPING));
         if is_stale {

@@ -2,7 +2,6 @@
 
 mod ability;
 mod boot_files;
-mod clients;
 mod clock;
 mod console;
 mod doorway;
@@ -10,6 +9,7 @@ mod export;
 mod freezer;
 mod moving;
 mod occupancy;
+mod process;
 mod requests;
 mod throttle;
 mod vm;
@@ -33,7 +33,6 @@ use tokio::sync::{SetOnce, watch};
 use tokio_util::sync::CancellationToken;
 
 use self::boot_files::BootFiles;
-use self::clients::Clients;
 use self::moving::Berths;
 use self::throttle::Limiter;
 use self::vm::Vm;
@@ -73,7 +72,6 @@ pub async fn start(
     let run_dir = RunDir::create(&config, &data_dir)?;
     let host = Host {
         disks: Disks::new(site.clone(), link.clone(), me.clone(), config.cache_bytes),
-        clients: Clients::open(&run_dir.clients(), stop.clone())?,
         run_dir,
         berths: Berths::default(),
         limiter: Limiter::default(),
@@ -128,7 +126,6 @@ struct Host {
     run_dir: RunDir,
     berths: Berths,
     limiter: Limiter,
-    clients: Arc<Clients>,
     consoles: PathBuf,
     boot_files: BootFiles,
     /// `None` while the probe runs.

@@ -288,12 +288,8 @@ impl Vm {
             false => Access::Through(self.gate.clone()),
             true => Access::ReadOnly,
         };
-        let guard = match self.assignment.sockets.is_first() {
-            true => Guard::Tickets(self.host.clients.clone()),
-            false => Guard::Unneeded,
-        };
         let present = bind_for_group(&self.host.run_dir.socket(&self.assignment))?;
-        let mut doors = vec![(present, access.clone(), guard)];
+        let mut doors = vec![(present, access.clone(), Guard::Unneeded)];
         if let [first, rest @ ..] = &self.host.run_dir.retired_sockets(&self.assignment)[..] {
             let guard = Guard::Retired { served_since: self.dir.first_served()? };
             doors.push((bind_for_group(first)?, access, guard));
@@ -603,9 +599,6 @@ impl Vm {
         let _turn = self.busy.lock().await;
         let (guest, doorway) = (self.guest.lock().take(), self.doorway.lock().take());
         let berths = self.host.berths.keeping(&self.assignment.guest_id());
-        if let Err(error) = self.host.clients.note_end(&self.assignment.id()) {
-            tracing::warn!(%error, "cannot note which clients have outstayed a launch");
-        }
         match guest.filter(|_| !berths.is_empty()) {
             Some(guest) => moving::park(guest, doorway, &berths).await,
             None if berths.is_empty() => qemu::kill(&self.dir).await,

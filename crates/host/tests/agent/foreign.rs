@@ -51,47 +51,6 @@ async fn a_connected_client_blocks_a_shut_down_but_not_force() {
     assert_eq!(connect(&next).await.read(5, 4).await.unwrap(), "kept");
 }
 
-/// Assigns the VM again as a link node of release 0.2.0 would, with its first socket.
-async fn assign_as_0_2_0(cluster: &Cluster, earlier: &Assignment) -> Assignment {
-    let vm = &Assignment { launch: "later".into(), ..earlier.clone() };
-    let record = |tx: Txn| async move {
-        host::assign(&tx, vm.clone()).await?;
-        tx.put(&format!("{}\n{}", vm.flock, vm.spec.name), vm);
-        Ok::<_, catalog::CatalogError>(())
-    };
-    cluster.site().catalog().transact(record).await.unwrap();
-    vm.clone()
-}
-
-#[tokio::test]
-async fn a_forgotten_hypervisor_stays_out_of_a_later_launch_when_the_agent_restarts() {
-    let mut cluster = Cluster::start(4, Config::default()).await;
-    let hosts = cluster.hosts();
-    let vms = [blank(&cluster, 0, spec("vm", SIZE)).await];
-    let started = hosts.start(&vms).await.unwrap().remove(0);
-    let forgotten = connect(&started).await;
-    forgotten.write(0, "first".into(), false).await.unwrap();
-    hosts.release(&vms).await.unwrap();
-    let again = [assign_as_0_2_0(&cluster, &vms[0]).await];
-    hosts.start(&again).await.unwrap();
-
-    let mut redialled = Vec::new();
-    for _ in 0..2 {
-        cluster.wipe(0).await;
-        cluster.restart(0).await;
-        let client = connect(&started).await;
-        assert!(matches!(
-            client.write(0, "stale".into(), true).await,
-            Err(ClientError::Refused(_))
-        ));
-        assert!(matches!(client.read(0, 5).await, Err(ClientError::Refused(_))));
-        redialled.push(client);
-    }
-    // It has all its old connections back, so a further one is meant for the new launch.
-    assert_eq!(connect(&started).await.read(0, 5).await.unwrap(), "first");
-    hosts.shut_down(&again, DEADLINE).await.unwrap();
-}
-
 #[tokio::test]
 async fn a_qemu_that_was_dialling_a_dead_agent_stays_out_of_a_later_launch() {
     let mut cluster = Cluster::start(4, Config::default()).await;
@@ -143,30 +102,6 @@ async fn a_wiped_agent_serves_the_same_socket_and_expects_its_client_back() {
     let (refused, client) = tokio::join!(hosts.shut_down(&vms, DEADLINE), slow_return);
     assert!(matches!(refused, Err(HostError::InUse { .. })), "{refused:?}");
     assert_eq!(client.read(0, 11).await.unwrap(), "not flushed");
-}
-
-#[tokio::test]
-async fn a_client_of_an_earlier_launch_does_not_pass_for_the_one_that_is_expected_back() {
-    let mut cluster = Cluster::start(4, Config::default()).await;
-    let hosts = cluster.hosts();
-    let vms = [blank(&cluster, 0, spec("vm", SIZE)).await];
-    let started = hosts.start(&vms).await.unwrap().remove(0);
-    let _forgotten = connect(&started).await;
-    hosts.release(&vms).await.unwrap();
-    let again = [assign_as_0_2_0(&cluster, &vms[0]).await];
-    hosts.start(&again).await.unwrap();
-    let _present = connect(&started).await;
-
-    cluster.stop(0).await;
-    cluster.restart(0).await;
-    let forgotten = connect(&started).await;
-    assert!(forgotten.read(0, 1).await.is_err());
-    let slow_return = async {
-        tokio::time::sleep(Duration::from_millis(300)).await;
-        Client::connect(uri(&started)).await
-    };
-    let (refused, _present) = tokio::join!(hosts.shut_down(&again, DEADLINE), slow_return);
-    assert!(matches!(refused, Err(HostError::InUse { .. })), "{refused:?}");
 }
 
 #[tokio::test]
