@@ -47,7 +47,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [One cut across hosts](cut.md) | All hosts hold writes before any releases them. No clock is used |
 | [The NBD server](nbd-server.md) | A request gets its own task only if it must wait: 1.5 times as fast at QEMU's queue depth |
 | [Guests that outlive their agent](guests.md) | The agent binds QEMU's control socket itself, so after a restart it always finds the guest |
-| [A hypervisor left running](forgotten-hypervisors.md) | Each connection had a ticket. Superseded: such a socket is now [retired](../docs/hosts.md#retired-sockets) |
+| [A hypervisor left running](forgotten-hypervisors.md) | Each connection had a ticket. Removed: such a socket is now [retired](../docs/hosts.md#retired-sockets) |
 | [Hot chunks in a boot storm](hot-chunks.md) | One cache for each host. Extra copies, and hosts that serve each other, both lost |
 | [Networks](networks.md) | The agent opens taps for QEMU. Each site grants networks and MAC prefixes to projects |
 
@@ -56,7 +56,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | Entry | Outcome |
 |---|---|
 | [The hand-over](hand-over.md) | Both sites repeat their state until they agree: two round trips, and no lease |
-| [Jobs wait for upgrades](jobs-wait-for-upgrades.md) | A new copy or move waits until both sites' link nodes and hosts run the same release. |
+| [Jobs wait for upgrades](jobs-wait-for-upgrades.md) | Each node's record has its release, and each site holds every offer while one of its link nodes or hosts is behind |
 | [Jobs](jobs.md) | Every command with two steps is a job, and a cancel resumes it just as a takeover does |
 | [Starting at once, or waiting for the boot set](boot-set-wait.md) | A first move sends most of its boot set before it stops the guests. A repeat move stops them at once |
 | [Kernels first](kernels-first.md) | Kernels cross before the boot set: 2.5 s sooner at 100 Mbit/s, and 0.3 s later at 1 Gbit/s |

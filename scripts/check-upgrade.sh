@@ -4,8 +4,9 @@
 #
 # At each site a guest writes and reads throughout. Before and after, another flock goes round: it
 # is imported, written, moved, moved back, exported and compared, afterwards by both binaries'
-# command lines. A move that is asked for in between must wait, with its flock running, and then
-# finish. Any failed command or wrong byte fails the check, which then keeps its folder.
+# command lines. After each node, its site collects, and a running flock is moved each way. That must
+# work, or else name the release as its cause while the flock runs on. Withdrawals and fences must pass
+# between the releases. Any other failure or wrong byte fails the check, which then keeps its folder.
 set -euo pipefail
 old=$(realpath "$1")
 new=$(realpath "$2")
@@ -20,7 +21,7 @@ finish() {
   "$new" dev down --dir lab >/dev/null
   jobs -p | xargs -r kill 2>/dev/null || true
   if ((status)); then
-    tail -n 12 rounds.log guest-*.log
+    tail -n 12 rounds.log mixed.log guest-*.log | sed "s/qemu-io> //g"
     echo "the upgrade failed; the logs are in $work"
   else
     rm -rf "$work"
@@ -90,9 +91,50 @@ round() (
   for site in east west; do "$flockshift" rm "$site:$name" --yes; done
 )
 
-waits_for_the_upgrade() {
-  "$new" job show "$1" --json | jq -e '.state == "stalled" and (.error | contains("earlier release"))'
+other() { if [[ $1 == east ]]; then echo west; else echo east; fi; }
+job_is() { "$new" job show "$1" --json | jq -e "., ($2)"; }
+waits='.state == "stalled" and (.error | contains("release"))'
+flock_is() { "$new" show "$1" --json | jq -e "., .state == \"$2\""; }
+
+# SITE NAME: imports a flock of base.raw, and serves it.
+serve() {
+  cp base.raw "$2.raw"
+  describe "$2"
+  "$old" import "$2.toml" "$1"
+  "$old" launch "$1:$2" --disks-only
 }
+
+# SITE NAME: a write small enough to become a patch, and a check of the whole disk.
+scribble() {
+  local request="write -q -P $((RANDOM % 255 + 1)) $((RANDOM % 2048 * 4))k 4k"
+  on_disk "$1:$2" -c "$request" -c flush
+  qemu-io -f raw -c "$request" "$2.raw"
+  qemu-img compare -f raw -F raw "$2.raw" "$("$new" show "$1:$2" --json | jq -er '.vms[0].disks[0].nbd_uri')"
+}
+
+# Moves the flock that is named for its first site, and says what came of it.
+declare -A home=([from-east]=east [from-west]=west)
+try_move() {
+  local from=${home[$1]} job
+  scribble "$from" "$1"
+  job=$("$new" move "$from:$1" "$(other "$from")" --disks-only --force --detach --json | jq -er .job)
+  await job_is "$job" ".state == \"done\" or ($waits)"
+  outcome=waited
+  if job_is "$job" "$waits"; then
+    scribble "$from" "$1"
+    # It may have gone on meanwhile, if a node was only starting.
+    "$new" job cancel "$job" || true
+    await job_is "$job" '.state == "done" or .state == "cancelled"'
+  fi
+  if job_is "$job" '.state == "done"'; then home[$1]=$(other "$from") outcome=moved; fi
+  scribble "${home[$1]}" "$1"
+}
+
+try_to_collect() {
+  outcome=collected
+  "$new" gc "$1" >said 2>&1 || { cat said && grep -q release said && outcome=waited; }
+}
+
 is_healthy() { "$new" status "$1" --json | jq -e '.healthy'; }
 is_gone() { [[ $("$new" dev status --dir lab --json | jq ".nodes[] | select(.name == \"$1\").pid") == null ]]; }
 
@@ -111,10 +153,14 @@ for site in east west; do
   load+=($!)
 done
 round "$old" 0 east west >rounds.log 2>&1
-describe waiting
-cp base.raw waiting.raw
-"$old" import waiting.toml east >/dev/null
-"$old" launch east:waiting --disks-only >/dev/null
+{
+  for site in east west; do
+    serve $site from-$site
+    serve $site fenced-$site
+    "$old" copy $site:fenced-$site "$(other $site)"
+  done
+  serve east waiting
+} >mixed.log 2>&1
 
 # Link nodes come first, then hosts.
 in_order='.nodes | sort_by(.roles | [contains(["link"]), contains(["host"])] | map(not))[].name'
@@ -128,17 +174,28 @@ for site in east west; do
     "$new" node maintenance $site "$node" off >/dev/null
     await is_healthy $site
     await "$new" snapshot "$site:guest-$site"
-    echo "$node is upgraded"
+    outcomes=
+    for attempt in "try_to_collect $site" "try_move from-east" "try_move from-west"; do
+      $attempt >>mixed.log 2>&1
+      outcomes+=" $outcome"
+    done
+    echo "$node is upgraded:$outcomes"
   done
   if [[ $site == east ]]; then
-    job=$("$new" move east:waiting west --disks-only --detach --json | jq -r .job)
-    await waits_for_the_upgrade "$job"
-    on_disk east:waiting -c 'write -q -P 7 1M 4k' -c flush
-  fi
+    [[ $outcomes == " collected waited waited" ]]
+    job=$("$new" move east:waiting west --disks-only --force --detach --json | jq -r .job)
+    await job_is "$job" "$waits"
+    scribble east waiting
+    for from in east west; do
+      "$old" promote "$(other $from):fenced-$from" --force
+      await flock_is $from:fenced-$from copy
+    done
+  fi >>mixed.log 2>&1
 done
+[[ $outcomes == " collected moved moved" ]]
 
 "$new" job wait "$job" --timeout ${patience}s >/dev/null
-on_disk west:waiting -c 'read -q -P 7 1M 4k'
+scribble west waiting >>mixed.log
 {
   round "$old" 1 west east
   round "$new" 2 east west

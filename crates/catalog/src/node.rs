@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use format::Name;
-use rpc::Peer;
+use rpc::{Peer, Release};
 use serde::{Deserialize, Serialize};
 
 use crate::Record;
@@ -46,6 +46,9 @@ pub struct Node {
     pub weight: u32,
     #[serde(default)]
     pub state: NodeState,
+    /// The [`Release::number`] that the node last ran. Zeros for 0.5.0, which records none.
+    #[serde(default)]
+    pub release: [u16; 2],
 }
 
 impl Record for Node {
@@ -64,6 +67,7 @@ impl Node {
             rack: String::new(),
             weight: 1,
             state: NodeState::Active,
+            release: Release::CURRENT.number(),
         }
     }
 
@@ -73,6 +77,11 @@ impl Node {
 
     pub fn has(&self, role: Role) -> bool {
         self.roles.contains(&role)
+    }
+
+    /// Whether it has yet to be upgraded to this process's release.
+    pub fn is_behind(&self) -> bool {
+        self.release < Release::CURRENT.number()
     }
 }
 

@@ -97,7 +97,9 @@ async fn settle(
     let draft = Draft::new(parent.root, parent.journal.folded);
     let draft = draft.extend(reader, sink, draft.pending(&entries)?).await?;
     let end = draft.position;
-    let root = Fold { reader, nearby, sink, effort: Effort::Least }.root(draft).await?;
+    let root = Fold { reader, nearby, sink, effort: Effort::Least, catalog: shared.site.catalog() }
+        .root(draft)
+        .await?;
     sink.finish().await?;
 
     let lease = &lease;

@@ -7,6 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
+use catalog::{Catalog, Node};
 use format::{
     BLOCK_BYTES, Change, Chunk, Leaf, PageRef, Patch, PatchRef, Root, SPAN_BLOCKS, SPAN_BYTES,
 };
@@ -35,6 +36,7 @@ pub(crate) struct Fold<'a> {
     pub nearby: &'a Reader,
     pub sink: &'a Arc<Batches>,
     pub effort: Effort,
+    pub catalog: &'a Catalog,
 }
 
 impl Fold<'_> {
@@ -47,6 +49,11 @@ impl Fold<'_> {
             return self.push(self.reader, parent, &[patch], Vec::new()).await;
         }
         let mut patches = tree::patch_refs(self.reader, parent).await?;
+        // A node of 0.5.0 cannot read patches, and would send them to a site that cannot either.
+        let is_mixed = self.catalog.members_loaded().await.borrow().nodes().any(Node::is_behind);
+        if is_mixed && patches.is_empty() {
+            return self.push(self.reader, parent, &[patch], patches).await;
+        }
         let mut run = Run::new(patch, self.effort);
         while let Some(older) = run.next_to_merge(&patches) {
             let Ok(pages) = tree::patches(self.nearby, older).await else { break };

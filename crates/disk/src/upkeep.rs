@@ -304,7 +304,7 @@ impl Attached {
             self.carry_over(&mut pending).await?;
         }
         let draft = draft.extend(reader, sink, pending).await?;
-        let fold = Fold { reader, nearby, sink, effort };
+        let fold = Fold { reader, nearby, sink, effort, catalog: self.shared.site.catalog() };
         outcome.root = if effort == Effort::Full {
             sink.finish().await?;
             let Some(root) = self.folding.unless_in_the_way(fold.root(draft.clone())).await else {

@@ -38,8 +38,6 @@ pub struct Flocks {
     pub(crate) hosts: Hosts,
     /// Since when no host has been up, while that is so.
     pub(crate) hostless: Arc<Mutex<Option<Instant>>>,
-    /// The sites that this one has been found to share its release with.
-    pub(crate) upgraded: Arc<Mutex<std::collections::BTreeSet<Name>>>,
 }
 
 /// Runs jobs and answers other sites until `stop`, on link node `me` of the site `site_name`.
@@ -55,7 +53,6 @@ pub fn start(
     let flocks = Flocks::new(site_name, me, site, link);
     commands::verify::serve(&flocks, router);
     transfer::wire::serve(&flocks, wan);
-    transfer::releases::serve(&flocks, wan);
     queue::serve(&flocks, wan);
     tokio::spawn(stop.clone().run_until_cancelled_owned(runner::supervise(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(mend::run(flocks.clone())));
@@ -105,7 +102,7 @@ impl Once {
 impl Flocks {
     pub(crate) fn new(name: Name, me: Name, site: Site, link: Link) -> Self {
         let hosts = Hosts::new(site.clone(), link.clone());
-        Self { name, me, site, link, hosts, hostless: Arc::default(), upgraded: Arc::default() }
+        Self { name, me, site, link, hosts, hostless: Arc::default() }
     }
 
     pub fn site_name(&self) -> &Name {
@@ -213,7 +210,7 @@ impl Flocks {
 /// The link node that should do the work named `id`. Nodes that see the same members agree on it.
 pub(crate) fn heir<'a>(members: &'a Members, id: &str) -> Option<&'a Node> {
     let score = |node: &&Node| xxhash_rust::xxh3::xxh3_64(format!("{}/{id}", node.name).as_bytes());
-    members.up_with_role(Role::Link).max_by_key(score)
+    members.up_with_role(Role::Link).max_by_key(|node| (!node.is_behind(), score(node)))
 }
 
 pub(crate) fn optional_name(text: Option<&String>) -> Result<Option<Name>> {

@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
-use catalog::{Mirror, Role, Txn};
+use catalog::{Mirror, Node, Role, Txn};
+use format::Name;
 use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
@@ -21,7 +22,7 @@ use crate::{Error, Flocks, Limits, Result, recover, vms};
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(25);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
 
-/// Keeps one task going for each job that is this node's, or whose runner is down and falls to it.
+/// Keeps one task going for each job that is this node's, or that falls to it since its runner is down.
 pub async fn supervise(flocks: Flocks) {
     let catalog = flocks.catalog();
     let (mut runs, limits, mut members) = tokio::join!(
@@ -37,8 +38,10 @@ pub async fn supervise(flocks: Flocks) {
         *flocks.hostless.lock() = hostless.then(|| since.unwrap_or_else(Instant::now));
 
         let falls_to_me = |id: &str| heir(&up, id).is_some_and(|node| node.name == flocks.me);
+        // A runner of an earlier release would not hold a move while the releases differ.
+        let is_fit = |name: &Name| up.is_up(name) && !up.get(name).is_some_and(Node::is_behind);
         let mine = |id: &str, run: &Run| {
-            run.runner == flocks.me || (!up.is_up(&run.runner) && falls_to_me(id))
+            run.runner == flocks.me || (!is_fit(&run.runner) && falls_to_me(id))
         };
         tasks.retain(|id, (fence, _)| {
             now.get(id).is_some_and(|run| run.fence == *fence && mine(id, run))

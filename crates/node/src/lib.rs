@@ -9,6 +9,7 @@ mod data;
 mod enrol;
 mod folder;
 mod found;
+mod release;
 mod revoke;
 mod run;
 mod settings;

@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::certificate::{Presented, Renewal};
 use crate::settings::bind_address;
-use crate::{Folder, Settings, data, enrol, revoke, usage};
+use crate::{Folder, Settings, data, enrol, release, revoke, usage};
 
 /// Why a node stops, and is not worth starting again.
 #[derive(Debug)]
@@ -107,6 +107,7 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
     }
     // Last, so that nobody is sent here before every role answers.
     catalog.heartbeat(node.settings.name.clone(), node.stop.clone());
+    tokio::spawn(release::publish(catalog.clone(), node.settings.name.clone()));
     tokio::spawn(revoke::follow(folder.clone(), catalog.clone(), endpoints.get(1).cloned()));
     tokio::spawn(Renewal { folder, catalog, endpoints, presented }.run());
     let release = env!("CARGO_PKG_VERSION");

@@ -14,6 +14,14 @@ impl Release {
     /// In the order of preference.
     const SPOKEN: [Self; 2] = [Self::V0_6, Self::V0_5];
 
+    /// Major and minor. This is the form to store, since a later release's still reads and compares.
+    pub fn number(self) -> [u16; 2] {
+        match self {
+            Self::V0_5 => [0, 5],
+            Self::V0_6 => [0, 6],
+        }
+    }
+
     fn protocol(self) -> &'static [u8] {
         match self {
             Self::V0_5 => b"flockshift/1",
@@ -34,9 +42,7 @@ impl Release {
 
 impl fmt::Display for Release {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        f.write_str(match self {
-            Self::V0_5 => "0.5.0",
-            Self::V0_6 => "0.6.0",
-        })
+        let [major, minor] = self.number();
+        write!(f, "{major}.{minor}.0")
     }
 }

@@ -78,17 +78,10 @@ pub async fn talk(runner: &Runner) -> Result<()> {
     let flocks = &runner.flocks;
     let write = |tx: Txn, job: Sent| async move {
         let mode = job.find_flock(&tx).await?.and_then(|flock| flock.mode());
-        let is_unheard = job.task.round_heard == 0 && job.task.ending.is_none();
-        Ok((letter(flocks, &tx, &job, None, want(&job, mode)).await?, job.task.to, is_unheard))
+        Ok((letter(flocks, &tx, &job, None, want(&job, mode)).await?, job.task.to))
     };
-    let (letter, to, is_unheard) = runner.update(write).await?;
-    let sent = async {
-        if is_unheard {
-            super::releases::require_same(flocks, &to).await?;
-        }
-        send(flocks, &letter, &to).await
-    };
-    let report = &match sent.await {
+    let (letter, to) = runner.update(write).await?;
+    let report = &match send(flocks, &letter, &to).await {
         Err(error) if error == wire::not_paired(&to) => return unpaired(runner, error).await,
         sent => sent?,
     };

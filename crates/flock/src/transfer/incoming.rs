@@ -44,14 +44,20 @@ pub async fn step(runner: &Runner) -> Result<()> {
             false => Ok(()),
         }
     };
+    let is_depended_on =
+        job.task.arrival == Some(Arrival::Taken) || !job.task.dependents.is_empty();
     let fetching = runner.persist(|| async {
+        if !is_depended_on {
+            // A link node of 0.5.0 may have let the offer in.
+            super::releases::require_upgraded(&runner.flocks)?;
+        }
         if cargo.snapshot.is_none() && job.task.reached < Reached::Staged {
             prepare(runner, job, transfer, cargo).await?;
         }
         if (cargo.snapshot.is_some() || cargo.head_start) && job.task.reached < Reached::Committed {
             runner.take_turn().await;
             // Guests that depend on it are better off with whatever does fit.
-            if job.task.arrival != Some(Arrival::Taken) && job.task.dependents.is_empty() {
+            if !is_depended_on {
                 Box::pin(room::admit(runner, transfer, cargo)).await?;
             }
             let pull = async |transfer| pull(runner, job, &transfer, cargo).await;

@@ -13,11 +13,11 @@ use format::Name;
 use host::Hardware;
 use jiff::{SignedDuration, Timestamp};
 use link::PairedSite;
-use rpc::{Call, Method, Router};
+use rpc::{Call, Method, Router, RpcError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{answer, estimate, live};
+use super::{answer, estimate, live, releases};
 use crate::handover::{Arrival, Ask, Term};
 use crate::records::{Cargo, Key, Outcome, Plan, Progress, Reached};
 use crate::{Error, Estimated, Flocks, Result, VmView};
@@ -37,6 +37,15 @@ struct Post(Bytes);
 
 impl Method for Post {
     const NAME: &str = "flock.post.v1";
+    type Reply = Result<Bytes>;
+}
+
+/// Carries the letters that offer data. A link node of 0.5.0 refuses it: see [`releases`].
+#[derive(Serialize, Deserialize)]
+struct PostOffer(Bytes);
+
+impl Method for PostOffer {
+    const NAME: &str = "flock.offer.v1";
     type Reply = Result<Bytes>;
 }
 
@@ -162,9 +171,13 @@ impl Letter {
         }
     }
 
+    fn is_offer(&self) -> bool {
+        matches!(&self.body, Body::Job(job) if job.ask == Ask::Offer)
+    }
+
     /// Sends the letter once, and takes in the term that its answer carries.
     pub async fn send(&self, flocks: &Flocks, to: &Name) -> Result<Answer> {
-        let post = Post(encode(self));
+        let bytes = encode(self);
         let waiting = match &self.body {
             Body::Job(job) => job.until.patience(),
             Body::Estimate(_) => ESTIMATE_TIMEOUT,
@@ -172,9 +185,18 @@ impl Letter {
             Body::Notice | Body::Part { .. } => Duration::ZERO,
         };
         let timeout =
-            CALL_TIMEOUT + waiting + Duration::from_secs_f64(post.0.len() as f64 / BYTES_PER_S_MIN);
-        let mut answer: Answer = match flocks.link.call(to, &post, timeout).await {
+            CALL_TIMEOUT + waiting + Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_S_MIN);
+        let reply = if self.is_offer() {
+            releases::require_upgraded(flocks)?;
+            flocks.link.call(to, &PostOffer(bytes), timeout).await
+        } else {
+            flocks.link.call(to, &Post(bytes), timeout).await
+        };
+        let mut answer: Answer = match reply {
             Ok(reply) => decode(&reply?)?,
+            Err(RpcError::Refused(why)) if why.contains(PostOffer::NAME) => {
+                return Err(releases::behind(format!("site {to} is starting, or runs")));
+            }
             Err(error) => return Err(unanswered(flocks, to, error).await),
         };
         if let Some(term) = answer.term.as_ref().filter(|term| **term > self.term) {
@@ -185,7 +207,7 @@ impl Letter {
 }
 
 /// Why a call to another site failed.
-pub async fn unanswered(flocks: &Flocks, to: &Name, error: rpc::RpcError) -> Error {
+async fn unanswered(flocks: &Flocks, to: &Name, error: RpcError) -> Error {
     match flocks.catalog().get::<PairedSite>(to).await {
         Ok(None) => not_paired(to),
         Ok(Some(_)) => Error::Unavailable(format!(
@@ -200,15 +222,15 @@ pub fn not_paired(site: &Name) -> Error {
 }
 
 pub fn serve(flocks: &Flocks, wan: &Router) {
-    let flocks = flocks.clone();
-    wan.handle(move |call: Call, post: Post| {
-        let flocks = flocks.clone();
-        async move {
-            let letter: Letter = decode(&post.0)?;
-            require_sender(&flocks, &call, &letter.from).await?;
-            Ok(encode(&receive(&flocks, &letter).await?))
-        }
-    });
+    let (for_posts, for_offers) = (flocks.clone(), flocks.clone());
+    wan.handle(move |call, Post(bytes)| open(for_posts.clone(), call, bytes));
+    wan.handle(move |call, PostOffer(bytes)| open(for_offers.clone(), call, bytes));
+}
+
+async fn open(flocks: Flocks, call: Call, bytes: Bytes) -> Result<Bytes> {
+    let letter: Letter = decode(&bytes)?;
+    require_sender(&flocks, &call, &letter.from).await?;
+    Ok(encode(&receive(&flocks, &letter, &call).await?))
 }
 
 /// Any paired site can connect, so the certificate must be from the site that the letter names.
@@ -222,9 +244,14 @@ async fn require_sender(flocks: &Flocks, call: &Call, from: &Name) -> Result<()>
     }
 }
 
-async fn receive(flocks: &Flocks, letter: &Letter) -> Result<Answer> {
+async fn receive(flocks: &Flocks, letter: &Letter, call: &Call) -> Result<Answer> {
     let mut answer = Answer::default();
     let handled = match &letter.body {
+        _ if letter.is_offer()
+            && let Err(held) = releases::require_both_upgraded(flocks, &letter.from, call) =>
+        {
+            Err(held)
+        }
         Body::Notice => Ok(()),
         Body::Job(job) => {
             answer::job(flocks, letter, job).await.map(|report| answer.report = Some(report))

@@ -38,4 +38,5 @@ mod release_fixture;
 mod safe_defaults;
 mod space;
 mod stranded;
+mod upgrading;
 mod user;
