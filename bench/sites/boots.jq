@@ -16,7 +16,7 @@ map(select(.latencies_us and (.flock | test($pattern))))
     local_boot_s: (map(.local_boot_s | values) | spread | select(.worst) // null),
     waited_s: (map(.latencies_us | add / 1e6) | spread),
     floor_s: (map(select(.unusual) | [.latencies_us[.unusual[]] | select(. >= $trip_us)] | length * $trip_us / 1e6) | max),
-    reads_by_trips: ($reads | group_by(trips) | map({"\(.[0] | trips)": [length, (add / 1e6 | round)]}) | add),
+    reads_by_trips: ($reads | map(select(. >= $trip_us)) | group_by(trips) | map({"\(.[0] | trips)": [length, (add / 1e6 | round)]}) | add),
     read_ms: {median: ($reads | at(0.5) / 1000), p99: ($reads | at(0.99) / 1000), worst: ($reads[-1] / 1000)}
   }
 | with_entries(select(.value))

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """Tells each start hook that connects which night it is, and saves each line that it sends.
 
-  collect.py HOST/PORT    in the folder that holds the file `night` and the folder `reports`
+  collect.py HOST/PORT    in the folder that holds the file `tonight` and the folder `reports`
 """
 import asyncio
 import sys
@@ -12,7 +12,7 @@ LINE_BYTES_MAX = 1 << 24
 
 
 async def hear(reader, writer):
-    writer.write(Path("night").read_bytes())
+    writer.write(Path("tonight").read_bytes())
     async for line in reader:
         Path("report").write_bytes(line)
         Path("report").rename(f"reports/{uuid.uuid4()}")

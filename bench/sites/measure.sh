@@ -8,8 +8,9 @@
 #   measure.sh local FLOCK             boot it from plain files at west
 #   measure.sh move FLOCK...           move them all at once
 #   measure.sh storm STORM CLONES FLOCK...   the same, while clones of STORM boot at west as it arrives
-#   measure.sh change FLOCK NIGHT      move it back to east, where its guests write a night's changes and write on
-#   measure.sh repeat FLOCK NIGHT [EVERY]   then move it under those writers, and count their writes at west.
+#   measure.sh change FLOCK NIGHT [ROUND]   move it back to east, where its guests write that night's changes and
+#                                      then scattered blocks. In rounds 1, 2 and so on they write only the blocks
+#   measure.sh repeat FLOCK [EVERY]    then move it under those writers, and count their writes at west.
 #                                      With EVERY, in seconds, `protect` has kept it warm
 #   measure.sh crowd FLOCKS VMS        boot small real guests at east
 #   measure.sh live FLOCKS [BULK]      move those live, all at once, while BULK is copied
@@ -28,7 +29,7 @@ here=$(dirname "$(realpath "$0")")
 # shellcheck source=bench/sites/worlds.sh
 source "$here/worlds.sh"
 cd "$RESULTS"
-run=$(date +%H%M%S)-$1
+run=$(date +%H%M%S)-$1 night=1 round=0
 mkdir -p reports "$run"
 trap 'jobs -p | xargs -r kill 2>/dev/null || :' EXIT
 
@@ -54,15 +55,13 @@ await() {
   reports -exec cat {} + >"$run/reports.json"
   if grep -m3 '"error"' "$run/reports.json" >&2; then exit 1; fi
 }
-# [NIGHT]
 clear_reports() {
   find reports -type f -delete
-  echo "${1:-1}" >night
+  echo "$night $round" >tonight
 }
-# [NIGHT]
 begin() {
   sample before
-  clear_reports "$@"
+  clear_reports
   start=$EPOCHREALTIME
 }
 finish() {
@@ -121,17 +120,17 @@ record() {
   boots recorded .
 }
 
-# STORM CLONES FLOCK...: $night is the flocks' night, and after the first they have writers.
+# STORM CLONES FLOCK...: after their first night, flocks have writers, which report too.
 storm() {
   local storm=$1 clones=$2 flock count=0 jobs=() force=()
   shift 2
   for flock; do count=$((count + $(vms "east:$flock"))); done
-  if ((${night:-1} > 1)); then force=(--force) count=$((2 * count)); fi
+  if ((night > 1)); then force=(--force) count=$((2 * count)); fi
   if ((clones)); then
     count=$((count + clones * $(vms "east:$storm")))
     flockshift snapshot "east:$storm@storm" >/dev/null
   fi
-  begin "${night:-1}"
+  begin
   for flock; do
     follow "$flock" move "east:$flock" west --disks-only "${force[@]}" &
     jobs+=($!)
@@ -157,14 +156,15 @@ storm() {
 }
 
 repeat() {
-  local flock=$1 night=$2 every=${3:-} count
+  local flock=$1 every=${2:-} count
+  read -r night round <tonight
   count=$(vms "east:$flock")
-  await "$count"
+  if ((round == 0)); then await "$count"; fi
   if [[ $every ]]; then
     flockshift protect "east:$flock" west --every "${every}s" >/dev/null
-    # Until a whole copy has fitted in an interval, and then until a typical moment.
+    # Until a whole copy has fitted in an interval, and then for more than one.
     until flockshift show "west:$flock" --json | jq -e ".protection | (.snapshot // \"\" | startswith(\"auto\")) and .age_s < $every" >/dev/null; do sleep 0.5; done
-    sleep $((every / 2))
+    sleep $((every * 3 / 2))
     flockshift show "west:$flock" --json | jq '{standby_age_s: .protection.age_s}' | say
   else
     sleep 10
@@ -173,7 +173,7 @@ repeat() {
   if [[ $every ]]; then flockshift protect "west:$flock" --off >/dev/null; fi
 
   mv "$run/reports.json" "$run/writers.json"
-  clear_reports "$night"
+  clear_reports
   flockshift launch "west:$flock@$(moved_snapshot "$flock")" --as "kept-$flock" --disks-only >/dev/null
   await "$count"
   flockshift stop "west:kept-$flock" --force >/dev/null
@@ -248,7 +248,8 @@ import)
 record | storm | repeat | crowd | live) "$@" ;;
 move) storm none 0 "${@:2}" ;;
 change)
-  begin "$3"
+  night=$3 round=${4:-0}
+  begin
   flockshift job wait "$(flockshift move "west:$2" east --disks-only --json | jq -r .job)" >/dev/null
   jq -n "{back_s: $(since)}" | say
   ;;

@@ -24,8 +24,8 @@ report() {
 }
 
 guest() {
-  local night options usual=() other
-  read -r night <&3
+  local night round options usual=() other
+  read -r night round <&3
   read -ra options < <(world "${flock##*[!0-9]}")
   if [[ $flock == *debian* ]]; then
     usual=(--trace "$here/../traces/web1-night1.csv") other=(--trace "$here/../traces/web1-night2.csv")
@@ -36,7 +36,7 @@ guest() {
   if [[ $flock =~ check([0-9]+)of([0-9]+) ]]; then
     report check --part "${BASH_REMATCH[1]}" --parts "${BASH_REMATCH[2]}"
   elif [[ $flock == *kept-* ]]; then
-    report scatter "${other[@]}" --count
+    night=$((night + round)) report scatter "${other[@]}" --count
   elif [[ $flock == *local-* ]]; then
     report boot "${other[@]}" --local /var/tmp
   elif [[ ${BOOT:-} != usual ]]; then
@@ -44,8 +44,8 @@ guest() {
   elif ((night == 1)); then
     report boot "${usual[@]}"
   else
-    report write
-    report scatter "${other[@]}"
+    if ((round == 0)); then report write; fi
+    night=$((night + round)) report scatter "${other[@]}"
   fi
 }
 
