@@ -73,26 +73,34 @@ pub async fn post(tx: &Txn) -> Result<()> {
     Ok(())
 }
 
-/// The project's usage as the transaction began. With `recount`, from its flocks and jobs.
+/// The project's usage as the transaction began, which no other check can add to before it commits.
+/// With `recount`, from its flocks and jobs.
 pub async fn settle(tx: &Txn, project: &Name, recount: bool) -> Result<Usage> {
+    let (usage, postings) = read(tx, project, recount).await?;
+    postings.iter().for_each(|key| tx.delete::<Posting>(key));
+    tx.put(project, &Total(usage));
+    Ok(usage)
+}
+
+/// As [`settle`], but it writes nothing and so holds no check up. Also gives the postings' keys.
+pub async fn read(tx: &Txn, project: &Name, recount: bool) -> Result<(Usage, Vec<String>)> {
     // A scan would find the postings that this transaction has folded already.
     if tx.has_written::<Total>(project)
         && let Some(Total(total)) = tx.get(project).await?
     {
-        return Ok(total);
+        return Ok((total, Vec::new()));
     }
-    let (prefix, mut sum) = (format!("{project}/"), Posting::default());
+    let (prefix, mut sum, mut keys) = (format!("{project}/"), Posting::default(), Vec::new());
     let postings = tx.scan(&prefix, |key, Posting { before, after }| {
         sum = Posting { before: sum.before.plus(before), after: sum.after.plus(after) };
-        tx.delete::<Posting>(&key);
+        keys.push(key);
         ControlFlow::Continue(())
     });
     let usage = match tokio::try_join!(tx.get::<Total>(project), postings)? {
         (Some(Total(total)), ()) if !recount => total.plus(sum.after).over(sum.before),
         _ => count(tx, Some(project)).await?.remove(project).unwrap_or_default().1,
     };
-    tx.put(project, &Total(usage));
-    Ok(usage)
+    Ok((usage, keys))
 }
 
 /// The number of flocks and the usage of one project, or of each. Causes no conflict.

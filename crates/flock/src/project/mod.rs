@@ -176,16 +176,20 @@ impl Flocks {
     /// Refuses the transaction if what it has written so far takes a project past its quota.
     pub(crate) async fn enforce_quota(&self, tx: &Txn) -> Result<()> {
         for (project, posting) in ledger::pending(tx)? {
-            self.require_room(tx, &project, posting.after.over(posting.before)).await?;
+            let gain = posting.after.over(posting.before);
+            self.lack_of_room(tx, &project, gain).await?.map_or(Ok(()), Err)?;
         }
         Ok(())
     }
 
+    /// Refuses work early that would be refused later. It keeps no room.
     pub(crate) async fn require_room(&self, tx: &Txn, project: &Name, gain: Usage) -> Result<()> {
-        self.lack_of_room(tx, project, gain).await?.map_or(Ok(()), Err)
+        let Some(quota) = tx.get::<Quota>(project).await? else { return Ok(()) };
+        let (used, _) = ledger::read(tx, project, false).await?;
+        self.refusal(project, quota, used, gain).map_or(Ok(()), Err)
     }
 
-    /// Why the transaction may not add `gain` to the project.
+    /// Why the transaction may not add `gain` to the project. If it may, no other can take that room.
     pub(crate) async fn lack_of_room(
         &self,
         tx: &Txn,
@@ -196,13 +200,15 @@ impl Flocks {
             return Ok(None);
         }
         let Some(quota) = tx.get::<Quota>(project).await? else { return Ok(None) };
-        let excess = quota.excess(ledger::settle(tx, project, false).await?, gain);
-        Ok(excess.map(|excess| {
-            Error::Conflict(format!(
-                "project {project} would pass its quota at site {} on {excess}; \
-                 free some, or ask a site admin to raise it with `project set`",
-                self.name
-            ))
-        }))
+        Ok(self.refusal(project, quota, ledger::settle(tx, project, false).await?, gain))
+    }
+
+    fn refusal(&self, project: &Name, quota: Quota, used: Usage, gain: Usage) -> Option<Error> {
+        Some(Error::Conflict(format!(
+            "project {project} would pass its quota at site {} on {}; \
+             free some, or ask a site admin to raise it with `project set`",
+            self.name,
+            quota.excess(used, gain)?
+        )))
     }
 }
