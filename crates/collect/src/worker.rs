@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use format::{Chunk, Fingerprint, Page};
 use parking_lot::Mutex;
-use rpc::{Method, Router};
+use rpc::Router;
 use site::{Site, Standing, Storage};
 use store::{Freed, Marked, Marking, Missing};
 
@@ -38,21 +38,14 @@ struct Frontier {
 }
 
 pub fn serve(site: Site, storage: Storage, router: &Router) {
-    fn on<M: Method, F>(router: &Router, worker: &Arc<Worker>, handler: fn(Arc<Worker>, M) -> F)
-    where
-        F: Future<Output = M::Reply> + Send + 'static,
-    {
-        let worker = worker.clone();
-        router.handle(move |_, request| handler(worker.clone(), request));
-    }
     let worker = &Arc::new(Worker { site, storage, current: Mutex::default() });
     router.handle(|_, Ping| async {});
-    on(router, worker, |worker, request| blocking(move || worker.begin(request)));
-    on(router, worker, |worker, request| blocking(move || worker.accept(request)));
-    on(router, worker, |worker, request| async move { worker.walk(request).await });
-    on(router, worker, |worker, request| blocking(move || worker.save(request)));
-    on(router, worker, |worker, request| blocking(move || worker.reseal(request)));
-    on(router, worker, |worker, request| blocking(move || worker.end(request)));
+    router.handle_with(worker, |worker, _, request| blocking(move || worker.begin(request)));
+    router.handle_with(worker, |worker, _, request| blocking(move || worker.accept(request)));
+    router.handle_with(worker, |worker, _, request| async move { worker.walk(request).await });
+    router.handle_with(worker, |worker, _, request| blocking(move || worker.save(request)));
+    router.handle_with(worker, |worker, _, request| blocking(move || worker.reseal(request)));
+    router.handle_with(worker, |worker, _, request| blocking(move || worker.end(request)));
 }
 
 async fn blocking<T: Send + 'static>(

@@ -81,8 +81,7 @@ pub(crate) async fn follow(folder: Folder, catalog: Catalog, wan: Option<Endpoin
 pub(crate) fn start(catalog: &Catalog, wan: Endpoint, wan_router: &Router) {
     tokio::spawn(revoke_removed(catalog.clone()));
     tokio::spawn(tell_paired_sites(catalog.clone(), wan));
-    let catalog = catalog.clone();
-    wan_router.handle(move |_, Revocations(keys)| hear(catalog.clone(), keys));
+    wan_router.handle_with(catalog, |catalog, _, Revocations(keys)| hear(catalog, keys));
 }
 
 /// This follows a removal instead of being part of it, because a removed voter must go on voting

@@ -94,6 +94,20 @@ impl Router {
         }
     }
 
+    /// As [`Self::handle`], for a handler that needs its own handle on `state`.
+    pub fn handle_with<S, M, F>(
+        &self,
+        state: &S,
+        handler: impl Fn(S, Call, M) -> F + Send + Sync + 'static,
+    ) where
+        S: Clone + Send + Sync + 'static,
+        M: Method,
+        F: Future<Output = M::Reply> + Send + 'static,
+    {
+        let state = state.clone();
+        self.handle(move |call, request| handler(state.clone(), call, request));
+    }
+
     /// Drops every handler, and so whatever they keep alive.
     pub fn clear(&self) {
         self.0.write().clear();

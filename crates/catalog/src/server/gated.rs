@@ -10,12 +10,12 @@ use rpc::{Method, Peer, Router};
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep};
 
+use super::Voter;
 use super::image::Arriving;
 use super::machine::snapshot_of;
 use super::peers::{Append, CONTROL_LANE, Canvass, HandOver, Piece};
 use super::recovery::{Gate, Refusal, Report, Standing, Verdict};
 use super::types::{Id, Vote, ballot_of, id_of, position_of};
-use super::{Voter, handle};
 
 const POLL_TIMEOUT: Duration = Duration::from_secs(1);
 const POLL_PAUSE: Duration = Duration::from_millis(50);
@@ -36,30 +36,30 @@ impl Method for Poll {
 }
 
 pub fn serve(voter: &Arc<Voter>, router: &Router) {
-    handle(voter, router, |voter, _, Poll { absent }| async move {
+    router.handle_with(voter, |voter, _, Poll { absent }| async move {
         voter.gate.lock().doubt(voter.id, &absent);
         let (standing, peers) = voter.standing().await?;
         Some((voter.gate.lock().report(standing), peers))
     });
-    handle(voter, router, |voter, _, Append { from, request }| async move {
+    router.handle_with(voter, |voter, _, Append { from, request }| async move {
         let ballot = ballot_of(&request.vote);
         voter
             .gated(&from, |gate| gate.admit_leader(ballot), voter.raft.append_entries(request))
             .await
             .map(Into::into)
     });
-    handle(voter, router, |voter, _, Canvass { from, trial, request }| async move {
+    router.handle_with(voter, |voter, _, Canvass { from, trial, request }| async move {
         let (ballot, log) = (ballot_of(&request.vote), position_of(request.last_log_id.as_ref()));
         let answer = async {
             if trial { voter.raft.pre_vote(request).await } else { voter.raft.vote(request).await }
         };
         voter.gated(&from, |gate| gate.admit_candidate(ballot, log), answer).await
     });
-    handle(voter, router, |voter, _, piece: Piece| async move {
+    router.handle_with(voter, |voter, _, piece: Piece| async move {
         let (from, ballot) = (piece.from.clone(), ballot_of(&piece.vote));
         voter.gated(&from, |gate| gate.admit_leader(ballot), voter.receive(piece)).await
     });
-    handle(voter, router, |voter, _, HandOver(request)| async move {
+    router.handle_with(voter, |voter, _, HandOver(request)| async move {
         voter.gate.lock().admit_leader(ballot_of(request.from_leader()))?;
         voter.raft.handle_transfer_leader(request).await.map_err(|_| Refusal::Abstaining)
     });

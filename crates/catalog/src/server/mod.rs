@@ -32,7 +32,7 @@ use std::time::Duration;
 use openraft::SnapshotPolicy;
 use openraft::async_runtime::watch::WatchReceiver;
 use parking_lot::Mutex;
-use rpc::{Call, Endpoint, Method, Peer, Router};
+use rpc::{Endpoint, Peer, Router};
 use tokio::sync::{Semaphore, watch};
 use tokio::task::JoinHandle;
 use tokio_util::sync::CancellationToken;
@@ -242,16 +242,4 @@ async fn run(
         });
         result.inspect_err(|error| tracing::error!(%error, "this catalog node has stopped"))
     })))
-}
-
-fn handle<M, F>(
-    voter: &Arc<Voter>,
-    router: &Router,
-    handler: impl Fn(Arc<Voter>, Call, M) -> F + Send + Sync + 'static,
-) where
-    M: Method,
-    F: Future<Output = M::Reply> + Send + 'static,
-{
-    let voter = voter.clone();
-    router.handle(move |call, request| handler(voter.clone(), call, request));
 }

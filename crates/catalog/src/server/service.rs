@@ -8,10 +8,10 @@ use openraft::async_runtime::watch::WatchReceiver;
 use rpc::{Call, Router};
 use tokio::time::{sleep, timeout};
 
+use super::Voter;
 use super::metrics::METRICS;
 use super::presence::Attendance;
 use super::types::{ballot_of, position_of, voters_of};
-use super::{Voter, handle};
 use crate::protocol::{
     Ballot, CATCH_UP_WAIT, CaughtUp, Commit, Delta, Expired, FIND_WAIT, Find, Heartbeat, LONG_POLL,
     NotLeader, Outcome, Page, Presence, PresenceDelta, Read, Sighting, Voters, Watch,
@@ -24,17 +24,18 @@ const COALESCE: Duration = Duration::from_millis(50);
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
 
 pub fn serve(voter: &Arc<Voter>, router: &Router) {
-    handle(voter, router, |voter, _, request| async move { voter.find(request).await });
-    handle(voter, router, |voter, _, request| async move { voter.caught_up(request).await });
-    handle(voter, router, |voter, _, request| async move { voter.read(request).await });
-    handle(voter, router, |voter, _, request| async move { voter.commit(request).await });
-    handle(voter, router, |voter, call, request| async move { voter.watch(&call, request).await });
-    handle(voter, router, |voter, call, request| async move { voter.heartbeat(call, request) });
-    handle(
+    router.handle_with(voter, |voter, _, request| async move { voter.find(request).await });
+    router.handle_with(voter, |voter, _, request| async move { voter.caught_up(request).await });
+    router.handle_with(voter, |voter, _, request| async move { voter.read(request).await });
+    router.handle_with(voter, |voter, _, request| async move { voter.commit(request).await });
+    router.handle_with(
         voter,
-        router,
-        |voter, call, request| async move { voter.presence(&call, request).await },
+        |voter, call, request| async move { voter.watch(&call, request).await },
     );
+    router.handle_with(voter, |voter, call, request| async move { voter.heartbeat(call, request) });
+    router.handle_with(voter, |voter, call, request| async move {
+        voter.presence(&call, request).await
+    });
 }
 
 impl Voter {

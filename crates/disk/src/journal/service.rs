@@ -62,11 +62,7 @@ where
     M: Method<Reply = Result<T, Refusal>> + Send + 'static,
     T: Send + 'static,
 {
-    let shelf = shelf.clone();
-    router.handle(move |_: Call, request: M| {
-        let shelf = shelf.clone();
-        blocking(move || work(&shelf, request))
-    });
+    router.handle_with(shelf, move |shelf, _, request| blocking(move || work(&shelf, request)));
 }
 
 async fn blocking<T: Send + 'static>(

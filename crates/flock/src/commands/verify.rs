@@ -69,15 +69,11 @@ enum Found {
 }
 
 pub fn serve(flocks: &Flocks, router: &Router) {
-    let site = flocks.site.bulk();
-    router.handle(move |_, request: Check| {
-        let site = site.clone();
-        async move { check(&site, &request.pages, Depth::Bytes).await }
+    router.handle_with(&flocks.site.bulk(), |site, _, request: Check| async move {
+        check(&site, &request.pages, Depth::Bytes).await
     });
-    let site = flocks.site.bulk();
-    router.handle(move |_, LookUp(request)| {
-        let site = site.clone();
-        async move { check(&site, &request.pages, Depth::Index).await }
+    router.handle_with(&flocks.site.bulk(), |site, _, LookUp(request)| async move {
+        check(&site, &request.pages, Depth::Index).await
     });
 }
 

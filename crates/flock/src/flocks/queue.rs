@@ -26,18 +26,13 @@ impl Method for ListQueued {
 }
 
 pub fn serve(flocks: &Flocks, wan: &Router) {
-    let flocks = flocks.clone();
-    wan.handle(move |call: Call, ListQueued| {
-        let flocks = flocks.clone();
-        async move {
-            let sites = flocks.catalog().list::<PairedSite>("").await?;
-            let caller = sites.iter().find(|(_, site)| call.is_signed_by(&site.ca_pem));
-            let (to, _) =
-                caller.ok_or_else(|| Error::Invalid("the sites are not paired".into()))?;
-            let mut jobs = flocks.jobs_to_watch().await?;
-            jobs.retain(|job| job.to.as_ref() == Some(to) && is_unoffered(job));
-            Ok(serde_json::to_string(&jobs).expect("a job has only text keys"))
-        }
+    wan.handle_with(flocks, |flocks, call: Call, ListQueued| async move {
+        let sites = flocks.catalog().list::<PairedSite>("").await?;
+        let caller = sites.iter().find(|(_, site)| call.is_signed_by(&site.ca_pem));
+        let (to, _) = caller.ok_or_else(|| Error::Invalid("the sites are not paired".into()))?;
+        let mut jobs = flocks.jobs_to_watch().await?;
+        jobs.retain(|job| job.to.as_ref() == Some(to) && is_unoffered(job));
+        Ok(serde_json::to_string(&jobs).expect("a job has only text keys"))
     });
 }
 

@@ -16,7 +16,7 @@ use std::time::Duration;
 
 use format::Name;
 use parking_lot::{Mutex, RwLock};
-use rpc::{Call, Method, Router};
+use rpc::{Method, Router};
 use store::Store;
 use tokio::sync::{Notify, watch};
 use tokio_util::sync::CancellationToken;
@@ -124,13 +124,13 @@ pub fn serve_with(
     router.handle_with_reply(move |call, ask: AskClaiming, reply| {
         Arc::clone(&answering).answer_claiming(call, ask, |answers| reply.send(answers))
     });
-    service.route(router, Service::inspect);
-    service.route(router, Service::is_in_step);
-    service.route(router, Service::compare);
-    service.route(router, Service::list);
-    service.route(router, Service::lend);
-    service.route(router, Service::take_offer);
-    service.route(router, Service::take_invitation);
+    router.handle_with(&service, Service::inspect);
+    router.handle_with(&service, Service::is_in_step);
+    router.handle_with(&service, Service::compare);
+    router.handle_with(&service, Service::list);
+    router.handle_with(&service, Service::lend);
+    router.handle_with(&service, Service::take_offer);
+    router.handle_with(&service, Service::take_invitation);
     service.spawn(upkeep::report_emptiness(Arc::clone(&service), blank));
     service.spawn(upkeep::run(Arc::clone(&service)));
     service.spawn(planner::run(site.clone(), me, settings));
@@ -164,7 +164,7 @@ impl Storage {
 #[cfg(test)]
 impl Storage {
     /// Lets a test put its own handler in front of the real one.
-    pub(crate) async fn answer(self, call: Call, ask: Ask) -> answer::Answers {
+    pub(crate) async fn answer(self, call: rpc::Call, ask: Ask) -> answer::Answers {
         let (reply, answers) = tokio::sync::oneshot::channel();
         self.0.answer_claiming(call, AskClaiming(ask), |answers| _ = reply.send(answers)).await;
         answers.await.expect("every call is answered")
@@ -172,14 +172,6 @@ impl Storage {
 }
 
 impl Service {
-    fn route<M: Method, F>(self: &Arc<Self>, router: &Router, handler: fn(Arc<Self>, Call, M) -> F)
-    where
-        F: Future<Output = M::Reply> + Send + 'static,
-    {
-        let service = Arc::clone(self);
-        router.handle(move |call, request| handler(Arc::clone(&service), call, request));
-    }
-
     fn spawn(&self, task: impl Future<Output = ()> + Send + 'static) {
         tokio::spawn(self.stop.clone().run_until_cancelled_owned(task));
     }
