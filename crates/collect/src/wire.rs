@@ -108,25 +108,14 @@ pub struct End {
     pub sweep: Option<Sweep>,
 }
 
-macro_rules! methods {
-    ($($request:ty, $name:literal -> $reply:ty;)*) => {$(
-        impl Method for $request {
-            const NAME: &'static str = $name;
-            type Reply = $reply;
-        }
-    )*};
-}
-
-methods! {
-    RunCycle, "collect.run.v1" -> Result<Result<Report, Error>, Fault>;
-    Ping, "collect.ping.v1" -> ();
-    Begin, "collect.begin.v2" -> Result<u64, Fault>;
-    Deliver, "collect.deliver.v2" -> Result<(), Fault>;
-    Walk, "collect.walk.v2" -> Result<u64, Fault>;
-    Save, "collect.save.v1" -> Result<Missing, Fault>;
-    Reseal, "collect.reseal.v1" -> Result<(), Fault>;
-    End, "collect.end.v1" -> Result<Freed, Fault>;
-}
+rpc::method!(RunCycle, "collect.run.v1" -> Result<Result<Report, Error>, Fault>);
+rpc::method!(Ping, "collect.ping.v1" -> ());
+rpc::method!(Begin, "collect.begin.v2" -> Result<u64, Fault>);
+rpc::method!(Deliver, "collect.deliver.v2" -> Result<(), Fault>);
+rpc::method!(Walk, "collect.walk.v2" -> Result<u64, Fault>);
+rpc::method!(Save, "collect.save.v1" -> Result<Missing, Fault>);
+rpc::method!(Reseal, "collect.reseal.v1" -> Result<(), Fault>);
+rpc::method!(End, "collect.end.v1" -> Result<Freed, Fault>);
 
 /// Waits for the answer for as long as the node is up and answers pings.
 pub async fn call<T, M>(site: &Site, peer: &Peer, request: &M) -> Result<T, Fault>
@@ -134,14 +123,6 @@ where
     M: Method<Reply = Result<T, Fault>>,
 {
     let endpoint = site.endpoint();
-    let silent = async {
-        loop {
-            tokio::time::sleep(PING_EVERY).await;
-            if let Err(error) = endpoint.call_on(LANE, peer, &Ping, PING_LIMIT).await {
-                return error.to_string();
-            }
-        }
-    };
     let down = async {
         // The hint may lag behind a node that has just come back.
         tokio::time::sleep(PING_EVERY).await;
@@ -150,12 +131,14 @@ where
         format!("{} is down", peer.name)
     };
     tokio::select! {
-        reply = endpoint.call_on(LANE, peer, request, STEP_LIMIT) => {
-            reply.map_err(|error| Fault::Unreachable(error.to_string()))?
-        }
-        cause = silent => Err(Fault::Unreachable(cause)),
-        cause = down => Err(Fault::Unreachable(cause)),
+           reply = endpoint.call_on(LANE, peer, request, STEP_LIMIT) => {
+               reply.map_err(|error| Fault::Unreachable(error.to_string()))?
+           }
+           error = endpoint.silence(LANE, peer, &Ping, PING_EVERY, PING_LIMIT) => {
+    Err(Fault::Unreachable(error.to_string()))
     }
+           cause = down => Err(Fault::Unreachable(cause)),
+       }
 }
 
 /// Sends each node of the plan its parcel, unless that is empty.

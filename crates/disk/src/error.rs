@@ -77,9 +77,16 @@ impl From<UpdateError> for DiskError {
 }
 
 /// Pauses between attempts, doubling up to a second.
-#[derive(Default)]
 pub(crate) struct Backoff {
     failures: u32,
+    pauses: rpc::Backoff,
+}
+
+impl Default for Backoff {
+    fn default() -> Self {
+        let pauses = rpc::Backoff::new(Duration::from_millis(16), Duration::from_millis(1024));
+        Self { failures: 0, pauses }
+    }
 }
 
 impl Backoff {
@@ -89,7 +96,6 @@ impl Backoff {
         if self.failures.is_power_of_two() {
             tracing::warn!(disk, %error, failures = self.failures, "{doing} failed; retrying");
         }
-        let millis = 1u64 << (self.failures + 3).min(10);
-        tokio::time::sleep(Duration::from_millis(rand::random_range(millis / 2..millis))).await;
+        tokio::time::sleep(self.pauses.next_pause().mul_f64(rand::random_range(0.5..1.0))).await;
     }
 }

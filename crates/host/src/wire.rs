@@ -22,18 +22,10 @@ pub async fn call<M: Method>(
     request: &M,
     patience: Duration,
 ) -> Result<M::Reply, HostError> {
-    let silence = async {
-        loop {
-            tokio::time::sleep(PING_EVERY).await;
-            if let Err(error) = endpoint.call_on(LANE, host, &Ping, patience).await {
-                break error;
-            }
-        }
-    };
     let answer = tokio::select! {
         biased;
         answer = async { endpoint.pooled(LANE, host).await?.call(request).await } => answer,
-        error = silence => Err(error),
+        error = endpoint.silence(LANE, host, &Ping, PING_EVERY, patience) => Err(error),
     };
     answer.map_err(|error| HostError::Unreachable {
         host: host.name.clone(),

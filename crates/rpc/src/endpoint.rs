@@ -170,6 +170,24 @@ impl Endpoint {
         })
     }
 
+    /// Pings `peer` after each `pause`, and returns once a ping fails or takes over `limit`. Race it
+    /// with a call whose work may rightly take any time.
+    pub async fn silence(
+        &self,
+        lane: u8,
+        peer: &Peer,
+        ping: &impl Method,
+        pause: Duration,
+        limit: Duration,
+    ) -> RpcError {
+        loop {
+            tokio::time::sleep(pause).await;
+            if let Err(error) = self.call_on(lane, peer, ping, limit).await {
+                return error;
+            }
+        }
+    }
+
     /// The lane's connection, opened if need be. Callers that arrive together share one attempt.
     pub async fn pooled(&self, lane: u8, peer: &Peer) -> Result<Connection, RpcError> {
         let dial = {

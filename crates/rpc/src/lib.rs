@@ -7,6 +7,7 @@
 //! Connections are TCP. Between sites, calls that someone waits for can take QUIC beside it; see
 //! [`Endpoint::between_sites`].
 
+mod backoff;
 mod certificate;
 mod connection;
 mod endpoint;
@@ -27,6 +28,7 @@ pub mod sim;
 mod tls;
 mod wire;
 
+pub use backoff::Backoff;
 pub use certificate::{Authority, CertificateError, Identity, KeyId, NodeKey};
 pub use connection::Connection;
 pub use endpoint::Endpoint;
@@ -46,6 +48,17 @@ pub trait Method: Serialize + DeserializeOwned + Send + Sync + 'static {
     /// Unique and versioned, as in `site.put.v1`.
     const NAME: &'static str;
     type Reply: Serialize + DeserializeOwned + Send + 'static;
+}
+
+/// Makes a type a [`Method`], as in `method!(Ping, "host.ping.v1" -> ())`.
+#[macro_export]
+macro_rules! method {
+    ($request:ty, $name:literal -> $reply:ty) => {
+        impl $crate::Method for $request {
+            const NAME: &'static str = $name;
+            type Reply = $reply;
+        }
+    };
 }
 
 /// A node to call. TLS checks that whoever answers at `address` holds a certificate for `name`.

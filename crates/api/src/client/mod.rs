@@ -217,7 +217,7 @@ impl Client {
 
     async fn send(&self, request: Request<'_>) -> Result<Bytes, ClientError> {
         let mut failing_since = None;
-        let mut pause = Duration::from_millis(10);
+        let mut backoff = rpc::Backoff::new(Duration::from_millis(10), RETRY_PAUSE_MAX);
         let mut maybe_applied = false;
         let mut answer = None;
         loop {
@@ -245,8 +245,7 @@ impl Client {
             if failing_since.get_or_insert_with(Instant::now).elapsed() > patience {
                 break;
             }
-            tokio::time::sleep(pause).await;
-            pause = RETRY_PAUSE_MAX.min(pause * 2);
+            backoff.wait().await;
         }
         let cause = match answer {
             Some(problem) => problem.into(),

@@ -1,7 +1,6 @@
 //! Requests to the journal service. A node sees a segment as plain bytes at positions.
 
 use bytes::Bytes;
-use rpc::Method;
 use serde::{Deserialize, Serialize};
 
 use super::file::Label;
@@ -40,10 +39,7 @@ macro_rules! method {
         #[derive(Serialize, Deserialize)]
         pub(super) struct $name { $(pub $field: $type),* }
 
-        impl Method for $name {
-            const NAME: &str = $wire;
-            type Reply = Result<$reply, Refusal>;
-        }
+        rpc::method!($name, $wire -> Result<$reply, Refusal>);
     };
 }
 

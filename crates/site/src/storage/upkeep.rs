@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use catalog::Members;
 use format::{Fingerprint, Name};
+use rpc::Backoff;
 use store::Entry;
 use tokio::task::JoinSet;
 use tokio::time::{Instant, sleep, sleep_until};
@@ -36,7 +37,7 @@ enum Line {
 struct Attempts {
     running: bool,
     not_before: Option<Instant>,
-    pause: Duration,
+    backoff: Option<Backoff>,
 }
 
 /// Keeps the catalog's record of whether this node has lost its copies.
@@ -118,8 +119,8 @@ pub(super) async fn run(service: Arc<Service>) {
                     attempts.running = false;
                     // Strays that are still listed after a pass are waiting for something, so they pause too.
                     if result.is_err() || line == Line::Strays {
-                        attempts.pause = (attempts.pause * 2).clamp(RETRY_MIN, RETRY_MAX);
-                        attempts.not_before = Some(Instant::now() + attempts.pause);
+                        let backoff = attempts.backoff.get_or_insert(Backoff::new(RETRY_MIN, RETRY_MAX));
+                        attempts.not_before = Some(Instant::now() + backoff.next_pause());
                     }
                     if let Err(error) = result {
                         tracing::debug!(?line, %error, "repair will try again");
