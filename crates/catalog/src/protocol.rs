@@ -72,19 +72,13 @@ pub struct Sighting {
     pub voters: Voters,
 }
 
-impl Method for Find {
-    const NAME: &'static str = "catalog.find.v1";
-    type Reply = Sighting;
-}
+rpc::method!(Find, "catalog.find.v1" -> Sighting);
 
 /// Asks a voter whether it may vote, and has applied this revision.
 #[derive(Serialize, Deserialize)]
 pub struct CaughtUp(pub u64);
 
-impl Method for CaughtUp {
-    const NAME: &'static str = "catalog.caught-up.v1";
-    type Reply = bool;
-}
+rpc::method!(CaughtUp, "catalog.caught-up.v1" -> bool);
 
 /// Reads at revision `at`, or else at one that includes every transaction acknowledged so far.
 #[derive(Serialize, Deserialize)]
@@ -112,10 +106,7 @@ pub struct Page {
     pub more: bool,
 }
 
-impl Method for Read {
-    const NAME: &'static str = "catalog.read.v1";
-    type Reply = Result<Result<Page, Expired>, NotLeader>;
-}
+rpc::method!(Read, "catalog.read.v1" -> Result<Result<Page, Expired>, NotLeader>);
 
 /// A transaction: applied if all that it read is unchanged. This is also the stored log entry.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -170,10 +161,7 @@ pub struct Delta {
     pub changes: Vec<(String, Option<Bytes>)>,
 }
 
-impl Method for Watch {
-    const NAME: &'static str = "catalog.watch.v1";
-    type Reply = Result<Result<Delta, Expired>, NotLeader>;
-}
+rpc::method!(Watch, "catalog.watch.v1" -> Result<Result<Delta, Expired>, NotLeader>);
 
 /// The node is up until these stop or their connection closes.
 #[derive(Serialize, Deserialize)]
@@ -202,7 +190,4 @@ pub struct PresenceDelta {
     pub changes: Vec<(Name, bool)>,
 }
 
-impl Method for Presence {
-    const NAME: &'static str = "catalog.presence.v1";
-    type Reply = Result<PresenceDelta, NotLeader>;
-}
+rpc::method!(Presence, "catalog.presence.v1" -> Result<PresenceDelta, NotLeader>);

@@ -1,6 +1,5 @@
 //! Cuts for which some guests' file systems are frozen.
 
-use rpc::Method;
 use serde::{Deserialize, Serialize};
 
 use crate::record::VmId;
@@ -13,10 +12,7 @@ pub struct Freeze {
     pub id: u64,
 }
 
-impl Method for Freeze {
-    const NAME: &'static str = "host.freeze.v1";
-    type Reply = Result<Vec<Option<String>>, HostError>;
-}
+rpc::method!(Freeze, "host.freeze.v1" -> Result<Vec<Option<String>>, HostError>);
 
 /// Answers, for each guest, whether that freeze had lasted until now.
 #[derive(Serialize, Deserialize)]
@@ -25,10 +21,7 @@ pub struct Thaw {
     pub id: u64,
 }
 
-impl Method for Thaw {
-    const NAME: &'static str = "host.thaw.v1";
-    type Reply = Result<Vec<bool>, HostError>;
-}
+rpc::method!(Thaw, "host.thaw.v1" -> Result<Vec<bool>, HostError>);
 
 impl Hosts {
     /// Does `work` while the guests that ask for it are frozen. Fails, with the cause and the next

@@ -9,7 +9,7 @@ use std::time::Duration;
 use catalog::{Catalog, CatalogError, Node, Record, Txn};
 use futures::future::join_all;
 use link::PairedSite;
-use rpc::{Endpoint, KeyId, Method, Router};
+use rpc::{Endpoint, KeyId, Router};
 use serde::{Deserialize, Serialize};
 use tokio::time::{sleep, timeout};
 
@@ -132,10 +132,7 @@ async fn revoke_departed(catalog: &Catalog) -> Result<(), CatalogError> {
 #[derive(Serialize, Deserialize)]
 struct Revocations(BTreeSet<KeyId>);
 
-impl Method for Revocations {
-    const NAME: &'static str = "node.revocations.v1";
-    type Reply = bool;
-}
+rpc::method!(Revocations, "node.revocations.v1" -> bool);
 
 async fn tell_paired_sites(catalog: Catalog, wan: Endpoint) {
     let (mut records, mut pairs) =

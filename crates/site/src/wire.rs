@@ -112,19 +112,13 @@ pub(crate) struct Ask {
     pub questions: Vec<(Fingerprint, Question)>,
 }
 
-impl Method for Ask {
-    const NAME: &str = "site.ask.v1";
-    type Reply = (Version, Vec<Answer>);
-}
+rpc::method!(Ask, "site.ask.v1" -> (Version, Vec<Answer>));
 
 /// A batch with claims or releases in it, which release 0.1.0 does not know.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AskClaiming(pub Ask);
 
-impl Method for AskClaiming {
-    const NAME: &str = "site.ask.v2";
-    type Reply = (Version, Vec<Answer>);
-}
+rpc::method!(AskClaiming, "site.ask.v2" -> (Version, Vec<Answer>));
 
 /// Starts catching up: raises the peer's version, and asks which partitions differ from the caller's.
 #[derive(Serialize, Deserialize)]
@@ -133,10 +127,7 @@ pub(crate) struct Compare {
     pub digests: Vec<(Partition, Digest)>,
 }
 
-impl Method for Compare {
-    const NAME: &str = "site.compare.v1";
-    type Reply = (Version, Vec<Partition>);
-}
+rpc::method!(Compare, "site.compare.v1" -> (Version, Vec<Partition>));
 
 /// Asks for up to [`ENTRIES_MAX`] entries of these partitions, in order. `after` applies to the first.
 #[derive(Clone, Serialize, Deserialize)]
@@ -161,19 +152,13 @@ impl List {
     }
 }
 
-impl Method for List {
-    const NAME: &str = "site.list.v1";
-    type Reply = Result<Listing, String>;
-}
+rpc::method!(List, "site.list.v1" -> Result<Listing, String>);
 
 /// Asks for copies with their stamps and seals, at the pace of repair. Those that the peer lacks are left out.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Fetch(pub Vec<Fingerprint>);
 
-impl Method for Fetch {
-    const NAME: &str = "site.fetch.v1";
-    type Reply = Result<Vec<(Entry, Packed)>, String>;
-}
+rpc::method!(Fetch, "site.fetch.v1" -> Result<Vec<(Entry, Packed)>, String>);
 
 /// Tells a peer what the caller has. Succeeds once the peer has all of it durably too.
 #[derive(Serialize, Deserialize)]
@@ -182,10 +167,7 @@ pub(crate) struct Offer {
     pub entries: Vec<Entry>,
 }
 
-impl Method for Offer {
-    const NAME: &str = "site.offer.v1";
-    type Reply = Result<Version, String>;
-}
+rpc::method!(Offer, "site.offer.v1" -> Result<Version, String>);
 
 /// Tells a peer that the caller has lost track of what to offer, so the peer must compare these partitions.
 #[derive(Serialize, Deserialize)]
@@ -242,12 +224,6 @@ pub(crate) struct Work {
 #[derive(Serialize, Deserialize)]
 pub(crate) struct IsInStep;
 
-impl Method for IsInStep {
-    const NAME: &str = "site.in_step.v1";
-    type Reply = bool;
-}
+rpc::method!(IsInStep, "site.in_step.v1" -> bool);
 
-impl Method for Inspect {
-    const NAME: &str = "site.inspect.v1";
-    type Reply = Report;
-}
+rpc::method!(Inspect, "site.inspect.v1" -> Report);

@@ -41,10 +41,7 @@ pub struct Append {
     pub request: AppendEntriesRequest<Types>,
 }
 
-impl Method for Append {
-    const NAME: &'static str = "catalog.append.v1";
-    type Reply = Result<Appended, Refusal>;
-}
+rpc::method!(Append, "catalog.append.v1" -> Result<Appended, Refusal>);
 
 /// [`AppendResult`] in a form that can be sent.
 #[derive(Serialize, Deserialize)]
@@ -75,10 +72,7 @@ pub struct Canvass {
     pub request: VoteRequest<Types>,
 }
 
-impl Method for Canvass {
-    const NAME: &'static str = "catalog.vote.v1";
-    type Reply = Result<VoteResponse<Types>, Refusal>;
-}
+rpc::method!(Canvass, "catalog.vote.v1" -> Result<VoteResponse<Types>, Refusal>);
 
 /// Part of an encoded [`Image`]. The parts of one share a connection and are sent one at a time.
 #[derive(Serialize, Deserialize)]
@@ -101,10 +95,7 @@ impl Method for Piece {
 #[derive(Serialize, Deserialize)]
 pub struct HandOver(pub TransferLeaderRequest<Types>);
 
-impl Method for HandOver {
-    const NAME: &'static str = "catalog.hand-over.v1";
-    type Reply = Result<TransferLeaderResponse<Types>, Refusal>;
-}
+rpc::method!(HandOver, "catalog.hand-over.v1" -> Result<TransferLeaderResponse<Types>, Refusal>);
 
 #[derive(Clone)]
 pub struct Network {

@@ -172,10 +172,7 @@ enum Fault {
     Store(store::Error),
 }
 
-impl rpc::Method for Save {
-    const NAME: &'static str = "collect.save.v1";
-    type Reply = Result<store::Missing, Fault>;
-}
+rpc::method!(Save, "collect.save.v1" -> Result<store::Missing, Fault>);
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn a_map_with_a_lost_chunk_is_not_resealed() {

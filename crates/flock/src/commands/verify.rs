@@ -12,7 +12,7 @@ use std::time::Duration;
 use catalog::Role;
 use format::{BLOCK_BYTES, FANOUT, Fingerprint, Name, Page, Root};
 use futures::{StreamExt, stream};
-use rpc::{Method, Router};
+use rpc::Router;
 use serde::{Deserialize, Serialize};
 use site::Site;
 
@@ -32,19 +32,13 @@ struct Check {
     pages: Vec<Fingerprint>,
 }
 
-impl Method for Check {
-    const NAME: &str = "flock.verify.v1";
-    type Reply = Result<Checked>;
-}
+rpc::method!(Check, "flock.verify.v1" -> Result<Checked>);
 
 /// As [`Check`], from the storage nodes' indexes alone.
 #[derive(Serialize, Deserialize)]
 struct LookUp(Check);
 
-impl Method for LookUp {
-    const NAME: &str = "flock.look-up.v1";
-    type Reply = Result<Checked>;
-}
+rpc::method!(LookUp, "flock.look-up.v1" -> Result<Checked>);
 
 #[derive(Clone, Copy, PartialEq)]
 enum Depth {

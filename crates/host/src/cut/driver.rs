@@ -57,18 +57,12 @@ pub trait Writers: Send + Sync + 'static {
 #[derive(Serialize, Deserialize)]
 struct Ready(Vec<VmId>);
 
-impl Method for Ready {
-    const NAME: &'static str = "host.cut.ready.v1";
-    type Reply = Result<(), HostError>;
-}
+rpc::method!(Ready, "host.cut.ready.v1" -> Result<(), HostError>);
 
 #[derive(Serialize, Deserialize)]
 struct HoldWrites(Vec<VmId>);
 
-impl Method for HoldWrites {
-    const NAME: &'static str = "host.cut.hold.v1";
-    type Reply = Result<Ticket, HostError>;
-}
+rpc::method!(HoldWrites, "host.cut.hold.v1" -> Result<Ticket, HostError>);
 
 #[derive(Serialize, Deserialize)]
 struct Release(Ticket, Hold);
@@ -82,10 +76,7 @@ impl Method for Release {
 #[derive(Serialize, Deserialize)]
 struct Abandon(Ticket);
 
-impl Method for Abandon {
-    const NAME: &'static str = "host.cut.abandon.v1";
-    type Reply = ();
-}
+rpc::method!(Abandon, "host.cut.abandon.v1" -> ());
 
 /// Times one hold, and ends its watchdog by being dropped.
 struct Pause {
