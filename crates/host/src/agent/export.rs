@@ -7,6 +7,7 @@ use bytes::Bytes;
 use disk::{DiskError, LiveDisk};
 use memory::Served;
 use nbd::{Errno, Extent, Piece};
+use parking_lot::Mutex;
 use tokio::net::{UnixListener, UnixStream};
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
