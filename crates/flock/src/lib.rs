@@ -28,7 +28,8 @@ mod transfer;
 mod vms;
 
 pub use commands::change::{Addition, Change, ChangeRequest, Changed};
-pub use commands::lease::{Begun, Export, Import, OpenImport};
+pub use commands::export::Export;
+pub use commands::import::{Begun, Import, OpenImport};
 pub use description::{DISKS_PER_VM_MAX, Description, Image, VMS_MAX, Vm};
 pub use error::{Error, Result};
 pub use flocks::{Flocks, start};

@@ -14,7 +14,8 @@ use serde::{Deserialize, Serialize};
 use site::{Hold, Pin};
 use tokio::sync::oneshot;
 
-use crate::commands::lease::{Import, Lease};
+use crate::commands::import::Import;
+use crate::commands::lease::Lease;
 use crate::transfer::room;
 use crate::{Error, Flocks, Result};
 

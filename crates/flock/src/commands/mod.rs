@@ -3,7 +3,9 @@
 pub mod change;
 mod edit;
 pub mod evacuate;
+pub mod export;
 mod health;
+pub mod import;
 pub mod jobs;
 pub mod launch;
 pub mod lease;

@@ -1,0 +1,81 @@
+//! `export`: keeping one state of a flock readable while a client fetches it.
+
+use format::Name;
+
+use super::lease::{Lease, Purpose, ended};
+use crate::records::{Flock, Key, random_id};
+use crate::{Description, Error, Flocks, Result};
+
+/// A snapshot that stays readable, even if it is deleted, until the export ends. Deleting the whole
+/// flock ends it.
+#[derive(Clone, Debug)]
+pub struct Export {
+    pub id: String,
+    /// Empty for the present state of a stopped flock.
+    pub snapshot: String,
+    pub description: Description,
+}
+
+impl Flocks {
+    /// With no `snapshot`, the flock's present state. That of a running flock is snapshotted first.
+    pub async fn export_begin(
+        &self,
+        project: &Name,
+        flock: &Name,
+        snapshot: Option<&Name>,
+    ) -> Result<Export> {
+        let key = &Key::new(project, flock);
+        let snapshot = match snapshot {
+            Some(name) => Some(name.clone()),
+            None => self.snapshot_if_running(key).await?,
+        };
+        self.pin_state(key, snapshot.as_ref(), true).await
+    }
+
+    /// An open export. One that nobody asks for in an hour is ended.
+    pub async fn export(&self, project: &Name, id: &str) -> Result<Export> {
+        self.touch(project, id).await.and_then(as_export)
+    }
+
+    pub async fn export_end(&self, project: &Name, id: &str) -> Result<()> {
+        self.end_lease(project, id, |purpose| matches!(purpose, Purpose::Export { .. })).await
+    }
+
+    /// Keeps a snapshot or the present state readable, under an export's lease. Without `one_cut`,
+    /// a running flock's disks are taken as last folded.
+    pub(crate) async fn pin_state(
+        &self,
+        key: &Key,
+        snapshot: Option<&Name>,
+        one_cut: bool,
+    ) -> Result<Export> {
+        self.transact(|tx| async move {
+            let flock = Flock::load(&tx, key).await?;
+            let (description, entry) = flock.state(&tx, snapshot).await?;
+            let snapshot = entry.map(|entry| entry.label.name);
+            match &snapshot {
+                Some(name) => drop(flock.whole(Some(name))?),
+                None if one_cut && flock.mode().is_some() => {
+                    return Err(Error::Unavailable(format!(
+                        "{key} was launched just now; try again"
+                    )));
+                }
+                None => flock.require_whole()?,
+            }
+            let purpose = Purpose::Export { snapshot, description: description.clone() };
+            as_export(Lease::open(&tx, random_id(), key, purpose, Some(&description)))
+        })
+        .await
+    }
+}
+
+fn as_export(lease: Lease) -> Result<Export> {
+    match lease.purpose {
+        Purpose::Export { snapshot, description } => Ok(Export {
+            id: lease.id,
+            snapshot: snapshot.as_deref().unwrap_or_default().into(),
+            description,
+        }),
+        _ => Err(ended(&lease.id)),
+    }
+}
