@@ -1,5 +1,8 @@
 //! One launch of one VM on this host, from attaching its disks to letting them go.
 
+mod foreign;
+mod steered;
+
 use std::path::Path;
 use std::sync::atomic::{AtomicU32, Ordering::Relaxed};
 use std::sync::{Arc, OnceLock};
@@ -7,35 +10,30 @@ use std::time::Duration;
 
 use catalog::Txn;
 use disk::LiveDisk;
-use format::{Name, Root};
+use format::Name;
 use futures::future::{OptionFuture, join_all};
 use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use memory::Served;
 use parking_lot::Mutex;
 use tokio::sync::watch;
-use tokio::time::{Instant, timeout};
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
-use super::doorway::{Behind, Doorway};
+use super::doorway::Doorway;
 use super::export::{Access, Door, Gate, Guard};
 use super::freezer::Freezer;
 use super::occupancy::Occupancy;
 use super::throttle::Throttles;
-use super::{Host, RETRY_PAUSE, clock, console, moving};
-use crate::hook::{self, Hook};
+use super::{Host, moving};
+use crate::hook::Hook;
 use crate::paths::{self, LaunchDir, Mark};
-use crate::qemu::{self, Guest, Machine, Phase, Wish};
+use crate::qemu::{self, Guest, Phase};
 use crate::wire::Report;
 use crate::{Assignment, HostError, Mode, VmState, bind_for_group};
 
-/// Lets a client that has just hung up be seen to have gone.
-const HANG_UP_GRACE: Duration = Duration::from_secs(2);
 /// A little over the longest that QEMU waits between attempts to reconnect.
 const RECONNECT_GRACE: Duration = Duration::from_secs(18);
-/// After a shut-down that timed out, a guest that powers off within this time is taken to be
-/// obeying it late, and is booted again.
-const LATE_POWER_OFF: Duration = Duration::from_secs(600);
 
 pub type Disks = Arc<[(Name, Arc<LiveDisk>)]>;
 
@@ -260,29 +258,6 @@ impl Vm {
         }
     }
 
-    async fn occupy(&self) -> Result<(), HostError> {
-        self.occupancy.occupy(self.host.site.catalog(), &self.assignment).await
-    }
-
-    /// Leaves the socket to the next launch, unless a writer may yet dial it. The gate is shut.
-    async fn vacate(&self, left_in_time: bool) -> Result<(), HostError> {
-        if self.dir.has(Mark::Connected) {
-            return Ok(());
-        }
-        self.occupancy.vacate(self.host.site.catalog(), &self.assignment, left_in_time).await
-    }
-
-    /// Lets a launch that nobody was using keep its socket through `--force`. Never returns.
-    pub async fn witness_departures(&self) {
-        let stands = |tx: Txn| async move { self.assignment.stands(&tx).await };
-        loop {
-            let stands = async { self.host.site.catalog().transact(stands).await.unwrap_or(false) };
-            if !self.gate.witness_departure(stands).await {
-                tokio::time::sleep(RETRY_PAUSE).await;
-            }
-        }
-    }
-
     fn listen(&self) -> std::io::Result<()> {
         let access = match self.is_steered {
             false => Access::Through(self.gate.clone()),
@@ -313,21 +288,6 @@ impl Vm {
         Ok(())
     }
 
-    /// A guest that waits in a berth is connected already.
-    fn let_guest_in(&self, disks: &Disks) -> std::io::Result<()> {
-        let behind = Behind::Disks(disks.clone(), self.served.clone(), self.throttles.clone());
-        let own = self.doorway.lock().clone();
-        let doorway = match own.or_else(|| self.host.berths.doorway(&self.assignment.guest_id())) {
-            Some(doorway) => {
-                doorway.lead_to(behind);
-                doorway
-            }
-            None => Doorway::open(&self.dir.disk_socket(), behind, &self.host.stop)?,
-        };
-        *self.doorway.lock() = Some(doorway);
-        Ok(())
-    }
-
     async fn start_now(self: &Arc<Self>, run: bool) -> Result<(), HostError> {
         let started = match self.is_steered {
             true => self.start_qemu(run).await,
@@ -338,150 +298,8 @@ impl Vm {
         started
     }
 
-    async fn start_foreign(&self, run: bool) -> Result<(), HostError> {
-        self.attach().await?;
-        self.occupy().await?;
-        self.dir.set(Mark::Off, false);
-        self.gate.open();
-        if run && !self.dir.has(Mark::Started) {
-            self.begin_boot();
-            if let Some(program) = &self.host.config.start_hook {
-                let ran = self.hook(program).run_within(hook::START_TIME_MAX, &self.dir).await;
-                ran.map_err(|cause| self.did_not_start(cause))?;
-            }
-            self.dir.set(Mark::Started, true);
-        }
-        Ok(())
-    }
-
-    async fn start_qemu(self: &Arc<Self>, run: bool) -> Result<(), HostError> {
-        let revised = self.revised();
-        let spec = &revised.spec;
-        let is_taking_over = self.guest.lock().is_none() && self.assignment.guest.is_some();
-        if is_taking_over {
-            self.take_over().await;
-        }
-        let running = self.guest();
-        let boot_file = |blob: Option<Root>| {
-            let blob =
-                blob.filter(|_| running.is_none() && self.assignment.mode != Mode::DisksOnly);
-            OptionFuture::from(
-                blob.map(|blob| self.host.boot_file(blob, self.assignment.arriving.as_ref())),
-            )
-        };
-        let (attached, kernel, initrd) =
-            tokio::join!(self.attach(), boot_file(spec.kernel), boot_file(spec.initrd));
-        attached?;
-        let (kernel, initrd) = (kernel.transpose()?, initrd.transpose()?);
-        let guest = match running {
-            Some(guest) => guest,
-            None => {
-                self.dir.set(Mark::Off, false);
-                self.begin_boot();
-                let machine = Machine {
-                    spec,
-                    network: self.assignment.mode == Mode::Qemu { network: true },
-                    kvm: self.host.kvm.borrow().unwrap_or(false),
-                    cpu_model: self.host.config.cpu_model.as_deref(),
-                    takes_over: None,
-                    kernel: kernel.as_ref().map(|file| file.to_path_buf()),
-                    initrd: initrd.as_ref().map(|file| file.to_path_buf()),
-                    firmware: &self.host.config.firmware,
-                    console: &paths::console(&self.host.consoles, &self.assignment.id()),
-                    dir: &self.dir,
-                };
-                self.dir.set(Mark::Arrived, false);
-                self.dir.set(Mark::Rebooted, is_taking_over);
-                let spawned = self.spawn(&machine).await;
-                let guest = Arc::new(spawned.map_err(|error| self.did_not_start(error))?);
-                self.fitted.fetch_max(revised.revision, Relaxed);
-                self.guest.lock().insert(guest).clone()
-            }
-        };
-        match run.then(|| guest.wish.send_replace(Wish::Run)) {
-            Some(Wish::PowerOff) => self.revive_if_late(guest.clone()),
-            Some(Wish::Pause | Wish::Wait) if self.assignment.guest.is_some() => {
-                tokio::spawn(self.clone().welcome(guest.clone()));
-            }
-            _ => {}
-        }
-        match guest
-            .reach(|phase| *phase != Phase::Loading && !(run && *phase == Phase::Waiting))
-            .await
-        {
-            Phase::Gone(Some(cause)) => Err(self.did_not_start(cause)),
-            _ => Ok(()),
-        }
-    }
-
-    async fn spawn(&self, machine: &Machine<'_>) -> std::io::Result<Guest> {
-        let (vm, config) = (&self.assignment, &self.host.config);
-        if vm.mode != Mode::DisksOnly {
-            console::begin_afresh(machine.console, self.first_disk());
-            return Guest::spawn(config, machine).await;
-        }
-        let gone = || std::io::Error::other("the host no longer has a QEMU hook; `stop` it first");
-        self.dir.set(Mark::Begun, false);
-        let program = config.qemu_hook.as_ref().ok_or_else(gone)?;
-        Guest::spawn_by_hook(program, &vm.flock, machine.spec, None, &self.dir).await
-    }
-
     fn hook(&self, program: &Path) -> Hook {
         Hook::for_launch(program, &self.revised(), &self.host.run_dir)
-    }
-
-    /// Finds the paused guest that a move has left here. If it is gone, the VM boots as after a crash.
-    async fn take_over(&self) {
-        self.await_earlier().await;
-        let id = self.assignment.guest_id();
-        console::keep_for(&paths::console(&self.host.consoles, &id), self.first_disk());
-        match self.host.berths.take_guest(&id) {
-            Some(guest) => *self.guest.lock() = Some(guest),
-            None => self.adopt().await,
-        }
-    }
-
-    /// Mends the clock of a guest that was paused, once it runs, and draws its traffic here.
-    async fn welcome(self: Arc<Self>, guest: Arc<Guest>) {
-        if guest.reach(|phase| *phase == Phase::Running).await == Phase::Running {
-            let (stepped, ()) = tokio::join!(clock::catch_up(&self.dir), self.announce(&guest));
-            if let Err(error) = stepped {
-                tracing::warn!(vm = %self.name(), %error, "cannot step a guest's clock past its pause");
-            }
-        }
-    }
-
-    async fn announce(&self, guest: &Guest) {
-        if !self.dir.has(Mark::Arrived) {
-            return;
-        }
-        _ = guest.announce().await;
-        if let Some(program) = &self.host.config.arrive_hook {
-            let hook = self.hook(program).run(&self.dir);
-            if let Err(cause) = timeout(hook::START_TIME_MAX, hook).await.unwrap_or(Ok(())) {
-                tracing::warn!(vm = %self.name(), cause, "the arrive hook failed");
-                *self.error.lock() = Some(format!("its arrive hook failed: {cause}"));
-            }
-        }
-        self.dir.set(Mark::Arrived, false);
-    }
-
-    fn first_disk(&self) -> &str {
-        self.assignment.disks.first().map_or("", String::as_str)
-    }
-
-    fn revive_if_late(self: &Arc<Self>, guest: Arc<Guest>) {
-        let vm = self.clone();
-        tokio::spawn(self.ended.clone().run_until_cancelled_owned(async move {
-            if timeout(LATE_POWER_OFF, guest.reach(|_| false)).await != Ok(Phase::Gone(None)) {
-                return Ok(());
-            }
-            // A later shut-down may have asked for this after all.
-            let revive = async {
-                if *guest.wish.borrow() == Wish::Run { vm.start_now(true).await } else { Ok(()) }
-            };
-            vm.exclusively(revive).await
-        }));
     }
 
     fn begin_boot(&self) {
@@ -501,32 +319,6 @@ impl Vm {
         }
     }
 
-    /// Fails while a hypervisor is connected that the agent has no means to stop.
-    pub async fn check_shut_down(&self) -> Result<(), HostError> {
-        if self.is_steered || self.host.config.stop_hook.is_some() {
-            return Ok(());
-        }
-        self.await_returning_client().await?;
-        timeout(HANG_UP_GRACE, self.gate.vacant()).await.map_err(|_| self.in_use())
-    }
-
-    async fn await_returning_client(&self) -> Result<(), HostError> {
-        if self.dir.has(Mark::Connected) {
-            self.serve().await?;
-        }
-        while self.expected_back.get().is_some_and(|until| Instant::now() < *until)
-            && self.dir.has(Mark::Connected)
-            && self.gate.vacant().now_or_never().is_some()
-        {
-            tokio::time::sleep(Duration::from_millis(50)).await;
-        }
-        Ok(())
-    }
-
-    fn in_use(&self) -> HostError {
-        HostError::InUse { vm: self.name(), host: self.host.me.clone() }
-    }
-
     pub async fn shut_down(self: &Arc<Self>, limit: Duration) -> Result<(), HostError> {
         let shut_down = async {
             match self.is_steered {
@@ -543,41 +335,6 @@ impl Vm {
             Ok(())
         };
         self.exclusively(shut_down).await
-    }
-
-    async fn shut_down_qemu(self: &Arc<Self>, limit: Duration) -> Result<(), HostError> {
-        let Some(guest) = self.guest.lock().clone() else { return Ok(()) };
-        guest.wish.send_replace(Wish::PowerOff);
-        if timeout(limit, guest.reach(|_| false)).await.is_ok() {
-            return Ok(());
-        }
-        guest.wish.send_replace(Wish::Run);
-        self.revive_if_late(guest);
-        Err(HostError::StillRunning { vm: self.name(), timeout: limit })
-    }
-
-    async fn shut_down_foreign(&self, limit: Duration) -> Result<(), HostError> {
-        let Some(program) = &self.host.config.stop_hook else {
-            return timeout(HANG_UP_GRACE, self.gate.shut_when_vacant())
-                .await
-                .map_err(|_| self.in_use());
-        };
-        let stop = async {
-            if self.dir.has(Mark::Started) || self.dir.has(Mark::Connected) {
-                let failed = |cause| HostError::HookFailed {
-                    vm: self.name(),
-                    host: self.host.me.clone(),
-                    cause,
-                };
-                self.hook(program).run(&self.dir).await.map_err(failed)?;
-            }
-            self.gate.shut_when_vacant().await;
-            self.dir.set(Mark::Started, false);
-            Ok(())
-        };
-        timeout(limit, stop)
-            .await
-            .unwrap_or(Err(HostError::StillRunning { vm: self.name(), timeout: limit }))
     }
 
     /// Returns when another writer or an operator has taken one of the disks.

@@ -1,0 +1,174 @@
+//! A launch whose QEMU the agent steers through its monitor.
+
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use format::Root;
+use futures::future::OptionFuture;
+use tokio::time::timeout;
+
+use super::{Disks, Vm};
+use crate::agent::doorway::{Behind, Doorway};
+use crate::agent::{clock, console};
+use crate::paths::{self, Mark};
+use crate::qemu::{Guest, Machine, Phase, Wish};
+use crate::{HostError, Mode, hook};
+
+/// After a shut-down that timed out, a guest that powers off within this time is taken to be
+/// obeying it late, and is booted again.
+const LATE_POWER_OFF: Duration = Duration::from_secs(600);
+
+impl Vm {
+    /// A guest that waits in a berth is connected already.
+    pub(super) fn let_guest_in(&self, disks: &Disks) -> std::io::Result<()> {
+        let behind = Behind::Disks(disks.clone(), self.served.clone(), self.throttles.clone());
+        let own = self.doorway.lock().clone();
+        let doorway = match own.or_else(|| self.host.berths.doorway(&self.assignment.guest_id())) {
+            Some(doorway) => {
+                doorway.lead_to(behind);
+                doorway
+            }
+            None => Doorway::open(&self.dir.disk_socket(), behind, &self.host.stop)?,
+        };
+        *self.doorway.lock() = Some(doorway);
+        Ok(())
+    }
+
+    pub(super) async fn start_qemu(self: &Arc<Self>, run: bool) -> Result<(), HostError> {
+        let revised = self.revised();
+        let spec = &revised.spec;
+        let is_taking_over = self.guest.lock().is_none() && self.assignment.guest.is_some();
+        if is_taking_over {
+            self.take_over().await;
+        }
+        let running = self.guest();
+        let boot_file = |blob: Option<Root>| {
+            let blob =
+                blob.filter(|_| running.is_none() && self.assignment.mode != Mode::DisksOnly);
+            OptionFuture::from(
+                blob.map(|blob| self.host.boot_file(blob, self.assignment.arriving.as_ref())),
+            )
+        };
+        let (attached, kernel, initrd) =
+            tokio::join!(self.attach(), boot_file(spec.kernel), boot_file(spec.initrd));
+        attached?;
+        let (kernel, initrd) = (kernel.transpose()?, initrd.transpose()?);
+        let guest = match running {
+            Some(guest) => guest,
+            None => {
+                self.dir.set(Mark::Off, false);
+                self.begin_boot();
+                let machine = Machine {
+                    spec,
+                    network: self.assignment.mode == Mode::Qemu { network: true },
+                    kvm: self.host.kvm.borrow().unwrap_or(false),
+                    cpu_model: self.host.config.cpu_model.as_deref(),
+                    takes_over: None,
+                    kernel: kernel.as_ref().map(|file| file.to_path_buf()),
+                    initrd: initrd.as_ref().map(|file| file.to_path_buf()),
+                    firmware: &self.host.config.firmware,
+                    console: &paths::console(&self.host.consoles, &self.assignment.id()),
+                    dir: &self.dir,
+                };
+                self.dir.set(Mark::Arrived, false);
+                self.dir.set(Mark::Rebooted, is_taking_over);
+                let spawned = self.spawn(&machine).await;
+                let guest = Arc::new(spawned.map_err(|error| self.did_not_start(error))?);
+                self.fitted.fetch_max(revised.revision, Relaxed);
+                self.guest.lock().insert(guest).clone()
+            }
+        };
+        match run.then(|| guest.wish.send_replace(Wish::Run)) {
+            Some(Wish::PowerOff) => self.revive_if_late(guest.clone()),
+            Some(Wish::Pause | Wish::Wait) if self.assignment.guest.is_some() => {
+                tokio::spawn(self.clone().welcome(guest.clone()));
+            }
+            _ => {}
+        }
+        match guest
+            .reach(|phase| *phase != Phase::Loading && !(run && *phase == Phase::Waiting))
+            .await
+        {
+            Phase::Gone(Some(cause)) => Err(self.did_not_start(cause)),
+            _ => Ok(()),
+        }
+    }
+
+    async fn spawn(&self, machine: &Machine<'_>) -> std::io::Result<Guest> {
+        let (vm, config) = (&self.assignment, &self.host.config);
+        if vm.mode != Mode::DisksOnly {
+            console::begin_afresh(machine.console, self.first_disk());
+            return Guest::spawn(config, machine).await;
+        }
+        let gone = || std::io::Error::other("the host no longer has a QEMU hook; `stop` it first");
+        self.dir.set(Mark::Begun, false);
+        let program = config.qemu_hook.as_ref().ok_or_else(gone)?;
+        Guest::spawn_by_hook(program, &vm.flock, machine.spec, None, &self.dir).await
+    }
+
+    /// Finds the paused guest that a move has left here. If it is gone, the VM boots as after a crash.
+    async fn take_over(&self) {
+        self.await_earlier().await;
+        let id = self.assignment.guest_id();
+        console::keep_for(&paths::console(&self.host.consoles, &id), self.first_disk());
+        match self.host.berths.take_guest(&id) {
+            Some(guest) => *self.guest.lock() = Some(guest),
+            None => self.adopt().await,
+        }
+    }
+
+    /// Mends the clock of a guest that was paused, once it runs, and draws its traffic here.
+    async fn welcome(self: Arc<Self>, guest: Arc<Guest>) {
+        if guest.reach(|phase| *phase == Phase::Running).await == Phase::Running {
+            let (stepped, ()) = tokio::join!(clock::catch_up(&self.dir), self.announce(&guest));
+            if let Err(error) = stepped {
+                tracing::warn!(vm = %self.name(), %error, "cannot step a guest's clock past its pause");
+            }
+        }
+    }
+
+    async fn announce(&self, guest: &Guest) {
+        if !self.dir.has(Mark::Arrived) {
+            return;
+        }
+        _ = guest.announce().await;
+        if let Some(program) = &self.host.config.arrive_hook {
+            let hook = self.hook(program).run(&self.dir);
+            if let Err(cause) = timeout(hook::START_TIME_MAX, hook).await.unwrap_or(Ok(())) {
+                tracing::warn!(vm = %self.name(), cause, "the arrive hook failed");
+                *self.error.lock() = Some(format!("its arrive hook failed: {cause}"));
+            }
+        }
+        self.dir.set(Mark::Arrived, false);
+    }
+
+    fn first_disk(&self) -> &str {
+        self.assignment.disks.first().map_or("", String::as_str)
+    }
+
+    fn revive_if_late(self: &Arc<Self>, guest: Arc<Guest>) {
+        let vm = self.clone();
+        tokio::spawn(self.ended.clone().run_until_cancelled_owned(async move {
+            if timeout(LATE_POWER_OFF, guest.reach(|_| false)).await != Ok(Phase::Gone(None)) {
+                return Ok(());
+            }
+            // A later shut-down may have asked for this after all.
+            let revive = async {
+                if *guest.wish.borrow() == Wish::Run { vm.start_now(true).await } else { Ok(()) }
+            };
+            vm.exclusively(revive).await
+        }));
+    }
+
+    pub(super) async fn shut_down_qemu(self: &Arc<Self>, limit: Duration) -> Result<(), HostError> {
+        let Some(guest) = self.guest.lock().clone() else { return Ok(()) };
+        guest.wish.send_replace(Wish::PowerOff);
+        if timeout(limit, guest.reach(|_| false)).await.is_ok() {
+            return Ok(());
+        }
+        guest.wish.send_replace(Wish::Run);
+        self.revive_if_late(guest);
+        Err(HostError::StillRunning { vm: self.name(), timeout: limit })
+    }
+}
