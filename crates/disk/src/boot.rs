@@ -1,16 +1,16 @@
-//! Fetching ahead of a guest along its boot profile, and recording its boot and its heat.
+//! Recording a guest's boot and its heat, so that its next boot can be fetched ahead.
 //!
 //! All of it is optional. A failure here costs time and nothing else.
 
-use std::collections::HashSet;
+mod prefetch;
+
 use std::ops::Range;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use format::profile::{Counter, Profile, Recorder};
-use format::{BLOCK_BYTES, Fingerprint, Root};
-use futures::{StreamExt, TryStreamExt, stream};
+use format::{BLOCK_BYTES, Root};
 use link::Guide;
 use rangemap::RangeSet;
 use tokio::sync::watch;
@@ -18,22 +18,18 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::DropGuard;
 use tree::{ChunkSource, ReadError};
 
+pub(crate) use self::prefetch::{BATCH_CHUNKS, prewarm};
 use crate::cache::Reader;
-use crate::disks::{Need, PREFETCHED_CHUNKS_MAX, Shared};
+use crate::disks::Need;
 use crate::error::Backoff;
 use crate::live::Attached;
-use crate::record::{Arriving, DiskRecord};
+use crate::record::DiskRecord;
 use crate::strays::Strays;
 use crate::upkeep::Goal;
 use crate::{DiskError, borrow};
 
-pub(crate) const BATCH_CHUNKS: usize = 32;
-/// A batch costs a call to each storage node that it touches, so later ones grow to this many
-/// chunks for each node.
-const BATCH_CHUNKS_PER_NODE: usize = 6;
 /// Of a guest's last 64 reads, this many outside its profile show that the profile is no guide.
 const LOST_READS_MIN: u32 = 24;
-const BATCHES_IN_FLIGHT: usize = 12;
 /// How often a recording is looked at, to see whether it is worth storing.
 const REVIEW: Duration = Duration::from_secs(2);
 
@@ -202,24 +198,6 @@ impl Attached {
         }
     }
 
-    /// Follows the profile a bounded way ahead of the guest, so that many disks booting at once
-    /// do not push each other's chunks out of the cache before they are read. Never returns.
-    async fn keep_ahead(&self, profile: &Profile, progress: watch::Receiver<u64>) {
-        let ranges: Vec<_> = profile.ranges().collect();
-        let mut backoff = Backoff::default();
-        loop {
-            let (arriving, root) = {
-                let state = self.state.lock();
-                (state.arriving.clone(), state.root)
-            };
-            match prefetch(&self.shared, arriving.as_deref(), root, &ranges, progress.clone()).await
-            {
-                Ok(()) => return std::future::pending().await,
-                Err(error) => backoff.after(&self.lease.disk, "prefetching", &error.into()).await,
-            }
-        }
-    }
-
     /// Stores the recording when the guest pauses, at growing intervals, until it is finished.
     async fn keep_storing(&self, mut progress: watch::Receiver<u64>) {
         _ = progress.wait_for(|read| *read > 0).await;
@@ -274,60 +252,6 @@ pub(crate) async fn load(source: &dyn ChunkSource, blob: Root) -> Result<Profile
         Err(ReadError::Malformed(_)) => Ok(Profile::default()),
         Err(error) => Err(error.into()),
     }
-}
-
-/// How far a prefetch may run ahead of its guest.
-fn lead_bytes(shared: &Shared) -> u64 {
-    shared.cache.capacity_bytes() / 8
-}
-
-pub(crate) async fn prewarm(
-    shared: &Shared,
-    arriving: Option<&Arriving>,
-    root: Root,
-    profile: Root,
-) -> Result<(), DiskError> {
-    let reader = shared.reader(arriving, Need::Ahead);
-    let ranges: Vec<_> = load(&reader, profile).await?.boot_ranges().collect();
-    // With no guest to follow, it ends at the lead.
-    let (_, progress) = watch::channel(0);
-    Ok(prefetch(shared, arriving, root, &ranges, progress).await?)
-}
-
-async fn prefetch(
-    shared: &Shared,
-    arriving: Option<&Arriving>,
-    root: Root,
-    ranges: &[Range<u64>],
-    mut progress: watch::Receiver<u64>,
-) -> Result<(), ReadError> {
-    let (mut seen, mut bytes) = (HashSet::new(), 0);
-    let mut batches: Vec<(u64, Vec<Fingerprint>)> = Vec::new();
-    let reader = shared.reader(arriving, Need::Profile(0));
-    let largest =
-        (shared.site.storage_nodes().len() * BATCH_CHUNKS_PER_NODE).min(PREFETCHED_CHUNKS_MAX / 2);
-    let room = |number: usize| (BATCH_CHUNKS << (2 * number.min(4))).min(largest).max(BATCH_CHUNKS);
-    for extent in tree::extents(&reader, root, ranges).await? {
-        if seen.insert(extent.chunk) {
-            let room = room(batches.len().saturating_sub(1));
-            match batches.last_mut() {
-                Some((_, batch)) if batch.len() < room => batch.push(extent.chunk),
-                _ => batches.push((bytes, vec![extent.chunk])),
-            }
-        }
-        bytes += extent.length as u64;
-    }
-    drop(seen);
-    let lead = lead_bytes(shared);
-    let due = stream::unfold((batches.into_iter(), &mut progress), |(mut rest, progress)| async {
-        let (preceded_by, batch) = rest.next()?;
-        progress.wait_for(|read| preceded_by <= read + lead).await.ok()?;
-        Some((Ok((preceded_by, batch)), (rest, progress)))
-    });
-    let fetch = |(preceded_by, batch): (u64, Vec<Fingerprint>)| async move {
-        shared.prefetch(arriving, preceded_by, &batch).await
-    };
-    due.boxed().try_for_each_concurrent(BATCHES_IN_FLIGHT, fetch).await
 }
 
 /// Gives a clone's profile to the stopped disk that it came from. Of many clones the first wins,
