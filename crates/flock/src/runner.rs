@@ -179,7 +179,7 @@ impl Runner {
         &self,
         work: impl Fn() -> F,
     ) -> Result<T> {
-        let mut pause = RETRY_PAUSE_MIN;
+        let mut backoff = rpc::Backoff::new(RETRY_PAUSE_MIN, RETRY_PAUSE_MAX);
         let mut cause = None;
         loop {
             match Box::pin(work()).await {
@@ -197,8 +197,7 @@ impl Runner {
                     return done;
                 }
             }
-            tokio::time::sleep(pause).await;
-            pause = (pause * 2).min(RETRY_PAUSE_MAX);
+            backoff.wait().await;
         }
     }
 

@@ -25,7 +25,6 @@ mod wire;
 
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
-use std::sync::Arc;
 
 pub use agent::{kill_guests, start};
 pub use berth::{Berth, Landing, berths, give_up_berths};
@@ -40,20 +39,6 @@ pub use record::{
 pub use sockets::Sockets;
 pub use spec::{DiskSpec, Nic, VmSpec, waves};
 pub use status::{CutDisk, DiskStatus, HostError, MEMORY_LOST, VmState, VmStatus};
-
-/// Answers `M` with a handler that needs `state`.
-fn handle<S, M, F>(
-    router: &rpc::Router,
-    state: &Arc<S>,
-    handler: impl Fn(Arc<S>, rpc::Call, M) -> F + Send + Sync + 'static,
-) where
-    S: Send + Sync + 'static,
-    M: rpc::Method,
-    F: Future<Output = M::Reply> + Send + 'static,
-{
-    let state = state.clone();
-    router.handle(move |call, request| handler(state.clone(), call, request));
-}
 
 /// Listens at `path`, in place of whatever an earlier process left there.
 fn bind(path: &Path) -> std::io::Result<tokio::net::UnixListener> {

@@ -222,9 +222,8 @@ pub fn not_paired(site: &Name) -> Error {
 }
 
 pub fn serve(flocks: &Flocks, wan: &Router) {
-    let (for_posts, for_offers) = (flocks.clone(), flocks.clone());
-    wan.handle(move |call, Post(bytes)| open(for_posts.clone(), call, bytes));
-    wan.handle(move |call, PostOffer(bytes)| open(for_offers.clone(), call, bytes));
+    wan.handle_with(flocks, |flocks, call, Post(bytes)| open(flocks, call, bytes));
+    wan.handle_with(flocks, |flocks, call, PostOffer(bytes)| open(flocks, call, bytes));
 }
 
 async fn open(flocks: Flocks, call: Call, bytes: Bytes) -> Result<Bytes> {

@@ -16,41 +16,41 @@ use crate::cut::{self, Writers};
 use crate::freeze::{Freeze, Thaw};
 use crate::record::VmId;
 use crate::wire::{self, Report};
-use crate::{CutDisk, HostError, VmState, handle};
+use crate::{CutDisk, HostError, VmState};
 
 /// How long a status request waits for a new agent to find its guests.
 const RECOVERY_WAIT: Duration = Duration::from_secs(1);
 
 pub fn register(router: &Router, agent: &Arc<Agent>) {
     router.handle(|_, wire::Ping| async {});
-    handle(router, agent, |agent, _, wire::Start(vms)| async move {
+    router.handle_with(agent, |agent, _, wire::Start(vms)| async move {
         let (ids, run): (Vec<_>, Vec<_>) = vms.into_iter().unzip();
         let vms = agent.open(&ids).await?.into_iter().zip(run);
         all(vms.map(|(vm, run)| async move { vm.start(run).await.map(|()| vm.report()) })).await
     });
-    handle(router, agent, |agent, _, wire::Refit(ids)| async move {
+    router.handle_with(agent, |agent, _, wire::Refit(ids)| async move {
         let vms = agent.open_revised(&ids).await?.into_iter();
         all(vms.map(|vm| async move { vm.refit().await })).await
     });
-    handle(router, agent, |agent, _, check: wire::CheckStart| async move {
+    router.handle_with(agent, |agent, _, check: wire::CheckStart| async move {
         ability::obstacles(&agent.host.config, &check.vms(), check.network).await
     });
-    handle(router, agent, |agent, _, wire::CheckShutDown(ids)| async move {
+    router.handle_with(agent, |agent, _, wire::CheckShutDown(ids)| async move {
         let vms = agent.open(&ids).await?.into_iter();
         all(vms.map(|vm| async move { vm.check_shut_down().await.map(|()| vm.report()) })).await
     });
-    handle(router, agent, |agent, _, wire::ShutDown { vms, timeout }| async move {
+    router.handle_with(agent, |agent, _, wire::ShutDown { vms, timeout }| async move {
         let vms = agent.open(&vms).await?.into_iter();
         all(vms.map(|vm| async move { vm.shut_down(timeout).await })).await
     });
-    handle(router, agent, |agent, _, wire::End(ids)| async move {
+    router.handle_with(agent, |agent, _, wire::End(ids)| async move {
         let ending = async {
             agent.loads.wait().await;
             join_all(ids.iter().map(|id| end(agent.find(id))).collect::<Vec<_>>()).await
         };
         agent.host.stop.run_until_cancelled(ending).await.unwrap_or_default()
     });
-    handle(router, agent, |agent, _, wire::Status(ids)| async move {
+    router.handle_with(agent, |agent, _, wire::Status(ids)| async move {
         if tokio::time::timeout(RECOVERY_WAIT, agent.recovered()).await.is_err() {
             let cause = "its agent is waiting for the catalog".into();
             return Err(HostError::Unreachable { host: agent.host.me.clone(), cause });
@@ -58,7 +58,7 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
         let absent = Report { state: VmState::Starting, error: None };
         Ok(ids.iter().map(|id| agent.find(id).map_or(absent.clone(), |vm| vm.report())).collect())
     });
-    handle(router, agent, |agent, call, wire::Prewarm { vms, arriving }| async move {
+    router.handle_with(agent, |agent, call, wire::Prewarm { vms, arriving }| async move {
         let (host, arriving) = (&agent.host, arriving.as_ref());
         let (mut files, mut disks) = (Vec::new(), Vec::new());
         for vm in &vms {
@@ -74,17 +74,17 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
             .await;
     });
     super::moving::requests::register(router, agent);
-    handle(router, agent, |agent, _, Freeze { vms, id }| async move {
+    router.handle_with(agent, |agent, _, Freeze { vms, id }| async move {
         let vms = agent.open(&vms).await?.into_iter();
         all(vms
             .map(|vm| async move { Ok(vm.freezer.freeze(id).await.err().map(|e| e.to_string())) }))
         .await
     });
-    handle(router, agent, |agent, _, Thaw { vms, id }| async move {
+    router.handle_with(agent, |agent, _, Thaw { vms, id }| async move {
         let vms = agent.open(&vms).await?.into_iter();
         all(vms.map(|vm| async move { Ok(vm.freezer.thaw(id).await) })).await
     });
-    handle(router, agent, |agent, _, Slow(ids)| async move {
+    router.handle_with(agent, |agent, _, Slow(ids)| async move {
         Ok(agent.open(&ids).await?.iter().map(|vm| vm.throttles.brake.apply()).collect())
     });
     cut::participate(router, Arc::new(Cutting(agent.clone())), rand::random());

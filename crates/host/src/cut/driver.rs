@@ -93,8 +93,8 @@ impl Drop for Pause {
 /// Answers coordinators on `router`. `first_ticket` should be random.
 pub fn participate<W: Writers>(router: &Router, writers: Arc<W>, first_ticket: Ticket) {
     let side = Arc::new((writers, Mutex::new(Participant::<(W::Held, Pause)>::new(first_ticket))));
-    crate::handle(router, &side, |side, _, Ready(vms)| async move { side.0.ready(&vms).await });
-    crate::handle(router, &side, |side, call: Call, HoldWrites(vms)| async move {
+    router.handle_with(&side, |side, _, Ready(vms)| async move { side.0.ready(&vms).await });
+    router.handle_with(&side, |side, call: Call, HoldWrites(vms)| async move {
         let (watchdog, ended) = oneshot::channel();
         let held = (side.0.hold(&vms)?, Pause { began: Instant::now(), _watchdog: watchdog });
         let ticket = side.1.lock().hold(held);
@@ -105,12 +105,12 @@ pub fn participate<W: Writers>(router: &Router, writers: Arc<W>, first_ticket: T
         });
         Ok(ticket)
     });
-    crate::handle(router, &side, |side, _, Release(ticket, hold)| async move {
+    router.handle_with(&side, |side, _, Release(ticket, hold)| async move {
         let (held, pause) = side.1.lock().release(ticket)?;
         drop(pause);
         Some(side.0.finish(held, &hold).await)
     });
-    crate::handle(router, &side, |side, _, Abandon(ticket)| async move {
+    router.handle_with(&side, |side, _, Abandon(ticket)| async move {
         side.1.lock().release(ticket);
     });
 }

@@ -15,7 +15,7 @@ use crate::agent::requests::all;
 use crate::agent::vm::Vm;
 use crate::moving::{Confirm, Describe, Finish, Prepare, Round, Sent, Tend};
 use crate::qemu::{Guest, Phase};
-use crate::{Hardware, HostError, handle};
+use crate::{Hardware, HostError};
 
 pub fn register(router: &Router, agent: &Arc<Agent>) {
     tend(router, agent, |agent, held, Describe| describe(agent, held));
@@ -38,17 +38,17 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
             _ => Err(held.fault(format!("host {} lost it; try again", held.berth.host))),
         }
     });
-    handle(router, agent, |agent, _, Claim { job, holder, keys }| async move {
+    router.handle_with(agent, |agent, _, Claim { job, holder, keys }| async move {
         let siblings = siblings_of(&agent.host.berths.held.lock(), &job);
         siblings.map(|siblings| siblings.claim(holder, &keys)).unwrap_or_default()
     });
-    handle(router, agent, |agent, _, Share { job, keys }| async move {
+    router.handle_with(agent, |agent, _, Share { job, keys }| async move {
         let Some(siblings) = siblings_of(&agent.host.berths.held.lock(), &job) else {
             return Vec::new();
         };
         siblings.share(&keys).await
     });
-    handle(router, agent, |agent, _, parcel: Parcel| async move {
+    router.handle_with(agent, |agent, _, parcel: Parcel| async move {
         let answer: Answer = receive(agent, parcel).await;
         postcard::to_stdvec(&answer).unwrap_or_default().into()
     });
@@ -62,7 +62,7 @@ where
     F: Future<Output = Result<T, HostError>> + Send + 'static,
     Tend<S>: Method<Reply = Result<Vec<T>, HostError>>,
 {
-    handle(router, agent, move |agent, _, Tend::<S> { job, vms, step }| {
+    router.handle_with(agent, move |agent, _, Tend::<S> { job, vms, step }| {
         all(vms.into_iter().map(move |vm| {
             let (agent, job, step) = (agent.clone(), job.clone(), step.clone());
             async move { take(agent.clone(), agent.berth(&job, &vm).await?, step).await }
