@@ -159,3 +159,16 @@ impl Counter {
 pub async fn check_others(flock: &Flock, uris: &[String]) -> Result<()> {
     Flock { name: flock.name.clone(), images: flock.images[1..].to_vec() }.check(&uris[1..]).await
 }
+
+/// Cuts the link, and checks that a moved flock has all of its bytes and of its guest's writes.
+pub async fn check_without_link(
+    lab: &Lab,
+    moved: &Value,
+    guest: Counter,
+    flock: &Flock,
+) -> Result<()> {
+    lab.cut().await?;
+    let uris = nbd_uris(moved)?;
+    guest.check_fenced(&uris[0]).await?;
+    check_others(flock, &uris).await
+}

@@ -1,7 +1,6 @@
 //! `move --max-pause` and `move --within`.
 
 use anyhow::Result;
-use lab::harness::nbd_uris;
 
 use crate::flock_support::*;
 
@@ -18,10 +17,7 @@ async fn a_move_whose_rest_would_outlast_the_pause_never_stops_its_guests() -> R
 
     let moved = run(lab, format!("{command} --when complete --max-pause 1m")).await?;
     assert_eq!(moved["depends_on_source"], false);
-    lab.cut().await?;
-    let uris = nbd_uris(&moved)?;
-    guest.check_fenced(&uris[0]).await?;
-    check_others(&flock, &uris).await
+    check_without_link(lab, &moved, guest, &flock).await
 }
 
 #[tokio::test]
@@ -33,10 +29,7 @@ async fn a_move_with_time_to_spare_lands_complete_and_does_not_wait_it_out() -> 
     refused(lab, format!("{command} --when complete"), "choose one").await?;
     let moved = run(lab, command).await?;
     assert_eq!(moved["depends_on_source"], false);
-    lab.cut().await?;
-    let uris = nbd_uris(&moved)?;
-    guest.check_fenced(&uris[0]).await?;
-    check_others(&flock, &uris).await?;
+    check_without_link(lab, &moved, guest, &flock).await?;
     assert_eq!(snapshots(lab, "west:flock1").await?, [field(&moved, "snapshot")]);
     Ok(())
 }
@@ -51,8 +44,5 @@ async fn a_move_that_runs_out_of_time_hands_over_and_streams_the_rest() -> Resul
     assert_eq!(moved["depends_on_source"], true);
     run(lab, "link cap east west off").await?;
     finish(lab, &field(&moved, "job")).await?;
-    lab.cut().await?;
-    let uris = nbd_uris(&moved)?;
-    guest.check_fenced(&uris[0]).await?;
-    check_others(&flock, &uris).await
+    check_without_link(lab, &moved, guest, &flock).await
 }

@@ -81,10 +81,7 @@ async fn a_move_that_copies_first_ends_independent_of_its_source() -> Result<()>
     let moved = run(lab, "move east:flock1 west --disks-only --force --when complete").await?;
     assert_eq!(moved["depends_on_source"], false);
     finish(lab, &field(&moved, "job")).await?;
-    lab.cut().await?;
-    let uris = nbd_uris(&moved)?;
-    guest.check_fenced(&uris[0]).await?;
-    check_others(&flock, &uris).await?;
+    check_without_link(lab, &moved, guest, &flock).await?;
     assert_eq!(snapshots(lab, "west:flock1").await?, [field(&moved, "snapshot")]);
     Ok(())
 }
