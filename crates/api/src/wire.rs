@@ -9,12 +9,8 @@ use format::{Fingerprint, Name, Packed, PageRef, Root};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
-use crate::{Code, Problem};
+use crate::Problem;
 
-/// The largest disk: what three levels of branches cover.
-pub const DISK_BYTES_MAX: u64 = 64 << 40;
-/// The largest kernel, initrd or other file. Hosts read these whole.
-pub const FILE_BYTES_MAX: u64 = 1 << 30;
 /// The most spans in one [`Spans`].
 pub const SPANS_MAX: usize = 4;
 /// The most branches in one request.
@@ -143,17 +139,6 @@ pub fn check(description: &Description) -> Result<(), Problem> {
     description.check_runnable()?;
     // A move checks again, with the name of the site that it leaves.
     description.check_size("a-long-site-name")?;
-    for flock::Vm { spec, disks } in &description.vms {
-        let mut files = spec.blobs().chain(disks.iter().filter_map(|image| image.profile));
-        let what = if disks.iter().any(|image| image.root.size > DISK_BYTES_MAX) {
-            "a disk over 64 TiB; split it"
-        } else if files.any(|root| root.size > FILE_BYTES_MAX) {
-            "a kernel, initrd or file over 1 GiB; put it on a disk"
-        } else {
-            continue;
-        };
-        return Err(Code::Invalid.because(format!("VM {} has {what}", spec.name)));
-    }
     Ok(())
 }
 

@@ -11,6 +11,10 @@ use crate::{DiskView, Error, Result, VmView, network};
 /// The most VMs in one flock, and disks in one VM. They keep a snapshot within one catalog record.
 pub const VMS_MAX: usize = 1024;
 pub const DISKS_PER_VM_MAX: usize = 26;
+/// The largest disk: what three levels of branches cover.
+pub const DISK_BYTES_MAX: u64 = 64 << 40;
+/// The largest kernel, initrd or other file. Hosts read these whole.
+const FILE_BYTES_MAX: u64 = 1 << 30;
 const CPUS_MAX: u32 = 255;
 /// The root bus has 32, less the host bridge, the chipset and a screen.
 const PCI_SLOTS: usize = 29;
@@ -210,6 +214,15 @@ impl Vm {
         require(
             spec.disks.iter().map(|disk| disk.size).eq(sizes),
             "its images do not match its disks' sizes",
+        )?;
+        require(
+            spec.disks.iter().all(|disk| disk.size <= DISK_BYTES_MAX),
+            "it has a disk over 64 TiB; split it",
+        )?;
+        let mut files = spec.blobs().chain(self.disks.iter().filter_map(|image| image.profile));
+        require(
+            files.all(|root| root.size <= FILE_BYTES_MAX),
+            "it has a kernel, initrd or file over 1 GiB; put it on a disk",
         )?;
         let is_disk = |name: &Name| spec.disks.iter().any(|disk| disk.name == *name);
         require(

@@ -10,7 +10,7 @@ use utoipa_axum::routes;
 use super::Api;
 use super::auth::{Caller, Scope};
 use super::extract::{Json, Path, Reply, reply};
-use crate::{Code, Role, wire};
+use crate::{Code, Role};
 
 pub fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new().routes(routes!(change))
@@ -27,7 +27,7 @@ async fn change(
     Json(request): Json<ChangeRequest>,
 ) -> Reply<Changed> {
     let project = caller.project(Role::Operator)?;
-    if matches!(request.change, Change::ResizeDisk { size, .. } if size > wire::DISK_BYTES_MAX) {
+    if matches!(request.change, Change::ResizeDisk { size, .. } if size > flock::DISK_BYTES_MAX) {
         return Err(Code::Invalid.because("a disk holds at most 64 TiB; add another"));
     }
     reply(api.flocks.change(&project, &flock, request).await)

@@ -37,7 +37,9 @@ async fn a_quota_holds_on_every_path_within_a_site() -> Result<()> {
     refused(lab, "vm set east:shop vm --memory 2GiB", "memory").await?;
     refused(lab, "disk resize east:shop vm d0 3MiB", "disk size").await?;
     refused(lab, "disk add east:shop vm d1 --size 2MiB", "disk size").await?;
-    refused(lab, format!("disk resize {clone} vm d0 3MiB"), "").await?;
+    for change in ["resize FLOCK vm d0 3MiB", "add FLOCK vm d1 --size 2MiB"] {
+        refused(lab, format!("disk {}", change.replace("FLOCK", &clone)), "disk size").await?;
+    }
     run(lab, "disk resize east:shop vm d0 2MiB").await?;
 
     run(lab, "snapshot east:shop@grown").await?;
