@@ -5,15 +5,14 @@
 #   bench/busy.sh target/release/examples/busy 'CASE...' FLOCKSHIFT...
 #
 # A `launch` or `complete` is seconds from the request. `stored` is for each copy, before any collection.
+# CHECKED=8TiB reads back every byte of the largest cases too, which takes about an hour of one core.
 set -euo pipefail
 busy=$1 cases=$2
 shift 2
 
 declare -A options=(
-    [idle]='--size 100GiB --snapshots 2'
-    [snapshot]='--size 100GiB --rate 100 --snapshots 3 --gap 17'
-    [busier]='--size 32GiB --vms 60 --rate 500 --snapshots 2 --gap 4'
-    [move]='--size 100GiB --rate 100 --gap 48'
+    [large]='--size 100GiB --idle --rate 100 --snapshots 3 --gap 12'
+    [busier]='--size 100GiB --vms 60 --rate 500 --snapshots 2 --gap 4'
     [scattered]='--size 16GiB --vms 20 --change 0.001'
     [runs]='--size 16GiB --vms 20 --change 0.001 --run 256'
     [stored]='--size 16GiB --vms 1 --change 0.04'
@@ -23,6 +22,6 @@ declare -A options=(
 for name in $cases; do
     read -ra words <<< "${options[$name]}"
     for flockshift in "$@"; do
-        echo "$name $flockshift: $("$busy" "$flockshift" "${words[@]}" 2>&1 | tail -n 1)"
+        echo "$name $flockshift: $("$busy" "$flockshift" "${words[@]}" --checked "${CHECKED:-512GiB}" 2>&1 | tail -n 1)"
     done
 done

@@ -1,6 +1,7 @@
 //! Snapshots and repeat moves of old flocks that are being written, on a local cluster of any build.
 //! `bench/busy.sh` has the usual settings.
 
+mod counts;
 mod disk;
 
 use std::path::PathBuf;
@@ -21,10 +22,9 @@ use tokio::net::UnixListener;
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
+use self::counts::Counts;
 use self::disk::{BLOCK, Base, Model};
 
-/// Beyond this much in all, only the written blocks and their neighbours are checked.
-const CHECKED_BYTES_MAX: u64 = 256 << 30;
 const BOOT_READS: u64 = 20;
 
 #[derive(Parser)]
@@ -54,6 +54,15 @@ struct Options {
     /// Seconds of writing before each snapshot, and before the moves
     #[arg(long, default_value_t = 0)]
     gap: u64,
+    /// First time a snapshot and a move of one more flock, which is not written
+    #[arg(long)]
+    idle: bool,
+    /// Beyond this much in all, only the written blocks and their neighbours are checked
+    #[arg(long, default_value = "256GiB")]
+    checked: ByteSize,
+    /// Say when the moves begin and end, for a profiler, and list what every counter rose by
+    #[arg(long)]
+    verbose: bool,
 }
 
 struct Flock {
@@ -165,18 +174,14 @@ async fn clone(lab: &Lab, original: &Flock, number: u64) -> anyhow::Result<Flock
     Ok(flock)
 }
 
-/// Of every node at both sites.
-fn processor_seconds(lab: &Lab) -> f64 {
-    let ticks = |pid| {
-        let stat = std::fs::read_to_string(format!("/proc/{pid}/stat")).ok()?;
-        let fields = stat.rsplit_once(')')?.1.split_whitespace().skip(11).take(2);
-        fields.map(|field| field.parse::<f64>().ok()).sum::<Option<f64>>()
-    };
-    lab.plan().nodes().iter().filter_map(|node| ticks(node.pid?)).sum::<f64>() / 100.0
-}
-
 async fn stored_bytes(lab: &Lab) -> anyhow::Result<f64> {
     lab.json(&["status", "east"]).await?["stored_bytes"].as_f64().context("no stored_bytes")
+}
+
+async fn time_snapshot(lab: &Lab, flock: &str) -> anyhow::Result<f64> {
+    let began = Instant::now();
+    lab.json(&["snapshot", flock]).await?;
+    Ok(began.elapsed().as_secs_f64())
 }
 
 /// Seconds from `began` until a flock is launched and has booted, and of its outage.
@@ -207,9 +212,17 @@ async fn main() -> anyhow::Result<()> {
     let original = &original(lab, options).await?;
     let clones = stream::iter(0..options.flocks).map(|number| clone(lab, original, number));
     let mut flocks: Vec<_> = clones.buffered(8).try_collect().await?;
+    if options.idle {
+        let (mut idle, now) =
+            (clone(lab, original, options.flocks).await?, CancellationToken::new());
+        let snapshot = time_snapshot(lab, &idle.at("east")).await?;
+        now.cancel();
+        let [launch, ..] = move_one(lab, &mut idle, 0.0, &now).await?;
+        print!("idle: snapshot {snapshot:.2}, launch {launch:.2} s; ");
+    }
     let names = Vec::from_iter(flocks.iter().map(|flock| flock.at("east")));
 
-    let (stored_before, spent_before) = (stored_bytes(lab).await?, processor_seconds(lab));
+    let (stored_before, morning) = (stored_bytes(lab).await?, Counts::read(lab).await?);
     let changes = flocks.iter_mut().map(|flock| flock.change(options.change, options.run));
     stream::iter(changes).buffer_unordered(8).try_collect::<()>().await?;
     let (go, gap) = (&CancellationToken::new(), Duration::from_secs(options.gap));
@@ -217,23 +230,31 @@ async fn main() -> anyhow::Result<()> {
         let mut snapshots = Vec::new();
         for _ in 0..options.snapshots {
             tokio::time::sleep(gap).await;
-            let began = Instant::now();
-            lab.json(&["snapshot", &names[0]]).await?;
-            snapshots.push(began.elapsed().as_secs_f64());
+            snapshots.push(time_snapshot(lab, &names[0]).await?);
         }
         tokio::time::sleep(gap).await;
-        let before = (snapshots, lab.link_bytes().await?, processor_seconds(lab), Instant::now());
+        if options.verbose {
+            eprintln!("moving");
+        }
+        let before = (snapshots, lab.link_bytes().await?, Counts::read(lab).await?, Instant::now());
         go.cancel();
         Ok(before)
     };
     let moves = try_join_all(flocks.iter_mut().map(|flock| move_one(lab, flock, options.rate, go)));
-    let ((snapshots, link_before, spent_by_day, began), moved) = tokio::try_join!(evening, moves)?;
-    let (seconds, spent) = (began.elapsed().as_secs_f64(), processor_seconds(lab) - spent_by_day);
+    let ((snapshots, link_before, dusk, began), moved) = tokio::try_join!(evening, moves)?;
+    let (seconds, night) = (began.elapsed().as_secs_f64(), Counts::read(lab).await?.since(&dusk));
+    let day = dusk.since(&morning);
+    if options.verbose {
+        eprintln!("moved");
+        for (part, counts) in [("day", &day), ("night", &night)] {
+            counts.0.iter().for_each(|(name, rise)| eprintln!("{part} {name} {rise:.1}"));
+        }
+    }
     let link_bytes = (lab.link_bytes().await? - link_before) as f64;
     let stored = stored_bytes(lab).await? - stored_before;
 
     lab.cut().await?;
-    let whole = options.flocks * options.vms * options.size.0 <= CHECKED_BYTES_MAX;
+    let whole = options.flocks * options.vms * options.size.0 <= options.checked.0;
     for flock in &mut flocks {
         flock
             .each(|model, disk| async move { model.check_all(&disk, whole).await.map(|()| model) })
@@ -244,13 +265,18 @@ async fn main() -> anyhow::Result<()> {
     let worst = |column: usize| moved.iter().map(|row| row[column]).fold(0.0, f64::max);
     println!(
         "snapshots {snapshots:.2?} s; worst launch {:.2}, running {:.2}, outage {:.2}, complete {seconds:.2} s; \
-         {:.0} flocks an hour; processor {:.0} s writing, {spent:.1} s moving; written {:.0} MB; \
+         {:.0} flocks an hour; processor {:.0} s writing, {:.1} s moving; \
+         the moves made {:.0} reads of {:.0} MB and {:.0} calls; written {:.0} MB; \
          over its compressed size: stored {:.2}, link {:.3}; checked {}",
         worst(0),
         worst(1),
         worst(2),
         options.flocks as f64 * 3600.0 / seconds,
-        spent_by_day - spent_before,
+        day.of("processor_seconds"),
+        night.of("processor_seconds"),
+        night.of("site_served_chunks_total"),
+        night.of("site_served_bytes_total") / 1e6,
+        night.of("rpc_requests_total"),
         written / 1e6,
         stored / 3.0 / (written / 2.0),
         link_bytes / (written / 2.0),
