@@ -11,13 +11,13 @@ busy=$1 cases=$2
 shift 2
 
 declare -A options=(
-    [large]='--size 100GiB --idle --rate 100 --snapshots 3 --gap 12'
-    [busier]='--size 100GiB --vms 60 --rate 500 --snapshots 2 --gap 4'
+    [large]='--size 100GiB --idle --rate 100 --snapshots 3 --gap 10'
+    [busier]='--size 100GiB --vms 60 --rate 500 --snapshots 2 --gap 4 --stay'
     [scattered]='--size 16GiB --vms 20 --change 0.001'
     [runs]='--size 16GiB --vms 20 --change 0.001 --run 256'
     [stored]='--size 16GiB --vms 1 --change 0.04'
-    [stored-old]='--size 4GiB --vms 1 --age 30 --change 0.1'
-    [night]='--size 1GiB --flocks 20 --vms 3 --age 20 --change 0.01 --rate 50 --gap 5'
+    [stored-old]='--size 2GiB --vms 1 --age 30 --change 0.1'
+    [night]='--size 512MiB --flocks 20 --vms 3 --age 20 --change 0.02 --rate 50 --gap 5'
 )
 for name in $cases; do
     read -ra words <<< "${options[$name]}"

@@ -18,6 +18,7 @@ import sys
 import tempfile
 import threading
 import time
+import urllib.request
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
@@ -71,6 +72,11 @@ def nodes(site, role):
 def megabytes(node, field):
     status = Path(f"/proc/{node['pid']}/status").read_text()
     return int(status.split(f"{field}:")[1].split()[0]) // 1000
+
+
+def leader_changes(voters):
+    pages = (urllib.request.urlopen(f"http://{node['metrics']}/metrics").read().decode() for node in voters)
+    return max(int(page.split("\nflockshift_catalog_leader_changes_total ")[1].split()[0]) for page in pages)
 
 
 def cpu_seconds():
@@ -209,11 +215,13 @@ async def year():
         """Runs a command while another client writes to the catalog."""
         for node in voters:
             Path(f"/proc/{node['pid']}/clear_refs").write_text("5")
+        changes = leader_changes(voters)
         command = threading.Thread(target=lambda: figures.update({f"{name}_s": timed(line)}))
         command.start()
         writes = []
         while command.is_alive():
             writes.append(timed(f"job limits east --moves {30 + len(writes) % 2}"))
+        figures[f"{name}_elections"] = leader_changes(voters) - changes
         figures[f"{name}_peak_mb"] = [megabytes(node, "VmHWM") for node in voters]
         figures[f"{name}_write_s"] = {"median": statistics.median(writes), "worst": max(writes)}
         print(figures, file=sys.stderr)

@@ -57,6 +57,9 @@ struct Options {
     /// First time a snapshot and a move of one more flock, which is not written
     #[arg(long)]
     idle: bool,
+    /// Make no move, and check the disks where they are
+    #[arg(long)]
+    stay: bool,
     /// Beyond this much in all, only the written blocks and their neighbours are checked
     #[arg(long, default_value = "256GiB")]
     checked: ByteSize,
@@ -240,7 +243,10 @@ async fn main() -> anyhow::Result<()> {
         go.cancel();
         Ok(before)
     };
-    let moves = try_join_all(flocks.iter_mut().map(|flock| move_one(lab, flock, options.rate, go)));
+    let moves = try_join_all(flocks.iter_mut().map(async |flock| match options.stay {
+        true => flock.keep_writing(options.rate, go).await.map(|()| [0.0; 3]),
+        false => move_one(lab, flock, options.rate, go).await,
+    }));
     let ((snapshots, link_before, dusk, began), moved) = tokio::try_join!(evening, moves)?;
     let (seconds, night) = (began.elapsed().as_secs_f64(), Counts::read(lab).await?.since(&dusk));
     let day = dusk.since(&morning);
