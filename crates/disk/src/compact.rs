@@ -6,15 +6,13 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use std::time::Duration;
 
 use bytes::Bytes;
-use format::{BLOCK_BYTES, Extent, Leaf, SPAN_BLOCKS};
+use format::{BLOCK_BYTES, Extent, Leaf};
 use tokio::time::timeout;
 
 use crate::cache::Reader;
 use crate::draft::join;
 
 const READ_TIMEOUT: Duration = Duration::from_secs(1);
-/// Freshly cut, a span has about 128 extents and never more than 512.
-const EXTENTS_MAX: usize = SPAN_BLOCKS * 5 / 8;
 
 /// One fold's allowance.
 pub(crate) struct Compaction {
@@ -66,14 +64,11 @@ impl Compaction {
     }
 }
 
-/// The extents of chunks that are at least half dead, or all of a span that is in too many pieces.
+/// The extents of chunks that are at least half dead.
 ///
 /// A clone may share the old chunk with its base, and then nothing is freed. Waiting for half
 /// means that it never copies more of a chunk than its guest has overwritten.
 fn worth_recutting(leaf: &Leaf) -> Vec<Extent> {
-    if leaf.extents.len() > EXTENTS_MAX {
-        return leaf.extents.clone();
-    }
     let slices = || leaf.extents.iter().filter(|extent| extent.blocks < extent.chunk_blocks);
     let mut live_blocks: HashMap<_, usize> = HashMap::new();
     for slice in slices() {

@@ -3,6 +3,7 @@
 use std::sync::Arc;
 
 use format::Root;
+use futures::FutureExt;
 use serde::{Deserialize, Serialize};
 use site::Hold;
 
@@ -64,7 +65,11 @@ impl Cut {
     pub async fn root(self, hold: &Hold) -> Result<CutRoot, DiskError> {
         let folded = self.disk.fold(Goal::Cut { position: self.position, hold }).await?;
         let (profile, attachment) = (folded.record.profile, folded.record.attachment);
-        Ok(CutRoot { root: folded.root, profile, attachment })
+        let disk = self.disk.clone();
+        // Folds go on while the rest waits for the link.
+        drop(self);
+        let root = disk.put_back(folded.root, &folded.left_out, hold).boxed().await?;
+        Ok(CutRoot { root, profile, attachment })
     }
 }
 

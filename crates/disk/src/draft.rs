@@ -152,6 +152,11 @@ impl Pending {
         join_all(tries).await.into_iter().flatten().collect()
     }
 
+    /// The writes to these bytes, which lie in a block that is written in part.
+    pub fn writes_to(&self, bytes: &Range<u64>) -> Vec<(Range<u64>, Part)> {
+        self.overlay.parts(bytes.clone())
+    }
+
     /// Leaves the block that these bytes lie in as it was.
     pub fn leave_out(&mut self, bytes: &Range<u64>) {
         self.written.remove(bytes.start / BLOCK..bytes.end.div_ceil(BLOCK));

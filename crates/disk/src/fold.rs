@@ -20,7 +20,7 @@ use crate::batches::Batches;
 use crate::cache::Reader;
 use crate::compact::Compaction;
 use crate::draft::{Draft, stopped};
-use crate::runs::{Effort, PATCHES_MAX, Run};
+use crate::runs::{Effort, PATCHES_MAX, Run, spans_to_sample};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 const SPAN: u64 = SPAN_BLOCKS as u64;
@@ -75,7 +75,7 @@ impl Fold<'_> {
             let new = kept.filter_map(|index| chunks.get(index.checked_sub(old)?).cloned());
             Ok::<_, DiskError>((root, Vec::from_iter(new)))
         };
-        let pushed = run.to_push(&patches, old);
+        let pushed = run.to_push(&patches, old, self.usual_extents(parent, &patches).await);
         let (root, new) = if patches.len() > PATCHES_MAX {
             attempt(self.reader, pushed).await?
         } else {
@@ -86,6 +86,14 @@ impl Fold<'_> {
         };
         self.sink.put(new).await?;
         Ok(root)
+    }
+
+    /// How many extents the leaves have that might be replaced. Zero if that makes no difference.
+    async fn usual_extents(&self, parent: Root, patches: &[PatchRef]) -> u64 {
+        let ranges = Vec::from_iter(spans_to_sample(patches).iter().map(first_byte));
+        let leaves = tree::stored_leaves(self.nearby, parent, &ranges).await.unwrap_or_default();
+        let extents: usize = leaves.iter().map(|(_, leaf)| leaf.extents.len()).sum();
+        extents.checked_div(leaves.len()).unwrap_or(0) as u64
     }
 
     /// `parent` with `pushed` applied to its leaves, oldest first, and with `patches` over them.
@@ -122,8 +130,7 @@ impl Fold<'_> {
                 |span: &u64| span * SPAN..parent.size.div_ceil(BLOCK).min((span + 1) * SPAN);
             let inheriting =
                 spans.iter().filter(|span| covered.gaps(&blocks(span)).next().is_some());
-            let ranges: Vec<Range<u64>> =
-                inheriting.map(|span| span * SPAN_BYTES..span * SPAN_BYTES + 1).collect();
+            let ranges = Vec::from_iter(inheriting.map(first_byte));
             let mut leaves =
                 BTreeMap::from_iter(tree::stored_leaves(reader, parent, &ranges).await?);
             for span in spans {
@@ -148,6 +155,10 @@ impl Fold<'_> {
         Ok(tree::repatch(reader, &**self.sink, parent, changed.into_iter().collect(), patches)
             .await?)
     }
+}
+
+fn first_byte(span: &u64) -> Range<u64> {
+    span * SPAN_BYTES..span * SPAN_BYTES + 1
 }
 
 /// Adds the leaves' pages to `chunks`, and returns their entries for the branches above.

@@ -13,6 +13,7 @@ mod batches;
 mod boot;
 mod borrow;
 mod cache;
+mod carry;
 mod compact;
 mod cut;
 mod disks;

@@ -33,7 +33,7 @@ const UNFOLDED_BYTES_MAX: usize = 64 << 20;
 /// Longer writes are split, so that no one entry can exceed the budget or a frame.
 const ENTRY_BYTES_MAX: usize = 1 << 20;
 /// What an entry costs in memory beyond its data.
-const ENTRY_OVERHEAD_BYTES: usize = 256;
+pub(crate) const ENTRY_OVERHEAD_BYTES: usize = 256;
 const SLOW_READ: Duration = Duration::from_secs(1);
 const SECTOR_BYTES: u64 = 512;
 

@@ -6,11 +6,15 @@
 
 use std::cmp::Reverse;
 
-use format::{Patch, PatchRef};
+use format::{Patch, PatchRef, SPAN_BLOCKS};
 use rangemap::RangeSet;
 
-/// A leaf is replaced for this many changed blocks, which then pay about 300 bytes each for it.
+/// A fresh leaf is replaced for this many changed blocks, which then pay about 300 bytes each for it.
 const RIPE_BLOCKS: u64 = 16;
+/// An old one is several times as long, and waits for one changed block for each this many extents.
+const EXTENTS_PER_RIPE_BLOCK: u64 = 12;
+/// How many leaves are read to learn how long a disk's are.
+const SAMPLED_LEAVES: usize = 4;
 /// A run this short costs less to rewrite than the top page that lists it.
 const SHORT_RUN_CHANGES: u64 = 256;
 /// A compressed block weighs about as much as this many changes.
@@ -71,7 +75,9 @@ impl Run {
     }
 
     /// The indexes of the patches to push down, ascending. The first `old` are not this run's.
-    pub fn to_push(&self, patches: &[PatchRef], old: usize) -> Vec<usize> {
+    /// A usual leaf beneath them has `extents`.
+    pub fn to_push(&self, patches: &[PatchRef], old: usize, extents: u64) -> Vec<usize> {
+        let ripe_blocks = RIPE_BLOCKS.max(extents / EXTENTS_PER_RIPE_BLOCK);
         let (mut leaves_left, first, patches_max) = match self.effort {
             Effort::Full => (512 + self.new_blocks / 8, 0, PATCHES_WANTED),
             _ => (64 + self.new_blocks / 256, old, PATCHES_MAX),
@@ -79,7 +85,7 @@ impl Run {
         let mut chosen = Vec::new();
         for index in lowest(patches, &[]) {
             let PatchRef { blocks, leaves, .. } = patches[index];
-            let is_ripe = index >= first && blocks >= RIPE_BLOCKS * u64::from(leaves);
+            let is_ripe = index >= first && blocks >= ripe_blocks * u64::from(leaves);
             if let Some(left) = leaves_left.checked_sub(leaves.into()).filter(|_| is_ripe) {
                 leaves_left = left;
                 chosen.push(index);
@@ -96,6 +102,15 @@ impl Run {
         chosen.sort_unstable();
         chosen
     }
+}
+
+/// A few spans beneath patches that are ripe or not by how long their leaves are.
+pub(crate) fn spans_to_sample(patches: &[PatchRef]) -> Vec<u64> {
+    let doubtful = RIPE_BLOCKS..SPAN_BLOCKS as u64 / EXTENTS_PER_RIPE_BLOCK;
+    let lowest = lowest(patches, &[]).into_iter().map(|index| &patches[index]);
+    let doubted =
+        lowest.filter(|patch| doubtful.contains(&(patch.blocks / u64::from(patch.leaves.max(1)))));
+    doubted.take(SAMPLED_LEAVES).map(|patch| patch.spans().start).collect()
 }
 
 /// The patches that lie over no other, apart from those `gone`, densest first. Only they can be

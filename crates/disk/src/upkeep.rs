@@ -3,7 +3,6 @@
 use std::sync::Arc;
 use std::time::Duration;
 
-use bytes::Bytes;
 use catalog::Txn;
 use format::Root;
 use futures::FutureExt;
@@ -13,25 +12,21 @@ use tokio::time::{Instant, sleep_until};
 
 use crate::DiskError;
 use crate::disks::Need;
-use crate::draft::{Draft, Pending};
+use crate::draft::Draft;
 use crate::entry::Entry;
 use crate::error::Backoff;
 use crate::fold::Fold;
-use crate::journal::Durability;
 use crate::live::{Attached, State};
-use crate::overlay::Part;
 use crate::record::{DiskRecord, Kept, close_fold_hold, open_fold_hold};
 use crate::runs::Effort;
 
 /// A fold starts at this much, which is then about the most that a cut has left to store.
-const FOLD_BYTES: u64 = 16 << 20;
+pub(crate) const FOLD_BYTES: u64 = 16 << 20;
 /// It also starts at this age, which frees an idle disk's memory. Each costs two catalog writes.
 const FOLD_AGE: Duration = Duration::from_secs(30);
 /// Each separate write takes a chunk, so this many are drafted ahead of the fold. That needs no
 /// catalog write of its own, and leaves a cut little to do.
 const DRAFT_STRETCHES: usize = 128;
-/// The most blocks that a fold carries over. Each is at most eight writes.
-const CARRIED_BLOCKS_MAX: usize = 2048;
 
 #[derive(Clone, Copy)]
 pub(crate) enum Goal<'a> {
@@ -44,6 +39,8 @@ pub(crate) enum Goal<'a> {
 pub(crate) struct Folded {
     /// The disk at the goal's position, which the record's root may stop short of.
     pub root: Root,
+    /// The writes before that position that `root` lacks. See [`crate::carry`].
+    pub left_out: Vec<Arc<Entry>>,
     pub record: DiskRecord,
 }
 
@@ -96,6 +93,7 @@ struct Outcome {
     /// False when an earlier cut still needs the parent.
     advances: bool,
     root: Root,
+    left_out: Vec<Arc<Entry>>,
     profile: Option<(Root, Vec<u64>)>,
     hold: Option<Hold>,
 }
@@ -219,7 +217,7 @@ impl Attached {
             let mut state = self.state.lock();
             state.folded_in_haste =
                 if in_background { 0 } else { state.folded_in_haste + folded_bytes };
-            Ok(Folded { root: outcome.root, record })
+            Ok(Folded { root: outcome.root, left_out: outcome.left_out, record })
         };
         let folded = self.unless_ended(turn.boxed()).await;
         if let Err(DiskError::Fenced(_)) = folded {
@@ -285,6 +283,7 @@ impl Attached {
             position,
             advances,
             root: draft.parent,
+            left_out: Vec::new(),
             profile: None,
             hold,
         };
@@ -300,10 +299,20 @@ impl Attached {
         };
         let sink = &self.shared.sink(hold, effort != Effort::Full);
         let mut pending = draft.pending(&self.entries_before(position))?;
-        if matches!(goal, Goal::Background | Goal::Checkpoint) && arriving.is_some() {
-            self.carry_over(&mut pending).await?;
+        if arriving.is_some() {
+            outcome.left_out = self.carry_over(goal, &mut pending).await?;
         }
-        let draft = draft.extend(reader, sink, pending).await?;
+        let extend = draft.extend(reader, sink, pending);
+        let draft = if effort == Effort::Full && arriving.is_some() {
+            // It may be waiting for blocks that a cut can do without.
+            let Some(extended) = self.folding.unless_in_the_way(extend).await else {
+                *left = Some(Begun { hold: outcome.hold, parent_position, draft });
+                return Ok(None);
+            };
+            extended?
+        } else {
+            extend.await?
+        };
         let fold = Fold { reader, nearby, sink, effort, catalog: self.shared.site.catalog() };
         outcome.root = if effort == Effort::Full {
             sink.finish().await?;
@@ -321,38 +330,6 @@ impl Attached {
         }
         sink.finish().await?;
         Ok(Some(outcome))
-    }
-
-    /// Keeps a fold, and so in the end the guest's writes, from waiting for the link. Writes to part
-    /// of a block that has not arrived are journalled again, for a later fold. Every later cut has them.
-    async fn carry_over(&self, pending: &mut Pending) -> Result<(), DiskError> {
-        let blocks = pending.unreadable(&self.shared.reader(None, Need::Ahead)).await;
-        let end = {
-            let mut state = self.state.lock();
-            let is_needed_now = !state.cuts.is_empty() || state.detaching;
-            if blocks.is_empty() || blocks.len() > CARRIED_BLOCKS_MAX || is_needed_now {
-                return Ok(());
-            }
-            let parts = blocks.iter().flat_map(|block| state.overlay.parts(block.clone()));
-            for (range, part) in Vec::from_iter(parts) {
-                let data = match part {
-                    Part::Written(bytes) => Some(Bytes::copy_from_slice(&bytes)),
-                    Part::Zeroed => None,
-                    Part::Inherited => continue,
-                };
-                let entry = Entry { position: state.end, range, data, _budget: None };
-                self.append(&mut state, Arc::new(entry));
-            }
-            state.end
-        };
-        blocks.iter().for_each(|block| pending.leave_out(block));
-        let (reader, root) = self.ahead();
-        tokio::spawn(self.ended.clone().run_until_cancelled_owned(async move {
-            let extents = tree::extents(&reader, root, &blocks).await?;
-            reader.warm(&Vec::from_iter(extents.iter().map(|extent| extent.chunk))).await
-        }));
-        // The commit lets go of the first copies, which may have been flushed.
-        self.journal.reach(end, Durability::Synced).await
     }
 
     async fn commit(

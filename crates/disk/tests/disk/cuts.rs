@@ -4,10 +4,9 @@ use std::time::Duration;
 
 use disk::{DiskError, testing};
 use format::Root;
-use rand::seq::SliceRandom;
 use site::{HoldRecord, Pin, Site};
 
-use crate::{MIB, assert_same, eventually, holders, noise, read_all, seeded};
+use crate::{MIB, assert_same, eventually, holders, noise, read_all};
 
 async fn pinned(site: &Site, root: Root) -> bool {
     let pins = site.catalog().list::<Pin>("").await.unwrap();
@@ -92,18 +91,12 @@ async fn a_guest_that_never_pauses_is_folded_or_made_to_wait() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_small_write_stores_one_block_and_a_riddled_span_is_cut_afresh() {
+async fn a_small_write_stores_one_block() {
     let cluster = testing::cluster(3).await;
-    let (site, mut model) = (cluster.site(), noise(1, 8 * MIB).to_vec());
-    let parent = testing::create(&site, "d", model.clone()).await;
+    let site = cluster.site();
+    let parent = testing::create(&site, "d", noise(1, 8 * MIB)).await;
     let disk = testing::host(&cluster, "host").attach("d").await.unwrap();
-    let mut write = async |offset: usize, length| {
-        let data = noise(offset as u64, length);
-        model[offset..offset + length].copy_from_slice(&data);
-        disk.write(offset as u64, data, false).await.unwrap();
-    };
-
-    write(MIB + 100, 512).await;
+    disk.write((1 << 20) + 100, noise(2, 512), false).await.unwrap();
     let old = extents(&site, parent).await;
     let mut new = extents(&site, disk.checkpoint().await.unwrap().root).await;
     new.retain(|extent| !old.iter().any(|old| old.chunk == extent.chunk));
@@ -111,16 +104,4 @@ async fn a_small_write_stores_one_block_and_a_riddled_span_is_cut_afresh() {
         new.iter().map(|new| (new.offset, new.length)).collect::<Vec<_>>(),
         [(1 << 20, 4096)]
     );
-
-    let mut blocks: Vec<usize> = (0..1024).step_by(2).collect();
-    blocks.shuffle(&mut seeded(2));
-    for block in blocks {
-        write(block * 4096, 4096).await;
-    }
-    // Enough to start a fold in the background, the only kind that tidies.
-    for _ in 0..4 {
-        write(4 * MIB, 4 * MIB).await;
-    }
-    let afresh = tree::write_blob(&tree::Memory::default(), model.into()).await.unwrap();
-    eventually("a tidy map", async || testing::state(&site, "d").await.root == afresh).await;
 }

@@ -53,3 +53,24 @@ async fn an_old_disk_names_few_dead_blocks() {
     let named: usize = chunks.values().sum();
     assert!(named <= BLOCKS * 5 / 4, "its chunks hold {named} blocks");
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_leaf_in_many_pieces_waits_for_more_changes_and_is_not_cut_afresh() {
+    let cluster = testing::cluster(3).await;
+    let site = cluster.site();
+    testing::create(&site, "d", noise(1, 8 * MIB)).await;
+    let disk = testing::host(&cluster, "host").attach("d").await.unwrap();
+    let hold = site.open_hold("snapshot", "snapshot").await.unwrap();
+    let every = async |step: usize, first: u64| {
+        for block in (first..1024).step_by(step) {
+            disk.write(block * 4096, noise(block + step as u64 * 1024, 4096), false).await.unwrap();
+        }
+        let root = disk.hold_writes().release().root(&hold).await.unwrap().root;
+        let leaves = tree::stored_leaves(&site, root, std::slice::from_ref(&(0..1))).await.unwrap();
+        (leaves[0].1.extents.len(), tree::patch_refs(&site, root).await.unwrap().len())
+    };
+    let (extents, patches) = every(2, 0).await;
+    assert_eq!((extents, patches), (1024, 0));
+    assert_eq!(every(32, 1).await, (1024, 1));
+    assert_eq!(every(8, 3).await, (1024, 0));
+}

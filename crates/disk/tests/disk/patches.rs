@@ -198,3 +198,42 @@ async fn writes_to_part_of_a_block_that_has_not_arrived_hold_up_no_others() {
         "the disk after a crash",
     );
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_cut_that_waits_for_the_rest_of_many_blocks_holds_up_no_write() {
+    let Pair { east, west, wire } = pair().await;
+    let mut model = noise(1, 48 * MIB).to_vec();
+    let root = testing::create(&east.site(), "d", model.clone()).await;
+    let (site, transfer) = (&west.site(), &west.transfer_from(&east, "job").await);
+    let create =
+        |tx| async move { disk::create(&tx, "d", root, None, Some(transfer.clone())).await };
+    site.catalog().transact(create).await.unwrap();
+    let host = Disks::new(site.clone(), west.link(), "host".parse().unwrap(), 256 << 20);
+    let disk = host.attach("d").await.unwrap();
+    disk.read(0, 512).await.unwrap();
+    eventually("the top page", async || tree::patch_refs(site, root).await.is_ok()).await;
+    let write = async |model: &mut [u8], offset: usize, data: Bytes| {
+        model[offset..][..data.len()].copy_from_slice(&data);
+        timeout(PATIENCE, disk.write(offset as u64, data, false)).await.unwrap().unwrap();
+    };
+
+    wire.cut();
+    for block in 0..3000 {
+        write(&mut model, 32 * MIB + block * 4096 + 512, noise(block as u64, 512)).await;
+    }
+    let hold = site.open_hold("snapshot", "snapshot").await.unwrap();
+    let (cut, at_cut) = (disk.hold_writes().release(), model.clone());
+    write(&mut model, 32 * MIB + 512, noise(3, 1024)).await;
+    let writes = async {
+        // Twice what a disk may leave unfolded.
+        for round in 0..128 {
+            write(&mut model, (8 + round % 3) * MIB, noise(round as u64, MIB)).await;
+        }
+        wire.heal();
+    };
+    let (cut, ()) = tokio::join!(cut.root(&hold), writes);
+    let arriving = west.link().source(transfer, link::Class::Demand);
+    assert_same(&tree::read_blob(&arriving, cut.unwrap().root).await.unwrap(), &at_cut, "the cut");
+    drop(disk);
+    assert_same(&read_all(&host.attach("d").await.unwrap()).await, &model, "the disk");
+}
