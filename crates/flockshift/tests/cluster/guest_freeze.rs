@@ -102,14 +102,16 @@ async fn a_guest_thaws_though_whoever_froze_it_hangs_or_crashes() -> Result<()> 
     })
     .await?;
     let becomes = async |wanted: &str| {
-        let is_so = async || Ok(ensure!(freeze_status(launch).await? == wanted));
+        let is_so = async || {
+            ensure!(freeze_status(launch).await? == wanted);
+            Ok(())
+        };
         until(wanted, PATIENCE, is_so).await
     };
 
     for victim in ["east-1", "east-host-1"] {
         let mut snapshot = lab.command(&["snapshot", "east:tiny@never"]).spawn()?;
-        until("the request", PATIENCE, async || Ok(ensure!(launch.join("frozen").exists())))
-            .await?;
+        until("the request", PATIENCE, async || Ok(launch.join("frozen").metadata()?)).await?;
         becomes("frozen").await?;
         if victim == "east-1" {
             lab.pause(victim)?;
