@@ -229,6 +229,7 @@ impl Vm {
             spec.firmware_vars.iter().all(is_disk),
             "its firmware variables are not among its disks",
         )?;
+        require(spec.added_disks.iter().all(is_disk), "its added disks are not among its disks")?;
         require(
             spec.kernel.is_some() || (spec.initrd.is_none() && spec.cmdline.is_none()),
             "`initrd` and `cmdline` need a `kernel`",
@@ -266,10 +267,11 @@ fn unrunnable(spec: &VmSpec) -> Option<String> {
     } else if spec.cmdline.as_ref().is_some_and(|line| line.len() > CMDLINE_BYTES_MAX) {
         Some(format!("Linux takes a `cmdline` of {CMDLINE_BYTES_MAX} bytes at most"))
     } else if let Some(serial) =
-        repeated(disks().map(|disk| &disk.name[..disk.name.len().min(SERIAL_BYTES)]))
+        repeated(disks().map(|disk| &disk.name.as_bytes()[..disk.name.len().min(SERIAL_BYTES)]))
     {
+        let serial = String::from_utf8_lossy(serial);
         Some(format!(
-            "two disks would both have the serial number {serial}; make their first {SERIAL_BYTES} characters differ"
+            "two disks would both have the serial number {serial}; make their first {SERIAL_BYTES} bytes differ"
         ))
     } else {
         disks()
@@ -328,8 +330,10 @@ mod tests {
                 .contains("PCI")
         );
         let alike = |db: &mut VmSpec| {
-            let disk =
-                |last| host::DiskSpec { name: name(&format!("{}{last}", "d".repeat(20))), size: 0 };
+            let disk = |last| host::DiskSpec {
+                name: name(&format!("{}{last}", "费".repeat(7))),
+                size: 0,
+            };
             db.disks = vec![disk(1), disk(2)];
         };
         assert!(fault(alike).contains("serial number"));

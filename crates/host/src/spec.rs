@@ -36,7 +36,7 @@ pub struct VmSpec {
     /// How many of its other disks were removed. Their PCI slots stay empty, since a guest names its
     /// network cards by the slots that follow.
     #[serde(default, skip_serializing_if = "is_zero")]
-    pub empty_slots: usize,
+    pub empty_slots: u8,
     #[serde(default)]
     pub nics: Vec<Nic>,
     /// Small files that travel with the VM and are never interpreted, by file name.
@@ -89,7 +89,7 @@ impl VmSpec {
     /// How many slots of the root bus are for disks.
     pub fn disk_slots(&self) -> usize {
         let elsewhere = self.added_disks.len() + self.firmware_vars.iter().len();
-        self.disks.len().saturating_sub(elsewhere).saturating_add(self.empty_slots)
+        self.disks.len().saturating_sub(elsewhere) + usize::from(self.empty_slots)
     }
 
     /// The blobs that QEMU needs whole before it can start.

@@ -10,6 +10,7 @@ use utoipa::ToSchema;
 use super::edit::Edit;
 use crate::flocks::{Once, names};
 use crate::records::{Flock, Key, Rescue, random_id};
+use crate::transfer::releases;
 use crate::{Description, Error, Flocks, Result, StopRequest};
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
@@ -67,6 +68,7 @@ impl Flocks {
     ) -> Result<Changed> {
         let (key, change) = (&Key::new(project, flock), &request.change);
         let once = &Once::new("change", key, &request, request.request_id.as_ref())?;
+        releases::require_changeable(self)?;
         let cut = match change {
             Change::RestoreVms { snapshot, vms } => {
                 self.cut_first(key, once, snapshot, vms).await?

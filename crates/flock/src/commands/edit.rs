@@ -116,7 +116,9 @@ impl Edit {
         let spec = self.spec(vm)?;
         spec.disks.retain(|known| known.name != *disk);
         spec.large_sectors.remove(disk);
-        spec.empty_slots += usize::from(!spec.added_disks.remove(disk));
+        if !spec.added_disks.remove(disk) {
+            spec.empty_slots = spec.empty_slots.saturating_add(1);
+        }
         Ok(())
     }
 

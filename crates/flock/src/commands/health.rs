@@ -49,8 +49,9 @@ impl Flocks {
             return Ok(());
         }
         for (path, flock) in self.catalog().list::<Flock>("").await? {
-            if let Some(disks) = flock.disks {
-                let (id, name) = (format!("{}/", disks.id), format!("{path}/"));
+            let Some(disks) = flock.disks else { continue };
+            for id in disks.later_ids.values().chain([&disks.id]) {
+                let (id, name) = (format!("{id}/"), format!("{path}/"));
                 problems.iter_mut().for_each(|problem| *problem = problem.replace(&id, &name));
             }
         }

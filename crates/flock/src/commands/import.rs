@@ -11,6 +11,7 @@ use super::lease::{Lease, Purpose, ended};
 use crate::flocks::{Once, optional_name};
 use crate::handover::Standing;
 use crate::records::{Flock, Key, Rescue, random_id};
+use crate::transfer::releases;
 use crate::{Addition, Committed, Description, Error, Flocks, ImportRequest, Result};
 
 /// How long a commit keeps collection from overtaking its hold.
@@ -258,7 +259,10 @@ impl Flocks {
             ))),
             (Some(flock), true) => {
                 flock.live()?;
-                if add { flock.require_staying() } else { flock.require_idle() }?;
+                match add {
+                    true => releases::require_changeable(self).and(flock.require_staying())?,
+                    false => flock.require_idle()?,
+                }
                 flock.require_whole()?;
                 snapshot.into_iter().try_for_each(|name| flock.require_free(name))?;
                 Ok(flock)

@@ -10,13 +10,24 @@ use rpc::{Call, Release};
 
 use crate::{Error, Flocks, Result};
 
-/// A node that is down counts too, since it may come back as it was.
 pub fn require_upgraded(flocks: &Flocks) -> Result<()> {
+    straggler(flocks).map_or(Ok(()), |who_runs| Err(behind(who_runs)))
+}
+
+/// Such a node would also forget which VMs are stopped and which disks were added, whenever it
+/// rewrote a flock's record.
+pub fn require_changeable(flocks: &Flocks) -> Result<()> {
+    let refusal = |who_runs| format!("{who_runs} an earlier release; upgrade or remove it first");
+    straggler(flocks).map_or(Ok(()), |who_runs| Err(Error::Conflict(refusal(who_runs))))
+}
+
+/// A node that is down counts too, since it may come back as it was.
+fn straggler(flocks: &Flocks) -> Option<String> {
     let members = flocks.members();
     let mut nodes = members.with_role(Role::Link).chain(members.with_role(Role::Host));
-    let Some(node) = nodes.find(|node| node.is_behind()) else { return Ok(()) };
+    let node = nodes.find(|node| node.is_behind())?;
     let state = if members.is_up(&node.name) { "runs" } else { "is down, and last ran" };
-    Err(behind(format!("node {} of site {} {state}", node.name, flocks.name)))
+    Some(format!("node {} of site {} {state}", node.name, flocks.name))
 }
 
 /// For an offer from the site `from`, whose link node checked nothing if it is of 0.5.0.

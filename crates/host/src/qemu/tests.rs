@@ -80,3 +80,34 @@ async fn a_guest_pauses_on_a_disk_error_and_goes_on_when_it_clears() {
     kill(&dir).await;
     assert_eq!(story, Ok((Phase::Stalled, Phase::Running)));
 }
+
+#[test]
+fn a_network_card_keeps_its_slot_as_disks_come_and_go() {
+    let disk = |name: &str| DiskSpec { name: name.parse().unwrap(), size: 0 };
+    let card = |spec: &VmSpec| {
+        let machine = Machine {
+            spec,
+            network: true,
+            kvm: false,
+            cpu_model: None,
+            takes_over: None,
+            kernel: None,
+            initrd: None,
+            firmware: Path::new(""),
+            console: Path::new(""),
+            dir: &LaunchDir("".into()),
+        };
+        machine.arguments().into_iter().find(|argument| argument.contains("virtio-net")).unwrap()
+    };
+    let mut spec = VmSpec::new("vm".parse().unwrap(), vec![disk("a"), disk("b")]);
+    spec.nics.push(crate::Nic { mac: "52:54:00:00:00:01".into(), bridge: "br0".into() });
+    // After the host bridge, the screen and two disks, where QEMU would put it by itself.
+    let first = card(&spec);
+    assert!(first.contains(r#""addr":"4""#), "{first}");
+    spec.disks.push(disk("c"));
+    spec.added_disks.insert(disk("c").name);
+    assert_eq!(card(&spec), first);
+    spec.disks.remove(0);
+    spec.empty_slots = 1;
+    assert_eq!(card(&spec), first);
+}
