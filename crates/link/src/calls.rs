@@ -6,153 +6,119 @@ use bytes::Bytes;
 use format::{Fingerprint, Name, Packed, Root};
 use rpc::{Method, RpcError};
 use serde::{Deserialize, Serialize};
-use site::Holder;
 
 use crate::maps::{Listed, Placed};
+use crate::plan::Planned;
+use crate::schedule::{Lease, Report};
 use crate::wire::Disk;
 use crate::{Class, Guide, LinkError, Stats, Transfer, Usage};
 
-/// On whose behalf, and how urgently.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Order {
-    pub transfer: Transfer,
-    pub class: Class,
-}
-
 /// Fetches chunks that a guest waits for. The reply does not wait until they are durable.
 #[derive(Serialize, Deserialize)]
-pub struct Demand {
+pub struct Miss {
     pub transfer: Transfer,
     pub ids: Vec<Fingerprint>,
+    /// Has the data around the read come next.
+    pub stray: Option<Stray>,
 }
 
-impl Method for Demand {
-    const NAME: &str = "link.demand.v1";
-    type Reply = Result<Vec<Packed>, LinkError>;
-}
-
-/// Where a guest has missed.
+/// A read that no profile foresaw.
 #[derive(Clone, Serialize, Deserialize)]
-pub struct Miss {
+pub struct Stray {
     /// The disk's root as it arrived.
     pub root: Root,
     pub read: Range<u64>,
     pub guide: Guide,
 }
 
-/// As [`Demand`], and has the data around the miss come next.
+impl Method for Miss {
+    const NAME: &str = "link.miss.v1";
+    /// The chunks. If they are pages, the data that the read needs next may follow them.
+    type Reply = Result<Vec<(Fingerprint, Packed)>, LinkError>;
+}
+
+/// Waits on another trip's claims.
 #[derive(Serialize, Deserialize)]
-pub struct Fault {
-    pub demand: Demand,
-    pub miss: Miss,
+pub struct Join {
+    pub flight: u64,
+    /// Chunks that a guest waits for: these are handed over as soon as they arrive. With none, the
+    /// reply comes when the trip has ended.
+    pub urgent: Vec<Fingerprint>,
 }
 
-#[derive(Default, Serialize, Deserialize)]
-pub struct Brought {
-    pub demanded: Vec<Packed>,
-    /// The data that the read will need once it has the page that it demanded.
-    pub following: Vec<(Fingerprint, Packed)>,
-    pub behind: Vec<Behind>,
+impl Method for Join {
+    const NAME: &str = "link.join.v2";
+    /// `None` if the trip has not asked for those chunks and now never will.
+    type Reply = Option<Vec<(Fingerprint, Packed)>>;
 }
 
-/// Chunks that cross in the same trip as a read's own, and may be read next.
+/// Tells a link node what each disk of a transfer resembles.
 #[derive(Serialize, Deserialize)]
-pub struct Behind {
-    pub holder: Holder,
-    pub ids: Vec<Fingerprint>,
-}
-
-impl Method for Fault {
-    const NAME: &str = "link.fault.v4";
-    type Reply = Result<Brought, LinkError>;
-}
-
-/// Names for each disk another that has most of its chunks, though it may not be here yet either.
-#[derive(Serialize, Deserialize)]
-pub struct Likeness {
+pub struct Share {
     pub transfer: Transfer,
-    pub likes: Vec<(Root, Root)>,
+    pub plan: Vec<Planned>,
 }
 
-impl Method for Likeness {
-    const NAME: &str = "link.likeness.v1";
+impl Method for Share {
+    const NAME: &str = "link.share.v1";
     type Reply = ();
 }
 
-/// Makes part of a disk durable at this site. Closing the connection ends it.
+/// Makes something durable at this site. Closing the connection ends it.
 #[derive(Serialize, Deserialize)]
 pub struct Task {
-    pub order: Order,
+    pub transfer: Transfer,
+    pub class: Class,
     pub part: Part,
 }
 
 #[derive(Serialize, Deserialize)]
 pub enum Part {
     Chunks(Vec<Fingerprint>),
-    /// Pages of one level, and nothing below them.
-    Pages(Disk, u8, Vec<Placed>),
-    /// These bytes, in this order, and the pages that lead to them.
-    Ranges(Disk, Vec<Range<u64>>),
-    /// Every branch, and every leaf too if the site lacks at most this many.
-    Map(Disk, u32),
     /// As [`Part::Chunks`], for a guest that has this many bytes of its profile to read first. They
     /// are left to staging while that goes on.
     Ahead(Vec<Fingerprint>, u64),
+    /// Pages of one level, and nothing below them.
+    Pages(Disk, u8, Vec<Placed>),
+    /// The branches above these spans, and their leaves too if the site lacks at most this many.
+    Map(Disk, Range<u64>, usize),
+    /// These bytes, in this order, and the pages that lead to them.
+    Ranges(Disk, Vec<Range<u64>>),
     /// These patches and all their chunks. The patches are then sealed.
     Patches(Disk, Vec<Listed>),
+    Leaves(Leaves),
 }
 
-impl Method for Task {
-    const NAME: &str = "link.task.v2";
-    /// How many bytes of data the site lacked.
-    type Reply = Result<u64, LinkError>;
-}
-
-/// Makes the leaves of these spans durable, and nothing below them. Closing the connection ends it.
+/// Leaves to bring with all their chunks, and to seal. Nobody knows what a leaf lacks until it is
+/// here, and one node must not be left with gigabytes, so it may do only the first few.
 #[derive(Serialize, Deserialize)]
-pub struct Leafage {
-    pub order: Order,
-    pub disk: Disk,
-    pub spans: Range<u64>,
-}
-
-impl Method for Leafage {
-    const NAME: &str = "link.leafage.v1";
-    type Reply = Result<(), LinkError>;
-}
-
-/// Brings and seals as many of the first leaves as it takes to lack `lacking_bytes_max`.
-/// Nobody knows what a leaf lacks until it is here, and one node must not be left with gigabytes.
-#[derive(Clone, Serialize, Deserialize)]
-pub struct Complete {
-    pub order: Order,
-    pub disk: Disk,
+pub struct Leaves {
+    pub disk: Planned,
     /// In order of position.
     pub leaves: Vec<Placed>,
-    pub lacking_bytes_max: u64,
-    /// The basis is another clone, and so has data of its own where this disk has.
-    pub basis_is_sibling: bool,
     /// The site has an earlier snapshot of the flock. Such a move is always coded in full.
     pub is_repeat: bool,
 }
 
-#[derive(Serialize, Deserialize)]
-pub struct Completed {
-    /// At least one.
+/// For [`Part::Leaves`], how many were sealed, which is at least one, and what they lacked.
+#[derive(Default, Serialize, Deserialize)]
+pub struct Done {
     pub leaves: usize,
     pub lacking_bytes: u64,
 }
 
-impl Method for Complete {
-    const NAME: &str = "link.complete.v2";
-    type Reply = Result<Completed, LinkError>;
+impl Method for Task {
+    const NAME: &str = "link.task.v3";
+    type Reply = Result<Done, LinkError>;
 }
 
 /// Asks how a transfer stands at one link node.
 #[derive(Serialize, Deserialize)]
 pub struct Poll {
     pub transfer: String,
-    /// From whoever walks it: about how much is still to cross, which orders it among the others.
+    /// Whether it comes from whoever stages the transfer's boot sets.
+    pub is_staging: bool,
+    /// About how much of those, or else of the bulk, is still to cross. It orders the jobs.
     pub remaining_bytes: Option<u64>,
 }
 
@@ -161,41 +127,37 @@ pub struct Standing {
     /// Names this count. A node that restarts begins another.
     pub count: u64,
     pub stats: Stats,
-    /// The part of its unfinished [`Complete`] tasks that is durable already.
+    /// The part of its unfinished [`Part::Leaves`] that is durable already.
     pub ahead_bytes: u64,
+    /// For staging, what the node has yet to ask for, unless it is still finding out.
+    pub unasked_bytes: Option<u64>,
 }
 
 impl Method for Poll {
-    const NAME: &str = "link.poll.v2";
+    const NAME: &str = "link.poll.v3";
     type Reply = Standing;
 }
 
-/// Asks how much of a transfer's boot set one link node has yet to ask for.
+/// Asks the site's first link node for a part of the link from the site `from`.
 #[derive(Serialize, Deserialize)]
-pub struct Unasked {
-    pub transfer: String,
-    /// What all the link nodes answered last time, which orders this boot set among others.
-    pub total_bytes: Option<u64>,
+pub struct Renew {
+    pub from: Name,
+    pub report: Report,
 }
 
-impl Method for Unasked {
-    const NAME: &str = "link.unasked.v1";
-    /// `None` while the node is finding out.
-    type Reply = Option<u64>;
+impl Method for Renew {
+    const NAME: &str = "link.renew.v1";
+    type Reply = Option<Lease>;
 }
 
-/// Waits on another fetch's claims.
+/// Asks the same node how fast the link from a site is.
 #[derive(Serialize, Deserialize)]
-pub struct Join {
-    pub flight: u64,
-    /// Chunks that a guest waits for: these are handed over as soon as they arrive. With none, the
-    /// reply comes when the fetch has ended.
-    pub urgent: Vec<Fingerprint>,
-}
+pub struct GetRate(pub Name);
 
-impl Method for Join {
-    const NAME: &str = "link.join.v1";
-    type Reply = Vec<(Fingerprint, Packed)>;
+impl Method for GetRate {
+    const NAME: &str = "link.rate.v2";
+    /// The bytes a second if they are known, and how many jobs' boot sets share them.
+    type Reply = Option<(f64, usize)>;
 }
 
 /// Passes a call on to a link node of another site.
@@ -217,22 +179,4 @@ pub struct GetUsage;
 impl Method for GetUsage {
     const NAME: &str = "link.usage.v1";
     type Reply = Usage;
-}
-
-/// Asks the node that paces for the bytes a second that bulk from a site can expect.
-#[derive(Serialize, Deserialize)]
-pub struct GetRate(pub Name);
-
-impl Method for GetRate {
-    const NAME: &str = "link.rate.v1";
-    type Reply = Option<f64>;
-}
-
-/// As [`GetRate`], for one of the boot sets that are being staged.
-#[derive(Serialize, Deserialize)]
-pub struct GetBootRate(pub Name);
-
-impl Method for GetBootRate {
-    const NAME: &str = "link.boot-rate.v1";
-    type Reply = Option<f64>;
 }

@@ -14,8 +14,9 @@ use rpc::{Connection, Method, Peer, RpcError};
 use serde::{Deserialize, Serialize};
 use site::Site;
 
+use crate::calls::GetRate;
 use crate::pulse::{Pulse, hedged};
-use crate::{Class, LANE, LinkError};
+use crate::{Class, LANE, LinkError, Tuning};
 
 const PING_EVERY: Duration = Duration::from_millis(500);
 const PING_TIME_MAX: Duration = Duration::from_secs(2);
@@ -32,13 +33,14 @@ impl Method for Ping {
 #[derive(Clone)]
 pub struct Crew {
     pub site: Site,
+    pub tuning: &'static Tuning,
     failed_at: Arc<Mutex<HashMap<Name, Instant>>>,
     pulses: Arc<Mutex<HashMap<Name, Pulse>>>,
 }
 
 impl Crew {
-    pub fn new(site: Site) -> Crew {
-        Crew { site, failed_at: Arc::default(), pulses: Arc::default() }
+    pub fn new(site: Site, tuning: &'static Tuning) -> Crew {
+        Crew { site, tuning, failed_at: Arc::default(), pulses: Arc::default() }
     }
 
     /// The link nodes worth calling, in order of name; or all of them, if none seems so.
@@ -85,11 +87,15 @@ impl Crew {
             let count = nodes.len();
             nodes.rotate_left(first % count);
             let other = async {
-                let mut others = nodes[1..].iter().filter(|_| class == Class::Demand);
-                let other = others.find(|node| !self.pulse(node).is_silent())?;
+                let other = nodes[1..].iter().find(|node| !self.pulse(node).is_silent())?;
                 self.call(other, request).await.ok()
             };
-            match hedged(self.call(&nodes[0], request), self.falls_silent(&nodes[0]), other).await {
+            let call = self.call(&nodes[0], request);
+            let reply = match class {
+                Class::Demand => hedged(call, self.falls_silent(&nodes[0]), other).await,
+                Class::Boot | Class::Bulk => call.await,
+            };
+            match reply {
                 Err(_) if tries < 2 => tries += 1,
                 reply => return Ok(reply?),
             }
@@ -121,17 +127,14 @@ impl Crew {
         self.pulse(node).falls_silent(Duration::ZERO, ping).await;
     }
 
-    /// Calls the first node that answers, which is the one that acts for the whole site. Two may
-    /// do so for a moment, which only lengthens a queue.
-    pub async fn call_first<M: Method>(&self, request: &M) -> Result<(Peer, M::Reply), LinkError> {
-        let mut tries = 0;
-        loop {
-            let first = self.nodes().await?.swap_remove(0);
-            match self.call(&first, request).await {
-                Err(_) if tries < 2 => tries += 1,
-                reply => return Ok((first, reply?)),
+    /// How fast the link from a site is, and how many jobs' boot sets share it, if that is known.
+    pub async fn rate(&self, from: &Name) -> Option<(f64, usize)> {
+        for node in self.nodes().await.ok()?.iter().take(2) {
+            if let Some(rate) = self.call_unless_silent(node, &GetRate(from.clone())).await {
+                return rate;
             }
         }
+        None
     }
 
     /// The replies of those nodes that give one promptly.
@@ -188,12 +191,6 @@ impl Crew {
             reply = connection.call(request) => reply,
             silence = falls_silent => silence,
         };
-        // An earlier release refuses a newer call. Passing it over would give the site two pacers.
-        if let Err(RpcError::Refused(_)) = reply
-            && let Ok(Ok(_)) = tokio::time::timeout(PING_TIME_MAX, connection.call(&Ping)).await
-        {
-            return reply;
-        }
         reply.inspect_err(|_| self.suspect(node))
     }
 

@@ -1,8 +1,11 @@
 //! Transfers between sites.
 //!
-//! The destination drives everything. Whoever runs a job walks its maps (`walk`) and hands the parts
-//! that no seal covers to the site's link nodes (`node`). Those take credit (`pace`), claim the
-//! chunks ([`site::Claims`]) and ask the other site's link nodes (`source`), which code them (`code`).
+//! The destination drives everything. The node that runs a job makes a `plan` for its disks, and
+//! `walk`s their `maps`, handing what no seal covers to the site's link nodes (`crew`). A host's
+//! `reader` hands them its guests' misses. Each link node (`node`) enters those chunks in its
+//! `schedule`, claims them ([`site::Claims`]) and asks a link node of the other site (`remote`), whose
+//! `source` reads them, has them coded (`code`) and lets them onto the link. `calls` and `wire` list
+//! the messages within the site and over the link, and `tuning` the sizes.
 //!
 //! - Every chunk is checked against its fingerprint before anyone sees it.
 //! - A chunk that the destination has confirmed is never asked for again.
@@ -11,23 +14,24 @@
 mod calls;
 mod client;
 mod code;
-mod coming;
 mod crew;
+mod estimate;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
 mod kin;
-
 mod maps;
 mod metrics;
 mod node;
-mod pace;
+mod plan;
 mod pulse;
+mod reader;
 mod remote;
 mod room;
+mod schedule;
 mod source;
-mod survey;
 #[cfg(feature = "testing")]
 pub mod testing;
+mod tuning;
 mod types;
 mod walk;
 mod wire;
@@ -35,11 +39,13 @@ mod wire;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-pub use client::{Link, LinkSource};
+pub use client::Link;
 pub use node::{Parcel, start};
 use parking_lot::Mutex;
+pub use reader::LinkSource;
 use rpc::{Call, Method, Router};
 use site::Site;
+pub use tuning::Tuning;
 pub use types::*;
 
 /// Which of an endpoint's pooled connections this crate's calls share.
@@ -66,15 +72,6 @@ fn site_for(site: &Site, class: Class) -> Site {
         Class::Boot => site.gathering(),
         Class::Bulk => site.streaming(),
     }
-}
-
-async fn unsealed(
-    site: &Site,
-    pages: Vec<maps::Placed>,
-    floor: u64,
-) -> Result<Vec<maps::Placed>, LinkError> {
-    let sealed = site.sealed(&maps::ids(&pages), floor).await?;
-    Ok(pages.into_iter().zip(sealed).filter(|(_, sealed)| !sealed).map(|(page, _)| page).collect())
 }
 
 /// While this node carries guests' misses, bulk gets the processor time that they leave. At other

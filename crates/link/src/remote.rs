@@ -7,18 +7,14 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
-use bytes::Bytes;
-use format::Fingerprint;
 use parking_lot::Mutex;
-use rpc::{Connection, Endpoint, Method, Peer, Release, RpcError};
+use rpc::{Connection, Endpoint, Method, Peer, RpcError};
 use tokio_util::sync::CancellationToken;
 
 use crate::LANE;
-use crate::metrics::{METRICS, timed};
-use crate::pace::Flow;
-use crate::pace::gate::{Forwarding, GateId, Overtake, Paced, Steer};
+use crate::metrics::METRICS;
 use crate::pulse::Pulse;
-use crate::wire::{Ask, Piece, Probe, Stamp};
+use crate::wire::{Flow, GateId, Probe, Stamp, Steer};
 
 /// Silence is counted in ticks, so that a pause of this process is not taken for the peer's.
 const TICK: Duration = Duration::from_millis(500);
@@ -41,7 +37,8 @@ struct Health {
 pub struct Remote {
     pub peer: Peer,
     wan: Endpoint,
-    gate: GateId,
+    /// This node's, at that one.
+    pub gate: GateId,
     health: Mutex<Health>,
     probing: AtomicBool,
     pulse: Pulse,
@@ -101,8 +98,15 @@ impl Remote {
     }
 
     pub async fn call<M: Method>(self: &Arc<Self>, request: &M) -> Result<M::Reply, RpcError> {
-        let connection = self.shared().await?;
-        self.watch(Some(&connection), connection.call(request)).await
+        self.call_over(&self.shared().await?, request).await
+    }
+
+    pub async fn call_over<M: Method>(
+        self: &Arc<Self>,
+        connection: &Connection,
+        request: &M,
+    ) -> Result<M::Reply, RpcError> {
+        self.watch(Some(connection), connection.call(request)).await
     }
 
     /// For advice, whose failure says nothing of the peer.
@@ -112,71 +116,29 @@ impl Remote {
         }
     }
 
-    /// Asks for a piece over one of this peer's connections.
-    pub async fn ask(
-        self: &Arc<Self>,
-        connection: &Connection,
-        leads: bool,
-        is_fast: bool,
-        ask: Ask,
-        held: Vec<(u16, Bytes)>,
-    ) -> Result<Result<Piece, String>, RpcError> {
-        let class = ask.class;
-        let paced = Paced { gate: self.gate, leads, ask, held };
-        let call = async {
-            if !is_fast || connection.release() < Release::V0_6 {
-                return connection.call(&paced).await;
-            }
-            let reply = connection.call(&Forwarding(paced)).await?;
-            Ok(reply.map(|(forwarded, piece)| Piece { forwarded, ..piece }))
-        };
-        timed(class, "ask", self.watch(Some(connection), call)).await
-    }
-
-    /// `None` if it is too late.
-    pub async fn overtake(
-        self: &Arc<Self>,
-        connection: &Connection,
-        turn: u32,
-        position: u16,
-        id: Fingerprint,
-    ) -> Option<Piece> {
-        let overtake = Overtake { gate: self.gate, turn, position, id };
-        self.watch(Some(connection), connection.call(&overtake)).await.ok()?
-    }
-
-    /// Sets the rate of this site's gate. Returns the peer's clock, the gate's state and the round trip.
-    pub async fn steer(&self, bytes_per_s: u64) -> Option<(Stamp, Flow, Duration)> {
-        let steer = &Steer { gate: self.gate, bytes_per_s };
-        let exchange = |connection: Connection| async move { connection.call(steer).await };
-        let ((stamp, flow), round_trip) = self.time(STEER_LANE, exchange).await?;
-        Some((stamp, flow?, round_trip))
+    /// Sets the rate of this node's gate. Returns the reply and the round trip.
+    pub async fn steer(&self, bytes_per_s: u64) -> Option<((Stamp, Flow), Duration)> {
+        self.time(STEER_LANE, &Steer { gate: self.gate, bytes_per_s }).await
     }
 
     /// The peer's clock, and the round trip.
     pub async fn probe(&self) -> Option<(Stamp, Duration)> {
-        self.time(LANE, |connection| async move { connection.call(&Probe).await }).await
+        self.time(LANE, &Probe).await
     }
 
     /// The round trip on the connection of [`Remote::steer`], which this also keeps open.
     pub async fn sound(&self) -> Option<Duration> {
-        let probe = |connection: Connection| async move { connection.call(&Probe).await };
-        Some(self.time(STEER_LANE, probe).await?.1)
+        Some(self.time(STEER_LANE, &Probe).await?.1)
     }
 
-    async fn time<T, F: Future<Output = Result<T, RpcError>>>(
-        &self,
-        lane: u8,
-        exchange: impl FnOnce(Connection) -> F,
-    ) -> Option<(T, Duration)> {
+    async fn time<M: Method>(&self, lane: u8, request: &M) -> Option<(M::Reply, Duration)> {
         let connection = tokio::time::timeout(PROBE_TIME_MAX, self.wan.pooled(lane, &self.peer))
             .await
             .ok()?
             .ok()?;
         let sent = Instant::now();
         self.pulse.expect(self.round_trip().unwrap_or(TICK));
-        let Ok(reply) = tokio::time::timeout(PROBE_TIME_MAX, exchange(connection.clone())).await
-        else {
+        let Ok(reply) = tokio::time::timeout(PROBE_TIME_MAX, connection.call(request)).await else {
             // After a cut, a new connection works sooner than TCP's back-off would.
             if (self.is_down() || lane == STEER_LANE) && connection.idle_for() >= PROBE_TIME_MAX {
                 connection.close();

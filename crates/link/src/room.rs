@@ -64,16 +64,6 @@ impl Room {
     pub async fn take(&self, bytes: usize) -> Held {
         let _turn = self.0.turn.lock().await;
         _ = self.0.held_bytes.subscribe().wait_for(|held| *held < self.bytes_max()).await;
-        self.take_now(bytes)
-    }
-
-    /// `None` if the room is full.
-    pub fn try_take(&self, bytes: usize) -> Option<Held> {
-        let has_room = *self.0.held_bytes.borrow() < self.bytes_max();
-        has_room.then(|| self.take_now(bytes))
-    }
-
-    fn take_now(&self, bytes: usize) -> Held {
         let mut held = Held { room: self.clone(), bytes: 0 };
         held.resize(bytes);
         held
@@ -109,7 +99,6 @@ mod tests {
         let mut large = room.take(500).await;
         let (mut first, mut second) = (pin!(room.take(90)), pin!(room.take(1)));
         assert!(poll!(&mut first).is_pending() && poll!(&mut second).is_pending());
-        assert!(room.try_take(1).is_none());
         large.resize(10);
         assert!(poll!(&mut second).is_pending());
         let first = first.await;
@@ -129,6 +118,6 @@ mod tests {
         assert!(poll!(&mut second).is_pending());
         room.set_depth(2);
         let _second = second.await;
-        assert!(room.try_take(1).is_none());
+        assert!(poll!(pin!(room.take(1))).is_pending());
     }
 }

@@ -38,7 +38,7 @@ pub struct Transfer {
 }
 
 /// A disk or blob that a transfer brings.
-#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Wanted {
     pub root: Root,
     /// An earlier or similar version that both sites hold. A wrong guess costs bytes, nothing more.
@@ -146,6 +146,18 @@ pub enum LinkError {
     Full(String),
     #[error("{0}")]
     Malformed(String),
+}
+
+impl LinkError {
+    pub(crate) fn stopping() -> LinkError {
+        LinkError::Unavailable("the link node is stopping".into())
+    }
+}
+
+impl From<LinkError> for ReadError {
+    fn from(error: LinkError) -> Self {
+        ReadError::Unavailable(error.to_string())
+    }
 }
 
 impl From<RpcError> for LinkError {

@@ -3,7 +3,7 @@
 use std::ops::Range;
 
 use bytes::Bytes;
-use format::{Fingerprint, Packed, Root};
+use format::{Fingerprint, Name, Packed, Root};
 use rpc::{Method, Peer};
 use serde::{Deserialize, Serialize};
 
@@ -38,38 +38,57 @@ pub enum Item {
     },
 }
 
+impl Item {
+    pub fn is_by_place(self) -> bool {
+        matches!(self, Item::At { .. } | Item::Patched { .. })
+    }
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Disk {
     pub root: Root,
     pub basis: Option<Root>,
 }
 
+/// Names one of a destination's link nodes at its partner's gates.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct GateId([u8; 4]);
+
+impl GateId {
+    pub fn of(site: &Name, node: &Name) -> GateId {
+        let hash = Fingerprint::of_data(format!("{site}/{node}").as_bytes());
+        GateId((hash.prefix() as u32).to_le_bytes())
+    }
+}
+
 /// Asks for the next piece of a connection's stream, or for a piece that stands alone.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Ask {
     pub class: Class,
+    /// Where the reply takes its turn.
+    pub gate: Option<GateId>,
+    pub items: Vec<Item>,
     /// `None` for a piece that stands alone.
-    pub turn: Option<Turn>,
+    pub stream: Option<InStream>,
+}
+
+#[derive(Debug, Serialize, Deserialize)]
+pub struct InStream {
+    /// Counts from zero on each connection.
+    pub turn: u32,
+    /// The destination has dropped its decoder, so this piece must start a frame.
+    pub restart: bool,
+    /// Whether it goes ahead of the rest of its class.
+    pub leads: bool,
+    /// Whether the link is so fast that the source may send [`Piece::forwarded`].
+    pub is_fast: bool,
     /// The source leaves off the last items rather than send much more than this.
     pub budget_bytes: u32,
     /// Left out when it is the same as in the stream's last request.
     pub disk: Option<Disk>,
-    pub items: Vec<Item>,
-}
-
-impl Ask {
-    pub fn alone(class: Class, items: Vec<Item>) -> Ask {
-        Ask { class, turn: None, budget_bytes: u32::MAX, disk: None, items }
-    }
-}
-
-/// A request's place in its connection's stream.
-#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Turn {
-    /// Counts from zero on each connection.
-    pub number: u32,
-    /// The destination has dropped its decoder, so this piece must start a frame.
-    pub restart: bool,
+    /// What the destination holds in place of some items' bases: an item's position, and a hash of
+    /// each block of the bytes to code it against.
+    pub held: Vec<(u16, Bytes)>,
 }
 
 #[derive(Debug, Serialize, Deserialize)]
@@ -79,9 +98,7 @@ pub struct Piece {
     /// How many of the items, from the first, are here. At least one.
     pub count: u32,
     pub bytes: Bytes,
-    /// Empty, or for each item its stored form if that stands in for its entry in `bytes`. Only
-    /// the reply to a `Forwarding` carries it.
-    #[serde(skip)]
+    /// Empty, or for each item its stored form if that stands in for its entry in `bytes`.
     pub forwarded: Vec<Option<Packed>>,
 }
 
@@ -93,8 +110,23 @@ impl Piece {
 }
 
 impl Method for Ask {
-    const NAME: &str = "link.wan.ask.v1";
+    const NAME: &str = "link.wan.ask.v2";
     type Reply = Result<Piece, String>;
+}
+
+/// Asks for one chunk of an earlier request on this connection now, and not in that request's piece.
+#[derive(Serialize, Deserialize)]
+pub struct Overtake {
+    pub gate: GateId,
+    pub turn: u32,
+    pub position: u16,
+    pub id: Fingerprint,
+}
+
+impl Method for Overtake {
+    const NAME: &str = "link.wan.overtake.v2";
+    /// `None` if it is too late.
+    type Reply = Option<Piece>;
 }
 
 /// Says where a guest has missed, so that the source reads while the destination learns what it lacks.
@@ -115,7 +147,7 @@ impl Method for Expect {
 #[derive(Serialize, Deserialize)]
 pub struct Probe;
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Copy, Serialize, Deserialize)]
 pub struct Stamp {
     /// Changes when the clock's origin does.
     pub clock: u16,
@@ -125,6 +157,26 @@ pub struct Stamp {
 impl Method for Probe {
     const NAME: &str = "link.wan.probe.v1";
     type Reply = Stamp;
+}
+
+/// A probe that also sets a gate's rate.
+#[derive(Serialize, Deserialize)]
+pub struct Steer {
+    pub gate: GateId,
+    pub bytes_per_s: u64,
+}
+
+/// The state of a gate.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Flow {
+    /// All that has been sent to guests, which no credit counts. It wraps around.
+    pub demand_bytes: u32,
+    pub waiting_bytes: u32,
+}
+
+impl Method for Steer {
+    const NAME: &str = "link.wan.steer.v2";
+    type Reply = (Stamp, Flow);
 }
 
 /// Asks for the other site's link nodes.

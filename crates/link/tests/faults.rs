@@ -221,18 +221,9 @@ async fn a_cap_holds_back_bulk_and_not_a_guest() {
 struct AnyAsk;
 
 impl rpc::Method for AnyAsk {
-    const NAME: &str = "link.wan.paced.v1";
-    /// Whether a frame starts, the count of chunks, and the coded bytes.
-    type Reply = Result<(bool, u32, Bytes), String>;
-}
-
-/// The same in a stream, whose reply may forward chunks as they are stored.
-#[derive(serde::Serialize, serde::Deserialize)]
-struct AnyStreamedAsk;
-
-impl rpc::Method for AnyStreamedAsk {
-    const NAME: &str = "link.wan.paced.v2";
-    type Reply = Result<(Vec<Option<Bytes>>, (bool, u32, Bytes)), String>;
+    const NAME: &str = "link.wan.ask.v2";
+    /// Whether a frame starts, the count of chunks, the coded bytes and the forwarded chunks.
+    type Reply = Result<(bool, u32, Bytes, Vec<Option<Bytes>>), String>;
 }
 
 fn piece_of(body: &[u8]) -> Bytes {
@@ -261,13 +252,10 @@ async fn nobody_sees_a_bad_peers_bytes() {
         let asked = Arc::new(AtomicUsize::new(0));
         for index in 0..2 {
             let (bytes, asked) = (bytes.clone(), asked.clone());
-            let piece = move || {
+            east.link_node(index).wan_router.handle(move |_, AnyAsk| {
                 asked.fetch_add(1, Relaxed);
-                (true, count, bytes.clone())
-            };
-            let (router, alone) = (&east.link_node(index).wan_router, piece.clone());
-            router.handle(move |_, AnyAsk| std::future::ready(Ok(alone())));
-            router.handle(move |_, AnyStreamedAsk| std::future::ready(Ok((Vec::new(), piece()))));
+                std::future::ready(Ok((true, count, bytes.clone(), Vec::new())))
+            });
         }
         asked
     };

@@ -13,8 +13,8 @@ use link::testing::{Options, Pair, Side};
 use tokio_util::sync::CancellationToken;
 
 const DISK_BYTES: u64 = 400 << 20;
-/// The rooms for coded, raw and unstored bulk, and one piece over each.
-const DESTINATION_BYTES_MAX: u64 = (96 + 32 + 64 + 3 * 3) << 20;
+/// The bounds on raw and unstored bulk, and one piece over each.
+const DESTINATION_BYTES_MAX: u64 = (32 + 160 + 2 * 3) << 20;
 
 /// Each block begins with this much noise, and is otherwise zero.
 fn span(number: u64, noise_bytes: usize) -> Vec<u8> {
@@ -62,7 +62,7 @@ async fn dam_a_copy(noise_bytes: usize, is_full: impl Fn(u64, f64) -> bool) -> (
     let verified = async || west.link().stats("job").await.chunks_sent as f64 / chunks.len() as f64;
     until(async || is_full(wire.bytes(), verified().await)).await;
     until_quiet(&wire, Duration::from_millis(700), 64 << 10).await;
-    let dammed = (wire.bytes(), held_bytes(&["coded", "raw", "unstored"]));
+    let dammed = (wire.bytes(), held_bytes(&["raw", "unstored"]));
 
     opened.cancel();
     done.await;
@@ -71,7 +71,7 @@ async fn dam_a_copy(noise_bytes: usize, is_full: impl Fn(u64, f64) -> bool) -> (
         let read = tree::read(&site, root, number * SPAN_BYTES..(number + 1) * SPAN_BYTES);
         assert!(read.await.unwrap() == span(number, noise_bytes), "span {number} differs");
     }
-    until(async || held_bytes(&["surveyed", "coded", "raw", "unstored", "read"]) == 0).await;
+    until(async || held_bytes(&["surveyed", "raw", "unstored", "read"]) == 0).await;
     dammed
 }
 
@@ -85,21 +85,21 @@ async fn abandon_a_dammed_copy() {
     let (transfer, all) = (west.transfer_from(&east, "job").await, [wanted(root)]);
     west.link().stage(&transfer, &all).await.unwrap();
     let copy = start_pull(&west, &transfer, &all);
-    until(async || held_bytes(&["unstored"]) >= 64 << 20 && held_bytes(&["raw"]) > 0).await;
+    until(async || held_bytes(&["unstored"]) >= 160 << 20).await;
 
-    // Some of these chunks are stuck in each room, and some have not been asked for.
+    // Some of these chunks are waiting to be stored, and some have not been asked for.
     let guest = west.link().source(&transfer, Class::Demand);
     let reads = (0..DISK_BYTES / SPAN_BYTES).step_by(10).map(async |number| {
         let read = tree::read(&guest, root, number * SPAN_BYTES..number * SPAN_BYTES + 4096);
         assert!(read.await.unwrap() == span(number, BLOCK_BYTES)[..4096], "span {number} differs");
     });
     soon(futures::future::join_all(reads)).await;
-    assert!(held_bytes(&["unstored"]) >= 64 << 20, "the guest waited for bulk to give up");
+    assert!(held_bytes(&["unstored"]) >= 128 << 20, "the guest waited for bulk to give up");
 
     drop(copy);
     wire.cut();
     opened.cancel();
-    until(async || held_bytes(&["surveyed", "coded", "raw", "unstored", "read"]) == 0).await;
+    until(async || held_bytes(&["surveyed", "raw", "unstored", "read"]) == 0).await;
     wire.heal();
     pull(&west, &transfer, &all).await;
 }

@@ -9,10 +9,10 @@ use common::*;
 use link::testing::{Options, Pair};
 
 #[derive(serde::Serialize, serde::Deserialize)]
-struct Complete;
+struct Task;
 
-impl rpc::Method for Complete {
-    const NAME: &str = "link.complete.v2";
+impl rpc::Method for Task {
+    const NAME: &str = "link.task.v3";
     type Reply = ();
 }
 
@@ -23,7 +23,7 @@ async fn a_large_crew_finishes_the_tasks_that_one_node_sits_on() {
         Pair::with_options(Options { link_nodes: 8, ..Options::default() }).await;
     let taken = Arc::new(AtomicUsize::new(0));
     let count = taken.clone();
-    west.link_node(7).router.handle(move |_, _: Complete| {
+    west.link_node(7).router.handle(move |_, _: Task| {
         count.fetch_add(1, Relaxed);
         std::future::pending()
     });

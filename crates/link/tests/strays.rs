@@ -18,14 +18,14 @@ const READ_BYTES: usize = 4096;
 struct GetRate(String);
 
 impl rpc::Method for GetRate {
-    const NAME: &str = "link.rate.v1";
-    type Reply = Option<f64>;
+    const NAME: &str = "link.rate.v2";
+    type Reply = Option<(f64, usize)>;
 }
 
 /// Sites that take their link for 10 Gbit/s, and a disk on its way.
 async fn moving() -> (Pair, Vec<u8>, Root, Transfer) {
     let (pair, disk) = (Pair::start().await, noise(1, 40 * MIB));
-    pair.west.link_node(0).router.handle(|_, GetRate(_)| async { Some(1.25e9) });
+    pair.west.link_node(0).router.handle(|_, GetRate(_)| async { Some((1.25e9, 0)) });
     let root = store(&pair.east, &disk).await;
     let transfer = pair.west.transfer_from(&pair.east, "job").await;
     (pair, disk, root, transfer)
@@ -84,11 +84,11 @@ async fn what_the_site_holds_is_read_with_the_link_cut() {
 }
 
 #[derive(serde::Serialize, serde::Deserialize)]
-struct Poll(String, Option<u64>);
+struct Poll(String, bool, Option<u64>);
 
 impl rpc::Method for Poll {
-    const NAME: &str = "link.poll.v2";
-    type Reply = (u64, Stats, u64);
+    const NAME: &str = "link.poll.v3";
+    type Reply = (u64, Stats, u64, Option<u64>);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -99,7 +99,7 @@ async fn only_a_large_flocks_bulk_waits_and_only_while_its_guests_miss() {
     // The guests miss through the first eight polls.
     west.link_node(0).router.handle(move |_, _: Poll| {
         let chunks_sent = 1000 * count.fetch_add(1, Relaxed).min(8);
-        async move { (0, Stats { chunks_sent, ..Stats::default() }, 0) }
+        async move { (0, Stats { chunks_sent, ..Stats::default() }, 0, None) }
     });
     west.link().await_lull(&transfer, &[wanted(small)]).await;
     assert_eq!(polls.load(Relaxed), 0);

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use anyhow::{Context, bail};
 use catalog::{Catalog, Role};
-use link::Link;
+use link::{Link, Tuning};
 use rpc::{Endpoint, Router};
 use site::Site;
 use store::Store;
@@ -92,7 +92,10 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
     if node.settings.has(Role::Storage) {
         node.start_storage()?;
     }
-    let link = Link::connect(node.site.clone());
+    // Only for tests: see `Tuning::TIGHT`.
+    let is_tight = std::env::var_os("FLOCKSHIFT_TIGHT").is_some();
+    let link =
+        Link::tuned(node.site.clone(), if is_tight { &Tuning::TIGHT } else { &Tuning::USUAL });
     if node.settings.has(Role::Link) {
         let wan = Endpoint::between_sites(identity)?;
         wan.set_revoked(refused.anywhere);
@@ -149,7 +152,7 @@ impl Node {
         link::start(
             &settings.site,
             me.clone(),
-            site.clone(),
+            &link,
             router,
             wan.clone(),
             &wan_router,

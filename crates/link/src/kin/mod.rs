@@ -16,15 +16,13 @@ use self::neighbours::Neighbours;
 use self::original::Originals;
 use crate::code::block_hashes;
 use crate::maps::{self, Against, Pages};
+use crate::schedule::Want;
 use crate::wire::{Disk, Item};
 
 /// A search that takes longer is done without, since its chunks are claimed meanwhile.
 const SEARCH_TIME_MAX: Duration = Duration::from_millis(250);
 /// For one wanted chunk.
 const LIKE_CHUNKS_MAX: usize = 4;
-
-/// A chunk about to be asked for.
-pub type Sought = (Fingerprint, Item);
 
 pub struct Kin {
     pages: Pages,
@@ -41,8 +39,8 @@ impl Kin {
         }
     }
 
-    /// For each chunk, what it can be coded against in place of the disk's basis.
-    pub async fn find(&self, site: &Site, disk: Disk, sought: &[Sought]) -> Vec<Option<Against>> {
+    /// Has each chunk coded against those that are found for it, in place of the disk's basis.
+    pub async fn find(&self, site: &Site, disk: Disk, sought: &mut [Want]) {
         let search = async {
             let like = self.like(disk, sought).await?;
             let ids = Vec::from_iter(BTreeSet::from_iter(like.iter().flatten().copied()));
@@ -56,17 +54,20 @@ impl Kin {
                 let hashes = ids.iter().flat_map(|id| &hashes[id]).copied().collect();
                 (!ids.is_empty()).then_some(Against::Chunks { ids, hashes })
             };
-            Some(like.into_iter().map(describe).collect())
+            Some(Vec::from_iter(like.into_iter().map(describe)))
         };
-        tokio::time::timeout(SEARCH_TIME_MAX, search).await.ok().flatten().unwrap_or_default()
+        let found = tokio::time::timeout(SEARCH_TIME_MAX, search).await.ok().flatten();
+        for (want, against) in sought.iter_mut().zip(found.unwrap_or_default()) {
+            against.into_iter().for_each(|against| want.against = against);
+        }
     }
 
-    async fn like(&self, disk: Disk, sought: &[Sought]) -> Option<Vec<Vec<Fingerprint>>> {
+    async fn like(&self, disk: Disk, sought: &[Want]) -> Option<Vec<Vec<Fingerprint>>> {
         let place = |item: &Item| match *item {
             Item::At { span, extent } => Some((span, usize::from(extent))),
             _ => None,
         };
-        let spans: BTreeSet<_> = sought.iter().filter_map(|s| Some(place(&s.1)?.0)).collect();
+        let spans: BTreeSet<_> = sought.iter().filter_map(|s| Some(place(&s.item)?.0)).collect();
         spans.first()?;
         let own = self.leaves(Some(disk.root), &spans).await;
         let earlier = match disk.basis {
@@ -76,7 +77,7 @@ impl Kin {
         let earlier = self.leaves(earlier, &spans).await;
         own.iter().for_each(|(span, leaf)| self.neighbours.learn(disk.root, *span, leaf));
 
-        let like = |(id, item): &Sought| {
+        let like = |Want { id, item, .. }: &Want| {
             let (span, index) = place(item)?;
             let leaf = own.get(&span)?;
             let blocks = leaf.extents.get(index)?.block_range();

@@ -9,7 +9,7 @@ use quick_cache::sync::Cache;
 use site::Site;
 
 use crate::maps::Pages;
-use crate::survey::basis;
+use crate::plan::basis;
 
 const DISKS_MAX: usize = 4096;
 const PINS_AGE_MAX: Duration = Duration::from_secs(2);

@@ -1,28 +1,41 @@
 //! Carries bytes from a node of this site to a node of another, for data that is in no store.
 //!
-//! The sender pushes, but is paced like a piece that was asked for: the far link node borrows credit
-//! for the bytes first, and they then wait at the gate. Urgent bytes do neither.
+//! The sender pushes, but is paced like pieces that were asked for. A parcel is cut into parts, the far
+//! link node borrows credit for each, and each then waits at the gate. Urgent bytes do neither.
 
-use std::collections::HashMap;
+use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::time::Duration;
+use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
-use catalog::{Node, Role};
+use catalog::{Mirror, Node, Role};
 use format::Name;
+use futures::future::try_join_all;
 use parking_lot::Mutex;
-use rpc::{Call, Method, Router};
+use rpc::{Call, Connection, Method, Router, RpcError};
 use serde::{Deserialize, Serialize};
 use site::Site;
+use tokio::sync::OnceCell;
 
 use super::LinkNode;
+use super::dispatch::Credit;
 use crate::metrics::CALL_OVERHEAD_BYTES;
-use crate::pace::Credit;
-use crate::pace::gate::{GateId, Gates};
+use crate::remote::Remote;
+use crate::source::Gates;
+use crate::wire::GateId;
 use crate::{Class, Link, LinkError, PairedSite, handle};
 
+/// The pacer takes a burst much over this for a full link, and slows down.
+const PART_BYTES: usize = 64 << 10;
+/// Connections to one far node. Each may carry as little as 4 MiB a round trip.
+const LANES: usize = 8;
+/// A firewall may have forgotten a connection that has been idle for longer.
+const LANE_IDLE_MAX: Duration = Duration::from_secs(60);
 /// Credit for bytes that never come goes back after this long.
 const CREDIT_LIFE: Duration = Duration::from_secs(4);
+/// A parcel whose parts have stopped coming is dropped after this long.
+const PARTS_LIFE: Duration = Duration::from_secs(60);
 const HOST_TIME_MAX: Duration = Duration::from_secs(60);
 const HOST_LANE: u8 = crate::LANE + 2;
 
@@ -84,17 +97,21 @@ impl Method for Announce {
     type Reply = Result<u64, LinkError>;
 }
 
+/// One part of a parcel. The part that comes last gets the host's answer.
 #[derive(Serialize, Deserialize)]
 struct Deliver {
     from: Name,
     host: Name,
     ticket: Option<u64>,
+    parcel: u64,
+    position: usize,
+    parts: usize,
     bytes: Bytes,
 }
 
 impl Method for Deliver {
-    const NAME: &str = "link.wan.deliver.v1";
-    type Reply = Result<Bytes, LinkError>;
+    const NAME: &str = "link.wan.deliver.v2";
+    type Reply = Result<Option<Bytes>, LinkError>;
 }
 
 impl Link {
@@ -116,9 +133,35 @@ pub struct Courier {
     site_name: Name,
     node: Arc<LinkNode>,
     gates: Arc<Gates>,
-    /// Parcels borrow in the order that they were announced.
-    line: tokio::sync::Mutex<()>,
     credits: Mutex<HashMap<u64, Credit>>,
+    paired: OnceCell<Mirror<PairedSite>>,
+    /// By the far site and node.
+    lanes: Mutex<HashMap<(Name, Name), Arc<Lanes>>>,
+    /// By the sending site and the parcel.
+    arriving: Mutex<HashMap<(Name, u64), Arriving>>,
+}
+
+/// Connections of the parcels' own, so that no guest's miss and no letter queues behind them.
+#[derive(Default)]
+struct Lanes {
+    all: [tokio::sync::Mutex<Option<Connection>>; LANES],
+    turn: AtomicUsize,
+}
+
+impl Lanes {
+    async fn next(&self, remote: &Arc<Remote>) -> Result<Connection, RpcError> {
+        let mut lane = self.all[self.turn.fetch_add(1, Relaxed) % LANES].lock().await;
+        lane.iter().filter(|open| open.idle_for() > LANE_IDLE_MAX).for_each(Connection::close);
+        match lane.clone().filter(|open| !open.is_closed()) {
+            Some(open) => Ok(open),
+            None => Ok(lane.insert(remote.open().await?).clone()),
+        }
+    }
+}
+
+struct Arriving {
+    parts: BTreeMap<usize, Bytes>,
+    expires: Instant,
 }
 
 impl Courier {
@@ -129,8 +172,8 @@ impl Courier {
         router: &Router,
         wan: &Router,
     ) {
-        let (line, credits) = Default::default();
-        let courier = Arc::new(Self { site_name, node, gates, line, credits });
+        let (credits, paired, lanes, arriving) = Default::default();
+        let courier = Arc::new(Self { site_name, node, gates, credits, paired, lanes, arriving });
         handle(router, &courier, |courier, _, post| async move { courier.post(post).await });
         handle(wan, &courier, |courier, call, announce| courier.lend(call, announce));
         handle(wan, &courier, |courier, call, deliver| courier.deliver(call, deliver));
@@ -138,26 +181,41 @@ impl Courier {
 
     async fn post(&self, Post { site, host, is_urgent, bytes }: Post) -> Result<Bytes, LinkError> {
         let pairing = self.node.pairing(&site).await?;
-        let (remote, from) = (pairing.remote()?, self.site_name.clone());
-        let (down, size) = (|error| pairing.unreachable(error), link_bytes(&bytes));
-        let mut ticket = None;
-        if !is_urgent {
-            let announce = Announce { from: from.clone(), bytes: size };
-            ticket = Some(remote.call(&announce).await.map_err(down)??);
-        }
-        let class = class(ticket);
-        self.gates.pass(GateId::of(&site, &remote.peer.name), class, size).await;
-        self.node.traffic.count(class, 0, size);
-        remote.call(&Deliver { from, host, ticket, bytes }).await.map_err(down)?
+        let (remote, from, parcel) = (pairing.remote()?, &self.site_name, rand::random());
+        let far = (site.clone(), remote.peer.name.clone());
+        let lanes = self.lanes.lock().entry(far).or_default().clone();
+        let (down, parts) =
+            (|error| pairing.unreachable(error), bytes.len().div_ceil(PART_BYTES).max(1));
+        let send = async |position: usize| {
+            let bytes =
+                bytes.slice(position * PART_BYTES..bytes.len().min((position + 1) * PART_BYTES));
+            let announce = Announce { from: from.clone(), bytes: link_bytes(&bytes) };
+            let ticket = async {
+                if is_urgent {
+                    Ok(None)
+                } else {
+                    remote.call(&announce).await.map_err(down)?.map(Some)
+                }
+            };
+            let (ticket, lane) = tokio::join!(ticket, lanes.next(&remote));
+            let (ticket, lane) = (ticket?, lane.map_err(down)?);
+            let gate = GateId::of(&site, &remote.peer.name);
+            self.gates.pass(gate, class(ticket), true, announce.bytes).await;
+            self.node.traffic.count(class(ticket), 0, announce.bytes);
+            let (from, host) = (from.clone(), host.clone());
+            let deliver = Deliver { from, host, ticket, parcel, position, parts, bytes };
+            remote.watch(Some(&lane), lane.call(&deliver)).await.map_err(down)?
+        };
+        let answers = try_join_all(Vec::from_iter((0..parts).map(send))).await?;
+        let lost = || LinkError::Unavailable("part of a parcel came too late".into());
+        answers.into_iter().flatten().next().ok_or_else(lost)
     }
 
     async fn lend(self: Arc<Self>, call: Call, announce: Announce) -> Result<u64, LinkError> {
         self.require_sender(&call, &announce.from).await?;
         let pairing = self.node.pairing(&announce.from).await?;
-        let _turn = self.line.lock().await;
         let bytes = announce.bytes.min(rpc::PAYLOAD_BYTES_MAX as u64);
-        let mut credit = pairing.pacer.borrow(Class::Bulk, bytes).await;
-        credit.expect(bytes);
+        let credit = pairing.admit(bytes).await;
         let (ticket, courier) = (rand::random(), self.clone());
         self.credits.lock().insert(ticket, credit);
         self.node.spawn(async move {
@@ -174,17 +232,61 @@ impl Courier {
         }
     }
 
-    async fn deliver(self: Arc<Self>, call: Call, deliver: Deliver) -> Result<Bytes, LinkError> {
-        let Deliver { from, host, ticket, bytes } = deliver;
+    async fn deliver(
+        self: Arc<Self>,
+        call: Call,
+        deliver: Deliver,
+    ) -> Result<Option<Bytes>, LinkError> {
+        let Deliver { from, host, ticket, parcel, position, parts, bytes } = deliver;
         self.require_sender(&call, &from).await?;
         ticket.inspect(|ticket| self.spend(*ticket, link_bytes(&bytes)));
         self.node.traffic.count(class(ticket), link_bytes(&bytes), 0);
-        Parcel { from: Some(from), bytes }.hand_to(&self.node.site, &host).await
+        match self.assemble((from.clone(), parcel), position, parts, bytes) {
+            Some(bytes) => {
+                Parcel { from: Some(from), bytes }.hand_to(&self.node.site, &host).await.map(Some)
+            }
+            None => Ok(None),
+        }
+    }
+
+    /// Returns the parcel once all its parts are here.
+    fn assemble(
+        self: &Arc<Self>,
+        key: (Name, u64),
+        position: usize,
+        parts: usize,
+        bytes: Bytes,
+    ) -> Option<Bytes> {
+        let (mut all, expires) = (self.arriving.lock(), Instant::now() + PARTS_LIFE);
+        let mut came = all.remove(&key).map(|parcel| parcel.parts).unwrap_or_default();
+        came.insert(position, bytes);
+        if came.len() >= parts.min(rpc::PAYLOAD_BYTES_MAX / PART_BYTES) {
+            drop(all);
+            return Some(Vec::from_iter(came.into_values()).concat().into());
+        }
+        if came.len() == 1 {
+            self.node.spawn(self.clone().expire(key.clone()));
+        }
+        all.insert(key, Arriving { parts: came, expires });
+        None
+    }
+
+    async fn expire(self: Arc<Self>, key: (Name, u64)) {
+        let expires = || Some(self.arriving.lock().get(&key)?.expires);
+        while let Some(at) = expires().filter(|at| *at > Instant::now()) {
+            tokio::time::sleep_until(at.into()).await;
+        }
+        self.arriving.lock().remove(&key);
     }
 
     /// Any paired site can connect, so the certificate must be from the site that the call names.
     async fn require_sender(&self, call: &Call, from: &Name) -> Result<(), LinkError> {
-        match self.node.site.catalog().get::<PairedSite>(from).await {
+        let catalog = self.node.site.catalog();
+        let paired = self.paired.get_or_init(|| catalog.mirror("")).await;
+        if paired.borrow().get(from.as_str()).is_some_and(|site| call.is_signed_by(&site.ca_pem)) {
+            return Ok(());
+        }
+        match catalog.get::<PairedSite>(from).await {
             Ok(Some(site)) if call.is_signed_by(&site.ca_pem) => Ok(()),
             Ok(_) => Err(LinkError::NotPaired(from.clone())),
             Err(error) => Err(LinkError::Unavailable(error.to_string())),

@@ -8,21 +8,15 @@ use format::{Chunk, Fingerprint};
 use futures::future::join_all;
 use site::Holder;
 
-use super::flight::{Arrived, Flight, Want};
-use super::queue::Tier;
 use super::{Job, LinkNode};
 use crate::calls::Join;
-use crate::code::Decoder;
-use crate::metrics::{CALL_OVERHEAD_BYTES, METRICS, timed};
-use crate::pulse::hedged;
-use crate::remote::Remote;
-use crate::wire::{Ask, Disk};
+use crate::metrics::{METRICS, timed};
+use crate::schedule::{Rank, Tier, Want};
+use crate::wire::Disk;
 use crate::{Class, LinkError, site_for};
 
-/// A round ends in nothing when a claim's holder fails, or another fetch takes the claim first.
+/// A round ends in nothing when a claim's holder fails, or another trip takes the claim first.
 const FRUITLESS_ROUNDS_MAX: u32 = 8;
-/// A demand moves on to another of the source's link nodes this often before it fails.
-const DEMAND_FAILURES_MAX: u32 = 1;
 
 /// What a set of chunks is for.
 #[derive(Clone)]
@@ -31,6 +25,16 @@ pub struct Errand {
     pub class: Class,
     pub tier: Tier,
     pub disk: Option<Disk>,
+}
+
+impl Errand {
+    pub fn rank(&self) -> Rank {
+        Rank { job: self.job.number, class: self.class, tier: self.tier }
+    }
+
+    pub fn basis(&self) -> Option<format::Root> {
+        self.disk?.basis
+    }
 }
 
 /// Counts the rounds since the set of chunks last shrank.
@@ -42,11 +46,8 @@ struct Rounds {
 
 impl Rounds {
     fn go_on(&mut self, wants: &[Want]) -> Result<bool, LinkError> {
-        self.fruitless = if std::mem::replace(&mut self.left, wants.len()) == wants.len() {
-            self.fruitless + 1
-        } else {
-            0
-        };
+        let has_shrunk = std::mem::replace(&mut self.left, wants.len()) != wants.len();
+        self.fruitless = if has_shrunk { 0 } else { self.fruitless + 1 };
         if self.fruitless > FRUITLESS_ROUNDS_MAX {
             return Err(LinkError::Unavailable(format!(
                 "every fetch of chunk {} has failed; check the link",
@@ -64,174 +65,128 @@ impl LinkNode {
         job: &Arc<Job>,
         ids: &[Fingerprint],
     ) -> Result<Vec<Chunk>, LinkError> {
-        let began = Instant::now();
-        let mut wants = distinct(ids.iter().copied().map(Want::by_id));
-        let (mut got, mut rounds, mut failures) = (HashMap::new(), Rounds::default(), 0);
-        // The first round only glances at the site, which takes one call and not three in turn.
-        let mut needs_bytes = false;
+        let (began, mut seen) = (Instant::now(), HashSet::new());
+        let mut wants =
+            Vec::from_iter(ids.iter().filter(|id| seen.insert(**id)).copied().map(Want::by_id));
+        let (mut got, mut rounds, mut has_failed) = (HashMap::new(), Rounds::default(), false);
+        // At first it only glances at the site, which takes one call and not three in turn.
+        let (mut glances, mut never_asked) = (true, HashSet::new());
         while rounds.go_on(&wants)? {
-            let needs_bytes = std::mem::replace(&mut needs_bytes, true);
-            let flown = self
-                .fly_alone(job, Class::Demand, rand::random(), wants.clone(), needs_bytes)
-                .await;
-            let mut flight = match flown {
-                Ok(flight) => flight,
-                Err(error) if failures == DEMAND_FAILURES_MAX => return Err(error),
-                Err(_) => {
-                    failures += 1;
-                    continue;
-                }
+            let mut flight = self.hurry(job, wants.clone());
+            let flown = async {
+                let found = match glances {
+                    true => flight.claim().await.map(|()| Vec::new())?,
+                    false => flight.claim_unreadable().await,
+                };
+                flight.again.retain(|id| !never_asked.contains(id));
+                Ok([found, flight.fly_alone().await?].concat())
             };
-            got.extend(flight.found.drain(..).map(|chunk| (chunk.id(), chunk)));
-            wants = distinct(flight.later.drain(..).chain(wants));
+            let mut chunks = match flown.await {
+                Ok(chunks) => chunks,
+                // Another of the source's link nodes is tried once.
+                Err(error) if std::mem::replace(&mut has_failed, true) => return Err(error),
+                Err(_) => Vec::new(),
+            };
+            let later = flight.later.clone();
+            flight.land_later();
+            let (shown, given_up) = timed(Class::Demand, "others", self.meet(&later, true)).await;
+            chunks.extend(shown);
+            got.extend(chunks.into_iter().map(|chunk| (chunk.id(), chunk)));
             wants.retain(|want| !got.contains_key(&want.id));
-            self.spawn(async move {
-                if let Err(error) = flight.land().await {
-                    tracing::warn!(%error, "a guest was given chunks that could not be stored");
-                }
-            });
-            let shown = timed(Class::Demand, "others", self.wait_on_holders(&wants, true)).await;
-            got.extend(shown.into_iter().map(|chunk| (chunk.id(), chunk)));
-            wants.retain(|want| !got.contains_key(&want.id));
-            // Without this look, each of a crowd would claim a stored chunk in turn to find it.
-            let ids: Vec<_> = wants.iter().map(|want| want.id).collect();
-            let found = self.site.find(&ids).await.unwrap_or_default();
-            got.extend(found.into_iter().flatten().map(|chunk| (chunk.id(), chunk)));
-            wants.retain(|want| !got.contains_key(&want.id));
+            for want in &mut wants {
+                later
+                    .iter()
+                    .find(|other| other.id == want.id)
+                    .inspect(|other| *want = (*other).clone());
+            }
+            never_asked = given_up;
+            glances = wants.iter().all(|want| never_asked.contains(&want.id));
+            if !glances {
+                // Without this look, each of a crowd would claim a stored chunk in turn to find it.
+                let found = self.site.find(&Vec::from_iter(wants.iter().map(|want| want.id))).await;
+                got.extend(found.into_iter().flatten().flatten().map(|chunk| (chunk.id(), chunk)));
+                wants.retain(|want| !got.contains_key(&want.id));
+            }
         }
         METRICS.demand_seconds.observe(began.elapsed().as_secs_f64());
         Ok(ids.iter().map(|id| got[id].clone()).collect())
     }
 
-    /// Makes one trip, as quick as a guest's, for those of the chunks that nobody has or is fetching.
-    /// `show` gets them before they are durable.
-    pub(super) async fn hurry(
-        self: &Arc<Self>,
-        job: &Arc<Job>,
-        flight: u64,
-        ids: Vec<Fingerprint>,
-        show: impl FnOnce(Arrived),
-    ) -> Result<(), LinkError> {
-        let wants = distinct(ids.into_iter().map(Want::by_id));
-        let mut flight = self.fly_alone(job, Class::Demand, flight, wants, false).await?;
-        flight.found.clear();
-        show(flight.arrived.clone());
-        flight.land().await.map(drop)
+    /// Returns once the chunks are durable. Dropping the future stops whatever has not yet been
+    /// asked for. What several of a job's runs want is looked up only by the first.
+    pub(super) async fn bring(&self, errand: &Errand, wants: Vec<Want>) -> Result<(), LinkError> {
+        let (run, new) = errand.job.pairing.dispatcher.enter(errand, wants);
+        let held = new.iter().zip(self.look_up(errand, &new).await?).filter(|(_, held)| *held);
+        let later = run.finish(held.map(|(id, _)| *id)).await?;
+        self.meet(&later, false).await;
+        self.fetch(errand, self.lacking(errand, later).await?).await
     }
 
-    /// Those of `wants` that are not durable here, once each.
-    pub(super) async fn lacking(
+    /// As [`Self::bring`], for chunks that have just been found to be lacking.
+    pub(super) async fn fetch(
         &self,
         errand: &Errand,
-        wants: Vec<Want>,
-    ) -> Result<Vec<Want>, LinkError> {
-        let mut wants = distinct(wants);
-        if wants.is_empty() {
-            return Ok(wants);
-        }
-        let ids: Vec<_> = wants.iter().map(|want| want.id).collect();
-        let site = site_for(&self.site, errand.class);
-        let held =
-            timed(errand.class, "look", site.have_confirmed(&ids, errand.job.floor())).await?;
-        let mut held = held.into_iter();
-        wants.retain(|_| held.next() == Some(false));
-        wants.shrink_to_fit();
-        Ok(wants)
-    }
-
-    /// Returns once the chunks, which are distinct, are durable. `landed` hears of bytes as they
-    /// become so. Dropping the future stops whatever has not yet been asked for.
-    pub(super) async fn fetch(
-        self: &Arc<Self>,
-        errand: &Errand,
         mut wants: Vec<Want>,
-        mut landed: impl FnMut(u64),
     ) -> Result<(), LinkError> {
         let mut rounds = Rounds::default();
         while rounds.go_on(&wants)? {
-            let later = if errand.tier == Tier::Express {
-                let mut flight =
-                    self.fly_alone(&errand.job, errand.class, rand::random(), wants, false).await?;
-                let left_off = std::mem::take(&mut flight.wants);
-                [flight.land().await?, left_off].concat()
-            } else {
-                let mut reports =
-                    errand.job.pairing.lanes(errand.class).submit(errand.clone(), wants);
-                let mut later = Vec::new();
-                while let Some(report) = reports.next().await {
-                    let report = report?;
-                    landed(report.landed_bytes);
-                    later.extend(report.later);
-                }
-                later
-            };
-            timed(errand.class, "others", self.wait_on_holders(&later, false)).await;
+            let (run, _) = errand.job.pairing.dispatcher.enter(errand, wants);
+            let later = run.finish(std::iter::empty()).await?;
+            timed(errand.class, "others", self.meet(&later, false)).await;
             wants = self.lacking(errand, later).await?;
         }
         Ok(())
     }
 
-    /// A trip on the shared connection, which waits for no credit.
-    async fn fly_alone(
-        self: &Arc<Self>,
-        job: &Arc<Job>,
-        class: Class,
-        number: u64,
-        wants: Vec<Want>,
-        needs_bytes: bool,
-    ) -> Result<Flight, LinkError> {
-        let mut flight = Flight::board(self, job, class, number, wants, needs_bytes).await?;
-        if !flight.wants.is_empty() {
-            let items = flight.depart();
-            let asked = postcard::to_stdvec(&items).map_or(0, |bytes| bytes.len());
-            let ask = async |remote: Arc<Remote>| {
-                let ask = Ask::alone(class, items.clone());
-                let reply =
-                    remote.ask(&remote.shared().await?, true, false, ask, Vec::new()).await?;
-                Ok((remote, reply))
-            };
-            let remotes = &job.pairing.remotes;
-            let first = remotes.pick_heard().map_or_else(|| job.pairing.remote(), Ok)?;
-            let second = async { ask(remotes.pick_heard()?).await.ok() };
-            let reply = hedged(ask(first.clone()), first.falls_silent(), second).await;
-            let (remote, piece) = reply.map_err(|error| job.pairing.unreachable(error))?;
-            let piece = piece.map_err(LinkError::Unavailable)?;
-            flight.count_bytes(
-                piece.bytes.len() as u64 + CALL_OVERHEAD_BYTES,
-                asked as u64 + CALL_OVERHEAD_BYTES,
-            );
-            let chunks = flight.arrive(&remote, None, Decoder::default(), piece, drop).await?;
-            flight.found.extend(chunks);
-        }
-        Ok(flight)
+    /// Those of `wants` that are not durable here.
+    pub(super) async fn lacking(
+        &self,
+        errand: &Errand,
+        mut wants: Vec<Want>,
+    ) -> Result<Vec<Want>, LinkError> {
+        let ids = Vec::from_iter(wants.iter().map(|want| want.id));
+        let mut held = self.look_up(errand, &ids).await?.into_iter();
+        wants.retain(|_| held.next() == Some(false));
+        wants.shrink_to_fit();
+        Ok(wants)
     }
 
-    /// Waits until the fetches that hold these chunks' claims end, or if `urgent`, until they have
-    /// the bytes. A holder that is dead or silent ends the wait too, and is passed over next time.
-    async fn wait_on_holders(&self, wants: &[Want], urgent: bool) -> Vec<Chunk> {
+    async fn look_up(&self, errand: &Errand, ids: &[Fingerprint]) -> Result<Vec<bool>, LinkError> {
+        if ids.is_empty() {
+            return Ok(Vec::new());
+        }
+        let site = site_for(&self.site, errand.class);
+        Ok(timed(errand.class, "look", site.have_confirmed(ids, errand.job.floor())).await?)
+    }
+
+    /// Waits until the trips that hold these chunks end, or if `is_urgent`, until they have the bytes.
+    /// A holder that is dead or silent ends the wait too, and is passed over next time. Returns the
+    /// chunks that came, and those that their holders gave up unasked.
+    async fn meet(&self, wants: &[Want], is_urgent: bool) -> (Vec<Chunk>, HashSet<Fingerprint>) {
         let mut held: BTreeMap<&Holder, Vec<Fingerprint>> = BTreeMap::new();
         for want in wants {
             if let Some(holder) = &want.holder {
-                held.entry(holder).or_default().extend(urgent.then_some(want.id));
+                held.entry(holder).or_default().extend(is_urgent.then_some(want.id));
             }
         }
-        let mut joins = Vec::new();
-        for (holder, urgent) in held {
-            let (peer, join) =
-                (self.crew.peer(&holder.node), Join { flight: holder.flight, urgent });
-            joins.push(async move {
-                match join.urgent.is_empty() {
-                    true => self.crew.call(&peer?, &join).await.ok(),
-                    false => self.crew.call_unless_silent(&peer?, &join).await,
+        let join = async |(holder, urgent): (&Holder, &Vec<Fingerprint>)| {
+            let join = Join { flight: holder.flight, urgent: urgent.clone() };
+            match self.crew.peer(&holder.node)? {
+                peer if peer.name == self.me => Some(self.flights.join(join).await),
+                peer if is_urgent => self.crew.call_unless_silent(&peer, &join).await,
+                peer => self.crew.call(&peer, &join).await.ok(),
+            }
+        };
+        let joins = Vec::from_iter(held.iter().map(|(holder, urgent)| join((holder, urgent))));
+        let (mut chunks, mut given_up) = (Vec::new(), HashSet::new());
+        for (reply, urgent) in join_all(joins).await.into_iter().zip(held.values()) {
+            match reply.unwrap_or(Some(Vec::new())) {
+                Some(shown) => {
+                    chunks.extend(shown.iter().filter_map(|(id, packed)| packed.open(*id).ok()))
                 }
-            });
+                None => given_up.extend(urgent),
+            }
         }
-        let chunks = join_all(joins).await.into_iter().flatten().flatten();
-        chunks.filter_map(|(id, packed)| packed.open(id).ok()).collect()
+        (chunks, given_up)
     }
-}
-
-fn distinct(wants: impl IntoIterator<Item = Want>) -> Vec<Want> {
-    let mut seen = HashSet::new();
-    wants.into_iter().filter(|want| seen.insert(want.id)).collect()
 }

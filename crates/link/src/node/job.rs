@@ -13,18 +13,15 @@ use site::HoldRecord;
 use tokio::sync::Semaphore;
 use tokio_util::sync::DropGuard;
 
-use super::around::GUESSES_MAX;
-use super::fault::Hurried;
-use super::shares::Shares;
+use super::miss::GUESSES_MAX;
 use super::{LinkNode, Pairing};
-use crate::calls::Standing;
-use crate::wire::Disk;
+use crate::calls::{Poll, Standing};
+use crate::plan::Planned;
+use crate::schedule::Tier;
 use crate::{Class, LinkError, Stats, Transfer};
 
 /// A node that dies takes this much of its counts with it.
 const RECORD_EVERY: Duration = Duration::from_millis(250);
-/// A boot set of unknown size waits behind those that are nearly through, whose guests have stopped.
-const UNKNOWN_BOOT_BYTES: u64 = 64 << 20;
 /// Staging asks every link node how it stands several times in this long.
 const STAGING_SILENCE_MAX: Duration = Duration::from_millis(600);
 const IDLE_JOB_LIFE: Duration = Duration::from_secs(600);
@@ -45,26 +42,34 @@ pub struct Job {
     pub pairing: Arc<Pairing>,
     /// Unique, and the name of this node's count.
     pub number: u64,
-    pub remaining_bytes: AtomicU64,
-    pub boot_remaining_bytes: AtomicU64,
-    pub ahead_bytes: AtomicU64,
     /// Whether it is known to be the flock's first transfer, which may trade bytes for speed.
     pub is_first: AtomicBool,
-    /// Cloned by each task that has yet to learn what its part of the boot set lacks.
-    pub surveys: Arc<()>,
-    staging_heard: Mutex<Option<Instant>>,
-    /// By class, so that a boot never waits for bulk that has not yet had its turn.
-    pub shares: [Shares; 3],
     pub stats: Mutex<Stats>,
-    /// The basis of each root that a task has named.
-    pub bases: Mutex<HashMap<Root, Root>>,
-    /// See [`crate::calls::Likeness`].
-    pub likes: Mutex<HashMap<Root, Root>>,
-    /// The latest faults by root and cell, newest last. Dropping one ends the fetch around it.
-    pub faults: Mutex<VecDeque<(Root, u64, DropGuard)>>,
-    /// The latest unforeseen reads, newest first.
-    pub hurried: Mutex<VecDeque<Hurried>>,
+    /// By class, the tasks that have yet to learn what their ranges lack.
+    pub surveys: [AtomicU64; 3],
+    /// The data below the leaves of unfinished tasks that have learnt it.
+    pub surveyed_bytes: AtomicU64,
+    staging_heard: Mutex<Option<Instant>>,
+    plan: Mutex<HashMap<Root, Planned>>,
+    /// The latest reads of lost guests by root and cell, newest first. Dropping one ends the fetch around it.
+    pub strays: Mutex<VecDeque<(Root, u64, DropGuard)>>,
     pub guesses: Arc<Semaphore>,
+}
+
+/// Adds to a count until it is dropped.
+pub struct Counted<'a>(&'a AtomicU64, u64);
+
+impl<'a> Counted<'a> {
+    pub fn new(count: &'a AtomicU64, amount: u64) -> Self {
+        count.fetch_add(amount, Relaxed);
+        Counted(count, amount)
+    }
+}
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
+    }
 }
 
 impl Job {
@@ -72,30 +77,45 @@ impl Job {
         self.transfer.hold.floor
     }
 
-    pub fn note_basis(&self, disk: Disk) {
-        self.bases.lock().extend(disk.basis.map(|basis| (disk.root, basis)));
+    pub fn note(&self, disk: Planned) {
+        if disk.walked().basis.is_some() {
+            self.plan.lock().insert(disk.disk.root, disk);
+        }
     }
 
-    pub fn unasked_boot_bytes(&self, total_bytes: Option<u64>) -> Option<u64> {
-        *self.staging_heard.lock() = Some(Instant::now());
-        total_bytes.inspect(|bytes| self.boot_remaining_bytes.store(*bytes, Relaxed));
-        let queued = || self.pairing.lanes(Class::Boot).profile_bytes(self.number);
-        (Arc::strong_count(&self.surveys) == 1).then(queued)
+    /// A disk that both sites hold whole.
+    pub fn basis(&self, root: Root) -> Option<Root> {
+        self.plan.lock().get(&root)?.disk.basis
+    }
+
+    /// A disk that has most of this one's chunks, though it may not be here yet either.
+    pub fn like(&self, root: Root) -> Option<Root> {
+        self.plan.lock().get(&root)?.walked().basis
     }
 
     pub fn is_staging(&self) -> bool {
         self.staging_heard.lock().is_some_and(|at| at.elapsed() < STAGING_SILENCE_MAX)
     }
 
-    pub fn poll(&self, remaining_bytes: Option<u64>) -> Standing {
+    pub fn poll(&self, Poll { is_staging, remaining_bytes, .. }: Poll) -> Standing {
+        let (dispatcher, mut unasked_bytes) = (&self.pairing.dispatcher, None);
         if let Some(bytes) = remaining_bytes {
-            self.remaining_bytes.store(bytes, Relaxed);
+            let class = if is_staging { Class::Boot } else { Class::Bulk };
+            dispatcher.change(|schedule, _| schedule.set_remaining(self.number, class, bytes));
         }
-        Standing {
-            count: self.number,
-            stats: *self.stats.lock(),
-            ahead_bytes: self.ahead_bytes.load(Relaxed),
+        if is_staging {
+            *self.staging_heard.lock() = Some(Instant::now());
+            if self.surveys[Class::Boot as usize].load(Relaxed) == 0 {
+                unasked_bytes =
+                    dispatcher.change(|schedule, _| schedule.unasked_boot_bytes(self.number));
+            }
         }
+        let surveyed_bytes = self.surveyed_bytes.load(Relaxed);
+        let awaited_bytes = dispatcher.unsettled_bytes(|errand| {
+            (errand.job.number, errand.tier) == (self.number, Tier::Sweep)
+        });
+        let ahead_bytes = surveyed_bytes.saturating_sub(awaited_bytes);
+        Standing { count: self.number, stats: *self.stats.lock(), ahead_bytes, unasked_bytes }
     }
 }
 
@@ -117,19 +137,13 @@ impl LinkNode {
             transfer: transfer.clone(),
             pairing,
             number: rand::random::<u64>() >> 12,
-            // Until its walk says otherwise a job counts as short, which most are.
-            remaining_bytes: AtomicU64::new(0),
-            boot_remaining_bytes: AtomicU64::new(UNKNOWN_BOOT_BYTES),
-            ahead_bytes: AtomicU64::new(0),
             is_first: AtomicBool::new(false),
-            surveys: Arc::default(),
-            staging_heard: Mutex::default(),
-            shares: Default::default(),
             stats: Mutex::default(),
-            bases: Mutex::default(),
-            likes: Mutex::default(),
-            faults: Mutex::default(),
-            hurried: Mutex::default(),
+            surveys: Default::default(),
+            surveyed_bytes: AtomicU64::new(0),
+            staging_heard: Mutex::default(),
+            plan: Mutex::default(),
+            strays: Mutex::default(),
             guesses: Arc::new(Semaphore::new(GUESSES_MAX)),
         });
         jobs.insert(transfer.id.clone(), job.clone());
@@ -150,7 +164,11 @@ impl LinkNode {
                     changed.push((job.transfer.clone(), StatsRecord { count: job.number, stats }));
                 }
                 let keep = at.elapsed() < IDLE_JOB_LIFE || Arc::strong_count(job) > 1;
-                keep || seen.remove(&job.number).is_none()
+                if !keep {
+                    seen.remove(&job.number);
+                    job.pairing.dispatcher.change(|schedule, _| schedule.forget(job.number));
+                }
+                keep
             });
             if !changed.is_empty() && self.write_stats(&changed).await.is_ok() {
                 seen.extend(

@@ -1,23 +1,16 @@
 //! The link role at the destination: fetches what this site's nodes ask for.
 
-mod around;
 mod courier;
-
-mod fault;
+mod dispatch;
 mod fetch;
 mod flight;
 mod job;
+mod join;
 mod lane;
-mod lanes;
-mod overtake;
+mod miss;
 mod pages;
 mod pairing;
-mod patches;
-
-mod queue;
-mod rooms;
-
-mod shares;
+mod survey;
 mod task;
 
 use std::collections::{BTreeMap, HashMap};
@@ -33,26 +26,26 @@ use tokio_util::sync::CancellationToken;
 
 use self::courier::Courier;
 pub use self::courier::Parcel;
-use self::flight::Flights;
 use self::job::Job;
 pub use self::job::StatsRecord;
+use self::join::Flights;
 use self::pairing::Pairing;
-use self::rooms::Rooms;
-
 use crate::calls::*;
 use crate::crew::{Crew, Ping};
 use crate::kin::Kin;
 use crate::maps::Pages;
 use crate::metrics::{CALL_OVERHEAD_BYTES, Traffic};
-use crate::pace::Renew;
-use crate::pace::gate::{GateId, Gates};
+use crate::room::Room;
 use crate::source::Source;
-use crate::{Class, LinkError, handle};
+use crate::wire::GateId;
+use crate::{Class, Link, LinkError, Tuning, handle};
 
 /// A request may be quicker than this node's view of a pairing that was just recorded.
 const PAIRING_WAIT_MAX: Duration = Duration::from_secs(2);
 const STAGING_LINGER: Duration = Duration::from_millis(300);
 const UPKEEP_EVERY: Duration = Duration::from_secs(1);
+const SURVEYED_BYTES_MAX: usize = 32 << 20;
+const RAW_BYTES_MAX: usize = 32 << 20;
 
 pub struct LinkNode {
     me: Name,
@@ -66,8 +59,11 @@ pub struct LinkNode {
     pairings: watch::Sender<BTreeMap<Name, Arc<Pairing>>>,
     jobs: Mutex<HashMap<String, Arc<Job>>>,
     flights: Flights,
-    rooms: [Rooms; 3],
-
+    /// For leaves, and the look-ups of their chunks.
+    surveyed: Room,
+    /// By class, for decoded pieces and their bases. Chunks are raw only from decoding to packing.
+    raw: [Room; 3],
+    tuning: &'static Tuning,
     stop: CancellationToken,
 }
 
@@ -75,35 +71,35 @@ pub struct LinkNode {
 pub fn start(
     site_name: &Name,
     me: Name,
-    site: Site,
+    link: &Link,
     router: &Router,
     wan: Endpoint,
     wan_router: &Router,
     stop: CancellationToken,
 ) {
+    let (crew, site) = (link.crew.clone(), link.crew.site.clone());
     let (pages, traffic) = (Pages::new(site.clone()), Arc::new(Traffic::default()));
     let source = Source::serve(site.clone(), pages.clone(), traffic.clone(), wan_router);
     let node = Arc::new(LinkNode {
         gate: GateId::of(site_name, &me),
         me,
-        crew: Crew::new(site.clone()),
+        tuning: crew.tuning,
+        crew,
         kin: Kin::new(site.clone(), pages.clone()),
         site,
         wan,
-
         pages,
         traffic,
         pairings: watch::Sender::default(),
         jobs: Mutex::default(),
         flights: Flights::default(),
-        rooms: Class::ALL.map(Rooms::new),
-
+        surveyed: Room::new(Class::Bulk, "surveyed", SURVEYED_BYTES_MAX),
+        raw: Class::ALL.map(|class| Room::new(class, "raw", RAW_BYTES_MAX)),
         stop,
     });
     serve(router, &node);
-    let gates = Gates::serve(source.clone(), wan_router);
-    Courier::serve(site_name.clone(), node.clone(), gates.clone(), router, wan_router);
-    node.spawn(gates.run());
+    Courier::serve(site_name.clone(), node.clone(), source.gates.clone(), router, wan_router);
+    node.spawn(source.gates.clone().run());
     node.spawn(node.clone().follow_pairings());
     let site = node.site.clone();
     node.spawn(async move { site.keep_connected().await });
@@ -113,61 +109,43 @@ pub fn start(
         loop {
             tokio::time::sleep(UPKEEP_EVERY).await;
             source.streams.drop_idle_encoders();
-            for pairing in upkeep.pairings.borrow().values() {
-                pairing.pacer.set_linger(upkeep.site.streaming().linger_when_busy());
-                pairing.upkeep();
-            }
+            upkeep.raw[Class::Bulk as usize]
+                .set_depth(crate::room::depth(&upkeep.site, Class::Bulk));
+            upkeep.pairings.borrow().values().for_each(|pairing| pairing.upkeep(&upkeep.site));
         }
     });
 }
 
 fn serve(router: &Router, node: &Arc<LinkNode>) {
     router.handle(|_, Ping| async {});
-    handle(router, node, |node, _, demand: Demand| async move {
-        let chunks = node.demand(&node.job(&demand.transfer).await?, &demand.ids).await?;
-        Ok(chunks.iter().map(format::Chunk::pack).collect())
-    });
-    handle(router, node, |node, _, fault| node.fault(fault));
-    handle(router, node, |node, _, Likeness { transfer, likes }| async move {
+    handle(router, node, |node, _, miss| node.miss(miss));
+    handle(router, node, |node, _, join| async move { node.flights.join(join).await });
+    handle(router, node, |node, _, Share { transfer, plan }| async move {
         if let Ok(job) = node.job(&transfer).await {
-            job.likes.lock().extend(likes);
+            plan.into_iter().for_each(|disk| job.note(disk));
         }
     });
     handle(router, node, |node, call, task: Task| async move {
-        if task.order.class == Class::Boot {
-            let transfer = task.order.transfer.id.clone();
-            return node.while_staging(&call, &transfer, node.run(task)).await;
+        let is_staged = task.class == Class::Boot || matches!(task.part, Part::Map(..));
+        let transfer = is_staged.then(|| task.transfer.id.clone());
+        tokio::select! {
+            done = node.run(task) => done,
+            () = node.is_abandoned(&call, transfer) => Err(LinkError::Unavailable("the caller has gone".into())),
         }
-        call.closed.run_until_cancelled(node.run(task)).await.unwrap_or_else(caller_gone)
-    });
-    handle(router, node, |node, call, request| async move {
-        call.closed.run_until_cancelled(node.complete(request)).await.unwrap_or_else(caller_gone)
-    });
-    handle(router, node, |node, call, request: Leafage| async move {
-        let job = node.job(&request.order.transfer).await?;
-        job.note_basis(request.disk);
-        node.while_staging(&call, &job.transfer.id, node.leafage(request)).await
     });
     handle(router, node, |node, _, poll: Poll| async move {
         let job = node.jobs.lock().get(&poll.transfer).cloned();
-        job.map(|job| job.poll(poll.remaining_bytes)).unwrap_or_default()
+        job.map_or(Standing { unasked_bytes: Some(0), ..Standing::default() }, |job| job.poll(poll))
     });
-    handle(router, node, |node, _, Unasked { transfer, total_bytes }| async move {
-        let job = node.jobs.lock().get(&transfer).cloned();
-        job.map_or(Some(0), |job| job.unasked_boot_bytes(total_bytes))
-    });
-    handle(router, node, |node, _, join| async move { node.flights.join(join).await });
     handle(router, node, |node, _, relay| async move { node.relay(relay).await });
-    handle(router, node, |node, call, renew: Renew| async move {
-        let nodes = node.crew.nodes().await.ok()?.len();
-        Some(node.pairing(&renew.from).await.ok()?.pacer.renew(call.caller, nodes, renew))
+    handle(router, node, |node, call, Renew { from, report }| async move {
+        let (nodes, pairing) =
+            (node.crew.nodes().await.ok()?.len(), node.pairing(&from).await.ok()?);
+        Some(pairing.parts.lock().report(pairing.dispatcher.now(), call.caller, nodes, report))
     });
     handle(router, node, |node, _, GetRate(from)| async move {
-        node.pairing(&from).await.ok()?.pacer.rate()
-    });
-    handle(router, node, |node, _, GetBootRate(from)| async move {
-        let rate = node.pairing(&from).await.ok()?.pacer.rate()?;
-        Some(rate / node.jobs.lock().values().filter(|job| job.is_staging()).count().max(1) as f64)
+        let rate = node.pairing(&from).await.ok()?.site_rate()?;
+        Some((rate, node.jobs.lock().values().filter(|job| job.is_staging()).count()))
     });
     handle(router, node, |node, _, GetUsage| async move {
         let round_trip = node
@@ -182,35 +160,20 @@ fn serve(router: &Router, node: &Arc<LinkNode>) {
     });
 }
 
-fn caller_gone<T>() -> Result<T, LinkError> {
-    Err(LinkError::Unavailable("the caller has gone".into()))
-}
-
 impl LinkNode {
     fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
         tokio::spawn(self.stop.clone().run_until_cancelled_owned(work));
     }
 
-    /// A hand-over restarts the job that is staging, just as its guests start. So the work goes on
-    /// without its caller for as long as anyone stages for that transfer.
-    async fn while_staging<T>(
-        &self,
-        call: &Call,
-        transfer: &str,
-        work: impl Future<Output = Result<T, LinkError>>,
-    ) -> Result<T, LinkError> {
-        let abandoned = async {
-            call.closed.cancelled().await;
-            loop {
-                tokio::time::sleep(STAGING_LINGER).await;
-                if !self.jobs.lock().get(transfer).is_some_and(|job| job.is_staging()) {
-                    break;
-                }
+    /// Returns when the caller has gone. A hand-over restarts the job that is staging, just as its
+    /// guests start, so the work of a `staged` transfer goes on for as long as anyone stages it.
+    async fn is_abandoned(&self, call: &Call, staged: Option<String>) {
+        call.closed.cancelled().await;
+        while let Some(transfer) = &staged {
+            tokio::time::sleep(STAGING_LINGER).await;
+            if !self.jobs.lock().get(transfer).is_some_and(|job| job.is_staging()) {
+                break;
             }
-        };
-        tokio::select! {
-            done = work => done,
-            () = abandoned => caller_gone(),
         }
     }
 

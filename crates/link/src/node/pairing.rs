@@ -10,34 +10,45 @@ use rpc::RpcError;
 use tokio_util::sync::CancellationToken;
 
 use super::LinkNode;
-use super::lanes::Lanes;
-
-use crate::calls::GetRate;
-use crate::pace::Pacer;
+use super::dispatch::Dispatcher;
+use super::lane::Lanes;
 use crate::remote::{Remote, Remotes};
+use crate::schedule::Parts;
 use crate::wire::Roster;
-use crate::{Class, LinkError, PairedSite};
+use crate::{Class, LinkError, PairedSite, room};
 
 /// This exchange is all that an idle link carries. It also keeps the shared connection warm.
 const ROSTER_EVERY: Duration = Duration::from_secs(60);
 const RATE_AGE_MAX: Duration = Duration::from_millis(250);
 const ROSTER_RETRY: Duration = Duration::from_secs(2);
+/// Opened for data across the site, and one a node at least, while a class's first pages are on
+/// their way. The rest open when they are needed, since each handshake costs about 5 kB.
+const WARM_LANES: usize = 6;
 
 /// What one link node keeps for one paired site.
 pub struct Pairing {
     pub from: Name,
-    pub remotes: Arc<Remotes>,
-    pub pacer: Arc<Pacer>,
-    /// The link's rate as this node last heard it, and when.
+    pub remotes: Remotes,
+    pub dispatcher: Dispatcher,
+    /// In use at the site's first link node.
+    pub parts: Mutex<Parts>,
+    /// The link's rate as this node last heard it, and when it asked.
     rate: Mutex<Option<(Instant, f64)>>,
-    boot: Arc<Lanes>,
-    bulk: Arc<Lanes>,
+    boot: Lanes,
+    bulk: Lanes,
     unpaired: CancellationToken,
 }
 
 impl Pairing {
-    pub fn lanes(&self, class: Class) -> &Arc<Lanes> {
+    pub fn lanes(&self, class: Class) -> &Lanes {
         if class == Class::Bulk { &self.bulk } else { &self.boot }
+    }
+
+    /// At the site's first link node, the bytes a second that the site can expect, if that is known.
+    pub fn site_rate(&self) -> Option<f64> {
+        let seen = Some(self.parts.lock().peak()).filter(|rate| *rate > 0.0);
+        let cap = self.dispatcher.change(|schedule, _| schedule.credits.cap_bytes_per_s);
+        seen.into_iter().chain(cap).reduce(f64::min)
     }
 
     pub fn remote(&self) -> Result<Arc<Remote>, LinkError> {
@@ -57,7 +68,11 @@ impl Pairing {
         ))
     }
 
-    pub fn upkeep(&self) {
+    pub fn upkeep(&self, site: &site::Site) {
+        self.dispatcher.change(|schedule, _| {
+            schedule.credits.rate.linger_s = site.streaming().linger_when_busy().as_secs_f64();
+            schedule.bulk_depth = room::depth(site, Class::Bulk);
+        });
         self.remotes.revive();
         self.boot.shed_idle();
         self.bulk.shed_idle();
@@ -90,13 +105,15 @@ impl LinkNode {
                     pairings.extract_if(.., |name, _| !paired.contains_key(name.as_str()))
                 {
                     gone.unpaired.cancel();
+                    gone.dispatcher.close();
                 }
                 for site in paired.values() {
                     let pairing = pairings
                         .entry(site.name.clone())
                         .or_insert_with(|| self.pair(site.name.clone()));
                     pairing.remotes.set(&self.wan, self.gate, &site.link_nodes, index);
-                    pairing.pacer.set_cap(site.cap_bits_per_s);
+                    let cap = site.cap_bits_per_s.map(|bits| bits.max(1) as f64 / 8.0);
+                    pairing.dispatcher.change(|schedule, _| schedule.credits.cap_bytes_per_s = cap);
                 }
             });
             let changed = tokio::select! {
@@ -112,38 +129,53 @@ impl LinkNode {
     fn pair(self: &Arc<Self>, from: Name) -> Arc<Pairing> {
         let pairing = Arc::new(Pairing {
             from,
-            remotes: Arc::default(),
-            pacer: Arc::default(),
+            remotes: Remotes::default(),
+            dispatcher: Dispatcher::new(self.tuning),
+            parts: Mutex::default(),
             rate: Mutex::default(),
-            boot: Lanes::new(Class::Boot),
-            bulk: Lanes::new(Class::Bulk),
+            boot: Lanes::default(),
+            bulk: Lanes::default(),
             unpaired: self.stop.child_token(),
         });
         let (node, running) = (self.clone(), pairing.clone());
         tokio::spawn(pairing.unpaired.clone().run_until_cancelled_owned(async move {
             // Waits out the update that is adding this pairing, and its list of link nodes.
             _ = node.pairing(&running.from).await;
-            tokio::join!(
-                running.pacer.keep_leased(&node.crew, &running.from),
-                running.pacer.keep_probing(&running.remotes),
-                running.boot.dispatch(&node, &running),
-                running.bulk.dispatch(&node, &running),
-                node.follow_roster(&running),
-            );
+            tokio::join!(node.dispatch(&running), node.follow_roster(&running));
         }));
         pairing
     }
 
-    /// The bytes a second that the link has lately carried, or zero if that is not known.
-    pub(super) async fn rate(&self, pairing: &Pairing) -> f64 {
-        if let Some((_, rate)) = pairing.rate.lock().filter(|(at, _)| at.elapsed() < RATE_AGE_MAX) {
-            return rate;
+    /// Opens this node's share of a class's warm lanes.
+    pub(super) async fn warm_lanes(
+        &self,
+        pairing: &Arc<Pairing>,
+        class: Class,
+    ) -> Result<(), LinkError> {
+        let lanes = 0..=WARM_LANES.div_ceil(self.crew.nodes().await?.len());
+        for lane in lanes.filter(|lane| pairing.lanes(class).is_closed(*lane)) {
+            let pairing = pairing.clone();
+            self.spawn(async move { _ = pairing.lanes(class).get(&pairing, lane).await });
         }
-        let asked = async {
-            let first = self.crew.nodes().await.ok()?.swap_remove(0);
-            self.crew.call_unless_silent(&first, &GetRate(pairing.from.clone())).await?
+        Ok(())
+    }
+
+    /// The bytes a second that the link has lately carried, or zero if that is not known. Only the
+    /// first caller waits to learn it.
+    pub(super) async fn rate(self: &Arc<Self>, pairing: &Arc<Pairing>) -> f64 {
+        let (node, asking) = (self.clone(), pairing.clone());
+        let ask = async move {
+            let (rate, _) = node.crew.rate(&asking.from).await?;
+            Some(asking.rate.lock().insert((Instant::now(), rate)).1)
         };
-        let rate = asked.await.unwrap_or(0.0);
+        if let Some((asked, rate)) = &mut *pairing.rate.lock() {
+            if asked.elapsed() > RATE_AGE_MAX {
+                *asked = Instant::now();
+                self.spawn(async move { _ = ask.await });
+            }
+            return *rate;
+        }
+        let rate = ask.await.unwrap_or(0.0);
         pairing.rate.lock().insert((Instant::now(), rate)).1
     }
 
@@ -161,7 +193,7 @@ impl LinkNode {
             remote.mark_down(&"it does not answer probes");
             return None;
         };
-        pairing.pacer.note(stamp);
+        pairing.dispatcher.change(|schedule, now| schedule.credits.rate.on_stamp(now, stamp));
         tokio::join!(pairing.boot.keep_ready(pairing), remote.sound());
         if self.crew.nodes().await.ok()?[0].name != self.me {
             return Some(());

@@ -3,11 +3,12 @@
 //! It keeps nothing but each connection's zstd stream, so any link node can answer any request.
 
 mod expected;
+mod gate;
 mod read;
 mod stream;
+pub mod turnstile;
 
 use std::sync::Arc;
-use std::time::Instant;
 
 use bytes::Bytes;
 use catalog::Role;
@@ -19,6 +20,8 @@ use site::Site;
 use tokio::sync::Semaphore;
 
 use self::expected::Expected;
+pub use self::gate::Gates;
+use self::read::Reading;
 use self::stream::{Stream, Streams};
 use crate::code::effort::{Effort, Means, Step};
 use crate::code::{Encoder, Input, Reach};
@@ -26,7 +29,7 @@ use crate::maps::Pages;
 use crate::metrics::{CALL_OVERHEAD_BYTES, METRICS, Traffic, timed};
 use crate::room::Room;
 use crate::wire::*;
-use crate::{Class, blocking};
+use crate::{Class, blocking, handle};
 
 /// Changing level starts a new frame, so a small change waits until this much has been coded.
 const FRAME_BYTES_MIN: usize = 32 << 20;
@@ -41,6 +44,7 @@ pub struct Source {
     expected: Expected,
     traffic: Arc<Traffic>,
     pub streams: Streams,
+    pub gates: Arc<Gates>,
     effort: Mutex<Effort>,
     cores: usize,
     /// Bulk is coded on one thread a core at most, so that it cannot crowd out a demand reply.
@@ -49,7 +53,6 @@ pub struct Source {
     long_streams: Arc<Semaphore>,
     /// For each class, the chunks and bases that are being read or coded.
     rooms: [Room; 3],
-    clock: (u16, Instant),
 }
 
 impl Source {
@@ -73,101 +76,115 @@ impl Source {
             coding: Semaphore::new(cores),
             long_streams: Arc::new(Semaphore::new(long_streams)),
             rooms: Class::ALL.map(room),
-            clock: (rand::random(), Instant::now()),
+            gates: Gates::new(),
         });
-        crate::handle(wan_router, &source, |source, call, ask| async move {
-            source.answer(call, ask, Vec::new(), false).await
-        });
-        crate::handle(
+        handle(
             wan_router,
             &source,
-            |source, _, weigh| async move { source.weigh(weigh).await },
+            |source, call, ask| async move { source.answer(call, ask).await },
         );
-        crate::handle(wan_router, &source, |source, _, expect| async move {
+        handle(
+            wan_router,
+            &source,
+            |source, call, Overtake { gate, turn, position, id }| async move {
+                source.streams.withdraw(call.connection, turn, position).then_some(())?;
+                let ask = Ask {
+                    class: Class::Demand,
+                    gate: Some(gate),
+                    items: vec![Item::Id(id)],
+                    stream: None,
+                };
+                source.answer(call, ask).await.ok()
+            },
+        );
+        handle(wan_router, &source, |source, _, steer| async move { source.gates.steer(steer) });
+        handle(wan_router, &source, |source, _, weigh| async move { source.weigh(weigh).await });
+        handle(wan_router, &source, |source, _, expect| async move {
             timed(Class::Demand, "expect", source.expected.prepare(&source.pages, expect)).await;
         });
-        crate::handle(wan_router, &source, |source, _, Probe| async move { source.stamp() });
-        crate::handle(wan_router, &source, |source, _, Roster| async move {
+        handle(wan_router, &source, |source, _, Probe| async move { source.gates.stamp() });
+        handle(wan_router, &source, |source, _, Roster| async move {
             let members = source.site.catalog().members().borrow().clone();
             let peer = |node: &catalog::Node| {
                 Some(Peer { name: node.name.clone(), address: node.wan_address.clone()? })
             };
             members.with_role(Role::Link).filter_map(peer).collect()
         });
-        crate::handle(wan_router, &source, |source, _, Holds(pages)| async move {
+        handle(wan_router, &source, |source, _, Holds(pages)| async move {
             let found = source.site.find(&pages[..pages.len().min(PIECE_CHUNKS_MAX)]).await;
             found.unwrap_or_default().iter().map(Option::is_some).collect()
         });
         source
     }
 
-    pub fn stamp(&self) -> Stamp {
-        Stamp { clock: self.clock.0, micros: self.clock.1.elapsed().as_micros() as u64 }
-    }
-
-    /// How long turns take tells the coder whether the link has room.
-    pub async fn await_turn(&self, turn: impl Future<Output = ()>) {
-        let began = Instant::now();
-        turn.await;
-        self.effort.lock().record_turn(began.elapsed().as_secs_f64());
-    }
-
-    pub async fn answer(
+    async fn answer(
         &self,
         call: Call,
-        ask: Ask,
-        held: Vec<(u16, Bytes)>,
-        may_forward: bool,
+        Ask { class, gate, items, stream }: Ask,
     ) -> Result<Piece, String> {
-        let at_source = |error| format!("at the source, {error}");
-        let idle_cores = self.coding.available_permits();
-        let hurries = may_forward && self.effort.lock().forwards(idle_cores, self.cores);
-        let read = |disk: Option<Disk>, line| {
-            // A disk with a basis has its chunks opened anyway, and gains more from a stream.
-            let forwards = hurries && disk.is_some_and(|disk| disk.basis.is_none());
-            timed(ask.class, "read", self.read(ask.class, disk, &ask.items, &held, line, forwards))
-        };
-        let piece = match ask.turn {
+        let reading = Reading::alone(class, &items);
+        let piece = match &stream {
+            Some(stream) => self.next_piece(&call, reading, stream).await?,
             None => {
-                let (inputs, _room) = read(ask.disk, None).await.map_err(at_source)?;
+                let (inputs, _room) = self.read(reading).await?;
                 let reach = Reach::Piece(raw_bytes(&inputs));
-                let code = move || Encoder::new(Step::QUICK, reach).piece(&inputs, usize::MAX);
-                blocking(ask.class, code).await
-            }
-            Some(turn) => {
-                let place = self
-                    .streams
-                    .place(&call, turn, ask.disk)
+                blocking(class, move || Encoder::new(Step::QUICK, reach).piece(&inputs, usize::MAX))
                     .await
-                    .ok_or("the connection has closed")?;
-                let (inputs, _room) =
-                    read(place.disk, Some(place.line)).await.map_err(at_source)?;
-                let before = timed(ask.class, "stream", OptionFuture::from(place.before)).await;
-                let withdrawn = || self.streams.begin_coding(call.connection, turn.number);
-                let coding =
-                    self.code(&ask, before.and_then(Result::ok), inputs, hurries, withdrawn);
-                let (stream, piece) = timed(ask.class, "code", coding).await;
-                _ = place.after.send(stream);
-                piece
             }
         };
-        self.traffic.count(ask.class, 0, piece.len() as u64 + CALL_OVERHEAD_BYTES);
+        let bytes = piece.len() as u64 + CALL_OVERHEAD_BYTES;
+        self.traffic.count(class, 0, bytes);
+        let leads = stream.as_ref().is_none_or(|stream| stream.leads);
+        let turn = OptionFuture::from(gate.map(|gate| self.gates.pass(gate, class, leads, bytes)));
+        if let Some(stream) = stream {
+            let began = self.gates.now();
+            tokio::select! {
+                // How long turns take tells the coder whether the link has room.
+                _ = timed(class, "gate", turn) => self.effort.lock().record_turn(self.gates.now() - began),
+                () = self.streams.awaited(call.connection, stream.turn) => {}
+            }
+        }
+        Ok(piece)
+    }
+
+    async fn next_piece(
+        &self,
+        call: &Call,
+        reading: Reading<'_>,
+        ask: &InStream,
+    ) -> Result<Piece, String> {
+        let place = self.streams.place(call, ask).await.ok_or("the connection has closed")?;
+        let hurries =
+            ask.is_fast && self.effort.lock().forwards(self.coding.available_permits(), self.cores);
+        // A disk with a basis has its chunks opened anyway, and gains more from a stream.
+        let forwards = hurries && place.disk.is_some_and(|disk| disk.basis.is_none());
+        let (class, line) = (reading.class, Some(place.line));
+        let (inputs, _room) = self
+            .read(Reading { disk: place.disk, held: &ask.held, line, forwards, ..reading })
+            .await?;
+        let before =
+            timed(class, "stream", OptionFuture::from(place.before)).await.and_then(Result::ok);
+        let withdrawn = || self.streams.begin_coding(call.connection, ask.turn);
+        let coding =
+            self.code(class, ask.budget_bytes as usize, before, inputs, hurries, withdrawn);
+        let (stream, piece) = timed(class, "code", coding).await;
+        _ = place.after.send(stream);
         Ok(piece)
     }
 
     /// Codes the next piece of a stream, in a new frame if its level or its reach should change.
     async fn code(
         &self,
-        ask: &Ask,
+        class: Class,
+        budget_bytes: usize,
         stream: Option<Stream>,
         mut inputs: Vec<Input>,
         hurries: bool,
-
         withdrawn: impl FnOnce() -> Vec<u16>,
     ) -> (Stream, Piece) {
-        let now = || self.clock.1.elapsed().as_secs_f64();
+        let now = || self.gates.now();
         let link_nodes = self.site.catalog().members().borrow().with_role(Role::Link).count();
-        let step_max = match ask.class {
+        let step_max = match class {
             _ if hurries => Step::QUICK,
             Class::Bulk => Step::MOST,
             Class::Boot | Class::Demand => Step::USUAL,
@@ -184,15 +201,14 @@ impl Source {
             encoder.take_if(|_| long.is_some());
         }
         let reach = if long.is_some() { Reach::Long } else { Reach::Short };
-        let budget_bytes = ask.budget_bytes as usize;
-        let _core = if ask.class == Class::Bulk { self.coding.acquire().await.ok() } else { None };
+        let _core = if class == Class::Bulk { self.coding.acquire().await.ok() } else { None };
         for position in withdrawn() {
             if let Some(input) = inputs.get_mut(usize::from(position)) {
                 *input = Input::Coded(Chunk::data(Bytes::from_static(&[0; BLOCK_BYTES])), None);
             }
         }
         let began = now();
-        let (encoder, piece, raw_bytes) = blocking(ask.class, move || {
+        let (encoder, piece, raw_bytes) = blocking(class, move || {
             let mut encoder = encoder.unwrap_or_else(|| Encoder::new(step, reach));
             let piece = encoder.piece(&inputs, budget_bytes);
             let coded = inputs[..piece.count as usize]
@@ -211,8 +227,9 @@ impl Source {
     }
 
     async fn weigh(&self, weigh: Weigh) -> Result<Weight, String> {
-        let read = self.read(Class::Bulk, Some(weigh.disk), &weigh.items, &[], None, false).await;
-        let (inputs, _room) = read.map_err(|error| error.to_string())?;
+        let reading =
+            Reading { disk: Some(weigh.disk), ..Reading::alone(Class::Bulk, &weigh.items) };
+        let (inputs, _room) = self.read(reading).await?;
         let _core = self.coding.acquire().await;
         let coding = blocking(Class::Bulk, move || {
             let piece = Encoder::new(Step::USUAL, Reach::Long).piece(&inputs, usize::MAX);

@@ -14,6 +14,7 @@ use super::{Source, raw_bytes};
 use crate::Class;
 use crate::code::{Basis, Input};
 use crate::maps::{self, Against, Pages};
+use crate::metrics::timed;
 use crate::room::{self, Held};
 use crate::wire::{Disk, Item, PAGE_BYTES_USUAL, PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX};
 
@@ -23,36 +24,37 @@ const BASIS_TIME_MAX: Duration = Duration::from_secs(2);
 /// The chunks of one piece, what each is coded against, and about how long they are together.
 type Located = (Vec<Fingerprint>, Vec<Against>, usize);
 
+pub struct Reading<'a> {
+    pub class: Class,
+    pub items: &'a [Item],
+    pub disk: Option<Disk>,
+    /// As in the request.
+    pub held: &'a [(u16, Bytes)],
+    pub line: Option<Line>,
+    /// Whether data that has no basis is left as it is stored.
+    pub forwards: bool,
+}
+
+impl Reading<'_> {
+    pub fn alone(class: Class, items: &[Item]) -> Reading<'_> {
+        Reading { class, items, disk: None, held: &[], line: None, forwards: false }
+    }
+}
+
 impl Source {
-    /// The first of the items, as many as one piece can hold, with their bases. `held` is as in the
-    /// request. With `forwards`, data that has no basis is left as it is stored.
-    pub(super) async fn read(
-        &self,
-        class: Class,
-        disk: Option<Disk>,
-        items: &[Item],
-        held: &[(u16, Bytes)],
-        line: Option<Line>,
-        forwards: bool,
-    ) -> Result<(Vec<Input>, Held), ReadError> {
-        let read = self.gather(class, disk, items, held, line, forwards).await;
+    /// The first of the items, as many as one piece can hold, with their bases.
+    pub(super) async fn read(&self, reading: Reading<'_>) -> Result<(Vec<Input>, Held), String> {
+        let top = reading.disk.and_then(|disk| Some(disk.root.top?.page));
+        let read = timed(reading.class, "read", self.gather(reading)).await;
         if let Err(ReadError::Missing(id)) = read {
             // A top page is asked for by its fingerprint alone.
-            let top = disk.and_then(|disk| Some(disk.root.top?.page));
             self.site.doubt(top.or(id.is_page().then_some(id)));
         }
-        read
+        read.map_err(|error| format!("at the source, {error}"))
     }
 
-    async fn gather(
-        &self,
-        class: Class,
-        disk: Option<Disk>,
-        items: &[Item],
-        held: &[(u16, Bytes)],
-        mut line: Option<Line>,
-        forwards: bool,
-    ) -> Result<(Vec<Input>, Held), ReadError> {
+    async fn gather(&self, reading: Reading<'_>) -> Result<(Vec<Input>, Held), ReadError> {
+        let Reading { class, items, disk, held, mut line, forwards } = reading;
         let pages = self.pages.for_class(class);
         let located = locate(&pages, disk, items).await;
         if let Some(line) = &mut line {
@@ -82,36 +84,30 @@ impl Source {
             }
             bases
         };
-        let verified = async |ids: &[Fingerprint]| match class {
-            _ if ids.iter().all(|id| id.is_page()) => pages.get(ids).await,
-            Class::Demand => self.expected.get(ids).await,
-            Class::Boot | Class::Bulk => site.get(ids).await,
+        // A chunk that does not open at the destination is asked for again by its fingerprint.
+        let is_forwarded = |at: usize| {
+            forwards
+                && items[at].is_by_place()
+                && held.binary_search_by_key(&at, |held| held.0.into()).is_err()
         };
-        let inputs: Vec<_> = if forwards {
-            // A chunk that did not open at the destination is asked for again by its fingerprint.
-            let bases = bases.await;
-            let is_forwarded = |at: &usize| {
-                bases[*at].is_none() && matches!(items[*at], Item::At { .. } | Item::Patched { .. })
-            };
-            let (forwarded, coded): (Vec<_>, Vec<_>) = (0..ids.len()).partition(is_forwarded);
-            let [forwarded_ids, coded_ids] =
-                [&forwarded, &coded].map(|places| Vec::from_iter(places.iter().map(|at| ids[*at])));
-            let (packed, chunks) =
-                tokio::try_join!(site.get_unverified(&forwarded_ids), verified(&coded_ids))?;
-            let (mut packed, mut chunks) = (packed.into_iter(), chunks.into_iter());
-            let input = |(at, basis)| match forwarded.binary_search(&at) {
-                Ok(_) => packed.next().map(Input::Forwarded),
-                Err(_) => Some(Input::Coded(chunks.next()?, basis)),
-            };
-            bases.into_iter().enumerate().map_while(input).collect()
-        } else {
-            let (chunks, bases) = tokio::join!(verified(&ids), bases);
-            chunks?
-                .into_iter()
-                .zip(bases)
-                .map(|(chunk, basis)| Input::Coded(chunk, basis))
-                .collect()
+        let [forwarded, coded] = [true, false].map(|kind| {
+            Vec::from_iter((0..ids.len()).filter(|at| is_forwarded(*at) == kind).map(|at| ids[at]))
+        });
+        let verified = async {
+            match class {
+                _ if coded.iter().all(|id| id.is_page()) => pages.get(&coded).await,
+                Class::Demand => self.expected.get(&coded).await,
+                Class::Boot | Class::Bulk => site.get(&coded).await,
+            }
         };
+        let (packed, chunks, bases) =
+            tokio::join!(site.get_unverified(&forwarded), verified, bases);
+        let (mut packed, mut chunks) = (packed?.into_iter(), chunks?.into_iter());
+        let input = |(at, basis)| match is_forwarded(at) {
+            true => packed.next().map(Input::Forwarded),
+            false => Some(Input::Coded(chunks.next()?, basis)),
+        };
+        let inputs = Vec::from_iter(bases.into_iter().enumerate().map_while(input));
         room.resize(copies * raw_bytes(&inputs));
         Ok((inputs, room))
     }

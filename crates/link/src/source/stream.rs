@@ -12,7 +12,7 @@ use rpc::Call;
 use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
 
 use crate::code::Encoder;
-use crate::wire::{Disk, Turn};
+use crate::wire::{Disk, InStream};
 
 /// An encoder is dropped after this long unused.
 const ENCODER_IDLE_MAX: Duration = Duration::from_secs(5);
@@ -70,7 +70,7 @@ pub struct Streams(Arc<Mutex<HashMap<u64, Session>>>);
 
 impl Streams {
     /// Waits until every earlier request has its place. `None` if the connection ends first.
-    pub async fn place(&self, call: &Call, turn: Turn, disk: Option<Disk>) -> Option<Place> {
+    pub async fn place(&self, call: &Call, ask: &InStream) -> Option<Place> {
         let open = || {
             let (streams, call) = (self.clone(), call.clone());
             tokio::spawn(async move {
@@ -81,14 +81,14 @@ impl Streams {
         };
         let mut next =
             self.0.lock().entry(call.connection).or_insert_with(open).next_turn.subscribe();
-        next.wait_for(|next| *next == turn.number).await.ok()?;
+        next.wait_for(|next| *next == ask.turn).await.ok()?;
 
         let mut sessions = self.0.lock();
         let session = sessions.get_mut(&call.connection)?;
         let (after, receiver) = oneshot::channel();
-        let before = session.encoder.replace((receiver, Instant::now())).filter(|_| !turn.restart);
-        session.disk = disk.or(session.disk);
-        session.next_turn.send_replace(turn.number.wrapping_add(1));
+        let before = session.encoder.replace((receiver, Instant::now())).filter(|_| !ask.restart);
+        session.disk = ask.disk.or(session.disk);
+        session.next_turn.send_replace(ask.turn.wrapping_add(1));
         let (_behind, last) = oneshot::channel();
         let line = Line { ahead: session.last_in_line.replace(last), _behind };
         Some(Place { disk: session.disk, before: before.map(|(encoder, _)| encoder), after, line })

@@ -17,7 +17,7 @@ use tokio::sync::{oneshot, watch};
 use tokio_util::sync::CancellationToken;
 
 pub use self::wire::Wire;
-use crate::{Link, PairedSite, Transfer};
+use crate::{Link, PairedSite, Transfer, Tuning};
 
 /// A running link node, called `east-link0`, `east-link1` and so on.
 #[derive(Clone)]
@@ -38,6 +38,7 @@ pub struct LinkNode {
 pub struct Options {
     pub storage_nodes: usize,
     pub link_nodes: usize,
+    pub tuning: &'static Tuning,
     /// For each site's storage nodes and catalog.
     pub site: site::testing::Options,
     /// What link nodes reach their own site over.
@@ -51,6 +52,7 @@ impl Default for Options {
         Options {
             storage_nodes: 3,
             link_nodes: 2,
+            tuning: &Tuning::USUAL,
             site: Default::default(),
             network: Arc::new(rpc::Tcp),
             hook: Arc::new(|_| {}),
@@ -79,7 +81,7 @@ impl Pair {
         tokio::join!(east.pair_with(&west), west.pair_with(&east));
         for (side, other) in [(&east, &west), (&west, &east)] {
             for index in 0..side.slots.len() {
-                let crew = crate::crew::Crew::new(side.link_node(index).site.clone());
+                let crew = &side.link_node(index).link.crew;
                 while crew.relay(&other.name, &crate::wire::Probe).await.is_err() {
                     tokio::time::sleep(std::time::Duration::from_millis(10)).await;
                 }
@@ -125,7 +127,7 @@ impl Side {
     async fn start(name: &str, options: Options, wire: &Wire) -> Side {
         let site_options = site::testing::Options { site: name.into(), ..options.site.clone() };
         let cluster = Cluster::with_options(options.storage_nodes, site_options).await;
-        let link = Link::connect(cluster.site());
+        let link = Link::tuned(cluster.site(), options.tuning);
         let mut side =
             Side { name: name.parse().unwrap(), slots: Vec::new(), cluster, link, options };
         for index in 0..side.options.link_nodes {
@@ -193,7 +195,8 @@ impl Side {
     pub async fn restart_link_node(&mut self, index: usize) {
         self.stop_link_node(index);
         let (site_name, front) = (self.name.clone(), self.slots[index].front.clone());
-        let (catalog, hook) = (self.cluster.catalog(), self.options.hook.clone());
+        let (catalog, hook, tuning) =
+            (self.cluster.catalog(), self.options.hook.clone(), self.options.tuning);
         let (wan, seeds) = (catalog.endpoint(&front.name), catalog.seeds());
         let endpoint = Endpoint::on(self.options.network.clone(), wan.identity()).unwrap();
         let (started, node) = oneshot::channel();
@@ -207,16 +210,16 @@ impl Side {
             let record = catalog::Node { wan_address: Some(front.address), ..record };
             catalog.put(&name, &record).await.unwrap();
             let site = Site::connect(catalog.clone(), endpoint);
+            let (link, runtime) = (Link::tuned(site.clone(), tuning), Handle::current());
             crate::start(
                 &site_name,
                 name.clone(),
-                site.clone(),
+                &link,
                 &router,
                 wan.clone(),
                 &wan_router,
                 stop.clone(),
             );
-            let (link, runtime) = (Link::connect(site.clone()), Handle::current());
             let node = LinkNode {
                 site_name,
                 name,

@@ -10,8 +10,6 @@ use crate::calls::Poll;
 use crate::crew::Crew;
 use crate::{Transfer, Wanted};
 
-/// Bulk waits a second for each this much of the flock, up to a limit.
-const BYTES_PER_WAIT_S: f64 = 250e9;
 const WAIT_MAX: Duration = Duration::from_secs(12);
 const POLL_EVERY: Duration = Duration::from_millis(200);
 const POLLS_COMPARED: usize = 5;
@@ -20,13 +18,13 @@ const CHUNKS_PER_DISK_S_MIN: f64 = 12.0;
 
 pub async fn wait(crew: &Crew, transfer: &Transfer, wanted: &[Wanted]) {
     let bytes: u64 = wanted.iter().map(|wanted| wanted.root.data_bytes()).sum();
-    let limit = Duration::from_secs_f64(bytes as f64 / BYTES_PER_WAIT_S).min(WAIT_MAX);
+    let limit = Duration::from_secs_f64(bytes as f64 / crew.tuning.lull_bytes_per_s).min(WAIT_MAX);
     let span = POLL_EVERY * (POLLS_COMPARED as u32 - 1);
     if limit < span {
         return;
     }
     let least = CHUNKS_PER_DISK_S_MIN * wanted.len() as f64 * span.as_secs_f64();
-    let poll = Poll { transfer: transfer.id.clone(), remaining_bytes: None };
+    let poll = Poll { transfer: transfer.id.clone(), is_staging: false, remaining_bytes: None };
     let lull = async {
         let mut counts = VecDeque::new();
         loop {

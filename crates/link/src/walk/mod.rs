@@ -1,32 +1,30 @@
 //! Drives a transfer from whichever node runs its job.
 
-mod families;
-mod leafage;
+mod hot;
+mod leaves;
 pub mod lull;
 mod pool;
 mod profile;
-mod role;
 mod sweep;
 mod team;
+mod trail;
 
 use std::collections::HashSet;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use format::{Root, SPAN_BYTES};
+use quick_cache::sync::Cache;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 pub use self::pool::Kind;
-use self::profile::STAGED_LEAVES_MAX;
 use self::sweep::Sweep;
 use self::team::Team;
 use crate::calls::Poll;
-use crate::client::LinkSource;
-use crate::crew::Crew;
-use crate::survey::basis;
+use crate::plan::{self, Planned};
 use crate::wire::Disk;
-use crate::{Class, Lead, LinkError, Progress, Transfer, Wanted};
+use crate::{Class, Lead, Link, LinkError, Progress, Transfer, Wanted};
 
 /// Staging gives up on a step that has kept failing for this long.
 const STAGE_PATIENCE: Duration = Duration::from_secs(5);
@@ -34,17 +32,28 @@ const POLL_EVERY: Duration = Duration::from_millis(250);
 /// A failure is reported once nothing has arrived for this many polls after it.
 const QUIET_POLLS_BEFORE_STALLED: u32 = 4;
 
+const PLANNED_DISKS_MAX: usize = 32 << 10;
+
 /// A disk or blob, and its profile.
-type Entry = (Disk, Option<Root>);
+type Entry = (Planned, Option<Root>);
+
+/// What this node has lately planned for each disk of each transfer, since a move needs it three times.
+pub struct Plans(Cache<(String, Disk), Planned>);
+
+impl Default for Plans {
+    fn default() -> Plans {
+        Plans(Cache::new(PLANNED_DISKS_MAX))
+    }
+}
 
 pub async fn stage(
-    crew: &Crew,
+    link: &Link,
     transfer: &Transfer,
     wanted: &[Wanted],
     lead: Lead,
     notice: &CancellationToken,
 ) -> Result<(), LinkError> {
-    let team = Team::new(crew, transfer, Class::Boot, Some(STAGE_PATIENCE));
+    let team = Team::new(&link.crew, transfer, Class::Boot, Some(STAGE_PATIENCE));
     let entries = unsealed(&team, wanted.iter().map(entry).collect()).await?;
     profile::stage(&team, &entries, lead, notice).await?;
     tracing::debug!(transfer = transfer.id, "the boot sets are here");
@@ -52,26 +61,26 @@ pub async fn stage(
 }
 
 pub async fn maps(
-    crew: &Crew,
+    link: &Link,
     transfer: &Transfer,
     wanted: &[Wanted],
     likeliest_here: &CancellationToken,
 ) -> Result<(), LinkError> {
-    let team = &Team::new(crew, transfer, Class::Bulk, Some(STAGE_PATIENCE));
-    let is_large =
-        |wanted: &&Wanted| wanted.root.data_bytes() > u64::from(STAGED_LEAVES_MAX) * SPAN_BYTES;
-    let entries = unsealed(team, wanted.iter().filter(is_large).map(entry).collect()).await?;
-    leafage::bring(team, &entries, likeliest_here).await
+    let team = &Team::new(&link.crew, transfer, Class::Bulk, Some(STAGE_PATIENCE));
+    let large_bytes = link.crew.tuning.staged_leaves_max as u64 * SPAN_BYTES;
+    let large = wanted.iter().filter(|wanted| wanted.root.data_bytes() > large_bytes);
+    let entries = unsealed(team, large.map(entry).collect()).await?;
+    leaves::bring(team, &planned(link, transfer, Class::Demand, entries).await, likeliest_here)
+        .await
 }
 
 pub async fn pull(
-    crew: &Crew,
+    link: &Link,
     transfer: &Transfer,
     wanted: &[Wanted],
     progress: watch::Sender<Progress>,
 ) -> Result<(), LinkError> {
-    let mut team = Team::new(crew, transfer, Class::Bulk, None);
-    team.is_repeat = wanted.iter().any(|wanted| wanted.basis.is_some());
+    let team = Team::new(&link.crew, transfer, Class::Bulk, None);
     let logical_bytes = wanted.iter().map(|wanted| wanted.root.data_bytes()).sum();
     progress.send_replace(Progress {
         logical_bytes,
@@ -80,18 +89,19 @@ pub async fn pull(
     });
     let profiles = wanted
         .iter()
-        .filter_map(|wanted| Some((Disk { root: wanted.profile?, basis: None }, None)));
+        .filter_map(|wanted| Some((Disk { root: wanted.profile?, basis: None }.into(), None)));
     let all: Vec<Entry> = wanted.iter().map(entry).chain(profiles).collect();
-    let sweep = Sweep::new(&team, logical_bytes);
+    let sweep =
+        Sweep::new(&team, logical_bytes, wanted.iter().any(|wanted| wanted.basis.is_some()));
     let work = async {
-        let entries = unsealed(&team, all).await?;
-        let mut disks: Vec<_> = entries.iter().map(|(disk, _)| *disk).collect();
-        let pages = LinkSource::new(crew.clone(), transfer.clone(), Class::Bulk);
-        basis::infer(crew, &transfer.from, &pages, &mut disks).await;
-        let entries: Vec<_> =
-            disks.iter().zip(entries).map(|(disk, entry)| (*disk, entry.1)).collect();
-        tokio::try_join!(profile::bring(&team, &entries), sweep.run(&disks))?;
-        Ok::<(), LinkError>(())
+        let entries = planned(link, transfer, Class::Bulk, unsealed(&team, all).await?).await;
+        let disks = Vec::from_iter(entries.iter().map(|(disk, _)| *disk));
+        tokio::try_join!(
+            profile::bring(&team, &entries),
+            hot::bring(&team, &entries),
+            sweep.run(&disks)
+        )
+        .map(drop)
     };
     tokio::select! {
         done = work => done?,
@@ -102,17 +112,40 @@ pub async fn pull(
 }
 
 fn entry(wanted: &Wanted) -> Entry {
-    (
-        Disk { root: wanted.root, basis: wanted.basis.filter(|basis| *basis != wanted.root) },
-        wanted.profile,
-    )
+    let basis = wanted.basis.filter(|basis| *basis != wanted.root);
+    (Disk { root: wanted.root, basis }.into(), wanted.profile)
+}
+
+/// Gives the disks their bases and elders. The pages that this needs cross in `class`.
+async fn planned(
+    link: &Link,
+    transfer: &Transfer,
+    class: Class,
+    mut entries: Vec<Entry>,
+) -> Vec<Entry> {
+    let key = |disk: Disk| (transfer.id.clone(), disk);
+    let mut new = Vec::new();
+    for (planned, _) in &mut entries {
+        match link.plans.0.get(&key(planned.disk)) {
+            Some(known) => *planned = known,
+            None => new.push(planned),
+        }
+    }
+    let disks = new.iter().map(|planned| planned.disk).collect();
+    let made = plan::make(&link.crew, &transfer.from, &link.source(transfer, class), disks).await;
+    for (planned, made) in new.into_iter().zip(made) {
+        link.plans.0.insert(key(planned.disk), made);
+        *planned = made;
+    }
+    entries
 }
 
 /// Those whose top pages are not sealed, once each. This one look-up is all that a held disk costs.
 async fn unsealed(team: &Team, mut entries: Vec<Entry>) -> Result<Vec<Entry>, LinkError> {
     let mut seen = HashSet::new();
-    entries.retain(|(disk, _)| disk.root.top.is_some() && seen.insert(disk.root));
-    let tops: Vec<_> = entries.iter().filter_map(|(disk, _)| Some(disk.root.top?.page)).collect();
+    entries.retain(|(Planned { disk, .. }, _)| disk.root.top.is_some() && seen.insert(disk.root));
+    let tops: Vec<_> =
+        entries.iter().filter_map(|(planned, _)| Some(planned.disk.root.top?.page)).collect();
     let sealed = team.persist(|| team.site.sealed(&tops, team.floor())).await?;
     Ok(entries
         .into_iter()
@@ -131,7 +164,8 @@ async fn report(team: &Team, sweep: &Sweep<'_>, progress: &watch::Sender<Progres
         let left = sweep.left_bytes.load(Relaxed);
         let lacking = progress.borrow().bytes_remaining as f64 * sweep.lacking_share();
         let poll = Poll {
-            transfer: team.order.transfer.id.clone(),
+            transfer: team.transfer.id.clone(),
+            is_staging: false,
             remaining_bytes: Some(lacking as u64),
         };
         let standings = team.crew.call_all(&poll).await;

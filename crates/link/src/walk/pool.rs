@@ -7,8 +7,6 @@ use format::BLOCK_BYTES;
 use parking_lot::Mutex;
 use tokio::sync::{Semaphore, SemaphorePermit};
 
-/// A task is sized to lack about this much, going by the tasks before it.
-const TASK_LACKING_BYTES: f64 = (64 << 20) as f64;
 /// Data that lacks one part in this many is dense.
 const DENSE_SHARE_MIN: u64 = 4;
 /// Of each kind.
@@ -64,11 +62,11 @@ impl Pools {
         }))
     }
 
-    /// Waits until a task may start, and says on about how many bytes of data.
+    /// Waits until a task may start, and says what share of its data it can expect to lack.
     pub async fn admit(&self, kind: Kind) -> (SemaphorePermit<'_>, f64) {
         let Pool { slots, recent } = &self.0[kind as usize];
         let slot = slots.acquire().await.expect("never closed");
-        (slot, TASK_LACKING_BYTES / recent.lacking_share())
+        (slot, recent.lacking_share())
     }
 
     pub fn note(&self, kind: Kind, lacking_bytes: u64, data_bytes: u64) {
@@ -98,7 +96,7 @@ mod tests {
         let pools = Pools::new(1);
         pools.note(Kind::Sparse, 16 << 20, 1 << 30);
         pools.note(Kind::Sparse, 128 << 20, 128 << 20);
-        let mib = |kind| (pools.admit(kind).now_or_never().unwrap().1 / 1048576.0).round();
+        let mib = |kind| (64.0 / pools.admit(kind).now_or_never().unwrap().1).round();
         assert_eq!([Kind::Dense, Kind::Sparse].map(mib), [64.0, 4095.0]);
     }
 }

@@ -1,7 +1,5 @@
 //! Brings what boots read, in the order that they read it.
 
-mod hot;
-
 use std::collections::{BTreeMap, HashSet, VecDeque};
 use std::convert::Infallible;
 use std::ops::Range;
@@ -17,12 +15,10 @@ use tokio_util::sync::CancellationToken;
 
 use super::Entry;
 use super::team::Team;
-use crate::calls::{GetBootRate, Part, Task, Unasked};
-use crate::client::LinkSource;
+use crate::calls::{Part, Poll};
+use crate::plan::Planned;
 use crate::{Class, Lead, LinkError};
 
-/// A disk that lacks no more leaves than this has them all staged: about a megabyte at most.
-pub const STAGED_LEAVES_MAX: u32 = 256;
 /// About the most that is staged of one map.
 const MAP_BYTES: u64 = 1 << 20;
 /// More than a link node's part of a boot, which it then orders.
@@ -31,8 +27,6 @@ const DISKS_PER_NODE_MAX: usize = 128;
 /// A disk is dealt out to the link nodes in about this many cells, of at least this size.
 const CELLS: u64 = 1024;
 const CELL_BYTES_MIN: u64 = 1 << 20;
-/// Fewer link nodes repeat little of each other's work, and a boot that stays whole codes better.
-const DEALT_NODES_MIN: usize = 4;
 const FORECAST_EVERY: Duration = Duration::from_millis(40);
 const FORECAST_EVERY_PER_NODE: Duration = Duration::from_millis(3);
 const FORECAST_SAMPLES: usize = 10;
@@ -75,22 +69,19 @@ pub async fn stage(
     }
 }
 
-/// Brings all of each profile, and the hot data.
+/// Brings all of each profile.
 pub async fn bring(team: &Team, disks: &[Entry]) -> Result<(), LinkError> {
-    let tally = Tally::default();
-    tokio::try_join!(each(team, disks, &tally), hot::bring(team, disks)).map(drop)
+    each(team, disks, &Tally::default()).await
 }
 
 async fn each(team: &Team, disks: &[Entry], tally: &Tally) -> Result<(), LinkError> {
     let nodes = team.size().await?;
     let slots = &Semaphore::new(DISKS_PER_NODE_MAX * nodes);
-    let one = |&(disk, profile): &Entry| async move {
+    let one = |&(Planned { disk, .. }, profile): &Entry| async move {
         // The map is on its way while the profile is read.
         let map = async {
-            match team.order.class {
-                Class::Boot => team.run(Part::Map(disk, STAGED_LEAVES_MAX)).await,
-                _ => Ok(0),
-            }
+            let whole = Part::Map(disk, 0..u64::MAX, team.crew.tuning.staged_leaves_max);
+            if team.class == Class::Boot { team.run(whole).await.map(drop) } else { Ok(()) }
         };
         let ranges = async {
             let ranges = read(team, profile).await?;
@@ -102,10 +93,10 @@ async fn each(team: &Team, disks: &[Entry], tally: &Tally) -> Result<(), LinkErr
         let (_, ranges) = tokio::try_join!(map, ranges)?;
         let _slot = slots.acquire().await;
         tally.disks.fetch_add(1, Relaxed);
-        let hands = deal(disk.root, ranges, nodes).into_iter().map(|(home, ranges)| async move {
+        let homes = Some(nodes as u64).filter(|_| nodes >= team.crew.tuning.dealt_nodes_min);
+        let hands = deal(disk.root, ranges, homes).into_iter().map(|(home, ranges)| async move {
             for ranges in split(ranges) {
-                let task = Task { order: team.order.clone(), part: Part::Ranges(disk, ranges) };
-                team.run_at(home, &task).await?;
+                team.run_at(home, Part::Ranges(disk, ranges)).await?;
             }
             Ok::<(), LinkError>(())
         });
@@ -123,19 +114,21 @@ async fn forecast(
     lead: Lead,
     notice: &CancellationToken,
 ) -> Infallible {
-    let mut unasked = Unasked { transfer: team.order.transfer.id.clone(), total_bytes: None };
+    let mut poll =
+        Poll { transfer: team.transfer.id.clone(), is_staging: true, remaining_bytes: None };
     let (mut history, mut nodes) = (VecDeque::new(), 0);
     loop {
         let is_assigned = tally.disks.load(Relaxed) == disks;
         tokio::time::sleep(FORECAST_EVERY + FORECAST_EVERY_PER_NODE * nodes).await;
-        let answers = team.crew.call_all(&unasked).await;
+        let answers = team.crew.call_all(&poll).await;
         nodes = answers.len() as u32;
         if !is_assigned {
             continue;
         }
         let lead = lead(tally.ranges_max.load(Relaxed)).as_secs_f64();
-        unasked.total_bytes = answers.into_iter().sum::<Option<u64>>().filter(|_| nodes > 0);
-        let Some(left) = unasked.total_bytes else {
+        let unasked = answers.iter().map(|answer| answer.unasked_bytes);
+        poll.remaining_bytes = unasked.sum::<Option<u64>>().filter(|_| nodes > 0);
+        let Some(left) = poll.remaining_bytes else {
             if !notice.is_cancelled() && all_would_cross_in(team, tally, 0, lead).await {
                 notice.cancel();
             }
@@ -157,29 +150,28 @@ async fn forecast(
 
 /// On a fast link, learning what the boot set lacks takes longer than sending it.
 async fn all_would_cross_in(team: &Team, tally: &Tally, map_bytes: u64, seconds: f64) -> bool {
-    let rate = team.crew.call_first(&GetBootRate(team.order.transfer.from.clone())).await;
+    let rate =
+        team.crew.rate(&team.transfer.from).await.map(|(rate, jobs)| rate / jobs.max(1) as f64);
     let bytes: u64 = tally.places.lock().iter().map(|(_, range)| range.end - range.start).sum();
     tracing::debug!(bytes, ?rate, "the boot set's bound");
-    rate.ok()
-        .and_then(|(_, rate)| rate)
-        .is_some_and(|rate| (bytes + map_bytes) as f64 <= rate * seconds)
+    rate.is_some_and(|rate| (bytes + map_bytes) as f64 <= rate * seconds)
 }
 
 /// The ranges that the team's class brings.
 pub async fn read(team: &Team, profile: Option<Root>) -> Result<Vec<Range<u64>>, LinkError> {
     let profile = load(team, profile).await?;
-    Ok(match team.order.class {
+    Ok(match team.class {
         Class::Boot => profile.boot_ranges().collect(),
         _ => profile.ranges().collect(),
     })
 }
 
 /// A profile is advice. One from a later release is done without.
-async fn load(team: &Team, profile: Option<Root>) -> Result<Profile, LinkError> {
+pub async fn load(team: &Team, profile: Option<Root>) -> Result<Profile, LinkError> {
     let Some(root) = profile.filter(|root| root.size <= Profile::ENCODED_BYTES_MAX) else {
         return Ok(Profile::default());
     };
-    let source = LinkSource::new(team.crew.clone(), team.order.transfer.clone(), Class::Demand);
+    let source = team.pages();
     let bytes = team.persist(|| tree::read_blob(&source, root)).await?;
     Ok(Profile::decode(&bytes).unwrap_or_default())
 }
@@ -189,12 +181,12 @@ async fn load(team: &Team, profile: Option<Root>) -> Result<Profile, LinkError> 
 fn deal(
     root: Root,
     ranges: Vec<Range<u64>>,
-    nodes: usize,
+    homes: Option<u64>,
 ) -> BTreeMap<Option<u64>, Vec<Range<u64>>> {
     let cell_bytes = (root.size / CELLS).next_power_of_two().max(CELL_BYTES_MIN);
     let mut hands = BTreeMap::<_, Vec<_>>::new();
     for range in ranges {
-        let home = (nodes >= DEALT_NODES_MIN).then(|| range.start / cell_bytes % nodes as u64);
+        let home = homes.map(|homes| range.start / cell_bytes % homes);
         hands.entry(home).or_default().push(range);
     }
     hands

@@ -8,28 +8,22 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use format::{BLOCK_BYTES, Fingerprint, PatchRef, Root};
-use futures::future::BoxFuture;
-use futures::{TryStreamExt, future::try_join_all, stream};
+use format::{BLOCK_BYTES, Chunk, Fingerprint, PatchRef, Root};
+use futures::future::{BoxFuture, OptionFuture, try_join_all};
+use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::Semaphore;
 use tokio_util::sync::CancellationToken;
-use tree::ChunkSource;
 
-use super::families::{self, Family};
 use super::pool::{Kind, Pools, Recent};
-use super::role::{Role, Trail};
 use super::team::Team;
-use crate::calls::Part;
-use crate::client::LinkSource;
-use crate::maps::{self, Pages, Placed};
+use super::trail::Trail;
+use crate::LinkError;
+use crate::calls::{Leaves, Part};
+use crate::maps::{self, Pages, Placed, data_bytes};
+use crate::plan::Planned;
 use crate::wire::Disk;
-use crate::{Class, LinkError};
 
-/// A link node hands back the rest of a task that turns out to lack more than this.
-const TASK_LACKING_BYTES_MAX: u64 = 128 << 20;
-/// A link node holds a task's leaves in memory, and those of their basis.
-const TASK_LEAVES_MAX: usize = 256;
 /// Fewer new leaves than this stay with their neighbours, to be coded in the same stream.
 const DENSE_LEAVES_MIN: usize = 32;
 /// Bounds the walk's memory: it holds the children of this many lowest branches.
@@ -45,6 +39,8 @@ const PATCH_TASKS_PER_NODE: usize = 32;
 
 pub struct Sweep<'a> {
     team: &'a Team,
+    /// See [`Leaves::is_repeat`].
+    is_repeat: bool,
     /// The data below no seal and no finished task.
     pub left_bytes: AtomicU64,
     recent: OnceLock<Recent>,
@@ -62,18 +58,6 @@ pub struct Sweep<'a> {
     upper: Mutex<BTreeMap<u8, Vec<Fingerprint>>>,
     /// Leaves that are being completed, so that clones of one base leave them to the first.
     taken: Mutex<HashMap<Fingerprint, CancellationToken>>,
-}
-
-/// The disk that some leaves belong to.
-#[derive(Clone, Copy)]
-struct Work {
-    disk: Disk,
-    /// Whether its basis is an elder.
-    follows: bool,
-}
-
-fn data_bytes(pages: &[Placed]) -> u64 {
-    pages.iter().map(|(_, page)| page.blocks * BLOCK_BYTES as u64).sum()
 }
 
 /// The leaves that are probably dense, since the basis has nothing there, and the others.
@@ -98,9 +82,10 @@ fn cut(leaves: &[Placed], leaves_max: usize, mut bytes: f64) -> (&[Placed], &[Pl
 }
 
 impl<'a> Sweep<'a> {
-    pub fn new(team: &'a Team, logical_bytes: u64) -> Self {
+    pub fn new(team: &'a Team, logical_bytes: u64, is_repeat: bool) -> Self {
         Sweep {
             team,
+            is_repeat,
             left_bytes: AtomicU64::new(logical_bytes),
             recent: OnceLock::new(),
             pools: OnceLock::new(),
@@ -118,20 +103,21 @@ impl<'a> Sweep<'a> {
         self.recent.get().map_or(1.0, Recent::lacking_share)
     }
 
-    pub async fn run(&self, disks: &[Disk]) -> Result<(), LinkError> {
-        self.left_bytes.store(disks.iter().map(|disk| disk.root.data_bytes()).sum(), Relaxed);
-        let has_basis = disks.iter().any(|disk| disk.basis.is_some());
+    pub async fn run(&self, disks: &[Planned]) -> Result<(), LinkError> {
+        self.left_bytes
+            .store(disks.iter().map(|planned| planned.disk.root.data_bytes()).sum(), Relaxed);
+        let has_basis = disks.iter().any(|planned| planned.disk.basis.is_some());
         _ = self.recent.set(Recent::expecting(if has_basis { Kind::Sparse } else { Kind::Dense }));
         let nodes = self.team.size().await?;
         _ = self.pools.set(Pools::new(nodes));
         self.patch_tasks.add_permits(PATCH_TASKS_PER_NODE * nodes);
-        let (groups, others) = families::by_size(disks);
-        tokio::try_join!(
-            try_join_all(Vec::from_iter(groups.iter().map(|roots| self.walk_alike(roots)))),
-            try_join_all(Vec::from_iter(
-                others.into_iter().map(|disk| self.walk(disk, Role::Alone))
-            )),
-        )?;
+        // An elder that is sealed already is not among the disks, and nobody waits for it.
+        let walked = HashSet::<_>::from_iter(disks.iter().map(|planned| planned.disk.root));
+        let elders =
+            disks.iter().filter_map(|planned| planned.elder.filter(|elder| walked.contains(elder)));
+        let trails = &elders.map(|elder| (elder, Trail::default())).collect();
+        try_join_all(Vec::from_iter(disks.iter().map(|planned| self.walk(*planned, trails))))
+            .await?;
         // Lowest first: a crash must never leave a seal above a page that has none.
         let upper = std::mem::take(&mut *self.upper.lock());
         for pages in upper.values() {
@@ -140,127 +126,98 @@ impl<'a> Sweep<'a> {
         Ok(())
     }
 
-    /// Walks disks of one size that have no basis. The first need not wait to learn its family.
-    async fn walk_alike(&self, roots: &[Root]) -> Result<(), LinkError> {
-        let first_trail = &Trail::default();
-        let lead = async |root, trail: &Trail| {
-            self.walk(Disk { root, basis: None }, Role::Elder(trail)).await
-        };
-        let family = |Family { elder, younger }| async move {
-            let (own_trail, is_first) = (&Trail::default(), elder == roots[0]);
-            let trail = if is_first { first_trail } else { own_trail };
-            let leading = async { if is_first { Ok(()) } else { lead(elder, trail).await } };
-            let follow = |root| self.walk(Disk { root, basis: Some(elder) }, Role::Younger(trail));
-            tokio::try_join!(leading, try_join_all(Vec::from_iter(younger.into_iter().map(follow))))
-        };
-        let rest = async {
-            let families = families::find(&self.source(Class::Bulk), roots).await;
-            try_join_all(Vec::from_iter(families.into_iter().map(family))).await
-        };
-        tokio::try_join!(lead(roots[0], first_trail), rest).map(drop)
-    }
-
     /// Seals the disk's leaves and lowest branches, apart from those that another disk's walk has
     /// taken on.
-    async fn walk(&self, disk: Disk, role: Role<'_>) -> Result<(), LinkError> {
-        role.begin().await;
-        let (mut levels, patches) = self.descend(disk).await?;
-        let (lowest, mut pages) = levels.pop().expect("the top is a level");
-        for (level, pages) in levels {
+    async fn walk(&self, planned: Planned, trails: &HashMap<Root, Trail>) -> Result<(), LinkError> {
+        let (disk, elders) = (planned.walked(), planned.elder.and_then(|elder| trails.get(&elder)));
+        OptionFuture::from(elders.map(Trail::begin)).await;
+        let (lowest, patches) = (disk.root.level().min(1), &Mutex::new(Vec::new()));
+        // The caller has found the top not to be sealed.
+        let unsealed = |level, pages| async move {
+            if level == disk.root.level() { Ok(pages) } else { self.unsealed(pages).await }
+        };
+        let open = |level, pages| async move {
+            let pages = unsealed(level, pages).await?;
             self.upper.lock().entry(level).or_default().extend(maps::ids(&pages));
-        }
+            self.open(disk, level, pages, patches).await
+        };
+        let mut pages =
+            unsealed(lowest, maps::descend(disk.root, lowest, |_| true, open).await?).await?;
         let repeats: Vec<_> =
             pages.extract_if(.., |(_, page)| !self.seen.lock().insert(page.page)).collect();
         self.pass(data_bytes(&repeats));
-        let size = match role {
-            Role::Alone => BRANCHES_PER_BATCH,
-            _ => pages.len().div_ceil(FAMILY_BATCHES).clamp(1, BRANCHES_PER_BATCH),
+
+        let own = trails.get(&disk.root);
+        let size = match own.or(elders) {
+            Some(_) => pages.len().div_ceil(FAMILY_BATCHES).clamp(1, BRANCHES_PER_BATCH),
+            None => BRANCHES_PER_BATCH,
         };
         let batches = Vec::from_iter(pages.chunks(size));
+        let sealed = own.unwrap_or(&Trail::default()).lay(&batches);
         // Disks take turns at the room.
         let door = &tokio::sync::Mutex::new(());
-        let batches = batches.iter().zip(role.plan(&batches)).map(|(batch, sealed)| async move {
-            role.follow(batch).await;
+        let batches = batches.iter().zip(sealed).map(|(batch, sealed)| async move {
+            OptionFuture::from(elders.map(|trail| trail.follow(batch))).await;
             let turn = door.lock().await;
             let _room = self.branches.acquire_many(batch.len().max(BATCH_WEIGHT_MIN) as u32).await;
             drop(turn);
-            let work = Work { disk, follows: matches!(role, Role::Younger(_)) };
-            self.batch(work, lowest, batch).await.map(|()| sealed.cancel())
+            self.batch(planned, lowest, batch).await.map(|()| sealed.cancel())
         });
+        let patches = std::mem::take(&mut *patches.lock());
         tokio::try_join!(try_join_all(Vec::from_iter(batches)), self.patch(disk, patches)).map(drop)
     }
 
-    fn source(&self, class: Class) -> LinkSource {
-        LinkSource::new(self.team.crew.clone(), self.team.order.transfer.clone(), class)
-    }
-
-    /// The unsealed pages of each level, from the top down to the branches just above the leaves.
-    /// With them come the top's patches, if it had to be read.
-    async fn descend(
-        &self,
-        disk: Disk,
-    ) -> Result<(Vec<(u8, Vec<Placed>)>, Vec<PatchRef>), LinkError> {
-        let mut patches = Vec::new();
-        let mut levels =
-            vec![(disk.root.level(), Vec::from_iter(disk.root.top.map(|top| (0, top))))];
-        while let Some((level @ 2.., pages)) = levels.last() {
-            let (below, listed) = self.children(disk, *level, pages).await?;
-            patches.extend(listed);
-            levels.push((level - 1, self.unsealed(below).await?));
-        }
-        Ok((levels, patches))
-    }
-
     /// The link nodes look the leaves up, so this node's calls do not grow with their number.
-    async fn batch(&self, work: Work, level: u8, pages: &[Placed]) -> Result<(), LinkError> {
-        let disk = work.disk;
+    async fn batch(&self, planned: Planned, level: u8, pages: &[Placed]) -> Result<(), LinkError> {
         if level == 0 {
-            return self.complete(work, Kind::Sparse, pages.to_vec()).await;
+            return self.complete(planned, Kind::Sparse, pages.to_vec()).await;
         }
-        let (below, vouched) =
-            tokio::join!(self.children(disk, level, pages), self.vouched_for(disk, pages));
-        let (leaves, patches) = below?;
-        let (held, leaves): (Vec<_>, _) = leaves
+        let (disk, patches, site) = (planned.walked(), Mutex::default(), &self.team.site);
+        let (branches, vouchers) = tokio::join!(
+            self.open(disk, level, pages.to_vec(), &patches),
+            maps::sealed_like(site, &self.basis_pages, disk.basis, level, pages, self.team.floor()),
+        );
+        let below = |branches: Vec<(u64, Chunk)>| {
+            let below =
+                branches.iter().map(|(position, page)| maps::children(page, level, *position));
+            below.collect::<Result<Vec<_>, _>>().map(|leaves| leaves.concat())
+        };
+        let vouched = below(vouchers)
+            .unwrap_or_default()
             .into_iter()
-            .partition(|(position, leaf)| vouched.get(position) == Some(&leaf.page));
-        self.pass(data_bytes(&held));
+            .map(|(position, leaf)| (position, leaf.page));
+        let (vouched, mut leaves) = (HashMap::from_iter(vouched), below(branches?)?);
+        let held =
+            leaves.extract_if(.., |(position, leaf)| vouched.get(position) == Some(&leaf.page));
+        self.pass(data_bytes(&Vec::from_iter(held)));
         let (dense, sparse) = by_kind(&leaves, &vouched);
-        drop((held, leaves, vouched));
+        drop((leaves, vouched));
         tokio::try_join!(
-            self.complete(work, Kind::Dense, dense),
-            self.complete(work, Kind::Sparse, sparse),
-            self.patch(disk, patches),
+            self.complete(planned, Kind::Dense, dense),
+            self.complete(planned, Kind::Sparse, sparse),
+            self.patch(disk, patches.into_inner()),
         )?;
         self.seal(&maps::ids(pages)).await
     }
 
-    /// The leaves, by position, of the basis's branches that lie where these do and are sealed.
-    async fn vouched_for(&self, disk: Disk, branches: &[Placed]) -> HashMap<u64, Fingerprint> {
-        let Some(basis) = disk.basis else { return HashMap::new() };
-        let (site, floor) = (&self.team.site, self.team.floor());
-        let sealed = maps::sealed_at(site, &self.basis_pages, basis, 1, branches, floor).await;
-        let leaves = sealed.iter().flat_map(|(position, page)| maps::children(page, 1, *position));
-        leaves.flatten().map(|(position, leaf)| (position, leaf.page)).collect()
-    }
-
-    /// Makes the branches durable here. Returns their children, and the patches of one that is a top.
-    async fn children(
+    /// Makes the branches durable here, and reads them. A top adds its patches to `patches`.
+    async fn open(
         &self,
         disk: Disk,
         level: u8,
-        branches: &[Placed],
-    ) -> Result<(Vec<Placed>, Vec<PatchRef>), LinkError> {
-        let (mut children, mut patches) = (Vec::new(), Vec::new());
-        if !branches.is_empty() {
-            self.team.run(Part::Pages(disk, level, branches.to_vec())).await?;
-            let (source, ids) = (self.source(Class::Demand), maps::ids(branches));
-            let pages = self.team.persist(|| source.get(&ids)).await?;
-            for (page, (position, _)) in pages.iter().zip(branches) {
-                children.extend(maps::children(page, level, *position)?);
-                patches.extend(maps::patch_refs(page)?);
-            }
+        branches: Vec<Placed>,
+        patches: &Mutex<Vec<PatchRef>>,
+    ) -> Result<Vec<(u64, Chunk)>, LinkError> {
+        if branches.is_empty() {
+            return Ok(Vec::new());
         }
-        Ok((children, patches))
+        self.team.run(Part::Pages(disk, level, branches.clone())).await?;
+        let source = self.team.pages();
+        let pages = self.team.persist(|| maps::read(&source, branches.clone())).await?;
+        for (_, page) in &pages {
+            patches.lock().extend(maps::patch_refs(page)?);
+        }
+        Ok(pages)
     }
 
     /// Returns once the disk's patches are sealed.
@@ -284,7 +241,12 @@ impl<'a> Sweep<'a> {
     }
 
     /// Returns once the leaves are sealed, by these tasks or by those of another branch.
-    async fn complete(&self, work: Work, kind: Kind, leaves: Vec<Placed>) -> Result<(), LinkError> {
+    async fn complete(
+        &self,
+        disk: Planned,
+        kind: Kind,
+        leaves: Vec<Placed>,
+    ) -> Result<(), LinkError> {
         let (done, mut own, mut others) = (CancellationToken::new(), Vec::new(), Vec::new());
         for leaf in leaves {
             match self.taken.lock().entry(leaf.1.page) {
@@ -298,7 +260,14 @@ impl<'a> Sweep<'a> {
                 }
             }
         }
-        self.share_out(work, kind, kind == Kind::Dense, &own, TASK_LEAVES_MAX).await?;
+        self.share_out(
+            disk,
+            kind,
+            kind == Kind::Dense,
+            &own,
+            self.team.crew.tuning.task_leaves_max,
+        )
+        .await?;
         own.iter().for_each(|(_, leaf)| _ = self.taken.lock().remove(&leaf.page));
         done.cancel();
         for other in others {
@@ -310,7 +279,7 @@ impl<'a> Sweep<'a> {
     /// Cuts the leaves into tasks of at most `leaves_max`, and returns when all are done.
     fn share_out<'f>(
         &'f self,
-        work: Work,
+        disk: Planned,
         kind: Kind,
         waits_turn: bool,
         leaves: &'f [Placed],
@@ -323,13 +292,14 @@ impl<'a> Sweep<'a> {
             if waits_turn && turn.is_none() {
                 turn = Some(self.dense_turn.lock().await);
             }
-            let (slot, bytes) = pools.admit(kind).await;
-            let (task, rest) = cut(rest, leaves_max, bytes);
+            let (slot, lacking_share) = pools.admit(kind).await;
+            let (task, rest) =
+                cut(rest, leaves_max, self.team.crew.tuning.task_bytes as f64 / lacking_share);
             Some((Ok((slot, task)), (rest, turn)))
         });
         Box::pin(tasks.try_for_each_concurrent(None, move |(slot, leaves)| async move {
-            let Work { disk, follows } = work;
-            let done = self.team.complete(disk, leaves, TASK_LACKING_BYTES_MAX, follows).await?;
+            let task = Leaves { disk, leaves: leaves.to_vec(), is_repeat: self.is_repeat };
+            let done = self.team.run(Part::Leaves(task)).await?;
             let (sealed, rest) = leaves.split_at(done.leaves.min(leaves.len()));
             self.pass(data_bytes(sealed));
             self.recent.get().inspect(|all| all.note(done.lacking_bytes, data_bytes(sealed)));
@@ -337,14 +307,14 @@ impl<'a> Sweep<'a> {
             drop(slot);
             // What follows leaves that lacked much probably does too.
             let (waits_turn, leaves_max) = (kind == Kind::Sparse, (sealed.len() / 2).max(1));
-            self.share_out(work, Kind::Dense, waits_turn, rest, leaves_max).await
+            self.share_out(disk, Kind::Dense, waits_turn, rest, leaves_max).await
         }))
     }
 
     async fn unsealed(&self, pages: Vec<Placed>) -> Result<Vec<Placed>, LinkError> {
         let unsealed = self
             .team
-            .persist(|| crate::unsealed(&self.team.site, pages.clone(), self.team.floor()))
+            .persist(|| maps::unsealed(&self.team.site, pages.clone(), self.team.floor()))
             .await?;
         self.pass(data_bytes(&pages) - data_bytes(&unsealed));
         Ok(unsealed)

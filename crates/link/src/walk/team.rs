@@ -8,23 +8,18 @@ use std::time::{Duration, Instant};
 
 use format::Name;
 use parking_lot::Mutex;
-use rpc::{Connection, Method, Peer, RpcError};
+use rpc::{Connection, Peer};
 use site::Site;
 
-use crate::calls::{Complete, Completed, Order, Part, Task};
+use crate::calls::{Done, Part, Task};
 use crate::crew::Crew;
-use crate::maps::Placed;
-use crate::wire::Disk;
-use crate::{Class, LinkError, Transfer, site_for};
+use crate::{Class, LinkError, LinkSource, Transfer, site_for};
 
 const RETRY_WAIT_MIN: Duration = Duration::from_millis(25);
 const RETRY_WAIT_MAX: Duration = Duration::from_secs(1);
-/// A task this old is given to a second node too, if one has this many times fewer than the busiest.
-const RELIEF_AFTER: Duration = Duration::from_secs(4);
+/// A node relieves others of their old tasks if it has this many times fewer than the busiest.
 const RELIEF_TIMES: usize = 3;
 const RELIEF_EVERY: Duration = Duration::from_millis(300);
-/// In a smaller crew a slow node's queue is a small part of a copy, and runs that stay whole code better.
-const RELIEF_NODES_MIN: usize = 6;
 
 #[derive(Default)]
 struct Member {
@@ -36,9 +31,8 @@ struct Member {
 pub struct Team {
     pub crew: Crew,
     pub site: Site,
-    pub order: Order,
-    /// See [`Complete::is_repeat`].
-    pub is_repeat: bool,
+    pub transfer: Transfer,
+    pub class: Class,
     /// How long one step may keep failing. `None` for ever.
     patience: Option<Duration>,
     members: Mutex<HashMap<Name, Member>>,
@@ -59,8 +53,8 @@ impl Team {
         Team {
             crew: crew.clone(),
             site: site_for(&crew.site, class),
-            order: Order { transfer: transfer.clone(), class },
-            is_repeat: true,
+            transfer: transfer.clone(),
+            class,
             patience,
             members: Mutex::default(),
             trouble: Mutex::default(),
@@ -68,7 +62,7 @@ impl Team {
     }
 
     pub fn floor(&self) -> u64 {
-        self.order.transfer.hold.floor
+        self.transfer.hold.floor
     }
 
     /// How many link nodes share the tasks.
@@ -76,38 +70,24 @@ impl Team {
         Ok(self.persist(|| self.crew.nodes()).await?.len())
     }
 
-    pub async fn run(&self, part: Part) -> Result<u64, LinkError> {
-        self.run_at(None, &Task { order: self.order.clone(), part }).await
+    /// Reads pages as quickly as a guest would get them.
+    pub fn pages(&self) -> LinkSource {
+        LinkSource::new(&self.crew, &self.transfer, Class::Demand)
+    }
+
+    pub async fn run(&self, part: Part) -> Result<Done, LinkError> {
+        self.run_at(None, part).await
     }
 
     /// Tasks with the same `home` go to the same node.
-    pub async fn run_at<T, M>(&self, home: Option<u64>, task: &M) -> Result<T, LinkError>
-    where
-        M: Method<Reply = Result<T, LinkError>>,
-    {
-        self.persist(|| async {
-            self.call(&self.assign(home, self.crew.nodes().await?), task).await??
-        })
-        .await
-    }
-
-    /// Has the first of the leaves sealed, and more until they have lacked `lacking_bytes_max`.
-    pub async fn complete(
-        &self,
-        disk: Disk,
-        leaves: &[Placed],
-        lacking_bytes_max: u64,
-        basis_is_sibling: bool,
-    ) -> Result<Completed, LinkError> {
-        let request = Complete {
-            order: self.order.clone(),
-            disk,
-            leaves: leaves.to_vec(),
-            lacking_bytes_max,
-            basis_is_sibling,
-            is_repeat: self.is_repeat,
+    pub async fn run_at(&self, home: Option<u64>, part: Part) -> Result<Done, LinkError> {
+        let may_be_relieved = matches!(part, Part::Leaves(_) | Part::Patches(..));
+        let task = &Task { transfer: self.transfer.clone(), class: self.class, part };
+        let attempt = || {
+            self.persist(|| async {
+                self.call(&self.assign(home, self.crew.nodes().await?), task).await
+            })
         };
-        let attempt = || self.run_at(None, &request);
         // Claims keep two attempts from asking for the same chunk, so the faster node does most.
         let relief = async {
             self.has_stragglers().await;
@@ -115,13 +95,13 @@ impl Team {
         };
         tokio::select! {
             done = attempt() => done,
-            done = relief => done,
+            done = relief, if may_be_relieved => done,
         }
     }
 
     /// Returns after a while, once some node of a large crew has few tasks and another has many more.
     async fn has_stragglers(&self) {
-        tokio::time::sleep(RELIEF_AFTER).await;
+        tokio::time::sleep(self.crew.tuning.relief_after).await;
         loop {
             let nodes = self.crew.nodes().await.unwrap_or_default();
             let is_uneven = {
@@ -130,7 +110,7 @@ impl Team {
                 let most = members.values().map(|member| member.tasks).max().unwrap_or(0);
                 nodes.iter().map(tasks).min().is_some_and(|least| least * RELIEF_TIMES < most)
             };
-            if nodes.len() >= RELIEF_NODES_MIN && is_uneven {
+            if nodes.len() >= self.crew.tuning.relief_nodes_min && is_uneven {
                 return;
             }
             tokio::time::sleep(RELIEF_EVERY).await;
@@ -156,7 +136,7 @@ impl Team {
             {
                 return Err(LinkError::Unavailable(why));
             }
-            tracing::debug!(transfer = self.order.transfer.id, why, "trying a step again");
+            tracing::debug!(transfer = self.transfer.id, why, "trying a step again");
             *self.trouble.lock() = Some(why);
             tokio::time::sleep(wait.mul_f64(rand::random_range(0.5..1.0))).await;
             wait = (wait * 2).min(RETRY_WAIT_MAX);
@@ -177,11 +157,7 @@ impl Team {
         Assigned(self, node)
     }
 
-    async fn call<M: Method>(
-        &self,
-        assigned: &Assigned<'_>,
-        task: &M,
-    ) -> Result<Result<M::Reply, RpcError>, LinkError> {
+    async fn call(&self, assigned: &Assigned<'_>, task: &Task) -> Result<Done, LinkError> {
         let kept =
             self.members.lock().entry(assigned.1.name.clone()).or_default().connection.clone();
         let connection = {
@@ -198,6 +174,6 @@ impl Team {
                 None => kept.insert(self.crew.open(&assigned.1).await?).clone(),
             }
         };
-        Ok(self.crew.call_over(&assigned.1, &connection, task).await)
+        self.crew.call_over(&assigned.1, &connection, task).await?
     }
 }

@@ -130,15 +130,7 @@ impl Plan {
         let link = Link::connect(site.clone());
         if node.has(Role::Link) {
             let (name, wan) = (self.name.clone(), self.endpoint(me)?);
-            link::start(
-                &name,
-                me.clone(),
-                site.clone(),
-                router,
-                wan.clone(),
-                wan_router,
-                stop.clone(),
-            );
+            link::start(&name, me.clone(), &link, router, wan.clone(), wan_router, stop.clone());
             flock::start(
                 name,
                 me.clone(),

@@ -11,38 +11,27 @@ use crate::maps::Placed;
 #[derive(Default)]
 pub struct Trail(SetOnce<Vec<(RangeInclusive<u64>, CancellationToken)>>);
 
-#[derive(Clone, Copy)]
-pub enum Role<'a> {
-    Alone,
-    Elder(&'a Trail),
-    Younger(&'a Trail),
-}
-
 fn positions(batch: &[Placed]) -> RangeInclusive<u64> {
     batch[0].0..=batch[batch.len() - 1].0
 }
 
-impl Role<'_> {
-    /// Waits until this disk's elder has its upper branches, and has taken on the lowest ones.
-    pub async fn begin(self) {
-        if let Role::Younger(trail) = self {
-            trail.0.wait().await;
-        }
-    }
-
-    /// Returns a token for each batch, to be cancelled once that is sealed.
-    pub fn plan(self, batches: &[&[Placed]]) -> Vec<CancellationToken> {
+impl Trail {
+    /// Returns a token for each of the elder's batches, to be cancelled once that is sealed.
+    pub fn lay(&self, batches: &[&[Placed]]) -> Vec<CancellationToken> {
         let sealed = Vec::from_iter(batches.iter().map(|_| CancellationToken::new()));
-        if let Role::Elder(trail) = self {
-            _ = trail.0.set(batches.iter().copied().map(positions).zip(sealed.clone()).collect());
-        }
+        _ = self.0.set(batches.iter().copied().map(positions).zip(sealed.clone()).collect());
         sealed
     }
 
-    /// Waits until this disk's elder is complete where the batch lies.
-    pub async fn follow(self, batch: &[Placed]) {
-        let (Role::Younger(trail), own) = (self, positions(batch)) else { return };
-        for (elders, sealed) in trail.0.wait().await {
+    /// Waits until the elder has its upper branches, and has taken on the lowest ones.
+    pub async fn begin(&self) {
+        self.0.wait().await;
+    }
+
+    /// Waits until the elder is complete where the batch lies.
+    pub async fn follow(&self, batch: &[Placed]) {
+        let own = positions(batch);
+        for (elders, sealed) in self.0.wait().await {
             if elders.start() <= own.end() && own.start() <= elders.end() {
                 sealed.cancelled().await;
             }
@@ -61,10 +50,10 @@ mod tests {
     fn a_clone_waits_only_for_the_part_of_its_elder_where_it_lies() {
         let page = PageRef { page: Fingerprint::of_page(b""), blocks: 1 };
         let (trail, pages) = (Trail::default(), [0, 1, 2, 3, 9].map(|position| (position, page)));
-        let may_go = |batch| Role::Younger(&trail).follow(batch).now_or_never().is_some();
+        let may_go = |batch| trail.follow(batch).now_or_never().is_some();
         let batches = [&pages[..1], &pages[1..3], &pages[3..4], &pages[4..]];
         assert_eq!(batches.map(may_go), [false; 4]);
-        let sealed = Role::Elder(&trail).plan(&[&pages[2..4], &pages[..2]]);
+        let sealed = trail.lay(&[&pages[2..4], &pages[..2]]);
         assert_eq!(batches.map(may_go), [false, false, false, true]);
         sealed[0].cancel();
         assert_eq!(batches.map(may_go), [false, false, true, true]);

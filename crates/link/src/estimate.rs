@@ -8,11 +8,10 @@ use parking_lot::Mutex;
 use site::Site;
 use tree::{ChunkSource, ReadError};
 
-use super::{at_common_places, basis};
-use crate::calls::GetRate;
 use crate::code::Decoder;
 use crate::crew::Crew;
-use crate::maps::{self, Placed};
+use crate::maps;
+use crate::plan::{at_common_places, basis};
 use crate::wire::{Ask, Disk, Item, Weigh, Weight};
 use crate::{Class, Estimate, LinkError, Wanted};
 
@@ -26,9 +25,9 @@ const WEIGHED_RUN_CHUNKS: usize = 32;
 const FLOOR: u64 = 0;
 
 /// Reads pages from either site, and stores none.
-pub struct Peek<'a> {
-    pub crew: &'a Crew,
-    pub from: &'a Name,
+struct Peek<'a> {
+    crew: &'a Crew,
+    from: &'a Name,
 }
 
 impl Peek<'_> {
@@ -38,8 +37,7 @@ impl Peek<'_> {
         while sent.len() < absent.len() {
             let rest = &absent[sent.len()..];
             let items = rest.iter().copied().map(Item::Id).collect();
-            let ask =
-                Ask { class: Class::Bulk, turn: None, budget_bytes: u32::MAX, disk: None, items };
+            let ask = Ask { class: Class::Bulk, gate: None, items, stream: None };
             let piece = self.crew.relay(self.from, &ask).await?.map_err(LinkError::Unavailable)?;
             let entries =
                 Decoder::default().piece(&piece.bytes, (piece.count as usize).clamp(1, rest.len()));
@@ -61,7 +59,7 @@ impl Peek<'_> {
 #[async_trait::async_trait]
 impl ChunkSource for Peek<'_> {
     async fn get(&self, ids: &[Fingerprint]) -> Result<Vec<Chunk>, ReadError> {
-        self.pages(ids).await.map_err(|error| ReadError::Unavailable(error.to_string()))
+        Ok(self.pages(ids).await?)
     }
 }
 
@@ -75,7 +73,7 @@ pub async fn estimate(crew: &Crew, from: &Name, wanted: &[Wanted]) -> Result<Est
     let (coded, stored) =
         weights.iter().fold((0.0, 0.0), |sum, one| (sum.0 + one.0, sum.1 + one.1));
     let missing: f64 = samples.iter().map(|sample| sample.chunk_bytes).sum();
-    let rate = crew.call_first(&GetRate(from.clone())).await?.1;
+    let rate = crew.rate(from).await.map(|(rate, _)| rate);
     Ok(Estimate {
         logical_bytes: wanted.iter().map(|wanted| wanted.root.data_bytes()).sum(),
         missing_bytes: missing as u64,
@@ -128,30 +126,30 @@ async fn sample(
     disks: usize,
     seen: &Mutex<HashSet<Fingerprint>>,
 ) -> Result<Sample, LinkError> {
-    let (mut frontier, mut scale) = (Vec::from_iter(disk.root.top.map(|top| (0, top))), 1.0);
-    let (mut chunks, mut page_bytes, mut patches) = (Vec::new(), 0.0, Vec::new());
-    for level in (0..=disk.root.level()).rev() {
-        let unsealed = crate::unsealed(site, std::mem::take(&mut frontier), FLOOR).await?;
+    // How many pages each that is read stands for, the bytes of all those, and the top's patches.
+    let tally = &Mutex::new((1.0, 0.0, Vec::new()));
+    let open = |_, pages| async move {
+        let unsealed = maps::unsealed(site, pages, FLOOR).await?;
         let mut sample =
             at_common_places(&unsealed, (PAGES_PER_LEVEL / disks).max(PAGES_PER_DISK_MIN));
-        let blocks = |pages: &[Placed]| {
-            pages.iter().map(|(_, page)| page.blocks as f64).sum::<f64>().max(1.0)
-        };
-        scale *= blocks(&unsealed) / blocks(&sample);
+        let times =
+            maps::data_bytes(&unsealed).max(1) as f64 / maps::data_bytes(&sample).max(1) as f64;
         sample.retain(|(_, page)| seen.lock().insert(page.page));
-        for (page, (position, _)) in source.get(&maps::ids(&sample)).await?.iter().zip(sample) {
-            page_bytes += scale * page.bytes().len() as f64;
-            if level > 0 {
-                frontier.extend(maps::children(page, level, position)?);
-                patches.extend(maps::patch_refs(page)?);
-            } else {
-                let extents = maps::extents(page)?.into_iter().enumerate();
-                chunks.extend(extents.map(|(index, extent)| {
-                    (Item::At { span: position, extent: index as u16 }, extent)
-                }));
-            }
+        let pages = maps::read(source, sample).await?;
+        let (scale, page_bytes, patches) = &mut *tally.lock();
+        *scale *= times;
+        for (_, page) in &pages {
+            *page_bytes += *scale * page.bytes().len() as f64;
+            patches.extend(maps::patch_refs(page)?);
         }
+        Ok::<_, LinkError>(pages)
+    };
+    let mut chunks = Vec::new();
+    for (span, leaf) in open(0, maps::descend(disk.root, 0, |_| true, open).await?).await? {
+        let extents = (0..).zip(maps::extents(&leaf)?);
+        chunks.extend(extents.map(|(index, extent)| (Item::At { span, extent: index }, extent)));
     }
+    let (scale, mut page_bytes, patches) = tally.lock().clone();
     let extents = chunks.len().max(1);
     let mut sample = Sample::lacking(site, chunks, scale, seen).await?;
     if disk.basis.is_some() {

@@ -1,5 +1,4 @@
 use std::collections::HashSet;
-use std::time::{Duration, Instant};
 
 use format::{Leaf, SPAN_BYTES};
 use parking_lot::Mutex;
@@ -7,9 +6,6 @@ use tree::{ChunkSink, Memory};
 use xxhash_rust::xxh3::xxh3_64;
 
 use super::*;
-use crate::Class;
-use crate::client::LinkSource;
-use crate::testing::{Options, Pair, Side};
 
 const CHUNK_BLOCKS: u8 = 8;
 const LEAF_CHUNKS: u64 = 128;
@@ -106,51 +102,4 @@ async fn disks_that_are_compared_together_choose_as_each_would_alone() {
     let next_best = likeness::closest(&source, &samples).await;
     assert_eq!(next_best, alone().await);
     assert!(next_best[10].is_some() && next_best[10] != chosen[10]);
-}
-
-fn thread_cpu_time() -> Duration {
-    let counts = std::fs::read_to_string("/proc/thread-self/schedstat").unwrap();
-    Duration::from_nanos(counts.split(' ').next().unwrap().parse().unwrap())
-}
-
-/// The maps have the branches of a 60 GB disk, and one leaf in eight, so that they fit in memory.
-#[tokio::test]
-#[ignore = "measures 50 disks against 128 candidates"]
-async fn full_size() {
-    const SPANS: u64 = 14_000;
-    let Pair { east, west, wire } =
-        Pair::with_options(Options { storage_nodes: 24, ..Options::default() }).await;
-    let mut writers = Vec::new();
-    for site in [&east, &west].map(Side::site) {
-        writers.push(site.writer(&site.open_hold("import", "import").await.unwrap()));
-    }
-    let disk = async |side: usize, base, clone| {
-        let leaves = (0..SPANS).step_by(8).map(|span| (span, leaf(base, clone, span)));
-        store(&writers[side], SPANS, leaves).await
-    };
-    let mut roots = Vec::new();
-    for n in 0..CANDIDATES_MAX as u64 {
-        roots.push(disk(0, n % 3, n / 3).await);
-        disk(1, n % 3, n / 3).await;
-    }
-    let bases = roots[..3].to_vec();
-    west.site().catalog().put("all", &Pin { roots, covered_by: None }).await.unwrap();
-    wire.shape(Duration::from_millis(80), 10e9);
-    let (crew, transfer) = (Crew::new(west.site()), west.transfer_from(&east, "job").await);
-    let source = LinkSource::new(crew.clone(), transfer, Class::Demand);
-    for flock in 1..=3 {
-        let mut roots = Vec::new();
-        for n in 0..50 {
-            roots.push(disk(0, n % 3, flock * 100 + n).await);
-        }
-        for time in ["first", "again"] {
-            let mut disks = Vec::from_iter(roots.iter().map(|&root| Disk { root, basis: None }));
-            let (began, cpu) = (Instant::now(), thread_cpu_time());
-            infer(&crew, &east.name, &source, &mut disks).await;
-            let (took, cpu) = (began.elapsed(), thread_cpu_time() - cpu);
-            let right =
-                disks.iter().zip(bases.iter().cycle()).filter(|(d, b)| d.basis == Some(**b));
-            println!("{time}: {} found their base in {took:.0?}, {cpu:.0?} of CPU", right.count());
-        }
-    }
 }

@@ -1,17 +1,26 @@
-//! Decides when a link node may ask for its next piece. Times are seconds on any steady clock.
+//! Decides when a link node may ask for its next piece, and keeps its lease and its probes going.
 
-use super::parts::{Lease, Need, Report};
+use super::parts::{Lease, Need, REPORT_EVERY_S, Report};
 use super::rate::Rate;
 use crate::Class;
 
+pub const PROBE_EVERY_S: f64 = 0.02;
 /// Pieces that turn out larger than their grants are made up for, up to this much.
 const CAP_DEBT_S_MAX: f64 = 2.0;
 
 /// Leave to ask for one piece of about this many bytes on the link.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Grant {
-    pub class: Class,
-    pub bytes: u64,
+    class: Class,
+    bytes: u64,
+}
+
+/// What a node does for as long as it has work. An idle link carries none of it.
+pub enum Pace {
+    /// Report to the site's first link node, and answer with [`Credits::on_lease`].
+    Renew(Report),
+    /// Set the partner's gate to this many bytes a second, and give the reply to the [`Rate`].
+    Probe(u64),
 }
 
 #[derive(Default)]
@@ -25,14 +34,13 @@ pub struct Credits {
     is_leased: bool,
     capped_until: f64,
     unreported_bytes: u64,
+    /// Infinite while a report is on its way.
+    renew_at: f64,
+    probe_at: f64,
 }
 
 impl Credits {
-    pub fn is_leased(&self) -> bool {
-        self.is_leased
-    }
-
-    pub fn need(&self) -> Need {
+    fn need(&self) -> Need {
         if self.refused[Class::Boot as usize] && self.is_leased {
             Need::Urgent
         } else if self.refused.contains(&true) || self.lent_bytes != [0; 3] {
@@ -42,33 +50,52 @@ impl Credits {
         }
     }
 
-    pub fn report(&mut self) -> Report {
-        let (need, estimate) = (self.need(), self.is_leased.then(|| self.rate.estimate()));
-        self.is_leased &= need != Need::Nothing;
-        Report { need, estimate, carried_bytes: std::mem::take(&mut self.unreported_bytes) }
+    /// What is due now, or when something will be.
+    pub fn due(&mut self, now: f64) -> Result<Pace, Option<f64>> {
+        let need = self.need();
+        if need == Need::Nothing && !self.is_leased {
+            return Err(None);
+        }
+        if now >= self.renew_at {
+            let estimate = self.is_leased.then(|| self.rate.estimate());
+            self.is_leased &= need != Need::Nothing;
+            self.renew_at = f64::INFINITY;
+            let carried_bytes = std::mem::take(&mut self.unreported_bytes);
+            return Ok(Pace::Renew(Report { need, estimate, carried_bytes }));
+        }
+        let probe_at = if self.is_leased { self.probe_at } else { f64::INFINITY };
+        if now < probe_at {
+            return Err(Some(probe_at.min(self.renew_at)).filter(|at| at.is_finite()));
+        }
+        self.rate.on_woken(now - probe_at);
+        self.probe_at = now + PROBE_EVERY_S;
+        Ok(Pace::Probe(self.rate.sending() as u64))
     }
 
     pub fn on_lease(&mut self, now: f64, lease: Lease) {
+        self.renew_at = now;
         if lease.part > 0.0 {
             if !std::mem::replace(&mut self.is_leased, true) {
                 self.rate.resume(lease);
+                self.probe_at = now;
             }
             self.rate.on_lease(now, lease);
+            self.renew_at += REPORT_EVERY_S;
         }
     }
 
-    /// Lends up to `wanted_bytes`. A refusal says when to ask again, if time alone will end it.
+    /// The link bytes for a class's next piece. A refusal says when to ask again, if time alone will end it.
     ///
     /// Boot sets do not count bulk's credit, so they never wait for it to come back. Bulk counts theirs.
-    pub fn lend(
+    pub fn allowance(
         &mut self,
         now: f64,
         class: Class,
-        wanted_bytes: u64,
-    ) -> Result<Grant, Option<f64>> {
+        is_wanted: bool,
+    ) -> Result<u64, Option<f64>> {
         let index = class as usize;
-        self.refused[index] = true;
-        if !self.is_leased || self.refused[..index].contains(&true) {
+        self.refused[index] = is_wanted;
+        if !is_wanted || !self.is_leased || self.refused[..index].contains(&true) {
             return Err(None);
         }
         if self.cap().is_some() && now < self.capped_until {
@@ -78,19 +105,18 @@ impl Credits {
             self.rate.note_window_full();
             return Err(None);
         }
+        self.refused[index] = false;
         let capped_bytes = self.cap().map_or(u64::MAX, |cap| ((cap / 50.0) as u64).max(8 << 10));
+        Ok(self.rate.piece_bytes().min(capped_bytes))
+    }
+
+    pub fn lend(&mut self, now: f64, class: Class, bytes: u64) -> Grant {
         let mut grant = Grant { class, bytes: 0 };
-        self.resize(now, &mut grant, self.rate.piece_bytes().min(wanted_bytes).min(capped_bytes));
-        self.withdraw(class);
-        Ok(grant)
+        self.resize(now, &mut grant, bytes);
+        grant
     }
 
-    /// The class no longer wants what it was refused.
-    pub fn withdraw(&mut self, class: Class) {
-        self.refused[class as usize] = false;
-    }
-
-    /// Chunks are sent whole and others may have claimed some, so a piece is seldom its grant's size.
+    /// Chunks are sent whole and others may have claimed some, so a piece is seldom its allowance.
     pub fn resize(&mut self, now: f64, grant: &mut Grant, bytes: u64) {
         let lent = &mut self.lent_bytes[grant.class as usize];
         *lent = *lent + bytes - grant.bytes;

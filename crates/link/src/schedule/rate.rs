@@ -13,7 +13,7 @@ use std::collections::VecDeque;
 use serde::{Deserialize, Serialize};
 
 use super::parts::Lease;
-use super::turnstile::Flow;
+use crate::wire::{Flow, Stamp};
 
 const RATE_START: f64 = 3e6;
 const RATE_MIN: f64 = 32e3;
@@ -40,8 +40,6 @@ const REACTION_S: f64 = 0.05;
 /// The least delay is forgotten after one to two of these, so that a new route is accepted.
 const BASE_MEMORY_S: f64 = 35.0;
 pub const PEAK_HALF_LIFE_S: f64 = 10.0;
-/// A link is fast once it has carried clearly more than 1 Gbit/s, up to which every byte is worth coding for. See journal/forwarding.md.
-const RATE_FAST: f64 = 145e6;
 /// For each round, a node that could send more closes this much of its gap to the site's mean.
 const CATCH_UP: f64 = 0.1;
 const TIMER_TICK_S: f64 = 0.0015;
@@ -49,8 +47,7 @@ const TIMER_TICK_S: f64 = 0.0015;
 /// What one probe found.
 #[derive(Clone, Copy)]
 pub struct Reading {
-    /// The reply's time on the link, plus any fixed offset between the two clocks.
-    pub one_way: f64,
+    pub stamp: Stamp,
     pub round_trip: f64,
     pub flow: Flow,
 }
@@ -128,6 +125,7 @@ pub struct Rate {
     pub linger_s: f64,
     samples: VecDeque<Sample>,
     queues: [f64; PROBES_REMEMBERED],
+    remote_clock: Option<u16>,
     least_delay: Least,
     least_round_trip: Least,
     round_trip: f64,
@@ -162,6 +160,7 @@ impl Default for Rate {
             linger_s: 0.0,
             samples: VecDeque::new(),
             queues: [0.0; PROBES_REMEMBERED],
+            remote_clock: None,
             least_delay: Least::NONE,
             least_round_trip: Least::NONE,
             round_trip: 0.08,
@@ -203,8 +202,8 @@ impl Rate {
     }
 
     /// A link that has never been full may be fast too, and coding would keep it from showing that.
-    pub fn is_fast(&self) -> bool {
-        self.site_share >= RATE_FAST && (self.site_peak >= RATE_FAST || !self.has_filled)
+    pub fn is_fast(&self, bytes_per_s: f64) -> bool {
+        self.site_share >= bytes_per_s && (self.site_peak >= bytes_per_s || !self.has_filled)
     }
 
     pub fn estimate(&self) -> Estimate {
@@ -254,14 +253,15 @@ impl Rate {
         }
     }
 
-    /// For probes of an idle link too. Without those, a node that joins a busy link would take its queue for part of the way.
-    pub fn on_delay(&mut self, now: f64, one_way: f64) {
-        self.least_delay.add(now, one_way);
-    }
-
-    /// Call when probes start to be stamped by another clock.
-    pub fn forget_delays(&mut self) {
-        self.least_delay = Least::NONE;
+    /// Returns how long the stamp's reply queued. This is for probes of an idle link too: without
+    /// those, a node that joins a busy link would take its queue for part of the way.
+    pub fn on_stamp(&mut self, now: f64, stamp: Stamp) -> f64 {
+        if self.remote_clock.replace(stamp.clock) != Some(stamp.clock) {
+            self.least_delay = Least::NONE;
+        }
+        // The offset between the two clocks is in both terms.
+        let one_way = now - stamp.micros as f64 / 1e6;
+        one_way - self.least_delay.add(now, one_way)
     }
 
     /// On a busy machine probes wait for the CPU as well, which is no reason to back off.
@@ -287,14 +287,14 @@ impl Rate {
 
     fn sample(&mut self, now: f64, reading: Reading, step_s: f64) -> Sample {
         let window_was_full = std::mem::take(&mut self.window_was_full);
-        let least_delay = self.least_delay.add(now, reading.one_way);
+        let queue = self.on_stamp(now, reading.stamp);
         // The larger of the two counts, so that no change makes the link seem faster than it is.
         self.part_felt +=
             (self.part - self.part_felt) * (step_s / (self.round_trip + REACTION_S)).min(1.0);
         let (part, flow) = (self.part.max(self.part_felt), reading.flow);
         let mut sample = Sample {
             at: now,
-            queue: reading.one_way - least_delay,
+            queue,
             carried_bytes: std::mem::take(&mut self.delivered_bytes) / part,
             limited: window_was_full,
         };

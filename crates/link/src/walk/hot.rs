@@ -9,6 +9,7 @@ use futures::{TryStreamExt, stream};
 
 use crate::LinkError;
 use crate::calls::Part;
+use crate::plan::Planned;
 use crate::walk::Entry;
 use crate::walk::team::Team;
 
@@ -19,10 +20,10 @@ const TASK_BYTES_MAX: u64 = 32 << 20;
 const TASK_RANGES_MAX: usize = 256;
 
 pub async fn bring(team: &Team, disks: &[Entry]) -> Result<(), LinkError> {
-    let profiles = disks.iter().map(|(_, profile)| super::load(team, *profile));
+    let profiles = disks.iter().map(|(_, profile)| super::profile::load(team, *profile));
     let profiles = try_join_all(Vec::from_iter(profiles)).await?;
     let mut levels = Vec::new();
-    for (&(disk, _), profile) in disks.iter().zip(&profiles) {
+    for (&(Planned { disk, .. }, _), profile) in disks.iter().zip(&profiles) {
         let hottest = profile.heat.hot_levels(disk.root.data_bytes());
         levels
             .extend(hottest.into_iter().map(|(level, bytes)| (level, bytes, disk, &profile.heat)));

@@ -4,9 +4,8 @@
 
 use std::collections::VecDeque;
 
-use serde::{Deserialize, Serialize};
-
 use crate::Class;
+use crate::wire::Flow;
 
 /// Timers are coarse, so a turn that fell due this long ago can still be had.
 const BURST_S: f64 = 0.003;
@@ -21,13 +20,6 @@ const BOOT_ADVANCE_S: f64 = 0.04;
 const EXTRA_S_MAX: f64 = 0.3;
 /// A rate that has not been renewed for this long has lost its author, and holds nothing back.
 const RATE_LIFE_S: f64 = 1.0;
-
-#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Flow {
-    /// All that has been sent to guests, which no credit counts. It wraps around.
-    pub demand_bytes: u32,
-    pub waiting_bytes: u32,
-}
 
 /// A piece's place in the queue.
 #[derive(Clone, Copy, Debug, PartialEq)]

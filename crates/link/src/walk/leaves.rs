@@ -9,18 +9,14 @@ use std::collections::HashMap;
 use std::ops::Range;
 
 use format::{FANOUT, Root, SPAN_BYTES};
-use futures::future::{join_all, try_join_all};
+use futures::future::try_join_all;
 use futures::{TryStreamExt, stream};
 use tokio_util::sync::CancellationToken;
-use tree::ChunkSource;
 
 use super::team::Team;
-use super::{Entry, families, profile};
-use crate::calls::{Leafage, Likeness};
-use crate::client::LinkSource;
-use crate::survey::basis;
-use crate::wire::Disk;
-use crate::{Class, LinkError};
+use super::{Entry, profile};
+use crate::LinkError;
+use crate::calls::{Part, Share};
 
 const TASKS_PER_NODE: usize = 128;
 /// A lowest branch is busy if the profile reads it this many times as often as the disk's average.
@@ -32,23 +28,20 @@ pub async fn bring(
     entries: &[Entry],
     likeliest_here: &CancellationToken,
 ) -> Result<(), LinkError> {
-    let transfer = team.order.transfer.clone();
-    let source = LinkSource::new(team.crew.clone(), transfer.clone(), Class::Demand);
-    let mut disks = Vec::from_iter(entries.iter().map(|(disk, _)| *disk));
-    let likes = async {
-        basis::infer(&team.crew, &transfer.from, &source, &mut disks).await;
-        likes(&source, &disks).await
+    let profiles = try_join_all(Vec::from_iter(
+        entries.iter().map(|(_, profile)| profile::read(team, *profile)),
+    ));
+    let share = Share {
+        transfer: team.transfer.clone(),
+        plan: entries.iter().map(|entry| entry.0).collect(),
     };
-    let profiles = entries.iter().map(|(_, profile)| profile::read(team, *profile));
-    let (likes, profiles) = tokio::join!(likes, try_join_all(Vec::from_iter(profiles)));
-
+    let (profiles, _) = tokio::join!(profiles, team.crew.call_all(&share));
     let (mut early, mut late) = (Vec::new(), Vec::new());
-    for (disk, profile) in disks.iter().zip(profiles?) {
-        let (like, busy) = (likes.get(&disk.root).copied(), busy_branches(disk.root, &profile));
+    for (planned, profile) in share.plan.iter().zip(profiles?) {
+        let (disk, busy) = (planned.disk, busy_branches(planned.disk.root, &profile));
         for at in 0..disk.root.spans().div_ceil(FANOUT) {
-            let spans = at * FANOUT..(at + 1) * FANOUT;
-            let part = Leafage { order: team.order.clone(), disk: *disk, spans };
-            if like.is_none() || busy.contains(&at) {
+            let part = Part::Map(disk, at * FANOUT..(at + 1) * FANOUT, FANOUT as usize);
+            if planned.walked().basis.is_none() || busy.contains(&at) {
                 early.push((None, part));
             } else if disk.basis.is_some() {
                 // At one link node, clones find the leaves that they are coded against in its cache.
@@ -56,33 +49,14 @@ pub async fn bring(
             }
         }
     }
-    let (id, likes) = (transfer.id.clone(), likes.into_iter().collect());
-    team.crew.call_all(&Likeness { transfer, likes }).await;
-    tracing::debug!(transfer = id, branches = early.len(), "bringing leaves early");
-    run_all(team, early).await?;
-    tracing::debug!(transfer = id, "the early leaves are here");
-    likeliest_here.cancel();
-    run_all(team, late).await?;
-    tracing::debug!(transfer = id, "all leaves are here");
-    Ok(())
-}
-
-async fn run_all(team: &Team, parts: Vec<(Option<u64>, Leafage)>) -> Result<(), LinkError> {
     let at_once = TASKS_PER_NODE * team.size().await?;
-    let run = |(home, part)| async move { team.run_at(home, &part).await };
-    stream::iter(parts.into_iter().map(Ok)).try_for_each_concurrent(at_once, run).await
-}
-
-/// Each disk's basis, or else the elder that the sweep will give it.
-async fn likes(source: &dyn ChunkSource, disks: &[Disk]) -> HashMap<Root, Root> {
-    let mut likes: HashMap<_, _> =
-        disks.iter().filter_map(|disk| Some((disk.root, disk.basis?))).collect();
-    let (groups, _) = families::by_size(disks);
-    let found = join_all(Vec::from_iter(groups.iter().map(|roots| families::find(source, roots))));
-    for family in found.await.into_iter().flatten() {
-        likes.extend(family.younger.into_iter().map(|root| (root, family.elder)));
+    for parts in [early, late] {
+        let run = |(home, part)| async move { team.run_at(home, part).await.map(drop) };
+        stream::iter(parts.into_iter().map(Ok)).try_for_each_concurrent(at_once, run).await?;
+        tracing::debug!(transfer = team.transfer.id, "a round of leaves is here");
+        likeliest_here.cancel();
     }
-    likes
+    Ok(())
 }
 
 /// Guests stray most where their profiles read most, which is also where clones differ.

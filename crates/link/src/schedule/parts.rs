@@ -49,6 +49,12 @@ pub struct Report {
     pub carried_bytes: u64,
 }
 
+impl Report {
+    pub fn has_work(&self) -> bool {
+        self.need != Need::Nothing
+    }
+}
+
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Lease {
     /// From 0 to 1.

@@ -143,14 +143,9 @@ async fn sampled_leaves(
     root: Root,
     count: usize,
 ) -> Result<Vec<Placed>, ReadError> {
-    let mut frontier: Vec<Placed> = Vec::from_iter(root.top.map(|top| (0, top)));
-    for level in (1..=root.level()).rev() {
-        let branches = at_common_places(&std::mem::take(&mut frontier), SAMPLED_BRANCHES);
-        for (page, (position, _)) in source.get(&maps::ids(&branches)).await?.iter().zip(branches) {
-            frontier.extend(maps::children(page, level, position)?);
-        }
-    }
-    Ok(at_common_places(&frontier, count))
+    let open =
+        |_, branches: Vec<_>| maps::read(source, at_common_places(&branches, SAMPLED_BRANCHES));
+    Ok(at_common_places(&maps::descend(root, 0, |_| true, open).await?, count))
 }
 
 async fn read_leaves(
@@ -158,8 +153,8 @@ async fn read_leaves(
     leaves: Vec<Placed>,
 ) -> Result<Vec<(u64, Extent)>, ReadError> {
     let mut extents = Vec::new();
-    for (page, (span, _)) in source.get(&maps::ids(&leaves)).await?.iter().zip(leaves) {
-        extents.extend(maps::extents(page)?.into_iter().map(|extent| (span, extent)));
+    for (span, page) in maps::read(source, leaves).await? {
+        extents.extend(maps::extents(&page)?.into_iter().map(|extent| (span, extent)));
     }
     Ok(extents)
 }

@@ -1,11 +1,14 @@
-//! Drives a site's pacers and their gates against a simulated link, on virtual time.
+//! Drives a site's schedules and their gates against a simulated link, on virtual time.
 
 use std::collections::VecDeque;
 
 use rand::{RngExt, SeedableRng, rngs::StdRng};
+use rangemap::RangeSet;
 
-use super::turnstile::{Rank, Turnstile};
+use super::tests::wants;
 use super::*;
+use crate::source::turnstile::{self, Turnstile};
+use crate::wire::Stamp;
 
 const CLOCK_OFFSET_S: f64 = 1234.5;
 const STEP_S: f64 = 0.0005;
@@ -34,6 +37,8 @@ struct Path {
     cap_bits_per_s: Option<f64>,
     /// How long a question to storage waits for company.
     linger: f64,
+    /// From the change on, this many guests replay a Debian boot whose profile is another night's.
+    guests: usize,
     /// The seconds to report on.
     report: (f64, f64),
 }
@@ -46,6 +51,8 @@ struct Outcome {
     least_share: f64,
     queue_median: f64,
     queue_p99: f64,
+    /// The median and p99 of the guests' misses, in round trips.
+    misses: Option<(f64, f64)>,
 }
 
 const IDLE: Path = Path {
@@ -62,21 +69,85 @@ const IDLE: Path = Path {
     first_boots: false,
     cap_bits_per_s: None,
     linger: 0.0,
+    guests: 0,
     report: (21.0, 31.0),
 };
 
+/// A trip, its chunks' length, and their bytes on the link. A guest's has the guest's number too.
+#[derive(Clone, Copy)]
+struct Piece {
+    trip: u64,
+    class: Class,
+    raw_bytes: usize,
+    bytes: u64,
+    guest: Option<usize>,
+}
+
 /// A link node, its partner, and what is on its way between them.
-#[derive(Default)]
 struct Pair {
-    credits: Credits,
-    gate: Turnstile<(Grant, u64)>,
+    schedule: Schedule,
+    /// Its runs that have not finished.
+    runs: Vec<(u64, Class)>,
+    gate: Turnstile<Piece>,
     steers: VecDeque<(f64, f64)>,
-    at_source: Vec<(f64, Grant)>,
-    on_link: Vec<(f64, Grant, u64)>,
+    at_source: Vec<(f64, Piece)>,
+    on_link: Vec<(f64, Piece)>,
     probes: Vec<(f64, Reading)>,
     /// Its own queue, with the bytes that each piece has still to send.
-    queue: VecDeque<(f64, Grant, u64)>,
+    queue: VecDeque<(f64, Piece)>,
     carried_bytes: f64,
+}
+
+fn stamp(now: f64) -> Stamp {
+    Stamp { clock: 0, micros: ((now + CLOCK_OFFSET_S) * 1e6) as u64 }
+}
+
+impl Pair {
+    fn new(path: Path) -> Pair {
+        // Few enough pairs would otherwise be short of memory for the fastest link.
+        let mut schedule =
+            Schedule::new(&Tuning { unstored_bytes_max: 1 << 40, ..Tuning::USUAL }, 0);
+        schedule.credits.cap_bytes_per_s = path.cap_bits_per_s.map(|cap| cap / 8.0);
+        (schedule.credits.rate.linger_s, schedule.bulk_depth) = (path.linger, 64);
+        schedule.credits.rate.on_stamp(0.5, stamp(0.499 - path.round_trip / 2.0));
+        let (runs, gate, steers, at_source, on_link, probes, queue, carried_bytes) =
+            Default::default();
+        Pair { schedule, runs, gate, steers, at_source, on_link, probes, queue, carried_bytes }
+    }
+
+    /// Keeps more than a window of chunks waiting in `class`, and none in any other.
+    fn feed(&mut self, class: Option<Class>, chunk_bytes: usize, next_chunk: &mut u64) {
+        for (run, class) in self.runs.extract_if(.., |(_, other)| Some(*other) != class) {
+            self.schedule.withdraw(run, class);
+        }
+        let Some(class) = class.filter(|class| !self.schedule.queues[index(*class)].has_work())
+        else {
+            return;
+        };
+        let (rank, chunks) =
+            (Rank { job: 0, class, tier: Tier::Sweep }, *next_chunk..*next_chunk + 1024);
+        *next_chunk = chunks.end;
+        let sized = wants(chunks).into_iter().map(|want| Want { bytes: chunk_bytes, ..want });
+        let (run, _) = self.schedule.enter(rank, sized.collect());
+        self.schedule.open(run, rank, std::iter::empty());
+        self.runs.push((run, class));
+    }
+}
+
+/// The lengths of the reads of one night's boot that the night before's did not make.
+fn recorded_misses() -> Vec<usize> {
+    let reads = |trace: &'static str| {
+        let rows =
+            trace.lines().map(|line| Vec::from_iter(line.split(','))).filter(|row| row[1] == "R");
+        let range = |(offset, length): (usize, usize)| offset..offset + length;
+        rows.map(move |row| range((row[2].parse().unwrap(), row[3].parse().unwrap())))
+    };
+    let profile =
+        RangeSet::from_iter(reads(include_str!("../../../../bench/traces/web1-night1.csv")));
+    let boot = reads(include_str!("../../../../bench/traces/web1-night2.csv"));
+    boot.filter(|read| profile.gaps(read).next().is_some())
+        .map(|read| read.len().max(32 << 10))
+        .collect()
 }
 
 /// The most of `rate` that any one gets when all take turns.
@@ -88,80 +159,116 @@ fn fair_share(mut rate: f64, mut asked: Vec<f64>) -> f64 {
     rate / asked.len() as f64
 }
 
+fn median_and_p99(mut all: Vec<f64>) -> Option<(f64, f64)> {
+    all.sort_by(f64::total_cmp);
+    Some((*all.get(all.len() / 2)?, all[all.len() * 99 / 100]))
+}
+
 /// Work begins at second 1. Pieces vary in size and in time spent at the source.
 fn simulate(whole: Path) -> Outcome {
     let (mut rng, one_way) = (StdRng::seed_from_u64(1), whole.round_trip / 2.0);
-    let mut pairs = Vec::from_iter((0..whole.pairs).map(|_| Pair::default()));
-    for Pair { credits, .. } in &mut pairs {
-        credits.cap_bytes_per_s = whole.cap_bits_per_s.map(|cap| cap / 8.0);
-        credits.rate.linger_s = whole.linger;
-        credits.rate.on_delay(0.5, CLOCK_OFFSET_S + 0.001);
-    }
+    let mut pairs = Vec::from_iter((0..whole.pairs).map(|_| Pair::new(whole)));
     let before = Path {
         others: 0.0,
         resized: 1.0,
         foreign_queue: 0.0,
         busy_pairs: usize::MAX,
         first_boots: false,
+        guests: 0,
         ..whole
     };
     let (mut parts, mut free_at, mut queues) = (Parts::default(), 0.0f64, Vec::new());
+    // A fast link's chunks stand for several, so that the test is quick.
+    let (mut next_chunk, chunk_bytes) = (0, (whole.bits_per_s / 4e4).clamp(16e3, 256e3) as usize);
+    let (mut missed_at, mut misses) = (vec![None; whole.guests], Vec::new());
+    let mut reads = recorded_misses().into_iter().cycle();
     for step in 0..((whole.report.1 - 1.0) / STEP_S) as usize {
         let now = 1.0 + step as f64 * STEP_S;
         let path = if now > CHANGE_AT { whole } else { before };
         let rate = path.bits_per_s / 8.0 * path.resized;
         free_at = free_at.max(now - STEP_S + path.foreign_queue) + path.others * STEP_S;
+        if let Some(guest) = missed_at[..path.guests].iter().position(Option::is_none) {
+            let (pair, raw_bytes) =
+                (&mut pairs[rng.random_range(0..path.pairs)], reads.next().unwrap());
+            let (trip, _) = pair.schedule.hurry(&mut Vec::new());
+            let piece = Piece {
+                trip,
+                class: Class::Demand,
+                raw_bytes,
+                bytes: raw_bytes as u64 / 3,
+                guest: Some(guest),
+            };
+            pair.at_source.push((now + one_way + 0.002, piece));
+            missed_at[guest] = Some(now);
+        }
         let queued = |pair: &Pair| pair.queue.iter().map(|(left, ..)| left).sum::<f64>();
         let rate_max = |index| if index == 0 { path.first_bits_per_s / 8.0 } else { f64::MAX };
         let asked =
             pairs.iter().enumerate().map(|(at, pair)| rate_max(at).min(queued(pair) / STEP_S));
         let turn = if path.is_fair { fair_share(rate, asked.collect()) } else { f64::MAX };
         for (index, pair) in pairs.iter_mut().enumerate() {
-            let every = |seconds: f64| (step + 7 * index) % (seconds / STEP_S) as usize == 0;
             let class = if index == 0 && path.first_boots { Class::Boot } else { Class::Bulk };
-            let has_work = index < path.busy_pairs;
-            if !has_work {
-                pair.credits.withdraw(class);
+            // Nodes begin a few milliseconds apart.
+            let has_work = index < path.busy_pairs && step >= 7 * index % 60;
+            loop {
+                pair.feed(has_work.then_some(class), chunk_bytes, &mut next_chunk);
+                match pair.schedule.next(now) {
+                    Ok(Action::Fly { trip, wants, .. }) => {
+                        let raw_bytes = total_bytes(&wants) as usize;
+                        let bytes = (raw_bytes as f64 / rng.random_range(2.0..3.5)) as u64;
+                        let ready =
+                            now + one_way + 1.7 * path.linger + rng.random_range(0.002..0.04);
+                        pair.at_source
+                            .push((ready, Piece { trip, class, raw_bytes, bytes, guest: None }));
+                    }
+                    Ok(Action::Finish(run, _)) => pair.runs.retain(|(other, _)| *other != run),
+                    Ok(Action::Pace(Pace::Renew(report))) => {
+                        let name = format!("node{index}").parse().unwrap();
+                        pair.schedule
+                            .credits
+                            .on_lease(now, parts.report(now, name, path.pairs, report));
+                    }
+                    Ok(Action::Pace(Pace::Probe(rate))) => {
+                        pair.steers.push_back((now + one_way, rate as f64))
+                    }
+                    Ok(Action::Admit(_)) | Err(_) => break,
+                }
             }
-            while let Some(Ok(grant)) = has_work.then(|| pair.credits.lend(now, class, u64::MAX)) {
-                let ready = now + one_way + 1.7 * path.linger + rng.random_range(0.002..0.04);
-                pair.at_source.push((ready, grant));
-            }
-            if every(REPORT_EVERY_S) {
-                let name = format!("node{index}").parse().unwrap();
-                let lease = parts.report(now, name, path.pairs, pair.credits.report());
-                let was_idle = !pair.credits.is_leased();
-                pair.credits.on_lease(now, lease);
-                pair.steers.extend(was_idle.then(|| (now + one_way, pair.credits.rate.sending())));
-            }
-            for (_, grant) in pair.at_source.extract_if(.., |(ready, _)| *ready <= now) {
-                let bytes = (grant.bytes as f64 * rng.random_range(0.6..1.3)) as u32;
-                let rank = Rank { class: grant.class, leads: false };
-                pair.gate.join(now, rank, bytes, (grant, u64::from(bytes)));
+            for (_, piece) in pair.at_source.extract_if(.., |(ready, _)| *ready <= now) {
+                pair.gate.join(
+                    now,
+                    turnstile::Rank { class: piece.class, leads: false },
+                    piece.bytes as u32,
+                    piece,
+                );
             }
             let own_rate = rate_max(index).min(turn);
             let mut sendable = own_rate * STEP_S;
-            while let Some((_, grant, bytes)) = pair.queue.pop_front_if(|(left, ..)| {
+            while let Some((_, piece)) = pair.queue.pop_front_if(|(left, _)| {
                 (*left, sendable) = (*left - sendable, sendable - *left);
                 sendable >= 0.0
             }) {
-                let sent_s = if path.is_fair { 0.0 } else { bytes as f64 / rate };
+                let sent_s = if path.is_fair { 0.0 } else { piece.bytes as f64 / rate };
                 free_at = free_at.max(now - STEP_S) + sent_s;
-                let is_lost = rng.random_bool(1.0 - (1.0 - path.loss).powf(bytes as f64 / 1500.0));
+                let is_lost =
+                    rng.random_bool(1.0 - (1.0 - path.loss).powf(piece.bytes as f64 / 1500.0));
                 let repair =
                     if is_lost { path.round_trip * rng.random_range(1.0..3.0) } else { 0.0 };
-                pair.on_link.push((free_at + one_way + repair, grant, bytes));
+                pair.on_link.push((free_at + one_way + repair, piece));
             }
             // The gate's timer has a tick of a millisecond.
-            while let Some(Ok((grant, bytes))) = every(0.001).then(|| pair.gate.next(now)) {
-                pair.queue.push_back((bytes as f64, grant, bytes));
+            while let Some(Ok(piece)) = (step % 2 == index % 2).then(|| pair.gate.next(now)) {
+                pair.queue.push_back((piece.bytes as f64, piece));
             }
-            for (_, grant, bytes) in pair.on_link.extract_if(.., |(arrival, ..)| *arrival <= now) {
-                pair.credits.settle(now, grant, bytes);
-                pair.carried_bytes += if now > path.report.0 { bytes as f64 } else { 0.0 };
-            }
-            if every(PROBE_EVERY.as_secs_f64()) && pair.credits.is_leased() {
-                pair.steers.push_back((now + one_way, pair.credits.rate.sending()));
+            for (_, piece) in pair.on_link.extract_if(.., |(arrival, _)| *arrival <= now) {
+                pair.schedule.on_reply(now, piece.trip, piece.bytes);
+                pair.schedule.on_decoded(piece.trip, (piece.raw_bytes, 0), Vec::new());
+                pair.schedule.end(now, piece.trip, Ok(Vec::new()));
+                let missed_at = piece.guest.and_then(|guest| missed_at[guest].take());
+                if now > path.report.0 {
+                    pair.carried_bytes += piece.bytes as f64;
+                    misses.extend(missed_at.map(|at| (now - at) / path.round_trip));
+                }
             }
             while let Some((_, bytes_per_s)) = pair.steers.pop_front_if(|(at, _)| *at <= now) {
                 pair.gate.set_rate(now, bytes_per_s);
@@ -172,26 +279,25 @@ fn simulate(whole: Path) -> Outcome {
                     + rng.random_range(0.0..0.002)
                     + if is_lost { path.round_trip } else { 0.0 };
                 let (round_trip, flow) = (path.round_trip + delay, pair.gate.flow);
-                pair.probes.push((
-                    now + delay + one_way,
-                    Reading { one_way: CLOCK_OFFSET_S + delay, round_trip, flow },
-                ));
+                pair.probes
+                    .push((now + delay + one_way, Reading { stamp: stamp(now), round_trip, flow }));
                 queues.extend((now > path.report.0).then_some(queue));
             }
             for (_, reading) in pair.probes.extract_if(.., |(arrival, _)| *arrival <= now) {
-                pair.credits.rate.on_probe(now, reading);
+                pair.schedule.credits.rate.on_probe(now, reading);
             }
         }
     }
-    queues.sort_by(f64::total_cmp);
     let carried = || pairs.iter().map(|pair| pair.carried_bytes);
-    let total: f64 = carried().sum();
+    let (total, (queue_median, queue_p99)): (f64, _) =
+        (carried().sum(), median_and_p99(queues).unwrap());
     let outcome = Outcome {
         fill: total * 8.0 / (whole.bits_per_s * whole.resized) / (whole.report.1 - whole.report.0),
         first_share: pairs[0].carried_bytes / total,
         least_share: carried().fold(total, f64::min) / total,
-        queue_median: queues[queues.len() / 2],
-        queue_p99: queues[queues.len() * 99 / 100],
+        queue_median,
+        queue_p99,
+        misses: median_and_p99(misses),
     };
     println!(
         "{:e} bit/s, {} s, {} pairs: {outcome:.4?}",
@@ -312,34 +418,15 @@ fn bulk_and_boot_sets_obey_the_cap_on_any_number_of_pairs() {
     }
 }
 
-fn lend_all(credits: &mut Credits, class: Class) -> Vec<Grant> {
-    let grants = Vec::from_iter(std::iter::from_fn(|| credits.lend(1.0, class, u64::MAX).ok()));
-    credits.withdraw(class);
-    grants
-}
-
-fn leased() -> Credits {
-    let mut credits = Credits::default();
-    credits.on_lease(1.0, credits.rate.own_lease(1.0, 1.0));
-    credits
-}
-
 #[test]
-fn a_boot_set_gets_the_whole_window_while_bulk_holds_it_and_bulk_then_waits_for_both() {
-    let mut credits = leased();
-    let bulk = lend_all(&mut credits, Class::Bulk);
-    let boot = lend_all(&mut credits, Class::Boot);
-    assert!(boot.len() == bulk.len() && boot.len() > 10);
-    bulk.iter().for_each(|grant| credits.settle(1.0, *grant, grant.bytes));
-    assert_eq!(lend_all(&mut credits, Class::Bulk), []);
-    boot[..3].iter().for_each(|grant| credits.settle(1.0, *grant, grant.bytes));
-    assert_eq!(lend_all(&mut credits, Class::Bulk).len(), 3);
-}
-
-#[test]
-fn credit_that_a_piece_will_not_need_is_lent_again() {
-    let mut credits = leased();
-    let mut first = lend_all(&mut credits, Class::Boot);
-    first.iter_mut().for_each(|grant| credits.resize(1.0, grant, grant.bytes / 2));
-    assert!(lend_all(&mut credits, Class::Boot).len().abs_diff(first.len() / 2) <= 1);
+fn a_recorded_boots_misses_pass_bulk_and_boot_sets() {
+    for (bits_per_s, pairs) in [(100e6, 1), (100e6, 4), (1e9, 4), (10e9, 32)] {
+        for first_boots in [false, true] {
+            let report = (CHANGE_AT, CHANGE_AT + 5.0);
+            let outcome =
+                simulate(Path { bits_per_s, pairs, guests: 20, first_boots, report, ..IDLE });
+            let (median, p99) = outcome.misses.unwrap();
+            assert!(outcome.fill > 0.0 && median < 9.0 && p99 < 9.0);
+        }
+    }
 }

@@ -1,0 +1,104 @@
+//! This site's pages, behind a small cache.
+
+use std::sync::Arc;
+
+use bytes::Bytes;
+use format::{Chunk, Fingerprint};
+use quick_cache::sync::{Cache, DefaultLifecycle};
+use quick_cache::{OptionsBuilder, Weighter};
+use site::Site;
+use tree::{ChunkSource, ReadError};
+
+use crate::{Class, room};
+
+const CACHE_BYTES: u64 = 32 << 20;
+/// The rest is for pages that have been used once. A copy uses a leaf again a second later.
+const CACHE_HOT_SHARE: f64 = 0.3;
+/// No guest waits for this many pages, so they can share calls with others.
+pub const GATHERED_PAGES_MIN: usize = 12;
+const BULK_GATHERED_PAGES_MIN: usize = 3;
+
+#[derive(Clone)]
+pub struct ByLength;
+
+impl Weighter<Fingerprint, Chunk> for ByLength {
+    fn weight(&self, _: &Fingerprint, page: &Chunk) -> u64 {
+        page.bytes().len() as u64 + 128
+    }
+}
+
+pub fn cache(bytes: u64) -> Cache<Fingerprint, Chunk, ByLength> {
+    let options = OptionsBuilder::new()
+        .estimated_items_capacity((bytes >> 13) as usize)
+        .weight_capacity(bytes)
+        .hot_allocation(CACHE_HOT_SHARE)
+        .build()
+        .expect("the options are in range");
+    Cache::with_options(options, ByLength, Default::default(), DefaultLifecycle::default())
+}
+
+#[derive(Clone)]
+pub struct Pages {
+    site: Site,
+    is_bulk: bool,
+    cache: Arc<Cache<Fingerprint, Chunk, ByLength>>,
+}
+
+impl Pages {
+    pub fn new(site: Site) -> Pages {
+        Pages { site, is_bulk: false, cache: Arc::new(cache(CACHE_BYTES)) }
+    }
+
+    /// The same cache. Bulk's reads ride in the calls that its chunks cause, and not in guests'.
+    pub fn for_class(&self, class: Class) -> Pages {
+        let bytes = CACHE_BYTES * room::depth(&self.site, class) as u64;
+        if self.cache.capacity() < bytes {
+            self.cache.set_capacity(bytes);
+        }
+        Pages { is_bulk: class == Class::Bulk, ..self.clone() }
+    }
+
+    /// The same cache, in front of [`Site::hasty`].
+    pub fn hasty(&self) -> Pages {
+        Pages { site: self.site.hasty(), ..self.clone() }
+    }
+
+    /// Copies the page, so that the cache does not keep alive the piece that it is a slice of.
+    pub fn remember(&self, page: &Chunk) {
+        if let Ok(copy) = Chunk::verify(page.id(), Bytes::copy_from_slice(page.bytes())) {
+            self.cache.insert(page.id(), copy);
+        }
+    }
+}
+
+#[async_trait::async_trait]
+impl ChunkSource for Pages {
+    async fn get(&self, ids: &[Fingerprint]) -> Result<Vec<Chunk>, ReadError> {
+        let cached: Vec<_> = ids.iter().map(|id| self.cache.get(id)).collect();
+        let absent = absent(ids, &cached);
+        let read = match absent.len() {
+            0 => Vec::new(),
+            BULK_GATHERED_PAGES_MIN.. if self.is_bulk => self.site.streaming().get(&absent).await?,
+            1..GATHERED_PAGES_MIN => self.site.get(&absent).await?,
+            _ => self.site.gathering().get(&absent).await?,
+        };
+        read.iter().for_each(|page| self.remember(page));
+        Ok(fill(cached, read))
+    }
+}
+
+/// The ids whose slots are empty.
+pub fn absent(ids: &[Fingerprint], slots: &[Option<Chunk>]) -> Vec<Fingerprint> {
+    ids.iter().zip(slots).filter(|(_, slot)| slot.is_none()).map(|(id, _)| *id).collect()
+}
+
+/// Fills the empty slots in order.
+pub fn fill(slots: Vec<Option<Chunk>>, rest: Vec<Chunk>) -> Vec<Chunk> {
+    let mut rest = rest.into_iter();
+    slots.into_iter().map(|slot| slot.or_else(|| rest.next()).expect("one for each gap")).collect()
+}
+
+/// As [`fill`], from what may have gaps too.
+pub fn fill_some(slots: &mut [Option<Chunk>], rest: Vec<Option<Chunk>>) {
+    slots.iter_mut().filter(|slot| slot.is_none()).zip(rest).for_each(|(slot, got)| *slot = got);
+}

@@ -1,0 +1,150 @@
+//! Lets others wait on this node's trips, and gets a guest its chunk out of a slower one.
+//!
+//! A trip that has not left gives the chunk up. One whose piece is waiting at the source has the
+//! chunk **overtake** it: the source sends it by itself and leaves a filler in the piece, or refuses
+//! if coding has begun. Either way the chunk crosses once.
+
+use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
+use std::time::Duration;
+
+use format::{Chunk, Fingerprint, Packed};
+use futures::FutureExt;
+use futures::future::{BoxFuture, Shared, join_all};
+use parking_lot::Mutex;
+use rpc::Connection;
+use tokio::sync::watch;
+
+use crate::Class;
+use crate::calls::Join;
+use crate::code::Decoder;
+use crate::metrics::METRICS;
+use crate::remote::Remote;
+use crate::wire::Overtake;
+
+/// A guest waits this long for a slower class to bring a chunk, and then has it sent again.
+const STALL_MAX: Duration = Duration::from_millis(2500);
+
+pub type Arrived = Arc<Vec<(Fingerprint, Packed)>>;
+
+/// A request that has left on a lane, and its chunks in order.
+pub struct Request {
+    pub remote: Arc<Remote>,
+    pub connection: Connection,
+    pub turn: u32,
+    pub ids: Vec<Fingerprint>,
+}
+
+enum Stage {
+    /// With the chunks that guests have taken back.
+    Boarding(HashSet<Fingerprint>),
+    /// With the tries to overtake it.
+    Asked(Arc<Request>, HashMap<Fingerprint, Shared<BoxFuture<'static, Option<Chunk>>>>),
+    /// It is a guest's own, or its piece is here.
+    Unstoppable,
+}
+
+type Listed = (Arc<Mutex<Stage>>, watch::Receiver<Option<Arrived>>);
+
+/// This node's trips, by number.
+#[derive(Clone, Default)]
+pub struct Flights(Arc<Mutex<HashMap<u64, Listed>>>);
+
+/// Lists a trip until it is dropped.
+pub struct Listing {
+    flights: Flights,
+    pub number: u64,
+    stage: Arc<Mutex<Stage>>,
+    pub arrived: watch::Sender<Option<Arrived>>,
+}
+
+impl Flights {
+    pub fn list(&self, number: u64, class: Class) -> Listing {
+        let stage = if class == Class::Demand {
+            Stage::Unstoppable
+        } else {
+            Stage::Boarding(HashSet::new())
+        };
+        let (stage, (arrived, receiver)) = (Arc::new(Mutex::new(stage)), watch::channel(None));
+        self.0.lock().insert(number, (stage.clone(), receiver));
+        Listing { flights: self.clone(), number, stage, arrived }
+    }
+
+    pub async fn join(&self, Join { flight, urgent }: Join) -> Option<Vec<(Fingerprint, Packed)>> {
+        let Some((stage, mut arrived)) = self.0.lock().get(&flight).cloned() else {
+            return Some(Vec::new());
+        };
+        if urgent.is_empty() {
+            while arrived.changed().await.is_ok() {}
+            return Some(Vec::new());
+        }
+        let asked = match &mut *stage.lock() {
+            Stage::Boarding(given_up) => {
+                given_up.extend(&urgent);
+                return None;
+            }
+            Stage::Asked(request, _) if !urgent.iter().any(|id| request.ids.contains(id)) => {
+                return None;
+            }
+            Stage::Asked(request, tries) => {
+                let first_try = |id| overtake(request.clone(), id).boxed().shared();
+                let tries = urgent
+                    .iter()
+                    .map(|id| tries.entry(*id).or_insert_with(|| first_try(*id)).clone());
+                Some((request.remote.clone(), join_all(Vec::from_iter(tries))))
+            }
+            Stage::Unstoppable => None,
+        };
+        let early = async {
+            let Some((remote, tries)) = asked else { return std::future::pending().await };
+            let tries = tries.map(|tries| tries.into_iter().collect::<Option<Vec<_>>>());
+            tokio::select! {
+                Some(chunks) = tries => chunks,
+                () = remote.falls_silent() => Vec::new(),
+            }
+        };
+        tokio::select! {
+            biased;
+            _ = tokio::time::timeout(STALL_MAX, arrived.wait_for(Option::is_some)) => {}
+            early = early => return Some(early.iter().map(|chunk| (chunk.id(), chunk.pack())).collect()),
+        }
+        let chunks = arrived.borrow().clone().unwrap_or_default();
+        Some(chunks.iter().filter(|(id, _)| urgent.contains(id)).cloned().collect())
+    }
+}
+
+impl Listing {
+    /// `ask` is given the chunks that guests have taken back, and makes the request without them.
+    pub fn depart(&self, ask: impl FnOnce(&HashSet<Fingerprint>) -> Option<Request>) {
+        let mut stage = self.stage.lock();
+        if let Stage::Boarding(given_up) = &*stage
+            && let Some(request) = ask(given_up)
+        {
+            *stage = Stage::Asked(Arc::new(request), HashMap::new());
+        }
+    }
+
+    /// For when the piece is here. It may have a filler for any of these, even one that did not come.
+    pub async fn early(&self) -> HashMap<Fingerprint, Option<Chunk>> {
+        let stage = std::mem::replace(&mut *self.stage.lock(), Stage::Unstoppable);
+        let Stage::Asked(_, tries) = stage else { return HashMap::new() };
+        HashMap::from_iter(join_all(tries.into_iter().map(async |(id, got)| (id, got.await))).await)
+    }
+}
+
+impl Drop for Listing {
+    fn drop(&mut self) {
+        self.flights.0.lock().remove(&self.number);
+    }
+}
+
+async fn overtake(request: Arc<Request>, id: Fingerprint) -> Option<Chunk> {
+    let Request { remote, connection, turn, ids } = &*request;
+    let position = ids.iter().position(|other| *other == id)? as u16;
+    let overtake = Overtake { gate: remote.gate, turn: *turn, position, id };
+    let piece = remote.call_over(connection, &overtake).await.ok()??;
+    let entry = Decoder::default().piece(&piece.bytes, 1).and_then(|mut entries| entries.pop());
+    let chunk = entry.and_then(|entry| entry.open(id, None));
+    if chunk.is_some() { &METRICS.chunks_early } else { &METRICS.bad_pieces }.inc();
+    chunk
+}

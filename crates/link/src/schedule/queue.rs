@@ -1,0 +1,208 @@
+//! Decides which of one class's chunks cross next, and on which lane.
+//!
+//! A run stays on one lane, so that each piece is coded against the ones before it. Only a long one
+//! is cut in two, when its lane cannot keep up. One lane is kept for pages, so that those of like
+//! disks follow each other closely, and for what a guest is about to read.
+
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+
+use super::wants::{Want, Wants};
+use super::{Rank, Tier};
+use crate::wire::{PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX};
+
+/// For each class. Each in use costs the source up to 20 MiB, and carries what one core codes.
+pub const LANES: usize = 16;
+pub const LEAD_LANE: usize = 0;
+/// One pick in this many goes to the job that has waited longest, whatever its size.
+const LONGEST_WAITING_TURN: u64 = 8;
+/// A lane takes this many runs before the next is used, since each lane costs a handshake and memory.
+const RUNS_USUAL: usize = 4;
+/// Pieces and raw bytes in flight. Past this, another run is started if there is one.
+const LOAD_USUAL: (usize, usize) = (12, 6 << 20);
+/// Past this, pieces would only queue at the source, with their chunks claimed.
+const LOAD_MAX: (usize, usize) = (32, 13 << 20);
+/// The lead lane's pieces are small and cannot go to another: thousands of disks each send a few pages.
+const LEAD_LOAD_MAX: (usize, usize) = (256, LOAD_MAX.1);
+
+#[derive(Clone, Copy)]
+pub struct Lane {
+    pub pieces: usize,
+    pub raw_bytes: usize,
+    /// Raw bytes for each byte on the link, of late: of other chunks, and of scattered ones.
+    pub ratios: [f64; 2],
+}
+
+/// The part of a run that is yet to be asked for, or a half of that.
+struct Strand {
+    run: u64,
+    rank: Rank,
+    wants: VecDeque<Want>,
+    lane: Option<usize>,
+    /// It waits until the site has said which of the chunks it has.
+    is_looked_up: bool,
+}
+
+/// A strand that can give the next piece.
+pub struct Choice {
+    strand: usize,
+    lane: usize,
+    splits: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Job {
+    remaining_bytes: u64,
+    last_pick: u64,
+}
+
+pub struct Queue {
+    strands: Vec<Strand>,
+    pub lanes: [Lane; LANES],
+    jobs: HashMap<u64, Job>,
+    /// For a job that has not said how long it is.
+    new_job: Job,
+    split_chunks_min: usize,
+    picks: u64,
+    picked_scattered: bool,
+}
+
+impl Queue {
+    pub fn new(split_chunks_min: usize, unknown_job_bytes: u64) -> Queue {
+        Queue {
+            strands: Vec::new(),
+            lanes: [Lane { pieces: 0, raw_bytes: 0, ratios: [3.0; 2] }; LANES],
+            jobs: HashMap::default(),
+            new_job: Job { remaining_bytes: unknown_job_bytes, last_pick: 0 },
+            split_chunks_min,
+            picks: 0,
+            picked_scattered: false,
+        }
+    }
+
+    pub fn add(&mut self, run: u64, rank: Rank, wants: Vec<Want>) {
+        let lane = rank.tier.leads().then_some(LEAD_LANE);
+        self.strands.push(Strand { run, rank, wants: wants.into(), lane, is_looked_up: false });
+    }
+
+    pub fn open(&mut self, run: u64) {
+        self.strands.iter_mut().for_each(|strand| strand.is_looked_up |= strand.run == run);
+    }
+
+    /// Puts the end of a piece back where it came from.
+    pub fn put_back(&mut self, run: u64, rank: Rank, lane: usize, wants: Vec<Want>) {
+        let lane = Some(lane);
+        match self.strands.iter_mut().find(|strand| (strand.run, strand.lane) == (run, lane)) {
+            Some(strand) => wants.into_iter().rev().for_each(|want| strand.wants.push_front(want)),
+            None => self
+                .strands
+                .insert(0, Strand { run, rank, wants: wants.into(), lane, is_looked_up: true }),
+        }
+    }
+
+    pub fn remove(&mut self, run: u64) -> impl Iterator<Item = Want> {
+        self.strands.extract_if(.., move |strand| strand.run == run).flat_map(|strand| strand.wants)
+    }
+
+    pub fn set_remaining(&mut self, job: u64, bytes: u64) {
+        self.jobs.entry(job).or_insert(self.new_job).remaining_bytes = bytes;
+    }
+
+    pub fn forget(&mut self, job: u64) {
+        self.jobs.remove(&job);
+    }
+
+    pub fn has_work(&self) -> bool {
+        self.strands.iter().any(|strand| strand.is_looked_up)
+    }
+
+    /// What a job's boot sets have yet to ask for, counting each chunk once. `None` during a look-up.
+    pub fn unasked_bytes(&self, job: u64, table: &Wants) -> Option<u64> {
+        let is_staged =
+            |strand: &&Strand| (strand.rank.job, strand.rank.tier) == (job, Tier::Profile);
+        let bytes = |Strand { run, wants, is_looked_up, .. }: &Strand| {
+            let own = wants.iter().filter(|want| table.place_of(*run, want.id) == Some(0));
+            is_looked_up.then(|| own.map(|want| want.bytes as u64).sum::<u64>())
+        };
+        self.strands.iter().filter(is_staged).map(bytes).sum()
+    }
+
+    /// The lanes' limits are multiplied by `depth`.
+    pub fn choose(&mut self, table: &Wants, depth: usize) -> Option<Choice> {
+        self.strands.retain_mut(|Strand { run, wants, .. }| {
+            while wants.pop_front_if(|want| table.place_of(*run, want.id).is_none()).is_some() {}
+            !wants.is_empty()
+        });
+        let has_room = |lane: usize, (pieces, bytes): (usize, usize)| {
+            self.lanes[lane].pieces < pieces * depth && self.lanes[lane].raw_bytes < bytes * depth
+        };
+        let mut runs = [0; LANES];
+        self.strands.iter().filter_map(|strand| strand.lane).for_each(|lane| runs[lane] += 1);
+        let others = |load| (LEAD_LANE + 1..LANES).filter(move |lane| has_room(*lane, load));
+        // Low lanes first: the fewer in use, the fewer encoders the source keeps.
+        let spare = others(LOAD_USUAL).min_by_key(|lane| runs[*lane] / RUNS_USUAL);
+        // So that a new run does not wait for old ones to end.
+        let lightest = others(LOAD_MAX).min_by_key(|lane| self.lanes[*lane].raw_bytes);
+
+        let is_fair_turn = (self.picks + 1).is_multiple_of(LONGEST_WAITING_TURN);
+        let place = |(index, strand): (usize, &Strand)| {
+            let (strain, lane) = match strand.lane.filter(|_| strand.is_looked_up) {
+                None => (0, spare.or(lightest).filter(|_| strand.is_looked_up)?),
+                Some(lane) if has_room(lane, LOAD_USUAL) => (0, lane),
+                Some(_) if spare.is_some() && strand.wants.len() >= self.split_chunks_min => {
+                    (1, spare?)
+                }
+                Some(lane) => {
+                    let load = if lane == LEAD_LANE { LEAD_LOAD_MAX } else { LOAD_MAX };
+                    has_room(lane, load).then_some((2 + self.lanes[lane].pieces, lane))?
+                }
+            };
+            let (Rank { job, tier, .. }, next) = (strand.rank, &strand.wants[0]);
+            let Job { remaining_bytes, last_pick } = *self.jobs.get(&job).unwrap_or(&self.new_job);
+            // Scattered chunks need the processors and the others the link, so the two take turns.
+            let within_job = (strain, next.due, next.is_scattered == self.picked_scattered);
+            let key = (is_fair_turn.then_some(last_pick), tier, remaining_bytes, job, within_job);
+            Some((key, Choice { strand: index, lane, splits: strain == 1 }))
+        };
+        Some(self.strands.iter().enumerate().filter_map(place).min_by_key(|(key, _)| *key)?.1)
+    }
+
+    /// Cuts a piece of about `link_bytes`. Returns its run, rank and lane too.
+    pub fn take(
+        &mut self,
+        Choice { strand: mut index, lane, splits }: Choice,
+        table: &Wants,
+        link_bytes: u64,
+    ) -> (u64, Rank, usize, Vec<Want>) {
+        if splits {
+            let whole = &mut self.strands[index];
+            whole.wants.retain(|want| table.place_of(whole.run, want.id).is_some());
+            let wants = whole.wants.split_off(whole.wants.len() / 2);
+            let half = Strand { wants, ..*whole };
+            index += 1;
+            self.strands.insert(index, half);
+        }
+        let strand = &mut self.strands[index];
+        let is_scattered = strand.wants[0].is_scattered;
+        let ratio = self.lanes[lane].ratios[usize::from(is_scattered)];
+        let (mut left, mut wants) =
+            ((link_bytes as f64 * ratio).min(PIECE_RAW_BYTES_MAX as f64), Vec::new());
+        // A chunk goes in if at least half of it fits, so that pieces are right on average.
+        while let Some(want) = strand.wants.pop_front_if(|want| {
+            wants.is_empty() || (wants.len() < PIECE_CHUNKS_MAX && left >= want.bytes as f64 / 2.0)
+        }) {
+            if table.place_of(strand.run, want.id).is_some() {
+                left -= want.bytes as f64;
+                wants.push(want);
+            }
+        }
+        strand.lane = Some(lane);
+        self.picks += 1;
+        self.jobs.entry(strand.rank.job).or_insert(self.new_job).last_pick = self.picks;
+        if strand.rank.tier == Tier::Sweep {
+            self.picked_scattered = is_scattered;
+        }
+        (strand.run, strand.rank, lane, wants)
+    }
+}
