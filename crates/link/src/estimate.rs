@@ -38,7 +38,7 @@ impl Peek<'_> {
             let rest = &absent[sent.len()..];
             let items = rest.iter().copied().map(Item::Id).collect();
             let ask = Ask { class: Class::Bulk, gate: None, items, stream: None };
-            let piece = self.crew.relay(self.from, &ask).await?.map_err(LinkError::Unavailable)?;
+            let piece = self.crew.relay(self.from, &ask).await??;
             let entries =
                 Decoder::default().piece(&piece.bytes, (piece.count as usize).clamp(1, rest.len()));
             let pages = entries.and_then(|entries| {
@@ -215,7 +215,7 @@ impl Sample {
         let runs = spread(&Vec::from_iter(self.chunks.chunks(WEIGHED_RUN_CHUNKS)), runs);
         let weigh = |run: &[(Item, Extent)]| {
             let weigh = Weigh { disk, items: run.iter().map(|(item, _)| *item).collect() };
-            async move { peek.crew.relay(peek.from, &weigh).await?.map_err(LinkError::Unavailable) }
+            async move { Ok::<_, LinkError>(peek.crew.relay(peek.from, &weigh).await??) }
         };
         let weights = try_join_all(Vec::from_iter(runs.into_iter().map(weigh))).await?;
         let sum = |bytes: fn(&Weight) -> u64| weights.iter().map(bytes).sum::<u64>() as f64;

@@ -121,3 +121,19 @@ impl Traffic {
         }
     }
 }
+
+/// Adds to a count until it is dropped.
+pub struct Counted<'a>(&'a AtomicU64, u64);
+
+impl<'a> Counted<'a> {
+    pub fn new(count: &'a AtomicU64, amount: u64) -> Self {
+        count.fetch_add(amount, Relaxed);
+        Counted(count, amount)
+    }
+}
+
+impl Drop for Counted<'_> {
+    fn drop(&mut self) {
+        self.0.fetch_sub(self.1, Relaxed);
+    }
+}

@@ -1,13 +1,14 @@
 //! What crosses the link. The destination asks and the source answers.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use bytes::Bytes;
 use format::{Fingerprint, Name, Packed, Root};
 use rpc::{Method, Peer};
 use serde::{Deserialize, Serialize};
 
-use crate::Class;
+use crate::{Class, LinkError};
 
 /// The most chunks in one request.
 pub const PIECE_CHUNKS_MAX: usize = 1024;
@@ -15,6 +16,8 @@ pub const PIECE_CHUNKS_MAX: usize = 1024;
 pub const PIECE_RAW_BYTES_MAX: usize = 2 << 20;
 /// Both ends size a piece of pages by this, or the source would send part of each back.
 pub const PAGE_BYTES_USUAL: usize = 8 << 10;
+/// The destination begins a new stream rather than use one that has been idle for this long.
+pub const STREAM_IDLE_MAX: Duration = Duration::from_secs(5);
 
 /// How a request names a chunk.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -61,7 +64,7 @@ impl GateId {
     }
 }
 
-/// Asks for the next piece of a connection's stream, or for a piece that stands alone.
+/// Asks for the next piece of a stream, or for a piece that stands alone.
 #[derive(Debug, Serialize, Deserialize)]
 pub struct Ask {
     pub class: Class,
@@ -72,12 +75,18 @@ pub struct Ask {
     pub stream: Option<InStream>,
 }
 
+/// A request's place in its stream.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Turn {
+    /// Random.
+    pub stream: u64,
+    /// Counts from zero.
+    pub number: u64,
+}
+
 #[derive(Debug, Serialize, Deserialize)]
 pub struct InStream {
-    /// Counts from zero on each connection.
-    pub turn: u32,
-    /// The destination has dropped its decoder, so this piece must start a frame.
-    pub restart: bool,
+    pub turn: Turn,
     /// Whether it goes ahead of the rest of its class.
     pub leads: bool,
     /// Whether the link is so fast that the source may send [`Piece::forwarded`].
@@ -109,16 +118,31 @@ impl Piece {
     }
 }
 
-impl Method for Ask {
-    const NAME: &str = "link.wan.ask.v2";
-    type Reply = Result<Piece, String>;
+#[derive(Debug, Serialize, Deserialize, thiserror::Error)]
+pub enum Refusal {
+    /// The stream goes on, in a new frame.
+    #[error("at the source, {0}")]
+    Unreadable(String),
+    #[error("a stream from the source broke")]
+    StreamBroke,
 }
 
-/// Asks for one chunk of an earlier request on this connection now, and not in that request's piece.
+impl From<Refusal> for LinkError {
+    fn from(refusal: Refusal) -> Self {
+        LinkError::Unavailable(refusal.to_string())
+    }
+}
+
+impl Method for Ask {
+    const NAME: &str = "link.wan.ask.v2";
+    type Reply = Result<Piece, Refusal>;
+}
+
+/// Asks for one chunk of an earlier request now, and not in that request's piece.
 #[derive(Serialize, Deserialize)]
 pub struct Overtake {
     pub gate: GateId,
-    pub turn: u32,
+    pub turn: Turn,
     pub position: u16,
     pub id: Fingerprint,
 }
@@ -213,5 +237,5 @@ pub struct Weight {
 
 impl Method for Weigh {
     const NAME: &str = "link.wan.weigh.v2";
-    type Reply = Result<Weight, String>;
+    type Reply = Result<Weight, Refusal>;
 }

@@ -1,6 +1,6 @@
 //! Turns chunks into the bytes that cross the link, and back.
 //!
-//! A connection carries one long zstd frame, flushed after each piece. A piece can therefore be a
+//! A lane carries one long zstd frame, flushed after each piece. A piece can therefore be a
 //! few kilobytes, which keeps queues and claims short on a slow link, and still be coded against
 //! the megabytes that went before it.
 //!

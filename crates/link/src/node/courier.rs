@@ -5,7 +5,6 @@
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
@@ -13,7 +12,7 @@ use catalog::{Mirror, Node, Role};
 use format::Name;
 use futures::future::try_join_all;
 use parking_lot::Mutex;
-use rpc::{Call, Connection, Method, Router, RpcError};
+use rpc::{Call, Method, Router};
 use serde::{Deserialize, Serialize};
 use site::Site;
 use tokio::sync::OnceCell;
@@ -21,17 +20,12 @@ use tokio::sync::OnceCell;
 use super::LinkNode;
 use super::dispatch::Credit;
 use crate::metrics::CALL_OVERHEAD_BYTES;
-use crate::remote::Remote;
 use crate::source::Gates;
 use crate::wire::GateId;
 use crate::{Class, Link, LinkError, PairedSite, handle};
 
 /// The pacer takes a burst much over this for a full link, and slows down.
 const PART_BYTES: usize = 64 << 10;
-/// Connections to one far node. Each may carry as little as 4 MiB a round trip.
-const LANES: usize = 8;
-/// A firewall may have forgotten a connection that has been idle for longer.
-const LANE_IDLE_MAX: Duration = Duration::from_secs(60);
 /// Credit for bytes that never come goes back after this long.
 const CREDIT_LIFE: Duration = Duration::from_secs(4);
 /// A parcel whose parts have stopped coming is dropped after this long.
@@ -135,28 +129,8 @@ pub struct Courier {
     gates: Arc<Gates>,
     credits: Mutex<HashMap<u64, Credit>>,
     paired: OnceCell<Mirror<PairedSite>>,
-    /// By the far site and node.
-    lanes: Mutex<HashMap<(Name, Name), Arc<Lanes>>>,
     /// By the sending site and the parcel.
     arriving: Mutex<HashMap<(Name, u64), Arriving>>,
-}
-
-/// Connections of the parcels' own, so that no guest's miss and no letter queues behind them.
-#[derive(Default)]
-struct Lanes {
-    all: [tokio::sync::Mutex<Option<Connection>>; LANES],
-    turn: AtomicUsize,
-}
-
-impl Lanes {
-    async fn next(&self, remote: &Arc<Remote>) -> Result<Connection, RpcError> {
-        let mut lane = self.all[self.turn.fetch_add(1, Relaxed) % LANES].lock().await;
-        lane.iter().filter(|open| open.idle_for() > LANE_IDLE_MAX).for_each(Connection::close);
-        match lane.clone().filter(|open| !open.is_closed()) {
-            Some(open) => Ok(open),
-            None => Ok(lane.insert(remote.open().await?).clone()),
-        }
-    }
 }
 
 struct Arriving {
@@ -172,8 +146,8 @@ impl Courier {
         router: &Router,
         wan: &Router,
     ) {
-        let (credits, paired, lanes, arriving) = Default::default();
-        let courier = Arc::new(Self { site_name, node, gates, credits, paired, lanes, arriving });
+        let (credits, paired, arriving) = Default::default();
+        let courier = Arc::new(Self { site_name, node, gates, credits, paired, arriving });
         handle(router, &courier, |courier, _, post| async move { courier.post(post).await });
         handle(wan, &courier, |courier, call, announce| courier.lend(call, announce));
         handle(wan, &courier, |courier, call, deliver| courier.deliver(call, deliver));
@@ -182,8 +156,6 @@ impl Courier {
     async fn post(&self, Post { site, host, is_urgent, bytes }: Post) -> Result<Bytes, LinkError> {
         let pairing = self.node.pairing(&site).await?;
         let (remote, from, parcel) = (pairing.remote()?, &self.site_name, rand::random());
-        let far = (site.clone(), remote.peer.name.clone());
-        let lanes = self.lanes.lock().entry(far).or_default().clone();
         let (down, parts) =
             (|error| pairing.unreachable(error), bytes.len().div_ceil(PART_BYTES).max(1));
         let send = async |position: usize| {
@@ -197,14 +169,13 @@ impl Courier {
                     remote.call(&announce).await.map_err(down)?.map(Some)
                 }
             };
-            let (ticket, lane) = tokio::join!(ticket, lanes.next(&remote));
-            let (ticket, lane) = (ticket?, lane.map_err(down)?);
+            let (ticket, prompt) = (ticket.await?, remote.prompt().await.map_err(down)?);
             let gate = GateId::of(&site, &remote.peer.name);
             self.gates.pass(gate, class(ticket), true, announce.bytes).await;
             self.node.traffic.count(class(ticket), 0, announce.bytes);
             let (from, host) = (from.clone(), host.clone());
             let deliver = Deliver { from, host, ticket, parcel, position, parts, bytes };
-            remote.watch(Some(&lane), lane.call(&deliver)).await.map_err(down)?
+            remote.carry(&prompt, is_urgent, announce.bytes, &deliver).await.0.map_err(down)?
         };
         let answers = try_join_all(Vec::from_iter((0..parts).map(send))).await?;
         let lost = || LinkError::Unavailable("part of a parcel came too late".into());

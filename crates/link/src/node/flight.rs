@@ -86,9 +86,7 @@ impl Flight {
     /// The whole of a trip that has waited for its turn.
     pub async fn fly_on(mut self, errand: Errand, lane: usize) {
         let flown = async {
-            let lane = errand.job.pairing.lanes(self.class).get(&errand.job.pairing, lane).await?;
-            self.claim().await?;
-            lane.carry(&errand, &mut self).await?;
+            errand.job.pairing.lane(self.class, lane).carry(&errand, &mut self).await?;
             self.land().await
         };
         self.outcome = flown.await.map(|()| std::mem::take(&mut self.later));
@@ -116,7 +114,7 @@ impl Flight {
         let second = async { ask(pairing.remotes.pick_heard()?).await.ok() };
         let reply = hedged(ask(first.clone()), first.falls_silent(), second).await;
         let (remote, piece) = reply.map_err(|error| pairing.unreachable(error))?;
-        let piece = piece.map_err(LinkError::Unavailable)?;
+        let piece = piece?;
         self.count_bytes(piece.len() as u64 + CALL_OVERHEAD_BYTES, asked + CALL_OVERHEAD_BYTES);
         self.arrive(&remote, None, Decoder::default(), piece, drop).await
     }

@@ -56,22 +56,6 @@ pub struct Job {
     pub guesses: Arc<Semaphore>,
 }
 
-/// Adds to a count until it is dropped.
-pub struct Counted<'a>(&'a AtomicU64, u64);
-
-impl<'a> Counted<'a> {
-    pub fn new(count: &'a AtomicU64, amount: u64) -> Self {
-        count.fetch_add(amount, Relaxed);
-        Counted(count, amount)
-    }
-}
-
-impl Drop for Counted<'_> {
-    fn drop(&mut self) {
-        self.0.fetch_sub(self.1, Relaxed);
-    }
-}
-
 impl Job {
     pub fn floor(&self) -> u64 {
         self.transfer.hold.floor

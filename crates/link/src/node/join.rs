@@ -12,7 +12,6 @@ use format::{Chunk, Fingerprint, Packed};
 use futures::FutureExt;
 use futures::future::{BoxFuture, Shared, join_all};
 use parking_lot::Mutex;
-use rpc::Connection;
 use tokio::sync::watch;
 
 use crate::Class;
@@ -20,7 +19,7 @@ use crate::calls::Join;
 use crate::code::Decoder;
 use crate::metrics::METRICS;
 use crate::remote::Remote;
-use crate::wire::Overtake;
+use crate::wire::{Overtake, Turn};
 
 /// A guest waits this long for a slower class to bring a chunk, and then has it sent again.
 const STALL_MAX: Duration = Duration::from_millis(2500);
@@ -30,8 +29,7 @@ pub type Arrived = Arc<Vec<(Fingerprint, Packed)>>;
 /// A request that has left on a lane, and its chunks in order.
 pub struct Request {
     pub remote: Arc<Remote>,
-    pub connection: Connection,
-    pub turn: u32,
+    pub turn: Turn,
     pub ids: Vec<Fingerprint>,
 }
 
@@ -139,10 +137,10 @@ impl Drop for Listing {
 }
 
 async fn overtake(request: Arc<Request>, id: Fingerprint) -> Option<Chunk> {
-    let Request { remote, connection, turn, ids } = &*request;
+    let Request { remote, turn, ids } = &*request;
     let position = ids.iter().position(|other| *other == id)? as u16;
     let overtake = Overtake { gate: remote.gate, turn: *turn, position, id };
-    let piece = remote.call_over(connection, &overtake).await.ok()??;
+    let piece = remote.call(&overtake).await.ok()??;
     let entry = Decoder::default().piece(&piece.bytes, 1).and_then(|mut entries| entries.pop());
     let chunk = entry.and_then(|entry| entry.open(id, None));
     if chunk.is_some() { &METRICS.chunks_early } else { &METRICS.bad_pieces }.inc();

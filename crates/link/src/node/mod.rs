@@ -108,7 +108,7 @@ pub fn start(
     node.spawn(async move {
         loop {
             tokio::time::sleep(UPKEEP_EVERY).await;
-            source.streams.drop_idle_encoders();
+            source.streams.shed();
             upkeep.raw[Class::Bulk as usize]
                 .set_depth(crate::room::depth(&upkeep.site, Class::Bulk));
             upkeep.pairings.borrow().values().for_each(|pairing| pairing.upkeep(&upkeep.site));

@@ -11,9 +11,9 @@ use tokio_util::sync::CancellationToken;
 
 use super::LinkNode;
 use super::dispatch::Dispatcher;
-use super::lane::Lanes;
+use super::lane::Lane;
 use crate::remote::{Remote, Remotes};
-use crate::schedule::Parts;
+use crate::schedule::{LANES, Parts};
 use crate::wire::Roster;
 use crate::{Class, LinkError, PairedSite, room};
 
@@ -21,9 +21,6 @@ use crate::{Class, LinkError, PairedSite, room};
 const ROSTER_EVERY: Duration = Duration::from_secs(60);
 const RATE_AGE_MAX: Duration = Duration::from_millis(250);
 const ROSTER_RETRY: Duration = Duration::from_secs(2);
-/// Opened for data across the site, and one a node at least, while a class's first pages are on
-/// their way. The rest open when they are needed, since each handshake costs about 5 kB.
-const WARM_LANES: usize = 6;
 
 /// What one link node keeps for one paired site.
 pub struct Pairing {
@@ -34,14 +31,14 @@ pub struct Pairing {
     pub parts: Mutex<Parts>,
     /// The link's rate as this node last heard it, and when it asked.
     rate: Mutex<Option<(Instant, f64)>>,
-    boot: Lanes,
-    bulk: Lanes,
+    /// For boot sets, and for bulk.
+    lanes: [[Lane; LANES]; 2],
     unpaired: CancellationToken,
 }
 
 impl Pairing {
-    pub fn lanes(&self, class: Class) -> &Lanes {
-        if class == Class::Bulk { &self.bulk } else { &self.boot }
+    pub fn lane(&self, class: Class, lane: usize) -> &Lane {
+        &self.lanes[usize::from(class == Class::Bulk)][lane]
     }
 
     /// At the site's first link node, the bytes a second that the site can expect, if that is known.
@@ -73,9 +70,8 @@ impl Pairing {
             schedule.credits.rate.linger_s = site.streaming().linger_when_busy().as_secs_f64();
             schedule.bulk_depth = room::depth(site, Class::Bulk);
         });
-        self.remotes.revive();
-        self.boot.shed_idle();
-        self.bulk.shed_idle();
+        self.remotes.upkeep();
+        self.lanes.iter().flatten().for_each(Lane::shed);
     }
 }
 
@@ -133,8 +129,7 @@ impl LinkNode {
             dispatcher: Dispatcher::new(self.tuning),
             parts: Mutex::default(),
             rate: Mutex::default(),
-            boot: Lanes::default(),
-            bulk: Lanes::default(),
+            lanes: Default::default(),
             unpaired: self.stop.child_token(),
         });
         let (node, running) = (self.clone(), pairing.clone());
@@ -144,20 +139,6 @@ impl LinkNode {
             tokio::join!(node.dispatch(&running), node.follow_roster(&running));
         }));
         pairing
-    }
-
-    /// Opens this node's share of a class's warm lanes.
-    pub(super) async fn warm_lanes(
-        &self,
-        pairing: &Arc<Pairing>,
-        class: Class,
-    ) -> Result<(), LinkError> {
-        let lanes = 0..=WARM_LANES.div_ceil(self.crew.nodes().await?.len());
-        for lane in lanes.filter(|lane| pairing.lanes(class).is_closed(*lane)) {
-            let pairing = pairing.clone();
-            self.spawn(async move { _ = pairing.lanes(class).get(&pairing, lane).await });
-        }
-        Ok(())
     }
 
     /// The bytes a second that the link has lately carried, or zero if that is not known. Only the
@@ -194,7 +175,7 @@ impl LinkNode {
             return None;
         };
         pairing.dispatcher.change(|schedule, now| schedule.credits.rate.on_stamp(now, stamp));
-        tokio::join!(pairing.boot.keep_ready(pairing), remote.sound());
+        tokio::join!(remote.keep_ready(), remote.sound());
         if self.crew.nodes().await.ok()?[0].name != self.me {
             return Some(());
         }

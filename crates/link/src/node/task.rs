@@ -5,11 +5,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use super::fetch::Errand;
-use super::job::Counted;
 use super::{LinkNode, survey};
 use crate::calls::{Done, Leaves, Part, Task};
 use crate::maps::{self, Listed};
-use crate::metrics::timed;
+use crate::metrics::{Counted, timed};
 use crate::schedule::{Tier, Want, total_bytes};
 use crate::walk::Kind;
 use crate::wire::{Disk, Item};
@@ -29,7 +28,6 @@ impl LinkNode {
         Task { transfer, class, part }: Task,
     ) -> Result<Done, LinkError> {
         let job = self.job(&transfer).await?;
-        self.warm_lanes(&job.pairing, class).await?;
         let by_id = Errand { job: job.clone(), class, tier: Tier::Ahead, disk: None };
         let errand = |tier, disk: Disk| Errand { tier, disk: Some(disk), ..by_id.clone() };
         match part {

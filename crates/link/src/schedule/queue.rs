@@ -14,10 +14,10 @@ use crate::wire::{PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX};
 
 /// For each class. Each in use costs the source up to 20 MiB, and carries what one core codes.
 pub const LANES: usize = 16;
-pub const LEAD_LANE: usize = 0;
+const LEAD_LANE: usize = 0;
 /// One pick in this many goes to the job that has waited longest, whatever its size.
 const LONGEST_WAITING_TURN: u64 = 8;
-/// A lane takes this many runs before the next is used, since each lane costs a handshake and memory.
+/// A lane takes this many runs before the next is used, since each lane costs memory.
 const RUNS_USUAL: usize = 4;
 /// Pieces and raw bytes in flight. Past this, another run is started if there is one.
 const LOAD_USUAL: (usize, usize) = (12, 6 << 20);

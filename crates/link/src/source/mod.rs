@@ -1,6 +1,6 @@
 //! The source's end of the link: reads what it is asked for, and codes it.
 //!
-//! It keeps nothing but each connection's zstd stream, so any link node can answer any request.
+//! It keeps nothing but each lane's zstd stream, so any link node can answer any request.
 
 mod expected;
 mod gate;
@@ -15,14 +15,14 @@ use catalog::Role;
 use format::{BLOCK_BYTES, Chunk};
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
-use rpc::{Call, Peer, Router};
+use rpc::{Peer, Router};
 use site::Site;
 use tokio::sync::Semaphore;
 
 use self::expected::Expected;
 pub use self::gate::Gates;
 use self::read::Reading;
-use self::stream::{Stream, Streams};
+use self::stream::{Coder, Stream, Streams};
 use crate::code::effort::{Effort, Means, Step};
 use crate::code::{Encoder, Input, Reach};
 use crate::maps::Pages;
@@ -78,23 +78,19 @@ impl Source {
             rooms: Class::ALL.map(room),
             gates: Gates::new(),
         });
+        handle(wan_router, &source, |source, _, ask| async move { source.answer(ask).await });
         handle(
             wan_router,
             &source,
-            |source, call, ask| async move { source.answer(call, ask).await },
-        );
-        handle(
-            wan_router,
-            &source,
-            |source, call, Overtake { gate, turn, position, id }| async move {
-                source.streams.withdraw(call.connection, turn, position).then_some(())?;
+            |source, _, Overtake { gate, turn, position, id }| async move {
+                source.streams.of(turn).withdraw(turn.number, position).then_some(())?;
                 let ask = Ask {
                     class: Class::Demand,
                     gate: Some(gate),
                     items: vec![Item::Id(id)],
                     stream: None,
                 };
-                source.answer(call, ask).await.ok()
+                source.answer(ask).await.ok()
             },
         );
         handle(wan_router, &source, |source, _, steer| async move { source.gates.steer(steer) });
@@ -117,14 +113,11 @@ impl Source {
         source
     }
 
-    async fn answer(
-        &self,
-        call: Call,
-        Ask { class, gate, items, stream }: Ask,
-    ) -> Result<Piece, String> {
+    async fn answer(&self, Ask { class, gate, items, stream }: Ask) -> Result<Piece, Refusal> {
         let reading = Reading::alone(class, &items);
+        let stream = stream.map(|ask| (self.streams.of(ask.turn), ask));
         let piece = match &stream {
-            Some(stream) => self.next_piece(&call, reading, stream).await?,
+            Some((stream, ask)) => self.next_piece(stream, reading, ask).await?,
             None => {
                 let (inputs, _room) = self.read(reading).await?;
                 let reach = Reach::Piece(raw_bytes(&inputs));
@@ -134,14 +127,14 @@ impl Source {
         };
         let bytes = piece.len() as u64 + CALL_OVERHEAD_BYTES;
         self.traffic.count(class, 0, bytes);
-        let leads = stream.as_ref().is_none_or(|stream| stream.leads);
+        let leads = stream.as_ref().is_none_or(|(_, ask)| ask.leads);
         let turn = OptionFuture::from(gate.map(|gate| self.gates.pass(gate, class, leads, bytes)));
-        if let Some(stream) = stream {
+        if let Some((stream, ask)) = stream {
             let began = self.gates.now();
             tokio::select! {
                 // How long turns take tells the coder whether the link has room.
                 _ = timed(class, "gate", turn) => self.effort.lock().record_turn(self.gates.now() - began),
-                () = self.streams.awaited(call.connection, stream.turn) => {}
+                () = stream.awaited(ask.turn.number) => {}
             }
         }
         Ok(piece)
@@ -149,11 +142,11 @@ impl Source {
 
     async fn next_piece(
         &self,
-        call: &Call,
+        stream: &Stream,
         reading: Reading<'_>,
         ask: &InStream,
-    ) -> Result<Piece, String> {
-        let place = self.streams.place(call, ask).await.ok_or("the connection has closed")?;
+    ) -> Result<Piece, Refusal> {
+        let place = stream.place(ask.turn.number, ask.disk).await.ok_or(Refusal::StreamBroke)?;
         let hurries =
             ask.is_fast && self.effort.lock().forwards(self.coding.available_permits(), self.cores);
         // A disk with a basis has its chunks opened anyway, and gains more from a stream.
@@ -164,11 +157,11 @@ impl Source {
             .await?;
         let before =
             timed(class, "stream", OptionFuture::from(place.before)).await.and_then(Result::ok);
-        let withdrawn = || self.streams.begin_coding(call.connection, ask.turn);
+        let withdrawn = || stream.begin_coding(ask.turn.number);
         let coding =
             self.code(class, ask.budget_bytes as usize, before, inputs, hurries, withdrawn);
-        let (stream, piece) = timed(class, "code", coding).await;
-        _ = place.after.send(stream);
+        let (coder, piece) = timed(class, "code", coding).await;
+        _ = place.after.send(coder);
         Ok(piece)
     }
 
@@ -177,11 +170,11 @@ impl Source {
         &self,
         class: Class,
         budget_bytes: usize,
-        stream: Option<Stream>,
+        coder: Option<Coder>,
         mut inputs: Vec<Input>,
         hurries: bool,
         withdrawn: impl FnOnce() -> Vec<u16>,
-    ) -> (Stream, Piece) {
+    ) -> (Coder, Piece) {
         let now = || self.gates.now();
         let link_nodes = self.site.catalog().members().borrow().with_role(Role::Link).count();
         let step_max = match class {
@@ -191,7 +184,7 @@ impl Source {
         };
         let step =
             self.effort.lock().choose(now(), Means { cores: self.cores, link_nodes }).min(step_max);
-        let (mut encoder, mut long) = stream.map_or((None, None), |s| (Some(s.encoder), s.long));
+        let (mut encoder, mut long) = coder.map_or((None, None), |s| (Some(s.encoder), s.long));
         encoder.take_if(|old| {
             old.step != step
                 && (old.history_bytes >= FRAME_BYTES_MIN || hurries || old.step.must_become(step))
@@ -223,10 +216,10 @@ impl Source {
             self.effort.lock().record(now(), encoder.step, raw_bytes, now() - began);
         }
         METRICS.level.set(encoder.step.level().into());
-        (Stream { encoder, long }, piece)
+        (Coder { encoder, long }, piece)
     }
 
-    async fn weigh(&self, weigh: Weigh) -> Result<Weight, String> {
+    async fn weigh(&self, weigh: Weigh) -> Result<Weight, Refusal> {
         let reading =
             Reading { disk: Some(weigh.disk), ..Reading::alone(Class::Bulk, &weigh.items) };
         let (inputs, _room) = self.read(reading).await?;

@@ -16,7 +16,7 @@ use crate::code::{Basis, Input};
 use crate::maps::{self, Against, Pages};
 use crate::metrics::timed;
 use crate::room::{self, Held};
-use crate::wire::{Disk, Item, PAGE_BYTES_USUAL, PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX};
+use crate::wire::{Disk, Item, PAGE_BYTES_USUAL, PIECE_CHUNKS_MAX, PIECE_RAW_BYTES_MAX, Refusal};
 
 /// A basis that takes longer to read is done without.
 const BASIS_TIME_MAX: Duration = Duration::from_secs(2);
@@ -43,14 +43,14 @@ impl Reading<'_> {
 
 impl Source {
     /// The first of the items, as many as one piece can hold, with their bases.
-    pub(super) async fn read(&self, reading: Reading<'_>) -> Result<(Vec<Input>, Held), String> {
+    pub(super) async fn read(&self, reading: Reading<'_>) -> Result<(Vec<Input>, Held), Refusal> {
         let top = reading.disk.and_then(|disk| Some(disk.root.top?.page));
         let read = timed(reading.class, "read", self.gather(reading)).await;
         if let Err(ReadError::Missing(id)) = read {
             // A top page is asked for by its fingerprint alone.
             self.site.doubt(top.or(id.is_page().then_some(id)));
         }
-        read.map_err(|error| format!("at the source, {error}"))
+        read.map_err(|error| Refusal::Unreadable(error.to_string()))
     }
 
     async fn gather(&self, reading: Reading<'_>) -> Result<(Vec<Input>, Held), ReadError> {

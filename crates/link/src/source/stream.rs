@@ -1,45 +1,26 @@
-//! Puts each connection's requests back in order, since they are answered concurrently.
+//! Puts each stream's requests back in order, since they come by any connection.
 //!
 //! A stream's encoder passes from each piece to the next. A piece that fails drops it, and the next
 //! starts a new frame.
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use parking_lot::Mutex;
-use rpc::Call;
 use tokio::sync::{OwnedSemaphorePermit, oneshot, watch};
+use tokio::time::Instant;
 
 use crate::code::Encoder;
-use crate::wire::{Disk, InStream};
+use crate::wire::{Disk, STREAM_IDLE_MAX, Turn};
 
-/// An encoder is dropped after this long unused.
-const ENCODER_IDLE_MAX: Duration = Duration::from_secs(5);
+/// A request that has not come this long after a later one never will.
+const TURN_WAIT_MAX: Duration = Duration::from_secs(20);
 
-pub struct Stream {
+pub struct Coder {
     pub encoder: Encoder,
     /// Held by an encoder of long reach.
     pub long: Option<OwnedSemaphorePermit>,
-}
-
-#[derive(Default)]
-struct Session {
-    next_turn: watch::Sender<u32>,
-    disk: Option<Disk>,
-    encoder: Option<(oneshot::Receiver<Stream>, Instant)>,
-    last_in_line: Option<oneshot::Receiver<()>>,
-    /// The first turn whose coding has not begun.
-    uncoded_turn: u32,
-    /// The turns and positions of chunks that were sent ahead of their pieces.
-    withdrawn: Vec<(u32, u16)>,
-    /// The latest turn that a guest is waiting for and could not overtake.
-    awaited_turn: watch::Sender<Option<u32>>,
-}
-
-/// Turns wrap around.
-fn is_before(turn: u32, other: u32) -> bool {
-    turn.wrapping_sub(other).cast_signed() < 0
 }
 
 /// A stream's pieces take memory in their order, or later ones could hold all that an earlier one
@@ -60,80 +41,90 @@ impl Line {
 /// One piece's place in its stream.
 pub struct Place {
     pub disk: Option<Disk>,
-    pub before: Option<oneshot::Receiver<Stream>>,
-    pub after: oneshot::Sender<Stream>,
+    pub before: Option<oneshot::Receiver<Coder>>,
+    pub after: oneshot::Sender<Coder>,
     pub line: Line,
 }
 
-#[derive(Clone, Default)]
-pub struct Streams(Arc<Mutex<HashMap<u64, Session>>>);
+#[derive(Default)]
+struct State {
+    disk: Option<Disk>,
+    coder: Option<oneshot::Receiver<Coder>>,
+    last_in_line: Option<oneshot::Receiver<()>>,
+    /// The first turn whose coding has not begun.
+    uncoded: u64,
+    /// The turns and positions of chunks that were sent ahead of their pieces.
+    withdrawn: Vec<(u64, u16)>,
+}
 
-impl Streams {
-    /// Waits until every earlier request has its place. `None` if the connection ends first.
-    pub async fn place(&self, call: &Call, ask: &InStream) -> Option<Place> {
-        let open = || {
-            let (streams, call) = (self.clone(), call.clone());
-            tokio::spawn(async move {
-                call.closed.cancelled().await;
-                streams.0.lock().remove(&call.connection);
-            });
-            Session::default()
-        };
-        let mut next =
-            self.0.lock().entry(call.connection).or_insert_with(open).next_turn.subscribe();
-        next.wait_for(|next| *next == ask.turn).await.ok()?;
+#[derive(Default)]
+pub struct Stream {
+    state: Mutex<State>,
+    next: watch::Sender<u64>,
+    /// The turns before this hold up a piece that a guest is waiting for and could not overtake.
+    awaited: watch::Sender<u64>,
+}
 
-        let mut sessions = self.0.lock();
-        let session = sessions.get_mut(&call.connection)?;
-        let (after, receiver) = oneshot::channel();
-        let before = session.encoder.replace((receiver, Instant::now())).filter(|_| !ask.restart);
-        session.disk = ask.disk.or(session.disk);
-        session.next_turn.send_replace(ask.turn.wrapping_add(1));
-        let (_behind, last) = oneshot::channel();
-        let line = Line { ahead: session.last_in_line.replace(last), _behind };
-        Some(Place { disk: session.disk, before: before.map(|(encoder, _)| encoder), after, line })
+impl Stream {
+    /// Waits until every earlier request has its place. `None` if one never comes.
+    pub async fn place(&self, turn: u64, disk: Option<Disk>) -> Option<Place> {
+        let mut next = self.next.subscribe();
+        tokio::time::timeout(TURN_WAIT_MAX, next.wait_for(|next| *next == turn))
+            .await
+            .ok()?
+            .ok()?;
+        let (mut state, (after, coder), (_behind, last)) =
+            (self.state.lock(), oneshot::channel(), oneshot::channel());
+        state.disk = disk.or(state.disk);
+        self.next.send_replace(turn + 1);
+        let line = Line { ahead: state.last_in_line.replace(last), _behind };
+        Some(Place { disk: state.disk, before: state.coder.replace(coder), after, line })
     }
 
     /// Takes a chunk out of a piece, unless the piece's coding has begun. The piece is then awaited.
-    pub fn withdraw(&self, connection: u64, turn: u32, position: u16) -> bool {
-        let mut sessions = self.0.lock();
-        let Some(session) = sessions.get_mut(&connection) else { return false };
-        let is_coded = is_before(turn, session.uncoded_turn);
-        if !is_coded {
-            session.withdrawn.push((turn, position));
-        } else if session.awaited_turn.borrow().is_none_or(|latest| is_before(latest, turn)) {
-            session.awaited_turn.send_replace(Some(turn));
+    pub fn withdraw(&self, turn: u64, position: u16) -> bool {
+        let mut state = self.state.lock();
+        if turn < state.uncoded {
+            self.awaited.send_modify(|awaited| *awaited = (*awaited).max(turn + 1));
+            return false;
         }
-        !is_coded
+        state.withdrawn.push((turn, position));
+        true
     }
 
     /// Returns when a guest is waiting for this piece, or for one that is decoded after it.
-    pub async fn awaited(&self, connection: u64, turn: u32) {
-        let awaited =
-            self.0.lock().get(&connection).map(|session| session.awaited_turn.subscribe());
-        if let Some(mut awaited) = awaited {
-            _ = awaited
-                .wait_for(|latest| latest.is_some_and(|latest| !is_before(latest, turn)))
-                .await;
-        }
+    pub async fn awaited(&self, turn: u64) {
+        _ = self.awaited.subscribe().wait_for(|awaited| turn < *awaited).await;
     }
 
     /// Returns the positions that were withdrawn from this piece.
-    pub fn begin_coding(&self, connection: u64, turn: u32) -> Vec<u16> {
-        let mut sessions = self.0.lock();
-        let Some(session) = sessions.get_mut(&connection) else { return Vec::new() };
-        if !is_before(turn, session.uncoded_turn) {
-            session.uncoded_turn = turn.wrapping_add(1);
-        }
+    pub fn begin_coding(&self, turn: u64) -> Vec<u16> {
+        let mut state = self.state.lock();
+        state.uncoded = state.uncoded.max(turn + 1);
         // An earlier piece that failed leaves its own behind.
-        let due = session.withdrawn.extract_if(.., |(other, _)| !is_before(turn, *other));
+        let due = state.withdrawn.extract_if(.., |(other, _)| *other <= turn);
         due.filter(|(other, _)| *other == turn).map(|(_, position)| position).collect()
     }
+}
 
-    pub fn drop_idle_encoders(&self) {
-        for session in self.0.lock().values_mut() {
-            session.encoder.take_if(|(_, used)| used.elapsed() > ENCODER_IDLE_MAX);
-        }
+#[derive(Default)]
+pub struct Streams(Mutex<HashMap<u64, (Arc<Stream>, Instant)>>);
+
+impl Streams {
+    pub fn of(&self, turn: Turn) -> Arc<Stream> {
+        let mut streams = self.0.lock();
+        let (stream, used) =
+            streams.entry(turn.stream).or_insert_with(|| (Arc::default(), Instant::now()));
+        *used = Instant::now();
+        stream.clone()
+    }
+
+    /// Frees idle encoders. A stream is kept longer, for a request that is late.
+    pub fn shed(&self) {
+        self.0.lock().retain(|_, (stream, used)| {
+            stream.state.lock().coder.take_if(|_| used.elapsed() > STREAM_IDLE_MAX);
+            used.elapsed() < TURN_WAIT_MAX || Arc::strong_count(stream) > 1
+        });
     }
 }
 
@@ -145,16 +136,23 @@ mod tests {
 
     #[test]
     fn a_chunk_leaves_an_uncoded_piece_and_hurries_a_coded_one_with_those_before_it() {
-        let (streams, first) = (Streams::default(), u32::MAX - 1);
-        streams.0.lock().insert(7, Session { uncoded_turn: first, ..Session::default() });
-        let turns = [first, u32::MAX, 0];
-        let awaited = || turns.map(|turn| streams.awaited(7, turn).now_or_never().is_some());
+        let (stream, turns) = (Stream::default(), [0, 1, 2]);
+        let awaited = || turns.map(|turn| stream.awaited(turn).now_or_never().is_some());
 
-        assert!(streams.withdraw(7, 0, 5) && streams.withdraw(7, first, 3));
-        assert_eq!(turns.map(|turn| streams.begin_coding(7, turn)), [vec![3], vec![], vec![5]]);
+        assert!(stream.withdraw(2, 5) && stream.withdraw(0, 3));
+        assert_eq!(turns.map(|turn| stream.begin_coding(turn)), [vec![3], vec![], vec![5]]);
         assert_eq!(awaited(), [false; 3]);
-        assert!(!streams.withdraw(7, u32::MAX, 1) && !streams.withdraw(7, first, 1));
+        assert!(!stream.withdraw(1, 1) && !stream.withdraw(0, 1));
         assert_eq!(awaited(), [true, true, false]);
-        assert!(!streams.withdraw(8, 1, 1));
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_request_waits_for_earlier_ones_and_not_for_one_that_is_lost() {
+        let stream = Stream::default();
+        let (second, first, fourth) =
+            tokio::join!(stream.place(1, None), stream.place(0, None), stream.place(3, None));
+        assert!(
+            first.unwrap().before.is_none() && second.unwrap().before.is_some() && fourth.is_none()
+        );
     }
 }

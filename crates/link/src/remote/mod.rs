@@ -3,6 +3,8 @@
 //! No call over the link has a time limit of its own. It ends when its peer has been silent on
 //! every connection, probes included, which a slow link never is and a cut or a pause always is.
 
+mod paths;
+
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
@@ -11,6 +13,8 @@ use parking_lot::Mutex;
 use rpc::{Connection, Endpoint, Method, Peer, RpcError};
 use tokio_util::sync::CancellationToken;
 
+pub use self::paths::Path;
+use self::paths::Paths;
 use crate::LANE;
 use crate::metrics::METRICS;
 use crate::pulse::Pulse;
@@ -30,7 +34,8 @@ struct Health {
     heard: Instant,
     round_trip: Option<Duration>,
     down: bool,
-    /// Cancelled when the peer goes down, which retires every connection made before that.
+    clock: Option<u16>,
+    /// Cancelled when the peer goes down or has restarted, which retires every path made before that.
     era: CancellationToken,
 }
 
@@ -40,8 +45,15 @@ pub struct Remote {
     /// This node's, at that one.
     pub gate: GateId,
     health: Mutex<Health>,
+    paths: Mutex<Paths>,
     probing: AtomicBool,
     pulse: Pulse,
+}
+
+impl Drop for Remote {
+    fn drop(&mut self) {
+        self.health.get_mut().era.cancel();
+    }
 }
 
 impl Remote {
@@ -50,6 +62,7 @@ impl Remote {
             heard: Instant::now(),
             round_trip: None,
             down: false,
+            clock: None,
             era: CancellationToken::new(),
         };
         Arc::new(Remote {
@@ -57,6 +70,7 @@ impl Remote {
             wan,
             gate,
             health: Mutex::new(health),
+            paths: Mutex::default(),
             probing: AtomicBool::new(false),
             pulse: Pulse::default(),
         })
@@ -84,19 +98,6 @@ impl Remote {
         self.watch(None, self.wan.pooled(LANE, &self.peer)).await
     }
 
-    /// A connection for one stream.
-    pub async fn open(self: &Arc<Self>) -> Result<Connection, RpcError> {
-        let era = self.health.lock().era.clone();
-        let connection = self.watch(None, self.wan.connect(&self.peer)).await?;
-        let retired = connection.clone();
-        tokio::spawn(async move {
-            if era.run_until_cancelled(retired.closed()).await.is_none() {
-                retired.close();
-            }
-        });
-        Ok(connection)
-    }
-
     pub async fn call<M: Method>(self: &Arc<Self>, request: &M) -> Result<M::Reply, RpcError> {
         self.call_over(&self.shared().await?, request).await
     }
@@ -118,12 +119,21 @@ impl Remote {
 
     /// Sets the rate of this node's gate. Returns the reply and the round trip.
     pub async fn steer(&self, bytes_per_s: u64) -> Option<((Stamp, Flow), Duration)> {
-        self.time(STEER_LANE, &Steer { gate: self.gate, bytes_per_s }).await
+        let reply = self.time(STEER_LANE, &Steer { gate: self.gate, bytes_per_s }).await;
+        reply.inspect(|((stamp, _), _)| self.note(stamp))
     }
 
     /// The peer's clock, and the round trip.
     pub async fn probe(&self) -> Option<(Stamp, Duration)> {
-        self.time(LANE, &Probe).await
+        self.time(LANE, &Probe).await.inspect(|(stamp, _)| self.note(stamp))
+    }
+
+    /// After a power cut the peer's old connections do not close, but its clock is new.
+    fn note(&self, stamp: &Stamp) {
+        let mut health = self.health.lock();
+        if health.clock.replace(stamp.clock).is_some_and(|clock| clock != stamp.clock) {
+            std::mem::take(&mut health.era).cancel();
+        }
     }
 
     /// The round trip on the connection of [`Remote::steer`], which this also keeps open.
@@ -245,8 +255,10 @@ impl Remotes {
         self.list.lock().len()
     }
 
-    /// Probes those that are down and that this node would rather use.
-    pub fn revive(&self) {
-        self.list.lock().iter().take_while(|remote| remote.is_down()).for_each(Remote::probe_soon);
+    /// Probes those that are down and that this node would rather use, and closes idle connections.
+    pub fn upkeep(&self) {
+        let list = self.list.lock();
+        list.iter().take_while(|remote| remote.is_down()).for_each(Remote::probe_soon);
+        list.iter().for_each(|remote| remote.close_idle_paths());
     }
 }

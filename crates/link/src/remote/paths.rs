@@ -1,0 +1,126 @@
+//! The connections that pieces take to one link node of the other site.
+//!
+//! What a guest or a walk is waiting for takes the **prompt** one, which is QUIC and has no slow start.
+//! The rest takes the least loaded of some TCP connections, at a quarter of the processor time.
+//! Nothing waits for one of those to open.
+
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use rpc::{Connection, Method, RpcError, Traffic};
+use tokio_util::sync::CancellationToken;
+
+use super::Remote;
+use crate::metrics::Counted;
+use crate::wire::Probe;
+
+const PROMPT_LANE: u8 = crate::LANE + 3;
+/// Each carries at most 4 MiB a round trip, as Linux comes.
+const PATHS_MAX: usize = 16;
+/// Another is opened when all have this much on its way, since each handshake costs about 5 kB.
+const LOAD_BYTES_USUAL: u64 = 256 << 10;
+/// They send no keep-alives, so they are closed before a firewall would forget them.
+const IDLE_MAX: Duration = Duration::from_secs(240);
+
+pub struct Path {
+    connection: Connection,
+    /// Cancelled when the connection closes.
+    pub closed: CancellationToken,
+    load_bytes: AtomicU64,
+    counted: Mutex<Traffic>,
+}
+
+impl Path {
+    /// The bytes since the last call of this.
+    fn count(&self) -> Traffic {
+        let mut counted = self.counted.lock();
+        let Traffic { received, sent } = std::mem::replace(&mut *counted, self.connection.bytes());
+        Traffic { received: counted.received - received, sent: counted.sent - sent }
+    }
+}
+
+#[derive(Default)]
+pub struct Paths {
+    prompt: Option<Arc<Path>>,
+    open: Vec<Arc<Path>>,
+    opening: usize,
+}
+
+impl Remote {
+    pub async fn prompt(self: &Arc<Self>) -> Result<Arc<Path>, RpcError> {
+        let connection = self.watch(None, self.wan.pooled(PROMPT_LANE, &self.peer)).await?;
+        let prompt = &mut self.paths.lock().prompt;
+        prompt.take_if(|path| path.connection.is_closed());
+        Ok(prompt.get_or_insert_with(|| self.path(connection)).clone())
+    }
+
+    /// Keeps the prompt connection open, which saves a move its handshake.
+    pub async fn keep_ready(self: &Arc<Self>) {
+        let Ok(path) = self.prompt().await else { return };
+        _ = self.call_over(&path.connection, &Probe).await;
+        if path.load_bytes.load(Relaxed) == 0 {
+            // None of this is any transfer's cost.
+            path.count();
+        }
+    }
+
+    /// Makes a call that carries about `bytes`. Also returns the traffic to count for it.
+    pub async fn carry<M: Method>(
+        self: &Arc<Self>,
+        prompt: &Arc<Path>,
+        is_awaited: bool,
+        bytes: u64,
+        request: &M,
+    ) -> (Result<M::Reply, RpcError>, Traffic) {
+        let path = if is_awaited { None } else { self.lightest_path() };
+        let path = path.as_ref().unwrap_or(prompt);
+        let _load = Counted::new(&path.load_bytes, bytes);
+        (self.call_over(&path.connection, request).await, path.count())
+    }
+
+    fn lightest_path(self: &Arc<Self>) -> Option<Arc<Path>> {
+        let Paths { open, opening, .. } = &mut *self.paths.lock();
+        open.retain(|path| !path.connection.is_closed());
+        let load = |path: &Arc<Path>| path.load_bytes.load(Relaxed);
+        let lightest = open.iter().min_by_key(|path| load(path)).cloned();
+        // Their number at most doubles in the time of a handshake.
+        if lightest.as_ref().is_none_or(|path| load(path) >= LOAD_BYTES_USUAL)
+            && *opening <= open.len()
+            && open.len() + *opening < PATHS_MAX
+        {
+            *opening += 1;
+            let remote = self.clone();
+            tokio::spawn(async move {
+                let connection = remote.watch(None, remote.wan.connect(&remote.peer)).await;
+                let mut paths = remote.paths.lock();
+                paths.open.extend(connection.map(|connection| remote.path(connection)));
+                paths.opening -= 1;
+            });
+        }
+        lightest
+    }
+
+    fn path(&self, connection: Connection) -> Arc<Path> {
+        let closed = self.health.lock().era.child_token();
+        let (watched, retired) = (connection.clone(), closed.clone());
+        tokio::spawn(async move {
+            retired.run_until_cancelled(watched.closed()).await;
+            watched.close();
+            retired.cancel();
+        });
+        Arc::new(Path {
+            connection,
+            closed,
+            load_bytes: AtomicU64::new(0),
+            counted: Mutex::default(),
+        })
+    }
+
+    pub(super) fn close_idle_paths(&self) {
+        let paths = self.paths.lock();
+        let idle = paths.open.iter().filter(|path| path.connection.idle_for() > IDLE_MAX);
+        idle.for_each(|path| path.connection.close());
+    }
+}
