@@ -198,14 +198,14 @@ impl Entry {
         Chunk::verify(want, bytes).ok()
     }
 
-    /// As [`Self::open`], with the form to store it in.
-    pub fn open_to_store(self, want: Fingerprint, basis: Option<&[u8]>) -> Option<(Packed, Chunk)> {
+    /// As [`Self::open`], in the form to store it in, and with its length.
+    pub fn open_to_store(self, want: Fingerprint, basis: Option<&[u8]>) -> Option<(Packed, usize)> {
         if !self.is_forwarded {
-            return self.open(want, basis).map(|chunk| (chunk.pack(), chunk));
+            return self.open(want, basis).map(|chunk| (chunk.pack(), chunk.bytes().len()));
         }
-        let packed = Some(self.body).filter(|body| body.len() <= Packed::BYTES_MAX);
-        let packed = Packed::from_bytes(packed?);
-        packed.open(want).ok().map(|chunk| (packed, chunk))
+        let packed =
+            Packed::from_bytes(Some(self.body).filter(|body| body.len() <= Packed::BYTES_MAX)?);
+        packed.verify(want).ok().map(|length| (packed, length))
     }
 }
 

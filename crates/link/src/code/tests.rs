@@ -60,7 +60,7 @@ fn forwarded_chunks_keep_their_places_and_are_checked() {
         assert_eq!(entries.len(), inputs.len());
         for (entry, chunk) in entries.into_iter().zip([&new, &changed]) {
             let opened = entry.open_to_store(chunk.id(), Some(&old));
-            assert_eq!(opened, Some((chunk.pack(), chunk.clone())));
+            assert_eq!(opened, Some((chunk.pack(), chunk.bytes().len())));
         }
     }
     let piece = encoder.piece(&[forwarded()], usize::MAX);

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Instant;
 
-use format::{Chunk, Fingerprint};
+use format::{Fingerprint, Packed};
 use futures::future::join_all;
 use site::Holder;
 
@@ -64,7 +64,7 @@ impl LinkNode {
         self: &Arc<Self>,
         job: &Arc<Job>,
         ids: &[Fingerprint],
-    ) -> Result<Vec<Chunk>, LinkError> {
+    ) -> Result<Vec<(Fingerprint, Packed)>, LinkError> {
         let (began, mut seen) = (Instant::now(), HashSet::new());
         let mut wants =
             Vec::from_iter(ids.iter().filter(|id| seen.insert(**id)).copied().map(Want::by_id));
@@ -79,9 +79,9 @@ impl LinkNode {
                     false => flight.claim_unreadable().await,
                 };
                 flight.again.retain(|id| !never_asked.contains(id));
-                Ok([found, flight.fly_alone().await?].concat())
+                flight.fly_alone().await.map(|()| [found, flight.arrived.to_vec()].concat())
             };
-            let mut chunks = match flown.await {
+            let chunks = match flown.await {
                 Ok(chunks) => chunks,
                 // Another of the source's link nodes is tried once.
                 Err(error) if std::mem::replace(&mut has_failed, true) => return Err(error),
@@ -90,8 +90,7 @@ impl LinkNode {
             let later = flight.later.clone();
             flight.land_later();
             let (shown, given_up) = timed(Class::Demand, "others", self.meet(&later, true)).await;
-            chunks.extend(shown);
-            got.extend(chunks.into_iter().map(|chunk| (chunk.id(), chunk)));
+            got.extend(chunks.into_iter().chain(shown));
             wants.retain(|want| !got.contains_key(&want.id));
             for want in &mut wants {
                 later
@@ -103,13 +102,18 @@ impl LinkNode {
             glances = wants.iter().all(|want| never_asked.contains(&want.id));
             if !glances {
                 // Without this look, each of a crowd would claim a stored chunk in turn to find it.
-                let found = self.site.find(&Vec::from_iter(wants.iter().map(|want| want.id))).await;
-                got.extend(found.into_iter().flatten().flatten().map(|chunk| (chunk.id(), chunk)));
+                got.extend(self.find(&Vec::from_iter(wants.iter().map(|want| want.id))).await);
                 wants.retain(|want| !got.contains_key(&want.id));
             }
         }
         METRICS.demand_seconds.observe(began.elapsed().as_secs_f64());
-        Ok(ids.iter().map(|id| got[id].clone()).collect())
+        Ok(ids.iter().map(|id| (*id, got[id].clone())).collect())
+    }
+
+    /// Those of the chunks that the site can read.
+    pub(super) async fn find(&self, ids: &[Fingerprint]) -> Vec<(Fingerprint, Packed)> {
+        let found = self.site.find(ids).await.unwrap_or_default();
+        found.iter().flatten().map(|chunk| (chunk.id(), chunk.pack())).collect()
     }
 
     /// Returns once the chunks are durable. Dropping the future stops whatever has not yet been
@@ -162,7 +166,11 @@ impl LinkNode {
     /// Waits until the trips that hold these chunks end, or if `is_urgent`, until they have the bytes.
     /// A holder that is dead or silent ends the wait too, and is passed over next time. Returns the
     /// chunks that came, and those that their holders gave up unasked.
-    async fn meet(&self, wants: &[Want], is_urgent: bool) -> (Vec<Chunk>, HashSet<Fingerprint>) {
+    async fn meet(
+        &self,
+        wants: &[Want],
+        is_urgent: bool,
+    ) -> (Vec<(Fingerprint, Packed)>, HashSet<Fingerprint>) {
         let mut held: BTreeMap<&Holder, Vec<Fingerprint>> = BTreeMap::new();
         for want in wants {
             if let Some(holder) = &want.holder {
@@ -181,9 +189,8 @@ impl LinkNode {
         let (mut chunks, mut given_up) = (Vec::new(), HashSet::new());
         for (reply, urgent) in join_all(joins).await.into_iter().zip(held.values()) {
             match reply.unwrap_or(Some(Vec::new())) {
-                Some(shown) => {
-                    chunks.extend(shown.iter().filter_map(|(id, packed)| packed.open(*id).ok()))
-                }
+                Some(shown) => chunks
+                    .extend(shown.into_iter().filter(|(id, packed)| packed.verify(*id).is_ok())),
                 None => given_up.extend(urgent),
             }
         }

@@ -8,7 +8,7 @@ use std::collections::HashSet;
 use std::sync::Arc;
 use std::time::Duration;
 
-use format::{Chunk, Fingerprint};
+use format::{Chunk, Fingerprint, Packed};
 use site::{Claims, Verdict};
 
 use super::fetch::Errand;
@@ -39,7 +39,7 @@ pub struct Flight {
     pub wants: Vec<Want>,
     /// What must be tried again: chunks that others have claimed, or that came in an unusable form.
     pub later: Vec<Want>,
-    arrived: Arrived,
+    pub arrived: Arrived,
     /// The length of the data among them.
     data_bytes: u64,
     outcome: Outcome,
@@ -92,11 +92,11 @@ impl Flight {
         self.outcome = flown.await.map(|()| std::mem::take(&mut self.later));
     }
 
-    /// Asks for a guest's chunks on the shared connection, and returns them as soon as they are verified.
-    pub async fn fly_alone(&mut self) -> Result<Vec<Chunk>, LinkError> {
+    /// Asks for a guest's chunks on the shared connection, and returns once they have `arrived`.
+    pub async fn fly_alone(&mut self) -> Result<(), LinkError> {
         self.tell(|schedule, now, trip| schedule.board(now, trip, &self.wants, &self.later));
         if self.wants.is_empty() {
-            return Ok(Vec::new());
+            return Ok(());
         }
         let (pairing, items) = (self.job.pairing.clone(), self.depart());
         let asked = postcard::to_stdvec(&items).map_or(0, |bytes| bytes.len() as u64);
@@ -136,15 +136,14 @@ impl Flight {
 
     /// As [`Self::claim`], but takes the site to have only the chunks that it can read, and returns
     /// those. A guest needs bytes and not an index entry, so this is how a lost chunk returns.
-    pub async fn claim_unreadable(&mut self) -> Vec<Chunk> {
+    pub async fn claim_unreadable(&mut self) -> Vec<(Fingerprint, Packed)> {
         let site = self.node.site.clone();
         self.keep_granted(
             timed(self.class, "claim", site.claim(self.listing.number, self.bids())).await,
         );
         let ids = Vec::from_iter(self.wants.iter().map(|want| want.id));
-        let found = timed(self.class, "look", site.find(&ids)).await.unwrap_or_default();
-        let found = Vec::from_iter(found.into_iter().flatten());
-        self.wants.retain(|want| !found.iter().any(|chunk| chunk.id() == want.id));
+        let found = timed(self.class, "look", self.node.find(&ids)).await;
+        self.wants.retain(|want| !found.iter().any(|(id, _)| *id == want.id));
         found
     }
 
@@ -180,7 +179,7 @@ impl Flight {
         self.job.stats.lock().link_bytes += received + sent;
     }
 
-    /// Verifies the reply, shows its chunks to whoever waits, and returns them. What the source left
+    /// Verifies the reply, and shows its chunks to whoever waits. What the source left
     /// off goes back to the schedule. `pass_on` gets the decoder as soon as the next piece can have it.
     pub async fn arrive(
         &mut self,
@@ -189,7 +188,7 @@ impl Flight {
         mut decoder: Decoder,
         piece: Piece,
         pass_on: impl FnOnce(Decoder),
-    ) -> Result<Vec<Chunk>, LinkError> {
+    ) -> Result<(), LinkError> {
         let bad = || {
             METRICS.bad_pieces.inc();
             let why = format!(
@@ -231,12 +230,14 @@ impl Flight {
         let came_early = |want: &Want| early.get(&want.id).and_then(Option::as_ref);
         let left_off = self.wants.extract_if(.., |want| came_early(want).is_some());
         opened.extend(left_off.map(|want| (true, None, want)));
-        let (mut chunks, mut arrived) = (Vec::new(), Vec::new());
+        let (mut arrived, mut raw_bytes) = (Vec::new(), 0);
+        let to_store = |chunk: &Chunk| (chunk.pack(), chunk.bytes().len());
         for (is_vouched_for, chunk, want) in opened {
-            match chunk.or_else(|| came_early(&want).map(|chunk| (chunk.pack(), chunk.clone()))) {
-                Some((packed, chunk)) => {
+            match chunk.or_else(|| came_early(&want).map(to_store)) {
+                Some((packed, length)) => {
                     arrived.push((want.id, packed));
-                    chunks.push(chunk);
+                    raw_bytes += length;
+                    self.data_bytes += if want.id.is_page() { 0 } else { length as u64 };
                 }
                 None if is_vouched_for
                     && matches!(want.against, Against::Nothing)
@@ -250,32 +251,33 @@ impl Flight {
             }
         }
         self.arrived = Arc::new(arrived);
-        self.count(&chunks);
+        self.count();
         self.listing.arrived.send_replace(Some(self.arrived.clone()));
-        self.hand_back(&chunks).await;
-        Ok(chunks)
+        self.hand_back(raw_bytes).await;
+        Ok(())
     }
 
-    fn count(&mut self, chunks: &[Chunk]) {
-        let (pages, data): (Vec<_>, Vec<_>) = chunks.iter().partition(|chunk| chunk.id().is_page());
-        pages.into_iter().for_each(|page| self.node.pages.remember(page));
-        self.data_bytes = data.iter().map(|chunk| chunk.bytes().len() as u64).sum();
-        let again = chunks.iter().filter(|chunk| self.again.contains(&chunk.id())).count() as u64;
-        METRICS.count_chunks(self.class, chunks.len() as u64);
+    fn count(&self) {
+        let pages = self.arrived.iter().filter(|(id, _)| id.is_page());
+        pages
+            .flat_map(|(id, packed)| packed.open(*id))
+            .for_each(|page| self.node.pages.remember(&page));
+        let chunks = self.arrived.len() as u64;
+        let again = self.arrived.iter().filter(|(id, _)| self.again.contains(id)).count() as u64;
+        METRICS.count_chunks(self.class, chunks);
         METRICS.chunks_again.inc_by(again);
         let mut stats = self.job.stats.lock();
-        stats.chunks_sent += chunks.len() as u64;
+        stats.chunks_sent += chunks;
         stats.chunks_sent_again += again;
     }
 
     /// Unclaims what the source left off, so that the next trip can have it.
-    async fn hand_back(&mut self, chunks: &[Chunk]) {
+    async fn hand_back(&mut self, raw_bytes: usize) {
         let left_off = std::mem::take(&mut self.wants);
         if let Some(claims) = self.claims.as_mut().filter(|_| !left_off.is_empty()) {
             left_off.iter().for_each(|want| _ = claims.unconfirmed.remove(&want.id));
             claims.split_off_idle().release().await;
         }
-        let raw_bytes = chunks.iter().map(|chunk| chunk.bytes().len()).sum();
         let stored_bytes = self.arrived.iter().map(|(_, packed)| packed.bytes().len()).sum();
         self.tell(|schedule, _, trip| {
             schedule.on_decoded(trip, (raw_bytes, stored_bytes), left_off)

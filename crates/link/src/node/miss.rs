@@ -51,7 +51,7 @@ impl LinkNode {
     ) -> Result<Brought, LinkError> {
         let job = &self.job(&transfer).await?;
         let Some(stray @ Stray { root, read, .. }) = &stray else {
-            return Ok(packed(self.demand(job, &ids).await?));
+            return self.demand(job, &ids).await;
         };
         let rate = self.rate(&job.pairing).await;
         let at_once =
@@ -81,7 +81,7 @@ impl LinkNode {
         }
         let demanded = async {
             match here {
-                Some(pages) => Ok(pages),
+                Some(pages) => Ok(pages.iter().map(|page| (page.id(), page.pack())).collect()),
                 None => self.demand(job, &ids).await,
             }
         };
@@ -104,7 +104,7 @@ impl LinkNode {
             timed(Class::Demand, "following", self.gather(&own, trips)).await
         };
         let (demanded, following) = tokio::join!(demanded, following);
-        Ok([packed(demanded?), following].concat())
+        Ok([demanded?, following].concat())
     }
 
     /// Starts trips as quick as a guest's, for as many of the chunks as the job has room to guess at.
@@ -230,8 +230,4 @@ fn by_distance(read: &Range<u64>, wants: Vec<(u64, Want)>) -> Vec<Want> {
     let mut wants = Vec::from_iter(wants.into_iter().map(mark));
     wants.sort_by_key(|want| want.due);
     wants
-}
-
-fn packed(chunks: Vec<Chunk>) -> Brought {
-    chunks.iter().map(|chunk| (chunk.id(), chunk.pack())).collect()
 }

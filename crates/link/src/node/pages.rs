@@ -4,7 +4,7 @@ use std::collections::{HashMap, HashSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-use format::{Chunk, Fingerprint, Patch, Root};
+use format::{Chunk, Fingerprint, Packed, Patch, Root};
 use tree::{ChunkSource, ReadError};
 
 use super::fetch::Errand;
@@ -131,7 +131,10 @@ impl LinkNode {
     ) -> Result<Vec<Chunk>, LinkError> {
         match self.pages.get(ids).await {
             Err(ReadError::Missing(_)) => {
-                let pages = self.demand(job, ids).await?;
+                let sent = self.demand(job, ids).await?.into_iter();
+                let open =
+                    |(id, packed): (_, Packed)| packed.open(id).map_err(|_| ReadError::Missing(id));
+                let pages = sent.map(open).collect::<Result<Vec<_>, _>>()?;
                 pages.iter().for_each(|page| self.pages.remember(page));
                 Ok(pages)
             }

@@ -42,6 +42,9 @@ const BASE_MEMORY_S: f64 = 35.0;
 pub const PEAK_HALF_LIFE_S: f64 = 10.0;
 /// For each round, a node that could send more closes this much of its gap to the site's mean.
 const CATCH_UP: f64 = 0.1;
+/// This much of the link is kept however long its queue is, unless the link does not carry it.
+const DUE_SHARE: f64 = 1.0 / 8.0;
+const JAM_LOOPS: f64 = 3.0;
 const TIMER_TICK_S: f64 = 0.0015;
 
 /// What one probe found.
@@ -56,21 +59,23 @@ pub struct Reading {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Estimate {
     share: f64,
+    peak: f64,
     pub starting: bool,
     has_filled: bool,
 }
 
 impl Default for Estimate {
     fn default() -> Self {
-        Estimate { share: RATE_START, starting: true, has_filled: false }
+        Estimate { share: RATE_START, peak: 0.0, starting: true, has_filled: false }
     }
 }
 
 impl Estimate {
     pub fn mean(all: &[Estimate]) -> Option<Estimate> {
-        let share = all.iter().map(|one| one.share).sum::<f64>() / all.len() as f64;
+        let mean = |of: fn(&Estimate) -> f64| all.iter().map(of).sum::<f64>() / all.len() as f64;
         (!all.is_empty()).then(|| Estimate {
-            share,
+            share: mean(|one| one.share),
+            peak: mean(|one| one.peak),
             starting: all.iter().all(|one| one.starting),
             has_filled: all.iter().any(|one| one.has_filled),
         })
@@ -119,7 +124,7 @@ pub struct Rate {
     share: f64,
     /// The share, less what drains the queue.
     sending: f64,
-    /// The most that the link has carried of late.
+    /// The most that the link has carried. It fades only while the link shows that it carries less.
     peak: f64,
     slack: f64,
     pub linger_s: f64,
@@ -134,9 +139,12 @@ pub struct Rate {
     lateness: f64,
     /// Until the link first fills, the rate stays [`GAIN`] times ahead of what is carried.
     starting: bool,
-    /// For how long the link has had room to spare, and for how long it has been jammed.
+    /// Until when the end of the start can be taken back, and what was believed before it.
+    retraction: Option<(f64, Estimate)>,
+    /// For how long the link has had room to spare.
     calm_s: f64,
-    jammed_s: f64,
+    /// For how long it has been jammed, and the bytes that were let go and carried meanwhile.
+    jam: (f64, f64, f64),
     drain_at: f64,
     part: f64,
     /// The part under which what now arrives was sent.
@@ -168,7 +176,8 @@ impl Default for Rate {
             lateness: 0.0,
             starting: true,
             calm_s: 0.0,
-            jammed_s: 0.0,
+            retraction: None,
+            jam: (0.0, 0.0, 0.0),
             drain_at: 0.0,
             part: 1.0,
             part_felt: 1.0,
@@ -203,11 +212,17 @@ impl Rate {
 
     /// A link that has never been full may be fast too, and coding would keep it from showing that.
     pub fn is_fast(&self, bytes_per_s: f64) -> bool {
-        self.site_share >= bytes_per_s && (self.site_peak >= bytes_per_s || !self.has_filled)
+        let has_been_fast = self.site_peak.min(self.peak) >= bytes_per_s;
+        if self.starting {
+            has_been_fast || (self.site_share >= bytes_per_s && !self.has_filled)
+        } else {
+            has_been_fast && self.site_share >= bytes_per_s
+        }
     }
 
     pub fn estimate(&self) -> Estimate {
-        Estimate { share: self.share, starting: self.starting, has_filled: self.has_filled }
+        let Rate { share, peak, starting, has_filled, .. } = *self;
+        Estimate { share, peak, starting, has_filled }
     }
 
     /// For when the site's first link node does not answer.
@@ -247,7 +262,7 @@ impl Rate {
         (self.share, self.sending, self.starting) =
             (estimate.share, estimate.share, estimate.starting);
         (self.demand_bytes, self.queue, self.part_felt) = (None, 0.0, part);
-        (self.peak, self.delivered_bytes) = (self.peak.min(estimate.share), 0.0);
+        (self.peak, self.delivered_bytes) = (estimate.peak, 0.0);
         if self.starting {
             self.slack = SLACK_START_S;
         }
@@ -339,7 +354,13 @@ impl Rate {
         let excess = (self.queue - target) / loop_s;
         let error = ((standing - target) / loop_s).min(1.0);
         let is_full = self.queue > 3.0 * target;
-        self.peak = carried.max(self.peak * 0.5f64.powf(step_s / PEAK_HALF_LIFE_S));
+        let fading_s = if always_limited && !is_full && !self.starting { step_s } else { 0.0 };
+        self.peak = carried.max(self.peak * 0.5f64.powf(fading_s / PEAK_HALF_LIFE_S));
+        // A queue that goes before our answer to it can have reached the link was not a full link's.
+        self.retraction.take_if(|(until, _)| now > *until);
+        if let Some((_, before)) = self.retraction.take_if(|_| self.queue < target) {
+            (self.share, self.starting, self.has_filled) = (before.share, true, before.has_filled);
+        }
         self.calm_s = match self.queue < target * 0.6 {
             true if ever_limited => self.calm_s + step_s,
             true => self.calm_s,
@@ -347,6 +368,7 @@ impl Rate {
             false => 0.0,
         };
         if self.starting && is_full && self.peak > 0.0 {
+            self.retraction = Some((now + self.round_trip, self.estimate()));
             (self.starting, self.has_filled) = (false, true);
             self.share = self.share.min(carried.max(self.share / GAIN / GAIN));
         } else if self.starting {
@@ -368,20 +390,37 @@ impl Rate {
             self.share += (self.site_share - self.share).min(self.share) * CATCH_UP * turns;
         }
 
-        // A long queue comes of a link that has shrunk, or of traffic that never yields. What the
-        // link carries a moment later is its new size in the one case, and our due in the other.
-        let was_jammed_s = self.jammed_s;
-        self.jammed_s = if excess > 0.25 { self.jammed_s + step_s } else { 0.0 };
-        if (was_jammed_s..self.jammed_s).contains(&(2.0 * loop_s)) {
-            self.peak = self.peak.min(2.0 * carried);
+        let (jammed_s, sent_bytes, carried_bytes) = self.jam;
+        self.jam = match (excess > 0.25, ever_limited) {
+            (true, true) => (
+                jammed_s + step_s,
+                sent_bytes + self.sending * step_s,
+                carried_bytes + carried * step_s,
+            ),
+            (true, false) => self.jam,
+            (false, _) => Default::default(),
+        };
+        if self.jam.0 > JAM_LOOPS * loop_s {
+            self.judge_jam();
         }
-        let floor = (self.peak / 8.0).clamp(RATE_MIN, RATE_MAX);
+        let floor = (self.peak * DUE_SHARE).clamp(RATE_MIN, RATE_MAX);
         self.share = self.share.clamp(floor, RATE_MAX);
         self.sending = (self.share * (-0.5 * excess).exp()).max(floor).max(self.share / 4.0);
         if (self.drain_at..self.drain_at + 4.0 * target).contains(&now) {
             self.sending /= 2.0;
         }
         tracing::debug!(self.share, carried, self.queue, target, self.slack, ever_limited, "paced");
+    }
+
+    /// A long queue comes of a link that has shrunk, which no longer carries what we send, or of
+    /// traffic that fills any queue, as CUBIC does. Backing off would then go on until we had nothing.
+    fn judge_jam(&mut self) {
+        let (jammed_s, sent_bytes, carried_bytes) = std::mem::take(&mut self.jam);
+        self.peak = match carried_bytes < 0.6 * sent_bytes {
+            true => self.peak.min(2.0 * carried_bytes / jammed_s),
+            // It may have been there since before the link's rate was known.
+            false => self.peak.max((1.3 * self.peak).min(RATE_START / DUE_SHARE)),
+        };
     }
 
     /// The queue that should remain even at its emptiest.

@@ -39,6 +39,8 @@ struct Path {
     linger: f64,
     /// From the change on, this many guests replay a Debian boot whose profile is another night's.
     guests: usize,
+    /// When probes are 20 ms late, as on a busy machine.
+    blip: (f64, f64),
     /// The seconds to report on.
     report: (f64, f64),
 }
@@ -70,6 +72,7 @@ const IDLE: Path = Path {
     cap_bits_per_s: None,
     linger: 0.0,
     guests: 0,
+    blip: (0.0, 0.0),
     report: (21.0, 31.0),
 };
 
@@ -276,6 +279,7 @@ fn simulate(whole: Path) -> Outcome {
                 let queue = ahead_bytes / own_rate + (free_at - now).max(0.0);
                 let is_lost = rng.random_bool(2.0 * path.loss);
                 let delay = queue
+                    + if (path.blip.0..path.blip.1).contains(&now) { 0.02 } else { 0.0 }
                     + rng.random_range(0.0..0.002)
                     + if is_lost { path.round_trip } else { 0.0 };
                 let (round_trip, flow) = (path.round_trip + delay, pair.gate.flow);
@@ -407,7 +411,14 @@ fn follows_a_link_that_grows_tenfold() {
 
 #[test]
 fn keeps_going_behind_a_queue_that_is_not_its_own() {
-    assert!(simulate(Path { foreign_queue: 0.08, ..IDLE }).fill > 0.05);
+    let outcome = simulate(Path { foreign_queue: 0.08, report: (30.0, 45.0), ..IDLE });
+    assert!((0.1..0.17).contains(&outcome.fill));
+}
+
+#[test]
+fn a_stall_of_the_probes_does_not_end_the_start() {
+    let start = Path { bits_per_s: 10e9, report: (1.0, 3.0), ..IDLE };
+    assert!(simulate(Path { blip: (1.3, 1.37), ..start }).fill > 0.8 * simulate(start).fill);
 }
 
 #[test]

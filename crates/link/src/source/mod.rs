@@ -159,7 +159,7 @@ impl Source {
             timed(class, "stream", OptionFuture::from(place.before)).await.and_then(Result::ok);
         let withdrawn = || stream.begin_coding(ask.turn.number);
         let coding =
-            self.code(class, ask.budget_bytes as usize, before, inputs, hurries, withdrawn);
+            self.code(class, ask.budget_bytes as usize, before, inputs, ask.is_fast, withdrawn);
         let (coder, piece) = timed(class, "code", coding).await;
         _ = place.after.send(coder);
         Ok(piece)
@@ -172,13 +172,13 @@ impl Source {
         budget_bytes: usize,
         coder: Option<Coder>,
         mut inputs: Vec<Input>,
-        hurries: bool,
+        is_fast: bool,
         withdrawn: impl FnOnce() -> Vec<u16>,
     ) -> (Coder, Piece) {
         let now = || self.gates.now();
         let link_nodes = self.site.catalog().members().borrow().with_role(Role::Link).count();
         let step_max = match class {
-            _ if hurries => Step::QUICK,
+            _ if is_fast => Step::QUICK,
             Class::Bulk => Step::MOST,
             Class::Boot | Class::Demand => Step::USUAL,
         };
@@ -187,7 +187,7 @@ impl Source {
         let (mut encoder, mut long) = coder.map_or((None, None), |s| (Some(s.encoder), s.long));
         encoder.take_if(|old| {
             old.step != step
-                && (old.history_bytes >= FRAME_BYTES_MIN || hurries || old.step.must_become(step))
+                && (old.history_bytes >= FRAME_BYTES_MIN || is_fast || old.step.must_become(step))
         });
         if long.is_none() {
             long = self.long_streams.clone().try_acquire_owned().ok();
