@@ -115,6 +115,7 @@ impl Flight {
         let reply = hedged(ask(first.clone()), first.falls_silent(), second).await;
         let (remote, piece) = reply.map_err(|error| pairing.unreachable(error))?;
         let piece = piece?;
+        self.tell(|schedule, now, trip| schedule.on_reply(now, trip, piece.len() as u64));
         self.count_bytes(piece.len() as u64 + CALL_OVERHEAD_BYTES, asked + CALL_OVERHEAD_BYTES);
         self.arrive(&remote, None, Decoder::default(), piece, drop).await
     }

@@ -1,6 +1,6 @@
 //! Decides when a link node may ask for its next piece, and keeps its lease and its probes going.
 
-use super::parts::{Lease, Need, REPORT_EVERY_S, Report};
+use super::parts::{CARRIED_MEMORY_S, Lease, Need, REPORT_EVERY_S, Report};
 use super::rate::Rate;
 use crate::Class;
 
@@ -34,6 +34,8 @@ pub struct Credits {
     is_leased: bool,
     capped_until: f64,
     unreported_bytes: u64,
+    /// The bytes a second of guests' reads, and when that was.
+    demand: (f64, f64),
     /// Infinite while a report is on its way.
     renew_at: f64,
     probe_at: f64,
@@ -61,7 +63,12 @@ impl Credits {
             self.is_leased &= need != Need::Nothing;
             self.renew_at = f64::INFINITY;
             let carried_bytes = std::mem::take(&mut self.unreported_bytes);
-            return Ok(Pace::Renew(Report { need, estimate, carried_bytes }));
+            return Ok(Pace::Renew(Report {
+                need,
+                estimate,
+                carried_bytes,
+                demand: self.on_demand(now, 0),
+            }));
         }
         let probe_at = if self.is_leased { self.probe_at } else { f64::INFINITY };
         if now < probe_at {
@@ -135,6 +142,14 @@ impl Credits {
         self.lent_bytes[grant.class as usize] -= used_bytes;
         self.unreported_bytes += used_bytes;
         self.rate.on_delivered(used_bytes);
+    }
+
+    /// Counts a reply to a guest, and returns the rate of those.
+    pub fn on_demand(&mut self, now: f64, bytes: u64) -> f64 {
+        let (rate, at) = self.demand;
+        self.demand =
+            (rate * ((at - now) / CARRIED_MEMORY_S).exp() + bytes as f64 / CARRIED_MEMORY_S, now);
+        self.demand.0
     }
 
     fn cap(&self) -> Option<f64> {

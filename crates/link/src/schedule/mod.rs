@@ -245,7 +245,10 @@ impl Schedule {
     pub fn on_reply(&mut self, now: f64, trip: u64, link_bytes: u64) {
         let Some(trip) = self.trips.get_mut(&trip) else { return };
         trip.link_bytes = link_bytes;
-        trip.grant.take().inspect(|grant| self.credits.settle(now, *grant, link_bytes));
+        match trip.grant.take() {
+            Some(grant) => self.credits.settle(now, grant, link_bytes),
+            None => _ = self.credits.on_demand(now, link_bytes),
+        }
     }
 
     /// The reply gave this many bytes of chunks, which take so many to store. `left_off` go again.

@@ -19,7 +19,9 @@ const PAUSE_S_MAX: f64 = 1.0;
 /// The queue is let drain this often, by all nodes together, or the least delay would come to include it.
 const DRAIN_EVERY_S: f64 = 10.0;
 /// What the site carries is averaged over this long.
-const CARRIED_MEMORY_S: f64 = 0.15;
+pub const CARRIED_MEMORY_S: f64 = 0.15;
+/// Guests' reads are taken out before the rest is divided, up to this share of the link.
+const GUESTS_SHARE_MAX: f64 = 0.9;
 
 /// What a node has for the link.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -47,6 +49,8 @@ pub struct Report {
     pub estimate: Option<Estimate>,
     /// Since its last report.
     pub carried_bytes: u64,
+    /// The bytes a second that its guests' reads have lately taken. They wait for no turn.
+    pub demand: f64,
 }
 
 impl Report {
@@ -106,8 +110,15 @@ impl Parts {
         let weights: f64 = self.busy.values().map(|(_, report)| report.need.weight()).sum();
         // The others may be about to begin too, and credit that is out cannot be taken back.
         let is_first = report.estimate.is_none() && self.estimate.starting;
+        let rest = report.need.weight() / weights.max(if is_first { nodes as f64 } else { 1.0 });
+        let demand: f64 = self.busy.values().map(|(_, report)| report.demand).sum();
+        let whole = self.estimate.share.max(demand / GUESTS_SHARE_MAX);
         Lease {
-            part: report.need.weight() / weights.max(if is_first { nodes as f64 } else { 1.0 }),
+            part: if report.has_work() {
+                (report.demand + rest * (whole - demand)) / whole
+            } else {
+                0.0
+            },
             estimate: self.estimate,
             peak: self.peak,
             drain_in_s: self.drain_at - now,

@@ -58,7 +58,7 @@ pub struct Reading {
 /// What a node believes of the whole link.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Estimate {
-    share: f64,
+    pub share: f64,
     peak: f64,
     pub starting: bool,
     has_filled: bool,

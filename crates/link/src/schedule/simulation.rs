@@ -437,7 +437,7 @@ fn a_recorded_boots_misses_pass_bulk_and_boot_sets() {
             let outcome =
                 simulate(Path { bits_per_s, pairs, guests: 20, first_boots, report, ..IDLE });
             let (median, p99) = outcome.misses.unwrap();
-            assert!(outcome.fill > 0.0 && median < 9.0 && p99 < 9.0);
+            assert!(outcome.fill > 0.95 && median < 1.2 && p99 < 2.0);
         }
     }
 }
