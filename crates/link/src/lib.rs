@@ -74,6 +74,11 @@ fn site_for(site: &Site, class: Class) -> Site {
     }
 }
 
+/// Never zero: on a simulated clock, a wait that rounds to nothing would be repeated for ever.
+fn wait_for(seconds: f64) -> Duration {
+    Duration::from_secs_f64(seconds.max(1e-6))
+}
+
 /// While this node carries guests' misses, bulk gets the processor time that they leave. At other
 /// times a low priority would only slow it.
 async fn blocking<T: Send + 'static>(class: Class, work: impl FnOnce() -> T + Send + 'static) -> T {

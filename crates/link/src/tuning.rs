@@ -21,7 +21,7 @@ pub struct Tuning {
     pub relief_after: Duration,
     /// In a smaller site a slow node's queue is a small part of a copy, and runs that stay whole code better.
     pub relief_nodes_min: usize,
-    /// A boot set's run this long is cut in two if its lane cannot keep up. Each cut costs bytes.
+    /// A run this long is cut in two if its lane cannot keep up. Each cut costs bytes.
     pub split_chunks_min: usize,
     /// For each class, the pieces that have been asked for and are not yet durable.
     pub unstored_bytes_max: usize,

@@ -1,11 +1,15 @@
 //! UDP across the link. Each sender gets a socket of its own at the far side, as behind a NAT.
+//!
+//! Datagrams that were sent in one call cross in one, or this relay would be slower than the link.
 
 use std::collections::HashMap;
-use std::io;
+use std::io::{self, IoSliceMut};
 use std::net::SocketAddr;
 use std::sync::Arc;
 use std::time::Duration;
 
+use quinn_udp::{RecvMeta, Transmit, UdpSocketState};
+use tokio::io::Interest;
 use tokio::net::UdpSocket;
 use tokio::sync::mpsc;
 use tokio::time::{Instant, timeout};
@@ -13,64 +17,77 @@ use tokio::time::{Instant, timeout};
 use super::pipe::until;
 use super::{Emulator, Route, Side};
 
-const DATAGRAM_BYTES_MAX: usize = 1500;
+const BATCH_BYTES_MAX: usize = 64 << 10;
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 /// Longer than QUIC lets a connection be silent.
 const IDLE_MAX: Duration = Duration::from_secs(60);
 
-/// Datagrams on their way, with their times of arrival. The link's queue bounds them.
-type Flying = mpsc::UnboundedSender<(Instant, Vec<u8>)>;
+/// Datagrams end to end, and the length of each but the last.
+type Batch = (Vec<u8>, usize);
+/// Batches on their way, with their times of arrival. The link's queue bounds them.
+type Flying = mpsc::UnboundedSender<(Instant, Batch)>;
 
-pub(super) fn bind(address: SocketAddr) -> io::Result<Arc<UdpSocket>> {
+pub(super) struct Socket(UdpSocket, UdpSocketState);
+
+pub(super) fn bind(address: SocketAddr) -> io::Result<Arc<Socket>> {
     let socket = std::net::UdpSocket::bind(address)?;
-    rustix::net::sockopt::set_socket_recv_buffer_size(&socket, SOCKET_BUFFER_BYTES)?;
-    socket.set_nonblocking(true)?;
-    Ok(Arc::new(UdpSocket::from_std(socket)?))
+    let state = UdpSocketState::new((&socket).into())?;
+    state.set_recv_buffer_size((&socket).into(), SOCKET_BUFFER_BYTES)?;
+    Ok(Arc::new(Socket(UdpSocket::from_std(socket)?, state)))
+}
+
+impl Socket {
+    async fn receive(&self, buffer: &mut [u8]) -> io::Result<(SocketAddr, Batch)> {
+        let mut meta = [RecvMeta::default()];
+        let receive = || self.1.recv((&self.0).into(), &mut [IoSliceMut::new(buffer)], &mut meta);
+        self.0.async_io(Interest::READABLE, receive).await?;
+        let [RecvMeta { addr, len, stride, .. }] = meta;
+        Ok((addr, (buffer[..len].to_vec(), stride)))
+    }
+
+    async fn send(&self, destination: SocketAddr, (contents, stride): &Batch) -> io::Result<()> {
+        let segment_size = Some(*stride).filter(|stride| *stride < contents.len());
+        let transmit = Transmit { destination, ecn: None, contents, segment_size, src_ip: None };
+        self.0.async_io(Interest::WRITABLE, || self.1.send((&self.0).into(), &transmit)).await
+    }
 }
 
 impl Emulator {
-    pub(super) async fn relay_datagrams(
-        self,
-        near: Arc<UdpSocket>,
-        route: Route,
-    ) -> io::Result<()> {
-        let (mut senders, mut buffer) = (HashMap::<_, Flying>::new(), [0; DATAGRAM_BYTES_MAX]);
+    pub(super) async fn relay_datagrams(self, near: Arc<Socket>, route: Route) -> io::Result<()> {
+        let (mut senders, mut buffer) = (HashMap::<_, Flying>::new(), vec![0; BATCH_BYTES_MAX]);
         loop {
-            let (length, sender) = near.recv_from(&mut buffer).await?;
+            let (sender, batch) = near.receive(&mut buffer).await?;
             if senders.get(&sender).is_none_or(Flying::is_closed) {
                 senders.retain(|_, flying| !flying.is_closed());
                 let far = bind(SocketAddr::new(route.target.ip(), 0))?;
                 senders.insert(sender, deliver(far.clone(), route.target));
-                tokio::spawn(self.clone().relay_replies(
-                    far,
-                    deliver(near.clone(), sender),
-                    route.to,
-                ));
+                let back = deliver(near.clone(), sender);
+                tokio::spawn(self.clone().relay_replies(far, back, route.to));
             }
-            self.launch(route.to, &buffer[..length], &senders[&sender]);
+            self.launch(route.to, batch, &senders[&sender]);
         }
     }
 
-    async fn relay_replies(self, far: Arc<UdpSocket>, back: Flying, from: Side) {
-        let mut buffer = [0; DATAGRAM_BYTES_MAX];
-        while let Ok(Ok(length)) = timeout(IDLE_MAX, far.recv(&mut buffer)).await {
-            self.launch(from.other(), &buffer[..length], &back);
+    async fn relay_replies(self, far: Arc<Socket>, back: Flying, from: Side) {
+        let mut buffer = vec![0; BATCH_BYTES_MAX];
+        while let Ok(Ok((_, batch))) = timeout(IDLE_MAX, far.receive(&mut buffer)).await {
+            self.launch(from.other(), batch, &back);
         }
     }
 
-    fn launch(&self, to: Side, bytes: &[u8], flying: &Flying) {
-        if let Some(due) = self.pipe(to).offer(bytes.len()) {
-            _ = flying.send((due, bytes.to_vec()));
+    fn launch(&self, to: Side, batch: Batch, flying: &Flying) {
+        if let Some(due) = self.pipe(to).offer(batch.0.len()) {
+            _ = flying.send((due, batch));
         }
     }
 }
 
-fn deliver(socket: Arc<UdpSocket>, to: SocketAddr) -> Flying {
+fn deliver(socket: Arc<Socket>, to: SocketAddr) -> Flying {
     let (flying, mut arriving): (Flying, _) = mpsc::unbounded_channel();
     tokio::spawn(async move {
-        while let Ok(Some((due, bytes))) = timeout(IDLE_MAX, arriving.recv()).await {
+        while let Ok(Some((due, batch))) = timeout(IDLE_MAX, arriving.recv()).await {
             until(due).await;
-            _ = socket.send_to(&bytes, to).await;
+            _ = socket.send(to, &batch).await;
         }
     });
     flying

@@ -16,7 +16,7 @@ use super::{Job, LinkNode, Pairing};
 use crate::calls::Renew;
 use crate::metrics::METRICS;
 use crate::schedule::{Action, Outcome, Pace, Reading, Report, Schedule, Want};
-use crate::{Class, LinkError, Tuning};
+use crate::{Class, LinkError, Tuning, wait_for};
 
 struct State {
     schedule: Schedule,
@@ -196,7 +196,7 @@ impl LinkNode {
             for (errand, lane, flight) in trips {
                 self.spawn(flight.fly_on(errand, lane));
             }
-            let wait = wake_at.map(|at| Duration::from_secs_f64((at - dispatcher.now()).max(0.0)));
+            let wait = wake_at.map(|at| wait_for(at - dispatcher.now()));
             _ = tokio::time::timeout(wait.unwrap_or(Duration::MAX), dispatcher.changed.notified())
                 .await;
         }

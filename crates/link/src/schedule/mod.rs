@@ -33,7 +33,7 @@ use crate::{Class, Tuning};
 
 /// A boot set of unknown size waits behind those that are nearly through, whose guests have stopped.
 const UNKNOWN_BOOT_BYTES: u64 = 64 << 20;
-/// Bulk is in no such hurry, so its runs are cut only when they are this many times as long.
+/// While the link is the limit a cut gains bulk nothing, so its runs must be this many times as long.
 const BULK_SPLIT_TIMES: usize = 16;
 
 /// What chunks are for, from the first to go to the last.
@@ -125,9 +125,9 @@ impl Schedule {
             bulk_depth: 1,
             wants: Wants::default(),
             queues: [
-                Queue::new(tuning.split_chunks_min, UNKNOWN_BOOT_BYTES),
+                Queue::new(UNKNOWN_BOOT_BYTES),
                 // Until its walk says otherwise a job counts as short, which most are.
-                Queue::new(tuning.split_chunks_min * BULK_SPLIT_TIMES, 0),
+                Queue::new(0),
             ],
             memory_bytes: [0; 2],
             trips: HashMap::default(),
@@ -164,8 +164,10 @@ impl Schedule {
             && self.memory_bytes[at] < self.tuning.unstored_bytes_max * depth;
         let has_parcel = is_bulk && !self.parcels.is_empty();
         let link_bytes = self.credits.allowance(now, class, has_pieces || has_parcel)?;
+        let times = if is_bulk && !self.credits.rate.is_starved() { BULK_SPLIT_TIMES } else { 1 };
+        let split_chunks_min = self.tuning.split_chunks_min * times;
         let choice = (has_pieces && !(has_parcel && self.parcels_turn_bytes > 0))
-            .then(|| self.queues[at].choose(&self.wants, depth))
+            .then(|| self.queues[at].choose(&self.wants, depth, split_chunks_min))
             .flatten();
         let Some(choice) = choice else {
             let (trip, bytes) = self.parcels.pop_front_if(|_| is_bulk).ok_or(None)?;

@@ -63,19 +63,17 @@ pub struct Queue {
     jobs: HashMap<u64, Job>,
     /// For a job that has not said how long it is.
     new_job: Job,
-    split_chunks_min: usize,
     picks: u64,
     picked_scattered: bool,
 }
 
 impl Queue {
-    pub fn new(split_chunks_min: usize, unknown_job_bytes: u64) -> Queue {
+    pub fn new(unknown_job_bytes: u64) -> Queue {
         Queue {
             strands: Vec::new(),
             lanes: [Lane { pieces: 0, raw_bytes: 0, ratios: [3.0; 2] }; LANES],
             jobs: HashMap::default(),
             new_job: Job { remaining_bytes: unknown_job_bytes, last_pick: 0 },
-            split_chunks_min,
             picks: 0,
             picked_scattered: false,
         }
@@ -128,8 +126,13 @@ impl Queue {
         self.strands.iter().filter(is_staged).map(bytes).sum()
     }
 
-    /// The lanes' limits are multiplied by `depth`.
-    pub fn choose(&mut self, table: &Wants, depth: usize) -> Option<Choice> {
+    /// The lanes' limits are multiplied by `depth`. A shorter run than `split_chunks_min` stays whole.
+    pub fn choose(
+        &mut self,
+        table: &Wants,
+        depth: usize,
+        split_chunks_min: usize,
+    ) -> Option<Choice> {
         self.strands.retain_mut(|Strand { run, wants, .. }| {
             while wants.pop_front_if(|want| table.place_of(*run, want.id).is_none()).is_some() {}
             !wants.is_empty()
@@ -150,9 +153,7 @@ impl Queue {
             let (strain, lane) = match strand.lane.filter(|_| strand.is_looked_up) {
                 None => (0, spare.or(lightest).filter(|_| strand.is_looked_up)?),
                 Some(lane) if has_room(lane, LOAD_USUAL) => (0, lane),
-                Some(_) if spare.is_some() && strand.wants.len() >= self.split_chunks_min => {
-                    (1, spare?)
-                }
+                Some(_) if spare.is_some() && strand.wants.len() >= split_chunks_min => (1, spare?),
                 Some(lane) => {
                     let load = if lane == LEAD_LANE { LEAD_LOAD_MAX } else { LOAD_MAX };
                     has_room(lane, load).then_some((2 + self.lanes[lane].pieces, lane))?

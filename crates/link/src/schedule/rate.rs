@@ -243,6 +243,11 @@ impl Rate {
         }
     }
 
+    /// Whether the source has lately had nothing ready when the link had room.
+    pub fn is_starved(&self) -> bool {
+        self.samples.len() > PROBES_FILTERED && self.samples.iter().all(|sample| !sample.limited)
+    }
+
     pub fn queue_s(&self) -> f64 {
         self.queue
     }

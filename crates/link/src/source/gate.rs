@@ -11,8 +11,8 @@ use tokio::sync::{Notify, oneshot};
 use tokio::time::Instant;
 
 use super::turnstile::{Rank, Turnstile};
-use crate::Class;
 use crate::wire::{Flow, GateId, Stamp, Steer};
+use crate::{Class, wait_for};
 
 pub struct Gates {
     turnstiles: Mutex<HashMap<GateId, Turnstile<oneshot::Sender<()>>>>,
@@ -72,7 +72,7 @@ impl Gates {
                         Ok(turn) => _ = turn.send(()),
                         Err(None) => return !turnstile.is_idle(now),
                         Err(Some(at)) => {
-                            wait = wait.min(Duration::from_secs_f64(at - now));
+                            wait = wait.min(wait_for(at - now));
                             return true;
                         }
                     }
