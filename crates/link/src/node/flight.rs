@@ -166,6 +166,17 @@ impl Flight {
         }
     }
 
+    /// Leaves these to the guests that have taken them back. Unlike other idle claims theirs are on
+    /// chunks that the site lacks, so nobody must find them still held.
+    pub fn give_up(&mut self, ids: &HashSet<Fingerprint>) {
+        let before = self.later.len();
+        self.later.extend(self.wants.extract_if(.., |want| ids.contains(&want.id)));
+        if let Some(claims) = self.claims.as_mut().filter(|_| self.later.len() > before) {
+            claims.unconfirmed = self.wants.iter().map(|want| want.id).collect();
+            drop(claims.split_off_idle());
+        }
+    }
+
     /// The request's items. From here on they count as asked for, and other claims are let go.
     pub fn depart(&mut self) -> Vec<Item> {
         if let Some(claims) = &mut self.claims {
@@ -227,7 +238,7 @@ impl Flight {
                 (is_vouched_for, entry.open_to_store(want.id, basis.as_deref()), want)
             }))
         });
-        let (mut opened, early) = tokio::join!(opened, self.listing.early());
+        let (mut opened, early) = tokio::join!(opened, self.listing.stage.early());
         let came_early = |want: &Want| early.get(&want.id).and_then(Option::as_ref);
         let left_off = self.wants.extract_if(.., |want| came_early(want).is_some());
         opened.extend(left_off.map(|want| (true, None, want)));

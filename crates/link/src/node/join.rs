@@ -42,7 +42,10 @@ enum Stage {
     Unstoppable,
 }
 
-type Listed = (Arc<Mutex<Stage>>, watch::Receiver<Option<Arrived>>);
+#[derive(Clone)]
+pub struct SharedStage(Arc<Mutex<Stage>>);
+
+type Listed = (SharedStage, watch::Receiver<Option<Arrived>>);
 
 /// This node's trips, by number.
 #[derive(Clone, Default)]
@@ -52,7 +55,7 @@ pub struct Flights(Arc<Mutex<HashMap<u64, Listed>>>);
 pub struct Listing {
     flights: Flights,
     pub number: u64,
-    stage: Arc<Mutex<Stage>>,
+    pub stage: SharedStage,
     pub arrived: watch::Sender<Option<Arrived>>,
 }
 
@@ -63,7 +66,8 @@ impl Flights {
         } else {
             Stage::Boarding(HashSet::new())
         };
-        let (stage, (arrived, receiver)) = (Arc::new(Mutex::new(stage)), watch::channel(None));
+        let (stage, (arrived, receiver)) =
+            (SharedStage(Arc::new(Mutex::new(stage))), watch::channel(None));
         self.0.lock().insert(number, (stage.clone(), receiver));
         Listing { flights: self.clone(), number, stage, arrived }
     }
@@ -76,7 +80,7 @@ impl Flights {
             while arrived.changed().await.is_ok() {}
             return Some(Vec::new());
         }
-        let asked = match &mut *stage.lock() {
+        let asked = match &mut *stage.0.lock() {
             Stage::Boarding(given_up) => {
                 given_up.extend(&urgent);
                 return None;
@@ -111,10 +115,10 @@ impl Flights {
     }
 }
 
-impl Listing {
+impl SharedStage {
     /// `ask` is given the chunks that guests have taken back, and makes the request without them.
     pub fn depart(&self, ask: impl FnOnce(&HashSet<Fingerprint>) -> Option<Request>) {
-        let mut stage = self.stage.lock();
+        let mut stage = self.0.lock();
         if let Stage::Boarding(given_up) = &*stage
             && let Some(request) = ask(given_up)
         {
@@ -124,7 +128,7 @@ impl Listing {
 
     /// For when the piece is here. It may have a filler for any of these, even one that did not come.
     pub async fn early(&self) -> HashMap<Fingerprint, Option<Chunk>> {
-        let stage = std::mem::replace(&mut *self.stage.lock(), Stage::Unstoppable);
+        let stage = std::mem::replace(&mut *self.0.lock(), Stage::Unstoppable);
         let Stage::Asked(_, tries) = stage else { return HashMap::new() };
         HashMap::from_iter(join_all(tries.into_iter().map(async |(id, got)| (id, got.await))).await)
     }

@@ -90,8 +90,8 @@ impl Lane {
             timed(class, "compare", flight.node.kin.find(&site, disk, &mut flight.wants)).await;
         }
         let mut place = None;
-        flight.listing.depart(|given_up| {
-            flight.later.extend(flight.wants.extract_if(.., |want| given_up.contains(&want.id)));
+        flight.listing.stage.clone().depart(|given_up| {
+            flight.give_up(given_up);
             flight.wants.first()?;
             let turn = place.insert(self.place(remote, prompt, errand.disk)).turn;
             Some(Request {
