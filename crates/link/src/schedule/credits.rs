@@ -74,6 +74,7 @@ impl Credits {
         if now < probe_at {
             return Err(Some(probe_at.min(self.renew_at)).filter(|at| at.is_finite()));
         }
+        self.rate.lent_bytes = self.lent_bytes.iter().sum();
         self.rate.on_woken(now - probe_at);
         self.probe_at = now + PROBE_EVERY_S;
         Ok(Pace::Probe(self.rate.sending() as u64))

@@ -128,6 +128,8 @@ pub struct Rate {
     peak: f64,
     slack: f64,
     pub linger_s: f64,
+    /// What has been asked for and has not come.
+    pub lent_bytes: u64,
     samples: VecDeque<Sample>,
     queues: [f64; PROBES_REMEMBERED],
     remote_clock: Option<u16>,
@@ -166,6 +168,7 @@ impl Default for Rate {
             peak: 0.0,
             slack: SLACK_START_S,
             linger_s: 0.0,
+            lent_bytes: 0,
             samples: VecDeque::new(),
             queues: [0.0; PROBES_REMEMBERED],
             remote_clock: None,
@@ -201,8 +204,11 @@ impl Rate {
     }
 
     pub fn window_bytes(&self) -> u64 {
-        let seconds = self.round_trip + self.queue.min(self.round_trip) + self.slack;
-        (self.share * self.part * seconds + CHUNK_BYTES) as u64
+        (self.share * self.part * self.window_s() + CHUNK_BYTES) as u64
+    }
+
+    fn window_s(&self) -> f64 {
+        self.round_trip + self.queue.min(self.round_trip) + self.slack
     }
 
     /// Gates are not in step, so the queue that their pieces make grows as the root of their number.
@@ -396,14 +402,12 @@ impl Rate {
         }
 
         let (jammed_s, sent_bytes, carried_bytes) = self.jam;
-        self.jam = match (excess > 0.25, ever_limited) {
-            (true, true) => (
-                jammed_s + step_s,
-                sent_bytes + self.sending * step_s,
-                carried_bytes + carried * step_s,
-            ),
-            (true, false) => self.jam,
-            (false, _) => Default::default(),
+        let offered = self.sending.min(self.lent_bytes as f64 / self.part / self.window_s());
+        self.jam = match excess > 0.25 {
+            true => {
+                (jammed_s + step_s, sent_bytes + offered * step_s, carried_bytes + carried * step_s)
+            }
+            false => Default::default(),
         };
         if self.jam.0 > JAM_LOOPS * loop_s {
             self.judge_jam();

@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use arc_swap::{ArcSwap, ArcSwapOption};
 use quinn::crypto::rustls::{HandshakeData, QuicClientConfig, QuicServerConfig};
-use quinn::{RecvStream, SendStream, TransportConfig};
+use quinn::{MtuDiscoveryConfig, RecvStream, SendStream, TransportConfig};
 use rustls::pki_types::CertificateDer;
 use socket2::SockRef;
 use tokio::sync::oneshot;
@@ -33,6 +33,8 @@ const CALLS_MAX: u32 = 4096;
 /// The kernel grants at most `net.core.rmem_max`.
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
 const REDIAL_AFTER: Duration = Duration::from_secs(20);
+/// More frequent probes of the packet size would be most of what an idle link carries.
+const REDISCOVER_AFTER: Duration = Duration::from_secs(24 * 3600);
 
 /// The QUIC connection beside one TCP connection, while it is up.
 #[derive(Default)]
@@ -183,7 +185,8 @@ fn server_config(tls: &Tls) -> quinn::ServerConfig {
 }
 
 fn transport() -> Arc<TransportConfig> {
-    let mut config = TransportConfig::default();
+    let (mut config, mut discovery) = (TransportConfig::default(), MtuDiscoveryConfig::default());
+    discovery.interval(REDISCOVER_AFTER);
     config
         .congestion_controller_factory(Arc::new(window::Factory))
         .max_concurrent_bidi_streams(CALLS_MAX.into())
@@ -193,8 +196,7 @@ fn transport() -> Arc<TransportConfig> {
         .send_window(window::BYTES_MAX * 2)
         // The oldest reply leaves whole first, which is sooner on average than all side by side.
         .send_fairness(false)
-        // Its probes would be most of what an idle link carries.
-        .mtu_discovery_config(None)
+        .mtu_discovery_config(Some(discovery))
         .max_idle_timeout(Some(SILENCE_MAX.try_into().expect("a short time")))
         .keep_alive_interval(Some(KEEPALIVE_AFTER));
     Arc::new(config)
