@@ -19,7 +19,7 @@ use crate::maps::Against;
 use crate::metrics::{CALL_OVERHEAD_BYTES, timed};
 use crate::remote::{Path, Remote};
 use crate::wire::{Ask, Disk, InStream, Refusal, STREAM_IDLE_MAX, Turn};
-use crate::{Class, LinkError, site_for};
+use crate::{LinkError, site_for};
 
 #[derive(Default)]
 pub struct Lane(Mutex<Option<Stream>>);
@@ -112,11 +112,7 @@ impl Lane {
         let stream =
             Some(InStream { turn, leads, is_fast, budget_bytes, disk, held: held.collect() });
         let ask = Ask { class, gate: Some(remote.gate), items: flight.depart(), stream };
-        let asked = timed(
-            class,
-            "ask",
-            remote.carry(prompt, leads || class == Class::Boot, link_bytes, &ask),
-        );
+        let asked = timed(class, "ask", remote.carry(prompt, false, link_bytes, &ask));
         let (reply, traffic) =
             broken.run_until_cancelled(asked).await.ok_or(Refusal::StreamBroke)?;
         flight.count_bytes(traffic.received, traffic.sent);

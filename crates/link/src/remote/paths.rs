@@ -1,8 +1,8 @@
 //! The connections that pieces take to one link node of the other site.
 //!
-//! What a guest or a walk is waiting for takes the **prompt** one, which is QUIC and has no slow start.
-//! The rest takes the least loaded of some TCP connections, at a quarter of the processor time.
-//! Nothing waits for one of those to open.
+//! A piece of any class takes the least loaded of some TCP connections. So all stay warm, and a boot
+//! set does not begin with a slow start. Until one is open it takes the **prompt** one, which is QUIC
+//! and always is.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
@@ -66,15 +66,16 @@ impl Remote {
         }
     }
 
-    /// Makes a call that carries about `bytes`. Also returns the traffic to count for it.
+    /// Makes a call that carries about `bytes`. Also returns the traffic to count for it. An urgent
+    /// one takes the prompt connection.
     pub async fn carry<M: Method>(
         self: &Arc<Self>,
         prompt: &Arc<Path>,
-        is_awaited: bool,
+        is_urgent: bool,
         bytes: u64,
         request: &M,
     ) -> (Result<M::Reply, RpcError>, Traffic) {
-        let path = if is_awaited { None } else { self.lightest_path() };
+        let path = if is_urgent { None } else { self.lightest_path() };
         let path = path.as_ref().unwrap_or(prompt);
         let _load = Counted::new(&path.load_bytes, bytes);
         (self.call_over(&path.connection, request).await, path.count())
