@@ -264,8 +264,9 @@ impl Flight {
         }
         self.arrived = Arc::new(arrived);
         self.count();
-        self.listing.arrived.send_replace(Some(self.arrived.clone()));
+        // First, or a guest that waits for one of those would find it still claimed.
         self.hand_back(raw_bytes).await;
+        self.listing.arrived.send_replace(Some(self.arrived.clone()));
         Ok(())
     }
 

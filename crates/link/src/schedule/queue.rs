@@ -120,7 +120,7 @@ impl Queue {
         let is_staged =
             |strand: &&Strand| (strand.rank.job, strand.rank.tier) == (job, Tier::Profile);
         let bytes = |Strand { run, wants, is_looked_up, .. }: &Strand| {
-            let own = wants.iter().filter(|want| table.place_of(*run, want.id) == Some(0));
+            let own = wants.iter().filter(|want| table.first_queued(job, want.id) == Some(*run));
             is_looked_up.then(|| own.map(|want| want.bytes as u64).sum::<u64>())
         };
         self.strands.iter().filter(is_staged).map(bytes).sum()
@@ -134,7 +134,7 @@ impl Queue {
         split_chunks_min: usize,
     ) -> Option<Choice> {
         self.strands.retain_mut(|Strand { run, wants, .. }| {
-            while wants.pop_front_if(|want| table.place_of(*run, want.id).is_none()).is_some() {}
+            while wants.pop_front_if(|want| !table.is_queued(*run, want.id)).is_some() {}
             !wants.is_empty()
         });
         let has_room = |lane: usize, (pieces, bytes): (usize, usize)| {
@@ -178,7 +178,7 @@ impl Queue {
     ) -> (u64, Rank, usize, Vec<Want>) {
         if splits {
             let whole = &mut self.strands[index];
-            whole.wants.retain(|want| table.place_of(whole.run, want.id).is_some());
+            whole.wants.retain(|want| table.is_queued(whole.run, want.id));
             let wants = whole.wants.split_off(whole.wants.len() / 2);
             let half = Strand { wants, ..*whole };
             index += 1;
@@ -193,7 +193,7 @@ impl Queue {
         while let Some(want) = strand.wants.pop_front_if(|want| {
             wants.is_empty() || (wants.len() < PIECE_CHUNKS_MAX && left >= want.bytes as f64 / 2.0)
         }) {
-            if table.place_of(strand.run, want.id).is_some() {
+            if table.is_queued(strand.run, want.id) {
                 left -= want.bytes as f64;
                 wants.push(want);
             }

@@ -123,10 +123,19 @@ impl Wants {
         self.chunks.get(&id)?.trip
     }
 
-    /// If `run` waits for the chunk and no trip has it, how many runs came before it.
-    pub fn place_of(&self, run: u64, id: Fingerprint) -> Option<usize> {
-        let entry = self.chunks.get(&id).filter(|entry| entry.trip.is_none())?;
-        entry.runs.iter().position(|(other, _)| *other == run)
+    /// Whether `run` waits for the chunk, and no trip has it.
+    pub fn is_queued(&self, run: u64, id: Fingerprint) -> bool {
+        self.queued_runs(id).any(|other| other == run)
+    }
+
+    /// The first of a job's runs for which [`Self::is_queued`] holds.
+    pub fn first_queued(&self, job: u64, id: Fingerprint) -> Option<u64> {
+        self.queued_runs(id).find(|run| self.runs.get(run).is_some_and(|run| run.job == job))
+    }
+
+    fn queued_runs(&self, id: Fingerprint) -> impl Iterator<Item = u64> {
+        let entry = self.chunks.get(&id).filter(|entry| entry.trip.is_none());
+        entry.into_iter().flat_map(|entry| &entry.runs).map(|(run, _)| *run)
     }
 
     pub fn set_trip(&mut self, id: Fingerprint, trip: Option<u64>) {
