@@ -5,8 +5,8 @@
 # At each site a guest writes and reads throughout. Before and after, another flock goes round: it
 # is imported, written, moved, moved back, exported and compared, afterwards by both binaries'
 # command lines. After each node, its site collects, and a running flock is moved each way. That must
-# work, or else name the release as its cause while the flock runs on. Withdrawals and fences must pass
-# between the releases. Any other failure or wrong byte fails the check, which then keeps its folder.
+# work, or else name the release as its cause while the flock runs on. A hand-over and two fences must
+# pass between the releases. Any other failure or wrong byte fails the check, which then keeps its folder.
 set -euo pipefail
 old=$(realpath "$1")
 new=$(realpath "$2")
@@ -94,13 +94,14 @@ round() (
 other() { if [[ $1 == east ]]; then echo west; else echo east; fi; }
 job_is() { "$new" job show "$1" --json | jq -e "., ($2)"; }
 waits='.state == "stalled" and (.error | contains("release"))'
+is_run_by() { "$new" job ls "${1%%-*}" --json | jq -e ".jobs[] | select(.job == \"$2\") | .runner == \"$1\""; }
 flock_is() { "$new" show "$1" --json | jq -e "., .state == \"$2\""; }
 
 # SITE NAME: imports a flock of base.raw, and serves it.
 serve() {
   cp base.raw "$2.raw"
   describe "$2"
-  "$old" import "$2.toml" "$1"
+  "$old" import "$2.toml" "$1" --snapshot first
   "$old" launch "$1:$2" --disks-only
 }
 
@@ -157,9 +158,16 @@ round "$old" 0 east west >rounds.log 2>&1
   for site in east west; do
     serve $site from-$site
     serve $site fenced-$site
-    "$old" copy $site:fenced-$site "$(other $site)"
+    "$old" copy $site:fenced-$site@first "$(other $site)"
   done
   serve east waiting
+  # The link fails while a hand-over is on it, and is back once east has an upgraded link node.
+  serve east given
+  "$old" dev link set --dir lab --rtt 1s
+  given=$("$old" move east:given west --disks-only --when complete --detach --json | jq -r .job)
+  until flock_is east:given copy >/dev/null; do ((SECONDS < patience)); done
+  kill -9 "$(<lab/link/pid)"
+  flock_is west:given copy
 } >mixed.log 2>&1
 
 # Link nodes come first, then hosts.
@@ -174,6 +182,13 @@ for site in east west; do
     "$new" node maintenance $site "$node" off >/dev/null
     await is_healthy $site
     await "$new" snapshot "$site:guest-$site"
+    if [[ $node == east-1 ]]; then
+      await is_run_by east-1 "$given"
+      "$new" dev start --dir lab link
+      "$new" dev link set --dir lab --rtt 20ms
+      "$new" job wait "$given" --timeout ${patience}s
+      scribble west given
+    fi >>mixed.log 2>&1
     outcomes=
     for attempt in "try_to_collect $site" "try_move from-east" "try_move from-west"; do
       $attempt >>mixed.log 2>&1
@@ -187,7 +202,7 @@ for site in east west; do
     await job_is "$job" "$waits"
     scribble east waiting
     for from in east west; do
-      "$old" promote "$(other $from):fenced-$from" --force
+      "$new" promote "$(other $from):fenced-$from@first" --force
       await flock_is $from:fenced-$from copy
     done
   fi >>mixed.log 2>&1
