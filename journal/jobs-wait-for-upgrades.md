@@ -26,6 +26,12 @@ Its rehearsal had also stopped moving and collecting between releases, so it cou
 
 The last came from the rehearsal. With one of east's three link nodes upgraded, a move from west passed between two old nodes, was handed over, and only then stalled on a call between east's link nodes.
 
+That exposed one more fault. The new runner pinned the arriving roots, an old node answered the withdrawal and closed the hold, and the pins that it did not know were left to stop collection as a damaged map.
+A job now pins them only once its site is upgraded.
+
+`scripts/check-upgrade.sh` then passed from 0.5.0, once, with 4,683 guest writes. After each of the first eight nodes, a move each way waited with its cause and its disk writable, and was cancelled. After the last two, both moved.
+Collection named the release while one node of four was new, and otherwise ran. A hand-over that 0.5.0 had recorded was finished by a new link node with an old destination, and a promotion fenced the other release's site, both ways.
+
 ## Options that lost
 
 - **An upgraded host refuses an old link node's cut.** A move of 0.5.0 goes on without its first cut, so this would only have failed the last one, with the guests stopped.

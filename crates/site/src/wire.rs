@@ -114,7 +114,7 @@ pub(crate) struct Ask {
 
 rpc::method!(Ask, "site.ask.v1" -> (Version, Vec<Answer>));
 
-/// A batch with claims or releases in it, which release 0.1.0 does not know.
+/// A batch with claims or releases in it. One without takes no lock on the claims.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct AskClaiming(pub Ask);
 

@@ -14,7 +14,7 @@ use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
 use super::prepare::{prepare, prewarm};
-use super::{blur, hold, room};
+use super::{blur, hold, releases, room};
 use crate::handover::{Arrival, Ask};
 use crate::records::{Cargo, Entry, Flock, Incoming, Job, Key, Outcome, Placed, Progress, Reached};
 use crate::runner::Runner;
@@ -49,7 +49,7 @@ pub async fn step(runner: &Runner) -> Result<()> {
     let fetching = runner.persist(|| async {
         if !is_depended_on {
             // A link node of 0.5.0 may have let the offer in.
-            super::releases::require_upgraded(&runner.flocks)?;
+            releases::require_upgraded(&runner.flocks)?;
         }
         if cargo.snapshot.is_none() && job.task.reached < Reached::Staged {
             prepare(runner, job, transfer, cargo).await?;
@@ -65,8 +65,11 @@ pub async fn step(runner: &Runner) -> Result<()> {
         }
         Ok(())
     });
-    let giving_way = runner.persist(|| {
-        runner.update(|tx, job: Received| async move { hold::give_way(&tx, &job, cargo).await })
+    let giving_way = runner.persist(|| async {
+        // A link node of 0.5.0 could end the job, and would leave these pins to stop collection.
+        releases::until_upgraded(&runner.flocks).await;
+        let give_way = |tx, job: Received| async move { hold::give_way(&tx, &job, cargo).await };
+        runner.update(give_way).await
     });
     let (launched, fetched, gave_way) = tokio::join!(launching, fetching, giving_way);
     launched.and(fetched).and(gave_way)?;

@@ -14,6 +14,11 @@ pub fn require_upgraded(flocks: &Flocks) -> Result<()> {
     straggler(flocks).map_or(Ok(()), |who_runs| Err(behind(who_runs)))
 }
 
+pub async fn until_upgraded(flocks: &Flocks) {
+    let mut members = flocks.catalog().members();
+    while straggler(flocks).is_some() && members.changed().await.is_ok() {}
+}
+
 /// Such a node would also forget which VMs are stopped and which disks were added, whenever it
 /// rewrote a flock's record.
 pub fn require_changeable(flocks: &Flocks) -> Result<()> {
