@@ -96,7 +96,6 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Pacing by pairs](pacing-by-pairs.md) | Each pair of link nodes paces its own part of the link. It needs no second controller, was not shown to be faster, and slows a flock that never booted by a tenth |
 | [Pacing](link-pacing.md) | One rate for the site, applied at the source, beat a window at the destination. Superseded by [pacing by pairs](pacing-by-pairs.md) |
 | [Slow pairs](slow-pairs.md) | A window for each pair of link nodes under that one rate. Superseded by [pacing by pairs](pacing-by-pairs.md), and its advice against BBR by [transport](transport.md) |
-| [A link for real packets](packet-link.md) | Two namespaces and a relay show loss and a competing flow on one machine. It found that a pacer which reads only delay starves beside CUBIC |
 | [Queues that the pacer cannot see](hidden-queues.md) | Two fixes for fair-queueing routers were tried, and neither adopted. Superseded by [pacing by pairs](pacing-by-pairs.md) |
 | [The order of bulk](link-order.md) | The shortest job goes first, and one piece in eight goes to the job that has waited longest |
 | [Clones that follow their elder](follow-the-elder.md) | Starting on clones while the first is still crossing showed no gain on one machine. Adopted later, in the next entry |
