@@ -16,7 +16,7 @@ use super::auth::{Caller, Scope};
 use super::extract::{Bulk, Json, Path, Query, Reply, at_most, postcard_reply, reply};
 use super::signer::Signer;
 use super::spans::Intake;
-use crate::wire::{self, Commit, ImportBegun, NewBranch, Outcome, Spans};
+use crate::wire::{self, Commit, ImportBegun, NewBranch, Spans};
 use crate::{Code, Empty, Problem, Role};
 
 /// The level of the top page of the largest disk.
@@ -95,15 +95,7 @@ async fn spans(
         let intake =
             Intake { site: api.site.bulk(), floor, signer, limited: limited.clone(), parent };
         let spans = request.spans.clone();
-        async move {
-            let replies = intake.take(spans).await?;
-            let stored = replies.iter().filter_map(|reply| match reply.outcome {
-                Outcome::Stored(receipt) => Some((receipt.level, receipt.page)),
-                Outcome::Needs(_) => None,
-            });
-            let stored = stored.collect();
-            Ok::<_, Problem>((replies, stored))
-        }
+        async move { intake.take(spans).await }
     };
     postcard_reply(&tally.keep(take).await?)
 }

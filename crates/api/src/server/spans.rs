@@ -10,8 +10,7 @@
 use std::collections::{HashMap, HashSet};
 
 use format::{
-    BLOCK_BYTES, CHUNK_BYTES_MAX, Chunk, Fingerprint, Leaf, Name, Packed, Page, PageRef, Root,
-    SPAN_BYTES,
+    BLOCK_BYTES, Chunk, Fingerprint, Leaf, Name, Packed, Page, PageRef, Root, SPAN_BYTES,
 };
 use futures::future::try_join_all;
 use site::Site;
@@ -30,6 +29,15 @@ pub struct Intake {
     pub limited: Option<(Signer, Name)>,
     /// The disk's root in the snapshot being updated.
     pub parent: Option<Root>,
+}
+
+/// What the snapshot being updated has in one request's spans.
+#[derive(Default)]
+struct Parent {
+    /// By span, with the map's patches applied.
+    leaves: HashMap<u64, Leaf>,
+    /// The leaves as they are stored.
+    pages: Vec<PageRef>,
 }
 
 /// A span whose leaf and chunks have passed their checks.
@@ -68,10 +76,26 @@ fn unanswered(offers: &mut [Offer]) -> Vec<&mut Offer> {
 }
 
 impl Intake {
-    /// Each step asks the storage nodes once for all the spans.
-    pub async fn take(&self, spans: Vec<wire::Span>) -> Result<Vec<SpanReply>, Problem> {
-        let mut offers = try_join_all(spans.into_iter().map(|span| self.examine(span))).await?;
+    /// Also returns the pages to pin. The parent's own leaves are pinned with it, so a request that
+    /// stores nothing else does not wait for the catalog.
+    pub async fn take(
+        &self,
+        spans: Vec<wire::Span>,
+    ) -> Result<(Vec<SpanReply>, Vec<(u8, PageRef)>), Problem> {
+        let parent = self.read_parent(&spans).await?;
+        let offers =
+            try_join_all(spans.into_iter().map(|span| self.examine(span, &parent))).await?;
+        let replies = self.answer(offers).await?;
+        let stored = replies.iter().filter_map(|reply| match reply.outcome {
+            Outcome::Stored(receipt) => Some((receipt.level, receipt.page)),
+            Outcome::Needs(_) => None,
+        });
+        let unpinned = stored.filter(|(_, page)| !parent.pages.contains(page)).collect();
+        Ok((replies, unpinned))
+    }
 
+    /// Each step asks the storage nodes once for all the spans.
+    async fn answer(&self, mut offers: Vec<Offer>) -> Result<Vec<SpanReply>, Problem> {
         let mut first = unanswered(&mut offers);
         first.retain(|offer| offer.may_ask && offer.sent.is_empty());
         let ids: Vec<_> = first.iter().map(|offer| offer.id()).collect();
@@ -93,14 +117,14 @@ impl Intake {
         Ok(offers.into_iter().map(|offer| offer.reply.expect("the rest were stored")).collect())
     }
 
-    async fn examine(&self, span: wire::Span) -> Result<Offer, Problem> {
+    async fn examine(&self, span: wire::Span, parent: &Parent) -> Result<Offer, Problem> {
         let (signer, floor, is_update) = (self.signer, self.floor, self.parent.is_some());
         let mut offer = if span.chunks.is_empty() {
             check(span, &signer, floor, is_update)?
         } else {
             compute(move || check(span, &signer, floor, is_update)).await?
         };
-        offer.parent = self.parent_leaf(offer.number).await?;
+        offer.parent = parent.leaves.get(&offer.number).cloned();
         offer.may_ask = match self.witness(&offer) {
             Some(witness) if offer.parent.as_ref() != Some(&offer.leaf) => {
                 self.site.have(&[witness.id()], self.floor).await?[0]
@@ -174,12 +198,21 @@ impl Intake {
         Ok(Some(Outcome::Stored(self.signer.receipt(page, 0))))
     }
 
-    async fn parent_leaf(&self, number: u64) -> Result<Option<Leaf>, Problem> {
-        let Some(root) = self.parent.filter(|root| number < root.spans()) else { return Ok(None) };
-        let span = number * SPAN_BYTES..number * SPAN_BYTES + 1;
-        match tree::leaves(&self.site, root, &[span]).await {
-            Ok(mut leaves) => Ok(leaves.pop().map(|(_, leaf)| leaf)),
-            Err(ReadError::Missing(_) | ReadError::Malformed(_)) => Ok(None),
+    /// Empty if the parent has lost a page on the way, so that these spans are stored afresh.
+    async fn read_parent(&self, spans: &[wire::Span]) -> Result<Parent, Problem> {
+        let Some(root) = self.parent else { return Ok(Parent::default()) };
+        let numbers = spans.iter().map(|span| span.number).filter(|&number| number < root.spans());
+        let ranges = Vec::from_iter(numbers.map(|n| n * SPAN_BYTES..n * SPAN_BYTES + 1));
+        let site = &self.site;
+        match tokio::try_join!(
+            tree::leaves(site, root, &ranges),
+            tree::leaf_refs(site, root, &ranges)
+        ) {
+            Ok((leaves, pages)) => Ok(Parent {
+                leaves: leaves.into_iter().collect(),
+                pages: pages.into_iter().map(|(_, page)| page).collect(),
+            }),
+            Err(ReadError::Missing(_) | ReadError::Malformed(_)) => Ok(Parent::default()),
             Err(error) => Err(error.into()),
         }
     }
@@ -211,7 +244,7 @@ fn check(span: wire::Span, signer: &Signer, floor: u64, is_update: bool) -> Resu
     let Some(Page::Leaf(leaf)) = page else { return Err(bad("has a damaged leaf page")) };
     let listed: HashSet<_> = leaf.extents.iter().map(|extent| extent.chunk).collect();
     let (mut sent, mut opened) = (HashMap::new(), Chunks::new());
-    let (mut sent_bytes, mut scratch) = (0, Vec::new());
+    let mut sent_bytes = 0;
     for (id, packed) in &span.chunks {
         let damaged = || bad("has a damaged or stray chunk");
         if !listed.contains(id) || packed.bytes().len() > Packed::BYTES_MAX {
@@ -221,8 +254,7 @@ fn check(span: wire::Span, signer: &Signer, floor: u64, is_update: bool) -> Resu
             let chunk = packed.open(*id).map_err(|_| damaged())?;
             opened.entry(*id).or_insert(chunk).bytes().len()
         } else {
-            scratch.resize(CHUNK_BYTES_MAX, 0);
-            packed.open_into(*id, &mut scratch).map_err(|_| damaged())?
+            packed.verify(*id).map_err(|_| damaged())?
         };
         sent_bytes += length as u64;
         if sent_bytes > SPAN_BYTES {
