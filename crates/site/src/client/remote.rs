@@ -289,7 +289,9 @@ impl Remote {
         }
         if queue.cost > QUEUE_BYTES_MAX {
             let before = queue.jobs.len();
-            queue.jobs.retain(|job| !job.replies.is_closed());
+            // Nobody waits for a release either, but a claim would stay without it.
+            let is_put = |job: &Job| matches!(job.questions[0].1, Question::Put(..));
+            queue.jobs.retain(|job| !(is_put(job) && job.replies.is_closed()));
             queue.cost = queue.jobs.iter().map(|job| job.cost).sum();
             METRICS.shed.inc_by((before - queue.jobs.len()) as u64);
         }
@@ -445,3 +447,7 @@ fn verify(ask: Ask, answers: Vec<Answer>, checks: Vec<bool>) -> (Vec<Outcome>, V
     };
     (ask.questions.into_iter().zip(answers).zip(checks).map(outcome).collect(), bad)
 }
+
+#[cfg(test)]
+#[path = "remote_tests.rs"]
+mod tests;
