@@ -36,6 +36,7 @@ proptest! {
         let in_place = packed.open_into(chunk.id(), &mut out).map(|length| out[..length].to_vec());
         prop_assert!(packed.open_into(chunk.id(), &mut out[..8191]).is_err());
         prop_assert_eq!(in_place, packed.open(chunk.id()).map(|opened| opened.bytes().to_vec()));
+        prop_assert_eq!(packed.verify(chunk.id()), packed.open(chunk.id()).map(|_| 8192));
         if let Ok(opened) = packed.open(chunk.id()) {
             prop_assert_eq!(opened, chunk);
         }

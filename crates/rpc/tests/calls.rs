@@ -229,3 +229,34 @@ async fn an_authority_that_takes_anothers_name_is_told_from_it() {
         assert_eq!(client.call(&peer, &WhichConnection, LIMIT).await, Ok(is_west));
     }
 }
+
+#[derive(Serialize, Deserialize)]
+struct Relay(Vec<Part>);
+
+#[derive(Serialize, Deserialize)]
+struct Part(#[serde(deserialize_with = "rpc::in_place")] bytes::Bytes);
+
+impl Method for Relay {
+    const NAME: &str = "test.relay.v1";
+    type Reply = Vec<Part>;
+}
+
+#[tokio::test]
+async fn another_thread_can_reply_and_a_dropped_reply_fails_the_call() {
+    let site = Authority::generate(&name("east")).unwrap();
+    let (_server, router, peer) = serve(&site).await;
+    router.handle_with_reply(|_, Relay(parts), reply| async {
+        if !parts.is_empty() {
+            std::thread::spawn(|| reply.send(parts));
+        }
+    });
+    let client = endpoint(&site, "client");
+    // The last is more than the kernel takes at once.
+    let sent = [vec![], vec![1; 100], vec![2; 100], vec![3; 30 << 20]];
+    let relay = Relay(sent.clone().map(|bytes| Part(bytes.into())).into());
+    let parts = client.call(&peer, &relay, LIMIT).await.unwrap();
+    assert!(parts.iter().map(|part| &part.0).eq(&sent));
+    assert_eq!(parts[2].0.as_ptr(), parts[1].0.as_ptr().wrapping_add(101), "they were copied");
+    let failed = client.call(&peer, &Relay(Vec::new()), LIMIT).await;
+    assert_eq!(failed.err(), Some(RpcError::Lost(peer.name)));
+}

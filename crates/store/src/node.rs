@@ -283,5 +283,5 @@ impl Node {
 /// A larger index gathers more between checkpoints: it costs less merging for a longer restart.
 pub fn checkpoint_is_due(ledger: &Ledger) -> bool {
     let (entries, bytes) = ledger.unsaved;
-    entries >= (ledger.total.chunks / 32).clamp(1 << 15, 1 << 19) || bytes >= CHECKPOINT_BYTES
+    entries >= (ledger.total.chunks / 32).clamp(1 << 17, 1 << 19) || bytes >= CHECKPOINT_BYTES
 }

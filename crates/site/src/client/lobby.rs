@@ -11,7 +11,7 @@ use tokio::time::Instant;
 use super::remote::Job;
 
 /// At this cost a call's overhead is small beside its work.
-const WORTH_A_CALL: usize = 160 << 10;
+const WORTH_A_CALL: usize = 1 << 20;
 /// Long enough for questions that are asked together to leave together.
 pub(super) const WAIT_MIN: Duration = Duration::from_millis(2);
 /// A process makes this many calls at once, and so many a second, before any lingers.

@@ -17,8 +17,8 @@ use crate::wire::{ENTRIES_MAX, Work};
 const OWED_MAX: usize = 1 << 18;
 /// Offers are a call to each peer, however short. A site's nodes gather writes for a tick for every
 /// so many of them, up to a limit, unless that many writes have gathered sooner.
-const NODES_PER_TICK: usize = 16;
-const GATHER_TICKS_MAX: usize = 5;
+const NODES_PER_TICK: usize = 8;
+const GATHER_TICKS_MAX: usize = 20;
 const GATHER_WRITES_MAX: usize = 1 << 14;
 /// Lost copies that are tracked one by one. Past it the node compares everything.
 const LOST_MAX: usize = 1 << 16;

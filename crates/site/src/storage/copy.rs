@@ -205,7 +205,7 @@ impl Service {
         let copies = self.call(peer, &Fetch(ids.to_vec())).await??;
         let keep = move |service: &Self| {
             let (good, bad): (Vec<(Entry, Packed)>, _) =
-                copies.into_iter().partition(|(entry, packed)| packed.open(entry.id).is_ok());
+                copies.into_iter().partition(|(entry, packed)| packed.verify(entry.id).is_ok());
             let _shared = service.deleting.read();
             service.store.adopt(&good)?;
             METRICS
