@@ -1,14 +1,14 @@
 #!/bin/bash
 # Times the everyday commands on a synthetic flock, in seconds.
 #
-#   bench/commands.sh FLOCKSHIFT VMS DATA_PER_VM
+#   bench/commands.sh FLOCKSHIFT VMS DATA_PER_VM [SYNTH_OPTION...]
 set -euo pipefail
 flockshift=$(realpath "$1")
 work=$(mktemp -d)
 export FLOCKSHIFT_CONFIG=$work/config.toml
 trap '"$flockshift" dev down --dir "$work" > /dev/null; rm -rf "$work"' EXIT
 "$flockshift" dev up --dir "$work" > /dev/null
-"$flockshift" synth --seed $RANDOM --data "$3" import east flock0 --vms "$2" > /dev/null
+"$flockshift" synth --seed $RANDOM --data "$3" "${@:4}" import east flock0 --vms "$2" > /dev/null
 cd "$work"
 printf '[[vm]]\nname = "new"\ndisks = [{ name = "root", size = "50GiB" }]\n' > new.toml
 read -r vm disk < <("$flockshift" --json show east:flock0 | jq -r '.vms[0] | "\(.name) \(.disks[0].name)"')
