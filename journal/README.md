@@ -63,7 +63,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Bounded moves](bounded-moves.md) | `--max-pause` forecasts from the last two rounds. `--within` sends until just before its deadline, and missed its target of landing complete |
 | [What a job has left](bytes-left.md) | `bytes_remaining` falls with every chunk that becomes durable, the boot set's included |
 | [The largest flock](largest-flock.md) | A transaction may have 35 MiB and a flock 12,288 disks. A larger one is refused before it stops |
-| [Changing a flock in place](changing-a-flock.md) | Each change is one transaction on a stopped flock, and reads none of its data |
+| [Changing a flock in place](changing-a-flock.md) | Each change is one transaction, and a running VM's host catches up with it |
 | [Schedules](schedules.md) | A record that starts ordinary snapshots and copies, and follows its flock. The host alone thaws a frozen guest |
 
 ## Live moves
