@@ -2,15 +2,17 @@
 # Moves six real Debian guests under load with their memory, by Flockshift or by QEMU's own migration
 # with multifd, zstd and a block mirror, over the same emulated link.
 #
-#   bench/live-move.sh FLOCKSHIFT IMAGES flockshift|qemu [RATE]
+#   bench/live-move.sh FLOCKSHIFT IMAGES flockshift|qemu RATE...
 #
+# There is one move for each rate, back and forth, and each prints a line of JSON.
 # The pause is timed from outside: each guest prints a line every 20 ms, and it runs from the first
 # guest's last line at one site to the last guest's first line at the other.
 #
 #   HELD=0      west starts without the disks, and not with the ones that the guests booted from
 #   CACHE=1     each guest first reads its files
 #   HEAP_MB=N   each guest also has a heap of its own, which compresses about 3 to 1
-#   MOVES=N     Flockshift goes on moving them back and forth
+#   OPTIONS=... more options for Flockshift's move, such as --when complete
+#   READY=CMD   is given the work folder once the guests are up, for example to quieten the machine
 set -euo pipefail
 here=$(dirname "$(realpath "$0")")
 # shellcheck source=bench/guests.sh
@@ -45,40 +47,47 @@ transactions() {
         awk '{ n += $1 } END { print n + 0 }'
 }
 
-by_flockshift() {
+flockshift_boot() {
     { echo 'name = "shop"' && for vm in "${vms[@]}"; do describe_vm "$vm"; done; } |
         sed s/2GiB/1GiB/ > "$work/flock.toml"
     fs import "$work/flock.toml" east > /dev/null
     ((held == 0)) || fs copy east:shop west > /dev/null
-    local from=east to=west consoles before began moved took ended rate
     mapfile -t consoles < <(fs launch east:shop | jq -r '.vms[].console')
-    settle "${consoles[@]}"
-    dev link set --link "$1" > /dev/null
-    for _ in $(seq "${MOVES:-1}"); do
-        before=$(link_bytes) rate=$(transactions tail "${consoles[@]}") began=$EPOCHREALTIME
-        moved=$("$here/peers/outage.py" "$work/outage" "$work/cluster/$from-*/**/consoles" \
-            "$work/cluster/$to-*/**/consoles" "$flockshift" --json move "$from:shop" "$to" --live)
-        ended=$(fs job wait "$(jq -r .job <<< "$moved")") took=$(since "$began")
-        mapfile -t consoles < <(jq -r '.vms[].console' <<< "$moved")
-        SETTLE_S=12 settle "${consoles[@]}"
-        ! grep -aE 'FLOCK-READY|aborted|panic' "${consoles[@]}" || fail "a guest did not go on"
-        jq -c --argjson outside "$(cat "$work/outage")" --argjson took "$took" \
-            --argjson link $(($(link_bytes) - before)) \
-            --argjson pgbench "[$rate, $(transactions head "${consoles[@]}")]" \
-            '$outside + {$pgbench, pause_ms, memory_bytes, complete_s: $took, link_bytes: $link}' <<< "$ended"
-        read -r from to <<< "$to $from"
-    done
 }
 
-by_qemu() {
-    local consoles=("${vms[@]/#/$work/east/}")
-    mkdir "$work/east" "$work/west"
-    FLOCKSHIFT=$flockshift "$here/peers/qemu-live.py" boot "$work" "$images" "$held" "${vms[@]}"
-    settle "${consoles[@]/%/.log}"
-    dev link set --link "$1" > /dev/null
-    FLOCKSHIFT=$flockshift "$here/peers/outage.py" "$work/outage" "$work/east" "$work/west" \
-        "$here/peers/qemu-live.py" move "$work" "$images" "$held" "${vms[@]}" > "$work/moved"
-    jq -cs --argjson link "$(link_bytes)" 'add + {link_bytes: $link}' "$work/outage" "$work/moved"
+flockshift_move() {
+    local began=$EPOCHREALTIME moved
+    # shellcheck disable=SC2086
+    moved=$("$here/peers/outage.py" "$work/outage" "$work/cluster/$from-*/**/consoles" \
+        "$work/cluster/$to-*/**/consoles" "$flockshift" --json move "$from:shop" "$to" --live ${OPTIONS:-})
+    fs job wait "$(jq -r .job <<< "$moved")" |
+        jq --argjson began "$began" '{pause_ms, memory_bytes, complete_s: (now - $began)}' > "$work/moved"
+    mapfile -t consoles < <(jq -r '.vms[].console' <<< "$moved")
 }
 
-"by_$tool" "${4:-1gbit}"
+qemu() { FLOCKSHIFT=$flockshift "${@:2}" "$here/peers/qemu-live.py" "$1" "$work" "$images" "$from" "$to" "${vms[@]}"; }
+qemu_consoles() { consoles=("${vms[@]/#/$work/$1/}") && consoles=("${consoles[@]/%/.log}"); }
+qemu_boot() { mkdir "$work/east" "$work/west" && qemu boot && qemu_consoles east; }
+
+qemu_move() {
+    qemu prepare
+    qemu move "$here/peers/outage.py" "$work/outage" "$work/$from" "$work/$to" > "$work/moved"
+    qemu settle
+    qemu_consoles "$to"
+}
+
+from=east to=west
+"${tool}_boot"
+settle "${consoles[@]}"
+${READY:-true} "$work"
+for rate in "${@:4}"; do
+    dev link set --link "$rate" > /dev/null
+    before=$(link_bytes) done_before=$(transactions tail "${consoles[@]}")
+    "${tool}_move"
+    SETTLE_S=12 settle "${consoles[@]}"
+    ! grep -aE 'FLOCK-READY|aborted|panic' "${consoles[@]}" || fail "a guest did not go on"
+    jq -cs --arg rate "$rate" --argjson link $(($(link_bytes) - before)) \
+        --argjson pgbench "[$done_before, $(transactions head "${consoles[@]}")]" \
+        '{$rate} + add + {$pgbench, link_bytes: $link}' "$work/outage" "$work/moved"
+    read -r from to <<< "$to $from"
+done

@@ -1,9 +1,12 @@
 #!/usr/bin/env python3
-"""qemu-live.py boot|move WORK IMAGES HELD VM...
+"""qemu-live.py boot|prepare|move|settle WORK IMAGES FROM TO VM...
 
-QEMU's own live migration, as libvirt drives it: a block mirror until it is in step, and then memory by
-multifd with zstd. All guests move at once, and each switches when it is ready. With HELD=1 both sites
-have the image that a guest booted from, and only its overlay is mirrored."""
+QEMU's own live migration in libvirt's order: a block mirror until it is in step, and then memory by
+multifd with zstd. All guests move at once, and each switches when it is ready.
+
+Only `move` is timed. `prepare` makes the destination's files and ports. `settle` ends the source's
+QEMUs and starts a new overlay, so that the next move mirrors only what is written from then on.
+With HELD=0 the destination has no disks, and the whole of each is mirrored."""
 
 import json
 import os
@@ -12,19 +15,36 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
-action, work, images, held, *vms = sys.argv[1:]
+action, work, images, source, destination, *vms = sys.argv[1:]
+held = os.environ.get("HELD", "1") == "1"
+# The best of those in journal/live-speed.md. One connection carries 4 MiB a round trip.
+CHANNELS = int(os.environ.get("CHANNELS", 4))
+GRANULARITY = int(os.environ.get("GRANULARITY", 256 << 10))
 
 
-def start(site, vm, *more):
-    at, image = f"{work}/{site}/{vm}", f"{images}/{vm}.n1.raw"
-    backed = site == "east" or held == "1"
-    content = ["-b", image, "-F", "raw", f"{at}.qcow2"] if backed else [f"{at}.qcow2", "4G"]
-    subprocess.run(["qemu-img", "create", "-qf", "qcow2", *content], check=True)
+def note(vm, **changes):
+    """What one action leaves for the next."""
+    path = Path(f"{work}/{vm}.json")
+    noted = (json.loads(path.read_text()) if path.exists() else {}) | changes
+    path.write_text(json.dumps(noted))
+    return noted
+
+
+def create(vm, backing):
+    path = f"{work}/{vm}.{time.time_ns()}.qcow2"
+    content = ["-b", backing, "-F", backing.rsplit(".")[-1], "-u"] if backing else []
+    subprocess.run(["qemu-img", "create", "-qf", "qcow2", *content, path, "4G"], check=True)
+    return path
+
+
+def start(site, vm, disk, *more):
+    at = f"{work}/{site}/{vm}"
     options = f"""-machine q35,sata=off -accel tcg -cpu Westmere -m 1048584k -nodefaults -display none
         -daemonize -pidfile {at}.pid -qmp unix:{at}.qmp,server=on,wait=off -serial file:{at}.log
         -kernel {images}/vmlinuz -initrd {images}/initrd.img
-        -drive id=root,file={at}.qcow2,if=virtio -drive file={work}/job.raw,format=raw,if=virtio,readonly=on"""
+        -drive id=root,file={disk},if=virtio -drive file={work}/job.raw,format=raw,if=virtio,readonly=on"""
     append = ["-append", "root=/dev/vda rw console=ttyS0 quiet flock=job"]
     subprocess.run(["qemu-system-x86_64", *options.split(), *append, *more], check=True)
 
@@ -47,54 +67,70 @@ def monitor(site, vm):
 
 
 def until(is_done):
-    deadline = time.time() + 150
+    deadline = time.time() + 600
     while not is_done():
         assert time.time() < deadline, "QEMU does not converge"
         time.sleep(0.005)
 
 
-def free_port():
+def front():
+    """A free port at the destination, and the address at which the source reaches it."""
     with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
-
-
-def front(port):
-    """The address at which east reaches this port across the link."""
-    command = ["--json", "dev", "link", "front", f"127.0.0.1:{port}", "--at", "west"]
+        port = server.getsockname()[1]
+    command = ["--json", "dev", "link", "front", f"127.0.0.1:{port}", "--at", destination]
     command += ["--dir", f"{work}/cluster"]
-    return json.loads(subprocess.check_output([os.environ["FLOCKSHIFT"], *command]))["address"]
+    return port, json.loads(subprocess.check_output([os.environ["FLOCKSHIFT"], *command]))["address"]
+
+
+def boot(vm):
+    image = f"{images}/{vm}.n1.raw"
+    note(vm, backing=image)
+    start(source, vm, create(vm, image))
+
+
+def prepare(vm):
+    note(vm, disk=create(vm, held and note(vm)["backing"]), fronts=[front(), front()])
 
 
 def move(vm):
-    start("west", vm, "-S", "-incoming", "defer")
-    east, west = monitor("east", vm), monitor("west", vm)
-    for side in east, west:
-        side("migrate-set-capabilities", capabilities=[{"capability": "multifd", "state": True}])
-        side("migrate-set-parameters", multifd_compression="zstd", max_bandwidth=10**10, downtime_limit=1000)
-    disk, memory = free_port(), free_port()
-    west("nbd-server-start", addr={"type": "inet", "data": {"host": "127.0.0.1", "port": str(disk)}})
-    west("nbd-server-add", device="root", writable=True)
-    west("migrate-incoming", uri=f"tcp:127.0.0.1:{memory}")
-    target, sync = f"nbd://{front(disk)}/root", "top" if held == "1" else "full"
-    # With a mirror in the background, the PostgreSQL guests did not move in four minutes.
-    how = {"format": "raw", "mode": "existing", "sync": sync, "copy_mode": "write-blocking"}
-    east("drive-mirror", device="root", target=target, **how)
-    until(lambda: east("query-block-jobs")[0]["ready"])
-    east("migrate-set-capabilities", capabilities=[{"capability": "pause-before-switchover", "state": True}])
-    east("migrate", uri=f"tcp:{front(memory)}")
-    until(lambda: east("query-migrate")["status"] == "pre-switchover")
-    east("block-job-cancel", device="root")
-    until(lambda: not east("query-block-jobs"))
-    east("migrate-continue", state="pre-switchover")
-    until(lambda: west("query-status")["status"] != "inmigrate")
-    west("cont")
-    west("nbd-server-stop")
-    return east("query-migrate")["ram"]["transferred"]
+    noted, began = note(vm), time.time()
+    (disk_port, disk_front), (memory_port, memory_front) = noted["fronts"]
+    start(destination, vm, noted["disk"], "-S", "-incoming", "defer")
+    old, new = monitor(source, vm), monitor(destination, vm)
+    for side in old, new:
+        on = [{"capability": name, "state": True} for name in ("multifd", "pause-before-switchover")]
+        side("migrate-set-capabilities", capabilities=on)
+        limits = {"max_bandwidth": 10**10, "downtime_limit": 500}
+        side("migrate-set-parameters", multifd_channels=CHANNELS, multifd_compression="zstd", **limits)
+    new("nbd-server-start", addr={"type": "inet", "data": {"host": "127.0.0.1", "port": str(disk_port)}})
+    new("nbd-server-add", device="root", writable=True)
+    new("migrate-incoming", uri=f"tcp:127.0.0.1:{memory_port}")
+    # A mirror in the background never catches up with PostgreSQL at 80 ms.
+    how = {"sync": "top" if held else "full", "copy_mode": "write-blocking"}
+    how |= {"format": "raw", "mode": "existing", "granularity": GRANULARITY, "buf_size": 256 << 20}
+    old("drive-mirror", device="root", target=f"nbd://{disk_front}/root", **how)
+    until(lambda: old("query-block-jobs")[0]["ready"])
+    mirrored = time.time()
+    old("migrate", uri=f"tcp:{memory_front}")
+    until(lambda: old("query-migrate")["status"] == "pre-switchover")
+    old("block-job-cancel", device="root")
+    until(lambda: not old("query-block-jobs"))
+    old("migrate-continue", state="pre-switchover")
+    until(lambda: new("query-status")["status"] != "inmigrate")
+    new("cont")
+    steps = {"mirror_s": round(mirrored - began, 2), "memory_s": round(time.time() - mirrored, 2)}
+    return steps | {"memory_bytes": old("query-migrate")["ram"]["transferred"]}
 
 
-if action == "boot":
-    for vm in vms:
-        start("east", vm)
-else:
-    with ThreadPoolExecutor(len(vms)) as pool:
-        print(json.dumps({"qemu_ram_transferred": sum(pool.map(move, vms))}))
+def settle(vm):
+    os.kill(int(Path(f"{work}/{source}/{vm}.pid").read_text()), 9)
+    new, disk = monitor(destination, vm), note(vm)["disk"]
+    new("nbd-server-stop")
+    new("blockdev-snapshot-sync", device="root", snapshot_file=create(vm, disk), mode="existing")
+    note(vm, backing=disk)
+
+
+with ThreadPoolExecutor(len(vms)) as pool:
+    results = list(pool.map(globals()[action], vms))
+if action == "move":
+    print(json.dumps({name: [each[name] for each in results] for name in results[0]}))

@@ -20,6 +20,7 @@ pub use control::{Control, Request, serve};
 use pipe::Pipe;
 use serde::{Deserialize, Serialize};
 use tokio::net::{TcpListener, TcpStream};
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 #[derive(Debug, Clone, Copy, PartialEq, Eq, Serialize, Deserialize, clap::ValueEnum)]
 #[serde(rename_all = "lowercase")]
@@ -120,8 +121,12 @@ impl Emulator {
         tokio::spawn(self.clone().relay_datagrams(datagrams::bind(bound)?, route.clone()));
         let this = self.clone();
         tokio::spawn(async move {
+            let mut last = CancellationToken::new();
+            last.cancel();
             while let Ok((near, _)) = listener.accept().await {
-                tokio::spawn(this.clone().relay(near, route.clone()));
+                let before = std::mem::take(&mut last);
+                let opened = last.clone().drop_guard();
+                tokio::spawn(this.clone().relay(near, route.clone(), before, opened));
             }
         });
         Ok(bound)
@@ -131,10 +136,19 @@ impl Emulator {
         &self.pipes[to as usize]
     }
 
-    async fn relay(self, mut near: TcpStream, route: Route) -> io::Result<()> {
+    /// Connections open in the order that they were made, which QEMU's multifd relies on.
+    async fn relay(
+        self,
+        mut near: TcpStream,
+        route: Route,
+        before: CancellationToken,
+        opened: DropGuard,
+    ) -> io::Result<()> {
         let (out, back) = (self.pipe(route.to), self.pipe(route.to.other()));
         out.signal().await;
+        before.cancelled().await;
         let far = TcpStream::connect(route.target).await;
+        drop(opened);
         back.signal().await;
         let mut far = far?;
         near.set_nodelay(true)?;
