@@ -113,13 +113,14 @@ def move(vm):
     mirrored = time.time()
     old("migrate", uri=f"tcp:{memory_front}")
     until(lambda: old("query-migrate")["status"] == "pre-switchover")
+    mirrored_bytes = old("query-block-jobs")[0]["len"]
     old("block-job-cancel", device="root")
     until(lambda: not old("query-block-jobs"))
     old("migrate-continue", state="pre-switchover")
     until(lambda: new("query-status")["status"] != "inmigrate")
     new("cont")
     steps = {"mirror_s": round(mirrored - began, 2), "memory_s": round(time.time() - mirrored, 2)}
-    return steps | {"memory_bytes": old("query-migrate")["ram"]["transferred"]}
+    return steps | {"mirrored_bytes": mirrored_bytes}
 
 
 def settle(vm):

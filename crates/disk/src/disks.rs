@@ -1,8 +1,10 @@
 //! What all of a host's disks share.
 
+use std::collections::HashMap;
 use std::ops::Range;
 use std::sync::Arc;
 
+use bytes::Bytes;
 use catalog::{CatalogError, Txn};
 use format::{Fingerprint, Name, Root};
 use futures::FutureExt;
@@ -116,6 +118,29 @@ impl Disks {
     /// `cache_bytes` bounds the one cache that this host's disks share.
     pub fn new(site: Site, link: Link, me: Name, cache_bytes: u64) -> Self {
         Self { me, shared: Shared::new(site, link, cache_bytes) }
+    }
+
+    /// Reads a version of a disk that nobody has attached, through the cache. What the site lacks
+    /// crosses like a boot set. Returns the runs that are not zeros, by offset.
+    pub async fn read_root(
+        &self,
+        transfer: Option<&Transfer>,
+        root: Root,
+        ranges: &[Range<u64>],
+    ) -> Result<Vec<(u64, Bytes)>, ReadError> {
+        let arriving = transfer.map(|transfer| Arriving { transfer: transfer.clone(), root });
+        let reader = self.shared.reader(arriving.as_ref(), Need::Ahead);
+        let extents = tree::extents(&reader, root, ranges).await?;
+        let mut ids = Vec::from_iter(extents.iter().map(|extent| extent.chunk));
+        ids.sort_unstable();
+        ids.dedup();
+        let chunks: HashMap<_, _> = ids.iter().zip(reader.chunks(&ids).await?).collect();
+        let run = |extent: &tree::Mapped| {
+            let (chunk, at) = (&chunks[&extent.chunk], extent.chunk_offset);
+            let bytes = chunk.get(at..at + extent.length);
+            Ok((extent.offset, chunk.slice_ref(bytes.ok_or(ReadError::Malformed(extent.chunk))?)))
+        };
+        extents.iter().map(run).collect()
     }
 
     /// Becomes the disk's one writer, with every write that the last one acknowledged.

@@ -32,7 +32,7 @@ pub struct Berth {
 pub struct Landing {
     pub hardware: Hardware,
     pub network: bool,
-    /// A recent state of each disk, which the job keeps. Pages are looked for there.
+    /// A recent state of each disk, which the job keeps, and then the boot files. Pages are looked for there.
     pub roots: Vec<Root>,
     /// `None` within a site.
     pub arriving: Option<Transfer>,

@@ -3,7 +3,7 @@
 use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
-use crate::{Layout, Malformed, PAGE_BYTES, Place, key};
+use crate::{Layout, Malformed, PAGE_BYTES, Place, Served, key, likeness};
 
 const ZSTD_LEVEL: i32 = 3;
 /// Far over what a [`crate::Packer`] makes, to leave room for the devices.
@@ -15,6 +15,8 @@ pub struct Batch {
     pub(crate) layout: Option<Layout>,
     /// Each page's number, as its distance from the one before, since that compresses.
     pub(crate) entries: Vec<(i64, Content)>,
+    /// Whether it must be loaded after every earlier batch. Otherwise none of those has its pages.
+    pub(crate) follows: bool,
     /// In a stream's last batch.
     pub(crate) devices: Option<Bytes>,
 }
@@ -25,7 +27,8 @@ pub(crate) enum Content {
     Whole(Bytes),
     /// Against the page as last sent.
     Delta(Bytes),
-    Elsewhere(Reference),
+    /// With what to add to the page that is there, if they are only alike.
+    Elsewhere(Reference, Option<Bytes>),
 }
 
 /// Where the destination may find a page.
@@ -42,10 +45,14 @@ impl Reference {
         Self::Disk { place, check: (key as u16).to_le_bytes() }
     }
 
-    fn fits(&self, page: &[u8]) -> bool {
+    fn admits(&self, page: &[u8], served: &Served) -> bool {
         match *self {
             _ if page.len() != PAGE_BYTES => false,
-            Self::Disk { place, .. } => Self::on_disk(place, key(page)) == *self,
+            Self::Disk { place, .. } => {
+                let key = key(page);
+                served.insert(key, place);
+                Self::on_disk(place, key) == *self
+            }
             Self::Sibling { .. } => true,
         }
     }
@@ -82,32 +89,47 @@ impl Batch {
 
     pub fn references(&self) -> impl Iterator<Item = Reference> {
         self.entries.iter().filter_map(|(_, content)| match content {
-            Content::Elsewhere(reference) => Some(*reference),
+            Content::Elsewhere(reference, _) => Some(*reference),
             _ => None,
         })
     }
 
     /// Puts in the pages that were `found`, one for each of [`Self::references`]. The loader passes
-    /// over the others. Any of them may be wrong until the source has [checked](crate::Packer::make_up)
-    /// the receipt.
-    pub fn resolve(&mut self, found: Vec<Option<Bytes>>) -> Receipt {
+    /// over the others. Any of them may be wrong until the source has [checked](crate::Referred::check)
+    /// the receipt. Those from a disk are noted in `served`.
+    pub fn resolve(&mut self, found: Vec<Option<Bytes>>, served: &Served) -> Receipt {
         let mut receipt = Receipt::default();
-        let (mut proof, mut found) = (blake3::Hasher::new(), found.into_iter());
+        let (mut proved, mut found) = (Vec::new(), found.into_iter());
         let contents = self.entries.iter_mut().map(|(_, content)| content);
         for (position, content) in
-            (0..).zip(contents.filter(|c| matches!(c, Content::Elsewhere(_))))
+            (0..).zip(contents.filter(|c| matches!(c, Content::Elsewhere(..))))
         {
-            let Content::Elsewhere(reference) = *content else { continue };
-            match found.next().flatten().filter(|page| reference.fits(page)) {
+            let Content::Elsewhere(reference, difference) = content else { continue };
+            match found.next().flatten().filter(|page| reference.admits(page, served)) {
                 Some(page) => {
-                    proof.update(&page);
+                    let page =
+                        difference.as_ref().map_or(page.clone(), |by| likeness::add(&page, by));
+                    proved.push(page.clone());
                     *content = Content::Whole(page);
                 }
                 None => receipt.lacking.push(position),
             }
         }
-        Receipt { proof: proof.finalize().into(), ..receipt }
+        Receipt { proof: proof(proved.iter()), ..receipt }
     }
+}
+
+/// Hashes many pages at a time, since BLAKE3 is three times as fast on 16 KiB as on 4.
+pub(crate) fn proof<'a>(pages: impl Iterator<Item = &'a Bytes>) -> [u8; 32] {
+    let (mut hasher, mut run) = (blake3::Hasher::new(), Vec::with_capacity(16 * PAGE_BYTES));
+    for page in pages {
+        run.extend_from_slice(page);
+        if run.len() == 16 * PAGE_BYTES {
+            hasher.update(&run);
+            run.clear();
+        }
+    }
+    hasher.update(&run).finalize().into()
 }
 
 /// The destination's answer to a batch.

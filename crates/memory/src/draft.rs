@@ -2,8 +2,9 @@
 
 use bytes::Bytes;
 
-use crate::batch::Content;
-use crate::{Batch, Reference};
+use crate::batch::{Content, proof};
+use crate::likeness::{self, Marks};
+use crate::{Batch, Likeness, Receipt, Reference};
 
 #[derive(Default)]
 pub struct Draft {
@@ -16,11 +17,26 @@ pub(crate) struct First {
     pub entry: usize,
     pub number: u64,
     pub key: u64,
+    pub marks: Marks,
     pub page: Bytes,
 }
 
 /// The pages behind one batch's references, kept until its receipt.
-pub struct Referred(pub(crate) Vec<First>);
+pub struct Referred(Vec<First>);
+
+/// The pages that a batch referred to in vain.
+pub struct Lacking(pub(crate) Vec<First>);
+
+impl Referred {
+    /// What the destination lacks or has wrong, by the batch's receipt.
+    pub fn check(self, receipt: &Receipt) -> Lacking {
+        let is_lacking = |position: &u32| receipt.lacking.binary_search(position).is_ok();
+        let found = (0..).zip(&self.0).filter(|(position, _)| !is_lacking(position));
+        let is_proved = proof(found.map(|(_, first)| &first.page)) == receipt.proof;
+        let again = (0..).zip(self.0).filter(|(position, _)| !is_proved || is_lacking(position));
+        Lacking(again.map(|(_, first)| first).collect())
+    }
+}
 
 impl Draft {
     /// Whether its receipt can ask for pages again.
@@ -28,22 +44,41 @@ impl Draft {
         !self.firsts.is_empty()
     }
 
-    /// The keys of the new pages that are on no disk.
-    pub fn keys(&self) -> Vec<u64> {
-        let is_whole =
-            |first: &&First| matches!(self.batch.entries[first.entry].1, Content::Whole(_));
-        self.firsts.iter().filter(is_whole).map(|first| first.key).collect()
+    /// Refers to the like pages that this host has sent. Returns the keys of the new pages that are left.
+    pub fn liken(&mut self, sent: &Likeness) -> Vec<u64> {
+        let mut keys = Vec::new();
+        for first in &mut self.firsts {
+            let content = &mut self.batch.entries[first.entry].1;
+            if matches!(content, Content::Whole(_)) {
+                first.marks = likeness::marks(&first.page);
+                match sent.find(first.marks, &first.page) {
+                    Some((like, difference)) => *content = Content::Elsewhere(like, difference),
+                    None => keys.push(first.key),
+                }
+            }
+        }
+        keys
     }
 
-    /// `holders` has, for each of [`Self::keys`], the host that such a page has been sent to already.
-    pub fn finish(mut self, holders: Vec<Option<u16>>) -> (Batch, Referred) {
+    /// The batch goes to host number `to`. `holders` has, for each key from [`Self::liken`], the host
+    /// that such a page has been sent to already.
+    pub fn finish(
+        mut self,
+        to: u16,
+        holders: Vec<Option<u16>>,
+        sent: &Likeness,
+    ) -> (Batch, Referred) {
         let mut holders = holders.into_iter();
         self.firsts.retain(|first| {
             let content = &mut self.batch.entries[first.entry].1;
             if matches!(content, Content::Whole(_)) {
-                let Some(holder) = holders.next().flatten() else { return false };
-                let key = first.key.to_le_bytes();
-                *content = Content::Elsewhere(Reference::Sibling { holder, key });
+                let (holder, key) = (holders.next().flatten(), first.key.to_le_bytes());
+                let reference = Reference::Sibling { holder: holder.unwrap_or(to), key };
+                sent.insert(first.marks, &first.page, reference);
+                if holder.is_none() {
+                    return false;
+                }
+                *content = Content::Elsewhere(reference, None);
             }
             true
         });

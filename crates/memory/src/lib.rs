@@ -2,11 +2,12 @@
 //!
 //! The source reads QEMU's migration stream with a [`Parser`], and a [`Packer`] turns its pages into
 //! [`Batch`]es that leave out what the destination can find for itself. There a [`Loader`] writes the
-//! batches, in order, as a stream for another QEMU.
+//! batches as a stream for another QEMU.
 
 mod batch;
 mod delta;
 mod draft;
+mod likeness;
 mod loader;
 mod packer;
 mod parser;
@@ -16,7 +17,8 @@ mod stream;
 mod tests;
 
 pub use batch::{Batch, Receipt, Reference};
-pub use draft::{Draft, Referred};
+pub use draft::{Draft, Lacking, Referred};
+pub use likeness::Likeness;
 pub use loader::Loader;
 pub use packer::{Packer, Tally};
 pub use parser::{Parser, Record};

@@ -1,5 +1,7 @@
 //! Writes batches as the stream that a QEMU with `-incoming` expects.
 
+use std::collections::BTreeMap;
+
 use bytes::BufMut;
 
 use crate::batch::Content;
@@ -8,14 +10,36 @@ use crate::{Batch, Layout, Malformed, PAGE_BYTES};
 
 const XBZRLE: u8 = 1;
 
+/// Batches come in any order. One that waits for a disk holds up only those that change its pages.
 #[derive(Default)]
 pub struct Loader {
     layout: Layout,
+    /// All before this have been written.
+    next: u64,
+    /// The later ones that have come, and `None` for those that have been written.
+    early: BTreeMap<u64, Option<Batch>>,
 }
 
 impl Loader {
-    /// The next part of the stream. Batches must come in the order in which they were made.
-    pub fn write(&mut self, batch: Batch) -> Result<Vec<u8>, Malformed> {
+    /// Once for each batch, numbered from 0 in the order in which they were made.
+    pub fn add(&mut self, number: u64, batch: Batch) {
+        self.early.insert(number, Some(batch));
+    }
+
+    /// The next part of the stream, if any batch can be loaded yet.
+    pub fn pull(&mut self) -> Result<Option<Vec<u8>>, Malformed> {
+        while let Some(None) = self.early.get(&self.next) {
+            self.early.remove(&self.next);
+            self.next += 1;
+        }
+        let next = self.next;
+        let due = self.early.iter_mut().find_map(|(number, batch)| {
+            batch.take_if(|batch| *number == next || (next > 0 && !batch.follows))
+        });
+        due.map(|batch| self.write(batch)).transpose()
+    }
+
+    fn write(&mut self, batch: Batch) -> Result<Vec<u8>, Malformed> {
         let mut out = Vec::with_capacity((batch.whole_pages().count() + 1) * (PAGE_BYTES + 32));
         if let Some(layout) = batch.layout {
             out.put_slice(&layout.opening);
@@ -41,7 +65,7 @@ impl Loader {
                     out.put_u16(delta.len() as u16);
                     out.put_slice(&delta);
                 }
-                Content::Elsewhere(_) => {}
+                Content::Elsewhere(..) => {}
                 _ => return Err(Malformed(format!("page {number} has the wrong length"))),
             }
         }

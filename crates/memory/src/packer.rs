@@ -10,7 +10,7 @@ use quick_cache::unsync::Cache;
 
 use crate::batch::Content;
 use crate::draft::First;
-use crate::{Draft, PAGE_BYTES, Receipt, Record, Reference, Referred, Served, delta, key};
+use crate::{Draft, Lacking, PAGE_BYTES, Record, Reference, Served, delta, key};
 
 /// The pages that a batch carries or refers to. Each batch is compressed alone.
 const BATCH_BYTES: usize = 2 << 20;
@@ -65,18 +65,12 @@ impl Packer {
         }
     }
 
-    /// Takes a batch's receipt, and adds again what the destination lacks or has wrong.
-    pub fn make_up(&mut self, Referred(referred): Referred, receipt: &Receipt) {
-        let is_lacking = |position: &u32| receipt.lacking.binary_search(position).is_ok();
-        let mut proof = blake3::Hasher::new();
-        for (_, first) in (0..).zip(&referred).filter(|(position, _)| !is_lacking(position)) {
-            proof.update(&first.page);
-        }
-        let is_proved = proof.finalize() == receipt.proof;
-        for (position, First { number, page, .. }) in (0..).zip(referred) {
+    pub fn make_up(&mut self, Lacking(lacking): Lacking) {
+        for First { number, page, .. } in lacking {
             // A page that has been read again has also been sent again, and whole.
-            if (is_lacking(&position) || !is_proved) && self.reads[number as usize] == 1 {
+            if self.reads[number as usize] == 1 {
                 self.tally.lacking += 1;
+                self.draft.batch.follows = true;
                 self.push(number, Content::Whole(page));
             }
         }
@@ -97,6 +91,7 @@ impl Packer {
 
     /// Ends a batch. The last one carries the `devices`, and must follow every [`Self::make_up`].
     pub fn take(&mut self, devices: Option<Bytes>) -> Draft {
+        self.draft.batch.follows |= devices.is_some();
         (self.previous_page, self.batch_bytes, self.draft.batch.devices) = (0, 0, devices);
         std::mem::take(&mut self.draft)
     }
@@ -105,16 +100,18 @@ impl Packer {
     fn count_read(&mut self, number: u64) -> bool {
         let reads = &mut self.reads[number as usize];
         *reads = (*reads + 1).min(2);
+        self.draft.batch.follows |= *reads > 1;
         *reads == 1
     }
 
     fn add_first(&mut self, number: u64, page: Bytes) {
         let key = key(&page);
         let content = match self.served.find(key) {
-            Some(place) => Content::Elsewhere(Reference::on_disk(place, key)),
+            Some(place) => Content::Elsewhere(Reference::on_disk(place, key), None),
             None => Content::Whole(page.clone()),
         };
-        self.draft.firsts.push(First { entry: self.draft.batch.entries.len(), number, key, page });
+        let (entry, marks) = (self.draft.batch.entries.len(), Default::default());
+        self.draft.firsts.push(First { entry, number, key, marks, page });
         self.push(number, content);
     }
 
@@ -133,7 +130,7 @@ impl Packer {
             Content::Zero => (&mut self.tally.zero, 0),
             Content::Delta(delta) => (&mut self.tally.delta, delta.len()),
             Content::Whole(_) => (&mut self.tally.whole, PAGE_BYTES),
-            Content::Elsewhere(_) => (&mut self.tally.on_disk, PAGE_BYTES),
+            Content::Elsewhere(..) => (&mut self.tally.on_disk, PAGE_BYTES),
         };
         *count += 1;
         self.batch_bytes += bytes;

@@ -76,6 +76,7 @@ fn patch(page: &mut [u8], mut delta: Bytes) {
 }
 
 /// Sends a stream that is read `step` bytes at a time, with receipts that come `lag` batches late.
+/// The batches after the first are loaded in reverse, as far as they may be.
 fn send(
     stream: &[u8],
     step: usize,
@@ -83,21 +84,21 @@ fn send(
     served: Served,
     find: impl Fn(Reference) -> Option<Bytes>,
 ) -> (Vec<u8>, Tally, usize) {
-    let mut packer = Packer::new(Arc::new(served));
+    let (mut packer, sent) = (Packer::new(Arc::new(served)), Likeness::default());
     let mut claimed = BTreeSet::new();
-    let (mut parser, mut loader, mut buffer) =
-        (Parser::default(), Loader::default(), BytesMut::new());
-    let (mut out, mut flights, mut carried) = (Vec::new(), Vec::new(), 0);
+    let (mut parser, mut buffer) = (Parser::default(), BytesMut::new());
+    let (mut batches, mut flights, mut carried) = (Vec::new(), Vec::<(Referred, _)>::new(), 0);
     let mut cross = |packer: &mut Packer, devices, lag| {
-        let draft = packer.take(devices);
-        let holders = draft.keys().into_iter().map(|key| (!claimed.insert(key)).then_some(0));
-        let (batch, referred) = draft.finish(holders.collect());
+        let mut draft = packer.take(devices);
+        let holders = draft.liken(&sent).into_iter().map(|key| (!claimed.insert(key)).then_some(0));
+        let (batch, referred) = draft.finish(0, holders.collect(), &sent);
         carried += batch.whole_pages().count();
         let mut batch = Batch::decode(&batch.encode()).unwrap();
-        flights.push((referred, batch.resolve(batch.references().map(&find).collect())));
-        out.extend(loader.write(batch).unwrap());
+        let found = batch.references().map(&find).collect();
+        flights.push((referred, batch.resolve(found, &Served::new(0))));
+        batches.push(batch);
         for (referred, receipt) in flights.drain(..flights.len().saturating_sub(lag)) {
-            packer.make_up(referred, &receipt);
+            packer.make_up(referred.check(&receipt));
         }
     };
     for bytes in stream.chunks(step) {
@@ -112,6 +113,11 @@ fn send(
     assert!(parser.is_at_devices());
     cross(&mut packer, None, 0);
     cross(&mut packer, Some(buffer.freeze()), 0);
+    let (mut loader, mut out) = (Loader::default(), Vec::new());
+    for number in [0].into_iter().chain((1..batches.len()).rev()) {
+        loader.add(number as u64, std::mem::take(&mut batches[number]));
+        out.extend(std::iter::from_fn(|| loader.pull().unwrap()).flatten());
+    }
     (out, packer.tally, carried)
 }
 
@@ -164,4 +170,16 @@ fn each_page_takes_its_cheapest_form() {
     let (_, tally, carried) = send(&stream(&[&first[..], &again].concat()), 5000, 0, served, find);
     assert_eq!(tally, Tally { zero: 1, on_disk: 1, whole: 3, delta: 1, lacking: 0 });
     assert_eq!(carried, 2);
+}
+
+#[test]
+fn a_page_that_is_nearly_a_siblings_crosses_as_their_difference() {
+    let code = Vec::from_iter((0..PAGE_BYTES).map(|at| key(&at.to_le_bytes()) as u8));
+    let mut moved = code.clone();
+    moved.iter_mut().step_by(200).for_each(|pointer| *pointer = pointer.wrapping_add(7));
+    let writes = [(0, code.clone()), (1, moved)];
+    let (sent, tally, carried) =
+        send(&stream(&writes), 5000, 0, Served::new(0), |_| Some(code.clone().into()));
+    assert_eq!((carried, tally.lacking), (1, 0));
+    assert_eq!(load(&sent), BTreeMap::from(writes));
 }

@@ -130,10 +130,11 @@ pub async fn prepare(
         let hosts = hosts.ok_or_else(|| here(memory::NO_ROOM))?;
         for (spec, vm) in specs.into_iter().zip(&cargo.description.vms) {
             let hardware = hardware.get(&spec.name).cloned();
+            let disks = vm.disks.iter().map(|image| image.root);
             let landing = Landing {
                 hardware: hardware.ok_or_else(|| here("a VM is expected that is not launched"))?,
                 network,
-                roots: vm.disks.iter().map(|image| image.root).collect(),
+                roots: disks.chain(spec.boot_blobs()).collect(),
                 arriving: job.task.transfer.clone(),
             };
             Berth::landing(id, flock.key.path(), hosts[&spec.name].clone(), spec, landing)
@@ -142,8 +143,10 @@ pub async fn prepare(
         Ok(host::berths(&tx, id).await?)
     };
     let berths = flocks.transact(reserve).await?;
-    flocks.hosts.prepare(&berths).await.map_err(memory::lost)?;
-    Ok(memory::hosts(&berths))
+    let (hosts, chosen) = (flocks.hosts.clone(), memory::hosts(&berths));
+    // The QEMUs start while the first pages cross, whose receipts report any failure.
+    tokio::spawn(async move { hosts.prepare(&berths).await });
+    Ok(chosen)
 }
 
 /// At the destination, before it takes the flock: refuses it if a host has lost its guests, since the

@@ -1,7 +1,7 @@
 //! Real Linux guests, moved with their memory.
 
 use std::path::PathBuf;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, ensure};
 use lab::Role;
@@ -186,6 +186,22 @@ async fn guests_go_there_and_back_without_a_boot_and_their_cached_files_do_not_c
         assert!((4 << 20..80 << 20).contains(&number(&done, "memory_bytes")), "{done}");
     }
     guests.lab.json(&["stop", "west:tiny"]).await.map(drop)
+}
+
+#[tokio::test]
+async fn memory_obeys_the_links_cap() -> anyhow::Result<()> {
+    const CAP_BYTES_PER_S: f64 = 1e6;
+    let mut guests = Guests::launch(1, &["--hosts", "1"]).await?;
+    guests.lab.json(&["copy", "east:tiny", "west"]).await?;
+    guests.lab.json(&["link", "cap", "east", "west", "8mbit"]).await?;
+    let began = Instant::now();
+    let job = guests.begin_move("east", "west", &[]).await?;
+    let done = guests.lab.json(&["job", "wait", &job]).await?;
+    // A slow machine only lowers the rate. The slack is for the last pages, which do not wait.
+    let (bytes, seconds) = (number(&done, "memory_bytes") as f64, began.elapsed().as_secs_f64());
+    assert!(bytes > 5.0 * CAP_BYTES_PER_S, "too little to tell: {done}");
+    assert!(bytes < CAP_BYTES_PER_S * (seconds + 1.0), "{bytes} bytes in {seconds} s");
+    guests.run_on_at("west").await
 }
 
 #[tokio::test]

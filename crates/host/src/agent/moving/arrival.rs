@@ -7,12 +7,12 @@ use std::time::Duration;
 use bytes::Bytes;
 use format::Name;
 use futures::future::{join, join_all};
-use link::Class;
-use memory::{Batch, Loader, PAGE_BYTES, Place, Receipt, Reference, Served};
+use memory::{Batch, Loader, PAGE_BYTES, Receipt, Reference, Served};
+use rustix::net::sockopt::set_socket_send_buffer_size;
 use tokio::io::AsyncWriteExt;
 use tokio::net::UnixStream;
 use tokio::time::timeout;
-use tree::{ChunkSource, ReadError};
+use tree::ReadError;
 
 use super::siblings::{Share, Siblings};
 use super::{Answer, Held, receiver};
@@ -24,6 +24,7 @@ use crate::{HostError, Landing};
 
 /// After this, the source sends the pages that the disks should have had.
 const DISK_WAIT: Duration = Duration::from_secs(30);
+const FEED_BUFFER_BYTES: usize = 1 << 20;
 const LAST_WORDS_WAIT: Duration = Duration::from_secs(2);
 
 pub struct Arrival {
@@ -31,7 +32,6 @@ pub struct Arrival {
     job: String,
     landing: Landing,
     guest: Arc<Guest>,
-    chunks: Box<dyn ChunkSource>,
     siblings: Arc<Siblings>,
     /// For the guest's next move, since this host never served what it has cached.
     pub served: Arc<Served>,
@@ -41,10 +41,8 @@ pub struct Arrival {
 /// Batches come in any order, and more than once.
 struct Feed {
     socket: UnixStream,
+    /// What it holds back is bounded by what the source lets be in flight.
     loader: Loader,
-    next: u64,
-    /// Bounded by what the source lets be in flight.
-    early: BTreeMap<u64, Batch>,
     receipts: BTreeMap<u64, Receipt>,
 }
 
@@ -54,7 +52,7 @@ impl Arrival {
         let here = |cause: String| held.fault(format!("on host {}, {cause}", host.me));
         let failed = |error: std::io::Error| here(error.to_string());
         let landing = berth.landing.clone().ok_or_else(|| held.fault("it is leaving this host"))?;
-        let (spec, arriving) = (&berth.spec, landing.arriving.as_ref());
+        let spec = &berth.spec;
         paths::create_private(&dir.0).map_err(failed)?;
         dir.set(Mark::Arrived, true);
         let blanks = Behind::Blanks(spec.disks.clone());
@@ -69,24 +67,18 @@ impl Arrival {
         guest.receive_at(&dir.incoming_socket()).await.map_err(failed)?;
         let socket = UnixStream::connect(dir.incoming_socket()).await.map_err(failed)?;
         *held.guest.lock() = Some(guest.clone());
-        let (loader, next, early, receipts) = Default::default();
+        let _only_costs_wake_ups = set_socket_send_buffer_size(&socket, FEED_BUFFER_BYTES);
+        tracing::trace!("opened");
+        let (loader, receipts) = Default::default();
         Ok(Self {
             guest,
-            chunks: match arriving {
-                Some(transfer) => Box::new(host.link.source(transfer, Class::Bulk)),
-                None => Box::new(host.site.clone()),
-            },
             siblings: held.siblings.clone(),
             host: host.clone(),
             job: berth.job.clone(),
             served: Arc::new(Served::new(spec.memory_bytes)),
-            feed: Feed { socket, loader, next, early, receipts }.into(),
+            feed: Feed { socket, loader, receipts }.into(),
             landing,
         })
-    }
-
-    pub fn is_from(&self, site: Option<&Name>) -> bool {
-        self.landing.arriving.as_ref().map(|transfer| &transfer.from) == site
     }
 
     /// The last batch is answered only once QEMU has the whole guest.
@@ -97,10 +89,16 @@ impl Arrival {
             siblings.keep(batch.whole_pages());
             Ok::<_, String>(batch)
         };
+        let began = std::time::Instant::now();
         let mut batch = rpc::joined(rpc::spawn_blocking(decode)).await?;
+        let decoded = began.elapsed();
         let found = self.find(Vec::from_iter(batch.references()), holders).await;
-        let (receipt, is_last) = (batch.resolve(found), batch.is_last());
+        let found_at = began.elapsed();
+        let (is_last, served) = (batch.is_last(), self.served.clone());
+        let resolve = move || (batch.resolve(found, &served), batch);
+        let (receipt, batch) = rpc::joined(rpc::spawn_blocking(resolve)).await;
         let fed = self.feed.lock().await.take(number, batch, receipt).await;
+        tracing::trace!(number, ?decoded, ?found_at, fed = ?began.elapsed(), "received");
         match fed {
             Ok(receipt) if !is_last => Ok(receipt),
             Ok(receipt) => self.guest.loaded().await.map(|()| receipt),
@@ -163,20 +161,11 @@ impl Arrival {
         let runs = blocks.chunk_by(|a, b| a + 1 == *b);
         let ranges =
             Vec::from_iter(runs.map(|run| run[0] * BLOCK..(run[0] + run.len() as u64) * BLOCK));
-        let extents = tree::extents(&*self.chunks, root, &ranges).await?;
-        let mut ids = Vec::from_iter(extents.iter().map(|extent| extent.chunk));
-        ids.sort_unstable();
-        ids.dedup();
-        let chunks: BTreeMap<_, _> = ids.iter().zip(self.chunks.get(&ids).await?).collect();
+        let arriving = self.landing.arriving.as_ref();
         let mut found = BTreeMap::new();
-        for extent in extents {
-            let bytes = chunks[&extent.chunk].bytes();
-            let bytes = bytes.get(extent.chunk_offset..extent.chunk_offset + extent.length);
-            let pages = bytes.unwrap_or_default().chunks_exact(PAGE_BYTES);
-            for (block, page) in (extent.offset / BLOCK..).zip(pages) {
-                self.served.insert(memory::key(page), Place { disk, block });
-                found.insert(block, Bytes::copy_from_slice(page));
-            }
+        for (offset, bytes) in self.host.disks.read_root(arriving, root, &ranges).await? {
+            let pages = bytes.chunks_exact(PAGE_BYTES).map(|page| bytes.slice_ref(page));
+            found.extend((offset / BLOCK..).zip(pages));
         }
         Ok(found)
     }
@@ -194,11 +183,9 @@ impl Feed {
             return Ok(first.clone());
         }
         self.receipts.insert(number, receipt.clone());
-        self.early.insert(number, batch);
-        while let Some(batch) = self.early.remove(&self.next) {
-            let stream = self.loader.write(batch).map_err(std::io::Error::other)?;
+        self.loader.add(number, batch);
+        while let Some(stream) = self.loader.pull().map_err(std::io::Error::other)? {
             self.socket.write_all(&stream).await?;
-            self.next += 1;
         }
         Ok(receipt)
     }

@@ -6,13 +6,27 @@ use std::time::Duration;
 use bytes::Bytes;
 use format::Name;
 use link::{LinkError, Parcel};
-use memory::{Draft, Receipt, Referred};
+use memory::{Draft, Lacking, Likeness};
+use tokio::sync::Semaphore;
 
-use super::siblings::Claim;
+use super::siblings::{Claim, Siblings};
 use super::{Answer, Load};
 use crate::agent::Host;
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+
+/// A little less than a link node takes from one connection before it stops reading it. The rest is
+/// for guests' misses and last pages.
+const POSTED_BYTES_MAX: usize = 72 << 20;
+
+/// What a host may have with its link nodes.
+pub struct Posting(Semaphore);
+
+impl Default for Posting {
+    fn default() -> Self {
+        Self(Semaphore::new(POSTED_BYTES_MAX))
+    }
+}
 
 pub struct Carrier {
     pub host: Arc<Host>,
@@ -21,13 +35,13 @@ pub struct Carrier {
     /// Every host that the job's guests are moving to.
     pub holders: Vec<Name>,
     pub keeper: Name,
+    pub siblings: Arc<Siblings>,
     pub job: String,
     pub vm: Name,
 }
 
 pub struct Landed {
-    pub referred: Referred,
-    pub receipt: Receipt,
+    pub lacking: Lacking,
     pub bytes: u64,
 }
 
@@ -36,21 +50,40 @@ impl Carrier {
     pub async fn carry(
         self: Arc<Self>,
         number: u64,
-        draft: Draft,
+        mut draft: Draft,
         is_urgent: bool,
     ) -> Result<Landed, String> {
-        let keys = if is_urgent { Vec::new() } else { draft.keys() };
-        let (batch, referred) = draft.finish(self.claim(keys).await);
-        let batch = rpc::joined(rpc::spawn_blocking(move || batch.encode())).await;
+        let began = std::time::Instant::now();
+        let (draft, keys) = self
+            .work(move |sent| {
+                let keys = if is_urgent { Vec::new() } else { draft.liken(sent) };
+                (draft, keys)
+            })
+            .await;
+        let to = self.holders.iter().position(|host| *host == self.to).unwrap_or(0) as u16;
+        let holders = self.claim(to, keys).await;
+        let (batch, referred) = self
+            .work(move |sent| {
+                let (batch, referred) = draft.finish(to, holders, sent);
+                (batch.encode(), referred)
+            })
+            .await;
         let (job, vm, holders) = (self.job.clone(), self.vm.clone(), self.holders.clone());
         let load = postcard::to_stdvec(&Load { job, vm, number, holders, batch });
         let load = Bytes::from(load.map_err(|error| error.to_string())?);
+        let turn =
+            self.host.berths.posting.0.acquire_many(if is_urgent { 0 } else { load.len() as u32 });
+        let _turn = turn.await;
+        let posted = began.elapsed();
         loop {
             match self.post(load.clone(), is_urgent).await {
                 Ok(answer) => {
                     let answer: Answer =
                         postcard::from_bytes(&answer).map_err(|e| e.to_string())?;
-                    return Ok(Landed { referred, receipt: answer?, bytes: load.len() as u64 });
+                    let (receipt, bytes) = (answer?, load.len() as u64);
+                    tracing::trace!(vm = %self.vm, number, bytes, ?posted, answered = ?began.elapsed(), "batch");
+                    let lacking = self.work(move |_| referred.check(&receipt)).await;
+                    return Ok(Landed { lacking, bytes });
                 }
                 Err(LinkError::Unavailable(cause)) => {
                     tracing::debug!(vm = %self.vm, cause, "a batch of memory will be sent again");
@@ -61,11 +94,20 @@ impl Carrier {
         }
     }
 
+    async fn work<T: Send + 'static>(
+        &self,
+        work: impl FnOnce(&Likeness) -> T + Send + 'static,
+    ) -> T {
+        let siblings = self.siblings.clone();
+        rpc::joined(rpc::spawn_blocking(move || work(&siblings.sent))).await
+    }
+
     /// A keeper that does not answer only costs bytes.
-    async fn claim(&self, keys: Vec<u64>) -> Vec<Option<u16>> {
-        let holder = self.holders.iter().position(|host| *host == self.to);
-        let Some(holder) = holder.filter(|_| !keys.is_empty()) else { return Vec::new() };
-        let claim = Claim { job: self.job.clone(), holder: holder as u16, keys };
+    async fn claim(&self, holder: u16, keys: Vec<u64>) -> Vec<Option<u16>> {
+        if keys.is_empty() {
+            return Vec::new();
+        }
+        let claim = Claim { job: self.job.clone(), holder, keys };
         self.host.ask(&self.keeper, &claim).await.unwrap_or_default()
     }
 

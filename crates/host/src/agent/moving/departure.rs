@@ -14,13 +14,15 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::Held;
 use super::carrier::{Carrier, Landed};
+use crate::VmSpec;
 use crate::agent::Host;
 use crate::moving::{Round, Route, Sent};
 use crate::qemu::Guest;
 
 const READ_BYTES: usize = 256 << 10;
-/// Pages that have been read and not confirmed. Over two round trips of 80 ms, that is 400 MB/s.
-const IN_FLIGHT_BYTES_MAX: usize = 64 << 20;
+/// Pages that have been read and not confirmed. A batch may wait half a second for blocks that the
+/// destination's disks lack, and QEMU gives about 1 GB/s.
+const IN_FLIGHT_BYTES_MAX: usize = 512 << 20;
 const DEVICES_BYTES_MAX: usize = 32 << 20;
 const PASS_POLL: Duration = Duration::from_millis(2);
 const SLOWED_PERCENT: u8 = 50;
@@ -61,11 +63,14 @@ impl Departure {
         let Round { route: Route { site, hosts }, keeper, .. } = round.clone();
         let to = hosts.get(&vm).unwrap_or(&host.me).clone();
         let holders = Vec::from_iter(BTreeSet::from_iter(hosts.into_values()));
-        let carrier = Carrier { host: host.clone(), site, to, holders, keeper, job, vm };
-        let packer = Packer::new(served);
+        let siblings = held.siblings.clone();
+        tracing::trace!(%vm, "begin");
+        let carrier = Carrier { host: host.clone(), site, to, holders, keeper, siblings, job, vm };
+        let packer = Packer::new(served.clone());
         let ((wish, wishes), (states, state)) =
             (watch::channel(Wish::default()), watch::channel(State::default()));
         let socket = held.dir.memory_socket();
+        tokio::spawn(note_boot_files(host.clone(), held.berth.spec.clone(), served));
         tokio::spawn(held.void.clone().run_until_cancelled_owned(async move {
             let sending = async {
                 let socket = guest.send_to(&socket).await.map_err(|error| error.to_string())?;
@@ -103,6 +108,17 @@ impl Departure {
         let state = state.wait_for(|state| state.ended.is_some() || is_reached(state)).await;
         let state = state.map_err(|_| "its move has ended")?;
         state.ended.clone().unwrap_or(Ok(())).map(|()| state.sent)
+    }
+}
+
+/// QEMU itself put the kernel and initrd into memory, where much of them stays. They count as further disks.
+async fn note_boot_files(host: Arc<Host>, spec: VmSpec, served: Arc<Served>) {
+    for (disk, blob) in (spec.disks.len() as u8..).zip(spec.boot_blobs()) {
+        let (Ok(file), served) = (host.boot_file(blob, None).await, served.clone()) else {
+            continue;
+        };
+        let note = move || std::fs::read(&*file).map(|bytes| served.note(disk, 0, &bytes));
+        let _only_costs_bytes = rpc::joined(rpc::spawn_blocking(note)).await;
     }
 }
 
@@ -170,10 +186,13 @@ impl Pump {
 
     /// Sends all that QEMU collects in a pass that begins after this call.
     async fn round(&mut self, guest: &Guest) -> Result<()> {
+        tracing::trace!(vm = %self.carrier.vm, "round");
+        let is_first = self.batches == 0;
         let mut passed = std::pin::pin!(async {
-            let enough = guest.passes().await? + 2;
+            let enough = if is_first { 2 } else { guest.passes().await? + 2 };
+            let began = Instant::now();
             while guest.passes().await? < enough {
-                sleep(PASS_POLL).await;
+                sleep((began.elapsed() / 32).clamp(PASS_POLL, 16 * PASS_POLL)).await;
             }
             Ok::<_, std::io::Error>(())
         });
@@ -186,7 +205,15 @@ impl Pump {
             }
             self.pack().await?;
         }
-        self.settle(|_| true).await
+        tracing::trace!(vm = %self.carrier.vm, "read");
+        if !self.packer.is_empty() {
+            self.dispatch(None);
+        }
+        while !self.flights.is_empty() {
+            self.land().await?;
+        }
+        // The few pages that were referred to in vain go with the next round.
+        Ok(())
     }
 
     async fn finish(&mut self) -> Result<()> {
@@ -218,9 +245,9 @@ impl Pump {
             self.packer.add(record);
             if self.packer.is_full() {
                 self.dispatch(None);
-            }
-            while self.packer.is_empty() && self.in_flight_bytes() > IN_FLIGHT_BYTES_MAX {
-                self.land().await?;
+                while self.in_flight_bytes() > IN_FLIGHT_BYTES_MAX {
+                    self.land().await?;
+                }
             }
         }
         Ok(())
@@ -255,10 +282,9 @@ impl Pump {
 
     async fn land(&mut self) -> Result<()> {
         let Some(Flight { landed, .. }) = self.flights.pop_front() else { return Ok(()) };
-        let Landed { referred, receipt, bytes } =
-            landed.await.map_err(|error| error.to_string())??;
+        let Landed { lacking, bytes } = landed.await.map_err(|error| error.to_string())??;
         self.sent.bytes += bytes;
-        self.packer.make_up(referred, &receipt);
+        self.packer.make_up(lacking);
         if self.packer.is_full() {
             self.dispatch(None);
         }

@@ -53,6 +53,7 @@ type Answer = Result<memory::Receipt, String>;
 #[derive(Default)]
 pub struct Berths {
     held: Mutex<BTreeMap<String, Arc<Held>>>,
+    posting: carrier::Posting,
 }
 
 /// A berth, and what this agent has under way in it.

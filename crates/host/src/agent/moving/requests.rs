@@ -27,10 +27,7 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
         held.unless_void(async { departure.finished().await.map_err(|cause| held.fault(cause)) })
             .await
     });
-    tend(router, agent, |agent, held, Prepare| async move {
-        let opening = held.arrival.get_or_try_init(|| Arrival::open(&agent.host, &held));
-        held.unless_void(opening).await.map(drop)
-    });
+    tend(router, agent, |agent, held, Prepare| async move { open(&agent, &held).await.map(drop) });
     tend(router, agent, |_, held, Confirm| async move {
         let guest = held.guest.lock().clone().filter(|_| !held.void.is_cancelled());
         match guest.map(|guest| guest.phase.borrow().clone()) {
@@ -105,15 +102,24 @@ async fn send_round(agent: Arc<Agent>, held: Arc<Held>, round: Round) -> Result<
     held.unless_void(async { join(sending, folding).await.0 }).await
 }
 
+async fn open<'a>(agent: &Agent, held: &'a Held) -> Result<&'a Arrival, HostError> {
+    held.unless_void(held.arrival.get_or_try_init(|| Arrival::open(&agent.host, held))).await
+}
+
+/// The source does not wait for [`Prepare`], so a batch may come first.
 async fn receive(agent: Arc<Agent>, Parcel { from, bytes }: Parcel) -> Answer {
     let Load { job, vm, number, holders, batch } =
         postcard::from_bytes(&bytes).map_err(|error| error.to_string())?;
     let lost = || format!("host {} is not expecting it; try again", agent.host.me);
-    let held =
-        agent.host.berths.held.lock().get(&crate::berth::key(&job, &vm, &agent.host.me)).cloned();
-    let held = held.ok_or_else(lost)?;
-    let arrival =
-        held.arrival.get().filter(|arrival| arrival.is_from(from.as_ref())).ok_or_else(lost)?;
+    let held = agent.berth(&job, &vm).await.map_err(|_| lost())?;
+    let landing = held.berth.landing.as_ref().ok_or_else(lost)?;
+    if landing.arriving.as_ref().map(|transfer| &transfer.from) != from.as_ref() {
+        return Err(lost());
+    }
+    let arrival = open(&agent, &held).await.map_err(|error| match error {
+        HostError::Immovable { cause, .. } => cause,
+        error => error.to_string(),
+    })?;
     held.void
         .run_until_cancelled(arrival.receive(number, &holders, batch))
         .await

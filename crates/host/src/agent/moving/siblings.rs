@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use bytes::Bytes;
+use memory::Likeness;
 use quick_cache::sync::Cache;
 use rpc::Method;
 use serde::{Deserialize, Serialize};
@@ -44,6 +45,8 @@ impl Method for Share {
 
 /// One job's, on one host. Pages go by [`memory::key`].
 pub struct Siblings {
+    /// What this host has sent.
+    pub sent: Likeness,
     holders: Cache<u64, u16>,
     pages: Cache<u64, Bytes>,
     /// Outlasts `pages`, so that nobody waits for a page that has come and gone.
@@ -54,7 +57,8 @@ pub struct Siblings {
 impl Default for Siblings {
     fn default() -> Self {
         let (holders, pages) = (Cache::new(PAGES_MAX), Cache::new(PAGES_MAX));
-        Self { holders, pages, came: Cache::new(4 * PAGES_MAX), added: Notify::new() }
+        let (sent, added) = Default::default();
+        Self { sent, holders, pages, came: Cache::new(4 * PAGES_MAX), added }
     }
 }
 
