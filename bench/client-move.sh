@@ -40,6 +40,7 @@ if [ "\$(cat /etc/flock-role)" = db ]; then
         systemctl restart postgresql
     }
     ip address add 10.9.0.2/24 dev \$card
+    sleep infinity
 else
     ip address add 10.9.0.3/24 dev \$card
     python3 - 10.9.0.2 <<'CLIENT'

@@ -27,13 +27,14 @@ pub async fn send(
     route: &Route,
     max_pause: Duration,
 ) -> Result<u64> {
-    let bound = max_pause.saturating_sub(HAND_OVER_TIME);
     let (mut times, mut slowed) = (Vec::new(), None::<Instant>);
     loop {
         let began = Instant::now();
-        let sent = flocks.hosts.send_round(berths, route, slowed.is_some()).await.map_err(lost)?;
+        let round = flocks.hosts.send_round(berths, route, slowed.is_some());
+        let (sent, hand_over) = tokio::join!(round, rehearse(flocks, berths));
+        let (sent, bound) = (sent.map_err(lost)?, max_pause.saturating_sub(hand_over));
         let (before, took) = (times.last().copied().unwrap_or(Duration::MAX), began.elapsed());
-        tracing::debug!(?took, sent.bytes, "a round of memory");
+        tracing::debug!(?took, ?hand_over, sent.bytes, "a round of memory");
         times.push(took);
         match rounds::next(&times, Some(bound)) {
             // One more round is cheap, and would shorten the pause by much.
@@ -43,12 +44,20 @@ pub async fn send(
                 return Err(Error::Conflict(format!(
                     "even at half speed the guests would pause for {:.1} s, which is over \
                      --max-pause. They run on; allow a longer pause, or move when they write less",
-                    (pause + HAND_OVER_TIME).as_secs_f64()
+                    (pause + hand_over).as_secs_f64()
                 )));
             }
             Next::Round | Next::GiveUp(_) => {}
         }
     }
+}
+
+/// Forecasts the hand-over, which visits every guest at each site and so grows with their number and
+/// with the hosts' load. This times one such visit.
+async fn rehearse(flocks: &Flocks, berths: &[Berth]) -> Duration {
+    let began = Instant::now();
+    let _the_round_fails_too = flocks.hosts.describe(berths).await;
+    HAND_OVER_TIME + 2 * began.elapsed()
 }
 
 /// Ends the launches, which pauses their guests, and waits until the other hosts have loaded them.

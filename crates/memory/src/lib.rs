@@ -9,6 +9,7 @@ mod delta;
 mod draft;
 mod likeness;
 mod loader;
+pub mod multifd;
 mod packer;
 mod parser;
 mod served;

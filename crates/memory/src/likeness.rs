@@ -52,7 +52,8 @@ impl Likeness {
 }
 
 pub(crate) fn marks(page: &[u8]) -> Marks {
-    let mix = |hash: u64, word: u64| (hash.rotate_left(29) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
+    let mix =
+        |hash: u64, word: u64| (hash.rotate_left(29) ^ word).wrapping_mul(0x9e37_79b9_7f4a_7c15);
     let mut marks = Marks::default();
     let slots = page.as_chunks::<{ SLOT_WORDS * 8 }>().0.iter().enumerate();
     for (position, slot) in slots.filter(|(_, slot)| **slot != [0; _]) {

@@ -116,7 +116,7 @@ fn send(
     let (mut loader, mut out) = (Loader::default(), Vec::new());
     for number in [0].into_iter().chain((1..batches.len()).rev()) {
         loader.add(number as u64, std::mem::take(&mut batches[number]));
-        out.extend(std::iter::from_fn(|| loader.pull().unwrap()).flatten());
+        out.extend(std::iter::from_fn(|| loader.pull().unwrap()).flat_map(|main| main[0].concat()));
     }
     (out, packer.tally, carried)
 }

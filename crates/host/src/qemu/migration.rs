@@ -28,6 +28,10 @@ const CONNECT_TIME_MAX: Duration = Duration::from_secs(30);
 /// Counts as twice what [`BYTES_PER_S_MAX`] sends in the least limit, of 1 ms.
 const ANCHOR_DISK_BYTES: u64 = 4 << 30;
 const BYTES_PER_S_MAX: u64 = 4 << 30;
+/// Threads that load a guest's memory.
+const CHANNELS: u8 = 4;
+/// Later releases wait for those threads at other points of the stream, so they load with one.
+const CHANNELS_RELEASE_MAX: u64 = 7;
 const DOWNTIME_MS_MAX: u64 = 2_000_000;
 const EMULATION_MENDED_RELEASE: u64 = 9;
 /// Before that release, emulation can miss writes to memory whose size is a multiple of this.
@@ -99,6 +103,8 @@ impl Guest {
         } else {
             self.drop_anchor().await?;
         }
+        // It is still on if the guest came here live.
+        self.switch(&["multifd"], false).await?;
         self.enable(&["events", "auto-converge"]).await?;
         self.set(json!({"downtime-limit": 1, "max-bandwidth": BYTES_PER_S_MAX})).await?;
         // Throttling cannot be switched on later, so it begins at the least that QEMU allows.
@@ -146,11 +152,18 @@ impl Guest {
     }
 
     /// Has a QEMU that was started to take a guest over listen at `socket`.
-    pub async fn receive_at(&self, socket: &Path) -> io::Result<()> {
+    /// Returns how many [further channels](memory::multifd) it expects.
+    pub async fn receive_at(&self, socket: &Path, is_hooked: bool) -> io::Result<u8> {
+        let has_channels = !is_hooked && self.release().await? <= CHANNELS_RELEASE_MAX;
+        if has_channels {
+            self.enable(&["multifd"]).await?;
+            self.set(json!({"multifd-channels": CHANNELS})).await?;
+        }
         self.enable(&["events", "late-block-activate"]).await?;
         // It would draw the guest's traffic here as soon as it had loaded.
         self.set(json!({"announce-rounds": 0})).await?;
-        self.execute("migrate-incoming", uri(socket)).await.map(drop)
+        self.execute("migrate-incoming", uri(socket)).await?;
+        Ok(if has_channels { CHANNELS } else { 0 })
     }
 
     /// Waits until the whole guest is in this QEMU.
@@ -172,8 +185,12 @@ impl Guest {
     }
 
     async fn enable(&self, capabilities: &[&str]) -> io::Result<()> {
-        let on = capabilities.iter().map(|name| json!({"capability": name, "state": true}));
-        let capabilities = json!({"capabilities": Vec::from_iter(on)});
+        self.switch(capabilities, true).await
+    }
+
+    async fn switch(&self, capabilities: &[&str], state: bool) -> io::Result<()> {
+        let each = capabilities.iter().map(|name| json!({"capability": name, "state": state}));
+        let capabilities = json!({"capabilities": Vec::from_iter(each)});
         self.execute("migrate-set-capabilities", capabilities).await.map(drop)
     }
 

@@ -7,13 +7,11 @@ use std::time::Duration;
 use bytes::Bytes;
 use format::Name;
 use futures::future::{join, join_all};
-use memory::{Batch, Loader, PAGE_BYTES, Receipt, Reference, Served};
-use rustix::net::sockopt::set_socket_send_buffer_size;
-use tokio::io::AsyncWriteExt;
-use tokio::net::UnixStream;
+use memory::{Batch, PAGE_BYTES, Reference, Served};
 use tokio::time::timeout;
 use tree::ReadError;
 
+use super::feed::Feed;
 use super::siblings::{Share, Siblings};
 use super::{Answer, Held, receiver};
 use crate::agent::Host;
@@ -24,7 +22,6 @@ use crate::{HostError, Landing};
 
 /// After this, the source sends the pages that the disks should have had.
 const DISK_WAIT: Duration = Duration::from_secs(30);
-const FEED_BUFFER_BYTES: usize = 1 << 20;
 const LAST_WORDS_WAIT: Duration = Duration::from_secs(2);
 
 pub struct Arrival {
@@ -35,15 +32,7 @@ pub struct Arrival {
     siblings: Arc<Siblings>,
     /// For the guest's next move, since this host never served what it has cached.
     pub served: Arc<Served>,
-    feed: tokio::sync::Mutex<Feed>,
-}
-
-/// Batches come in any order, and more than once.
-struct Feed {
-    socket: UnixStream,
-    /// What it holds back is bounded by what the source lets be in flight.
-    loader: Loader,
-    receipts: BTreeMap<u64, Receipt>,
+    feed: Feed,
 }
 
 impl Arrival {
@@ -64,19 +53,18 @@ impl Arrival {
         }
         doorway.lead_to(Behind::Nothing);
         *held.doorway.lock() = Some(doorway);
-        guest.receive_at(&dir.incoming_socket()).await.map_err(failed)?;
-        let socket = UnixStream::connect(dir.incoming_socket()).await.map_err(failed)?;
+        let socket = &dir.incoming_socket();
+        let channels =
+            guest.receive_at(socket, landing.hardware.is_hooked).await.map_err(failed)?;
+        let feed = Feed::connect(socket, channels).await.map_err(failed)?;
         *held.guest.lock() = Some(guest.clone());
-        let _only_costs_wake_ups = set_socket_send_buffer_size(&socket, FEED_BUFFER_BYTES);
-        tracing::trace!("opened");
-        let (loader, receipts) = Default::default();
         Ok(Self {
             guest,
             siblings: held.siblings.clone(),
             host: host.clone(),
             job: berth.job.clone(),
             served: Arc::new(Served::new(spec.memory_bytes)),
-            feed: Feed { socket, loader, receipts }.into(),
+            feed,
             landing,
         })
     }
@@ -89,16 +77,12 @@ impl Arrival {
             siblings.keep(batch.whole_pages());
             Ok::<_, String>(batch)
         };
-        let began = std::time::Instant::now();
         let mut batch = rpc::joined(rpc::spawn_blocking(decode)).await?;
-        let decoded = began.elapsed();
         let found = self.find(Vec::from_iter(batch.references()), holders).await;
-        let found_at = began.elapsed();
         let (is_last, served) = (batch.is_last(), self.served.clone());
         let resolve = move || (batch.resolve(found, &served), batch);
         let (receipt, batch) = rpc::joined(rpc::spawn_blocking(resolve)).await;
-        let fed = self.feed.lock().await.take(number, batch, receipt).await;
-        tracing::trace!(number, ?decoded, ?found_at, fed = ?began.elapsed(), "received");
+        let fed = self.feed.take(number, batch, receipt).await;
         match fed {
             Ok(receipt) if !is_last => Ok(receipt),
             Ok(receipt) => self.guest.loaded().await.map(|()| receipt),
@@ -168,25 +152,5 @@ impl Arrival {
             found.extend((offset / BLOCK..).zip(pages));
         }
         Ok(found)
-    }
-}
-
-impl Feed {
-    /// Returns the receipt of the batch's first coming, since that is the one that is loaded.
-    async fn take(
-        &mut self,
-        number: u64,
-        batch: Batch,
-        receipt: Receipt,
-    ) -> std::io::Result<Receipt> {
-        if let Some(first) = self.receipts.get(&number) {
-            return Ok(first.clone());
-        }
-        self.receipts.insert(number, receipt.clone());
-        self.loader.add(number, batch);
-        while let Some(stream) = self.loader.pull().map_err(std::io::Error::other)? {
-            self.socket.write_all(&stream).await?;
-        }
-        Ok(receipt)
     }
 }

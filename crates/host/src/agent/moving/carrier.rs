@@ -53,7 +53,6 @@ impl Carrier {
         mut draft: Draft,
         is_urgent: bool,
     ) -> Result<Landed, String> {
-        let began = std::time::Instant::now();
         let (draft, keys) = self
             .work(move |sent| {
                 let keys = if is_urgent { Vec::new() } else { draft.liken(sent) };
@@ -74,14 +73,12 @@ impl Carrier {
         let turn =
             self.host.berths.posting.0.acquire_many(if is_urgent { 0 } else { load.len() as u32 });
         let _turn = turn.await;
-        let posted = began.elapsed();
         loop {
             match self.post(load.clone(), is_urgent).await {
                 Ok(answer) => {
                     let answer: Answer =
                         postcard::from_bytes(&answer).map_err(|e| e.to_string())?;
                     let (receipt, bytes) = (answer?, load.len() as u64);
-                    tracing::trace!(vm = %self.vm, number, bytes, ?posted, answered = ?began.elapsed(), "batch");
                     let lacking = self.work(move |_| referred.check(&receipt)).await;
                     return Ok(Landed { lacking, bytes });
                 }

@@ -64,7 +64,6 @@ impl Departure {
         let to = hosts.get(&vm).unwrap_or(&host.me).clone();
         let holders = Vec::from_iter(BTreeSet::from_iter(hosts.into_values()));
         let siblings = held.siblings.clone();
-        tracing::trace!(%vm, "begin");
         let carrier = Carrier { host: host.clone(), site, to, holders, keeper, siblings, job, vm };
         let packer = Packer::new(served.clone());
         let ((wish, wishes), (states, state)) =
@@ -186,7 +185,6 @@ impl Pump {
 
     /// Sends all that QEMU collects in a pass that begins after this call.
     async fn round(&mut self, guest: &Guest) -> Result<()> {
-        tracing::trace!(vm = %self.carrier.vm, "round");
         let is_first = self.batches == 0;
         let mut passed = std::pin::pin!(async {
             let enough = if is_first { 2 } else { guest.passes().await? + 2 };
@@ -205,7 +203,6 @@ impl Pump {
             }
             self.pack().await?;
         }
-        tracing::trace!(vm = %self.carrier.vm, "read");
         if !self.packer.is_empty() {
             self.dispatch(None);
         }

@@ -3,6 +3,7 @@
 mod arrival;
 mod carrier;
 mod departure;
+mod feed;
 mod receiver;
 pub mod requests;
 mod siblings;
