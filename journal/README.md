@@ -60,7 +60,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Jobs](jobs.md) | Every command with two steps is a job, and a cancel resumes it just as a takeover does |
 | [Starting at once, or waiting for the boot set](boot-set-wait.md) | A first move sends most of its boot set before it stops the guests. A repeat move stops them at once |
 | [Kernels first](kernels-first.md) | Kernels cross before the boot set: 2.5 s sooner at 100 Mbit/s, and 0.3 s later at 1 Gbit/s |
-| [Bounded moves](bounded-moves.md) | `--max-pause` forecasts from the last two rounds. `--within` sends until just before its deadline, and missed its target of landing complete |
+| [Bounded moves](bounded-moves.md) | `--max-pause` forecasts from the last two rounds. `--within` sends until just before its deadline. A guest that outruns the link has its writes held half of the time |
 | [What a job has left](bytes-left.md) | `bytes_remaining` falls with every chunk that becomes durable, the boot set's included |
 | [The largest flock](largest-flock.md) | A transaction may have 35 MiB and a flock 12,288 disks. A larger one is refused before it stops |
 | [Changing a flock in place](changing-a-flock.md) | Each change is one transaction, and a running VM's host catches up with it |

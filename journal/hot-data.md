@@ -43,6 +43,27 @@ At 100 Mbit/s the guest made about 2,650 reads in those 22 s, against 960 with n
 That order was all. With the hot pass alone, each miss still brought the next 256 KiB ahead of bulk, and random reads made those guesses take much of a slow link.
 Cold misses still do: about 150 in a run, or by estimate 18 of the 60 MB at 25 Mbit/s. Their number follows the round trip and not the rate, so a faster link suffers less.
 
+## Second design: guesses must earn their place
+
+The host notes, for each read that neither the profile nor the hot data foresaw, whether a guess after one of the last 16 such reads would have brought it. With fewer than two such hits in 16, it asks for no guesses.
+The test does not depend on whether guesses were made, so they come back two reads into a file. A guest whose profile is no guide at all still gets them, since a boot with no profile lives on them.
+
+| Not built | Why |
+|---|---|
+| No guesses while the hot pass lasts | A booting guest that strays from its profile would pay a round trip for each read of a file |
+| Counting a cell as hot if both its neighbours are | It would fill the gaps of a short record, but a longer record has none |
+
+`hot_figures BINARY 25 hot EXTENT_KIB 1.5 USES`, with the boot's recording left to end by itself. Single runs on a busy machine, where the link was the limit:
+
+| Share of the tenth that had arrived | Before | Now |
+|---|--:|--:|
+| Extents of 256 KiB, 4 uses a cell | 82.8% | 97.2%, 97.0% |
+| Extents of 256 KiB, 16 uses a cell | 90.8% | 99.5%, 99.8% |
+| Extents of 64 KiB, 16 uses a cell | | 76.5% |
+
+The 97% that we had blamed on the link was the benchmark's own ceiling. With 4 reads a cell, nine in ten of them hot, e^-3.6 or 2.7% of the hot cells are never read before the move, and nothing can know of them.
+**With a longer record, the target is missed by one or two of 400 probes. With extents of 64 KiB it is still missed by far,** since the chunks that overlap an extent are nearly twice its size.
+
 ## What remains
 
 - A chunk crosses whole, so small extents bring their neighbours. Blocks scattered singly cannot meet the target.

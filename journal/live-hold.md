@@ -54,6 +54,9 @@ threshold, so no round would ever end. Those releases have `switchover-ack`: QEM
 - QEMU collects again when less than its threshold is left, and derives that from how fast we read, which between rounds is not at all. `avail-switchover-bandwidth` fixes it at 64 KiB.
 - **Any pause releases this hold,** such as one on a disk error. QEMU would finish, the agent would resume the guest, and the move would later deliver a guest from the past.
   So the pause first asks whether the migration is still active, and the move fails if not. The bitmap has no such case, which is why 7 and 8 keep it.
+- **`auto-converge` must stay off.** We first left it on, and every test passed. Then a move by hand over a very slow link froze its guest for good. With that capability, QEMU 10 has a timer that collects written pages
+  if 5 s pass without a collection. It holds the big lock while it waits for one that the migration thread holds, which is blocked on the socket that we are not reading. So these releases cannot slow a guest, and its move fails instead.
+  `dirty-limit` needs KVM's dirty ring, and pausing the guest in slices would release the hold.
 
 Tests move a guest from 7.2 to 10.0 and on between two of 10.0, beside one that has nothing to boot. No release between them was run.
 

@@ -32,4 +32,5 @@ libvirt follows by QEMU's events: `virsh list` shows the destination paused, the
 
 `virsh resume` on a parked source runs it, with no disks, until the agent sees the event and pauses it again. We found no state in which QEMU refuses `cont` and can still go on later.
 
-The tests give each host a libvirt 9.0 daemon of its own, with QEMU 7.2, emulated. KVM, AppArmor and later releases of libvirt were not run.
+The tests give each host a libvirt 9.0 daemon of its own, with QEMU 7.2, emulated. By hand, a system daemon ran QEMU 10 as one user for an agent that ran as another. Three moves of the tiny guest at 80 ms
+paused it for 185, 206 and 226 ms, and `virsh reboot` worked after them. KVM, AppArmor, later releases of libvirt and the answer to `virsh resume` were not run.

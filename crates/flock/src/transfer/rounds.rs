@@ -12,7 +12,8 @@ const HEADWAY_SHARE: f64 = 0.9;
 const FUTILE_ROUNDS_MAX: usize = 3;
 /// The last fold, the hand-over and the launch get a twentieth of `--within`, and at least this.
 const MARGIN_MIN: Duration = Duration::from_secs(2);
-pub const SLOWED_TIME_MAX: Duration = Duration::from_secs(60);
+/// The hosts go on for up to 2 s more, which makes a minute.
+pub const SLOWED_TIME_MAX: Duration = Duration::from_secs(58);
 
 #[derive(Debug, PartialEq)]
 pub enum Next {
@@ -117,7 +118,7 @@ mod tests {
         assert!(is_outrun(&[60, 10, 12]));
         assert!(!is_outrun(&[60]) && !is_outrun(&[60, 30, 15]) && !is_outrun(&[60, 1, 1]));
         let verdict = |slowed_s| next_slowed(&[secs(4), secs(2)], secs(3), secs(slowed_s));
-        assert_eq!(verdict(59), Next::Stop);
+        assert_eq!(verdict(50), Next::Stop);
         assert!(matches!(verdict(60), Next::GiveUp(_)));
     }
 

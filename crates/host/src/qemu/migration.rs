@@ -102,13 +102,14 @@ impl Guest {
             self.set(json!({"avail-switchover-bandwidth": SWITCHOVER_BYTES_PER_S})).await?;
         } else {
             self.drop_anchor().await?;
+            // Throttling cannot be switched on later, so it begins at the least that QEMU allows.
+            self.enable(&["auto-converge"]).await?;
+            self.throttle(1).await?;
         }
         // It is still on if the guest came here live.
         self.switch(&["multifd"], false).await?;
-        self.enable(&["events", "auto-converge"]).await?;
+        self.enable(&["events"]).await?;
         self.set(json!({"downtime-limit": 1, "max-bandwidth": BYTES_PER_S_MAX})).await?;
-        // Throttling cannot be switched on later, so it begins at the least that QEMU allows.
-        self.throttle(1).await?;
         self.execute("migrate", uri(socket)).await?;
         let (mut stream, _) = timeout(CONNECT_TIME_MAX, listener.accept()).await??;
         if is_acknowledging {
@@ -127,7 +128,14 @@ impl Guest {
         self.enable(&["dirty-bitmaps"]).await
     }
 
+    /// Later releases freeze a guest that may be throttled whenever its stream is not read for 5 s.
     pub async fn throttle(&self, percent: u8) -> io::Result<()> {
+        if self.release().await? >= ACKNOWLEDGING_RELEASE {
+            return Err(io::Error::other(
+                "it outruns the link, and cannot be slowed under QEMU 9 or later. It runs on; allow \
+                 a longer --max-pause, or move when it writes less",
+            ));
+        }
         self.set(json!({
             "cpu-throttle-initial": percent, "cpu-throttle-increment": percent, "max-cpu-throttle": percent,
         }))

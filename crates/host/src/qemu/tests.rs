@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use nbd::{Errno, Piece};
+use tokio::io::AsyncReadExt;
 use tokio::time::{sleep, timeout};
 
 use super::*;
@@ -13,11 +14,15 @@ use crate::{DiskSpec, VmSpec};
 
 /// `mov dx, 0x3f8; mov al, '!'; out dx, al; hlt`, which prints on the serial console.
 const BOOT_CODE: [u8; 7] = [0xba, 0xf8, 0x03, 0xb0, b'!', 0xee, 0xf4];
+/// Writes to each page from 64 KiB to 576 KiB, for ever.
+const DIRTYING_CODE: [u8; 19] =
+    [0xb8, 0, 0x10, 0x8e, 0xd8, 0xfe, 6, 0, 0, 5, 0, 1, 0x3d, 0, 0x90, 0x72, 0xf2, 0xeb, 0xed];
 const SIZE: usize = 1 << 20;
 
 /// A bootable disk whose reads fail until it is mended.
 #[derive(Clone, Default)]
 struct Flaky {
+    code: Vec<u8>,
     mended: Arc<AtomicBool>,
 }
 
@@ -39,19 +44,15 @@ impl nbd::Export for Flaky {
     }
 
     async fn read(&self, offset: u64, len: u32) -> Result<Vec<Piece>, Errno> {
-        let mut image = super::kvm::boot_sector(&BOOT_CODE);
+        let mut image = super::kvm::boot_sector(&self.code);
         image.resize(SIZE, 0);
         let data = Bytes::from(image).slice(offset as usize..).slice(..len as usize);
         self.mended.load(SeqCst).then(|| vec![Piece::Data(data)]).ok_or(Errno::IO)
     }
 }
 
-#[tokio::test]
-async fn a_guest_pauses_on_a_disk_error_and_goes_on_when_it_clears() {
-    let folder = tempfile::Builder::new().prefix("a,b c").tempdir().unwrap();
-    let (dir, console) = (LaunchDir(folder.path().into()), folder.path().join("console"));
-    let (disk, listener) = (Flaky::default(), crate::bind(&dir.disk_socket()).unwrap());
-    let mended = disk.mended.clone();
+async fn boot(config: &crate::Config, dir: &LaunchDir, disk: Flaky) -> Guest {
+    let listener = crate::bind(&dir.disk_socket()).unwrap();
     tokio::spawn(async move { nbd::serve(listener.accept().await?.0, &disk).await });
     let disks = vec![DiskSpec { name: "root".parse().unwrap(), size: SIZE as u64 }];
     let machine = Machine {
@@ -63,11 +64,53 @@ async fn a_guest_pauses_on_a_disk_error_and_goes_on_when_it_clears() {
         kernel: None,
         initrd: None,
         firmware: Path::new(""),
-        console: &console,
-        dir: &dir,
+        console: &dir.0.join("console"),
+        dir,
     };
-    let guest = Guest::spawn(&crate::Config::default(), &machine).await.unwrap();
+    let guest = Guest::spawn(config, &machine).await.unwrap();
     guest.wish.send_replace(Wish::Run);
+    guest
+}
+
+#[tokio::test]
+async fn a_newer_qemu_runs_on_while_its_stream_is_not_read_and_owns_up_to_one_that_ended_early() {
+    let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/newer-qemu.sh");
+    let qemu = String::from_utf8(std::process::Command::new(script).output().unwrap().stdout);
+    let config = crate::Config { qemu: qemu.unwrap().trim().into(), ..Default::default() };
+    let folder = tempfile::tempdir().unwrap();
+    let dir = LaunchDir(folder.path().into());
+    let disk =
+        Flaky { code: [&BOOT_CODE[..6], &DIRTYING_CODE].concat(), mended: Arc::new(true.into()) };
+    let guest = boot(&config, &dir, disk).await;
+    let story = timeout(Duration::from_secs(120), async {
+        while !std::fs::read(dir.0.join("console")).is_ok_and(|text| text.contains(&b'!')) {
+            sleep(Duration::from_millis(20)).await;
+        }
+        let mut stream = guest.send_to(&dir.memory_socket()).await?;
+        while guest.passes().await? < 5 {
+            _ = stream.read(&mut vec![0; 1 << 20]).await?;
+        }
+        // Two ticks of the timer that would take QEMU's big lock, and keep it.
+        sleep(Duration::from_secs(11)).await;
+        guest.wish.send_replace(Wish::Pause);
+        guest.execute("stop", serde_json::json!({})).await?;
+        stream.read_to_end(&mut Vec::new()).await?;
+        guest.wish.send_replace(Wish::Run);
+        guest.reach(|phase| *phase == Phase::Running).await;
+        guest.pause_for_good().await
+    });
+    let is_current = story.await;
+    kill(&dir).await;
+    assert!(!is_current.expect("QEMU froze").unwrap());
+}
+
+#[tokio::test]
+async fn a_guest_pauses_on_a_disk_error_and_goes_on_when_it_clears() {
+    let folder = tempfile::Builder::new().prefix("a,b c").tempdir().unwrap();
+    let (dir, console) = (LaunchDir(folder.path().into()), folder.path().join("console"));
+    let disk = Flaky { code: BOOT_CODE.into(), ..Default::default() };
+    let mended = disk.mended.clone();
+    let guest = boot(&crate::Config::default(), &dir, disk).await;
     let story = timeout(Duration::from_secs(120), async {
         let stalled = guest.reach(|phase| *phase == Phase::Stalled).await;
         mended.store(true, SeqCst);
