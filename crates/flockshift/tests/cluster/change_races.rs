@@ -105,9 +105,7 @@ async fn no_race_with_a_change_loses_an_acknowledged_write() -> Result<()> {
     told?;
 
     run(lab, "stop east:shop --force").await?;
-    for _ in 0..3 {
-        run(lab, "gc east").await?;
-    }
+    collect(lab, "east").await?;
     run(lab, "launch east:shop --disks-only").await?;
     let mut disks = BTreeMap::new();
     for (name, uri) in uris(lab, "east").await? {

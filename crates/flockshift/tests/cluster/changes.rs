@@ -134,9 +134,7 @@ async fn a_grown_disk_keeps_its_bytes_and_sends_none_of_them_again() -> Result<(
         let done = finish(lab, &job).await?;
         assert!(number(&done, "link_bytes") < MIB as u64 / 2, "{done}");
     }
-    for _ in 0..3 {
-        run(lab, "gc east").await?;
-    }
+    collect(lab, "east").await?;
     for launch in ["launch east:shop --disks-only", "launch west:shop --as copy --disks-only"] {
         let guest = nbd::Client::connect(&served(lab, launch).await?[0]).await?;
         for (at, part) in (0..).step_by(4 * MIB).zip(disk.chunks(4 * MIB)) {

@@ -109,9 +109,7 @@ async fn deleting_everything_gives_the_space_back() -> Result<()> {
     run(lab, "rm east:flock1 --yes").await?;
     assert_eq!(flock_names(lab, "east").await?, ["kept"]);
     let collect = async || -> Result<u64> {
-        for _ in 0..3 {
-            run(lab, "gc east").await?;
-        }
+        collect(lab, "east").await?;
         Ok(number(&run(lab, "status east").await?, "stored_bytes"))
     };
     assert!(collect().await? > 0);

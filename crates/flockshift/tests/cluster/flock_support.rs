@@ -73,6 +73,14 @@ pub async fn state(lab: &Lab, flock: &str) -> Result<String> {
     Ok(field(&run(lab, format!("show {flock}")).await?, "state"))
 }
 
+/// Runs as many cycles as deleted data can take to go.
+pub async fn collect(lab: &Lab, site: &str) -> Result<()> {
+    for _ in 0..3 {
+        run(lab, format!("gc {site}")).await?;
+    }
+    Ok(())
+}
+
 pub async fn flock_names(lab: &Lab, site: &str) -> Result<Vec<String>> {
     let listed = run(lab, format!("ls {site}")).await?;
     Ok(listed["flocks"]

@@ -30,9 +30,7 @@ async fn a_site_with_no_space_refuses_writes_and_still_reads_deletes_and_collect
 
     let before = number(&run(lab, "status east").await?, "stored_bytes");
     run(lab, "rm east:flock2 --yes").await?;
-    for _ in 0..3 {
-        run(lab, "gc east").await?;
-    }
+    collect(lab, "east").await?;
     assert!(number(&run(lab, "status east").await?, "stored_bytes") < before / 4);
 
     drop(filler);

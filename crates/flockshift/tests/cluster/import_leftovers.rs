@@ -10,7 +10,7 @@ use lab::emulator::Side;
 use lab::harness::{PATIENCE, nbd_uris};
 use lab::wait::until;
 
-use crate::flock_support::{number, run};
+use crate::flock_support::{collect, number, run};
 use crate::user::{MIB, credential, flock_of, noise, small_lab};
 
 #[tokio::test]
@@ -50,9 +50,7 @@ async fn an_abandoned_import_does_not_keep_the_space_of_a_deleted_flock() -> Res
     lab.json(&["import", &flock_of(lab.dir(), "shop", &noise(1, MIB))?, "east"]).await?;
     lab.healthy(Side::East).await?;
     run(lab, "rm east:shop --yes").await?;
-    for _ in 0..3 {
-        run(lab, "gc east").await?;
-    }
+    collect(lab, "east").await?;
     assert_eq!(number(&run(lab, "status east").await?, "stored_bytes"), 0);
     Ok(())
 }

@@ -33,9 +33,7 @@ async fn a_cancelled_job_leaves_the_flock_running_and_nothing_half_made() -> Res
     lab.heal().await?;
     job_when(lab, "west", &job, |job| job["state"] == "cancelled").await?;
     assert!(guest.is_writing());
-    for _ in 0..3 {
-        run(lab, "gc west").await?;
-    }
+    collect(lab, "west").await?;
     assert_eq!(run(lab, "status west").await?["stored_bytes"], 0);
     Ok(())
 }

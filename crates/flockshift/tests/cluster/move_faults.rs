@@ -317,9 +317,7 @@ async fn a_move_whose_source_never_returns_can_be_cleared_away() -> Result<()> {
     let arriving = field(&run(lab, "show west:flock1").await?["arriving"][0], "name");
     run(lab, format!("rm west:flock1@{arriving} --yes")).await?;
     job_when(lab, "west", &job, |job| job["state"] == "cancelled").await?;
-    for _ in 0..3 {
-        run(lab, "gc west").await?;
-    }
+    collect(lab, "west").await?;
     assert_eq!(run(lab, "verify west:flock1@s1").await?["ok"], true);
     Ok(())
 }
@@ -340,9 +338,7 @@ async fn a_flock_that_cannot_finish_stopping_without_its_source_can_be_deleted()
     });
     tokio::try_join!(stop, remove)?;
     job_when(lab, "west", &field(&moved, "job"), |job| job["state"] == "cancelled").await?;
-    for _ in 0..3 {
-        run(lab, "gc west").await?;
-    }
+    collect(lab, "west").await?;
     assert_eq!(run(lab, "status west").await?["stored_bytes"], 0);
     Ok(())
 }

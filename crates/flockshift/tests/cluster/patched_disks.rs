@@ -5,7 +5,7 @@ use lab::harness::text;
 use lab::synthetic::rng;
 use rand::{Rng, RngExt};
 
-use crate::flock_support::{cluster, number, run, served};
+use crate::flock_support::{cluster, collect, number, run, served};
 
 const SIZE: usize = 200 << 20;
 
@@ -38,9 +38,7 @@ async fn scattered_writes_are_collected_copied_verified_and_exported() -> Result
     drop(disk);
     run(lab, "stop east:one").await?;
     run(lab, "prune east:one --keep-last 1").await?;
-    for _ in 0..3 {
-        run(lab, "gc east").await?;
-    }
+    collect(lab, "east").await?;
     let estimate = run(lab, "copy east:one@night1 west --dry-run").await?;
     let before = lab.link_bytes().await?;
     run(lab, "copy east:one@night1 west").await?;
