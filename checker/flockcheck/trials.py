@@ -9,7 +9,7 @@ from .cluster import Cluster, Node
 from .content import BLOCK, ZERO
 from .faults import damage
 from .flock import Flock, other
-from .guest import Lane
+from .guest import Guest, Lane
 from .history import SITES, Crossing, Json
 
 
@@ -168,15 +168,20 @@ async def staggered_cuts(client: Client, cluster: Cluster) -> None:
     await flock.destroy()
 
 
+async def _at_work(client: Client, flock: Flock, writes: int) -> tuple[Guest, str]:
+    """Makes the flock, and returns its guest after that many writes, with the name of its host."""
+    await flock.load({"a/root": list(client.world.numbers(300))})
+    guest = await flock.launch()
+    guest.start(0.01)
+    await guest.work(writes)
+    return guest, (await flock.show())["vms"][0]["host"]
+
+
 async def forgotten_guest(client: Client, cluster: Cluster) -> None:
     """A guest is forced off while its agent is dead, and dials on through the next launch."""
     site = client.random.choice(SITES)
     flock = Flock(client, site, "forgotten")
-    await flock.load({"a/root": list(client.world.numbers(300))})
-    old = await flock.launch()
-    old.start(0.01)
-    await old.work(20)
-    name = (await flock.show())["vms"][0]["host"]
+    old, name = await _at_work(client, flock, 20)
     async with cluster.killed([node for node in cluster.nodes(site) if node.name == name]):
         await client.succeed("stop", flock.at(), "--force")
         await old.fenced()
@@ -194,11 +199,7 @@ async def frozen_host(client: Client, cluster: Cluster) -> None:
     """A host freezes under its writers, its VMs start on another, and then it wakes."""
     site = client.random.choice(SITES)
     flock = Flock(client, site, "frozen")
-    await flock.load({"a/root": list(client.world.numbers(300))})
-    old = await flock.launch()
-    old.start(0.01)
-    await old.work(50)
-    name = (await flock.show())["vms"][0]["host"]
+    old, name = await _at_work(client, flock, 50)
     with cluster.paused(next(node for node in cluster.nodes(site) if node.name == name)):
         await client.succeed("stop", flock.at(), "--force")
         old.note_fenced()
