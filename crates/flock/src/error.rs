@@ -122,12 +122,7 @@ impl From<LinkError> for Error {
 
 impl From<ReadError> for Error {
     fn from(error: ReadError) -> Self {
-        match error {
-            ReadError::Malformed(_) => Self::Failed(error.to_string()),
-            ReadError::Missing(_) | ReadError::Unavailable(_) => {
-                Self::Unavailable(error.to_string())
-            }
-        }
+        DiskError::from(error).into()
     }
 }
 
