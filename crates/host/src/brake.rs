@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use parking_lot::Mutex;
-use rpc::Method;
 use serde::{Deserialize, Serialize};
 use tokio::time::{Instant, sleep, sleep_until};
 
@@ -23,10 +22,7 @@ const TIMER_TICK: Duration = Duration::from_millis(1);
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Slow(pub Vec<VmId>);
 
-impl Method for Slow {
-    const NAME: &'static str = "host.slow.v1";
-    type Reply = Result<Vec<()>, HostError>;
-}
+rpc::method!(Slow, "host.slow.v1" -> Result<Vec<()>, HostError>);
 
 impl Hosts {
     /// Slows the VMs' writes for as long as it is polled. A host that does not hear only costs time.

@@ -36,19 +36,13 @@ pub async fn call<M: Method>(
 #[derive(Serialize, Deserialize)]
 pub struct Ping;
 
-impl Method for Ping {
-    const NAME: &'static str = "host.ping.v1";
-    type Reply = ();
-}
+rpc::method!(Ping, "host.ping.v1" -> ());
 
 /// Serves every VM's disks and makes its QEMU ready. Guests flagged `true` also begin to run.
 #[derive(Serialize, Deserialize)]
 pub struct Start(pub Vec<(VmId, bool)>);
 
-impl Method for Start {
-    const NAME: &'static str = "host.start.v1";
-    type Reply = Result<Vec<Report>, HostError>;
-}
+rpc::method!(Start, "host.start.v1" -> Result<Vec<Report>, HostError>);
 
 /// Answers, for each VM, why QEMU could not start it. Changes nothing, so it names no launch.
 #[derive(Serialize, Deserialize)]
@@ -68,28 +62,19 @@ impl CheckStart {
     }
 }
 
-impl Method for CheckStart {
-    const NAME: &'static str = "host.check_start.v1";
-    type Reply = Vec<Option<String>>;
-}
+rpc::method!(CheckStart, "host.check_start.v1" -> Vec<Option<String>>);
 
 /// Gives each VM, and its guest, the disks that its assignment now has.
 #[derive(Serialize, Deserialize)]
 pub struct Refit(pub Vec<VmId>);
 
-impl Method for Refit {
-    const NAME: &'static str = "host.refit.v1";
-    type Reply = Result<Vec<()>, HostError>;
-}
+rpc::method!(Refit, "host.refit.v1" -> Result<Vec<()>, HostError>);
 
 /// Fails if a shut-down is bound to be refused. Changes nothing.
 #[derive(Serialize, Deserialize)]
 pub struct CheckShutDown(pub Vec<VmId>);
 
-impl Method for CheckShutDown {
-    const NAME: &'static str = "host.check_shut_down.v1";
-    type Reply = Result<Vec<Report>, HostError>;
-}
+rpc::method!(CheckShutDown, "host.check_shut_down.v1" -> Result<Vec<Report>, HostError>);
 
 #[derive(Serialize, Deserialize)]
 pub struct ShutDown {
@@ -97,27 +82,18 @@ pub struct ShutDown {
     pub timeout: Duration,
 }
 
-impl Method for ShutDown {
-    const NAME: &'static str = "host.shut_down.v1";
-    type Reply = Result<Vec<()>, HostError>;
-}
+rpc::method!(ShutDown, "host.shut_down.v1" -> Result<Vec<()>, HostError>);
 
 /// Ends launches whose assignments are gone. Answers, for each, whether its disks were detached.
 #[derive(Serialize, Deserialize)]
 pub struct End(pub Vec<VmId>);
 
-impl Method for End {
-    const NAME: &'static str = "host.end.v1";
-    type Reply = Vec<bool>;
-}
+rpc::method!(End, "host.end.v1" -> Vec<bool>);
 
 #[derive(Serialize, Deserialize)]
 pub struct Status(pub Vec<VmId>);
 
-impl Method for Status {
-    const NAME: &'static str = "host.status.v1";
-    type Reply = Result<Vec<Report>, HostError>;
-}
+rpc::method!(Status, "host.status.v1" -> Result<Vec<Report>, HostError>);
 
 #[derive(Serialize, Deserialize)]
 pub struct Prewarm {
@@ -125,10 +101,7 @@ pub struct Prewarm {
     pub arriving: Option<Transfer>,
 }
 
-impl Method for Prewarm {
-    const NAME: &'static str = "host.prewarm.v1";
-    type Reply = ();
-}
+rpc::method!(Prewarm, "host.prewarm.v1" -> ());
 
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Report {

@@ -35,19 +35,13 @@ const BYTES_PER_S_MIN: f64 = 50e3;
 #[derive(Serialize, Deserialize)]
 struct Post(Bytes);
 
-impl Method for Post {
-    const NAME: &str = "flock.post.v1";
-    type Reply = Result<Bytes>;
-}
+rpc::method!(Post, "flock.post.v1" -> Result<Bytes>);
 
 /// Carries the letters that offer data. A link node of 0.5.0 refuses it: see [`releases`].
 #[derive(Serialize, Deserialize)]
 struct PostOffer(Bytes);
 
-impl Method for PostOffer {
-    const NAME: &str = "flock.offer.v1";
-    type Reply = Result<Bytes>;
-}
+rpc::method!(PostOffer, "flock.offer.v1" -> Result<Bytes>);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Letter {
