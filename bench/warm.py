@@ -5,6 +5,7 @@ warm.py FLOCKSHIFT day MINUTES      a day's link bytes, copying at this interval
 warm.py FLOCKSHIFT fleet SECONDS    200 flocks protected at this interval, and the ages of their copies
 warm.py FLOCKSHIFT year FLOCKS      a catalog with a year of snapshots: memory, a backup, a first copy
 warm.py FLOCKSHIFT imports FLOCKS   a small import into an empty project and a full one
+warm.py FLOCKSHIFT age NIGHTS       a disk after nights of 3%, over a fresh import: space, a first copy, a scan
 """
 
 import asyncio
@@ -247,10 +248,49 @@ async def imports():
             "empty_project_s": statistics.median(other for _, other in pairs)}
 
 
+async def age():
+    """A disk of 512 MiB, written in runs of one to four blocks. The host's cache is too small to help a scan."""
+    run("dev up --dir lab --nodes 3 --hosts 1 --cache 64MiB")
+    blocks = 131072
+    run(f"import {flock_file('old', [image('disk.raw', blocks)])} east")
+    (disk,), file = await launch("old"), os.open("disk.raw", os.O_RDWR)
+    for night in range(number):
+        for _ in range(blocks * 3 // 250):
+            data, at = b"".join(block() for _ in range(rng.randint(1, 4))), rng.randrange(blocks - 4) * BLOCK
+            os.pwrite(file, data, at)
+            await disk.request(Command.WRITE, at, len(data), data)
+        run(f"snapshot east:old@night{night}")
+
+    def cost(name, snapshot):
+        run(f"prune east:{name} --keep-last 1")
+        for _ in range(4):
+            run("gc east")
+        return run("status east")["stored_bytes"], run(f"copy east:{name}{snapshot} west")["link_bytes"]
+
+    old = cost("old", f"@night{night}")
+    run(f"export west:old@night{night} out")
+    assert Path("out/vm0/root.raw").read_bytes() == Path("disk.raw").read_bytes()
+    run(f"import {flock_file('fresh', [image('disk.raw', blocks)])} east")
+    both = cost("fresh", "")
+    await launch("fresh")
+
+    def scan(name, size):
+        uri = run(f"show east:{name}")["vms"][0]["disks"][0]["nbd_uri"]
+        fio = f"fio --name=scan --ioengine=nbd --uri={uri} --rw=read --bs={size} --output-format=json --output=job"
+        subprocess.run(fio.split(), check=True, stdout=subprocess.DEVNULL)
+        return json.loads(Path("job").read_text())["jobs"][0]["read"]["bw_bytes"] / 1e6
+
+    figures = {"stored": old[0] / (both[0] - old[0]), "sent": old[1] / both[1]}
+    for size in ("128k", "1m"):
+        rates = zip(*((scan("old", size), scan("fresh", size)) for _ in range(7)))
+        figures[f"old_and_fresh_mb_s_by_{size}"] = [round(statistics.median(each)) for each in rates]
+    return figures
+
+
 with tempfile.TemporaryDirectory() as work:
     os.chdir(work)
     os.environ["FLOCKSHIFT_CONFIG"] = f"{work}/lab/config.toml"
     try:
-        print(json.dumps(asyncio.run({"day": day, "fleet": fleet, "year": year, "imports": imports}[study]())))
+        print(json.dumps(asyncio.run({"day": day, "fleet": fleet, "year": year, "imports": imports, "age": age}[study]())))
     finally:
         run("dev down --dir lab")
