@@ -12,12 +12,13 @@ use super::fetch::Errand;
 use crate::maps::{self, Against, Placed};
 use crate::schedule::{Tier, Want};
 use crate::wire::Item;
-use crate::{LinkError, site_for};
+use crate::{Class, LinkError, site_for};
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
 
 impl LinkNode {
-    /// The chunks in `ranges`, in that order and each with its offset.
+    /// The chunks in `ranges`, in that order and each with its offset. For bulk that has a basis it
+    /// leaves out the basis's chunks and the patches. See journal/repeat-moves.md.
     pub(super) async fn wants_in(
         self: &Arc<Self>,
         errand: &Errand,
@@ -27,7 +28,12 @@ impl LinkNode {
         let ranges =
             &Vec::from_iter(ranges.iter().map(|range| range.start..range.end.min(root.size)));
         let blocks = |range: &Range<u64>| range.start / BLOCK..range.end.div_ceil(BLOCK);
+        let is_repeat = errand.class == Class::Bulk && errand.basis().is_some();
         let patches = async {
+            // All that they hold was written lately, and the sweep starts on them at once.
+            if is_repeat {
+                return Ok(Vec::new());
+            }
             let top =
                 self.read_pages(&errand.job, &Vec::from_iter(root.top.map(|top| top.page))).await?;
             let is_read = |(_, PatchRef { range, .. }): &(u16, PatchRef)| {
@@ -45,10 +51,14 @@ impl LinkNode {
             .await
         };
         let spans = ranges.iter().flat_map(spans_of).collect();
-        let (leaves, patches) =
+        let ((leaves, placed), patches) =
             tokio::try_join!(self.unsealed_leaves(errand, root, &spans), patches)?;
+        let vouchers = self.vouchers(errand, if is_repeat { &placed } else { &[] }).await;
+        let vouched: HashSet<_> =
+            vouchers.values().flat_map(|leaf| &leaf.extents).map(|old| old.chunk).collect();
         let in_range = |range: &Range<u64>| {
             let mut wants = wants_of(errand, &leaves, std::slice::from_ref(range));
+            wants.retain(|(_, want)| !vouched.contains(&want.id));
             for ((number, _), patch) in &patches {
                 for change @ (_, span, extent) in patch.extents_in(blocks(range)) {
                     wants.push((offset(span, extent), patched(errand, *number, change)));
@@ -66,7 +76,7 @@ impl LinkNode {
         errand: &Errand,
         root: Root,
         spans: &BTreeSet<u64>,
-    ) -> Result<HashMap<u64, Leaf>, LinkError> {
+    ) -> Result<(HashMap<u64, Leaf>, Vec<Placed>), LinkError> {
         let leaves =
             self.leaves_in(errand, root, |below| spans.range(below).next().is_some()).await?;
         let (unsealed, ()) = tokio::try_join!(
@@ -74,8 +84,18 @@ impl LinkNode {
             self.store_pages(errand, Tier::Pages, 0, &leaves),
         )?;
         let pages = self.read_pages(&errand.job, &maps::ids(&unsealed)).await?;
-        let leaf = |(page, (span, _))| Ok((span, Leaf { extents: maps::extents(page)? }));
-        pages.iter().zip(unsealed).map(leaf).collect()
+        let leaf = |(page, &(span, _))| Ok((span, Leaf { extents: maps::extents(page)? }));
+        Ok((pages.iter().zip(&unsealed).map(leaf).collect::<Result<_, ReadError>>()?, unsealed))
+    }
+
+    /// By span, the sealed leaves that the basis has where these lie. Their chunks need no look-up.
+    async fn vouchers(&self, errand: &Errand, leaves: &[Placed]) -> HashMap<u64, Leaf> {
+        let (site, pages) =
+            (site_for(&self.site, errand.class), self.pages.for_class(errand.class));
+        let basis = errand.basis().filter(|_| !leaves.is_empty());
+        let sealed = maps::sealed_like(&site, &pages, basis, 0, leaves, errand.job.floor()).await;
+        let leaf = |(span, page)| Some((span, Leaf { extents: maps::extents(&page).ok()? }));
+        sealed.into_iter().filter_map(leaf).collect()
     }
 
     /// The chunks of durable leaves, once each and in order. Those that a sealed leaf of the basis has
@@ -87,19 +107,14 @@ impl LinkNode {
         leaves: &[Placed],
     ) -> Result<(Vec<Want>, BTreeSet<u64>), LinkError> {
         let (ids, pages) = (maps::ids(leaves), self.pages.for_class(errand.class));
-        let site = site_for(&self.site, errand.class);
-        let vouchers =
-            maps::sealed_like(&site, &pages, errand.basis(), 0, leaves, errand.job.floor());
-        let (vouchers, read) = tokio::join!(vouchers, pages.get(&ids));
+        let (mut vouchers, read) = tokio::join!(self.vouchers(errand, leaves), pages.get(&ids));
         let read = match read {
             Err(ReadError::Missing(_)) => self.read_pages(&errand.job, &ids).await?,
             read => read?,
         };
-        let vouchers = HashMap::<_, _>::from_iter(vouchers);
         let (mut wants, mut seen, mut alike) = (Vec::new(), HashSet::new(), BTreeSet::new());
         for (page, (span, _)) in read.iter().zip(leaves) {
-            let voucher = vouchers.get(span).and_then(|page| maps::extents(page).ok());
-            let voucher = Leaf { extents: voucher.unwrap_or_default() };
+            let voucher = vouchers.remove(span).unwrap_or_default();
             for (index, extent) in maps::extents(page)?.iter().enumerate() {
                 if voucher
                     .overlapping(extent.block_range())

@@ -16,7 +16,9 @@ use crate::maps::{self, Against, Pages};
 /// A longer chunk costs about as much to read as its basis.
 const SHORT_BYTES_MAX: u64 = 4 * BLOCK_BYTES as u64;
 const TRIED_ONE_IN: usize = 12;
-/// Whatever share of a disk's blocks would gain, on average under 2% of them then go without.
+/// Each try in vain puts the next further off, up to this.
+const TRIED_ONE_IN_MAX: usize = 256;
+/// Whatever share of a disk's blocks would gain, on average about 3% of them then go without.
 const MISSES_MAX: usize = 24;
 const DISKS_MAX: usize = 4096;
 
@@ -33,10 +35,16 @@ pub async fn prune(
 ) {
     let is_short = |against: &Against| matches!(against, Against::Range(range) if range.end - range.start <= SHORT_BYTES_MAX);
     let short = Vec::from_iter((0..ids.len()).filter(|at| is_short(&against[*at])));
-    if short.len() < TRIED_ONE_IN {
+    let misses = MISSES.get(&basis).unwrap_or(0);
+    if short.len() < TRIED_ONE_IN && misses < MISSES_MAX {
         return;
     }
-    let tried = short.iter().step_by(TRIED_ONE_IN).map(|at| (ids[*at], against[*at].clone()));
+    let one_in = misses.clamp(TRIED_ONE_IN, TRIED_ONE_IN_MAX);
+    let tried = short
+        .iter()
+        .skip(rand::random_range(0..one_in))
+        .step_by(one_in)
+        .map(|at| (ids[*at], against[*at].clone()));
     let (tried_ids, tried): (Vec<_>, Vec<_>) = tried.unzip();
     let (chunks, bases) =
         tokio::join!(site.get(&tried_ids), maps::bases(site, pages, Some(basis), &tried));
