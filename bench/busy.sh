@@ -17,11 +17,11 @@ declare -A options=(
     [runs]='--size 16GiB --vms 20 --change 0.001 --run 256'
     [stored]='--size 16GiB --vms 1 --change 0.04'
     [stored-old]='--size 2GiB --vms 1 --age 30 --change 0.1'
-    [night]='--size 512MiB --flocks 20 --vms 3 --age 20 --change 0.02 --rate 50 --gap 5'
+    [night]='--size 1GiB --flocks 20 --vms 3 --age 20 --change 0.01 --rate 50 --gap 5'
 )
 for name in $cases; do
     read -ra words <<< "${options[$name]}"
     for flockshift in "$@"; do
-        echo "$name $flockshift: $("$busy" "$flockshift" "${words[@]}" --checked "${CHECKED:-512GiB}" 2>&1 | tail -n 1)"
+        echo "$name $flockshift: $("$busy" "$flockshift" "${words[@]}" --checked "${CHECKED:-256GiB}" 2>&1 | tail -n 1)"
     done
 done
