@@ -90,7 +90,7 @@ pub enum Part {
 }
 
 /// Leaves to bring with all their chunks, and to seal. Nobody knows what a leaf lacks until it is
-/// here, and one node must not be left with gigabytes, so it may do only the first few.
+/// here, and one node must not be left with gigabytes, so it may hand them back.
 #[derive(Serialize, Deserialize)]
 pub struct Leaves {
     pub disk: Planned,
@@ -100,11 +100,12 @@ pub struct Leaves {
     pub is_repeat: bool,
 }
 
-/// For [`Part::Leaves`], how many were sealed, which is at least one, and what they lacked.
-#[derive(Default, Serialize, Deserialize)]
-pub struct Done {
-    pub leaves: usize,
-    pub lacking_bytes: u64,
+#[derive(Serialize, Deserialize)]
+pub enum Done {
+    /// For [`Part::Leaves`], with the bytes that they lacked.
+    Whole(u64),
+    /// Nothing was done, since this many of the leaves lack enough for one task already.
+    TooMuch(usize),
 }
 
 impl Method for Task {

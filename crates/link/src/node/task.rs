@@ -65,7 +65,7 @@ impl LinkNode {
                 return self.seal_leaves(errand(Tier::Sweep, leaves.disk.walked()), leaves).await;
             }
         }
-        Ok(Done::default())
+        Ok(Done::Whole(0))
     }
 
     /// Staging names chunks by place, which costs fewer bytes, and racing it would take its credit.
@@ -104,12 +104,12 @@ impl LinkNode {
     async fn seal_leaves(
         self: &Arc<Self>,
         mut errand: Errand,
-        Leaves { disk, leaves: mut taken, is_repeat }: Leaves,
+        Leaves { disk, leaves: taken, is_repeat }: Leaves,
     ) -> Result<Done, LinkError> {
         let job = errand.job.clone();
         job.is_first.store(!is_repeat, Relaxed);
         job.note(disk);
-        let mut leaves = self.unsealed(&errand, taken.clone()).await?;
+        let leaves = self.unsealed(&errand, taken.clone()).await?;
         self.store_pages(&errand, Tier::Pages, 0, &leaves).await?;
         self.surveyed.set_depth(room::depth(&self.site, errand.class));
         let room = self.surveyed.take(leaves.len() * LEAF_SURVEY_BYTES);
@@ -118,9 +118,10 @@ impl LinkNode {
         room.resize(wants.len() * CHUNK_SURVEY_BYTES);
         let (mut wants, last) = self.first_lacking(&errand, wants).await?;
         drop(room);
-        // A chunk is wanted where it first appears, so the leaves that stay keep all of theirs.
-        leaves.retain(|(span, _)| *span <= last);
-        taken.retain(|(span, _)| *span <= last);
+        let enough = taken.partition_point(|(span, _)| *span <= last);
+        if enough < taken.len() {
+            return Ok(Done::TooMuch(enough));
+        }
         // The source would read an unrelated chunk of the elder for each of these, and gain nothing.
         if disk.elder.is_some() && leaves.iter().all(|(span, _)| !alike.contains(span)) {
             errand.disk = Some(disk.disk);
@@ -132,7 +133,7 @@ impl LinkNode {
         let _surveyed = Counted::new(&job.surveyed_bytes, data_bytes);
         self.fetch(&errand, wants).await?;
         site_for(&self.site, errand.class).seal(&maps::ids(&leaves), job.floor()).await?;
-        Ok(Done { leaves: taken.len(), lacking_bytes })
+        Ok(Done::Whole(lacking_bytes))
     }
 
     /// What the site lacks of wants in order of span, up to the span that makes it too much for one

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
-use format::{BLOCK_BYTES, Chunk, Fingerprint, PatchRef, Root};
+use format::{BLOCK_BYTES, Chunk, Fingerprint, PatchRef, Root, SPAN_BYTES};
 use futures::future::{BoxFuture, OptionFuture, try_join_all};
 use futures::{TryStreamExt, stream};
 use parking_lot::Mutex;
@@ -19,7 +19,7 @@ use super::pool::{Kind, Pools, Recent};
 use super::team::Team;
 use super::trail::Trail;
 use crate::LinkError;
-use crate::calls::{Leaves, Part};
+use crate::calls::{Done, Leaves, Part};
 use crate::maps::{self, Pages, Placed, data_bytes};
 use crate::plan::Planned;
 use crate::wire::Disk;
@@ -71,10 +71,10 @@ fn by_kind(leaves: &[Placed], basis: &HashMap<u64, Fingerprint>) -> (Vec<Placed>
     (dense, sparse)
 }
 
-/// Splits off a task of about `bytes`.
+/// Splits off a task of about `bytes`, in order of position.
 fn cut(leaves: &[Placed], leaves_max: usize, mut bytes: f64) -> (&[Placed], &[Placed]) {
     let fits = |leaf: &&Placed| {
-        let fits = bytes > 0.0;
+        let fits = bytes > 0.0 && leaf.0 >= leaves[0].0;
         bytes -= data_bytes(&[**leaf]) as f64;
         fits
     };
@@ -190,7 +190,11 @@ impl<'a> Sweep<'a> {
         let held =
             leaves.extract_if(.., |(position, leaf)| vouched.get(position) == Some(&leaf.page));
         self.pass(data_bytes(&Vec::from_iter(held)));
-        let (dense, sparse) = by_kind(&leaves, &vouched);
+        let (dense, mut sparse) = by_kind(&leaves, &vouched);
+        // Clones have their new data in the same place. Found all at once and late, it would leave
+        // the link idle until then.
+        let start = disk.root.top.map_or(0, |top| top.page.prefix()) as usize % sparse.len().max(1);
+        sparse.rotate_left(start);
         drop((leaves, vouched));
         tokio::try_join!(
             self.complete(planned, Kind::Dense, dense),
@@ -300,14 +304,25 @@ impl<'a> Sweep<'a> {
         Box::pin(tasks.try_for_each_concurrent(None, move |(slot, leaves)| async move {
             let task = Leaves { disk, leaves: leaves.to_vec(), is_repeat: self.is_repeat };
             let done = self.team.run(Part::Leaves(task)).await?;
-            let (sealed, rest) = leaves.split_at(done.leaves.min(leaves.len()));
-            self.pass(data_bytes(sealed));
-            self.recent.get().inspect(|all| all.note(done.lacking_bytes, data_bytes(sealed)));
-            pools.note(kind, done.lacking_bytes, data_bytes(sealed));
             drop(slot);
-            // What follows leaves that lacked much probably does too.
-            let (waits_turn, leaves_max) = (kind == Kind::Sparse, (sealed.len() / 2).max(1));
-            self.share_out(disk, Kind::Dense, waits_turn, rest, leaves_max).await
+            match done {
+                Done::Whole(lacking_bytes) => {
+                    self.pass(data_bytes(leaves));
+                    self.recent.get().inspect(|all| all.note(lacking_bytes, data_bytes(leaves)));
+                    pools.note(kind, lacking_bytes, data_bytes(leaves));
+                    Ok(())
+                }
+                // What follows leaves that lack much probably does too.
+                Done::TooMuch(enough) => {
+                    let (first, rest) = leaves.split_at(enough.clamp(1, leaves.len()));
+                    let dense_max = (self.team.crew.tuning.task_bytes / SPAN_BYTES).max(1) as usize;
+                    tokio::try_join!(
+                        self.share_out(disk, kind, false, first, first.len()),
+                        self.share_out(disk, Kind::Dense, kind == Kind::Sparse, rest, dense_max),
+                    )
+                    .map(drop)
+                }
+            }
         }))
     }
 

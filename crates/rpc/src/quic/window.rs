@@ -11,7 +11,8 @@ use std::time::{Duration, Instant};
 use quinn::congestion::{Controller, ControllerFactory};
 use quinn_proto::RttEstimator;
 
-pub(super) const FIRST_BYTES: u64 = 2 << 20;
+/// QUIC spreads a window over a round trip, so this also sets how fast one reply leaves.
+pub(super) const FIRST_BYTES: u64 = 8 << 20;
 pub(super) const BYTES_MAX: u64 = 16 << 20;
 /// One whole chunk, so that a read still takes one round trip on a congested link.
 const BYTES_MIN: u64 = 160 << 10;
