@@ -33,8 +33,9 @@ use crate::{Class, Tuning};
 
 /// A boot set of unknown size waits behind those that are nearly through, whose guests have stopped.
 const UNKNOWN_BOOT_BYTES: u64 = 64 << 20;
-/// While the link is the limit a cut gains bulk nothing, so its runs must be this many times as long.
-const BULK_SPLIT_TIMES: usize = 16;
+/// Bulk's runs are cut when they are this many times as long as a boot set's: while the link is the
+/// limit, and while the source is.
+const BULK_SPLIT_TIMES: [usize; 2] = [16, 4];
 
 /// What chunks are for, from the first to go to the last.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -164,7 +165,10 @@ impl Schedule {
             && self.memory_bytes[at] < self.tuning.unstored_bytes_max * depth;
         let has_parcel = is_bulk && !self.parcels.is_empty();
         let link_bytes = self.credits.allowance(now, class, has_pieces || has_parcel)?;
-        let times = if is_bulk && !self.credits.rate.is_starved() { BULK_SPLIT_TIMES } else { 1 };
+        let times = match class {
+            Class::Bulk => BULK_SPLIT_TIMES[usize::from(self.credits.rate.is_starved())],
+            _ => 1,
+        };
         let split_chunks_min = self.tuning.split_chunks_min * times;
         let choice = (has_pieces && !(has_parcel && self.parcels_turn_bytes > 0))
             .then(|| self.queues[at].choose(&self.wants, depth, split_chunks_min))

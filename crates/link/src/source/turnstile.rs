@@ -14,9 +14,6 @@ const DEBT_S_MAX: f64 = 0.25;
 /// A piece goes ahead of those in the next line that came up to this much earlier. No more, since
 /// its chunks are claimed and a guest may have come to wait for them.
 const HEAD_START_S: f64 = 0.04;
-/// What goes ahead of bulk may leave this much before its turn. A gate has only a part of the link,
-/// and a guest should not wait at that rate while other gates let bulk go.
-const BOOT_ADVANCE_S: f64 = 0.04;
 const EXTRA_S_MAX: f64 = 0.3;
 /// A rate that has not been renewed for this long has lost its author, and holds nothing back.
 const RATE_LIFE_S: f64 = 1.0;
@@ -92,10 +89,8 @@ impl<T> Turnstile<T> {
         let fronts = (0..LINES).filter_map(|line| Some((self.waiting[line].front()?.0, line)));
         let (_, line) = fronts.min_by(|a, b| a.0.total_cmp(&b.0)).ok_or(None)?;
         let is_demand = line == 0;
-        let is_boot = line < LINES - 1;
-        let opens_at = self.free_at - if is_boot { BOOT_ADVANCE_S } else { 0.0 };
-        if !is_demand && now < opens_at && !self.is_idle(now) {
-            return Err(Some(opens_at.min(self.expires)));
+        if !is_demand && now < self.free_at && !self.is_idle(now) {
+            return Err(Some(self.free_at.min(self.expires)));
         }
         let (_, bytes, ticket) = self.waiting[line].pop_front().expect("not empty");
         let begins = self.free_at.max(now - BURST_S).min(now + DEBT_S_MAX);

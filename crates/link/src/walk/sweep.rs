@@ -71,10 +71,10 @@ fn by_kind(leaves: &[Placed], basis: &HashMap<u64, Fingerprint>) -> (Vec<Placed>
     (dense, sparse)
 }
 
-/// Splits off a task of about `bytes`, in order of position.
+/// Splits off a task of about `bytes`.
 fn cut(leaves: &[Placed], leaves_max: usize, mut bytes: f64) -> (&[Placed], &[Placed]) {
     let fits = |leaf: &&Placed| {
-        let fits = bytes > 0.0 && leaf.0 >= leaves[0].0;
+        let fits = bytes > 0.0;
         bytes -= data_bytes(&[**leaf]) as f64;
         fits
     };
@@ -190,11 +190,7 @@ impl<'a> Sweep<'a> {
         let held =
             leaves.extract_if(.., |(position, leaf)| vouched.get(position) == Some(&leaf.page));
         self.pass(data_bytes(&Vec::from_iter(held)));
-        let (dense, mut sparse) = by_kind(&leaves, &vouched);
-        // Clones have their new data in the same place. Found all at once and late, it would leave
-        // the link idle until then.
-        let start = disk.root.top.map_or(0, |top| top.page.prefix()) as usize % sparse.len().max(1);
-        sparse.rotate_left(start);
+        let (dense, sparse) = by_kind(&leaves, &vouched);
         drop((leaves, vouched));
         tokio::try_join!(
             self.complete(planned, Kind::Dense, dense),
