@@ -118,7 +118,7 @@ impl LinkNode {
         room.resize(wants.len() * CHUNK_SURVEY_BYTES);
         let (mut wants, last) = self.first_lacking(&errand, wants).await?;
         drop(room);
-        let enough = taken.partition_point(|(span, _)| *span <= last);
+        let enough = taken.iter().take_while(|(span, _)| *span <= last).count();
         if enough < taken.len() {
             return Ok(Done::TooMuch(enough));
         }

@@ -182,7 +182,7 @@ impl Schedule {
         };
         let (run, rank, lane, wants) = self.queues[at].take(choice, &self.wants, link_bytes);
         let (number, raw_bytes) = (self.number(), total_bytes(&wants) as usize);
-        wants.iter().for_each(|want| self.wants.set_trip(want.id, Some(number)));
+        wants.iter().for_each(|want| self.wants.set_trip(want.id, number));
         self.queues[at].lanes[lane].pieces += 1;
         self.queues[at].lanes[lane].raw_bytes += raw_bytes;
         let trip = Trip {
@@ -227,7 +227,7 @@ impl Schedule {
             elsewhere.extend(other.map(|trip| (want.clone(), trip)));
             other.is_none()
         });
-        wants.iter().for_each(|want| self.wants.set_trip(want.id, Some(number)));
+        wants.iter().for_each(|want| self.wants.set_trip(want.id, number));
         let ids = wants.iter().map(|want| want.id).collect();
         self.trips.insert(number, Trip { ids, ..Trip::default() });
         (number, elsewhere)
@@ -273,10 +273,8 @@ impl Schedule {
         let ratio = &mut queue.lanes[lane].ratios[usize::from(trip.is_scattered)];
         *ratio = (raw_bytes as f64 / trip.link_bytes.max(1) as f64).min(*ratio * 1.5).max(1.0);
         left_off.retain(|want| self.wants.trip_of(want.id) == Some(number));
-        if !self.wants.is_open(run) {
-            left_off.iter().for_each(|want| self.wants.settle(want.id, Fate::Unknown));
-        } else if !left_off.is_empty() {
-            left_off.iter().for_each(|want| self.wants.set_trip(want.id, None));
+        left_off.iter().for_each(|want| self.wants.put_back(run, want.id));
+        if self.wants.is_open(run) && !left_off.is_empty() {
             queue.put_back(run, rank, lane, left_off);
         }
     }

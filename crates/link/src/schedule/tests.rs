@@ -1,5 +1,7 @@
 use std::ops::Range;
 
+use rand::{RngExt, SeedableRng, rngs::StdRng};
+
 use super::*;
 use crate::LinkError;
 
@@ -277,4 +279,84 @@ fn announced_bytes_and_bulk_get_like_shares() {
     (0..100).for_each(|_| _ = rig.schedule.announce(8 << 10));
     // A piece is expected to take 21 KiB.
     assert_eq!((0..40).filter(|_| rig.land().is_some()).count(), 10);
+}
+
+/// Overlapping runs are withdrawn, and their trips fail, fall short and are passed over, at random.
+#[test]
+fn whatever_happens_every_run_ends_and_is_told_of_each_chunk_that_its_job_did_not_store() {
+    for seed in 0..2000 {
+        let (mut rig, rng) = (Rig::new(), &mut StdRng::seed_from_u64(seed));
+        let (mut runs, mut trips, mut stored) = (Vec::new(), Vec::new(), Vec::new());
+        let some = |rng: &mut StdRng| {
+            let chunks = wants((0..8).filter(|_| rng.random_bool(0.5)));
+            Vec::from_iter(chunks.into_iter().map(|want| Want { bytes: 12 << 10, ..want }))
+        };
+        for step in 0.. {
+            let is_draining = step >= 40;
+            match rng.random_range(if is_draining { 3..7 } else { 0..7 }) {
+                0 => {
+                    let (rank, wants) = (bulk(rng.random_range(0..2), Tier::Sweep), some(rng));
+                    runs.push((rig.run(rank, wants.clone()), rank.job, wants));
+                }
+                1 if !runs.is_empty() => {
+                    rig.schedule
+                        .withdraw(runs.swap_remove(rng.random_range(0..runs.len())).0, Class::Bulk);
+                }
+                2 => {
+                    let holder = trips.first().map(|(flight, _)| site::Holder {
+                        node: "n".parse().unwrap(),
+                        flight: *flight,
+                    });
+                    let wants =
+                        some(rng).into_iter().map(|want| Want { holder: holder.clone(), ..want });
+                    trips.push((rig.schedule.hurry(&mut wants.collect()).0, Vec::new()));
+                }
+                3 | 4 if !trips.is_empty() => {
+                    let (trip, mut asked): (_, Vec<Want>) =
+                        trips.swap_remove(rng.random_range(0..trips.len()));
+                    if rng.random_bool(0.2) {
+                        rig.schedule.end(NOW, trip, Err(LinkError::stopping()));
+                        continue;
+                    }
+                    let job = rig.schedule.trips[&trip].queued.map(|(_, rank, _)| rank.job);
+                    let left_off = asked.split_off(rng.random_range(1..4).min(asked.len()));
+                    rig.schedule.on_decoded(trip, (0, 0), left_off);
+                    let later = asked.split_off(rng.random_range(0..=asked.len()));
+                    stored.extend(asked.iter().map(|want| (job, want.id)));
+                    rig.schedule.end(NOW, trip, Ok(later));
+                }
+                _ => match rig.fly() {
+                    Some((trip, _, wants)) => trips.push((trip, wants)),
+                    None if is_draining && trips.is_empty() => break,
+                    None => {}
+                },
+            }
+        }
+        for (run, job, wants) in runs {
+            let Ok(later) = rig.later(run).unwrap_or_else(|| panic!("seed {seed} hangs")) else {
+                continue;
+            };
+            let is_accounted_for =
+                |want: &Want| later.contains(&want.id) || stored.contains(&(Some(job), want.id));
+            assert!(wants.iter().all(is_accounted_for), "seed {seed}");
+        }
+        rig.assert_empty();
+    }
+}
+
+#[test]
+fn a_chunk_that_was_put_back_does_not_end_with_its_run_while_another_waits() {
+    let mut rig = Rig::new();
+    let small = || Vec::from_iter(wants(1..3).into_iter().map(|want| Want { bytes: 4096, ..want }));
+    let own = rig.run(bulk(1, Tier::Around), small());
+    let other = rig.run(bulk(1, Tier::Sweep), small());
+    let (trip, _, mut asked) = rig.fly().unwrap();
+    assert!(asked.len() == 2 && rig.fly().is_none());
+    rig.schedule.on_decoded(trip, (4096, 0), asked.split_off(1));
+    rig.schedule.withdraw(own, Class::Bulk);
+    rig.schedule.end(NOW, trip, Ok(Vec::new()));
+    let landed = rig.land_all();
+    let later = rig.later(other).expect("the other run ends").unwrap();
+    assert_eq!([Vec::from_iter(landed.into_iter().map(id)), later].concat(), [id(2)]);
+    rig.assert_empty();
 }

@@ -138,8 +138,19 @@ impl Wants {
         entry.into_iter().flat_map(|entry| &entry.runs).map(|(run, _)| *run)
     }
 
-    pub fn set_trip(&mut self, id: Fingerprint, trip: Option<u64>) {
-        self.chunks.entry(id).or_default().trip = trip;
+    pub fn set_trip(&mut self, id: Fingerprint, trip: u64) {
+        self.chunks.entry(id).or_default().trip = Some(trip);
+    }
+
+    /// Takes a chunk off its trip, for `run` to queue again. The other runs may have dropped it
+    /// from their queues, so they look for it again.
+    pub fn put_back(&mut self, run: u64, id: Fingerprint) {
+        let runs = &mut self.chunks.entry(id).or_default().runs;
+        let runs = Vec::from_iter(
+            runs.extract_if(.., |(other, _)| *other == run && self.runs.contains_key(&run)),
+        );
+        self.settle(id, Fate::Unknown);
+        self.chunks.extend((!runs.is_empty()).then_some((id, Entry { trip: None, runs })));
     }
 
     pub fn settle(&mut self, id: Fingerprint, fate: Fate) {
