@@ -27,7 +27,6 @@ const PIECE_BYTES: (f64, f64) = (6.0 * 1024.0, 2.0 * 1024.0 * 1024.0);
 const CHUNK_BYTES: f64 = 16.0 * 1024.0;
 const SLACK_S: (f64, f64) = (0.05, 0.6);
 const SLACK_START_S: f64 = 0.08;
-const CARRIED_MARGIN: f64 = 1.25;
 /// What should be waiting at the gate. It is claimed already, so a guest cannot hurry it.
 const BACKLOG_S: f64 = 0.04;
 /// The queue is the least of this many probes, since any one may have waited for a CPU.
@@ -127,8 +126,6 @@ pub struct Rate {
     sending: f64,
     /// The most that the link has carried. It fades only while the link shows that it carries less.
     peak: f64,
-    /// What it has carried in the last round trips.
-    carried: f64,
     slack: f64,
     pub linger_s: f64,
     /// What has been asked for and has not come.
@@ -169,7 +166,6 @@ impl Default for Rate {
             share: RATE_START,
             sending: RATE_START,
             peak: 0.0,
-            carried: 0.0,
             slack: SLACK_START_S,
             linger_s: 0.0,
             lent_bytes: 0,
@@ -207,12 +203,8 @@ impl Rate {
         self.sending * self.part
     }
 
-    /// Slack that has been added since the start counts at the rate that is being carried. If that is
-    /// far below the share, processors are the limit, and more would only queue there, claimed.
     pub fn window_bytes(&self) -> u64 {
-        let unused = (self.share - self.carried * CARRIED_MARGIN).max(0.0);
-        let bytes = self.share * self.window_s() - unused * (self.slack - SLACK_START_S).max(0.0);
-        (bytes * self.part + CHUNK_BYTES) as u64
+        (self.share * self.part * self.window_s() + CHUNK_BYTES) as u64
     }
 
     fn window_s(&self) -> f64 {
@@ -372,7 +364,6 @@ impl Rate {
         let (turns, target) = (step_s / loop_s, self.target());
         let excess = (self.queue - target) / loop_s;
         let error = ((standing - target) / loop_s).min(1.0);
-        self.carried += (carried - self.carried) * (turns / 2.0).min(1.0);
         let is_full = self.queue > 3.0 * target;
         let fading_s = if always_limited && !is_full && !self.starting { step_s } else { 0.0 };
         self.peak = carried.max(self.peak * 0.5f64.powf(fading_s / PEAK_HALF_LIFE_S));
