@@ -1,7 +1,7 @@
 //! Lets one link node at a time fetch a chunk.
 //!
-//! A claim is kept by the chunk's first live owner. It only saves bytes: no promise but "a chunk
-//! crosses once" rests on it, so a fetch goes ahead without one when that node does not answer.
+//! A claim is kept by the chunk's first owner that answers. It only saves bytes: no promise but "a
+//! chunk crosses once" rests on it, so a fetch goes ahead without one when that node falls silent.
 //!
 //! Whoever is granted a claim must know that no earlier holder stored the chunk. A look-up that is
 //! sent together with the claim shows that, unless a holder came and went in between. The table
@@ -20,6 +20,7 @@ use super::Site;
 use super::ballot::{self, Goal};
 use super::lobby::WAIT_MIN;
 use super::remote::{Job, Kind, Outcome, Remote, Replied, Traffic, cost};
+use super::round::SILENT_AFTER;
 use crate::layout::Partition;
 use crate::wire::{Answer, CLAIM_WAIT_MAX, Holder, Question};
 
@@ -27,6 +28,7 @@ use crate::wire::{Answer, CLAIM_WAIT_MAX, Holder, Question};
 const GUEST_WAIT_MAX: Duration = Duration::from_millis(300);
 /// The release of a stored chunk waits this long for a call to ride in. It keeps nobody waiting.
 const RELEASE_WAIT: Duration = Duration::from_millis(300);
+const SILENCE_CHECK_EVERY: Duration = Duration::from_millis(50);
 
 /// A chunk, and a holder that was found to be gone or stalled and may be passed over.
 pub type Bid = (Fingerprint, Option<Holder>);
@@ -56,10 +58,11 @@ type Replies = mpsc::UnboundedReceiver<(usize, Replied)>;
 /// Claims that have been sent.
 struct Bidding {
     claims: Claims,
-    /// For each home, where its chunks stand among the bids.
+    /// For each home, where its chunks stand among the bids. Empty once it has replied.
     places: Vec<Vec<usize>>,
     replies: Replies,
     deadline: Instant,
+    silence_max: Duration,
     /// Each verdict, and whether a look-up that was sent with its claim may be out of date.
     verdicts: Vec<(Verdict, bool)>,
 }
@@ -115,10 +118,16 @@ impl Site {
     ) -> Bidding {
         let (deadline, mut by_home) = (Instant::now() + patience, BTreeMap::<_, Vec<_>>::new());
         let (mut homes, (sender, replies)) = (Vec::new(), mpsc::unbounded_channel());
+        let silence_max = if traffic.urgent { patience.min(SILENT_AFTER) } else { patience };
         if let Ok(view) = self.view(0, deadline).await {
+            let mut known = BTreeMap::new();
+            let mut answers = |&owner: &usize| {
+                let remote = &view.remotes[owner];
+                *known.entry(owner).or_insert_with(|| remote.is_up() && remote.answers(silence_max))
+            };
             for (at, (id, _)) in bids.iter().enumerate() {
                 let mut owners = view.layout.owners(Partition::of(*id)).in_order_for(*id);
-                if let Some(home) = owners.find(|&owner| view.remotes[owner].is_up()) {
+                if let Some(home) = owners.find(&mut answers) {
                     by_home.entry(home).or_default().push(at);
                 }
             }
@@ -141,6 +150,7 @@ impl Site {
             places: by_home.into_values().collect(),
             replies,
             deadline,
+            silence_max,
             verdicts: vec![(Verdict::Granted { again: false }, true); bids.len()],
         }
     }
@@ -148,11 +158,18 @@ impl Site {
 
 impl Bidding {
     async fn answers(mut self) -> (Claims, Vec<(Verdict, bool)>) {
-        while let Ok(Some((home, replied))) = timeout_at(self.deadline, self.replies.recv()).await {
+        loop {
+            let due = self.deadline.min(Instant::now() + SILENCE_CHECK_EVERY);
+            let (home, replied) = match timeout_at(due, self.replies.recv()).await {
+                Ok(Some(reply)) => reply,
+                Err(_) if self.is_worth_waiting() => continue,
+                _ => return (self.claims, self.verdicts),
+            };
+            let places = std::mem::take(&mut self.places[home]);
             let Ok((_, outcomes)) = replied else { continue };
             // A process that was paused finds replies that are older than the table's memory.
             let late = Instant::now() > self.deadline;
-            for (&at, outcome) in self.places[home].iter().zip(outcomes) {
+            for (at, outcome) in places.into_iter().zip(outcomes) {
                 match outcome {
                     Outcome::Claimed(Answer::Held(holder)) => {
                         self.verdicts[at].0 = Verdict::Held(holder);
@@ -164,7 +181,12 @@ impl Bidding {
                 }
             }
         }
-        (self.claims, self.verdicts)
+    }
+
+    fn is_worth_waiting(&self) -> bool {
+        let mut homes = self.claims.homes.iter().zip(&self.places);
+        Instant::now() < self.deadline
+            && homes.any(|((home, _), places)| !places.is_empty() && home.answers(self.silence_max))
     }
 }
 

@@ -197,6 +197,7 @@ struct Status {
     peer: Option<Peer>,
     up: bool,
     failed: Option<Instant>,
+    replied: Option<Instant>,
     refused_claims: Option<Instant>,
 }
 
@@ -251,6 +252,13 @@ impl Remote {
     /// Whether it has had calls to answer for longer than `limit` and answered none.
     pub(super) fn is_silent(&self, traffic: Traffic, now: Instant, limit: Duration) -> bool {
         self.queues[traffic.index()].lock().heard.is_some_and(|heard| now > heard + limit)
+    }
+
+    /// False if it has had calls for `limit`, and answered none of any kind.
+    pub(super) fn answers(&self, limit: Duration) -> bool {
+        let asked = self.queues.iter().filter_map(|queue| queue.lock().heard).min();
+        let replied = self.status.lock().replied;
+        asked.is_none_or(|asked| replied.unwrap_or(asked).max(asked).elapsed() < limit)
     }
 
     /// The cost of the questions that are waiting for a call.
@@ -388,6 +396,7 @@ impl Remote {
         };
         let (version, answers) = reply.map_err(|error| error.to_string())?;
         self.queues[traffic.index()].lock().heard = Some(Instant::now());
+        self.status.lock().replied = Some(Instant::now());
         self.dialer.learn(version);
         if answers.len() != ask.questions.len() {
             return Err(format!(

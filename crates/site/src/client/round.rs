@@ -18,7 +18,7 @@ use crate::wire::{Question, Version};
 const RETRY_AFTER: Duration = Duration::from_millis(150);
 /// Stand-ins are called for a node that has answered nothing for this long, without waiting for the
 /// catalog to find it down.
-const SILENT_AFTER: Duration = Duration::from_secs(1);
+pub(super) const SILENT_AFTER: Duration = Duration::from_secs(1);
 
 /// A question and, once it is settled, what came of it.
 pub(super) struct Item {

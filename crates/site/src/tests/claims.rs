@@ -85,3 +85,23 @@ async fn a_dead_node_leaves_stored_chunks_found_and_the_rest_granted() {
     let (_claims, verdicts) = site.claim_lacking(1, bids(&all), 1).await.unwrap();
     assert_eq!(verdicts, [vec![Verdict::Stored; 30], vec![GRANTED; 30]].concat());
 }
+
+/// The node stays up in the catalog, as a paused one does for some seconds.
+#[tokio::test(flavor = "multi_thread")]
+async fn claims_move_on_from_a_node_that_answers_nothing() {
+    let cluster = Cluster::start(3).await;
+    cluster.node(1).router.handle(|_, _: AskClaiming| std::future::pending());
+    let (first, second) = (cluster.client("first"), cluster.client("second"));
+    let (unanswered, wanted) = (chunks(1, 60), chunks(2, 60));
+    for site in [&first, &second] {
+        site.layout().await.unwrap();
+        // The second is asked after the first has waited for all of its time.
+        for _ in 0..2 {
+            site.claim(1, bids(&unanswered)).await;
+        }
+    }
+    let (_held, verdicts) = first.claim(2, bids(&wanted)).await;
+    assert_eq!(verdicts, [GRANTED; 60]);
+    let holder = Verdict::Held(Holder { node: "first".parse().unwrap(), flight: 2 });
+    assert_eq!(second.claim(3, bids(&wanted)).await.1, vec![holder; 60]);
+}
