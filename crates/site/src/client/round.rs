@@ -77,6 +77,7 @@ struct Ticket {
     is_out: bool,
     /// When the votes on them next change by themselves.
     alarm: Option<Instant>,
+    made: Instant,
 }
 
 /// One attempt, at one version.
@@ -252,7 +253,8 @@ impl<'a> Round<'a> {
         let (mut items, late) =
             (items.into_iter().peekable(), now + self.linger + self.hedge_after);
         while items.peek().is_some() {
-            let mut ticket = Ticket { member, items: Vec::new(), is_out: true, alarm: Some(late) };
+            let mut ticket =
+                Ticket { member, items: Vec::new(), is_out: true, alarm: Some(late), made: now };
             let mut job = Job {
                 questions: Vec::new(),
                 verifies: self.items[0].verifies,
@@ -336,7 +338,13 @@ impl<'a> Round<'a> {
         let retry = Instant::now() + RETRY_AFTER;
         self.vote(member, &items, vote);
         self.causes.insert(member, cause.into());
-        self.tickets.push(Ticket { member, items, is_out: false, alarm: Some(retry) });
+        self.tickets.push(Ticket {
+            member,
+            items,
+            is_out: false,
+            alarm: Some(retry),
+            made: Instant::now(),
+        });
         self.next_alarm = self.next_alarm.min(retry);
     }
 
@@ -351,6 +359,15 @@ impl<'a> Round<'a> {
             }
             let (member, is_out) = (ticket.member, ticket.is_out);
             ticket.alarm = is_out.then_some(now + RETRY_AFTER);
+            // Bulk that waits at a node which keeps answering is only queued. Asking another as well
+            // would add to the load that made the queue.
+            if is_out
+                && !self.traffic.urgent
+                && now < ticket.made + SILENT_AFTER
+                && !self.view.remotes[member].is_silent(self.traffic, now, self.hedge_after)
+            {
+                continue;
+            }
             let overdue = self.overdue(member, now);
             for &item in &self.tickets[at].items {
                 let ballot = &mut self.ballots[item];
