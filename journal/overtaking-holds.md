@@ -47,7 +47,7 @@ An import builds from the bottom, so it has no root to mark from, and its client
 again at the commit would be one API node asking for every chunk inside one request. Instead each
 request pins its pages before it answers. A pin for each would be 200,000 records for 3 TB, so 32 pages
 are listed in a page of the next level, and requests at one node share a catalog write. Each request
-waits for that write. Its cost in throughput has not been measured.
+waits for that write. [Its cost](transport-cost.md#imports) was measured later.
 
 Two details were not obvious. A voucher promises a stamp, so it now carries its floor and lapses at a
 renewal. A branch is stamped at the renewed floor but sealed at the first, since its leaves may be
