@@ -37,7 +37,8 @@ Slowing begins at the first round without headway: each further one adds to a ba
 | About 1.2 (`LOAD` 1.3) | Failed after 63 s | Down for 2.3 s. Writes fell from 14 a second to 7, for 55 s |
 | About 2.5 (`LOAD` 3) | | Failed after 104 s. Writes fell from 30 a second to 15 for 61 s, and then were 30 again |
 
-The lease made that 61 s, so renewals now end 2 s before the minute does.
+The lease made that 61 s, so renewals now end 2 s before the minute does. Run again, the first guest was down for 2.6 s and the second was slowed for 60 s.
+The first needed nearly all of its minute both times, so that is about the most that slowing can carry here.
 
 ## `--within`
 
@@ -62,7 +63,7 @@ We meant to redesign the last rounds for that, but first logged them, and the mi
 
 | The bytes take | T, s | Running after, s | Complete |
 |---|--:|--:|---|
-| 0.8 T | 168.9, 166.9 | 151.0, 149.8 | yes, yes |
+| 0.8 T | 168.9, 166.9, 166.8 | 151.0, 149.8, 154.5 | yes, three times |
 | 0.85 T | 156.9 | 149.3 | no |
 
-The rounds took 140.6, 8.7 and 1.0 s, and the last changes 0.5 s. That is 1.12 times the bytes' own link time, half of the excess being the guest's writes. With the margin of a twentieth, the limit for this guest is just under 0.85 T.
+In the first, the rounds took 140.6, 8.7 and 1.0 s, and the last changes 0.5 s. That is 1.12 times the bytes' own link time, half of the excess being the guest's writes. With the margin of a twentieth, the limit for this guest is just under 0.85 T.

@@ -58,11 +58,11 @@ The test does not depend on whether guesses were made, so they come back two rea
 | Share of the tenth that had arrived | Before | Now |
 |---|--:|--:|
 | Extents of 256 KiB, 4 uses a cell | 82.8% | 97.2%, 97.0% |
-| Extents of 256 KiB, 16 uses a cell | 90.8% | 99.5%, 99.8% |
+| Extents of 256 KiB, 16 uses a cell | 90.8% | 99.5%, 99.8%, 98.5% |
 | Extents of 64 KiB, 16 uses a cell | | 76.5% |
 
 The 97% that we had blamed on the link was the benchmark's own ceiling. With 4 reads a cell, nine in ten of them hot, e^-3.6 or 2.7% of the hot cells are never read before the move, and nothing can know of them.
-**With a longer record, the target is missed by one or two of 400 probes. With extents of 64 KiB it is still missed by far,** since the chunks that overlap an extent are nearly twice its size.
+**With a longer record, the target is missed by 1 to 6 of 400 probes. With extents of 64 KiB it is still missed by far,** since the chunks that overlap an extent are nearly twice its size.
 
 ## What remains
 
