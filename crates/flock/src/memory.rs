@@ -38,7 +38,7 @@ pub async fn send(
         times.push(took);
         match rounds::next(&times, Some(bound)) {
             // One more round is cheap, and would shorten the pause by much.
-            Next::Stop if took > bound / 3 && took < before / 2 => {}
+            Next::Stop if took > max_pause / 3 && took < before / 2 => {}
             Next::Stop => return Ok(sent.bytes),
             Next::GiveUp(pause) if slowed.get_or_insert(began).elapsed() > SLOWING_TIME => {
                 return Err(Error::Conflict(format!(

@@ -19,7 +19,7 @@ use crate::agent::Host;
 use crate::moving::{Round, Route, Sent};
 use crate::qemu::Guest;
 
-const READ_BYTES: usize = 256 << 10;
+const READ_BYTES: usize = 1 << 20;
 /// Pages that have been read and not confirmed. A batch may wait half a second for blocks that the
 /// destination's disks lack, and QEMU gives about 1 GB/s.
 const IN_FLIGHT_BYTES_MAX: usize = 512 << 20;
@@ -226,7 +226,9 @@ impl Pump {
 
     /// Returns false at the end of a whole stream. Survives cancellation.
     async fn read(&mut self) -> Result<bool> {
-        self.buffer.reserve(READ_BYTES);
+        if self.buffer.capacity() - self.buffer.len() < READ_BYTES / 16 {
+            self.buffer.reserve(READ_BYTES);
+        }
         match self.socket.read_buf(&mut self.buffer).await {
             Ok(0) if self.parser.is_at_devices() => Ok(false),
             Ok(0) | Err(_) => Err("QEMU stopped sending it, or has gone".into()),
