@@ -3,6 +3,8 @@
 # done in each second: ten before the request, and then until ten after the move has ended or failed.
 #
 #   bench/live-outrun.sh FLOCKSHIFT IMAGES HEAP_MB RATE...
+#
+# READY is as for live-move.sh.
 set -euo pipefail
 # shellcheck source=bench/guests.sh
 source "$(dirname "$0")/guests.sh"
@@ -22,12 +24,13 @@ JOB
 fs import "$work/flock.toml" east > /dev/null
 fs copy east:shop west > /dev/null
 await_lines "$(fs launch east:shop | jq -r '.vms[0].console')" WROTE 100
+${READY:-true} "$work"
 
 # The megabytes that the guest writes in each second, wherever it is.
 watch_writes() {
     local before now
     while before=${now:-} now=$(find "$work/cluster" -path '*/consoles/*.log' -exec cat {} + | grep -ac WROTE); do
-        [ -z "$before" ] || echo $(((now - before) / 4))
+        [ -z "$before" ] || ((now < before)) || echo $(((now - before) / 4))
         sleep 1
     done
 }
@@ -38,7 +41,7 @@ for rate in "${@:4}"; do
     watch_writes > "$work/writes" &
     sleep 10
     began=$EPOCHREALTIME
-    outcome=$(fs move "$from:shop" "$to" --live 2>&1 | jq -c '{pause_ms, memory_bytes, error}') &&
+    outcome=$(fs move "$from:shop" "$to" --live 2> /dev/null | jq -c '{pause_ms, memory_bytes, error}') &&
         read -r from to <<< "$to $from"
     echo "$rate, after $(since "$began") s: $outcome"
     sleep 10

@@ -19,9 +19,8 @@ from pathlib import Path
 
 action, work, images, source, destination, *vms = sys.argv[1:]
 held = os.environ.get("HELD", "1") == "1"
-# The best of those in journal/live-speed.md. One connection carries 4 MiB a round trip.
-CHANNELS = int(os.environ.get("CHANNELS", 4))
-GRANULARITY = int(os.environ.get("GRANULARITY", 256 << 10))
+# The best of those in journal/live-speed.md.
+CHANNELS, GRANULARITY = 4, 256 << 10
 
 
 def note(vm, **changes):
@@ -79,7 +78,10 @@ def front():
         port = server.getsockname()[1]
     command = ["--json", "dev", "link", "front", f"127.0.0.1:{port}", "--at", destination]
     command += ["--dir", f"{work}/cluster"]
-    return port, json.loads(subprocess.check_output([os.environ["FLOCKSHIFT"], *command]))["address"]
+    made = subprocess.run([os.environ["FLOCKSHIFT"], *command], capture_output=True)
+    if b"already in use" in made.stderr:
+        return front()
+    return port, json.loads(made.stdout)["address"]
 
 
 def boot(vm):

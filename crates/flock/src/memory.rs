@@ -40,7 +40,11 @@ pub async fn send(
             // One more round is cheap, and would shorten the pause by much.
             Next::Stop if took > max_pause / 3 && took < before / 2 => {}
             Next::Stop => return Ok(sent.bytes),
-            Next::GiveUp(pause) if slowed.get_or_insert(began).elapsed() > SLOWING_TIME => {
+            // QEMU slows a guest only between passes, so it gets as many rounds again.
+            Next::GiveUp(_) if slowed.is_none() => {
+                (times, slowed) = (vec![took], Some(Instant::now()))
+            }
+            Next::GiveUp(pause) if slowed.is_some_and(|since| since.elapsed() > SLOWING_TIME) => {
                 return Err(Error::Conflict(format!(
                     "even at half speed the guests would pause for {:.1} s, which is over \
                      --max-pause. They run on; allow a longer pause, or move when they write less",
