@@ -3,6 +3,8 @@
 # round's pauses as the jobs report them.
 #
 #   bench/live-crowd.sh FLOCKSHIFT FLOCKS VMS
+#
+# READY is as for live-move.sh.
 set -euo pipefail
 here=$(dirname "$(realpath "$0")")
 flocks=$2 vms=$3
@@ -21,6 +23,7 @@ for flock in $(seq "$flocks"); do
     fs launch "east:f$flock" | jq -r '.vms[].console' >> "$work/consoles"
 done
 while read -r console; do await_lines "$console" FLOCK-READY; done < "$work/consoles"
+${READY:-true} "$work"
 
 for sites in 'east west' 'west east' 'east west'; do
     read -r from to <<< "$sites"

@@ -207,7 +207,7 @@ on twelve cores at a load of 8, with the data in memory.
 |---|---|
 | Link bytes of six real VMs, and fill and misses from 5 Mbit/s to 1 Gbit/s | [The link](../docs/link.md) |
 | Import and export beside restic, borg and casync | [Importing](../docs/importing.md) |
-| Moves of real QEMU guests, beside local boots and replays | [Real guests](../docs/real-flock.md) |
+| Moves of real QEMU guests, beside local boots and replays | [Real guests](real-guests-0.5.0.md) |
 | Cuts, and real guests on a slow link | [Hosts](../docs/hosts.md) |
 | Disk reads and writes | [Live disks](../docs/disks.md) |
 | Hundreds of nodes | [Scale](../docs/scale.md) |

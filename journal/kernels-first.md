@@ -6,7 +6,7 @@ A guest that boots a kernel directly cannot start without it and its initrd, 30 
 its guests until both have arrived. They were fetched beside the boot sets, and arrived last: after 6.1 s at 100 Mbit/s, when the boot
 set's forecast had allowed the stop after 0.8 to 2.5 s. The link then had nothing to do while the guests shut down.
 
-No benchmark showed it. Replayed boots use `--disks-only`, which fetches no kernel. [Real guests](../docs/real-flock.md) did.
+No benchmark showed it. Replayed boots use `--disks-only`, which fetches no kernel. [Real guests](real-guests-0.5.0.md) did.
 
 ## Options
 
@@ -39,7 +39,7 @@ guest's shutdown, or while its kernel starts.
 
 ## With real guests
 
-`bench/real-boots.sh` with the base missing, at 100 Mbit/s, taking turns. [Real guests](../docs/real-flock.md) has the method. A compiler shared
+`bench/real-boots.sh` with the base missing, at 100 Mbit/s, taking turns. [Real guests](real-guests-0.5.0.md) has the method. A compiler shared
 the cores in the runs marked \*.
 
 | Seconds | To the stop | From the stop to the launch | To the launch | Longest disk wait |
@@ -53,7 +53,7 @@ varies by more than that gain: the mean is 8.5 s before and 8.7 s after. So the 
 
 ### The manual's runs
 
-Of the five runs in [Real guests](../docs/real-flock.md), three are of `8528f7d`, at a load average of 14 to 49, and
+Of the five runs in [Real guests](real-guests-0.5.0.md), three are of `8528f7d`, at a load average of 14 to 49, and
 during two of those a compiler shared the ten cores. Two are of `883b6a8`, at 32 to 166.
 
 ## Choice
