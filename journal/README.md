@@ -23,7 +23,8 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Replication](replication.md) | One version number for the site keeps a wiped node's acknowledgement from counting. Health is the sum of the nodes' backlogs |
 | [Two of three owners down](stand-ins.md) | The client writes to one owner and one of three fixed stand-ins, with no change of layout |
 | [Lost chunks](lost-chunks.md) | A loss voids every seal, so nothing vouches for missing data. A reader only raises a doubt, which is then checked |
-| [What a chunk costs](transport-cost.md) | Calls are encrypted in one pass and answered from the disk's thread, which saves storage nodes a third of their time. Fewer calls help only a large site |
+| [What a chunk costs](transport-cost.md) | Calls are encrypted in one pass and answered from the disk's thread, which saves storage nodes a quarter to a third of their time. Fewer calls help only a large site |
+| [Earlier storage figures](storage-figures.md) | The index at 300 million entries, and imports beside borg, restic and casync, on releases up to 0.5.0 |
 | [Marks](marks.md) | Collection keeps sorted 8-byte prefixes for each cycle. A Bloom filter could not find absent chunks |
 | [Collection beside open transfers](overtaking-holds.md) | A stalled transfer or import keeps only its own data, and a transfer reserves room before it starts |
 | [Sweeping while behind](sweeping-while-behind.md) | A restarted node may sweep once it has its peers' stamps, so a full one can make room to catch up |

@@ -8,7 +8,7 @@ On 673 machines the storage nodes took 58% of all processor time. That entry sus
 A profile with call stacks, sorted by who asked for the work, showed something else. It is of `bench/copy-cost.sh BIN 10gbit 800MB`:
 4.6 GB missing, 110,000 chunks, 1.42 GB on the link. A stored byte crosses five TLS connections, so nodes sent 8 GB.
 
-| Share of all nodes' time | Before | After the first three changes below |
+| Share of all nodes' time | Before | After |
 |---|--:|--:|
 | zstd in the link's coder | 17% | 17% |
 | Checking: decompressing, packing again, BLAKE3 | 7% | 10% |
@@ -32,7 +32,7 @@ The machine had a load of 50 to 300 from other work, and no cycle counters. Thre
 
 - **A starved source codes harder.** It never sees a fast link, and stays at level 9. The coder went from 17% to 32% of one run, and hid every other change.
   So I compared the nodes that do nothing but store.
-- **On a large site, calls follow the clock.** One copy made 78,000 calls in 4 s, and 286,000 when load stretched it to 45 s. Its storage nodes' time rose from 34 to 118 s.
+- **On a large site, calls follow the clock.** One copy made 78,000 calls in 4 s, and 290,000 when load stretched it to 45 s. Its storage nodes' time rose from 34 to 118 s.
 - **The same work costs up to half more beside other work.** Only runs that took turns within a minute are compared below. Each is one run, so differences under a tenth mean nothing.
 
 ## Six nodes a site
@@ -73,6 +73,19 @@ A frame is encoded straight into a buffer that fits a core's cache, encrypted th
 This is the one place where we keep code that a library also has, and it is cryptographic. The gain of about a fifth pays for that only while the code stays small: no cipher, no key
 derivation and no certificate is ours. Its tests have rustls at the other end, change keys from both sides, and flip a bit in every byte of a record. If rustls gains records in place, delete it.
 
+### The whole copy
+
+The link changed too before these runs, so not all of the gain is this entry's. The two builds took turns, ahead of other work at a load of 100 to 260.
+
+| At 10 Gbit/s | Before | After | Target |
+|---|--:|--:|--:|
+| 11.6 GB missing, s | 11.4 | 6.4, 6.0 | 5 |
+| Its processor seconds a GB | 10.8 | 7.7, 7.9 | 9 |
+| The real flock's first night, s | 3.0, 3.1 | 2.2, 2.7 | 1.5 |
+
+The earlier build's 20 to 33 s a GB were therefore mostly a busy host's. **Both times are missed.** The copy's 3.6 GB alone take 2.9 s of the link, and its 90 processor seconds 2.8 s of all cores.
+Neither the buffered transport nor lingering shortened it. What fills the other 3 s was not found. In one profile of the real flock, on starved cores, half the time was the link's coder.
+
 ## A hundred nodes a site
 
 Twelve VMs of 500 MB crossed between four link nodes a site: 69,000 chunks in about 4 s. Here a call finds its node asleep and its caches cold, and costs 0.2 to 0.4 ms.
@@ -89,7 +102,10 @@ Twelve VMs of 500 MB crossed between four link nodes a site: 69,000 chunks in ab
 The offers' row only moved its calls out of the measured time. By the code, a node of a 300-node site now makes about 4 a second instead of 16.
 A third copy that a writer dropped is then missing for up to 40 s instead of 10.
 
-**The measured limit is about two thirds of the earlier time on storage nodes,** where the target for a large site needs under a third. The profile is flat after this.
+A move with boots, `bench/sites/cost.sh BIN 100 move` with `SETTLE=25` to count its offers, gained less. With both builds running at once, storage nodes took 43 and 32 s, and all nodes 79 and 65.
+It made 139,000 and 114,000 calls. That build also had the link's changes.
+
+**The measured limit is two thirds to three quarters of the earlier time on storage nodes,** where the target for a large site needs under a third. The profile is flat after this.
 What is left follows the calls, and those are link nodes × storage nodes × about eight a second, whatever they carry. The 673 machines had 32 link nodes a site, and eight larger ones should
 make about a quarter of the calls. That is reasoned, and not measured.
 
@@ -105,7 +121,7 @@ make about a quarter of the calls. That is reasoned, and not measured.
 - **A long queue dropped releases.** It sheds jobs that nobody waits for, meaning third copies, but nobody waits for a release either. One copy made 122,000 claims and 108,000 releases.
 - **A paused node held up every claim.** Nearly every piece has a chunk whose claim it keeps, and waited 2 s for it until the catalog found the node down. Claims now move to the next owner after
   1 s of silence, or 0.3 s for a guest and 2 s for bulk. A test shows that they move. The gain in time to running was not measured.
-- **Bulk was hedged when every node was slow.** A repeat move of 164,000 chunks made 69,000 second reads. A node that keeps answering now has a second for a bulk call.
+- **Bulk was hedged when every node was slow.** A repeat move of 164,000 chunks made 69,000 second reads. A node that keeps answering now has a second for a bulk call. The gain was not measured.
 
 ## Imports
 
