@@ -129,6 +129,9 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Image formats](image-formats.md) | Other formats are read through `qemu-nbd`, and content never picks the format |
 | [How an export writes](export-writes.md) | The same span of up to 32 disks at a time, with direct writes from huge pages: about as fast as `cp` |
 | [Slow clients](slow-clients.md) | Each project may take only a share of a node's free request slots |
+| [Quotas](quotas.md) | Usage is derived from the records that a transaction writes. Only checks conflict, so no hand-over waits for a quota |
+| [Limits on disks](disk-limits.md) | The agent holds each disk to a rate. Beside two heavy writers, a neighbour keeps 82% of its synced writes instead of 9% |
+| [The audit log](audit-log.md) | An entry is in the catalog before its request acts, keeps only listed words, and a flood drops only its own project's |
 | [Timing between projects](timing-between-projects.md) | A project's copy commits after a random delay. A guest's reads of an arriving disk still show what the site holds |
 
 ## Scale and measurements

@@ -1,0 +1,22 @@
+# The record of who did what
+
+Nothing said which credential had deleted or moved a flock. The record has to be searchable from any link node, bounded,
+complete after a crash, and free of secrets.
+
+| Choice | Rejected | Why |
+|---|---|---|
+| In the catalog | A file on each link node | A search would need every node, and a lost node would lose its part |
+| One layer around all control routes | A call in each command's transaction | That would be atomic, but a new route could forget it, and refusals and changes to the site have no such transaction |
+| Written before the request is acted on, with the outcome added afterwards | One write at the end | A crash between the change and the entry would hide the change. Now it leaves the outcome `unknown` |
+| A list of the keys whose text is kept | A list of secret keys | A new secret field would leak by default. Kernel command lines hold passwords, and errors quote requests, so neither is kept |
+| The project whose credentials have the most entries loses its oldest | A plain ring | A read-only token can make 50,000 refused requests in half a minute, which would erase everyone's history |
+
+Only the first write delays the request. An import is two requests, and took 3 to 4 ms more than [before](quotas.md), a
+figure that includes the look-up of a quota.
+
+One project made 64,000 refused requests in 28 s. The log then held 51,032 entries, none without its outcome, and began with
+the site's own first enrolments. A search reads all of it, in 0.12 s for the whole command, so there is no index. A trim
+follows one entry in 500 at random, which needs no counter to survive a restart.
+
+A project's own credentials can still flush that project's entries, and requests without a valid token are not recorded,
+since anyone could fill the log with them. Link nodes also log each entry, for a collector that keeps more.

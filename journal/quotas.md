@@ -1,0 +1,62 @@
+# Quotas that hold on every path and hold nothing up
+
+One project had imported 33 TB unchallenged. A quota has three demands that pull apart: it must hold against racing
+requests, it must cost nothing in a project of 2,000 flocks, and it must never delay a hand-over or a deletion.
+
+## Where usage comes from
+
+About fifty places save a flock, and commands were being added while this was written. Asking each to adjust a counter
+would have missed some. So usage is a plain function of a flock's or a job's record, and `Flocks::transact` compares the
+records that a transaction read with those it wrote. Every command's transaction is checked by default. Changes to running
+VMs were written afterwards, contain no word about quotas, and are held to them.
+
+## How a check learns the total
+
+| Design | Outcome |
+|---|---|
+| List the project's flocks in each check ([the patch](quotas/list-every-flock.patch)) | Exact, and the least code. Its cost grows with the project, and it conflicts with every change to any of the project's flocks |
+| One total that every transaction updates | Not built. Transactions are optimistic, so a long hand-over would lose to each short snapshot of a neighbouring flock, with the guests stopped |
+| **Every transaction appends a posting, and only checks fold them into the total** | A posting has a key of its own and reads no total, so it cannot conflict with other work. Two checks both write the total, so one runs again |
+
+`bench/quotas.sh`, with the data in memory, on a busy machine. A 1 MiB import, as the median of 21, and one run of 200:
+
+| Milliseconds | Empty project | 2,000 flocks | 200 imports, 32 at a time |
+|---|--:|--:|--:|
+| Before quotas and the audit log | 46.8 | 47.1 | 1,013 |
+| Postings, with no quota set | 51.0 | 50.0 | 947 |
+| Postings, with a quota | 50.1 | 51.4 | 2,122 |
+| Listing, with a quota (a later build) | 51.5 | 98.1 | 68,481 |
+
+Listing doubles a lone import. In a burst each import makes all the others list again, and the project manages three a second.
+
+With postings, the checks of one project take turns, so a burst runs at about 95 imports a second instead of 210. Handing each link node
+a share of the quota would lift that. It was not built, since a project near its quota would then be refused while it had
+room. The first version also let early checks, such as the one before an upload, write the total. They keep no room, so now
+they only read. Its burst was 2.0 times slower with a quota, against 2.2 now, on a machine that was busier: no gain shows.
+
+## What was easy to get wrong
+
+- **Setting a quota cannot count in the same transaction.** A change that commits between the count and the quota sees no
+  quota and posts nothing. So the total is deleted with the setting, and counted afterwards.
+- **A scan does not see its own transaction's deletions.** A schedule checks twice in one turn, and would have folded the
+  same postings twice.
+- **Failed moves were a way round.** A move's snapshots are exempt, so that a full project can leave, and those of a failed
+  move stay. A flock that has such a snapshot now needs room for one more.
+- **The early check of an import** is a query parameter and not a field. Bodies refuse unknown fields, so a new client could
+  not have imported into a site of 0.5.0, and the field would have become part of the request's identity.
+
+## What is counted
+
+CPUs and memory count for every VM that lives at the site. Counting only running ones would let a quota refuse the restart
+after a host's failure, or after a refused hand-over. A destination keeps room from the first offer, in the flock's own
+record, so the hand-over needs no check.
+
+Disk size is what a customer is sold, and is known without reading a map. Stored bytes are shared between projects, so a
+project's figure would fall when a neighbour stored the same data, and reveal that.
+
+## Limits
+
+- An upload counts only at its commit. The command line is refused before it sends a byte, but a client of the API that
+  gives no totals can upload until the site is full.
+- A copy that arrived under 0.5.0 counts the bytes that are not zero, because its entry has no size.
+- A link node of 0.5.0 neither checks nor posts. Each total is counted afresh every quarter of an hour.
