@@ -91,6 +91,10 @@ pub struct InStream {
     pub leads: bool,
     /// Whether the link is so fast that the source may send [`Piece::forwarded`].
     pub is_fast: bool,
+    /// On any other link, names the transfer, whose later pieces may borrow this one's blocks.
+    pub scope: Option<u32>,
+    /// Whether the link is the limit, so that the reply should borrow what it can.
+    pub borrows: bool,
     /// The source leaves off the last items rather than send much more than this.
     pub budget_bytes: u32,
     /// Left out when it is the same as in the stream's last request.
@@ -109,11 +113,22 @@ pub struct Piece {
     pub bytes: Bytes,
     /// Empty, or for each item its stored form if that stands in for its entry in `bytes`.
     pub forwarded: Vec<Option<Packed>>,
+    /// Empty, or for each item the blocks that go in front of its basis.
+    pub borrowed: Vec<Vec<Borrowed>>,
+}
+
+/// Some blocks of a chunk that has been sent before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Borrowed {
+    pub chunk: Fingerprint,
+    pub first: u8,
+    pub blocks: u8,
 }
 
 impl Piece {
     pub fn len(&self) -> usize {
         self.bytes.len()
+            + self.borrowed.iter().map(|runs| size_of_val(&runs[..])).sum::<usize>()
             + self.forwarded.iter().flatten().map(|one| one.bytes().len()).sum::<usize>()
     }
 }

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use common::*;
 use format::profile::Profile;
-use format::{Root, SPAN_BYTES};
+use format::{Fingerprint, Root, SPAN_BYTES};
 use link::testing::{Options, Pair};
 use link::{Class, Guide, LinkError, Wanted};
 use serde::{Deserialize, Serialize};
@@ -234,6 +234,42 @@ async fn the_ends_of_files_that_another_disk_has_elsewhere_stay_home() {
     }
     // The chunks that straddle two files add up to about 3 MiB.
     assert!(cost < MIB as u64, "{cost}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn blocks_that_have_crossed_in_other_chunks_are_borrowed_or_else_sent_again() {
+    let Pair { east, west, wire } =
+        Pair::with_options(Options { link_nodes: 3, ..Options::default() }).await;
+    let blocks = Vec::from_iter((0..2048).map(|seed| noise(seed, 4096)));
+    let shuffled =
+        |step: usize| Vec::from_iter((0..2048).map(|at| &blocks[at * step % 2048][..])).concat();
+    let (transfer, mut costs) = (west.transfer_from(&east, "job").await, Vec::new());
+    for step in [1, 37, 101] {
+        let disk = shuffled(step);
+        let root = store(&east, &disk).await;
+        // A cap makes the link the limit, however busy the machine is.
+        cap(&west, &east, 1_000_000_000, &[wanted(root)]).await;
+        if step == 101 {
+            // The source's table now names chunks that this site has never had, and cannot get.
+            let lie = |_, Find(hashes)| async move {
+                vec![Some((Fingerprint::of_data(b"none"), 0)); hashes.len()]
+            };
+            east.link_node(0).router.handle(lie);
+        }
+        let before = wire.bytes();
+        pull(&west, &transfer, &[wanted(root)]).await;
+        assert_holds(&west, root, &disk).await;
+        costs.push(wire.bytes() - before);
+    }
+    assert!(costs[0] > 8 << 20 && costs[1] < 1 << 19 && costs[2] > 4 << 20, "{costs:?}");
+}
+
+#[derive(serde::Serialize, serde::Deserialize)]
+struct Find(Vec<u64>);
+
+impl rpc::Method for Find {
+    const NAME: &str = "link.find-blocks.v1";
+    type Reply = Vec<Option<(Fingerprint, u8)>>;
 }
 
 #[tokio::test(flavor = "multi_thread")]

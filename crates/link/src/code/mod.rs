@@ -144,7 +144,7 @@ impl Encoder {
         if forwarded_bytes == 0 {
             forwarded.clear();
         }
-        Piece { starts_frame, count, bytes: out.into(), forwarded }
+        Piece { starts_frame, count, bytes: out.into(), forwarded, borrowed: Vec::new() }
     }
 
     /// Returns the length of the entry's body.

@@ -2,7 +2,6 @@
 
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
-use std::time::Instant;
 
 use format::{Fingerprint, Packed};
 use futures::future::join_all;
@@ -10,7 +9,7 @@ use site::Holder;
 
 use super::{Job, LinkNode};
 use crate::calls::Join;
-use crate::metrics::{METRICS, timed};
+use crate::metrics::timed;
 use crate::schedule::{Rank, Tier, Want};
 use crate::wire::Disk;
 use crate::{Class, LinkError, site_for};
@@ -65,7 +64,7 @@ impl LinkNode {
         job: &Arc<Job>,
         ids: &[Fingerprint],
     ) -> Result<Vec<(Fingerprint, Packed)>, LinkError> {
-        let (began, mut seen) = (Instant::now(), HashSet::new());
+        let mut seen = HashSet::new();
         let mut wants =
             Vec::from_iter(ids.iter().filter(|id| seen.insert(**id)).copied().map(Want::by_id));
         let (mut got, mut rounds, mut has_failed) = (HashMap::new(), Rounds::default(), false);
@@ -106,7 +105,6 @@ impl LinkNode {
                 wants.retain(|want| !got.contains_key(&want.id));
             }
         }
-        METRICS.demand_seconds.observe(began.elapsed().as_secs_f64());
         Ok(ids.iter().map(|id| (*id, got[id].clone())).collect())
     }
 

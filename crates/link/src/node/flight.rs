@@ -198,7 +198,7 @@ impl Flight {
         remote: &Remote,
         disk: Option<Disk>,
         mut decoder: Decoder,
-        piece: Piece,
+        mut piece: Piece,
         pass_on: impl FnOnce(Decoder),
     ) -> Result<(), LinkError> {
         let bad = || {
@@ -215,6 +215,7 @@ impl Flight {
             return Err(bad());
         }
         let (node, class) = (self.node.clone(), self.class);
+        let borrowed = Vec::from_iter(std::mem::take(&mut piece.borrowed).into_iter().take(count));
         let raw_bytes = self.wants[..count].iter().map(bytes_to_open).sum();
         let mut room = timed(class, "raw", node.raw[class as usize].take(raw_bytes)).await;
         let (entries, decoder) = blocking(class, move || (decoder.entries(piece), decoder)).await;
@@ -229,12 +230,30 @@ impl Flight {
         };
         let against: Vec<_> = sent.iter().zip(&entries).map(needed).collect();
         let (site, pages) = (site_for(&node.site, class), node.pages.for_class(class));
-        let bases = maps::bases(&site, &pages, disk.and_then(|disk| disk.basis), &against).await;
+        let mut blocks = Vec::new();
+        if !borrowed.is_empty() {
+            // The pieces that this one waits for may need the room.
+            drop(room);
+            blocks = timed(class, "borrowed", node.borrow(&self.job, &borrowed)).await;
+            room = node.raw[class as usize].take(raw_bytes).await;
+        }
+        let mut bases =
+            maps::bases(&site, &pages, disk.and_then(|disk| disk.basis), &against).await;
+        let has_borrowed = |at: usize| borrowed.get(at).is_some_and(|runs| !runs.is_empty());
+        let is_plain = Vec::from_iter(
+            sent.iter()
+                .enumerate()
+                .map(|(at, want)| matches!(want.against, Against::Nothing) && !has_borrowed(at)),
+        );
+        for (basis, blocks) in bases.iter_mut().zip(blocks).filter(|(_, blocks)| !blocks.is_empty())
+        {
+            *basis = Some([&blocks[..], basis.as_deref().unwrap_or_default()].concat().into());
+        }
         let opened = blocking(class, move || {
-            let each = sent.into_iter().zip(entries).zip(bases);
-            Vec::from_iter(each.map(|((want, entry), basis)| {
+            let each = sent.into_iter().zip(entries).zip(bases.into_iter().zip(is_plain));
+            Vec::from_iter(each.map(|((want, entry), (basis, is_plain))| {
                 // The source does not verify what it forwards, and forwards only what is named by place.
-                let is_vouched_for = !(entry.is_forwarded && want.item.is_by_place());
+                let is_vouched_for = is_plain && !(entry.is_forwarded && want.item.is_by_place());
                 (is_vouched_for, entry.open_to_store(want.id, basis.as_deref()), want)
             }))
         });
@@ -251,10 +270,7 @@ impl Flight {
                     raw_bytes += length;
                     self.data_bytes += if want.id.is_page() { 0 } else { length as u64 };
                 }
-                None if is_vouched_for
-                    && matches!(want.against, Against::Nothing)
-                    && !early.contains_key(&want.id) =>
-                {
+                None if is_vouched_for && !early.contains_key(&want.id) => {
                     return Err(bad());
                 }
                 // Perhaps this site has lost the basis, the source's copy has rotted, or the chunk
@@ -264,6 +280,7 @@ impl Flight {
         }
         self.arrived = Arc::new(arrived);
         self.count();
+        drop(room);
         // First, or a guest that waits for one of those would find it still claimed.
         self.hand_back(raw_bytes).await;
         self.listing.arrived.send_replace(Some(self.arrived.clone()));

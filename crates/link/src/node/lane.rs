@@ -10,6 +10,7 @@ use parking_lot::Mutex;
 use tokio::sync::oneshot;
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
+use xxhash_rust::xxh3::xxh3_64;
 
 use super::fetch::Errand;
 use super::flight::Flight;
@@ -18,8 +19,9 @@ use crate::code::Decoder;
 use crate::maps::Against;
 use crate::metrics::{CALL_OVERHEAD_BYTES, timed};
 use crate::remote::{Path, Remote};
+use crate::schedule::Outlook;
 use crate::wire::{Ask, Disk, InStream, Refusal, STREAM_IDLE_MAX, Turn};
-use crate::{LinkError, site_for};
+use crate::{Class, LinkError, site_for};
 
 #[derive(Default)]
 pub struct Lane(Mutex<Option<Stream>>);
@@ -83,7 +85,7 @@ impl Lane {
         let prompt = &remote.prompt().await.map_err(|error| pairing.unreachable(error))?;
         flight.claim().await?;
         // Only now is the size known: clones' boot sets are mostly each other's chunks.
-        let (link_bytes, is_fast) = flight
+        let Outlook { link_bytes, is_fast, is_link_the_limit: borrows } = flight
             .tell(|schedule, now, trip| schedule.board(now, trip, &flight.wants, &flight.later));
         if let Some(disk) = errand.disk {
             let site = site_for(&flight.node.site, class);
@@ -107,10 +109,21 @@ impl Lane {
             Against::Chunks { hashes, .. } => Some((position, hashes.clone())),
             _ => None,
         });
+        let scope = xxh3_64(errand.job.transfer.id.as_bytes()) as u32;
+        let scope =
+            Some(scope).filter(|_| class == Class::Bulk && !is_fast && errand.disk.is_some());
         let (leads, is_fast) = (errand.tier.leads(), is_fast && errand.job.is_first.load(Relaxed));
         let budget_bytes = (link_bytes * 3 / 2) as u32;
-        let stream =
-            Some(InStream { turn, leads, is_fast, budget_bytes, disk, held: held.collect() });
+        let stream = Some(InStream {
+            turn,
+            leads,
+            is_fast,
+            scope,
+            borrows,
+            budget_bytes,
+            disk,
+            held: held.collect(),
+        });
         let ask = Ask { class, gate: Some(remote.gate), items: flight.depart(), stream };
         let asked = timed(class, "ask", remote.carry(prompt, false, link_bytes, &ask));
         let (reply, traffic) =

@@ -1,5 +1,6 @@
 //! The link role at the destination: fetches what this site's nodes ask for.
 
+mod borrow;
 mod courier;
 mod dispatch;
 mod fetch;
@@ -15,7 +16,7 @@ mod task;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use format::Name;
 use parking_lot::Mutex;
@@ -34,7 +35,7 @@ use crate::calls::*;
 use crate::crew::{Crew, Ping};
 use crate::kin::Kin;
 use crate::maps::Pages;
-use crate::metrics::{CALL_OVERHEAD_BYTES, Traffic};
+use crate::metrics::{CALL_OVERHEAD_BYTES, METRICS, Traffic};
 use crate::room::Room;
 use crate::source::Source;
 use crate::wire::GateId;
@@ -79,7 +80,7 @@ pub fn start(
 ) {
     let (crew, site) = (link.crew.clone(), link.crew.site.clone());
     let (pages, traffic) = (Pages::new(site.clone()), Arc::new(Traffic::default()));
-    let source = Source::serve(site.clone(), pages.clone(), traffic.clone(), wan_router);
+    let source = Source::serve(crew.clone(), pages.clone(), traffic.clone(), router, wan_router);
     let node = Arc::new(LinkNode {
         gate: GateId::of(site_name, &me),
         me,
@@ -118,7 +119,12 @@ pub fn start(
 
 fn serve(router: &Router, node: &Arc<LinkNode>) {
     router.handle(|_, Ping| async {});
-    handle(router, node, |node, _, miss| node.miss(miss));
+    handle(router, node, |node, _, miss| async move {
+        let began = Instant::now();
+        node.miss(miss)
+            .await
+            .inspect(|_| METRICS.demand_seconds.observe(began.elapsed().as_secs_f64()))
+    });
     handle(router, node, |node, _, join| async move { node.flights.join(join).await });
     handle(router, node, |node, _, Share { transfer, plan }| async move {
         if let Ok(job) = node.job(&transfer).await {

@@ -7,6 +7,8 @@ use crate::Class;
 pub const PROBE_EVERY_S: f64 = 0.02;
 /// Pieces that turn out larger than their grants are made up for, up to this much.
 const CAP_DEBT_S_MAX: f64 = 2.0;
+/// A shorter spell with nothing at the gate is only a gap between tasks.
+const STARVED_S_MIN: f64 = 0.15;
 
 /// Leave to ask for one piece of about this many bytes on the link.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -151,6 +153,11 @@ impl Credits {
         self.demand =
             (rate * ((at - now) / CARRIED_MEMORY_S).exp() + bytes as f64 / CARRIED_MEMORY_S, now);
         self.demand.0
+    }
+
+    /// If not, it is the source's processors or disks.
+    pub fn is_link_the_limit(&self) -> bool {
+        self.cap().is_some() || self.rate.starved_s < STARVED_S_MIN
     }
 
     fn cap(&self) -> Option<f64> {

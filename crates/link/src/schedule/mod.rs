@@ -84,6 +84,14 @@ pub enum Action {
     Pace(Pace),
 }
 
+/// What a trip can expect.
+pub struct Outlook {
+    pub link_bytes: u64,
+    /// Whether the link is so fast that coding may not keep up with it.
+    pub is_fast: bool,
+    pub is_link_the_limit: bool,
+}
+
 #[derive(Default)]
 struct Trip {
     /// `None` for one that waits in no queue.
@@ -166,7 +174,7 @@ impl Schedule {
         let has_parcel = is_bulk && !self.parcels.is_empty();
         let link_bytes = self.credits.allowance(now, class, has_pieces || has_parcel)?;
         let times = match class {
-            Class::Bulk => BULK_SPLIT_TIMES[usize::from(self.credits.rate.is_starved())],
+            Class::Bulk => BULK_SPLIT_TIMES[usize::from(!self.credits.is_link_the_limit())],
             _ => 1,
         };
         let split_chunks_min = self.tuning.split_chunks_min * times;
@@ -240,12 +248,14 @@ impl Schedule {
         trip
     }
 
-    /// The trip asks only for `wants`. The site has the rest, but for `later`. Returns the link bytes
-    /// to expect, and whether the link is so fast that coding may not keep up with it.
-    pub fn board(&mut self, now: f64, trip: u64, wants: &[Want], later: &[Want]) -> (u64, bool) {
+    /// The trip asks only for `wants`. The site has the rest, but for `later`.
+    pub fn board(&mut self, now: f64, trip: u64, wants: &[Want], later: &[Want]) -> Outlook {
         self.settle(trip, wants, Some(later));
-        let bytes = self.expect(now, trip, total_bytes(wants) as usize);
-        (bytes, self.credits.rate.is_fast(self.tuning.fast_bytes_per_s))
+        Outlook {
+            link_bytes: self.expect(now, trip, total_bytes(wants) as usize),
+            is_fast: self.credits.rate.is_fast(self.tuning.fast_bytes_per_s),
+            is_link_the_limit: self.credits.is_link_the_limit(),
+        }
     }
 
     pub fn on_reply(&mut self, now: f64, trip: u64, link_bytes: u64) {

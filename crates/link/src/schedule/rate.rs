@@ -127,6 +127,8 @@ pub struct Rate {
     /// The most that the link has carried. It fades only while the link shows that it carries less.
     peak: f64,
     slack: f64,
+    /// For how long the source has had nothing ready when the link had room.
+    pub starved_s: f64,
     pub linger_s: f64,
     /// What has been asked for and has not come.
     pub lent_bytes: u64,
@@ -167,6 +169,7 @@ impl Default for Rate {
             sending: RATE_START,
             peak: 0.0,
             slack: SLACK_START_S,
+            starved_s: 0.0,
             linger_s: 0.0,
             lent_bytes: 0,
             samples: VecDeque::new(),
@@ -249,11 +252,6 @@ impl Rate {
         }
     }
 
-    /// Whether the source has lately had nothing ready when the link had room.
-    pub fn is_starved(&self) -> bool {
-        self.samples.len() > PROBES_FILTERED && self.samples.iter().all(|sample| !sample.limited)
-    }
-
     pub fn queue_s(&self) -> f64 {
         self.queue
     }
@@ -269,6 +267,7 @@ impl Rate {
     /// Call when work begins after a pause.
     pub fn resume(&mut self, Lease { part, estimate, .. }: Lease) {
         self.samples.clear();
+        self.starved_s = 0.0;
         self.has_filled = estimate.has_filled;
         (self.share, self.sending, self.starting) =
             (estimate.share, estimate.share, estimate.starting);
@@ -299,6 +298,7 @@ impl Rate {
         self.round_trip = self.least_round_trip.add(now, reading.round_trip);
         let step_s = self.samples.back().map_or(0.0, |last| (now - last.at).min(0.1));
         let sample = self.sample(now, reading, step_s);
+        self.starved_s = if sample.limited { 0.0 } else { self.starved_s + step_s };
         self.samples.push_back(sample);
         self.queues.rotate_right(1);
         self.queues[0] = sample.queue;

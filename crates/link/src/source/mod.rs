@@ -2,6 +2,7 @@
 //!
 //! It keeps nothing but each lane's zstd stream, so any link node can answer any request.
 
+mod blocks;
 mod expected;
 mod gate;
 mod read;
@@ -19,12 +20,14 @@ use rpc::{Peer, Router};
 use site::Site;
 use tokio::sync::Semaphore;
 
+use self::blocks::Blocks;
 use self::expected::Expected;
 pub use self::gate::Gates;
 use self::read::Reading;
 use self::stream::{Coder, Stream, Streams};
 use crate::code::effort::{Effort, Means, Step};
 use crate::code::{Encoder, Input, Reach};
+use crate::crew::Crew;
 use crate::maps::Pages;
 use crate::metrics::{CALL_OVERHEAD_BYTES, METRICS, Traffic, timed};
 use crate::room::Room;
@@ -39,6 +42,7 @@ const LONG_STREAMS_MAX: usize = 16;
 const READ_BYTES_PER_STREAM: usize = 4 * PIECE_RAW_BYTES_MAX;
 
 pub struct Source {
+    crew: Crew,
     site: Site,
     pages: Pages,
     expected: Expected,
@@ -57,17 +61,19 @@ pub struct Source {
 
 impl Source {
     pub fn serve(
-        site: Site,
+        crew: Crew,
         pages: Pages,
         traffic: Arc<Traffic>,
+        router: &Router,
         wan_router: &Router,
     ) -> Arc<Source> {
         let cores = std::thread::available_parallelism().map_or(1, usize::from);
         let long_streams = cores.clamp(LONG_STREAMS_MIN, LONG_STREAMS_MAX);
         let room = |class| Room::new(class, "read", long_streams * READ_BYTES_PER_STREAM);
         let source = Arc::new(Source {
-            expected: Expected::new(site.clone()),
-            site,
+            expected: Expected::new(crew.site.clone()),
+            site: crew.site.clone(),
+            crew,
             pages,
             traffic,
             streams: Streams::default(),
@@ -93,6 +99,7 @@ impl Source {
                 source.answer(ask).await.ok()
             },
         );
+        blocks::serve(router);
         handle(wan_router, &source, |source, _, steer| async move { source.gates.steer(steer) });
         handle(wan_router, &source, |source, _, weigh| async move { source.weigh(weigh).await });
         handle(wan_router, &source, |source, _, expect| async move {
@@ -151,10 +158,18 @@ impl Source {
             ask.is_fast && self.effort.lock().forwards(self.coding.available_permits(), self.cores);
         // A disk with a basis has its chunks opened anyway, and gains more from a stream.
         let forwards = hurries && place.disk.is_some_and(|disk| disk.basis.is_none());
-        let (class, line) = (reading.class, Some(place.line));
-        let (inputs, _room) = self
+        let (class, items, line) = (reading.class, reading.items, Some(place.line));
+        let (mut inputs, _room) = self
             .read(Reading { disk: place.disk, held: &ask.held, line, forwards, ..reading })
             .await?;
+        let mut blocks = OptionFuture::from(
+            ask.scope.map(|scope| Blocks::of(&self.crew, scope, items, &inputs)),
+        )
+        .await;
+        let mut borrowed = match blocks.as_mut().filter(|_| ask.borrows) {
+            Some(blocks) => timed(class, "borrow", blocks.borrow(&mut inputs)).await,
+            None => Vec::new(),
+        };
         let before =
             timed(class, "stream", OptionFuture::from(place.before)).await.and_then(Result::ok);
         let withdrawn = || stream.begin_coding(ask.turn.number);
@@ -162,7 +177,12 @@ impl Source {
             self.code(class, ask.budget_bytes as usize, before, inputs, ask.is_fast, withdrawn);
         let (coder, piece) = timed(class, "code", coding).await;
         _ = place.after.send(coder);
-        Ok(piece)
+        blocks.into_iter().for_each(|blocks| blocks.enter(piece.count as usize));
+        borrowed.truncate(piece.count as usize);
+        if borrowed.iter().all(Vec::is_empty) {
+            borrowed.clear();
+        }
+        Ok(Piece { borrowed, ..piece })
     }
 
     /// Codes the next piece of a stream, in a new frame if its level or its reach should change.

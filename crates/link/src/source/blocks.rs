@@ -1,0 +1,156 @@
+//! Finds the blocks of a piece that have crossed before, inside other chunks of the same transfer.
+//!
+//! Disks that hold the same small files in other orders share their blocks and few of their chunks.
+//! A few of the source's link nodes each keep a part of one table of the blocks that have been sent,
+//! so it does not matter which node sent them. The destination **borrows** such a block from the chunk
+//! that brought it. A wrong or stale entry fails the chunk's check, and the chunk is then sent whole.
+//!
+//! A chunk is entered only once it has been coded, so no two can wait for each other's blocks.
+
+use std::sync::Arc;
+
+use format::{BLOCK_BYTES, Fingerprint};
+use futures::future::join_all;
+use quick_cache::sync::Cache;
+use rpc::{Method, Peer, Router};
+use serde::{Deserialize, Serialize};
+use xxhash_rust::xxh3::xxh3_64_with_seed;
+
+use crate::code::{Basis, Input, block_hashes};
+use crate::crew::Crew;
+use crate::handle;
+use crate::wire::{Borrowed, Item};
+
+/// Each piece makes two calls to each of this many nodes.
+const KEEPERS_MAX: usize = 4;
+/// At each: 2 GB of data, in about 35 MB.
+const BLOCKS_MAX: usize = 1 << 19;
+
+/// A chunk, and the number of one of its blocks.
+type Place = (Fingerprint, u8);
+
+#[derive(Serialize, Deserialize)]
+struct Find(Vec<u64>);
+
+impl Method for Find {
+    const NAME: &str = "link.find-blocks.v1";
+    type Reply = Vec<Option<Place>>;
+}
+
+#[derive(Serialize, Deserialize)]
+struct Enter(Vec<(u64, Place)>);
+
+impl Method for Enter {
+    const NAME: &str = "link.enter-blocks.v1";
+    type Reply = ();
+}
+
+pub fn serve(router: &Router) {
+    let table = Arc::new(Cache::<u64, Place>::new(BLOCKS_MAX));
+    handle(router, &table, |table, _, Find(hashes)| async move {
+        hashes.iter().map(|hash| table.get(hash)).collect()
+    });
+    handle(router, &table, |table, _, Enter(blocks)| async move {
+        blocks.into_iter().for_each(|(hash, place)| table.insert(hash, place));
+    });
+}
+
+struct Block {
+    /// Of its chunk, among the piece's inputs.
+    position: usize,
+    place: Place,
+    hash: u64,
+    earlier: Option<Place>,
+}
+
+/// The blocks of one piece that their bases lack, by keeper. One that does not answer only costs bytes.
+pub struct Blocks(Crew, Vec<(Peer, Vec<Block>)>);
+
+impl Blocks {
+    /// `scope` tells the transfer from others. A chunk that did not open is asked for again by its
+    /// fingerprint, so only those that are named by place take part.
+    pub async fn of(crew: &Crew, scope: u32, items: &[Item], inputs: &[Input]) -> Blocks {
+        let keepers = crew.nodes().await.unwrap_or_default().into_iter().take(KEEPERS_MAX);
+        let mut parts = Vec::from_iter(keepers.map(|keeper| (keeper, Vec::new())));
+        let keepers = parts.len();
+        for (position, input) in
+            inputs.iter().enumerate().filter(|(at, _)| keepers > 0 && items[*at].is_by_place())
+        {
+            let Input::Coded(chunk, basis) = input else { continue };
+            let blocks = (0..).zip(chunk.bytes().chunks_exact(BLOCK_BYTES));
+            for (number, block) in blocks.filter(|(number, block)| !has(basis, *number, block)) {
+                let (place, hash) = ((chunk.id(), number), xxh3_64_with_seed(block, scope.into()));
+                parts[hash as usize % keepers].1.push(Block {
+                    position,
+                    place,
+                    hash,
+                    earlier: None,
+                });
+            }
+        }
+        parts.retain(|(_, blocks)| !blocks.is_empty());
+        Blocks(crew.clone(), parts)
+    }
+
+    /// Puts the blocks that each input can borrow in front of its basis, and says where they are.
+    pub async fn borrow(&mut self, inputs: &mut [Input]) -> Vec<Vec<Borrowed>> {
+        let Blocks(crew, parts) = self;
+        let find = async |(keeper, blocks): &mut (Peer, Vec<Block>)| {
+            let find = Find(blocks.iter().map(|block| block.hash).collect());
+            for (block, earlier) in
+                blocks.iter_mut().zip(crew.call_unless_silent(keeper, &find).await?)
+            {
+                block.earlier = earlier.filter(|(id, _)| *id != block.place.0);
+            }
+            Some(())
+        };
+        join_all(Vec::from_iter(parts.iter_mut().map(find))).await;
+        let mut found = vec![Vec::new(); inputs.len()];
+        for block in parts.iter().flat_map(|(_, blocks)| blocks) {
+            found[block.position].extend(block.earlier.map(|earlier| (block.place.1, earlier)));
+        }
+        inputs.iter_mut().zip(found).map(|(input, found)| lend(input, found)).collect()
+    }
+
+    /// Enters the new blocks of the first `count` inputs, which have been coded.
+    pub fn enter(self, count: usize) {
+        for (keeper, blocks) in self.1 {
+            let new =
+                blocks.iter().filter(|block| block.position < count && block.earlier.is_none());
+            let (crew, enter) =
+                (self.0.clone(), Enter(new.map(|block| (block.hash, block.place)).collect()));
+            tokio::spawn(async move { crew.call_unless_silent(&keeper, &enter).await });
+        }
+    }
+}
+
+/// `found` has the numbers of some of the input's blocks, each with its earlier place.
+fn lend(input: &mut Input, mut found: Vec<(u8, Place)>) -> Vec<Borrowed> {
+    let (Input::Coded(chunk, basis), false) = (input, found.is_empty()) else { return Vec::new() };
+    found.sort_unstable();
+    let block =
+        |(number, _): &(u8, _)| &chunk.bytes()[usize::from(*number) * BLOCK_BYTES..][..BLOCK_BYTES];
+    let bytes = Vec::from_iter(found.iter().map(block)).concat();
+    *basis = Some(match basis.take() {
+        Some(Basis::Bytes(rest)) => Basis::Bytes([&bytes[..], &rest].concat().into()),
+        Some(Basis::Hashes(rest)) => {
+            Basis::Hashes([&block_hashes(&bytes)[..], &rest].concat().into())
+        }
+        None => Basis::Hashes(block_hashes(&bytes).into()),
+    });
+    let runs = found.chunk_by(|(_, a), (_, b)| (a.0, a.1.wrapping_add(1)) == *b);
+    runs.map(|run| Borrowed { chunk: run[0].1.0, first: run[0].1.1, blocks: run.len() as u8 })
+        .collect()
+}
+
+/// Whether a chunk's basis has one of its blocks already.
+fn has(basis: &Option<Basis>, number: u8, block: &[u8]) -> bool {
+    match basis {
+        Some(Basis::Bytes(bytes)) => bytes.chunks(BLOCK_BYTES).nth(number.into()) == Some(block),
+        Some(Basis::Hashes(hashes)) => {
+            let hash = block_hashes(block);
+            hashes.chunks(hash.len()).any(|held| held == hash)
+        }
+        None => false,
+    }
+}
