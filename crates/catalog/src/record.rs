@@ -14,7 +14,7 @@ pub trait Record: Serialize + DeserializeOwned {
 pub enum CatalogError {
     /// Nothing was changed, so trying again is safe.
     #[error(
-        "the catalog did not answer and nothing was changed; \
+        "the catalog did not answer; \
          check that most catalog nodes are running and reachable, then try again"
     )]
     Unavailable,

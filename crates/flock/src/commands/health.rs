@@ -30,7 +30,8 @@ impl Flocks {
             let Some(cause) = progress.remove(&id).and_then(|progress| progress.stalled) else {
                 continue;
             };
-            if let Some(job) = self.catalog().get::<Job>(&id).await?.filter(has_vms_waiting) {
+            let Some(job) = self.catalog().get::<Job>(&id).await? else { continue };
+            if self.has_vms_waiting(&job).await? {
                 let flock = job.flock.path();
                 health.problems.push(format!(
                     "VMs of {flock} wait for data of job {id}, which is stalled: {cause}"
@@ -57,19 +58,28 @@ impl Flocks {
         }
         Ok(())
     }
-}
 
-fn has_vms_waiting(job: &Job) -> bool {
-    match &job.task {
-        Task::Receive(task) => !task.dependents.is_empty() && task.reached != Reached::Committed,
-        Task::Send(task) => {
-            job.outcome.is_none()
-                && task
-                    .moving
-                    .as_ref()
-                    .is_some_and(|moving| moving.was.is_some() || moving.launched)
+    async fn has_vms_waiting(&self, job: &Job) -> Result<bool> {
+        match &job.task {
+            Task::Receive(task) if task.reached != Reached::Committed => {
+                // A flock that was promoted meanwhile runs on other disks.
+                for name in &task.dependents {
+                    let flock =
+                        self.catalog().get::<Flock>(&job.flock.sibling(name).path()).await?;
+                    if flock.is_some_and(|flock| {
+                        flock.arriving().is_some_and(|transfer| transfer.id == job.id)
+                    }) {
+                        return Ok(true);
+                    }
+                }
+                Ok(false)
+            }
+            Task::Send(task) if job.outcome.is_none() => Ok(task
+                .moving
+                .as_ref()
+                .is_some_and(|moving| moving.was.is_some() || moving.launched)),
+            _ => Ok(false),
         }
-        _ => false,
     }
 }
 
