@@ -83,7 +83,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 |---|---|
 | [Claims](link-claims.md) | A fetch claims each chunk at a storage node first: 1.006 copies cross instead of 3.85 |
 | [Coding against a basis](link-coding.md) | Runs of 128 bytes or more are copied from the earlier version, or from similar chunks at the destination |
-| [Small files in other orders](small-files.md) | They send 1.5 to 3.3 times the minimum. Only a shared index of blocks would fix that, and it is not built |
+| [Small files in other orders](small-files.md) | A table of sent blocks, shared by the source's link nodes, takes them from 1.3 to 5.1 times the minimum down to 1.01 to 1.35 |
 | [Bundles, streams and levels](link-streams.md) | A connection is one long zstd stream, so small pieces cost no extra bytes |
 | [When the zstd level falls](link-level.md) | It falls from 9 only after a node has coded 1.6 GB for a link with room. Revised by the next entry |
 | [Level 1 comes back](level-one.md) | Levels are 1, 3, 9, 16 and 19. Level 1 sends 16% more of real disks, and is used when processors are the limit |
@@ -94,6 +94,8 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | Entry | Outcome |
 |---|---|
 | [Transport](transport.md) | Bulk takes TCP with BBR, and guests' misses take QUIC |
+| [One schedule](one-scheduler.md) | A link node decides in one value with no clock, around one table of wanted chunks. Reads beside a paused node take under 1 s. The code is no smaller |
+| [Shared connections](shared-connections.md) | Pieces take any warm TCP connection, which beat a connection for each lane and tied with QUIC. A move keeps an eighth of a link whose queue others fill |
 | [A link for real packets](packet-link.md) | Two namespaces and a relay show loss and a competing flow on one machine. It found that a pacer which reads only delay starves beside CUBIC |
 | [Pacing by pairs](pacing-by-pairs.md) | Each pair of link nodes paces its own part of the link. It needs no second controller, was not shown to be faster, and slows a flock that never booted by a tenth |
 | [Pacing](link-pacing.md) | One rate for the site, applied at the source, beat a window at the destination. Superseded by [pacing by pairs](pacing-by-pairs.md) |

@@ -37,3 +37,5 @@ that packets took in the middle half of that time. Each is one run, on 32 cores 
 - **The slow clean runs are not explained.** The machine was busy with other work, and a later run at a like load did not repeat them. 0.5.0 was not slowed in its two runs, so the newer pacer may be the more sensitive to late wake-ups.
 
 A copy this short spends about two seconds starting and committing, so its fill from end to end is at most about 75%.
+
+[Sharing connections, and a floor that does not fade](shared-connections.md), came of these runs.
