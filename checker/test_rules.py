@@ -17,6 +17,7 @@ from flockcheck.history import (
     Export,
     Fault,
     Fenced,
+    Grown,
     History,
     Image,
     Io,
@@ -62,6 +63,14 @@ class Rules(unittest.TestCase):
         write = io("fua", "a", 11, 2)
         for value, at, expected in ((10, 2.5, ""), (11, 2.5, ""), (10, 4, "P1"), (11, 0, "P1")):
             self.assertEqual("".join(verdict(write, io("read", "a", value, at))), expected)
+
+    def test_a_disk_grows_with_zeros_and_later_snapshots_have_its_new_size(self) -> None:
+        grown, cut = Grown(0, "a", 2, 3), Cut("f@s", 0, 5, 6)
+        for end, expected in (([0], ""), ([10], "P1"), ([], "P1")):
+            export = Export("f@s", "east", 6, {"a": pack([10, *end]), "b": pack([20])})
+            self.assertEqual("".join(verdict(grown, cut, export)), expected)
+        self.assertFalse(verdict(grown, *snapshot(10, 20, 1, 2)))
+        self.assertEqual(verdict(Grown(0, "c", 1, 3), *snapshot(10, 20, 5, 6)), {"P1"})
 
     def test_a_failed_write_may_or_may_not_take_effect(self) -> None:
         for value in (10, 11):

@@ -13,3 +13,4 @@ scripts/check-bridge.sh "$binary"
 scripts/check-manual.sh "$binary"
 scripts/check-page.sh "$binary"
 checker/run.sh "$binary" --seed 1
+FLOCKSHIFT_TIGHT=1 checker/run.sh "$binary" --seed 2

@@ -55,6 +55,16 @@ class Timeline:
 
 
 @dataclass(slots=True)
+class Grown:
+    """One of a timeline's disks was added or made longer, with zeros. No cut was under way."""
+
+    timeline: int
+    disk: str
+    blocks: int
+    at: float
+
+
+@dataclass(slots=True)
 class Session:
     """One launch's sockets. `job` is the transfer that brought its data, if there was one."""
 
@@ -214,6 +224,7 @@ Event = (
     Start
     | Call
     | Timeline
+    | Grown
     | Session
     | Fenced
     | Io

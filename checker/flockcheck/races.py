@@ -13,6 +13,7 @@ from .history import (
     Cut,
     Fault,
     Fenced,
+    Grown,
     History,
     Io,
     Session,
@@ -93,6 +94,8 @@ def count(history: History) -> dict[str, int]:
             )
         if seen["protect"]:
             counts["scheduled copies read"] = sum(call.ok for call in history.calls("scheduled"))
+            counts["disks added or grown while served"] = len(history.all(Grown))
+            counts["stops of one VM"] = sum(call.ok for call in history.calls("one VM"))
         if history.all(Console):
             live = {c.reply["job"] for c in history.all(Call) if c.ok and "--live" in c.args}
             counts["live moves"] = len(live & moves.keys())

@@ -7,7 +7,7 @@ from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from functools import partial
 
-from . import faults, races, rules, standing, trials, workload
+from . import changing, faults, races, rules, standing, trials, workload
 from .client import Client, World
 from .cluster import Cluster
 from .history import SITES, VERSION, CutShort, Dropped, Saved, Start, Stuck, now
@@ -148,6 +148,7 @@ async def _load(actors: Actors, cluster: Cluster | None, options: Options) -> bo
     actors.start("churn", partial(workload.churn, shared=shared))
     if isinstance(cluster, Processes):
         actors.start("protected", partial(standing.protected, shared=shared))
+        actors.start("changing", partial(changing.run, shared=shared))
         actors.start("live", partial(standing.live, cluster=cluster))
     for site in SITES if options.fast_link else ():
         actors.start(f"freight from {site}", partial(workload.freight, site=site))

@@ -20,6 +20,7 @@ from .history import (
     Export,
     Fault,
     Fenced,
+    Grown,
     History,
     Image,
     Io,
@@ -77,6 +78,10 @@ def _blocks(history: History) -> Found:
         timeline.id: {disk: unpack(runs) for disk, runs in contents[timeline.base].items()}
         for timeline in history.all(Timeline)
     }
+    first_sizes = {timeline: _sizes(base) for timeline, base in bases.items()}
+    for grown in history.all(Grown):
+        blocks = bases[grown.timeline].setdefault(grown.disk, [])
+        blocks += [ZERO] * (grown.blocks - len(blocks))
     sessions = {session.id: session for session in history.all(Session)}
     fences = {fence.session: fence.at for fence in history.all(Fenced)}
     for io in history.all(Io):
@@ -97,14 +102,21 @@ def _blocks(history: History) -> Found:
             )
             break
     for cut in history.all(Cut):
-        if cut.key in contents:
+        if cut.key not in contents:
+            continue
+        earlier = (g for g in history.all(Grown) if g.timeline == cut.timeline and g.at < cut.end)
+        sizes = first_sizes[cut.timeline] | {grown.disk: grown.blocks for grown in earlier}
+        if _sizes({disk: unpack(runs) for disk, runs in contents[cut.key].items()}) == sizes:
             yield from _one_cut(cut, contents[cut.key], bases[cut.timeline], registers)
+        else:
+            yield Violation("P1", f"{cut.key} does not have its flock's disks and sizes")
+
+
+def _sizes(disks: dict[str, list[int]]) -> dict[str, int]:
+    return {disk: len(blocks) for disk, blocks in disks.items()}
 
 
 def _one_cut(cut: Cut, content: Content, base: dict[str, list[int]], registers: Registers) -> Found:
-    if {d: len(unpack(runs)) for d, runs in content.items()} != {d: len(base[d]) for d in base}:
-        yield Violation("P1", f"{cut.key} does not have its flock's disks and sizes")
-        return
     window: list[Span] = [(cut.begin, cut.end)]
     instants, torn = window, ""
     for disk, runs in content.items():
