@@ -11,7 +11,7 @@ use link::{Class, Wanted};
 const BOOT_BYTES: usize = 8 * MIB;
 const CAP_BYTES_PER_S: u64 = 12_500;
 /// The cap may be paid for after the fact, so a piece can be ahead of it.
-const BURST_BYTES: u64 = 1 << 20;
+const BURST_BYTES: u64 = 256 << 10;
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_guest_overtakes_a_capped_prefetch_and_a_capped_copy() {

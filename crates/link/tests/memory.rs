@@ -94,7 +94,7 @@ async fn abandon_a_dammed_copy() {
         assert!(read.await.unwrap() == span(number, BLOCK_BYTES)[..4096], "span {number} differs");
     });
     soon(futures::future::join_all(reads)).await;
-    assert!(held_bytes(&["unstored"]) >= 128 << 20, "the guest waited for bulk to give up");
+    assert!(held_bytes(&["unstored"]) >= 160 << 20, "the guest waited for bulk to give up");
 
     drop(copy);
     wire.cut();

@@ -261,6 +261,32 @@ fn a_boot_set_gets_the_whole_window_while_bulk_holds_it_and_bulk_then_waits_for_
 }
 
 #[test]
+fn credit_that_a_piece_will_not_need_is_lent_again() {
+    let (mut rig, rank) = (Rig::new(), Rank { job: 1, class: Class::Boot, tier: Tier::Profile });
+    // Several runs, so that credit is the limit and not one lane.
+    (0..8).for_each(|run| _ = rig.run(rank, wants(run * 20..run * 20 + 20)));
+    let first = Vec::from_iter(std::iter::from_fn(|| rig.fly()));
+    for (trip, _, asked) in &first {
+        let half = Want { bytes: asked[0].bytes / 2, ..asked[0].clone() };
+        rig.schedule.board(NOW, *trip, &[half], &[]);
+    }
+    let (first, more) = (first.len(), rig.fly_all().len());
+    assert!(first > 10 && more.abs_diff(first / 2) <= 1, "{first}, then {more}");
+}
+
+#[test]
+fn many_disks_pages_cross_at_once_on_credit_of_their_own_size() {
+    let (mut rig, boot) = (Rig::new(), |job, tier| Rank { job, class: Class::Boot, tier });
+    rig.run(boot(1, Tier::Profile), wants(1000..1090));
+    for disk in 0..100 {
+        let pages = wants([2 * disk, 2 * disk + 1]).into_iter();
+        rig.run(boot(2, Tier::Pages), pages.map(|page| Want { bytes: 1024, ..page }).collect());
+    }
+    let trips = std::iter::from_fn(|| rig.fly()).filter(|(_, lane, _)| *lane == 0);
+    assert!(trips.flat_map(|(.., pages)| pages).map(|page| page.due).eq(0..200));
+}
+
+#[test]
 fn nothing_leaves_while_memory_is_full_of_what_is_not_stored() {
     let mut rig = Rig::tuned(&Tuning { unstored_bytes_max: 1 << 20, ..Tuning::USUAL });
     rig.run(bulk(1, Tier::Sweep), wants(0..2));
