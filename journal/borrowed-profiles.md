@@ -70,7 +70,7 @@ same places, one table says which disks have each sampled chunk, and the candida
 together, a level at a time. The source is asked which candidates it holds while the disks' branches
 are fetched. The score is the same, but the sampled places have moved, so a near tie may go the other way.
 
-`cargo test --release -p flockshift-link --lib full_size -- --ignored --nocapture` compares 50 disks
+In release 0.5.0, `cargo test --release -p flockshift-link --lib full_size -- --ignored --nocapture` compares 50 disks
 with 128 candidates, on 24 storage nodes and over a round trip of 80 ms. In every run all 50 found
 their base. CPU is that of the calling thread, which includes its calls to storage nodes.
 
