@@ -32,23 +32,26 @@ The two changes were not measured apart. With 50 guests on many hosts, the first
 its link node first has the far one borrow credit for the batch. That costs each round a second round trip, which the last pages skip. A round's time is then
 a cautious forecast of the pause: a last round of 232 ms was followed by a pause of 240 ms with the hand-over.
 
-## Beside QEMU
+## Like pages
 
-| Guest | QEMU's multifd with zstd, counted at a socket |
-|---|--:|
-| nginx | 87 MB |
-| Tomcat | 120 MB |
-| PostgreSQL | 88 MB, 88 MB |
+With the choices above, six guests took 165 MB, and QEMU's multifd with zstd 590 MB. That is 28%, against a target of a quarter.
 
-Six such guests make about 590 MB, and the study measured 575. Our 171 MB is 29% of that, and misses the target of a quarter. The study's offline figure for this design was 131 MB, from one capture
-compressed as a whole. We compress each 2 MiB alone, and send later rounds too. It found another quarter in coding a page against a sibling's at the same address, which is not built.
+**The initrd.** One guest of each run sent 14 MB more than a dump of its memory predicted. QEMU copies the initrd into memory itself, so no disk had served it. Boot files now count as further disks: 149 to 157 MB.
 
-`bench/live-move.sh … qemu` has not yet finished a run, on a machine with a load over 100. With a mirror in the background, four guests moved and both PostgreSQL guests had not after four minutes. With a write-blocking
-mirror, three moved, each after 2.0 to 2.4 s of memory copying and a pause of 0.7 to 1.0 s by QEMU's count. One failed, and two hung in their first pass. We suspect that multifd's connections
-pass each other in the link emulator.
+We then tried codings on dumps of the six guests, for the 874 MB that are neither zero, on a disk nor repeated:
 
-## Open
+| Coding | MB | Processor seconds |
+|---|--:|--:|
+| zstd 1, in batches of 2 MiB | 146 | 2.2 |
+| zstd 3 | 135 | 3.3 |
+| zstd 7, and 9 | 127, 127 | 12, 16 |
+| zstd 3 in batches of 8 MiB, and over a whole guest with long matches | 134, 131 | 3.6, 6.3 |
+| zstd 3, after XOR with a like page from the same host, found by one mark, and by two | 116, 111 | |
+| The same with two marks, from any host | 103 | |
+| **From the same host, by subtraction, if under half the words differ** | 112 | |
 
-The first round took 7.3 s for 161 MB at 1 Gbit/s, where the link needs 1.3 s. QEMU's 2 s above suggests that, with the disks held, it gets guests running sooner than we do.
-We have not found where the time goes. Candidates are the pacer's start with pieces far larger than it asks for, the 64 MiB that a guest may have in flight counting
-references at their full size, and the destination reading 0.8 GB of blocks with no cache.
+Each guest has the same kernel at another address, and no window of zstd reaches a sibling. Counting words makes a third fewer references than counting bytes does, for 1.6 MB. Likeness across hosts would need the pages
+fetched between the source's hosts, for 8 MB. Only pages that crossed whole serve as bases, so two batches can never wait for each other.
+
+Real moves now take 125 to 133 MB, or 22% of QEMU's. Fifty idle guests fell from 410 to 190 MB. Four guests with 256 MB of unique heap each take 446 MB, which is 42% of QEMU's 1,060:
+their heaps alone cannot go under 268 MB, which is 25%. [Where the time went](live-speed.md) is a separate entry.
