@@ -89,3 +89,20 @@ every confirmed transaction was there and e2fsck was clean. Downtime runs to the
 | Back, `--force` | 4,088 | 4.2 s | 3.5 MB |
 | To west, `--force` | 6,102 | 1.1 s | 3.9 MB |
 | Back, cleanly | 8,153 | 23.8 s | 4.2 MB |
+
+## Cuts
+
+From the same page of the manual: `cut::timing`, with 60 VMs on 6 hosts.
+
+These are one run of the development build, at a load average of 5 to 20.
+
+| | 1 GiB disks | 100 GiB disks |
+|---|--:|--:|
+| Pauses of a host's writes, of 600: within 1 ms, within 2 ms | 597, 600 | 592, 600 |
+| The `snapshot` command: median, p99 | 111 ms, 173 ms | 126 ms, 194 ms |
+| Slowest write of any VM during it: median, p99 | 19 ms, 33 ms | 20 ms, 35 ms |
+| The same in the 300 ms before it | 3 ms, 8 ms | 3 ms, 10 ms |
+| `launch --disks-only` | 72 ms | 83 ms |
+| An agent's memory for each idle disk | 0.40 MiB | 0.35 MiB |
+
+At a load of 70 to 200, the p99 of the command reached 2.2 s, and that of the slowest write 469 ms.
