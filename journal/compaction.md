@@ -1,6 +1,6 @@
 # Folds of busy and old disks
 
-[Patches](patches.md) came later, and changed the figures here. `crates/disk/examples/folds.rs` measures both halves. Every figure is one run of a development
+[Patches](patches.md) and [cheaper repeat moves](repeat-moves.md) came later, and changed the figures here. `crates/disk/examples/folds.rs` measures both halves. Every figure is one run of a development
 build on a loaded machine, so trust the byte counts, and the times only roughly.
 
 ## A cut of scattered writes

@@ -271,3 +271,64 @@ fingerprints, so the pages compress a little. Real ones would take 3.4 GB.
 Round trips follow the map's depth, which is three levels here, and not the number of disks. With a round trip of
 1 s, a few changed chunks in one disk took 3.1 s over warm connections and 5.1 s over new ones. A few in each of
 50 disks took 5.1 s. The data adds one more. Larger changes stream, and are limited by pacing and processors.
+
+## Disks, commands and the catalog
+
+The manual gave these until release 0.6.0. They were taken on earlier builds.
+
+`bench/disk-io.sh target/release/flockshift` runs fio against a 256 MiB disk on a local site of
+three storage nodes, and against qemu-nbd serving the same image from the page cache. The two take
+turns. Cells are medians of three runs, except that a first read runs once. The machine was a
+32-core AMD EPYC VM under a load of about 6 from other work, with all nodes on one disk.
+
+| Operations per second | Flockshift | qemu-nbd | Ratio |
+|---|--:|--:|--:|
+| First sequential read, 128 KiB, 1 in flight | 5,361 | 2,813 | 1.9 |
+| First sequential read, 1 MiB, 8 in flight | 1,293 | 1,032 | 1.25 |
+| Cached random read, 4 KiB, 1 in flight | 8,933 | 4,312 | 2.1 |
+| Cached random read, 4 KiB, 16 in flight | 122,435 | 23,699 | 5.2 |
+| Cached sequential read, 1 MiB, 8 in flight | 2,018 | 916 | 2.2 |
+| Write and flush, 4 KiB | 592 | 1,006 | 0.59 |
+| Random write, 4 KiB, 1 in flight | 2,465 | 3,778 | 0.65 |
+| Random write, 4 KiB, 16 in flight | 19,095 | 26,214 | 0.73 |
+| Sequential write and final flush, 1 MiB, 8 in flight | 276 | 632 | 0.44 |
+
+Under a load of about 100, first reads fell to 0.60 times qemu-nbd's rate and random writes to 0.27.
+Writes are slower because each goes to three other nodes before it is answered.
+
+Under that heavier load, with the data folders in memory and one host serving 60 sparse disks of 100 GiB:
+
+| | |
+|---|--:|
+| `launch --disks-only`, three runs | 126 to 148 ms |
+| `stop --force` with 256 KiB unfolded on each disk, three runs | 160 to 178 ms |
+| The host's resident memory for each idle disk | 0.2 MiB |
+
+Under one guest that wrote 2 GiB without pause, a development build with a 512 MiB cache levelled
+off at 930 MiB resident. Allow a host about 400 MiB beyond its cache for such a guest.
+
+A flock of 60 VMs with 16 MB each, served with `--disks-only` on `dev up` (80 ms, 10 Gbit/s). Release build,
+whole command from the shell, on 32 cores that had a load of about 90.
+
+| Command | Time |
+|---|---|
+| `launch`, `snapshot`, `stop`, `restore` | 0.11 to 0.33 s |
+| `move` of a flock that has been there before | 0.5 to 0.7 s, with `downtime_s` 0.13 to 0.19 |
+| `copy` of a snapshot that the destination holds | 0.23 s |
+| `verify`, 935 MB in three copies | 1.2 s |
+
+Another link node takes a job over 0.2 to 0.4 s after its runner is killed, and 3.5 s after it is frozen, as
+seen by polling `runner` in `job ls` on the cluster of the table above at a higher load.
+
+`cargo run -p flockshift-catalog --example load` runs five voters and 500 nodes in one process over loopback. Each node
+sends heartbeats and mirrors the members and its own records. The figures are from the development build on a 32-core AMD
+EPYC VM that other work overloaded about six times, so read them as upper bounds on time.
+
+| Measure | One run | Worst of three runs at once |
+|---|---|---|
+| Idle CPU, voters and all 500 nodes together | 0.15 cores | 0.14 cores |
+| Read one record, median | 0.8 ms | 0.8 ms |
+| Read and write one record, median | 7.4 ms | 9.3 ms |
+| Read and write 300 records until 60 hosts' mirrors have them, median | 31 ms | 59 ms |
+| 200 writers, transactions a second | 2,592 | 754 |
+| Leader killed, until the next write | 0.11 to 0.28 s | 1.7 s |

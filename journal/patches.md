@@ -82,6 +82,8 @@ within the 125 s allowed for a run, set-up included, so the cases of that size h
 
 ## What is still missed
 
+[Cheaper repeat moves](repeat-moves.md) took these up.
+
 - **A repeat move takes a third of the processor time,** against a target of a fifth, and the night is 1.5 times as fast, against 2.
 - **An old disk stores 2.3 times its writes** before collection, against a target of 1.3. Compaction copies up to a block for each one overwritten.
   The other design, not compacting, leaves 1.8 times the disk stored for good.
