@@ -16,8 +16,12 @@ _FREIGHT_BLOCKS = 32768
 
 
 def make_disks(client: Client, shared: range) -> Disks:
-    """Runs of new data, of zeros, and of data that other flocks have or had at other offsets."""
+    """Runs of new data, of zeros, and of data that other flocks have or had at other offsets.
+
+    Others have the flock's own blocks in another order, so that they share blocks and no chunk.
+    """
     disks: Disks = {}
+    earlier = [ZERO]
     load = client.world.load
     for disk, size in load.shape.items():
         values: list[int] = []
@@ -25,8 +29,10 @@ def make_disks(client: Client, shared: range) -> Disks:
             count = client.random.randint(*load.run_blocks)
             start = client.random.randrange(len(shared) - count)
             zeros = [ZERO] * count * load.sparseness
-            kinds = (client.world.numbers(count), shared[start : start + count], zeros)
-            values += client.random.choice(kinds)
+            shuffled = client.random.choices(earlier, k=count)
+            kinds = (client.world.numbers(count), shared[start : start + count], zeros, shuffled)
+            values += (run := client.random.choice(kinds))
+            earlier += run
         disks[disk] = values[:size]
     return disks
 
