@@ -98,7 +98,7 @@ Writers could still wait for the link in three ways.
 | The same for each GB written, since slower moves have more to send | 317, 316, 332 | 70, 64, 69 | 0.21 |
 | Its reads | 1.9 million, of 17 GB | 275,000, of 0.7 GB | |
 | Stored | 3.9 | 1.08 | 1.3: met |
-| `busier`, 60 disks of 100 GiB at 500 writes a second: two snapshots | 1.05, 7.3 s | 0.12, 0.21; 0.20, 0.12 s | 0.3: met |
+| `busier`, 60 disks of 100 GiB at 500 writes a second: two snapshots | 1.05, 7.3; 1.3, 1.7 s | 0.12, 0.21; 0.20, 0.12 s | 0.3: met |
 | `stored`, 4% of a fresh disk | 2.92 | 1.23, 1.20 | 1.3: met |
 | `stored-old` | 2.65, 2.59 | 1.85, 1.81, 1.81 | 1.3: **missed** |
 | `scattered`: processor seconds | 83, 77, 77 | 20, 17, 17 | |
