@@ -100,7 +100,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [One schedule](one-scheduler.md) | A link node decides in one value with no clock, around one table of wanted chunks. Reads beside a paused node take under 1 s. The code is no smaller |
 | [Shared connections](shared-connections.md) | Pieces take any warm TCP connection, which beat a connection for each lane and tied with QUIC. A move keeps an eighth of a link whose queue others fill |
 | [A link for real packets](packet-link.md) | Two namespaces and a relay show loss and a competing flow on one machine. It found that a pacer which reads only delay starves beside CUBIC |
-| [Pacing by pairs](pacing-by-pairs.md) | Each pair of link nodes paces its own part of the link. It needs no second controller, was not shown to be faster, and slows a flock that never booted by a tenth |
+| [Pacing by pairs](pacing-by-pairs.md) | Each pair of link nodes paces its own part of the link. It needs no second controller, and was not shown to be faster. [One schedule](one-scheduler.md#what-is-worse-than-050) has its later figures |
 | [Pacing](link-pacing.md) | One rate for the site, applied at the source, beat a window at the destination. Superseded by [pacing by pairs](pacing-by-pairs.md) |
 | [Slow pairs](slow-pairs.md) | A window for each pair of link nodes under that one rate. Superseded by [pacing by pairs](pacing-by-pairs.md), and its advice against BBR by [transport](transport.md) |
 | [Queues that the pacer cannot see](hidden-queues.md) | Two fixes for fair-queueing routers were tried, and neither adopted. Superseded by [pacing by pairs](pacing-by-pairs.md) |
