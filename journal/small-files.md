@@ -48,6 +48,8 @@ These are six disks of 281 MB at 50 Mbit/s with three link nodes, one run each o
 | **Looked up before coding, and entered after, always** | **1.01** | **1.35** | **1.16** |
 | Seconds, without and with | 16, 14 | 62, 19 | 53, 21 |
 
+Six link nodes sent 68.5 MB for the folders and 91.9 for the files, where three sent 65.8 and 95.6, so the gain does not fade as a table at each node would.
+
 The synthetic flock went from 1.09 to 1.06 with the first form. **The measured limit for shuffled single files is 1.35.** These files compress to about 1 kB a block, so a reference and the maps' entries for five more copies are
 about a sixth by arithmetic. The rest is probably blocks that two nodes send within one call of each other, and zstd's loss of neighbouring text.
 
