@@ -51,3 +51,8 @@ Of 149 processor seconds in one profile of the synthetic copy, which had 12.6 fo
 **The measured limit is 13 to 20 s a GB and 11 s for the copy, against targets of 9 and 5.** The storage nodes set the time: a store took 300 ms, the room for unstored chunks was full, and the link was a quarter used.
 Each appends under one lock, and their processes each used most of one core. Whether that lock is the limit was not settled: six plain writers reached 1.5 GB/s each on the same machine. Letting threads cache buffers of up to 32 KiB
 took the allocator from 7% to 6% of one run, which is within the noise, and was dropped.
+
+## A capped link passed for a fast one
+
+A link that has never been full counts as possibly fast, and one under a cap never fills. So a site capped at 1 Gbit/s or less stopped borrowing blocks, and could forward, where bytes matter most.
+The test of borrowing showed it, in 46 of 48 runs on a busy machine. The cap now decides first.

@@ -155,6 +155,11 @@ impl Credits {
         self.demand.0
     }
 
+    /// Under a lower cap the link never fills, and would pass for a fast one.
+    pub fn is_fast(&self, bytes_per_s: f64) -> bool {
+        self.cap_bytes_per_s.is_none_or(|cap| cap >= bytes_per_s) && self.rate.is_fast(bytes_per_s)
+    }
+
     /// If not, it is the source's processors or disks.
     pub fn is_link_the_limit(&self) -> bool {
         self.cap().is_some() || self.rate.starved_s < STARVED_S_MIN

@@ -253,7 +253,7 @@ impl Schedule {
         self.settle(trip, wants, Some(later));
         Outlook {
             link_bytes: self.expect(now, trip, total_bytes(wants) as usize),
-            is_fast: self.credits.rate.is_fast(self.tuning.fast_bytes_per_s),
+            is_fast: self.credits.is_fast(self.tuning.fast_bytes_per_s),
             is_link_the_limit: self.credits.is_link_the_limit(),
         }
     }
