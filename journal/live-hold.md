@@ -62,3 +62,10 @@ Tests move a guest from 7.2 to 10.0 and on between two of 10.0, beside one that 
 
 A guest with `cpu_model = "Nehalem"` kept that model at a host whose default is another. A paused guest's clock is stepped through its guest agent, but only if it lags by more than twice
 the agent's round trip: the new time is stale by its way in, and must not set the clock back.
+
+## The pause could hang under QEMU 9 and later
+
+A test of an idle guest failed once, with the move "interrupted". Those releases end the stream as soon as the guest stops, and hold their big lock meanwhile. The agent read on only after QEMU had answered `stop`
+and one more command. If the socket was nearly full, each waited for the other until the pause's 4 s were up. If it was quite full, QEMU was already waiting without the lock, which is why busy guests never showed it.
+
+A script that stopped an idle guest 2 ms to 1 s after a round hung in 3 of 24 tries, all at 20 or 30 ms. With the stream being read it hung in none. The agent now reads on before it sends `stop`.

@@ -152,9 +152,15 @@ impl Guest {
     /// Pauses the guest with no disk request under way, and lets QEMU end its stream. Returns false
     /// if that had ended already, as it does when something else pauses the guest for a moment. The
     /// stream is then of a guest that has run on since.
-    pub async fn pause_for_good(&self) -> io::Result<bool> {
+    ///
+    /// Otherwise `read_on` is called first, and must have the stream read. Later releases end it as
+    /// soon as the guest stops, and answer no command while they wait for its reader.
+    pub async fn pause_for_good(&self, read_on: impl FnOnce()) -> io::Result<bool> {
         self.wish.send_replace(Wish::Pause);
         let is_sending = self.query("query-migrate").await?["status"] == "active";
+        if is_sending {
+            read_on();
+        }
         self.query("stop").await?;
         self.set(json!({"downtime-limit": DOWNTIME_MS_MAX})).await.map(|()| is_sending)
     }

@@ -97,7 +97,7 @@ async fn a_newer_qemu_runs_on_while_its_stream_is_not_read_and_owns_up_to_one_th
         stream.read_to_end(&mut Vec::new()).await?;
         guest.wish.send_replace(Wish::Run);
         guest.reach(|phase| *phase == Phase::Running).await;
-        guest.pause_for_good().await
+        guest.pause_for_good(|| panic!("a stale stream must not be finished")).await
     });
     let is_current = story.await;
     kill(&dir).await;

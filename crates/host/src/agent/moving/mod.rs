@@ -106,7 +106,9 @@ fn siblings_of(berths: &BTreeMap<String, Arc<Held>>, job: &str) -> Option<Arc<Si
 
 /// Pauses the guest of a launch that is ending, and has its last pages sent.
 pub async fn park(guest: Arc<Guest>, doorway: Option<Arc<Doorway>>, berths: &[Arc<Held>]) {
-    let paused = tokio::time::timeout(PAUSE_TIME_MAX, guest.pause_for_good()).await;
+    let departures = berths.iter().filter_map(|held| held.departure.lock().clone());
+    let read_on = || departures.for_each(|departure| departure.finish());
+    let paused = tokio::time::timeout(PAUSE_TIME_MAX, guest.pause_for_good(read_on)).await;
     match &paused {
         Ok(Ok(_)) => doorway.iter().for_each(|doorway| doorway.lead_to(Behind::Nothing)),
         Ok(Err(error)) => tracing::warn!(%error, "cannot pause a guest"),
@@ -116,9 +118,8 @@ pub async fn park(guest: Arc<Guest>, doorway: Option<Arc<Doorway>>, berths: &[Ar
     for held in berths {
         *held.guest.lock() = Some(guest.clone());
         held.doorway.lock().clone_from(&doorway);
-        match (&*held.departure.lock(), &paused) {
-            (Some(departure), Ok(Ok(true))) => departure.finish(),
-            _ => held.void.cancel(),
+        if held.departure.lock().is_none() || !matches!(paused, Ok(Ok(true))) {
+            held.void.cancel();
         }
     }
 }
