@@ -46,6 +46,9 @@ impl Flocks {
             Ok((letter(Body::Notice), Letter { trial, ..letter(Body::Estimate(Box::new(cargo))) }))
         };
         let (notice, question) = self.transact(write).await?;
+        if live {
+            super::live::require_hooks(self, key).await?;
+        }
         // An estimate may take long, so a short letter finds out beside it whether anyone is there.
         let (_, answer) = tokio::try_join!(notice.send(self, to), question.send(self, to))?;
         answer.estimate.ok_or_else(|| Error::Failed(format!("site {to} gave no estimate")))

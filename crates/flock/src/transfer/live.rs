@@ -9,13 +9,13 @@ use std::time::Duration;
 
 use catalog::Txn;
 use format::Name;
-use host::{Berth, Hardware, Landing, Mode, Route};
+use host::{Berth, Hardware, Landing, Mode, Route, VmState, VmStatus};
 use jiff::Timestamp;
 
 use super::wire::{Body, Letter};
 use super::{exchange, incoming};
 use crate::handover::Arrival;
-use crate::records::{Flock, Incoming, Job, Live, Outcome, Outgoing, Step};
+use crate::records::{Flock, Incoming, Job, Key, Live, Outcome, Outgoing, Step};
 use crate::runner::Runner;
 use crate::{Error, Flocks, Result, memory, vms};
 
@@ -28,6 +28,19 @@ type Received = Job<Incoming>;
 pub fn require_running(flock: &Flock) -> Result<()> {
     let stopped = || Error::Conflict(format!("{} is stopped; move it without --live", flock.key));
     flock.mode().map(drop).ok_or_else(stopped)
+}
+
+/// What a move would learn from the hosts only once it had begun.
+pub async fn require_hooks(flocks: &Flocks, key: &Key) -> Result<()> {
+    let assigned = |tx: Txn| async move { Ok(host::assignments(&tx, &key.path()).await?) };
+    let vms = flocks.hosts.status(&flocks.transact(assigned).await?).await;
+    match vms.iter().find(|vm| vm.state == VmState::Serving) {
+        Some(VmStatus { name, host, .. }) => Err(Error::Conflict(format!(
+            "VM {name} runs under another hypervisor, and no QEMU hook started it; give host \
+             {host} one and restart the VM, or move without --live"
+        ))),
+        None => Ok(()),
+    }
 }
 
 /// [`Step::Copying`]: sends memory while the guests run, until the rest would fit in the pause.
