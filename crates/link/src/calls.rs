@@ -65,14 +65,14 @@ impl Method for Share {
 }
 
 /// Makes something durable at this site. Closing the connection ends it.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Task {
     pub transfer: Transfer,
     pub class: Class,
     pub part: Part,
 }
 
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub enum Part {
     Chunks(Vec<Fingerprint>),
     /// As [`Part::Chunks`], for a guest that has this many bytes of its profile to read first. They
@@ -91,13 +91,15 @@ pub enum Part {
 
 /// Leaves to bring with all their chunks, and to seal. Nobody knows what a leaf lacks until it is
 /// here, and one node must not be left with gigabytes, so it may hand them back.
-#[derive(Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Leaves {
     pub disk: Planned,
     /// In order of position.
     pub leaves: Vec<Placed>,
     /// The site has an earlier snapshot of the flock. Such a move is always coded in full.
     pub is_repeat: bool,
+    /// Another node has the same task, and reports its progress.
+    pub is_relief: bool,
 }
 
 #[derive(Serialize, Deserialize)]

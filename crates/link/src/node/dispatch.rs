@@ -90,12 +90,14 @@ impl Dispatcher {
         })
     }
 
-    /// What some runs are still waiting for.
-    pub fn unsettled_bytes(&self, is_counted: impl Fn(&Errand) -> bool) -> u64 {
+    /// What is durable of the data that a job's runs complete. It may be too little, but never too much.
+    pub fn ahead_bytes(&self, job: u64) -> u64 {
         let State { schedule, waiters } = &*self.state.lock();
-        let runs =
-            waiters.iter().filter(|(_, (errand, _))| errand.as_ref().is_some_and(&is_counted));
-        runs.map(|(run, _)| schedule.unsettled_bytes(*run)).sum()
+        let ahead = waiters.iter().filter_map(|(run, (errand, _))| {
+            let errand = errand.as_ref().filter(|errand| errand.job.number == job)?;
+            Some(errand.completes_bytes.saturating_sub(schedule.lacking_bytes(*run)?))
+        });
+        ahead.sum()
     }
 
     /// Fails whoever waits, once nothing carries the schedule out any more.

@@ -24,6 +24,8 @@ pub struct Errand {
     pub class: Class,
     pub tier: Tier,
     pub disk: Option<Disk>,
+    /// The data that is durable once the chunks are, if the job's progress is to count it.
+    pub completes_bytes: u64,
 }
 
 impl Errand {

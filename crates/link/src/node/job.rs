@@ -17,7 +17,6 @@ use super::miss::GUESSES_MAX;
 use super::{LinkNode, Pairing};
 use crate::calls::{Poll, Standing};
 use crate::plan::Planned;
-use crate::schedule::Tier;
 use crate::{Class, LinkError, Stats, Transfer};
 
 /// A node that dies takes this much of its counts with it.
@@ -47,8 +46,6 @@ pub struct Job {
     pub stats: Mutex<Stats>,
     /// By class, the tasks that have yet to learn what their ranges lack.
     pub surveys: [AtomicU64; 3],
-    /// The data below the leaves of unfinished tasks that have learnt it.
-    pub surveyed_bytes: AtomicU64,
     staging_heard: Mutex<Option<Instant>>,
     plan: Mutex<HashMap<Root, Planned>>,
     /// The latest reads of lost guests by root and cell, newest first. Dropping one ends the fetch around it.
@@ -94,11 +91,7 @@ impl Job {
                     dispatcher.change(|schedule, _| schedule.unasked_boot_bytes(self.number));
             }
         }
-        let surveyed_bytes = self.surveyed_bytes.load(Relaxed);
-        let awaited_bytes = dispatcher.unsettled_bytes(|errand| {
-            (errand.job.number, errand.tier) == (self.number, Tier::Sweep)
-        });
-        let ahead_bytes = surveyed_bytes.saturating_sub(awaited_bytes);
+        let ahead_bytes = dispatcher.ahead_bytes(self.number);
         Standing { count: self.number, stats: *self.stats.lock(), ahead_bytes, unasked_bytes }
     }
 }
@@ -124,7 +117,6 @@ impl LinkNode {
             is_first: AtomicBool::new(false),
             stats: Mutex::default(),
             surveys: Default::default(),
-            surveyed_bytes: AtomicU64::new(0),
             staging_heard: Mutex::default(),
             plan: Mutex::default(),
             strays: Mutex::default(),

@@ -156,7 +156,8 @@ impl LinkNode {
             Guide::Lost => ((rate * BESIDE_S) as u64).clamp(NEXT_BYTES, BESIDE_BYTES_MAX),
         };
         let disk = Some(Disk { root, basis: job.basis(root) });
-        let errand = |class, tier| Errand { job: job.clone(), class, tier, disk };
+        let errand =
+            |class, tier| Errand { job: job.clone(), class, tier, disk, completes_bytes: 0 };
         if guide == Guide::Lost {
             self.spawn(self.clone().around(errand(Class::Bulk, Tier::Around), root, read.start));
         }

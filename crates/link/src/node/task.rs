@@ -28,7 +28,8 @@ impl LinkNode {
         Task { transfer, class, part }: Task,
     ) -> Result<Done, LinkError> {
         let job = self.job(&transfer).await?;
-        let by_id = Errand { job: job.clone(), class, tier: Tier::Ahead, disk: None };
+        let by_id =
+            Errand { job: job.clone(), class, tier: Tier::Ahead, disk: None, completes_bytes: 0 };
         let errand = |tier, disk: Disk| Errand { tier, disk: Some(disk), ..by_id.clone() };
         match part {
             Part::Chunks(ids) => {
@@ -104,7 +105,7 @@ impl LinkNode {
     async fn seal_leaves(
         self: &Arc<Self>,
         mut errand: Errand,
-        Leaves { disk, leaves: taken, is_repeat }: Leaves,
+        Leaves { disk, leaves: taken, is_repeat, is_relief }: Leaves,
     ) -> Result<Done, LinkError> {
         let job = errand.job.clone();
         job.is_first.store(!is_repeat, Relaxed);
@@ -130,7 +131,7 @@ impl LinkNode {
         let (lacking_bytes, data_bytes) = (total_bytes(&wants), maps::data_bytes(&taken));
         let is_scattered = Kind::of(lacking_bytes, data_bytes) == Kind::Sparse;
         wants.iter_mut().for_each(|want| want.is_scattered = is_scattered);
-        let _surveyed = Counted::new(&job.surveyed_bytes, data_bytes);
+        errand.completes_bytes = if is_relief { 0 } else { data_bytes };
         self.fetch(&errand, wants).await?;
         site_for(&self.site, errand.class).seal(&maps::ids(&leaves), job.floor()).await?;
         Ok(Done::Whole(lacking_bytes))

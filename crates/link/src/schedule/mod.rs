@@ -371,7 +371,8 @@ impl Schedule {
         self.queues[index(Class::Boot)].unasked_bytes(job, &self.wants)
     }
 
-    pub fn unsettled_bytes(&self, run: u64) -> u64 {
-        self.wants.unsettled_bytes(run)
+    /// What a run has not seen become durable. `None` once it has ended.
+    pub fn lacking_bytes(&self, run: u64) -> Option<u64> {
+        self.wants.lacking_bytes(run)
     }
 }

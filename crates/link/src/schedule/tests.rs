@@ -184,6 +184,16 @@ fn a_guest_meets_the_trip_that_has_its_chunk_and_then_passes_it_over() {
 }
 
 #[test]
+fn a_chunk_that_is_left_to_another_holder_still_counts_as_lacking() {
+    let mut rig = Rig::new();
+    let run = rig.run(bulk(1, Tier::Sweep), wants(0..3));
+    let (trip, _, held_by_another) = rig.fly().unwrap();
+    rig.schedule.board(NOW, trip, &[], &held_by_another);
+    rig.land();
+    assert_eq!(rig.schedule.lacking_bytes(run), Some(2 << 16));
+}
+
+#[test]
 fn a_failed_trip_fails_its_own_run_and_no_other() {
     let mut rig = Rig::new();
     let (own, other) = (

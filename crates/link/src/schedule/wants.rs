@@ -74,7 +74,8 @@ struct Entry {
 struct Run {
     job: u64,
     unsettled: usize,
-    unsettled_bytes: u64,
+    /// Of all its chunks that are not known to be durable, settled or not.
+    lacking_bytes: u64,
     later: Vec<Want>,
 }
 
@@ -105,8 +106,8 @@ impl Wants {
         if wants.is_empty() {
             self.finished.push((run, Ok(Vec::new())));
         } else {
-            let (unsettled, unsettled_bytes) = (wants.len(), total_bytes(wants));
-            self.runs.insert(run, Run { job, unsettled, unsettled_bytes, later: Vec::new() });
+            let (unsettled, lacking_bytes) = (wants.len(), total_bytes(wants));
+            self.runs.insert(run, Run { job, unsettled, lacking_bytes, later: Vec::new() });
         }
         new
     }
@@ -115,8 +116,8 @@ impl Wants {
         self.runs.contains_key(&run)
     }
 
-    pub fn unsettled_bytes(&self, run: u64) -> u64 {
-        self.runs.get(&run).map_or(0, |run| run.unsettled_bytes)
+    pub fn lacking_bytes(&self, run: u64) -> Option<u64> {
+        Some(self.runs.get(&run)?.lacking_bytes)
     }
 
     pub fn trip_of(&self, id: Fingerprint) -> Option<u64> {
@@ -158,7 +159,10 @@ impl Wants {
             let Some(run) = self.runs.get_mut(&number) else { continue };
             let by_id = || Want { bytes, ..Want::by_id(id) };
             run.later.extend(match fate {
-                Fate::Stored { job } if job == run.job => None,
+                Fate::Stored { job } if job == run.job => {
+                    run.lacking_bytes -= bytes as u64;
+                    None
+                }
                 Fate::Deferred { run, want } if run == number => Some(want.clone()),
                 Fate::Deferred { want, .. } => {
                     Some(Want { holder: want.holder.clone(), ..by_id() })
@@ -166,7 +170,6 @@ impl Wants {
                 Fate::Stored { .. } | Fate::Unknown => Some(by_id()),
             });
             run.unsettled -= 1;
-            run.unsettled_bytes -= bytes as u64;
             if run.unsettled == 0 {
                 let later = std::mem::take(&mut run.later);
                 self.runs.remove(&number);

@@ -298,7 +298,12 @@ impl<'a> Sweep<'a> {
             Some((Ok((slot, task)), (rest, turn)))
         });
         Box::pin(tasks.try_for_each_concurrent(None, move |(slot, leaves)| async move {
-            let task = Leaves { disk, leaves: leaves.to_vec(), is_repeat: self.is_repeat };
+            let task = Leaves {
+                disk,
+                leaves: leaves.to_vec(),
+                is_repeat: self.is_repeat,
+                is_relief: false,
+            };
             let done = self.team.run(Part::Leaves(task)).await?;
             drop(slot);
             match done {

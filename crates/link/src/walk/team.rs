@@ -83,20 +83,26 @@ impl Team {
     pub async fn run_at(&self, home: Option<u64>, part: Part) -> Result<Done, LinkError> {
         let may_be_relieved = matches!(part, Part::Leaves(_) | Part::Patches(..));
         let task = &Task { transfer: self.transfer.clone(), class: self.class, part };
-        let attempt = || {
-            self.persist(|| async {
-                self.call(&self.assign(home, self.crew.nodes().await?), task).await
-            })
-        };
         // Claims keep two attempts from asking for the same chunk, so the faster node does most.
         let relief = async {
             self.has_stragglers().await;
-            attempt().await
+            let mut task = task.clone();
+            if let Part::Leaves(leaves) = &mut task.part {
+                leaves.is_relief = true;
+            }
+            self.attempt(home, &task).await
         };
         tokio::select! {
-            done = attempt() => done,
+            done = self.attempt(home, task) => done,
             done = relief, if may_be_relieved => done,
         }
+    }
+
+    async fn attempt(&self, home: Option<u64>, task: &Task) -> Result<Done, LinkError> {
+        self.persist(|| async {
+            self.call(&self.assign(home, self.crew.nodes().await?), task).await
+        })
+        .await
     }
 
     /// Returns after a while, once some node of a large crew has few tasks and another has many more.
