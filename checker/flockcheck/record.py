@@ -188,3 +188,6 @@ async def _free_space(client: Client, site: str) -> None:
     for _ in range(3):
         await client.succeed("gc", site, purpose="last gc")
     await client.healthy(site, purpose="emptied")
+    # These say who keeps any space that is left.
+    await client.succeed("ls", site)
+    await client.open_jobs(site)
