@@ -62,3 +62,15 @@ chain which could have run beside it.
 
 A first move now stops its guests when about 1.5 s of staging remain. [Time to running](time-to-running.md)
 compares that with both ends.
+
+## Twenty moves stopped their guests too soon
+
+After [the link was rebuilt](one-scheduler.md), only time to running was compared with 0.5.0. The outage had grown eightfold in the case of twenty moves, and nobody had looked at that column.
+Each job forecasts its boot set from the pace of its own queue. With one table of wanted chunks, a chunk that one job brings leaves the queues of all, so each of twenty jobs saw 10 to 30 MB/s on a link of 25.
+The pace is now divided by the number of jobs that are staging. A lone move is unchanged.
+
+| Seconds, one figure for each seed | The median flock's outage | The worst's | The last runs after | Bytes over the minimum |
+|---|--:|--:|--:|--:|
+| 0.5.0 | 0.49, 0.59 | 0.94, 1.24 | 5.2, 5.3 | 1.06, 1.07 |
+| Rebuilt | 3.1, 4.8 | 4.1, 5.1 | 6.6, 6.6 | 1.11, 1.12 |
+| **With the pace divided** | 0.48, 0.56, 0.61 | 1.15, 1.44, 1.31 | 5.8, 5.7, 5.7 | 1.07, 1.07, 1.09 |

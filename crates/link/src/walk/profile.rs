@@ -142,8 +142,12 @@ async fn forecast(
         let per_s = before.saturating_sub(left) as f64
             / since.elapsed().max(FORECAST_SPAN_MIN).as_secs_f64();
         tracing::debug!(left, per_s, "staging");
-        if left as f64 <= per_s * lead {
-            notice.cancel();
+        if !notice.is_cancelled() && left as f64 <= per_s * lead {
+            // What jobs share goes first, and counts in the pace of each. The rest shares the link.
+            let jobs = team.crew.rate(&team.transfer.from).await.map_or(1, |(_, jobs)| jobs);
+            if left as f64 * jobs as f64 <= per_s * lead {
+                notice.cancel();
+            }
         }
     }
 }
