@@ -151,7 +151,8 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Hundreds of nodes](hundreds-of-nodes.md) | Different steps share calls, and one clone goes first: 8.3 calls a chunk instead of 45 |
 | [Calls on a beat](calls-on-a-beat.md) | Bulk calls to each storage node are gathered and leave on that node's own timer. Small copies pay for the wait |
 | [Six hundred machines](six-hundred-machines.md) | Four runs at full size took a 3 TB flock's time to running from 35 s to 18, and showed faults that one machine had hidden |
-| [Release 0.5.0 on up to 1,000 nodes](scale-0.5.0.md) | A 3 TB flock ran 14 to 18 s after the request. These runs have not been repeated on 0.6.0 |
+| [Release 0.5.0 on up to 1,000 nodes](scale-0.5.0.md) | A 3 TB flock ran 14 to 18 s after the request. |
+| [Release 0.6.0 on 1,000 nodes](scale-0.6.0.md) | With recorded Debian boots a 3 TB flock runs in 6 to 9 s, and a first move fills the link. Most targets are missed, each with its measured limit |
 
 ## Testing
 

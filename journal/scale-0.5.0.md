@@ -1,6 +1,6 @@
 # Release 0.5.0 on up to 1,000 nodes
 
-This was the manual's page on scale in that release. None of its runs has been repeated on 0.6.0.
+This was the manual's page on scale in that release. [Release 0.6.0](scale-0.6.0.md) has its own.
 
 With 300 storage machines a site, a 3 TB flock runs at the other site 14 to 18 s after the request. That is well within the two minutes required of it,
 and misses the aim of 10 s over a local boot. New data fills 96% of a 10 Gbit/s link, but the flock's whole bulk fills 63 to 80%, and the aim is 90%.

@@ -31,7 +31,12 @@ source "$here/worlds.sh"
 cd "$RESULTS"
 run=$(date +%H%M%S)-$1 night=1 round=0
 mkdir -p reports "$run"
-trap 'jobs -p | xargs -r kill 2>/dev/null || :' EXIT
+# Ends the background jobs and their commands, which would keep this script's output open.
+end_jobs() {
+  local job
+  for job in $(jobs -p); do { echo "$job" && pgrep -P "$job"; } | xargs kill 2>/dev/null || :; done
+}
+trap end_jobs EXIT
 
 # Prints a line of JSON, to three decimals, and keeps it with the run.
 say() { jq -c 'walk(if type == "number" then . * 1000 | round / 1000 else . end)' | tee -a "$run/summary.json"; }
