@@ -74,6 +74,22 @@ In the fast case a miss takes 1.5 round trips for 1.3, and the copy ends sooner,
 
 Both cases have all nodes of both sites on eight cores. On separate machines the same build runs sooner than 0.5.0.
 
+Most of the gap in twenty moves was [a forecast that stopped guests too soon](boot-set-wait.md#twenty-moves-stopped-their-guests-too-soon), found later. [The manual](../docs/performance.md#moves) has the figures after that.
+
+## Limits against the targets
+
+| Target | Measured | What limits it |
+|---|--:|---|
+| 9 processor seconds a GB | 9.2 on a busy machine, 7.7 to 8.9 in other runs | Three copies are encrypted, checked and written. See [what a chunk costs](transport-cost.md) |
+| 11.6 GB in 5 s | 5.5 to 6.4 | 107 processor seconds take 3.3 s of 32 cores, and the link 2.9 s. Neither is busy during the first second's round trips |
+| The first night in 1.5 s | 2.0 to 2.2 | 35 processor seconds are 1.1 s, after about ten round trips |
+| A repeat move sends no more at 10 Gbit/s | 3% more | Probably the runs that are cut to use more cores |
+| Fill of 92% on separate machines | 88 to 91% from the request, 90 to 94% of the bulk | The tunnels' headers, and the start |
+| Running at 1% loss, 1.3 times a clean link's | 1.33 | A lost miss costs another round trip |
+| A miss in 1.2 round trips, p99 2.5 | 1.5 and 3.6 on separate machines | Calls within both sites, on storage nodes of one core that bulk keeps busy |
+
+The last column is reasoning from the counts, and was not tested row by row.
+
 ## The walk
 
 With the base held, the link stood at a fifth of its rate for seconds. A task that met a clone's own data brought its first 128 MB, among thousands of scattered chunks, before it handed back the rest.

@@ -94,3 +94,18 @@ So this design costs a flock without a boot profile a tenth of its time on such 
 - **At 1 Gbit/s a move takes a third more processor time than on 0.5.0,** for about the same bytes. The likely cause is that the link now stays full, so the source keeps level 9 where 0.5.0 saw room and fell. It was not profiled.
 - **At 10 Gbit/s these machines are the limit.** A store took 276 ms, so the room for unstored chunks was full.
 - A node uses one partner at a time. Where the source has more link nodes than the destination, the rest only stand by.
+
+## On separate machines, before [the schedule](one-scheduler.md)
+
+Each site had four link nodes of 4 cores, twelve storage nodes of 2 and a host of 8, sharing 1 Gbit/s over real TCP with no sysctls. Their traffic went through tunnels on their own cores, in packets of 9,000 bytes
+unless said. A flock is `flockshift synth --data 2GB --boot-reads 1700`, 12 VMs with their bases missing, which sends 3 to 3.5 GB. Every run is listed.
+
+| Link | Running, s | Complete, s | Fill | Miss: median and p99, ms | Longest read, s |
+|---|--:|--:|--:|--:|--:|
+| Clean | 12.5, 13.5, 14.1 | 32, 32, 32 | 87, 89, 86% | 111 to 117, 302 to 621 | 0.8, 0.8, 2.5 |
+| 0.1% loss each way, packets of 1,500 bytes | 15.1 | 34 | 83% | 114, 1,714 | 1.9 |
+| 1% loss | 15.5 | 33 | 86% | 123, 499 | 0.6 |
+| 1% loss, packets of 1,500 bytes | 15.6 | 31 | 77% | 116, 865 | 1.1 |
+| Clean, with a link node of each site and a storage node paused | 19.3 | 40 | 70% | 113, 855 | 2.0 |
+
+The last release ran after 15.6 s and was complete after 35 on the clean link, and after 30 and 117 s at 1% loss.
