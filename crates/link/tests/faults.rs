@@ -49,13 +49,12 @@ async fn interrupt_at_each_stage(victim: Victim) {
             Victim::Link => {
                 drop(soon(progress.wait_for(|progress| progress.stalled.is_some())).await.unwrap())
             }
-            Victim::Sender => {
-                east.restart_link_node(0).await;
-                east.restart_link_node(1).await;
-            }
-            Victim::Receiver => {
-                west.restart_link_node(0).await;
-                west.restart_link_node(1).await;
+            Victim::Sender | Victim::Receiver => {
+                // What the wire holds was sent before the kill, and is up to a whole window.
+                wire.count_only_new_connections();
+                let side = if matches!(victim, Victim::Sender) { &mut east } else { &mut west };
+                side.restart_link_node(0).await;
+                side.restart_link_node(1).await;
             }
             Victim::Walker => (done, progress) = start_pull(&west, &transfer, &[wanted(root)]),
         }
@@ -65,8 +64,12 @@ async fn interrupt_at_each_stage(victim: Victim) {
         assert_holds(&west, root, &disk).await;
         assert_eq!(progress.borrow().stalled, None);
         // Handshakes, pages, and what the wire still held for connections that had been closed.
-        let (carried, slack) =
-            (wire.bytes() - before, if matches!(victim, Victim::Walker) { MIB } else { 3 * MIB });
+        let slack = match victim {
+            Victim::Link => 3 * MIB,
+            Victim::Sender | Victim::Receiver => 2 * MIB,
+            Victim::Walker => MIB,
+        };
+        let carried = wire.bytes() - before;
         assert!(
             carried < owed + slack as u64,
             "{victim:?} at {percent}%: {carried} sent for {owed}"

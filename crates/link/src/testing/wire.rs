@@ -22,6 +22,8 @@ struct Shape {
 #[derive(Clone)]
 pub struct Wire {
     carried: Arc<AtomicU64>,
+    /// Only connections that were opened in this era are counted.
+    era: Arc<AtomicU64>,
     /// Nothing passes once this many bytes have.
     cut_at: watch::Sender<u64>,
     shape: Arc<Mutex<Option<Shape>>>,
@@ -31,6 +33,7 @@ impl Default for Wire {
     fn default() -> Self {
         Wire {
             carried: Arc::default(),
+            era: Arc::default(),
             cut_at: watch::Sender::new(u64::MAX),
             shape: Arc::default(),
         }
@@ -41,6 +44,11 @@ impl Wire {
     /// Every byte carried, in both directions.
     pub fn bytes(&self) -> u64 {
         self.carried.load(Relaxed)
+    }
+
+    /// The connections that are open still deliver, but no longer add to [`Wire::bytes`].
+    pub fn count_only_new_connections(&self) {
+        self.era.fetch_add(1, Relaxed);
     }
 
     /// Delivers nothing more and closes nothing.
@@ -101,7 +109,7 @@ impl Wire {
         mut from: impl AsyncRead + Unpin,
         mut to: impl AsyncWrite + Unpin,
     ) -> io::Result<()> {
-        let (flying, mut arriving) = mpsc::channel(128);
+        let (era, (flying, mut arriving)) = (self.era.load(Relaxed), mpsc::channel(128));
         let send = async move {
             let mut buffer = vec![0; 32 << 10];
             while let Ok(length @ 1..) = from.read(&mut buffer).await {
@@ -118,7 +126,9 @@ impl Wire {
                 if let Some(due) = due.filter(|due| *due > Instant::now()) {
                     tokio::time::sleep_until(due).await;
                 }
-                self.carried.fetch_add(bytes.len() as u64, Relaxed);
+                if era == self.era.load(Relaxed) {
+                    self.carried.fetch_add(bytes.len() as u64, Relaxed);
+                }
                 to.write_all(&bytes).await?;
             }
         };
