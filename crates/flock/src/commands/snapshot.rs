@@ -166,6 +166,8 @@ async fn cut(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result<(Nam
         }
         false => Vec::new(),
     };
+    // Storing a cut can take long, and a snapshot must not pass for newer than its data.
+    let began = jiff::Timestamp::now();
     let cut = runner.flocks.hosts.frozen(&guests, vms::cut(runner, Duration::ZERO));
     let (description, hold) = &cut.await.map_err(Error::Failed)??;
     let record = |tx: Txn, mut job: Job| async move {
@@ -173,7 +175,7 @@ async fn cut(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result<(Nam
         if let Some(hold) = hold {
             hold.require(&tx).await?;
         }
-        let (label, arriving) = (flock.label(name, purpose), flock.arriving().cloned());
+        let (label, arriving) = (flock.label_at(began, name, purpose), flock.arriving().cloned());
         flock.require_free(&label.name)?;
         let is_whole = arriving.is_none();
         job.logical_bytes = flock.put_snapshot(&tx, &label, description, arriving).logical_bytes;

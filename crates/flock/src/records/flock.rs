@@ -487,8 +487,11 @@ impl Flock {
 
     /// A label for a new snapshot. With no `name`, one is made from `purpose` and the time.
     pub fn label(&self, name: Option<&Name>, purpose: &str) -> Label {
-        let last = self.snapshots.last().map(|last| &last.label);
-        Label::after(last, Timestamp::now(), name, purpose)
+        self.label_at(Timestamp::now(), name, purpose)
+    }
+
+    pub fn label_at(&self, created: Timestamp, name: Option<&Name>, purpose: &str) -> Label {
+        Label::after(self.snapshots.last().map(|last| &last.label), created, name, purpose)
     }
 
     /// Records a snapshot with its pin, replacing an earlier record of the same snapshot.
