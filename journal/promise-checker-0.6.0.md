@@ -1,0 +1,117 @@
+# Checking release 0.6.0
+
+## The problem
+
+This release rebuilt the link node, had it borrow blocks, replaced the TLS record layer, let full nodes sweep before they have
+caught up, and added quotas and changes to running flocks. [The checker](promise-checker.md) had met only the sweep. Someone who
+wrote none of it read the new link, ran the checker, and judged every test that had changed. The fixes to a job's remaining bytes, to a
+snapshot's date and to the test of killed senders are that person's own.
+
+## What reading found, and running did not
+
+**A run could wait for ever.** Runs A and B want one chunk. It leaves on A's trip, so B drops it from its queue. The source leaves
+it off, and it goes back to A's queue alone. If A is then withdrawn, B waits for a chunk that is in no queue. Three runs of the
+checker on that build passed, two of them tight. The schedule has no I/O, so the test is twelve lines, and a random one now covers its class.
+Now the other runs are told to look again.
+
+No way was found to seal a page above a chunk that is not durable at its job's floor. One step relied on a task's leaves being in
+order without checking, and no longer does. Borrowed blocks cannot give wrong bytes, since the chunk is still checked against its name.
+After a lost piece two pieces can borrow from each other, which by reading costs one wait of 2.5 s.
+
+## What the checker gained
+
+| Addition | Why |
+|---|---|
+| A customer who grows and adds disks and stops single VMs under writers, and then moves the flock | Each is a new way to lose a write or keep a stale writer. A snapshot must have the sizes of its time, and zeros in what was added |
+| Runs of a flock's own blocks in another order | Its blocks were unique within nearly every transfer, so little could be borrowed. About 400 pieces then borrowed in the first 75 s of one run |
+| A run with `FLOCKSHIFT_TIGHT` in CI | It replaces the patches that lowered the link's limits, which went stale with the code |
+
+The mutant of P6 removes only the claims, and leaves the link node's own table of wanted chunks. That is enough: in seven runs
+16.8 MB crossed as 20.5 to 28.0, against a limit of 18.5. With the mutant of P5, a resumed copy sent 68 MB for 13.
+The other nine mutants still apply and were not run. No mutant has been written for the new customer.
+
+## Tests that had changed
+
+| Test | Verdict |
+|---|---|
+| The alert for a hold, in `api_night` | Stricter: a real hold sets the gauge |
+| The damaged map | Stricter: no byte may remain after the last cycle |
+| `boot_under_cap` | It counted bytes again, but allowed 80 s of the cap as a burst. 91 kB cross, so it now allows 256 KiB |
+| The link node's memory | Looser: a fifth of bulk's room could drain unseen. Restored |
+| The queue's and the credits' tests | Two had no successor: many disks' pages crossing at once, and credit that is partly given back. Rewritten for the schedule |
+| The pacer's simulation, the model of collection, `check-upgrade.sh` | The same limits or tighter, and more cases |
+| Cutting a riddled span afresh, two tests of 0.2.0's sockets, `try_take`, refusals to resize, the deadline of `--within`, an admin's `ls` | Went or changed with the behaviour that they tested |
+
+## The table of failures
+
+Each row of [the manual's table](../docs/failures.md) was tried on a running cluster, by the checker or by hand, except a lost rack,
+a killed export or `verify`, and the hour for which a killed import is kept. A dead node's data had three copies again between 591 and 622 s.
+Four rows were corrected. The largest change: on a full site a guest's writes are not refused at once. They went on for 48 MiB.
+
+Two messages were wrong and have been fixed. One error said both that nothing was changed and that the request may have taken effect.
+And after `promote --force`, `status` said that the promoted flock's VMs waited for data.
+
+Just after a full site restarted, three cycles in one second once freed nothing, and named a failing fold's hold. That looked like a
+deadlock and is not: the fold takes a new hold at each try, and in four more trials the first or second cycle freed the space.
+
+24 snapshots that raced for 8 places in a quota, with a link node killed, took exactly 8.
+
+## Runs on one machine
+
+The machine had a load of 60 to 200 on 32 cores. `scripts/check-upgrade.sh` passed from release 0.5.0 to the first of these builds.
+
+| Build | Seeds and options | Acknowledged writes | Result |
+|---|---|--:|---|
+| Before the fix above | 11; 12 tight; 13 tight with `--fast-link`; 21 with four kinds of fault | 84,458 | Passed |
+| After it | 2 tight; 31 with `--seconds 280 --nodes 7 --link-nodes 5` | 88,543 | Passed |
+| With borrowing | 1; 2 tight; 41 with kills and pauses | 73,337 | Passed |
+| The same | 51 and 52, tight, with `--seconds 280 --nodes 9 --link-nodes 7` | 126,258 | **Both failed** |
+| With the two changes below | The same | 115,140 | Passed |
+
+**A job understated what was left.** In both, a resumed copy sent 14.1 MB after saying that 9.5 and 9.9 remained. That is what every
+other run sent, so the figure was wrong and not the resuming. A task counted a chunk as arrived once it had left it to another
+holder, and a relieved task counted at both its nodes. The figure never rises, so one bad poll stayed. It took many link nodes and quick
+relief to show. Now a run counts only what it has seen become durable, and a relief counts nothing. The same seeds then said 13.2.
+
+**38 MB stayed at a site after everything was deleted,** once. The likely cause is the checker's: a scheduled copy that has begun
+outlives `protect --off` and both deletions, and brings the flock back. That was reproduced by hand, and fits the size and the timing,
+but the run's catalog was not kept, so it is not proved. The checker now waits for that copy, and records the flocks and jobs that remain.
+
+**`killed_senders_resend_nothing_confirmed` failed 5 runs of 13,** by 3.3 to 5.2 MB against a slack of 3 MiB. Its wire delivers
+and counted what a dead sender had in flight. It now counts only connections that were opened after the kill. A slack of 1 MiB then failed
+2 runs of 30, at 1.2 and 1.3 MB, for a reason not found. It is 2 MiB, which is less than the test's first stage confirms.
+
+## On 29 machines
+
+Commit 29876a1. Each site had four link nodes, eight storage nodes and two hosts, each on its own machine, at 80 ms and 100 Mbit/s.
+Two such pairs of sites shared the machines and the faults, one of them tight. The checker's clients ran on one more machine, and reached
+the hosts' sockets through a relay. Link bytes were counted from packets at the link nodes. One counter dropped 193 packets, at east, which in the trial of P5 receives only requests.
+
+| Seconds | Fault |
+|--:|---|
+| 47 to 69 | The link was cut in a copy, and both sites lost power |
+| 113 to 174 | In turn: a storage node of each site lost power, the link was cut, a voting link node of each site was paused, and another lost power |
+| 183 to 210 | A storage node was cut off. Then one of each site lost power and its disk |
+| 219 to 258 | A host of each site was paused, a host lost power, and the link was cut one way |
+| 266 to 301 | All of west lost power. Then east was split in two |
+| 307 to 326 | An east storage machine was destroyed and removed by force. A west voter lost power and its disk |
+| 339 to 364 | All of east lost power. Then two west storage nodes did |
+
+| | Usual | Tight |
+|---|--:|--:|
+| Acknowledged writes, and reads | 55,937, 18,919 | 61,395, 20,336 |
+| Cuts among writes, exports, runs of `verify` | 184, 295, 131 | 207, 349, 169 |
+| Moves, live ones included | 77 | 105 |
+| Writes sent after a fence | 19,301 | 19,986 |
+| P5: MB sent after the power cut, and MB that remained | 78.3, 76.2 | 78.3, 75.9 |
+| P6: MB sent for 16.8 that three wanted, and for 16.8 that were held | 17.4, 0.3 | 17.7, 0.1 |
+| Numbers that the live guest counted, none twice | 3,683 | 3,651 |
+| Bytes stored at the end | 0 | 0 |
+| Result | **One rule broken** | Passed |
+
+**A snapshot passed for newer than it was.** One scheduled copy of 30 was a true cut, but 1.3 s older than `age_s` said, and the checker allows
+one second. Snapshots were dated at their commit, so a slow fold understated what a promotion would lose. They are now dated from
+before the cut. That fix has not been run on separate machines, nor has the later e1202b4.
+
+The power cuts did lose unflushed writes, as P1 allows: told of no outage, the checker finds 54 and 12 stale reads and cuts. Told of the two, it finds none.
+The live guests booted again only after their site had lost power. No surviving log had a panic. This is one run of six minutes, with small flocks.
