@@ -18,5 +18,22 @@ One project made 64,000 refused requests in 28 s. The log then held 51,032 entri
 the site's own first enrolments. A search reads all of it, in 0.12 s for the whole command, so there is no index. A trim
 follows one entry in 500 at random, which needs no counter to survive a restart.
 
-A project's own credentials can still flush that project's entries, and requests without a valid token are not recorded,
-since anyone could fill the log with them. Link nodes also log each entry, for a collector that keeps more.
+Requests without a valid token are not recorded, since anyone could fill the log with them. Link nodes also log each entry,
+for a collector that keeps more.
+
+## A flood that hides its own author's deeds
+
+Fair shares between projects left one hole: an operator could delete a flock, and then push that entry out in half a minute.
+A log of bounded size that takes requests at any rate must lose something, so one of the two had to give.
+
+| Design | Outcome |
+|---|---|
+| Fair shares between credentials | Not built. The entries that someone wants gone are their own |
+| Thin out the densest hour, or the commonest kind of request | Not built. The deed can be done during the flood, and the flood made of deeds like it |
+| A token bucket on each link node | Not built. With 32 link nodes and restarts, the log's size would have no useful bound |
+| **Keep a week whatever its size, and refuse an author that makes over 10,000 entries in a day** | The trim already reads every entry, so it finds such an author and writes when the refusal ends. A request costs one more read |
+
+An author is a project and a role. By project alone, a leaked read-only token could lock the operators out. By credential, a
+project's admin could make new ones without end. The trim runs by chance, so a flood overshoots by 500 entries on average.
+One author can hold about 75,000 entries. The site's own credentials are never refused, since a provider's own automation may
+rightly be that busy, and so a site's admin or operator can still push out the entries of its own role.

@@ -54,9 +54,26 @@ record, so the hand-over needs no check.
 Disk size is what a customer is sold, and is known without reading a map. Stored bytes are shared between projects, so a
 project's figure would fall when a neighbour stored the same data, and reveal that.
 
+## Uploads that are never committed
+
+At first an upload counted only at its commit. The command line gave its totals and was refused early, but a client of the API
+that gave none could keep imports open and fill the site.
+
+| Design | Outcome |
+|---|---|
+| Reserve the declared totals, and refuse an upload past them | Not built. Clients of 0.5.0 declare nothing. A killed client would keep its reservation for an hour, and so block the repeat that resumes it. An update reserves nothing, since it adds no disk |
+| Add uploads to the ledger as disk size | Not built. An update in a full project would be refused, and every batch of pages would take its turn at the project's total |
+| End the project's oldest open import to make room | Not built. Nobody would wait for a dead client, but a script that loops would never be stopped or told |
+| **Count what each node pins for each import, and refuse once a project's counts pass twice its disk quota** | The count rides on the transaction that already pins the pages, and the sum is read without conflict |
+
+The count is of blocks that are not zero, whether or not the site had them, so a refusal says nothing of a neighbour's data.
+Once the quota would not do: kernels are uploaded too, a request that is sent again counts again, and a killed import stays open
+beside its repeat. Pages are stored before they are pinned, so the request that crosses the limit succeeds and the next is refused.
+Refusing that one would have stored its data all the same.
+
 ## Limits
 
-- An upload counts only at its commit. The command line is refused before it sends a byte, but a client of the API that
-  gives no totals can upload until the site is full.
+- An import that is aborted, or a flock that is deleted, leaves its data until collection. A project that repeats this makes
+  garbage as fast as it can upload, as does a guest that keeps overwriting its disk.
 - A copy that arrived under 0.5.0 counts the bytes that are not zero, because its entry has no size.
 - A link node of 0.5.0 neither checks nor posts. Each total is counted afresh every quarter of an hour.

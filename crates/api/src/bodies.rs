@@ -161,6 +161,7 @@ pub struct AuditEntry {
     pub at: Timestamp,
     /// The credential's name.
     pub credential: String,
+    pub role: Role,
     /// The project that the credential is limited to.
     pub credential_project: Option<String>,
     /// The client's, or its proxy's.

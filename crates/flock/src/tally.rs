@@ -5,9 +5,10 @@
 //! it at any time, which makes those requests run again.
 
 use std::collections::BTreeMap;
+use std::sync::OnceLock;
 
 use catalog::{Record, Txn};
-use format::{Branch, PageRef, Root};
+use format::{BLOCK_BYTES, Branch, Name, PageRef, Root};
 use jiff::SignedDuration;
 use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
@@ -16,6 +17,7 @@ use tokio::sync::oneshot;
 
 use crate::commands::import::Import;
 use crate::commands::lease::Lease;
+use crate::project::uploads;
 use crate::transfer::room;
 use crate::{Error, Flocks, Result};
 
@@ -26,6 +28,8 @@ const LEVEL_MAX: u8 = 6;
 /// A request that was overtaken is given this long to run again, and twice as long each time after.
 const GRACE: SignedDuration = SignedDuration::from_secs(2);
 const ATTEMPTS_MAX: u32 = 6;
+/// What a branch page counts for against the quota. The largest fits in this many blocks.
+const BRANCH_BLOCKS: u64 = 3;
 
 /// A sealed page, after its level.
 pub type Stored = (u8, PageRef);
@@ -66,7 +70,8 @@ impl Pages {
     }
 }
 
-pub(crate) fn delete(tx: &Txn, key: &str) {
+pub(crate) fn delete(tx: &Txn, project: &Name, key: &str) {
+    uploads::forget(tx, project, key);
     tx.delete::<Pages>(key);
     tx.delete::<Pin>(key);
 }
@@ -79,6 +84,8 @@ pub struct Tally {
     hold: Mutex<Hold>,
     waiting: Mutex<Vec<Waiting>>,
     writing: tokio::sync::Mutex<()>,
+    /// Set once the project's open imports hold more than its quota allows.
+    refusal: OnceLock<Error>,
 }
 
 struct Waiting {
@@ -90,8 +97,9 @@ struct Waiting {
 impl Tally {
     /// From now on, the import keeps only what goes through [`Tally::keep`].
     pub async fn open(flocks: &Flocks, import: Import) -> Result<Self> {
-        let first = &import.hold;
+        let (first, project) = (&import.hold, &import.project);
         let open = |tx: Txn| async move {
+            flocks.upload_refusal(&tx, project, 0).await?.map_or(Ok(()), Err)?;
             if !first.gives_way(&tx).await? {
                 first.give_way(&tx, SignedDuration::ZERO).await?;
             }
@@ -100,8 +108,8 @@ impl Tally {
         let hold = flocks.transact(open).await?.into();
         // Its size is not known, so an import stops once only reserved room is left.
         room::require(flocks, 0).await?;
-        let (waiting, writing) = Default::default();
-        Ok(Self { flocks: flocks.clone(), import, hold, waiting, writing })
+        let (waiting, writing, refusal) = Default::default();
+        Ok(Self { flocks: flocks.clone(), import, hold, waiting, writing, refusal })
     }
 
     /// Runs `store` at a floor that holds until the pages that it returns are pinned.
@@ -120,6 +128,7 @@ impl Tally {
         &self,
         store: impl Fn(u64) -> F,
     ) -> Result<T, E> {
+        self.refusal.get().cloned().map_or(Ok(()), Err)?;
         for attempt in 0..ATTEMPTS_MAX {
             let floor = self.hold.lock().floor;
             let (reply, pages) = store(floor).await?;
@@ -158,6 +167,12 @@ impl Tally {
         let (is_intact, known) = tokio::join!(hold.is_intact(&tx), tx.get::<Pages>(&key));
         if !is_intact? {
             return Ok(false);
+        }
+        let blocks = |&(level, page): &Stored| if level == 0 { page.blocks } else { BRANCH_BLOCKS };
+        let bytes = stored.iter().map(blocks).sum::<u64>() * BLOCK_BYTES as u64;
+        let project = &self.import.project;
+        if let Some(refusal) = self.flocks.count_upload(&tx, project, &key, bytes).await? {
+            _ = self.refusal.set(refusal);
         }
         let mut pages = match known? {
             Some(pages) => pages,

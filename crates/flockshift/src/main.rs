@@ -74,10 +74,10 @@ enum Command {
     Export(images::Export),
     #[command(flatten)]
     Flock(flocks::Command),
-    /// Add, grow and remove the disks of a stopped flock
+    /// Add, resize and remove a flock's disks
     #[command(subcommand)]
     Disk(changes::DiskCommand),
-    /// Add, change and remove the VMs of a stopped flock
+    /// Add, change and remove VMs, while the others run
     #[command(subcommand)]
     Vm(changes::VmCommand),
     Copy(jobs::Copy),

@@ -1,9 +1,12 @@
 //! The audit log: who asked for each change, and what came of it.
 //!
 //! An entry is in the catalog before its request is acted on, so no failure leaves a change without
-//! one. It keeps only those words of a request that are listed here, and so never a secret.
+//! one.
 
-use std::collections::{HashMap, VecDeque};
+mod entry;
+mod retention;
+
+use std::collections::VecDeque;
 use std::net::SocketAddr;
 use std::ops::ControlFlow;
 
@@ -25,31 +28,7 @@ use super::auth::{Caller, Scope};
 use super::extract::{Query, Reply};
 use crate::{AuditEntry, AuditLog, AuditSearch, Code, Problem, Role};
 
-const ENTRIES_MAX: usize = 50_000;
-/// One entry in about this many is followed by a trim, whichever node writes it.
-const TRIM_ODDS: u32 = 500;
 const PAGE_ENTRIES_DEFAULT: usize = 100;
-/// Of an entry's path, and of its details.
-const TEXT_BYTES_MAX: usize = 320;
-/// The only text that is kept of a request or its reply. Numbers and flags are kept too.
-const NAMES: [&str; 15] = [
-    "action",
-    "addition",
-    "as",
-    "bridge",
-    "change",
-    "disk",
-    "mac_prefix",
-    "name",
-    "project",
-    "role",
-    "snapshot",
-    "to",
-    "vm",
-    "vms",
-    "when",
-];
-const REPLY_NAMES: [&str; 4] = ["code", "flock", "job", "snapshot"];
 
 /// Keyed by its time.
 impl Record for AuditEntry {
@@ -77,15 +56,16 @@ pub async fn record(
     let mut entry = AuditEntry {
         at: Timestamp::now(),
         credential: caller.credential.name.clone(),
+        role: caller.credential.role,
         credential_project: caller.credential.project.as_ref().map(ToString::to_string),
         address: address.ip().to_canonical().to_string(),
         project: project(&caller, path),
-        path: clipped(path),
-        details: clipped(&words(&parse(&body)).join(" ")),
+        path: entry::clipped(path),
+        details: entry::details(&parse(&body)),
         outcome: None,
     };
     let key = format!("{}.{:08x}", time_key(entry.at), rand::random::<u32>());
-    api.site.catalog().put(&key, &entry).await?;
+    retention::append(api.site.catalog(), &key, &entry).await?;
 
     let mut response = next.run(Request::from_parts(head, body.into())).await;
     let (is_ok, mut reply) = (response.status().is_success(), Bytes::new());
@@ -120,101 +100,13 @@ fn project(caller: &Caller, path: &str) -> Option<String> {
     named.or(is_on_flock.then(|| flock::DEFAULT_PROJECT.into()))
 }
 
-/// The safe part of a request, as `key=value`. What describes VMs is left out whole.
-fn words(request: &Value) -> Vec<String> {
-    let mut all = Vec::new();
-    for (key, value) in request.as_object().into_iter().flatten() {
-        let is_name = NAMES.contains(&key.as_str());
-        match value {
-            Value::Object(_) if key == "quota" => {
-                let lifted = value.as_object().into_iter().flatten().filter(|(_, to)| to.is_null());
-                all.extend(
-                    words(value).into_iter().chain(lifted.map(|(key, _)| format!("{key}=none"))),
-                );
-            }
-            Value::Object(_) if key != "description" => {
-                all.push(key.clone());
-                all.extend(words(value));
-            }
-            Value::Array(items) if is_name => {
-                all.extend(
-                    items.iter().filter_map(|item| Some(format!("{key}={}", item.as_str()?))),
-                );
-            }
-            Value::String(text) if is_name => all.push(format!("{key}={text}")),
-            Value::Number(number) => all.push(format!("{key}={number}")),
-            Value::Bool(true) => all.push(key.clone()),
-            _ => {}
-        }
-    }
-    all
-}
-
-/// Short, and safe to print on an admin's terminal.
-fn clipped(text: &str) -> String {
-    let plain = |char: char| if char.is_ascii_graphic() || char == ' ' { char } else { '?' };
-    text.chars().take(TEXT_BYTES_MAX).map(plain).collect()
-}
-
 fn time_key(time: Timestamp) -> String {
     format!("{:020}", time.as_nanosecond().max(0))
 }
 
-impl AuditEntry {
-    /// An error's text is not kept, since it may quote the request.
-    fn conclude(&mut self, is_ok: bool, reply: &Value) {
-        let [code, made @ ..] = REPLY_NAMES.map(|key| Some((key, reply[key].as_str()?)));
-        let failure = code.map_or("failed", |(_, code)| code);
-        self.outcome = Some(if is_ok { "ok" } else { failure }.into());
-        for (key, name) in made.into_iter().flatten() {
-            let word = format!("{key}={name}");
-            if self.path.split('/').all(|part| part != name) && !self.details.contains(&word) {
-                self.details = clipped(format!("{} {word}", self.details).trim_start());
-            }
-        }
-    }
-
-    fn matches(&self, search: &AuditSearch) -> bool {
-        let outcome = self.outcome.as_deref().unwrap_or("unknown");
-        let texts = [&self.credential, &self.address, &self.path, &self.details, outcome];
-        let mut wanted = search.text.iter().flat_map(|text| text.split_whitespace());
-        wanted.all(|word| texts.iter().any(|text| text.contains(word)))
-            && search.credential.as_ref().is_none_or(|name| *name == self.credential)
-            && search.since.is_none_or(|since| self.at >= since)
-    }
-}
-
 async fn finish(catalog: &Catalog, key: &str, entry: &AuditEntry) -> Result<(), CatalogError> {
     catalog.put(key, entry).await?;
-    if rand::random_ratio(1, TRIM_ODDS) { trim(catalog).await } else { Ok(()) }
-}
-
-async fn trim(catalog: &Catalog) -> Result<(), CatalogError> {
-    let trim = |tx: catalog::Txn| async move {
-        let mut keys = HashMap::<_, Vec<String>>::new();
-        let sort = |key, entry: AuditEntry| {
-            keys.entry(entry.credential_project).or_default().push(key);
-            ControlFlow::Continue(())
-        };
-        tx.scan("", sort).await?;
-        let surplus = surplus(keys.into_values().collect(), ENTRIES_MAX);
-        surplus.iter().for_each(|key| tx.delete::<AuditEntry>(key));
-        Ok(())
-    };
-    catalog.transact(trim).await
-}
-
-/// The oldest of those who have the most, so that a customer who floods the log drops only its own.
-fn surplus<T>(mut authors: Vec<Vec<T>>, mut room: usize) -> Vec<T> {
-    authors.sort_by_key(Vec::len);
-    let shares = (1..=authors.len()).rev().zip(authors);
-    let dropped = shares.flat_map(|(authors_left, mut oldest_first)| {
-        let kept = oldest_first.len().min(room / authors_left);
-        room -= kept;
-        oldest_first.truncate(oldest_first.len() - kept);
-        oldest_first
-    });
-    dropped.collect()
+    retention::trim_sometimes(catalog).await
 }
 
 /// Searches the audit log of the request's project, or with none of the whole site.
@@ -245,34 +137,4 @@ async fn search(
         Ok::<_, Problem>(AuditLog { entries, next })
     };
     Ok(api.site.catalog().transact(find).await?.into())
-}
-
-#[cfg(test)]
-mod tests {
-    use serde_json::json;
-
-    use super::*;
-
-    #[test]
-    fn a_flood_drops_only_its_own_oldest_entries() {
-        let authors = || vec![Vec::from_iter(0..100), vec![200, 201], Vec::from_iter(300..310)];
-        assert_eq!(surplus(authors(), 112), [0; 0]);
-        assert_eq!(surplus(authors(), 30), Vec::from_iter(0..82));
-        assert_eq!(surplus(authors(), 12), Vec::from_iter((300..305).chain(0..95)));
-    }
-
-    #[test]
-    fn only_names_numbers_and_flags_are_kept() {
-        let request = json!({
-            "name": "ops\u{1b}[2J", "token": "secret", "request_id": "secret", "force": true,
-            "live": false, "description": { "name": "secret" }, "receipts": [{ "name": "secret" }],
-            "change": { "set_vm": { "vm": "db", "cpus": 4, "cmdline": "secret" } },
-            "quota": { "jobs": null },
-        });
-        let mut kept = Vec::from_iter(words(&request).iter().map(|word| clipped(word)));
-        kept.sort();
-        let expected =
-            ["change", "cpus=4", "force", "jobs=none", "name=ops?[2J", "set_vm", "vm=db"];
-        assert_eq!(kept, expected);
-    }
 }

@@ -62,12 +62,17 @@ async fn import(
     let project = caller.project(Role::Operator)?;
     let begun = match api.flocks.import_begin(&project, &flock, request).await? {
         Begun::Open(new) => {
-            if let Err(error) = api.flocks.admit_import(&project, &flock, vms).await {
+            let admit = async {
+                api.flocks.admit_import(&project, &flock, vms).await?;
+                // Opened now, so that even an import that sends nothing gives way to collection.
+                open(&api, &project, &new.id).await
+            };
+            let admitted = admit.await;
+            // After `Unavailable`, the client may be going on with this import at another node.
+            if admitted.as_ref().is_err_and(|problem| problem.code != Code::Unavailable) {
                 api.flocks.import_abort(&project, &new.id).await?;
-                return Err(error.into());
             }
-            // Opened now, so that even an import that never sends anything gives way to collection.
-            open(&api, &project, &new.id).await.map(|_| ImportBegun::Open(new.id))?
+            admitted.map(|_| ImportBegun::Open(new.id))?
         }
         Begun::Done(committed) => ImportBegun::Done(committed),
     };

@@ -21,6 +21,7 @@ const COMMIT_GRACE: SignedDuration = SignedDuration::from_secs(30);
 #[derive(Clone, Debug)]
 pub struct Import {
     pub id: String,
+    pub project: Name,
     /// As it was opened. Store the chunks through a [`crate::Tally`], or with `site.writer(&hold)`,
     /// which holds collection back until the import ends.
     pub hold: Hold,
@@ -291,6 +292,7 @@ impl Flocks {
         match purpose {
             Purpose::Import { hold, parent, .. } => Ok(Begun::Open(Import {
                 id,
+                project: project.clone(),
                 hold,
                 parent: parent.map(|(_, description)| description),
             })),

@@ -96,7 +96,7 @@ impl Lease {
 
     pub(super) fn unpin(&self, tx: &Txn) {
         tx.delete::<Pin>(&self.pin_key());
-        self.tallies.iter().for_each(|key| tally::delete(tx, key));
+        self.tallies.iter().for_each(|key| tally::delete(tx, &self.flock.project, key));
     }
 
     pub fn end(&self, tx: &Txn) {

@@ -6,6 +6,7 @@
 pub(crate) mod ledger;
 #[cfg(test)]
 mod tests;
+pub(crate) mod uploads;
 mod usage;
 
 use std::num::NonZeroU64;
@@ -80,8 +81,7 @@ impl Quota {
     /// Says which figures `gain` would take past their limits, if any.
     fn excess(&self, used: Usage, gain: Usage) -> Option<String> {
         let count: fn(u64) -> String = |count| count.to_string();
-        let bytes: fn(u64) -> String =
-            |bytes| bytesize::ByteSize(bytes).display().iec().to_string();
+        let bytes: fn(u64) -> String = iec;
         let figures = [
             ("disk size", bytes, self.disk_bytes, used.disk_bytes, gain.disk_bytes),
             ("snapshots", count, self.snapshots, used.snapshots, gain.snapshots),
@@ -100,6 +100,10 @@ impl Quota {
         });
         passed.reduce(|all, next| format!("{all} and {next}"))
     }
+}
+
+fn iec(bytes: u64) -> String {
+    bytesize::ByteSize(bytes).display().iec().to_string()
 }
 
 impl Flocks {

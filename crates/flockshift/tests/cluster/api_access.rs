@@ -4,22 +4,14 @@ use anyhow::Result;
 use api::wire::{self, ExportBegun, Grant, Granted, Outcome, Receipt, SpanReply, Spans};
 use api::{ClientError, Code, Which};
 use bytes::Bytes;
-use flock::ImportRequest;
-use format::{Leaf, Name};
-use image::{Begun, Import, Upload};
+use format::Leaf;
+use image::Upload;
 use serde_json::{Value, json};
 
-use crate::user::{MIB, credential, first_disk, flock_of, noise, says, small_lab};
+use crate::user::{MIB, begin, credential, first_disk, flock_of, noise, says, small_lab};
 
 fn code<T>(result: Result<T, ClientError>) -> Option<Code> {
     result.err().map(|error| error.code())
-}
-
-async fn begin(client: &api::Client, flock: &str) -> Result<Import> {
-    match Import::begin(client, &Name::new(flock)?, &ImportRequest::default()).await? {
-        Begun::Open(import) => Ok(import),
-        Begun::Done(_) => anyhow::bail!("the request id was fresh"),
-    }
 }
 
 #[tokio::test]

@@ -1,15 +1,19 @@
 //! Quotas, disk limits and the audit log, as a provider meets them.
 
+use std::sync::Arc;
 use std::time::Instant;
 
 use anyhow::{Result, ensure};
+use bytes::Bytes;
 use futures::future::join_all;
+use futures::{StreamExt, stream};
+use image::Upload;
 use lab::harness::{Lab, PATIENCE};
 use lab::wait::until;
 use serde_json::{Value, json};
 
 use crate::flock_support::{detach, field, finish, refused, run, served, snapshots, state};
-use crate::user::{self, MIB, credential, flock_of, noise, says, small_lab};
+use crate::user::{self, MIB, begin, credential, flock_of, noise, says, small_lab};
 
 /// A flock of one VM with one CPU, 1 GiB of memory and a disk of 1 MiB.
 async fn import(lab: &Lab, name: &str) -> Result<Value> {
@@ -72,6 +76,62 @@ async fn a_quota_holds_on_every_path_within_a_site() -> Result<()> {
     run(lab, format!("rm {clone} --yes")).await?;
     run(lab, "project set east default --disk none --cpus 2 --memory none --snapshots 9").await?;
     import(lab, "second").await.map(drop)
+}
+
+#[tokio::test]
+async fn imports_that_are_never_committed_stop_at_twice_the_quota() -> Result<()> {
+    let lab = &small_lab().await?;
+    let (acme, config) =
+        credential(lab, "ops", &["--role", "operator", "--project", "acme"]).await?;
+    run(lab, "project set east acme --disk 4MiB").await?;
+    // Each node sees at once what it has stored itself, and what others have after a request.
+    let mut access = config.access("east")?;
+    access.urls.truncate(1);
+    let client = access.client()?;
+    let upload = |seed| Upload { source: Arc::new(Bytes::from(noise(seed, 3 * MIB))), disk: None };
+    let (first, second) = (begin(&client, "first").await?, begin(&client, "second").await?);
+    first.upload(upload(1)).await?;
+    second.upload(upload(2)).await?;
+    second.upload(upload(3)).await?;
+    let words = ["open imports of project acme", "hold 9.0 MiB", "quota of 4.0 MiB"];
+    says(&second.upload(upload(4)).await.expect_err("over the limit").to_string(), &words);
+    let full = flock_of(lab.dir(), "full", &noise(5, 4 * MIB))?;
+    says(&acme.fails(&["import", &full, "east"]).await?, &words);
+    assert_eq!(run(lab, "status east").await?["imports"].as_array().map(Vec::len), Some(2));
+    import(lab, "neighbour").await?;
+
+    // Beside one that was abandoned, an import can still fill the quota. Its commit ends its count.
+    acme.json(&["rm", "east:second", "--imports"]).await?;
+    acme.json(&["import", &full, "east"]).await?;
+    for seed in 6..9 {
+        let changed = flock_of(lab.dir(), "full", &noise(seed, 4 * MIB))?;
+        acme.json(&["import", &changed, "east", "--update"]).await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_flood_of_requests_is_refused_and_locks_no_other_role_out() -> Result<()> {
+    let lab = &small_lab().await?;
+    let (admin, _) = credential(lab, "boss", &["--role", "admin", "--project", "acme"]).await?;
+    let (ops, config) =
+        credential(lab, "ops", &["--role", "operator", "--project", "acme"]).await?;
+    ops.json(&["import", &flock_of(lab.dir(), "shop", &[1; 4096])?, "east"]).await?;
+    ops.json(&["rm", "east:shop", "--yes"]).await?;
+
+    let client = config.client("east")?;
+    let flood = stream::iter(0..50_000).map(|_| client.post::<Value>("/v1/gc", &api::Empty {}));
+    let forbidden = flood.buffer_unordered(64).take_while(|answer| {
+        std::future::ready(answer.as_ref().is_err_and(|error| error.code() == api::Code::Forbidden))
+    });
+    let taken = forbidden.count().await;
+    assert!((9_900..50_000).contains(&taken), "{taken} requests were taken");
+    says(&ops.fails(&["stop", "east:shop"]).await?, &["operator credentials", "audit log"]);
+    ops.json(&["ls", "east"]).await?;
+
+    let found = admin.json(&["audit", "east", "remove"]).await?["entries"].clone();
+    assert_eq!((&found[0]["credential"], &found[0]["role"]), (&json!("ops"), &json!("operator")));
+    admin.json(&["credential", "revoke", "east", "ops"]).await.map(drop)
 }
 
 #[tokio::test]

@@ -6,6 +6,9 @@ use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Result, ensure};
+use flock::ImportRequest;
+use format::Name;
+use image::{Begun, Import};
 use lab::client::Cli;
 use lab::harness::Lab;
 use rand::{Rng, SeedableRng};
@@ -46,6 +49,14 @@ pub fn flock_file(dir: &Path, name: &str, images: &[&str]) -> Result<String> {
 pub fn flock_of(dir: &Path, name: &str, bytes: &[u8]) -> Result<String> {
     std::fs::write(dir.join(format!("{name}.raw")), bytes)?;
     flock_file(dir, name, &[&format!("{name}.raw")])
+}
+
+/// Opens an import, and gives no totals.
+pub async fn begin(client: &api::Client, flock: &str) -> Result<Import> {
+    match Import::begin(client, &Name::new(flock)?, &ImportRequest::default()).await? {
+        Begun::Open(import) => Ok(import),
+        Begun::Done(_) => anyhow::bail!("the request id was fresh"),
+    }
 }
 
 /// Exports into a new folder under `dir`.

@@ -1,0 +1,113 @@
+//! What an entry keeps of a request and its reply: only the words listed here, so never a secret.
+
+use serde_json::Value;
+
+use crate::{AuditEntry, AuditSearch};
+
+/// Of an entry's path, and of its details.
+const TEXT_BYTES_MAX: usize = 320;
+/// The only text that is kept of a request or its reply. Numbers and flags are kept too.
+const NAMES: [&str; 15] = [
+    "action",
+    "addition",
+    "as",
+    "bridge",
+    "change",
+    "disk",
+    "mac_prefix",
+    "name",
+    "project",
+    "role",
+    "snapshot",
+    "to",
+    "vm",
+    "vms",
+    "when",
+];
+const REPLY_NAMES: [&str; 4] = ["code", "flock", "job", "snapshot"];
+
+pub fn details(request: &Value) -> String {
+    clipped(&words(request).join(" "))
+}
+
+/// The safe part of a request, as `key=value`. What describes VMs is left out whole.
+fn words(request: &Value) -> Vec<String> {
+    let mut all = Vec::new();
+    for (key, value) in request.as_object().into_iter().flatten() {
+        let is_name = NAMES.contains(&key.as_str());
+        match value {
+            Value::Object(_) if key == "quota" => {
+                let lifted = value.as_object().into_iter().flatten().filter(|(_, to)| to.is_null());
+                all.extend(
+                    words(value).into_iter().chain(lifted.map(|(key, _)| format!("{key}=none"))),
+                );
+            }
+            Value::Object(_) if key != "description" => {
+                all.push(key.clone());
+                all.extend(words(value));
+            }
+            Value::Array(items) if is_name => {
+                all.extend(
+                    items.iter().filter_map(|item| Some(format!("{key}={}", item.as_str()?))),
+                );
+            }
+            Value::String(text) if is_name => all.push(format!("{key}={text}")),
+            Value::Number(number) => all.push(format!("{key}={number}")),
+            Value::Bool(true) => all.push(key.clone()),
+            _ => {}
+        }
+    }
+    all
+}
+
+/// Short, and safe to print on an admin's terminal.
+pub fn clipped(text: &str) -> String {
+    let plain = |char: char| if char.is_ascii_graphic() || char == ' ' { char } else { '?' };
+    text.chars().take(TEXT_BYTES_MAX).map(plain).collect()
+}
+
+impl AuditEntry {
+    /// An error's text is not kept, since it may quote the request.
+    pub(super) fn conclude(&mut self, is_ok: bool, reply: &Value) {
+        let [code, made @ ..] = REPLY_NAMES.map(|key| Some((key, reply[key].as_str()?)));
+        let failure = code.map_or("failed", |(_, code)| code);
+        self.outcome = Some(if is_ok { "ok" } else { failure }.into());
+        for (key, name) in made.into_iter().flatten() {
+            let word = format!("{key}={name}");
+            if self.path.split('/').all(|part| part != name) && !self.details.contains(&word) {
+                self.details = clipped(format!("{} {word}", self.details).trim_start());
+            }
+        }
+    }
+
+    pub(super) fn matches(&self, search: &AuditSearch) -> bool {
+        let outcome = self.outcome.as_deref().unwrap_or("unknown");
+        let texts = [&self.credential, &self.address, &self.path, &self.details, outcome];
+        let mut wanted = search.text.iter().flat_map(|text| text.split_whitespace());
+        wanted.all(|word| texts.iter().any(|text| text.contains(word)))
+            && search.credential.as_ref().is_none_or(|name| *name == self.credential)
+            && search.since.is_none_or(|since| self.at >= since)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn only_names_numbers_and_flags_are_kept() {
+        let request = json!({
+            "name": "ops\u{1b}[2J", "token": "secret", "request_id": "secret", "force": true,
+            "live": false, "description": { "name": "secret" }, "receipts": [{ "name": "secret" }],
+            "change": { "set_vm": { "vm": "db", "cpus": 4, "cmdline": "secret" } },
+            "quota": { "jobs": null },
+        });
+        let mut kept = Vec::from_iter(words(&request).iter().map(|word| clipped(word)));
+        kept.sort();
+        let expected =
+            ["change", "cpus=4", "force", "jobs=none", "name=ops?[2J", "set_vm", "vm=db"];
+        assert_eq!(kept, expected);
+    }
+}

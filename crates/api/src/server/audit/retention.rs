@@ -1,0 +1,160 @@
+//! How long entries are kept, and what bounds their number.
+//!
+//! No request can push out an entry that a project's credential made in the last week. Such
+//! credentials are held to a rate instead: once they pass it, their requests are refused until
+//! they are under it again. Each role counts apart, so that an admin can revoke a runaway operator.
+
+use std::collections::HashMap;
+use std::ops::ControlFlow;
+
+use catalog::{Catalog, CatalogError, Record, Txn};
+use jiff::{SignedDuration, Timestamp};
+use serde::{Deserialize, Serialize};
+
+use crate::{AuditEntry, Code, Problem, Role};
+
+/// The log is trimmed to this, unless more are too young to go.
+const ENTRIES_MAX: usize = 50_000;
+const KEPT_AT_LEAST: SignedDuration = SignedDuration::from_hours(7 * 24);
+const DAY: SignedDuration = SignedDuration::from_hours(24);
+/// For the credentials of one role in one project.
+const ENTRIES_PER_DAY_MAX: usize = 10_000;
+/// One entry in about this many is followed by a trim, whichever node writes it.
+const TRIM_ODDS: u32 = 500;
+
+/// The credentials of one role, in one project or of the whole site.
+#[derive(PartialEq, Eq, Hash)]
+struct Author {
+    project: Option<String>,
+    role: Role,
+}
+
+/// One author's keys and times, oldest first.
+type Entries = Vec<(String, Timestamp)>;
+
+/// An author that has passed its rate. Keyed by [`Author::key`].
+#[derive(Serialize, Deserialize)]
+struct Refused {
+    until: Timestamp,
+}
+
+impl Record for Refused {
+    const TABLE: &'static str = "audit_refused";
+}
+
+impl Author {
+    fn of(entry: &AuditEntry) -> Self {
+        Self { project: entry.credential_project.clone(), role: entry.role }
+    }
+
+    /// `None` for the site's own credentials, which are never refused.
+    fn key(&self) -> Option<String> {
+        Some(format!("{}/{}", self.project.as_ref()?, self.role))
+    }
+}
+
+/// Adds an entry, unless its author has passed its rate.
+pub async fn append(catalog: &Catalog, key: &str, entry: &AuditEntry) -> Result<(), Problem> {
+    if let Some(author) = Author::of(entry).key()
+        && let Some(Refused { until }) = catalog.get(&author).await?
+        && entry.at < until
+    {
+        return Err(Code::Conflict.because(format!(
+            "this project's {} credentials have asked for {ENTRIES_PER_DAY_MAX} changes in a day, \
+             and the audit log takes no more from them until {until:.0}; stop what repeats them, \
+             and use a credential of another role meanwhile",
+            entry.role
+        )));
+    }
+    Ok(catalog.put(key, entry).await?)
+}
+
+/// Trims by chance, which needs no counter that survives a restart.
+pub async fn trim_sometimes(catalog: &Catalog) -> Result<(), CatalogError> {
+    if rand::random_ratio(1, TRIM_ODDS) { catalog.transact(trim).await } else { Ok(()) }
+}
+
+async fn trim(tx: Txn) -> Result<(), CatalogError> {
+    let mut authors = HashMap::<Author, Entries>::new();
+    let sort = |key, entry: AuditEntry| {
+        authors.entry(Author::of(&entry)).or_default().push((key, entry.at));
+        ControlFlow::Continue(())
+    };
+    tx.scan("", sort).await?;
+    let now = Timestamp::now();
+    for (author, entries) in &authors {
+        if let Some((key, until)) = author.key().zip(refused_until(entries, now)) {
+            tx.put(&key, &Refused { until });
+        }
+    }
+    for key in surplus(Vec::from_iter(authors), ENTRIES_MAX, now) {
+        tx.delete::<AuditEntry>(&key);
+    }
+    Ok(())
+}
+
+/// When the entries of the last day will be under the limit again, if they are not now.
+fn refused_until(entries: &Entries, now: Timestamp) -> Option<Timestamp> {
+    let (_, at) = entries.iter().nth_back(ENTRIES_PER_DAY_MAX - 1)?;
+    Some(*at + DAY).filter(|until| *until > now)
+}
+
+/// The oldest keys of those who have the most, so that a flood drops nobody else's.
+fn surplus(mut authors: Vec<(Author, Entries)>, mut room: usize, now: Timestamp) -> Vec<String> {
+    authors.sort_by_key(|(_, entries)| entries.len());
+    let mut dropped = Vec::new();
+    for (authors_left, (author, mut entries)) in (1..=authors.len()).rev().zip(authors) {
+        let share = entries.len().min(room / authors_left);
+        room -= share;
+        entries.truncate(entries.len() - share);
+        entries.retain(|(_, at)| author.project.is_none() || *at + KEPT_AT_LEAST < now);
+        dropped.extend(entries.into_iter().map(|(key, _)| key));
+    }
+    dropped
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use super::*;
+
+    fn hour(number: i64) -> Timestamp {
+        Timestamp::UNIX_EPOCH + SignedDuration::from_hours(number)
+    }
+
+    /// One entry in each of these hours, with the hour as its key.
+    fn hourly(project: Option<&str>, hours: Range<i64>) -> (Author, Entries) {
+        let author = Author { project: project.map(Into::into), role: Role::Operator };
+        (author, hours.map(|number| (number.to_string(), hour(number))).collect())
+    }
+
+    fn dropped(authors: Vec<(Author, Entries)>, room: usize, now: i64) -> Vec<i64> {
+        surplus(authors, room, hour(now)).iter().map(|key| key.parse().unwrap()).collect()
+    }
+
+    #[test]
+    fn a_flood_drops_only_its_own_oldest_entries() {
+        let authors = || Vec::from([0..100, 200..202, 300..310].map(|at| hourly(Some("a"), at)));
+        assert_eq!(dropped(authors(), 112, 1000), [0; 0]);
+        assert_eq!(dropped(authors(), 30, 1000), Vec::from_iter(0..82));
+        assert_eq!(dropped(authors(), 12, 1000), Vec::from_iter((300..305).chain(0..95)));
+    }
+
+    #[test]
+    fn a_project_cannot_push_out_its_last_week() {
+        let week = 7 * 24;
+        let project = vec![hourly(Some("acme"), 0..200)];
+        assert_eq!(dropped(project, 10, 200), Vec::from_iter(0..200 - week));
+        assert_eq!(dropped(vec![hourly(None, 0..200)], 10, 200), Vec::from_iter(0..190));
+    }
+
+    #[test]
+    fn a_refusal_lasts_until_the_flood_is_a_day_old() {
+        let mut entries = vec![(String::new(), hour(5)); ENTRIES_PER_DAY_MAX - 1];
+        assert_eq!(refused_until(&entries, hour(6)), None);
+        entries.push((String::new(), hour(6)));
+        assert_eq!(refused_until(&entries, hour(6)), Some(hour(29)));
+        assert_eq!(refused_until(&entries, hour(29)), None);
+    }
+}
