@@ -2,14 +2,24 @@
 # Times the everyday commands on a synthetic flock, in seconds.
 #
 #   bench/commands.sh FLOCKSHIFT VMS DATA_PER_VM [SYNTH_OPTION...]
+#
+# Only the first VM is uploaded. The others are its clones, so that a flock of terabytes fits on one machine.
+# Each then gets scattered writes of its own.
 set -euo pipefail
 flockshift=$(realpath "$1")
 work=$(mktemp -d)
 export FLOCKSHIFT_CONFIG=$work/config.toml
 trap '"$flockshift" dev down --dir "$work" > /dev/null; rm -rf "$work"' EXIT
 "$flockshift" dev up --dir "$work" > /dev/null
-"$flockshift" synth --seed $RANDOM --data "$3" "${@:4}" import east flock0 --vms "$2" > /dev/null
 cd "$work"
+import=("$flockshift" synth --seed "$RANDOM" --data "$3" "${@:4}" import east flock0 --vms "$2")
+"${import[@]}" --part 0 --parts "$2" | jq "{receipts: [[range($2)][] as \$vm | [\$vm, .receipts[0][1]]]}" > receipts.json
+"${import[@]}" --receipts receipts.json > /dev/null
+"$flockshift" --json launch east:flock0 --disks-only | jq -r '.vms[].disks[] | "\(.size) \(.nbd_uri)"' | while read -r size uri; do
+    qemu-img bench -w -c 500 -s 4096 -S $((size >> 21 << 12)) --pattern $((RANDOM % 255 + 1)) -f raw "$uri" > /dev/null
+done
+"$flockshift" stop east:flock0 > /dev/null
+"$flockshift" show east:flock0 --json | jq -r '"\([.vms[].disks[].size] | add) bytes of disks, \(.snapshots[0].logical_bytes) of data"'
 printf '[[vm]]\nname = "new"\ndisks = [{ name = "root", size = "50GiB" }]\n' > new.toml
 read -r vm disk < <("$flockshift" --json show east:flock0 | jq -r '.vms[0] | "\(.name) \(.disks[0].name)"')
 

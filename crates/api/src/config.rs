@@ -79,7 +79,12 @@ impl Config {
         let entry = self.sites.get(site).ok_or_else(|| ConfigError::UnknownSite {
             path: self.path.clone(),
             site: site.to_owned(),
-            known: self.sites.keys().cloned().collect::<Vec<_>>().join(", "),
+            known: self
+                .sites
+                .keys()
+                .cloned()
+                .reduce(|all, site| all + ", " + &site)
+                .unwrap_or("none".into()),
         })?;
         let ca = self.path.parent().unwrap_or(Path::new("")).join(&entry.ca);
         Ok(Access {

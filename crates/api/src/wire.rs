@@ -4,7 +4,7 @@
 //! that the site issued for that import or export, which any API node can check.
 
 use bytes::Bytes;
-use flock::{Committed, Description};
+use flock::{Addition, Committed, Description};
 use format::{Fingerprint, Name, Packed, PageRef, Root};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -99,10 +99,10 @@ pub struct Commit {
     pub receipts: Vec<Receipt>,
     /// For an update: the description has only what is added to the flock.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub addition: Option<flock::Addition>,
+    pub addition: Option<Addition>,
 }
 
-/// Leave to read one chunk or page during an export.
+/// Permission to read one chunk or page during an export.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Grant {
     pub id: Fingerprint,
@@ -134,20 +134,12 @@ pub fn roots(description: &Description) -> impl Iterator<Item = Root> {
 }
 
 /// Whether a commit may hold this. Only the roots' sizes matter, so a client can ask first.
-pub fn check(description: &Description) -> Result<(), Problem> {
-    description.check()?;
-    description.check_runnable()?;
-    // A move checks again, with the name of the site that it leaves.
-    description.check_size("a-long-site-name")?;
-    Ok(())
-}
-
-/// As [`check`]. An addition may start after VMs that only the flock has.
-pub fn check_as(
-    description: &Description,
-    addition: Option<flock::Addition>,
-) -> Result<(), Problem> {
+pub fn check(description: &Description, addition: Option<Addition>) -> Result<(), Problem> {
     let mut alone = description.clone();
+    // An addition may start after VMs that only the flock has.
     alone.vms.iter_mut().filter(|_| addition.is_some()).for_each(|vm| vm.spec.after.clear());
-    check(&alone)
+    alone.check()?;
+    alone.check_runnable()?;
+    // A move checks again, with the name of the site that it leaves.
+    Ok(alone.check_size("a-long-site-name").map(drop)?)
 }

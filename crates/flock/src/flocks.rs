@@ -84,6 +84,15 @@ impl Once {
         Ok(Self { key: id.map(|id| format!("{}/{id}", flock.project)), request })
     }
 
+    /// Tells requests apart by a further part, which is too large to keep.
+    pub fn with(mut self, part: &Option<impl Serialize>) -> Self {
+        if let Some(part) = part {
+            let digest = xxhash_rust::xxh3::xxh3_64(serde_json::json!(part).to_string().as_bytes());
+            self.request = serde_json::json!([self.request, digest]);
+        }
+        self
+    }
+
     /// The answer that the request got before.
     pub async fn earlier<T: DeserializeOwned>(&self, tx: &Txn) -> Result<Option<T>> {
         let Some(key) = &self.key else { return Ok(None) };

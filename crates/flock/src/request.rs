@@ -20,7 +20,20 @@ pub struct ImportRequest {
     /// With `update`: the commit will only add VMs or disks, so the flock may be running.
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub add: bool,
+    /// What will be committed. If that would be refused, the import is refused before its upload.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub plan: Option<ImportPlan>,
     pub request_id: Option<String>,
+}
+
+/// An import's commit, with roots that have only their sizes.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ImportPlan {
+    #[schema(value_type = Object)]
+    pub description: crate::Description,
+    #[serde(default)]
+    pub addition: Option<crate::Addition>,
 }
 
 /// Cuts all of a flock's disks at one instant.

@@ -4,6 +4,7 @@ use std::fmt;
 use std::time::Duration;
 
 use format::Name;
+use jiff::Timestamp;
 
 /// `SITE:FLOCK`, with or without `@SNAPSHOT`.
 #[derive(Clone, Debug)]
@@ -76,8 +77,18 @@ pub fn duration(text: &str) -> Result<Duration, String> {
     sane.ok_or("write a time as 90, 90s or 5m".into())
 }
 
+/// A length of time ago, a date in UTC, or a time with its zone.
+pub fn past_time(text: &str) -> Result<Timestamp, &'static str> {
+    let date = || format!("{text}T00:00Z").parse().ok();
+    let ago = duration(text).ok().map(|ago| Timestamp::now() - ago);
+    ago.or(text.parse().ok()).or_else(date).ok_or("write 12h, 7d, 2027-01-31 or 2027-01-31T22:00Z")
+}
+
 /// Bytes, or a size with a unit as in a flock file.
 pub fn size(text: &str) -> Result<u64, &'static str> {
-    let with_unit = |_| serde_json::from_value(text.into()).map(|image::Memory(bytes)| bytes);
+    if text.trim_start().starts_with(['+', '-']) {
+        return Err("give the whole size, with no sign");
+    }
+    let with_unit = |_| serde_json::from_value(text.into()).map(|image::Size(bytes)| bytes);
     text.parse().or_else(with_unit).map_err(|_| "give a size such as 512MiB or 2GiB")
 }

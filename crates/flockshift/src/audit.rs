@@ -1,7 +1,6 @@
 //! Searching the audit log.
 
 use std::num::NonZeroUsize;
-use std::time::Duration;
 
 use api::{AuditEntry, AuditLog, AuditSearch};
 use format::Name;
@@ -22,9 +21,9 @@ pub struct Audit {
     /// Only what this credential asked for
     #[arg(long, value_name = "NAME")]
     credential: Option<String>,
-    /// Only as far back as this, such as 12h
-    #[arg(long, value_name = "TIME", value_parser = args::duration)]
-    since: Option<Duration>,
+    /// Only as far back as this, such as 12h or 2027-01-31
+    #[arg(long, value_name = "TIME", value_parser = args::past_time)]
+    since: Option<Timestamp>,
     /// How many of the latest to show
     #[arg(long, value_name = "N", default_value = "100")]
     limit: NonZeroUsize,
@@ -35,7 +34,7 @@ impl Audit {
         let search = AuditSearch {
             text: Some(self.words.join(" ")),
             credential: self.credential,
-            since: self.since.map(|ago| Timestamp::now() - ago),
+            since: self.since,
             limit: Some(self.limit),
             before: None,
         };

@@ -1,18 +1,17 @@
 //! `disk` and `vm`, which change a flock in place.
 
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 
 use flock::{Addition, Change, ChangeRequest, Changed, ImportRequest};
 use format::Name;
-use image::{FlockFile, Memory, Progress};
+use image::{FlockFile, Size};
 use serde_json::json;
 
 use crate::args::{self, Target};
 use crate::flocks::{act, confirm, view};
-use crate::images::{interrupt, watch};
+use crate::images::{folder_of, upload};
 use crate::session::Session;
-use crate::text::bytes;
+use crate::text;
 
 #[derive(clap::Args)]
 pub struct Vm {
@@ -40,7 +39,7 @@ pub enum DiskCommand {
         #[command(flatten)]
         at: Vm,
         disk: String,
-        /// Such as 100GiB
+        /// The whole new size, such as 100GiB
         #[arg(value_parser = args::size)]
         size: u64,
         /// Do not ask before shrinking
@@ -90,10 +89,10 @@ impl DiskCommand {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         match self {
             Self::Add { at: Vm { target, vm }, disk, size, image } => {
-                let disks = [json!({ "name": disk, "size": size.map(Memory), "image": image })];
+                let disks = [json!({ "name": disk, "size": size.map(Size), "image": image })];
                 let file = json!({ "name": target.flock, "vm": [{ "name": vm, "disks": disks }] });
                 let file = serde_json::from_value(file)?;
-                add(session, &target, file, Path::new(disk.as_str()), Addition::Disks).await
+                add(session, &target, file, Path::new(""), Addition::Disks).await
             }
             Self::Resize { at: Vm { target, vm }, disk, size, yes } => {
                 let shrink = yes || confirm_shrinking(session, &target, &vm, &disk, size).await?;
@@ -114,7 +113,7 @@ impl VmCommand {
         match self {
             Self::Add { target, file } => {
                 let vms = FlockFile::read_for(target.flock.clone(), &file)?;
-                add(session, &target, vms, &file, Addition::Vms).await
+                add(session, &target, vms, folder_of(&file), Addition::Vms).await
             }
             Self::Rm { at: Vm { target, vm }, yes } => {
                 if !yes {
@@ -140,7 +139,10 @@ async fn confirm_shrinking(
     let vms = view(session, target).await?.vms.into_iter().filter(|known| known.name == vm);
     let found = vms.flat_map(|vm| vm.disks).find(|known| known.name == disk && known.size > size);
     let Some(longer) = found else { return Ok(false) };
-    confirm(&format!("the last {} of disk {vm}/{disk} of {target}", bytes(longer.size - size)))?;
+    confirm(&format!(
+        "the last {} of disk {vm}/{disk} of {target}",
+        text::size(longer.size - size)
+    ))?;
     Ok(true)
 }
 
@@ -152,27 +154,16 @@ pub async fn change(session: &Session, target: &Target, change: Change) -> anyho
     session.print(&done, text)
 }
 
-/// The file's images are relative to the folder of `path`.
 async fn add(
     session: &Session,
     target: &Target,
     file: FlockFile,
-    path: &Path,
+    folder: &Path,
     addition: Addition,
 ) -> anyhow::Result<()> {
-    let (client, progress) = (session.client(&target.site)?, Arc::<Progress>::default());
+    let client = session.client(&target.site)?;
     let request = ImportRequest { update: true, add: true, ..ImportRequest::default() };
-    let import = image::import(
-        &client,
-        &file,
-        path,
-        &request,
-        Some(addition),
-        progress.clone(),
-        interrupt()?,
-    );
-    let done = watch("importing", &progress, import).await?;
-    progress.notices.lock().iter().for_each(|notice| eprintln!("{notice}"));
+    let (done, _) = upload(&client, &file, folder, request, Some(addition)).await?;
     let next = if addition == Addition::Vms { " Start them with `launch`." } else { "" };
     session
         .print(&Changed { flock: done.flock, saved_as: None }, format!("Added to {target}.{next}"))

@@ -222,6 +222,8 @@ impl Command {
                 session.print(&view, [head, text::vms(&view.vms), snapshots(&view)].join("\n"))
             }
             Self::Rm { target, imports: true, .. } => {
+                let misuse = "--imports takes a whole flock, so leave out @SNAPSHOT";
+                ensure!(target.snapshot.is_none(), Usage(misuse.into()));
                 let done: api::Empty =
                     act(session, &target, "abort-imports", &api::Empty {}).await?;
                 session.print(&done, format!("No import of {target} is open any more."))

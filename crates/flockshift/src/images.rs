@@ -1,12 +1,12 @@
 //! `import` and `export`.
 
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use flock::ImportRequest;
+use flock::{Addition, Committed, ImportRequest};
 use format::Name;
-use image::{ExportOptions, Progress};
+use image::{ExportOptions, FlockFile, Progress};
 use serde_json::json;
 use tokio::signal::unix::{SignalKind, signal};
 
@@ -34,26 +34,41 @@ pub struct Import {
 
 impl Import {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
-        let client = session.client(&self.site)?;
-        let snapshot = self.snapshot.map(|name| name.to_string());
         let request = ImportRequest {
-            snapshot,
+            snapshot: self.snapshot.map(|name| name.to_string()),
             update: self.update,
             discard: self.discard,
-            add: false,
-            request_id: None,
+            ..ImportRequest::default()
         };
-        let progress = Arc::<Progress>::default();
-        let import =
-            image::import_file(&client, &self.file, &request, progress.clone(), interrupt()?);
-        let flock::Committed { flock, snapshot } = watch("importing", &progress, import).await?;
-        progress.notices.lock().iter().for_each(|notice| eprintln!("{notice}"));
-        let sent = progress.transferred.get();
+        let (client, file) = (session.client(&self.site)?, FlockFile::read(&self.file)?);
+        let (Committed { flock, snapshot }, sent) =
+            upload(&client, &file, folder_of(&self.file), request, None).await?;
         session.print(
             &json!({ "flock": flock, "snapshot": snapshot, "sent_bytes": sent }),
             format!("Imported {}:{flock}@{snapshot}, sending {}.", self.site, bytes(sent)),
         )
     }
+}
+
+/// The folder that a flock file's paths are relative to.
+pub fn folder_of(file: &Path) -> &Path {
+    file.parent().unwrap_or(file)
+}
+
+/// Runs an import with a progress bar. Also returns the bytes that were sent.
+pub async fn upload(
+    client: &api::Client,
+    file: &FlockFile,
+    folder: &Path,
+    request: ImportRequest,
+    addition: Option<Addition>,
+) -> anyhow::Result<(Committed, u64)> {
+    let progress = Arc::<Progress>::default();
+    let import =
+        image::import(client, file, folder, request, addition, progress.clone(), interrupt()?);
+    let committed = watch("importing", &progress, import).await?;
+    progress.notices.lock().iter().for_each(|notice| eprintln!("{notice}"));
+    Ok((committed, progress.transferred.get()))
 }
 
 /// Write a snapshot as sparse images DIR/VM/DISK.raw, with a flock file
@@ -93,7 +108,7 @@ impl Export {
 }
 
 /// Completes at the first Ctrl-C or SIGTERM, so that the command can tidy up. A second one ends it.
-pub fn interrupt() -> anyhow::Result<impl Future<Output = ()>> {
+fn interrupt() -> anyhow::Result<impl Future<Output = ()>> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
     let (first, asked) = tokio::sync::oneshot::channel();
@@ -109,7 +124,7 @@ pub fn interrupt() -> anyhow::Result<impl Future<Output = ()>> {
     Ok(async { drop(asked.await) })
 }
 
-pub async fn watch<T>(message: &str, progress: &Progress, work: impl Future<Output = T>) -> T {
+async fn watch<T>(message: &str, progress: &Progress, work: impl Future<Output = T>) -> T {
     let bar = bar(message);
     let mut work = std::pin::pin!(work);
     loop {

@@ -360,9 +360,18 @@ impl Sites {
         let rows = page.list.jobs.iter().map(|job| {
             let (flock, to) = (format!("{}:{}", job.from, job.flock), or_dash(job.to.as_ref()));
             let [sent, left] = [job.link_bytes, job.bytes_remaining].map(|n| or_dash(n.map(bytes)));
-            [job.job.clone(), job.kind.clone(), flock, to, word(job.state), sent, left]
+            [
+                job.job.clone(),
+                job.kind.clone(),
+                job.project.clone(),
+                flock,
+                to,
+                word(job.state),
+                sent,
+                left,
+            ]
         });
-        let head = ["JOB", "KIND", "FLOCK", "TO", "STATE", "LINK", "LEFT"];
+        let head = ["JOB", "KIND", "PROJECT", "FLOCK", "TO", "STATE", "LINK", "LEFT"];
         session.print(&page, page.text(table(head, rows)))
     }
 }

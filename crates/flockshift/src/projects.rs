@@ -7,7 +7,7 @@ use serde_json::json;
 
 use crate::args;
 use crate::session::Session;
-use crate::text::{or_dash, table};
+use crate::text::{self, or_dash, table};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -108,21 +108,19 @@ fn describe(projects: &[Project]) -> String {
         Some(limit) => format!("{} of {}", show(used), show(limit)),
         None => show(used),
     };
-    // In the units in which sizes are given.
-    let bytes = |count: u64| bytesize::ByteSize(count).display().iec().to_string();
     let number = |count: u64| count.to_string();
     let row = |Project { name, flocks, usage, quota }: &Project| {
         let Quota { disk_iops, disk_bytes_per_s, .. } = quota;
         [
             name.clone(),
             number(*flocks),
-            share(bytes, usage.disk_bytes, quota.disk_bytes),
+            share(text::size, usage.disk_bytes, quota.disk_bytes),
             share(number, usage.snapshots, quota.snapshots),
             share(number, usage.cpus, quota.cpus),
-            share(bytes, usage.memory_bytes, quota.memory_bytes),
+            share(text::size, usage.memory_bytes, quota.memory_bytes),
             share(number, usage.jobs, quota.jobs),
             or_dash(*disk_iops),
-            or_dash(disk_bytes_per_s.map(|rate| bytes(rate.get()) + "/s")),
+            or_dash(disk_bytes_per_s.map(|rate| text::size(rate.get()) + "/s")),
         ]
     };
     let heads =

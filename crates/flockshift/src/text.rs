@@ -3,8 +3,14 @@
 use flock::VmView;
 use serde::Serialize;
 
+/// An amount of data.
 pub fn bytes(count: u64) -> String {
     bytesize::ByteSize(count).display().si().to_string()
+}
+
+/// A size that users set, in the units in which they give it.
+pub fn size(bytes: u64) -> String {
+    bytesize::ByteSize(bytes).display().iec().to_string()
 }
 
 /// An enum's variant as JSON spells it.
@@ -38,7 +44,7 @@ pub fn vms(vms: &[VmView]) -> String {
         vm.disks.iter().map(|disk| {
             let (state, host) = (or_dash(vm.state.as_ref()), or_dash(vm.host.as_ref()));
             let uri = or_dash(disk.nbd_uri.as_ref());
-            [vm.name.clone(), state, host, disk.name.clone(), bytes(disk.size), uri]
+            [vm.name.clone(), state, host, disk.name.clone(), size(disk.size), uri]
         })
     });
     let errors = vms.iter().filter_map(|vm| Some(format!("{}: {}\n", vm.name, vm.error.as_ref()?)));

@@ -3,7 +3,7 @@
 use std::io::Read;
 use std::path::{Path, PathBuf};
 
-use format::Name;
+use format::{BLOCK_BYTES, Name};
 use serde::{Deserialize, Serialize};
 
 use crate::{Error, Format};
@@ -23,7 +23,7 @@ pub struct FlockFile {
 pub struct VmEntry {
     pub name: Name,
     pub cpus: Option<u32>,
-    pub memory: Option<Memory>,
+    pub memory: Option<Size>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub after: Vec<Name>,
     pub kernel: Option<PathBuf>,
@@ -49,7 +49,7 @@ pub struct DiskEntry {
     /// A path or an NBD URI.
     pub image: Option<String>,
     /// Instead of an image: the disk starts empty.
-    pub size: Option<Memory>,
+    pub size: Option<Size>,
     /// By default the image's extension decides. Its content never does.
     pub format: Option<Format>,
     /// The size of sector that the guest sees: 512 unless it is 4096.
@@ -64,10 +64,10 @@ pub struct NicEntry {
     pub network: String,
 }
 
-/// An amount of memory in bytes. As in QEMU, `2G`, `2GB` and `2 GiB` are all 2³¹.
+/// The size of a disk or of memory, in bytes. As in QEMU, `2G`, `2GB` and `2 GiB` are all 2³¹.
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(try_from = "toml::Value", into = "String")]
-pub struct Memory(pub u64);
+pub struct Size(pub u64);
 
 const UNITS: [&str; 5] = ["B", "KiB", "MiB", "GiB", "TiB"];
 
@@ -105,7 +105,7 @@ impl FlockFile {
     }
 }
 
-impl TryFrom<toml::Value> for Memory {
+impl TryFrom<toml::Value> for Size {
     type Error = &'static str;
 
     fn try_from(value: toml::Value) -> Result<Self, Self::Error> {
@@ -115,13 +115,20 @@ impl TryFrom<toml::Value> for Memory {
         let power = UNITS.iter().position(|known| {
             [&known[..1], &format!("{}B", &known[..1]), &known.to_ascii_uppercase()].contains(&unit)
         });
+        // Other tools take `+1G` for a change of size, which must not pass for the size itself.
+        if number.starts_with(['+', '-']) {
+            return Err("give the whole size, with no sign");
+        }
         let number: f64 = number.trim_end().parse().map_err(|_| HINT)?;
-        Ok(Self((number * 1024f64.powi(power.ok_or(HINT)? as i32)) as u64))
+        let bytes = number * 1024f64.powi(power.ok_or(HINT)? as i32);
+        // `1.3G` is no whole number of bytes, and would make a disk with a torn last sector.
+        let unit = if bytes.fract() == 0.0 { 1.0 } else { BLOCK_BYTES as f64 };
+        Ok(Self(((bytes / unit).ceil() * unit) as u64))
     }
 }
 
-impl From<Memory> for String {
-    fn from(Memory(bytes): Memory) -> Self {
+impl From<Size> for String {
+    fn from(Size(bytes): Size) -> Self {
         let power = (bytes.trailing_zeros() as usize / 10).min(UNITS.len() - 1);
         format!("{}{}", bytes >> (10 * power), UNITS[power])
     }
@@ -143,7 +150,7 @@ mod tests {
     #[test]
     fn files_as_people_save_them_mean_the_same() {
         let clean = read(CLEAN).unwrap();
-        assert_eq!(clean.vms[0].memory, Some(Memory(2 << 30)));
+        assert_eq!(clean.vms[0].memory, Some(Size(2 << 30)));
         assert_eq!(clean.vms[0].disks[0].image.as_deref(), Some("données 1/db.raw"));
         let mut variants = vec![CLEAN.replace('\n', "\r\n"), format!("\u{feff}{CLEAN}")];
         for size in ["2G", "2 GiB", "2gb", "2048M", " 2.0 G ", "2\u{a0}GB", "2147483648B"] {
@@ -153,6 +160,8 @@ mod tests {
             assert_eq!(read(&variant).as_ref(), Ok(&clean), "{variant}");
         }
         assert_eq!(read(toml::to_string(&clean).unwrap()), Ok(clean));
+        let rounded = read(CLEAN.replace("2GiB", "1.3G")).unwrap().vms[0].memory;
+        assert_eq!(rounded, Some(Size(1_395_867_648)));
     }
 
     #[test]
@@ -162,6 +171,7 @@ mod tests {
             ("image", "file", "line 6", "file"),
             ("\"2GiB\"", "2048", "line 5", "unit"),
             ("2GiB", "2 gallons", "line 5", "unit"),
+            ("2GiB", "-2GiB", "line 5", "no sign"),
             ("\"db\"", "\"../db\"", "line 4", "name"),
         ] {
             let error = read(CLEAN.replace(from, to)).unwrap_err();

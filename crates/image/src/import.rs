@@ -11,7 +11,7 @@ use api::wire::{
     self, Commit, ImportBegun, Mac, NewBranch, Outcome, Receipt, SpanReply, Spans, Uploaded,
 };
 use api::{Client, ClientError, Code, Empty};
-use flock::{Committed, Description, ImportRequest, Usage};
+use flock::{Committed, Description, ImportRequest};
 use format::{Chunk, FANOUT, Fingerprint, Leaf, Name, Root, SPAN_BYTES};
 use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
@@ -96,19 +96,7 @@ impl Import {
         flock: &Name,
         request: &ImportRequest,
     ) -> Result<Begun, Error> {
-        Self::begin_sized(client, flock, request, Usage::NONE).await
-    }
-
-    /// Fails at once if the project's quota has no room for `vms`.
-    pub async fn begin_sized(
-        client: &Client,
-        flock: &Name,
-        request: &ImportRequest,
-        vms: Usage,
-    ) -> Result<Begun, Error> {
-        let Usage { disk_bytes, cpus, memory_bytes, .. } = vms;
-        let totals = format!("disk_bytes={disk_bytes}&cpus={cpus}&memory_bytes={memory_bytes}");
-        Ok(match client.change(&format!("/v1/flocks/{flock}/import?{totals}"), request).await? {
+        Ok(match client.change(&format!("/v1/flocks/{flock}/import"), request).await? {
             ImportBegun::Open(id) => Begun::Open(Self::join(client, id)),
             ImportBegun::Done(committed) => Begun::Done(committed),
         })

@@ -1,6 +1,6 @@
 //! Flock files and disk images, on the client's side of an import or an export.
 //!
-//! [`import_file`] and [`export`] are whole commands. [`Import`] offers the steps of the first, so
+//! [`import()`] and [`export()`] are whole commands. [`Import`] offers the steps of the first, so
 //! that disks from any [`Source`] can be uploaded by many machines into one snapshot.
 
 mod error;
@@ -15,9 +15,9 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 pub use api::wire::Uploaded;
 pub use error::Error;
 pub use export::{ExportOptions, Exported, export};
-pub use flock_file::{DiskEntry, FlockFile, Memory, NicEntry, VmEntry};
+pub use flock_file::{DiskEntry, FlockFile, NicEntry, Size, VmEntry};
 pub use import::{Begun, Import, Upload};
-pub use plan::{FIRMWARE_VARS, import, import_file};
+pub use plan::{FIRMWARE_VARS, import};
 pub use source::{Format, Source, open};
 
 /// How far an import or an export has got, in bytes.

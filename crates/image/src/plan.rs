@@ -6,7 +6,7 @@ use std::path::Path;
 use std::sync::Arc;
 
 use api::{Client, ClientError};
-use flock::{Addition, Committed, Description, Image, ImportRequest, Vm};
+use flock::{Addition, Committed, Description, Image, ImportPlan, ImportRequest, Vm};
 use format::{Name, Root};
 use host::{DiskSpec, Nic, VmSpec};
 
@@ -16,33 +16,19 @@ use crate::{Begun, Error, FlockFile, Import, Progress, Source, Upload, VmEntry, 
 /// The disk that holds a VM's UEFI variables.
 pub const FIRMWARE_VARS: &str = "firmware-vars";
 
-/// Imports the flock that the file at `path` describes. If it fails, or `interrupted` completes,
-/// the import is aborted and leaves no flock or snapshot behind.
-pub async fn import_file(
-    client: &Client,
-    path: &Path,
-    request: &ImportRequest,
-    progress: Arc<Progress>,
-    interrupted: impl Future<Output = ()>,
-) -> Result<Committed, Error> {
-    import(client, &FlockFile::read(path)?, path, request, None, progress, interrupted).await
-}
-
-/// As [`import_file`], for a `file` that was read from `path` or made up for it.
+/// Imports the VMs of `file`, whose paths are relative to `folder`. If it fails, or `interrupted`
+/// completes, the import is aborted and leaves no flock or snapshot behind.
 pub async fn import(
     client: &Client,
     file: &FlockFile,
-    path: &Path,
-    request: &ImportRequest,
+    folder: &Path,
+    mut request: ImportRequest,
     addition: Option<Addition>,
     progress: Arc<Progress>,
     interrupted: impl Future<Output = ()>,
 ) -> Result<Committed, Error> {
-    let folder = path.parent().unwrap_or(Path::new(""));
     let check = |description: &Description| {
-        api::wire::check_as(description, addition).map_err(|problem| {
-            Error::Invalid(format!("{} cannot be imported: {problem}", path.display()))
-        })
+        api::wire::check(description, addition).map_err(|problem| Error::Invalid(problem.error))
     };
     // Once with every size zero, so that a file past the limits opens no image.
     check(&describe(file, std::iter::repeat(Root::zeros(0)))?)?;
@@ -52,6 +38,7 @@ pub async fn import(
     }
     let sized = describe(file, uploads.iter().map(|upload| Root::zeros(upload.source.size())))?;
     check(&sized)?;
+    request.plan = Some(ImportPlan { description: sized, addition });
 
     let notices = uploads.iter().filter_map(|Upload { source, .. }| {
         Some(format!("Of {}, {} are not imported.", source.name(), source.left_behind()?))
@@ -59,7 +46,7 @@ pub async fn import(
     progress.notices.lock().extend(notices);
 
     let client = client.clone().with_all_nodes().await?;
-    let import = match Import::begin_sized(&client, &file.name, request, sized.usage()).await? {
+    let import = match Import::begin(&client, &file.name, &request).await? {
         Begun::Open(import) => import.with_progress(progress),
         Begun::Done(committed) => return Ok(committed),
     };

@@ -60,7 +60,7 @@ pub async fn record(
         credential_project: caller.credential.project.as_ref().map(ToString::to_string),
         address: address.ip().to_canonical().to_string(),
         project: project(&caller, path),
-        path: entry::clipped(path),
+        path: entry::path(path),
         details: entry::details(&parse(&body)),
         outcome: None,
     };

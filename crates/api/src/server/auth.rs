@@ -15,6 +15,7 @@ use serde::Deserialize;
 use utoipa::IntoParams;
 
 use super::Api;
+use super::extract::own_parameters;
 use crate::{Code, Credential, Problem, Role, Token};
 
 /// Short, so that a client soon leaves a node that is cut off from its catalog.
@@ -145,6 +146,14 @@ async fn admit(
         )));
     }
     let Query(scope) = Query::<Scope>::try_from_uri(request.uri())?;
+    // Ignoring the parameter of `remove?snapshot=old` would delete the whole flock.
+    if request.method() == Method::POST
+        && let Some(stray) = own_parameters(request.uri()).next()
+    {
+        return Err(Code::Invalid.because(format!(
+            "a POST takes no parameter but `project`; put {stray} in its JSON body"
+        )));
+    }
     request.extensions_mut().insert(Caller { credential, asked: scope.project });
     Ok(next.run(request).await)
 }

@@ -2,6 +2,7 @@
 
 use axum::extract::rejection::{BytesRejection, JsonRejection, PathRejection, QueryRejection};
 use axum::extract::{FromRequest, FromRequestParts, Request};
+use axum::http::Uri;
 use axum::http::request::Parts;
 use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
@@ -21,15 +22,20 @@ pub struct Json<T>(pub T);
 #[from_request(via(axum::extract::Path), rejection(Problem))]
 pub struct Path<T>(pub T);
 
-/// A route's own parameters: all but `project`, which every route takes.
+/// Each `key=value` of a query but `project`, which every route takes.
+pub fn own_parameters(uri: &Uri) -> impl Iterator<Item = &str> {
+    let pairs = uri.query().unwrap_or_default().split('&');
+    pairs.filter(|pair| !pair.is_empty() && !pair.starts_with("project="))
+}
+
+/// A route's [`own_parameters`].
 pub struct Query<T>(pub T);
 
 impl<T: DeserializeOwned> FromRequestParts<Api> for Query<T> {
     type Rejection = Problem;
 
     async fn from_request_parts(parts: &mut Parts, _: &Api) -> Result<Self, Problem> {
-        let pairs = parts.uri.query().unwrap_or_default().split('&');
-        let own = Vec::from_iter(pairs.filter(|pair| !pair.starts_with("project=")));
+        let own = Vec::from_iter(own_parameters(&parts.uri));
         let uri = format!("/?{}", own.join("&")).parse().expect("parts of a valid query");
         Ok(Self(axum::extract::Query::try_from_uri(&uri)?.0))
     }

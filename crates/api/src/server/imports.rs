@@ -6,14 +6,14 @@ use std::sync::Arc;
 use axum::Extension;
 use axum::extract::State;
 use axum::response::Response;
-use flock::{Begun, Committed, ImportRequest, Tally, Usage};
+use flock::{Addition, Begun, Committed, Description, ImportPlan, ImportRequest, Tally};
 use format::{Branch, Name};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Api;
 use super::auth::{Caller, Scope};
-use super::extract::{Bulk, Json, Path, Query, Reply, at_most, postcard_reply, reply};
+use super::extract::{Bulk, Json, Path, Reply, at_most, postcard_reply, reply};
 use super::signer::Signer;
 use super::spans::Intake;
 use crate::wire::{self, Commit, ImportBegun, NewBranch, Spans};
@@ -48,31 +48,44 @@ async fn signer(api: &Api, project: &Name, id: &str) -> Result<Signer, Problem> 
     Ok(Signer::of(api).await?.within(&("pinned import", project, id)))
 }
 
-/// Starts an import. If its VMs' totals are given, a quota refuses it now and not at its commit.
+/// Whether the caller may commit these VMs, whatever is on their disks.
+async fn check(
+    api: &Api,
+    caller: &Caller,
+    description: &Description,
+    addition: Option<Addition>,
+) -> Result<(), Problem> {
+    wire::check(description, addition)?;
+    if let Some(project) = &caller.credential.project {
+        let networks = api.flocks.networks().await?;
+        description.vms.iter().try_for_each(|vm| networks.require_granted(project, &vm.spec))?;
+    }
+    Ok(())
+}
+
+/// Starts an import.
 #[utoipa::path(post, path = "/v1/flocks/{flock}/import", tag = "imports",
-    params(("flock" = String, Path), Usage, Scope), request_body = ImportRequest,
+    params(("flock" = String, Path), Scope), request_body = ImportRequest,
     responses((status = OK, body = ImportBegun)))]
 async fn import(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     Path(flock): Path<Name>,
-    Query(vms): Query<Usage>,
     Json(request): Json<ImportRequest>,
 ) -> Reply<ImportBegun> {
     let project = caller.project(Role::Operator)?;
+    if let Some(ImportPlan { description, addition }) = &request.plan {
+        check(&api, &caller, description, *addition).await?;
+    }
     let begun = match api.flocks.import_begin(&project, &flock, request).await? {
         Begun::Open(new) => {
-            let admit = async {
-                api.flocks.admit_import(&project, &flock, vms).await?;
-                // Opened now, so that even an import that sends nothing gives way to collection.
-                open(&api, &project, &new.id).await
-            };
-            let admitted = admit.await;
+            // Opened now, so that even an import that sends nothing gives way to collection.
+            let opened = open(&api, &project, &new.id).await;
             // After `Unavailable`, the client may be going on with this import at another node.
-            if admitted.as_ref().is_err_and(|problem| problem.code != Code::Unavailable) {
+            if opened.as_ref().is_err_and(|problem| problem.code != Code::Unavailable) {
                 api.flocks.import_abort(&project, &new.id).await?;
             }
-            admitted.map(|_| ImportBegun::Open(new.id))?
+            opened.map(|_| ImportBegun::Open(new.id))?
         }
         Begun::Done(committed) => ImportBegun::Done(committed),
     };
@@ -156,11 +169,7 @@ async fn commit(
     Json(Commit { description, receipts, addition }): Json<Commit>,
 ) -> Reply<Committed> {
     let project = caller.project(Role::Operator)?;
-    wire::check_as(&description, addition)?;
-    if caller.is_limited() {
-        let networks = api.flocks.networks().await?;
-        description.vms.iter().try_for_each(|vm| networks.require_granted(&project, &vm.spec))?;
-    }
+    check(&api, &caller, &description, addition).await?;
     let signer = signer(&api, &project, &id).await?;
     receipts.iter().try_for_each(|receipt| signer.check_receipt(receipt))?;
     let levels: HashMap<_, _> = receipts.iter().map(|r| (r.page, r.level)).collect();
@@ -169,7 +178,7 @@ async fn commit(
             return Err(Code::Forbidden.because("a root has no receipt; upload it in this import"));
         }
     }
-    reply(api.flocks.import_commit_as(&project, &id, description, addition).await)
+    reply(api.flocks.import_commit(&project, &id, description, addition).await)
 }
 
 /// Gives up an import. What it uploaded stays until collection, which lets a new one resume.

@@ -158,6 +158,11 @@ impl Txn {
         self.0.seen.lock().writes.insert(path::<R>(key), None);
     }
 
+    /// Forgets what has been written so far, so that a transaction can try a change without making it.
+    pub fn discard_writes(&self) {
+        self.0.seen.lock().writes.clear();
+    }
+
     pub fn has_written<R: Record>(&self, key: &str) -> bool {
         self.0.seen.lock().writes.contains_key(&path::<R>(key))
     }

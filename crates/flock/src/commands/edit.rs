@@ -102,6 +102,11 @@ impl Edit {
     }
 
     pub async fn remove_vm(&mut self, name: &Name) -> Result<()> {
+        if matches!(&self.disks.vms[..], [only] if only.name == *name) {
+            return Err(Error::Conflict(format!(
+                "{name} is the flock's only VM; `rm` the flock instead"
+            )));
+        }
         self.delete_disks(name, |_| true).await?;
         self.disks.vms.retain(|vm| vm.name != *name);
         self.disks.vms.iter_mut().for_each(|vm| vm.after.retain(|earlier| earlier != name));

@@ -12,7 +12,7 @@ use crate::flocks::{Once, optional_name};
 use crate::handover::Standing;
 use crate::records::{Flock, Key, Rescue, random_id};
 use crate::transfer::releases;
-use crate::{Addition, Committed, Description, Error, Flocks, ImportRequest, Result};
+use crate::{Addition, Committed, Description, Error, Flocks, ImportPlan, ImportRequest, Result};
 
 /// How long a commit keeps collection from overtaking its hold.
 const COMMIT_GRACE: SignedDuration = SignedDuration::from_secs(30);
@@ -46,6 +46,17 @@ pub struct OpenImport {
     pub idle_s: u64,
 }
 
+/// Where an import's images go.
+#[derive(Clone, Copy)]
+struct Target<'a> {
+    key: &'a Key,
+    snapshot: Option<&'a Name>,
+    update: bool,
+    /// The flock only gains VMs or disks, so it may be running.
+    add: bool,
+    discard: bool,
+}
+
 impl Flocks {
     pub async fn open_imports(&self) -> Result<Vec<OpenImport>> {
         let mut leases = self.catalog().list::<Lease>("").await?;
@@ -75,14 +86,19 @@ impl Flocks {
         &self,
         project: &Name,
         flock: &Name,
-        request: ImportRequest,
+        mut request: ImportRequest,
     ) -> Result<Begun> {
         let (key, snapshot) =
             (&Key::new(project, flock), &optional_name(request.snapshot.as_ref())?);
-        let once = &Once::new("import", key, &request, request.request_id.as_ref())?;
+        let plan = request.plan.take();
+        let once = &Once::new("import", key, &request, request.request_id.as_ref())?.with(&plan);
         let ImportRequest { update, discard, add, .. } = request;
+        let target = Target { key, snapshot: snapshot.as_ref(), update, add, discard };
+        if let Some(plan) = &plan {
+            self.try_plan(once, target, plan).await?;
+        }
         let begin = |tx: Txn| async move {
-            let flock = self.import_target(&tx, key, update, add, snapshot.as_ref()).await?;
+            let flock = self.import_target(&tx, target).await?;
             let parent = match &flock.disks {
                 Some(_) if add => Some((flock.lineage.clone(), Description::default())),
                 Some(disks) => Some((flock.lineage.clone(), disks.describe(&tx).await?)),
@@ -104,6 +120,19 @@ impl Flocks {
         self.begun(project, &id).await
     }
 
+    /// Fails as the commit would, if it came now. It changes nothing and keeps no room.
+    async fn try_plan(&self, once: &Once, target: Target<'_>, plan: &ImportPlan) -> Result<()> {
+        self.transact(|tx| async move {
+            if once.earlier::<String>(&tx).await?.is_none() {
+                let flock = self.import_target(&tx, target).await?;
+                self.put_images(&tx, flock, target, &plan.description, plan.addition).await?;
+                tx.discard_writes();
+            }
+            Ok(())
+        })
+        .await
+    }
+
     /// An open import. One that nobody asks for in an hour is aborted.
     pub async fn import(&self, project: &Name, id: &str) -> Result<Import> {
         match self.begun(project, id).await? {
@@ -116,19 +145,8 @@ impl Flocks {
     ///
     /// Every root must be durable under the import's hold, or come from its parent. A disk
     /// inherits its parent's boot profile, or else borrows from disks with the same content.
+    /// With an `addition`, the images join the flock's present state, and no snapshot is made.
     pub async fn import_commit(
-        &self,
-        project: &Name,
-        id: &str,
-        description: Description,
-    ) -> Result<Committed> {
-        description.check()?;
-        self.import_commit_as(project, id, description, None).await
-    }
-
-    /// As [`Self::import_commit`]. With an `addition`, the images join the flock's present state, and
-    /// no snapshot is made.
-    pub async fn import_commit_as(
         &self,
         project: &Name,
         id: &str,
@@ -192,33 +210,16 @@ impl Flocks {
                     "the site may just have lost chunks; try again".into(),
                 ));
             }
-            let mut flock = self
-                .import_target(&tx, &lease.flock, parent.is_some(), addition.is_some(), snapshot)
-                .await?;
+            let (update, add) = (parent.is_some(), addition.is_some());
+            let target = Target { key: &lease.flock, snapshot, update, add, discard };
+            let flock = self.import_target(&tx, target).await?;
             if parent.as_ref().is_some_and(|(lineage, _)| *lineage != flock.lineage) {
                 return Err(Error::Conflict(format!(
                     "{} was replaced during the import; import again",
                     lease.flock
                 )));
             }
-            let snapshot = match addition {
-                Some(addition) => {
-                    addition.apply(&tx, flock, description).await.map(|()| String::new())?
-                }
-                None => {
-                    if let Some(disks) = flock.disks.as_ref().filter(|_| !discard) {
-                        description.require_covers(&disks.vms)?;
-                    }
-                    flock.save_later_writes(&tx, Rescue::BeforeImport).await?;
-                    let label = flock.label(snapshot, "import");
-                    flock.require_free(&label.name)?;
-                    flock.put_snapshot(&tx, &label, description, None);
-                    flock.set_disks(&tx, description, None).await?;
-                    flock.save(&tx);
-                    label.name.to_string()
-                }
-            };
-            self.enforce_quota(&tx).await?;
+            let snapshot = self.put_images(&tx, flock, target, description, addition).await?;
             hold.close(&tx);
             lease.unpin(&tx);
             let committed = Committed { flock: lease.flock.to_string(), snapshot };
@@ -234,24 +235,45 @@ impl Flocks {
         .await
     }
 
+    /// Returns the new snapshot's name, which is empty for an addition.
+    async fn put_images(
+        &self,
+        tx: &Txn,
+        mut flock: Flock,
+        target: Target<'_>,
+        description: &Description,
+        addition: Option<Addition>,
+    ) -> Result<String> {
+        if let Some(addition) = addition {
+            addition.apply(tx, flock, description).await?;
+            return self.enforce_quota(tx).await.map(|()| String::new());
+        }
+        description.check()?;
+        if let Some(disks) = flock.disks.as_ref().filter(|_| !target.discard) {
+            description.require_covers(&disks.vms)?;
+        }
+        flock.save_later_writes(tx, Rescue::BeforeImport).await?;
+        let label = flock.label(target.snapshot, "import");
+        flock.require_free(&label.name)?;
+        flock.put_snapshot(tx, &label, description, None);
+        flock.set_disks(tx, description, None).await?;
+        flock.save(tx);
+        self.enforce_quota(tx).await.map(|()| label.name.to_string())
+    }
+
     /// Ends an import that has not been committed. Its chunks are collected later.
     pub async fn import_abort(&self, project: &Name, id: &str) -> Result<()> {
         self.end_lease(project, id, |purpose| matches!(purpose, Purpose::Import { .. })).await
     }
 
     /// The flock that an import may add its snapshot to, which is new unless it is an update.
-    async fn import_target(
-        &self,
-        tx: &Txn,
-        key: &Key,
-        update: bool,
-        add: bool,
-        snapshot: Option<&Name>,
-    ) -> Result<Flock> {
+    async fn import_target(&self, tx: &Txn, target: Target<'_>) -> Result<Flock> {
+        let Target { key, snapshot, update, add, .. } = target;
         match (Flock::find(tx, key).await?, update) {
             (None, false) => {
                 Ok(Flock::new(key.clone(), random_id(), Standing::founded(&self.name)))
             }
+            (None, true) if add => Flock::load(tx, key).await,
             (None, true) => Err(Error::NotFound(format!(
                 "this site has no flock named {key} to update; import without --update"
             ))),

@@ -19,7 +19,6 @@ use serde_json::{Map, Value};
 use utoipa::ToSchema;
 
 pub use self::usage::Usage;
-use crate::records::{Flock, Key};
 use crate::{Error, Flocks, Result};
 
 /// The most that a project may have at one site. `null` is no limit.
@@ -72,8 +71,15 @@ impl Quota {
         let invalid = |cause| Error::Invalid(format!("the quota cannot be set: {cause}"));
         let mut quota = serde_json::json!(self);
         for (name, limit) in changes {
-            let known = quota.get_mut(name).ok_or_else(|| invalid(format!("no limit is {name}")));
+            let known = quota
+                .get_mut(name)
+                .ok_or_else(|| invalid(format!("it has no limit named {name}; see openapi.json")));
             known?.clone_from(limit);
+            if *limit == 0 && matches!(name.as_str(), "disk_iops" | "disk_bytes_per_s") {
+                return Err(invalid(
+                    "a rate of 0 would stall every disk; lift it with `none`".into(),
+                ));
+            }
         }
         serde_json::from_value(quota).map_err(|error| invalid(error.to_string()))
     }
@@ -163,16 +169,6 @@ impl Flocks {
                 ledger::settle(&tx, project, recount).await?;
             }
             Ok(())
-        })
-        .await
-    }
-
-    /// Refuses an import whose VMs could not be committed, before it uploads them.
-    pub async fn admit_import(&self, project: &Name, flock: &Name, vms: Usage) -> Result<()> {
-        let key = &Key::new(project, flock);
-        self.transact(|tx| async move {
-            let has = Flock::find(&tx, key).await?.map(|flock| flock.usage()).unwrap_or_default();
-            self.require_room(&tx, project, vms.over(has).plus(Usage::SNAPSHOT)).await
         })
         .await
     }

@@ -6,6 +6,7 @@ use serde_json::json;
 use site::Site;
 
 use super::*;
+use crate::records::Flock;
 use crate::samples::{cargo, flock, label, name};
 
 async fn start() -> (Flocks, catalog::testing::Cluster) {

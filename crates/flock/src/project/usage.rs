@@ -2,30 +2,22 @@
 
 use host::VmSpec;
 use serde::{Deserialize, Serialize};
-use utoipa::{IntoParams, ToSchema};
+use utoipa::ToSchema;
 
 use crate::Description;
 use crate::records::{Cargo, Entry, Flock, Job, Task};
 
 /// What a project has at one site.
-#[derive(
-    Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema, IntoParams,
-)]
-#[into_params(parameter_in = Query)]
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 #[serde(default)]
 pub struct Usage {
     /// The disks' sizes, written or not. A flock that lives elsewhere counts its largest snapshot's.
-    #[param(required = false)]
     pub disk_bytes: u64,
-    #[param(required = false)]
     pub snapshots: u64,
     /// Of the VMs that live here, running or not.
-    #[param(required = false)]
     pub cpus: u64,
-    #[param(required = false)]
     pub memory_bytes: u64,
     /// Copies and moves, from or to this site, that have not ended.
-    #[param(required = false)]
     pub jobs: u64,
 }
 

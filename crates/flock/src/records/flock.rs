@@ -253,7 +253,8 @@ impl Flock {
     pub async fn load(tx: &Txn, key: &Key) -> Result<Self> {
         let missing = || {
             Error::NotFound(format!(
-                "this site has no flock named {key}; `ls` lists the ones it has"
+                "this site has no flock named {key} in project {}; `ls` lists the ones it has",
+                key.project
             ))
         };
         Self::find(tx, key).await?.ok_or_else(missing)

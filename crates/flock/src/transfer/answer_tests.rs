@@ -131,7 +131,7 @@ async fn an_idle_import_is_aborted_and_its_request_id_freed() {
 
     west.tidy_after(2).await;
     assert_eq!([west.count::<HoldRecord>().await, west.count::<Receipt>().await], [0; 2]);
-    let late = west.flocks.import_commit(project, &first, cargo(0, None).description).await;
+    let late = west.flocks.import_commit(project, &first, cargo(0, None).description, None).await;
     assert!(matches!(late, Err(Error::NotFound(_))), "{late:?}");
     assert_ne!(begin().await, first);
 }

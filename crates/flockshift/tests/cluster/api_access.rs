@@ -98,6 +98,11 @@ async fn roles_limit_commands_and_revoking_works_at_once() -> Result<()> {
         says(&operator.fails(&line.split(' ').collect::<Vec<_>>()).await?, &["needs admin"]);
     }
 
+    let client = config.client("east")?;
+    let misplaced = client.post::<Value>("/v1/flocks/shop/remove?snapshot=s", &json!({})).await;
+    assert_eq!(code(misplaced), Some(Code::Invalid));
+    viewer.json(&["show", "east:shop"]).await?;
+
     lab.json(&["site", "backup", "east", &out]).await?;
     let backup = std::fs::read_to_string(&out)?;
     assert!(backup.contains("night") && !backup.contains(&config.sites["east"].token));

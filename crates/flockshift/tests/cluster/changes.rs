@@ -177,6 +177,10 @@ async fn disks_and_vms_come_and_go_and_the_rest_keeps_its_writes() -> Result<()>
     run(lab, "disk add east:shop vm swap --size 3MiB").await?;
     refused(lab, "disk add east:shop vm swap --size 1MiB", "named swap").await?;
     refused(lab, "disk add east:shop nobody swap --size 1MiB", "no VM named").await?;
+    refused(lab, "disk add east:nothing vm swap --size 1MiB", "in project default").await?;
+    // As `qemu-img resize` spells a change of size.
+    let relative = lab.output(&["disk", "resize", "east:shop", "vm", "d0", "+4096", "-y"]).await?;
+    assert_eq!(relative.status.code(), Some(2));
     run(lab, "vm set east:shop web --cpus 3 --memory 2GiB").await?;
     run(lab, "snapshot east:shop@all").await?;
     let out = export(lab, dir, "east:shop").await?;
@@ -192,14 +196,35 @@ async fn disks_and_vms_come_and_go_and_the_rest_keeps_its_writes() -> Result<()>
 
     assert!(!lab.output(&["vm", "rm", "east:shop", "web"]).await?.status.success());
     run(lab, "vm rm east:shop web --yes").await?;
-    refused(lab, "vm rm east:shop vm --yes", "1 to").await?;
+    refused(lab, "vm rm east:shop vm --yes", "only VM").await?;
     run(lab, "disk rm east:shop vm logs --yes").await?;
     run(lab, "restore east:shop@all --vm web").await?;
     assert_eq!(served(lab, "launch east:shop --disks-only").await?.len(), 4);
     let only = dir.join("only");
-    lab.json(&["export", "east:shop", text(&only), "--vm", "web"]).await?;
+    let exported = lab.json(&["export", "east:shop", text(&only), "--vm", "web"]).await?;
+    assert_eq!(exported["logical_bytes"], extra.len());
     assert!(fs::read(only.join("web/root.raw"))? == extra && !only.join("vm").exists());
     let written = image::FlockFile::read(&only.join("flock.toml"))?;
     assert_eq!((written.vms[0].cpus, &written.vms[0].after[..]), (Some(3), &[][..]));
     Ok(())
+}
+
+#[tokio::test]
+async fn an_import_that_could_not_be_committed_uploads_nothing() -> Result<()> {
+    let lab = &small_lab().await?;
+    let dir = lab.dir();
+    lab.json(&["import", &flock_of(dir, "shop", &vec![1; 16 * MIB])?, "east"]).await?;
+    run(lab, "project set east default --disk 20MiB").await?;
+    let smaller = flock_of(dir, "shop", &noise(1, 8 * MIB))?;
+    let image = dir.join("shop.raw").display().to_string();
+    refused(lab, format!("import {smaller} east --update"), "--discard").await?;
+    refused(lab, format!("disk add east:shop nobody d1 --image {image}"), "no VM named").await?;
+    refused(lab, format!("disk add east:shop vm d0 --image {image}"), "named d0").await?;
+    refused(lab, format!("disk add east:shop vm d1 --image {image}"), "disk size").await?;
+    assert!(number(&run(lab, "status east").await?, "stored_bytes") < MIB as u64);
+
+    for _ in 0..2 {
+        run(lab, "disk add east:shop vm d1 --size 4MiB --request-id one").await?;
+    }
+    refused(lab, "disk add east:shop vm d2 --size 0 --request-id one", "different request").await
 }

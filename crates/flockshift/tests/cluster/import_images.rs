@@ -182,7 +182,7 @@ async fn an_export_imports_again_as_the_same_flock() -> Result<()> {
     }
     assert_eq!(
         (written.vms[0].cpus, written.vms[0].memory),
-        (Some(2), Some(image::Memory(1536 << 20)))
+        (Some(2), Some(image::Size(1536 << 20)))
     );
 
     lab.json(&["export", "east:café", text(&packed), "--format", "qcow2"]).await?;

@@ -56,6 +56,8 @@ async fn a_quota_holds_on_every_path_within_a_site() -> Result<()> {
         user::run(lab.dir(), &format!("qemu-img bench -w -c 1 --pattern 7 -f raw {uri}"))?;
         refused(lab, command, "snapshots (3 of 3 used").await?;
     }
+    // A new disk makes no snapshot.
+    run(lab, "disk add east:shop vm empty --size 0").await?;
     run(lab, "protect east:shop west --every 1s").await?;
     until("the schedule's refusal", PATIENCE, async || {
         let shown = run(lab, "show east:shop").await?["protection"]["error"].to_string();
@@ -256,6 +258,11 @@ async fn the_audit_log_says_who_did_what_and_keeps_to_each_project() -> Result<(
     assert_eq!(found("--credential ops --since 1h --limit 1").await?, [removal]);
     assert_eq!(found("forbidden").await?, ["ops /v1/projects/acme cpus=9 forbidden"]);
     assert_eq!(found("credentials").await?, ["admin /v1/credentials name=ops role=admin ok"]);
+
+    assert_eq!(found("acme remove --since 2020-01-31").await?, [removal]);
+    import(lab, "café").await?;
+    run(lab, "snapshot east:café@月曜").await?;
+    says(&found("café 月曜").await?[0], &["/v1/flocks/café/snapshot snapshot=月曜"]);
 
     let (all, own) = (run(lab, "audit east").await?, acme.json(&["audit", "east"]).await?);
     assert!(all.to_string().contains("private") && !own.to_string().contains("private"));

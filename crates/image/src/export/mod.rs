@@ -24,7 +24,7 @@ use tempfile::TempPath;
 use self::fetch::Fetch;
 use self::output::Output;
 use crate::source::qemu_img;
-use crate::{DiskEntry, Error, FlockFile, Format, Memory, NicEntry, Progress, VmEntry, blocking};
+use crate::{DiskEntry, Error, FlockFile, Format, NicEntry, Progress, Size, VmEntry, blocking};
 
 const FLOCK_FILE: &str = "flock.toml";
 /// Syncs that overlap share the file system's commits.
@@ -71,12 +71,12 @@ pub async fn export(
     let client = &client.clone().with_all_nodes().await?;
     let which = Which { snapshot: options.snapshot.clone() };
     let begun: ExportBegun = client.post(&format!("/v1/flocks/{flock}/export"), &which).await?;
+    let mut description = begun.description.clone();
+    description.retain_vms(|name| options.vms.is_empty() || options.vms.contains(name));
     let writing = async {
-        let mut description = begun.description.clone();
         for name in &options.vms {
             description.vm(name).map_err(|error| Error::Invalid(error.to_string()))?;
         }
-        description.retain_vms(|name| options.vms.is_empty() || options.vms.contains(name));
         write(Fetch::new(client, &begun, progress), flock, &description, folder, options).await
     };
     let written = tokio::select! {
@@ -89,7 +89,7 @@ pub async fn export(
         flock: flock.clone(),
         snapshot: Some(begun.snapshot).filter(|name| !name.is_empty()),
         flock_file: folder.join(FLOCK_FILE),
-        logical_bytes: begun.description.logical_bytes(),
+        logical_bytes: description.logical_bytes(),
     })
 }
 
@@ -183,7 +183,7 @@ fn plan(
         let mut vm = VmEntry {
             name: spec.name.clone(),
             cpus: Some(spec.cpus),
-            memory: Some(Memory(spec.memory_bytes)),
+            memory: Some(Size(spec.memory_bytes)),
             after: spec.after.clone(),
             files: spec.files.iter().map(file).collect(),
             kernel: spec.kernel.map(|root| add("kernel", root, Format::Raw)),

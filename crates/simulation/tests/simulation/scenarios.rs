@@ -80,7 +80,7 @@ async fn import(side: &Side, flock: &str, contents: &Contents) -> Result<()> {
         let root = tree::write_blob(&side.site.writer(&import.hold), contents.bytes()).await?;
         let spec = VmSpec::new(name("vm"), vec![DiskSpec { name: name("root"), size: root.size }]);
         let vms = vec![Vm { spec, disks: vec![Image { root, profile: None }] }];
-        side.flocks.import_commit(&name("p"), &import.id, Description { vms }).await?;
+        side.flocks.import_commit(&name("p"), &import.id, Description { vms }, None).await?;
         Ok(())
     };
     persist("importing", attempt).await

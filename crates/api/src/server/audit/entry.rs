@@ -1,11 +1,12 @@
 //! What an entry keeps of a request and its reply: only the words listed here, so never a secret.
 
+use percent_encoding::percent_decode_str;
 use serde_json::Value;
 
 use crate::{AuditEntry, AuditSearch};
 
 /// Of an entry's path, and of its details.
-const TEXT_BYTES_MAX: usize = 320;
+const TEXT_CHARS_MAX: usize = 320;
 /// The only text that is kept of a request or its reply. Numbers and flags are kept too.
 const NAMES: [&str; 15] = [
     "action",
@@ -26,6 +27,11 @@ const NAMES: [&str; 15] = [
 ];
 const REPLY_NAMES: [&str; 4] = ["code", "flock", "job", "snapshot"];
 
+/// Decoded, so that a search finds a name however the request spelled it.
+pub fn path(encoded: &str) -> String {
+    clipped(&percent_decode_str(encoded).decode_utf8_lossy())
+}
+
 pub fn details(request: &Value) -> String {
     clipped(&words(request).join(" "))
 }
@@ -42,7 +48,7 @@ fn words(request: &Value) -> Vec<String> {
                     words(value).into_iter().chain(lifted.map(|(key, _)| format!("{key}=none"))),
                 );
             }
-            Value::Object(_) if key != "description" => {
+            Value::Object(_) if !matches!(key.as_str(), "description" | "plan") => {
                 all.push(key.clone());
                 all.extend(words(value));
             }
@@ -61,9 +67,10 @@ fn words(request: &Value) -> Vec<String> {
 }
 
 /// Short, and safe to print on an admin's terminal.
-pub fn clipped(text: &str) -> String {
-    let plain = |char: char| if char.is_ascii_graphic() || char == ' ' { char } else { '?' };
-    text.chars().take(TEXT_BYTES_MAX).map(plain).collect()
+fn clipped(text: &str) -> String {
+    let plain =
+        |char: char| if char.is_alphanumeric() || matches!(char, ' '..='~') { char } else { '?' };
+    text.chars().take(TEXT_CHARS_MAX).map(plain).collect()
 }
 
 impl AuditEntry {
@@ -82,7 +89,8 @@ impl AuditEntry {
 
     pub(super) fn matches(&self, search: &AuditSearch) -> bool {
         let outcome = self.outcome.as_deref().unwrap_or("unknown");
-        let texts = [&self.credential, &self.address, &self.path, &self.details, outcome];
+        let project = self.project.as_deref().unwrap_or_default();
+        let texts = [&self.credential, &self.address, project, &self.path, &self.details, outcome];
         let mut wanted = search.text.iter().flat_map(|text| text.split_whitespace());
         wanted.all(|word| texts.iter().any(|text| text.contains(word)))
             && search.credential.as_ref().is_none_or(|name| *name == self.credential)
