@@ -8,9 +8,8 @@ use image::{FlockFile, Size};
 use serde_json::json;
 
 use crate::args::{self, Target};
-use crate::flocks::{act, confirm, view};
 use crate::images::{folder_of, upload};
-use crate::session::Session;
+use crate::session::{Session, confirm};
 use crate::text;
 
 #[derive(clap::Args)]
@@ -136,7 +135,7 @@ async fn confirm_shrinking(
     disk: &str,
     size: u64,
 ) -> anyhow::Result<bool> {
-    let vms = view(session, target).await?.vms.into_iter().filter(|known| known.name == vm);
+    let vms = session.view(target).await?.vms.into_iter().filter(|known| known.name == vm);
     let found = vms.flat_map(|vm| vm.disks).find(|known| known.name == disk && known.size > size);
     let Some(longer) = found else { return Ok(false) };
     confirm(&format!(
@@ -148,7 +147,7 @@ async fn confirm_shrinking(
 
 pub async fn change(session: &Session, target: &Target, change: Change) -> anyhow::Result<()> {
     let request = ChangeRequest { change, request_id: None };
-    let done: Changed = act(session, target, "change", &request).await?;
+    let done: Changed = session.act(target, "change", &request).await?;
     let saved = done.saved_as.iter().map(|name| format!(" Its earlier state is saved as @{name}."));
     let text = format!("Changed {}:{}.{}", target.site, done.flock, String::from_iter(saved));
     session.print(&done, text)

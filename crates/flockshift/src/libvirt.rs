@@ -44,7 +44,7 @@ impl Libvirt {
                 elements(self.disks.iter().map(String::as_str), is_large, !self.no_reconnect)?;
             return session.print(&json!({ "xml": xml }), xml);
         };
-        let FlockView { mut vms, large_sectors, .. } = crate::flocks::view(session, target).await?;
+        let FlockView { mut vms, large_sectors, .. } = session.view(target).await?;
         vms.retain(|vm| self.vm.as_ref().is_none_or(|name| vm.name == **name));
         ensure!(!vms.is_empty(), "{target} has no VM of that name; `show {target}` lists them");
         let mut xml = BTreeMap::new();

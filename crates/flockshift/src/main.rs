@@ -4,17 +4,23 @@ mod args;
 mod audit;
 mod changes;
 mod credentials;
-mod flocks;
 mod images;
 mod jobs;
+mod launch;
 mod libvirt;
 mod listing;
 mod manual;
 mod networks;
-mod operate;
+mod nodes;
 mod projects;
 mod protect;
+mod remove;
+mod send;
 mod session;
+mod show;
+mod sites;
+mod snapshots;
+mod status;
 mod text;
 
 use std::io::Write;
@@ -72,22 +78,40 @@ struct Globals {
 enum Command {
     Import(images::Import),
     Export(images::Export),
-    #[command(flatten)]
-    Flock(flocks::Command),
+    Snapshot(snapshots::Snapshot),
+    Launch(launch::Launch),
+    Stop(launch::Stop),
+    Restore(snapshots::Restore),
+    Promote(snapshots::Promote),
+    Verify(snapshots::Verify),
+    Ls(show::Ls),
+    Show(show::Show),
+    Rm(remove::Rm),
+    Prune(remove::Prune),
+    Protect(protect::Protect),
     /// Add, resize and remove a flock's disks
     #[command(subcommand)]
     Disk(changes::DiskCommand),
     /// Add, change and remove VMs, while the others run
     #[command(subcommand)]
     Vm(changes::VmCommand),
-    Copy(jobs::Copy),
-    Move(jobs::Move),
+    Copy(send::Copy),
+    Move(send::Move),
     Libvirt(libvirt::Libvirt),
     /// Follow and cancel copies and moves
     #[command(subcommand)]
     Job(jobs::Command),
-    #[command(flatten)]
-    Operate(operate::Command),
+    Status(status::Status),
+    Gc(status::Gc),
+    /// Found, pair, back up and restore sites
+    #[command(subcommand)]
+    Site(sites::SiteCommand),
+    /// Run, join, drain and remove nodes
+    #[command(subcommand)]
+    Node(nodes::Command),
+    /// Cap the link between two sites
+    #[command(subcommand)]
+    Link(sites::LinkCommand),
     /// Hand out and revoke tokens
     #[command(subcommand)]
     Credential(credentials::Command),
@@ -111,14 +135,28 @@ impl Command {
         match self {
             Self::Import(command) => command.run(session).await,
             Self::Export(command) => command.run(session).await,
-            Self::Flock(command) => command.run(session).await,
+            Self::Snapshot(command) => command.run(session).await,
+            Self::Launch(command) => command.run(session).await,
+            Self::Stop(command) => command.run(session).await,
+            Self::Restore(command) => command.run(session).await,
+            Self::Promote(command) => command.run(session).await,
+            Self::Verify(command) => command.run(session).await,
+            Self::Ls(command) => command.run(session).await,
+            Self::Show(command) => command.run(session).await,
+            Self::Rm(command) => command.run(session).await,
+            Self::Prune(command) => command.run(session).await,
+            Self::Protect(command) => command.run(session).await,
             Self::Disk(command) => command.run(session).await,
             Self::Vm(command) => command.run(session).await,
             Self::Copy(command) => command.run(session).await,
             Self::Move(command) => command.run(session).await,
             Self::Libvirt(command) => command.run(session).await,
             Self::Job(command) => command.run(session).await,
-            Self::Operate(command) => command.run(session).await,
+            Self::Status(command) => command.run(session).await,
+            Self::Gc(command) => command.run(session).await,
+            Self::Site(command) => command.run(session).await,
+            Self::Node(command) => command.run(session).await,
+            Self::Link(command) => command.run(session).await,
             Self::Credential(command) => command.run(session).await,
             Self::Network(command) => command.run(session).await,
             Self::Project(command) => command.run(session).await,

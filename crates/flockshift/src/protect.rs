@@ -7,7 +7,6 @@ use format::Name;
 use humantime::format_duration;
 
 use crate::args::{self, Target};
-use crate::flocks::act;
 use crate::session::Session;
 
 /// Snapshot, copy and prune a flock on a schedule, which follows it when it moves
@@ -62,7 +61,7 @@ impl Protect {
             keep: self.rules.keep(),
             request_id: None,
         };
-        let done: Protected = act(session, target, "protect", &request).await?;
+        let done: Protected = session.act(target, "protect", &request).await?;
         let off = format!("{target} is no longer protected.");
         session.print(&done, done.protection.as_ref().map_or(off, describe))
     }

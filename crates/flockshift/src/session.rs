@@ -2,15 +2,19 @@
 
 use std::cell::Cell;
 use std::fmt::{self, Display};
-use std::io::Write;
+use std::io::{IsTerminal, Write};
 use std::process::ExitCode;
 use std::time::Duration;
 
+use anyhow::ensure;
 use api::{Client, ClientError, Code, Config};
+use flock::FlockView;
 use indicatif::{ProgressBar, ProgressFinish, ProgressStyle};
 use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::Globals;
+use crate::args::Target;
 
 const TICK: Duration = Duration::from_millis(100);
 
@@ -56,6 +60,21 @@ impl Session {
         Ok(client.in_project(project).with_request_id(self.globals.request_id.clone()))
     }
 
+    /// Asks for a change to a flock, and shows that it is waiting.
+    pub async fn act<R: DeserializeOwned>(
+        &self,
+        target: &Target,
+        action: &str,
+        request: &impl Serialize,
+    ) -> anyhow::Result<R> {
+        let (client, route) = (self.client(&target.site)?, target.route(action));
+        Ok(spin(format!("{action} {target}"), client.change(&route, request)).await?)
+    }
+
+    pub async fn view(&self, target: &Target) -> anyhow::Result<FlockView> {
+        Ok(self.client(&target.site)?.get(&target.view_route()).await?)
+    }
+
     /// Prints the command's result: `document` with `--json`, and otherwise `text`.
     pub fn print(&self, document: &impl Serialize, text: impl Display) -> anyhow::Result<()> {
         let text =
@@ -89,6 +108,16 @@ impl Session {
             () => 1,
         })
     }
+}
+
+pub fn confirm(what: &str) -> anyhow::Result<()> {
+    if !std::io::stdin().is_terminal() {
+        return Err(Usage(format!("this deletes {what} for good; add --yes to do so")).into());
+    }
+    eprint!("Delete {what} for good? [y/N] ");
+    let answer = std::io::stdin().lines().next().transpose()?.unwrap_or_default();
+    ensure!(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"), "nothing was deleted");
+    Ok(())
 }
 
 /// A bar of bytes on standard error, drawn only on a terminal and wiped when dropped.

@@ -3,6 +3,9 @@
 use flock::VmView;
 use serde::Serialize;
 
+pub const STILL_ARRIVING: &str =
+    "Some of its data is still only at the other site, and is streaming in.\n";
+
 /// An amount of data.
 pub fn bytes(count: u64) -> String {
     bytesize::ByteSize(count).display().si().to_string()

@@ -1,0 +1,89 @@
+//! `launch` and `stop`.
+
+use std::time::Duration;
+
+use flock::{LaunchRequest, Launched, StopRequest, Stopped};
+use format::Name;
+
+use crate::args::{self, Target};
+use crate::session::Session;
+use crate::text::{self, STILL_ARRIVING};
+
+/// Start a flock's VMs, even while its snapshot is still arriving
+#[derive(clap::Args)]
+pub struct Launch {
+    #[arg(value_name = "SITE:FLOCK[@SNAP]", value_parser = args::target)]
+    target: Target,
+    /// Start a clone of this name. An old snapshot, or a copy of another site's flock, needs it
+    #[arg(long = "as", value_name = "NAME")]
+    clone_as: Option<Name>,
+    /// Connect the clone's network cards, which have the original's addresses
+    #[arg(long, requires = "clone_as")]
+    network: bool,
+    /// Serve the disks for someone else's hypervisor
+    #[arg(long)]
+    disks_only: bool,
+    /// Only this VM. May be repeated
+    #[arg(long = "vm", value_name = "NAME")]
+    vms: Vec<String>,
+}
+
+impl Launch {
+    pub async fn run(self, session: &Session) -> anyhow::Result<()> {
+        let Self { target, clone_as, network, disks_only, vms } = self;
+        let (snapshot, clone_as) = (target.snapshot(), clone_as.map(|name| name.to_string()));
+        let request =
+            LaunchRequest { snapshot, clone_as, disks_only, network, vms, request_id: None };
+        let done: Launched = session.act(&target, "launch", &request).await?;
+        let note = if done.depends_on_source { STILL_ARRIVING } else { "" };
+        let vms = text::vms(&done.vms);
+        session.print(&done, format!("Launched {}:{}.\n{vms}{note}", target.site, done.flock))
+    }
+}
+
+/// Shut a flock's VMs down and keep their writes
+#[derive(clap::Args)]
+pub struct Stop {
+    #[arg(value_name = "SITE:FLOCK", value_parser = args::flock)]
+    target: Target,
+    #[command(flatten)]
+    shutdown: Shutdown,
+    /// Only this VM. May be repeated
+    #[arg(long = "vm", value_name = "NAME")]
+    vms: Vec<String>,
+}
+
+impl Stop {
+    pub async fn run(self, session: &Session) -> anyhow::Result<()> {
+        let Self { target, shutdown, vms } = self;
+        let mut text = match vms.is_empty() {
+            true => format!("Stopped {target}."),
+            false => format!("Stopped {} of {target}.", vms.join(", ")),
+        };
+        let (force, timeout_s) = (shutdown.force, shutdown.timeout_s());
+        let request = StopRequest { force, timeout_s, vms, request_id: None };
+        let done: Stopped = session.act(&target, "stop", &request).await?;
+        if let Some(job) = &done.finishing_job {
+            text += &format!(
+                " Its last writes are safe, and job {job} stores them once it can reach the source."
+            );
+        }
+        session.print(&done, text)
+    }
+}
+
+#[derive(clap::Args)]
+pub struct Shutdown {
+    /// Fence the disks: at once, or with --timeout after asking the guests. Every acknowledged write is kept
+    #[arg(long)]
+    pub force: bool,
+    /// How long the guests have to shut down [default: 2m]
+    #[arg(long, value_name = "TIME", value_parser = args::duration)]
+    timeout: Option<Duration>,
+}
+
+impl Shutdown {
+    pub fn timeout_s(&self) -> Option<f64> {
+        self.timeout.map(|timeout| timeout.as_secs_f64())
+    }
+}

@@ -1,0 +1,77 @@
+//! `ls` and `show`.
+
+use anyhow::ensure;
+use flock::{FlockList, FlockSummary, FlockView};
+use format::Name;
+
+use crate::args::{self, Target};
+use crate::listing::{Listing, Page};
+use crate::protect;
+use crate::session::{Session, Usage};
+use crate::text::{self, STILL_ARRIVING, bytes, table, word};
+
+/// List a site's flocks in every project that the credential may see, or a flock's snapshots
+#[derive(clap::Args)]
+pub struct Ls {
+    #[arg(value_name = "SITE[:FLOCK]", value_parser = args::site_or_flock)]
+    place: (Name, Option<Target>),
+    #[command(flatten)]
+    listing: Listing,
+}
+
+impl Ls {
+    pub async fn run(self, session: &Session) -> anyhow::Result<()> {
+        let Self { place: (site, flock), listing } = self;
+        if let Some(target) = flock {
+            let misuse = "filters and pages are for a site's flocks; leave out the flock";
+            ensure!(listing == Listing::default(), Usage(misuse.into()));
+            let view = session.view(&target).await?;
+            return session.print(&view, snapshots(&view));
+        }
+        let route = listing.route("/v1/flocks");
+        let page: Page<FlockList> = session.client(&site)?.get(&route).await?;
+        session.print(&page, page.text(flocks(&page.list.flocks)))
+    }
+}
+
+/// Describe a flock or a snapshot
+#[derive(clap::Args)]
+pub struct Show {
+    #[arg(value_name = "SITE:FLOCK[@SNAP]", value_parser = args::target)]
+    target: Target,
+}
+
+impl Show {
+    pub async fn run(self, session: &Session) -> anyhow::Result<()> {
+        let (target, view) = (&self.target, session.view(&self.target).await?);
+        let mut head = format!("{target}: {}, at home in {}\n", word(view.state), view.home);
+        head.extend(view.job.iter().map(|job| format!("Job {job} is moving it.\n")));
+        head.extend(view.depends_on_source.then_some(STILL_ARRIVING));
+        head.extend(view.protection.as_ref().map(protect::describe));
+        session.print(&view, [head, text::vms(&view.vms), snapshots(&view)].join("\n"))
+    }
+}
+
+fn flocks(flocks: &[FlockSummary]) -> String {
+    let row = |flock: &FlockSummary| {
+        let arriving = if flock.depends_on_source { ", arriving" } else { "" };
+        [
+            flock.project.clone(),
+            flock.name.clone(),
+            word(flock.state) + arriving,
+            flock.home.clone(),
+            flock.vm_count.to_string(),
+            flock.snapshot_count.to_string(),
+        ]
+    };
+    table(["PROJECT", "FLOCK", "STATE", "HOME", "VMS", "SNAPSHOTS"], flocks.iter().map(row))
+}
+
+fn snapshots(view: &FlockView) -> String {
+    let committed = view.snapshots.iter().map(|snapshot| (snapshot, "committed"));
+    let arriving = view.arriving.iter().map(|snapshot| (snapshot, "arriving"));
+    let rows = committed.chain(arriving).map(|(one, state)| {
+        [one.name.clone(), format!("{:.0}", one.created), bytes(one.logical_bytes), state.into()]
+    });
+    table(["SNAPSHOT", "CREATED", "DATA", "STATE"], rows)
+}
