@@ -185,8 +185,17 @@ impl Flocks {
 
     /// Waits for a job to end well.
     pub(crate) async fn completed(&self, id: &str) -> Result<Job> {
-        let ended =
-            self.catalog().wait::<Job>(id, |job| job.is_none_or(|job| job.outcome.is_some()));
+        self.progressed(id, |_| false).await
+    }
+
+    /// As [`Self::completed`], or only until the job `is_far_enough`.
+    pub(crate) async fn progressed(
+        &self,
+        id: &str,
+        is_far_enough: fn(&Job) -> bool,
+    ) -> Result<Job> {
+        let is_over = |job: &Job| job.outcome.is_some() || is_far_enough(job);
+        let ended = self.catalog().wait::<Job>(id, |job| job.is_none_or(is_over));
         let job = tokio::select! {
             job = ended => job?.ok_or_else(|| no_such_job(id))?,
             error = self.stuck(id) => return Err(error),

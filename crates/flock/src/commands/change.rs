@@ -8,6 +8,7 @@ use site::Hold;
 use utoipa::ToSchema;
 
 use super::edit::Edit;
+use crate::commands::snapshot::Awaited;
 use crate::flocks::{Once, names};
 use crate::records::{Flock, Key, Rescue, random_id};
 use crate::transfer::releases;
@@ -162,7 +163,11 @@ impl Flocks {
             vms.iter().try_for_each(|vm| edit.require_stopped(&then.vm(vm)?.spec.name))?;
             Ok(true)
         };
-        if self.transact(is_due).await? { self.snapshot_if_running(key).await } else { Ok(None) }
+        if self.transact(is_due).await? {
+            self.snapshot_if_running(key, Awaited::Commit).await
+        } else {
+            Ok(None)
+        }
     }
 
     /// Returns once those of these VMs that run have their disks as the catalog has them.

@@ -3,6 +3,7 @@
 use format::Name;
 
 use super::lease::{Lease, Purpose, ended};
+use crate::commands::snapshot::Awaited;
 use crate::records::{Flock, Key, random_id};
 use crate::{Description, Error, Flocks, Result};
 
@@ -27,7 +28,7 @@ impl Flocks {
         let key = &Key::new(project, flock);
         let snapshot = match snapshot {
             Some(name) => Some(name.clone()),
-            None => self.snapshot_if_running(key).await?,
+            None => self.snapshot_if_running(key, Awaited::Commit).await?,
         };
         self.pin_state(key, snapshot.as_ref(), true).await
     }

@@ -5,6 +5,7 @@ use format::Name;
 use futures::future::try_join_all;
 use host::Mode;
 
+use crate::commands::snapshot::Awaited;
 use crate::commands::stop;
 use crate::flocks::{Once, names, optional_name};
 use crate::handover::Standing;
@@ -34,7 +35,7 @@ impl Flocks {
         if let (None, Some(clone)) = (&snapshot, clone) {
             // A name in use is either refused below or this request's own earlier work.
             if self.catalog().get::<Flock>(&clone.path()).await?.is_none() {
-                snapshot = self.snapshot_if_running(key).await?;
+                snapshot = self.snapshot_if_running(key, Awaited::Cut).await?;
             }
         }
         let (snapshot, LaunchRequest { disks_only, network, .. }) = (snapshot.as_ref(), request);

@@ -15,6 +15,14 @@ use crate::{
     Committed, Error, Flocks, RestoreRequest, Restored, Result, SnapshotRequest, Usage, vms,
 };
 
+/// How far a command waits for its snapshot. The two differ only for a flock that is still arriving.
+#[derive(Clone, Copy)]
+pub enum Awaited {
+    /// It is listed, so clones can start from it.
+    Cut,
+    Commit,
+}
+
 impl Flocks {
     /// Cuts all the flock's disks at one instant. If the flock is still arriving, the cut is made now
     /// and committed once the rest has arrived.
@@ -26,8 +34,8 @@ impl Flocks {
     ) -> Result<Committed> {
         let key = Key::new(project, flock);
         let once = Once::new("snapshot", &key, &request, request.request_id.as_ref())?;
-        let name =
-            self.take_snapshot(&key, optional_name(request.snapshot.as_ref())?, &once).await?;
+        let name = optional_name(request.snapshot.as_ref())?;
+        let name = self.take_snapshot(&key, name, &once, Awaited::Commit).await?;
         Ok(Committed { flock: flock.to_string(), snapshot: name.to_string() })
     }
 
@@ -93,15 +101,27 @@ impl Flocks {
     }
 
     /// A snapshot of the flock's present state if it is running, for a command that needs one cut.
-    pub(crate) async fn snapshot_if_running(&self, key: &Key) -> Result<Option<Name>> {
+    pub(crate) async fn snapshot_if_running(
+        &self,
+        key: &Key,
+        awaited: Awaited,
+    ) -> Result<Option<Name>> {
         let flock = self.flock(key).await?;
         if !flock.standing.live || flock.mode().is_none() {
             return Ok(None);
         }
-        self.take_snapshot(key, None, &Once::new("snapshot", key, &(), None)?).await.map(Some)
+        self.take_snapshot(key, None, &Once::new("snapshot", key, &(), None)?, awaited)
+            .await
+            .map(Some)
     }
 
-    async fn take_snapshot(&self, key: &Key, name: Option<Name>, once: &Once) -> Result<Name> {
+    async fn take_snapshot(
+        &self,
+        key: &Key,
+        name: Option<Name>,
+        once: &Once,
+        awaited: Awaited,
+    ) -> Result<Name> {
         let name = &name;
         let begin = |tx: Txn| async move {
             let mut flock = Flock::load(&tx, key).await?;
@@ -114,8 +134,12 @@ impl Flocks {
             }
             Ok(self.enqueue(&tx, &job, None))
         };
-        let job = self.completed(&self.once(once, begin).await?).await?;
-        Ok(job.snapshot.expect("a snapshot job that is done names its snapshot"))
+        let id = self.once(once, begin).await?;
+        let job = match awaited {
+            Awaited::Cut => self.progressed(&id, |job| job.snapshot.is_some()).await?,
+            Awaited::Commit => self.completed(&id).await?,
+        };
+        Ok(job.snapshot.expect("a job that has made its cut names its snapshot"))
     }
 }
 

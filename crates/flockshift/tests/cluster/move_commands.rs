@@ -159,6 +159,35 @@ async fn a_copy_can_be_launched_while_it_arrives() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_flock_that_runs_while_it_arrives_is_cloned_without_waiting_for_the_rest() -> Result<()> {
+    let lab = &cluster(&["--link", "1mbit"]).await?;
+    let flock = sample(1, 32, 1);
+    flock.import(lab, "east", &[]).await?;
+    let moved = run(lab, "move east:flock1 west --disks-only").await?;
+    let (written, original) = (vec![7; 4096], nbd::Client::connect(&nbd_uris(&moved)?[0]).await?);
+    original.write(0, written.clone().into(), true).await?;
+
+    let launched = run(lab, "launch west:flock1 --as early --disks-only").await?;
+    assert_eq!(launched["depends_on_source"], true);
+    let uris = nbd_uris(&launched)?;
+    let clone = nbd::Client::connect(&uris[0]).await?;
+    original.write(0, vec![8; 4096].into(), true).await?;
+    let far = 16 << 20;
+    assert_eq!(clone.read(far, 4096).await?, flock.images[0].read(far..far + 4096));
+
+    lab.set_rate("10gbit").await?;
+    finish(lab, &field(&moved, "job")).await?;
+    lab.cut().await?;
+    run(lab, "stop west:flock1 --force").await?;
+    run(lab, "rm west:flock1 --yes").await?;
+    collect(lab, "west").await?;
+    run(lab, "snapshot west:early@whole").await?;
+    assert_eq!(run(lab, "verify west:early@whole").await?["ok"], true);
+    assert_eq!(clone.read(0, 4096).await?, written);
+    check_others(&flock, &uris).await
+}
+
+#[tokio::test]
 async fn a_home_that_returns_after_a_promotion_is_fenced_and_keeps_its_writes() -> Result<()> {
     let lab = &cluster(&[]).await?;
     let flock = sample(1, 8, 1);
