@@ -207,13 +207,14 @@ impl Runner {
         K: Kind,
         F: Future<Output = Result<T>>,
     {
-        let body = &body;
-        self.flocks
-            .transact(|tx| async move {
-                let (_, job) = tokio::try_join!(self.check_fence(&tx), Job::load(&tx, &self.id))?;
-                Box::pin(body(tx, job)).await
-            })
-            .await
+        let (body, began) = (&body, Instant::now());
+        let fenced = |tx: Txn| async move {
+            let (_, job) = tokio::try_join!(self.check_fence(&tx), Job::load(&tx, &self.id))?;
+            Box::pin(body(tx, job)).await
+        };
+        let updated = self.flocks.transact(fenced).await;
+        tracing::trace!(job = self.id, took = ?began.elapsed(), "{}", std::any::type_name::<F>());
+        updated
     }
 
     async fn check_fence(&self, tx: &Txn) -> Result<()> {
