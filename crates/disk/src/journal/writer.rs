@@ -128,16 +128,18 @@ impl Writer {
     pub fn folded(&self, position: u64) {
         self.queue.lock().folded = position;
         // Only the segment may advance `received`: appends must stay contiguous.
-        let received = self.progress.borrow().received;
-        self.advance(received, position.min(received));
+        self.advance(0, 0);
     }
 
-    fn advance(&self, received: u64, synced: u64) {
+    /// What is both received and folded counts as synced, whichever came first. A writer that has
+    /// nothing else left makes no new segment, so no sync would ever answer a flush of it.
+    fn advance(&self, received: u64, mut synced: u64) {
+        let mut queue = self.queue.lock();
         self.progress.send_modify(|progress| {
             progress.received = progress.received.max(received);
+            synced = synced.max(queue.folded.min(progress.received));
             progress.synced = progress.synced.max(synced);
         });
-        let mut queue = self.queue.lock();
         let spent = queue.entries.partition_point(|entry| entry.position < synced);
         queue.entries.drain(..spent);
     }
@@ -305,5 +307,28 @@ impl Writer {
                 self.to_sync.notified().await;
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::FutureExt;
+
+    use super::*;
+
+    #[tokio::test]
+    async fn a_write_that_is_folded_before_it_is_received_needs_no_sync() {
+        let cluster = crate::testing::cluster(1).await;
+        let lease = Lease { disk: "d".into(), incarnation: 0, attachment: 0 };
+        let writer = Writer::new(Nodes::new(cluster.site()), lease, 0, &[]);
+        let entry = Entry { position: 0, range: 0..1, data: Some("x".into()), _budget: None };
+        let end = entry.end();
+        writer.push(Arc::new(entry));
+        let is_flushed = || writer.reach(end, Durability::Synced).now_or_never().is_some();
+
+        writer.folded(end);
+        assert!(!is_flushed());
+        writer.advance(end, 0);
+        assert!(!writer.has_unfolded_or_unacknowledged() && is_flushed());
     }
 }
