@@ -18,7 +18,7 @@ use tokio::sync::OnceCell;
 use tokio::time::Instant;
 
 use crate::placement::{Candidate, place};
-use crate::record::{HostFacts, Load, VmId};
+use crate::record::{HostFacts, Load, Speed, VmId};
 use crate::wire::{self, PATIENCE, Report};
 use crate::{
     Assignment, Berth, CutDisk, DiskStatus, HostError, Mode, VmSpec, VmState, VmStatus, paths,
@@ -130,10 +130,14 @@ impl Hosts {
 
     async fn candidates(&self) -> Result<Vec<Candidate>, HostError> {
         let catalog = self.site.catalog();
-        let facts: BTreeMap<_, _> = catalog.list::<HostFacts>("").await?.into_iter().collect();
+        let (facts, speeds, berths) = tokio::try_join!(
+            catalog.list::<HostFacts>(""),
+            catalog.list::<Speed>(""),
+            catalog.list::<Berth>("")
+        )?;
+        let (facts, speeds) = (BTreeMap::from_iter(facts), BTreeMap::from_iter(speeds));
         let loads = self.loads.get_or_init(|| catalog.mirror("")).await.borrow().clone();
         let members = catalog.members_loaded().await.borrow().clone();
-        let berths = catalog.list::<Berth>("").await?;
         let landing = berths.iter().map(|(_, berth)| berth).filter(|berth| berth.landing.is_some());
         let mut promised = BTreeMap::<&Name, u64>::new();
         for (host, bytes) in (loads.values().map(|load| (&load.host, load.memory_bytes)))
@@ -150,6 +154,7 @@ impl Hosts {
                     name: node.name.clone(),
                     memory_bytes: facts.get(node.name.as_str())?.memory_bytes,
                     promised_bytes: promised.get(&node.name).copied().unwrap_or(0),
+                    speed: speeds.get(node.name.as_str()).map_or(1.0, |speed| speed.0),
                 })
             })
             .collect();

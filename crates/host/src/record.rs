@@ -116,6 +116,14 @@ impl Record for HostFacts {
     const TABLE: &str = "host";
 }
 
+/// The share of the processor time that a host wants which it lately gets, keyed by its name.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub(crate) struct Speed(pub f64);
+
+impl Record for Speed {
+    const TABLE: &str = "host_speed";
+}
+
 impl Assignment {
     pub(crate) fn id(&self) -> VmId {
         VmId { flock: self.flock.clone(), vm: self.spec.name.clone(), launch: self.launch.clone() }

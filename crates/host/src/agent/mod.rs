@@ -11,6 +11,7 @@ mod moving;
 mod occupancy;
 mod process;
 mod requests;
+mod speed;
 mod throttle;
 mod vm;
 
@@ -89,7 +90,8 @@ pub async fn start(
     requests::register(router, &agent);
     let host = agent.host.clone();
     tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
-        host.limiter.follow(host.site.catalog().mirror("").await).await;
+        let limiting = async { host.limiter.follow(host.site.catalog().mirror("").await).await };
+        tokio::join!(limiting, speed::report(&host));
     }));
     let recovering = agent.clone();
     tokio::spawn(stop.run_until_cancelled_owned(async move {
