@@ -13,6 +13,7 @@ map(select(.latencies_us and (.flock | test($pattern))))
     vms: length,
     started_s: (map(.started_at - $start) | [min, max]),
     running_s: (group_by(.flock) | map((map(.running_at) | max) - $start) | spread),
+    vms_and_last_s_by_host: (group_by(.host) | map([length, (map(.running_at) | max) - $start])),
     local_boot_s: (map(.local_boot_s | values) | spread | select(.worst) // null),
     waited_s: (map(.latencies_us | add / 1e6) | spread),
     floor_s: (map(select(.unusual) | [.latencies_us[.unusual[]] | select(. >= $trip_us)] | length * $trip_us / 1e6) | max),

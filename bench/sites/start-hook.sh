@@ -20,7 +20,7 @@ report() {
   local line
   line=$(flockshift synth "${options[@]}" --night "$night" "$@" "$flock" "$vm" "$uri" 2>&1) ||
     line=$(jq -nc --arg flock "$flock" --arg error "$line" '{$flock, $error}')
-  echo "$line" >&3
+  echo "{\"host\":\"$HOSTNAME\",${line#\{}" >&3
 }
 
 guest() {
