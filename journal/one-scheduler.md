@@ -110,4 +110,6 @@ A repeat move's few long runs each keep one core busy while the link idles. Cutt
 - **A hang.** A chunk that the source left off went back to one run's queue, though other runs had dropped it from theirs. If that run was withdrawn they waited for ever. A reader found it, and no test had.
   The schedule now has a test of 2,000 random histories.
 - **A wait of zero.** A deadline 10^-14 s away became a timeout of no length, and on the simulation's clock the loop never ended.
+- **Chunks stored after a cancel.** Trips outlive their runs, so that a hand-over sends nothing twice. A test once found 88 kB left after a cancel, a cut link and three collections, and 16 more runs did not. A test that holds a piece on the cut wire then left 90 kB.
+  A trip whose run and hold have both ended now stores nothing.
 - **Chunks counted as sent twice.** A claim that was given up was released at leisure, and the next taker counted it as a stalled one's.

@@ -4,6 +4,7 @@ mod common;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicUsize, Ordering::Relaxed};
+use std::time::Duration;
 
 use bytes::Bytes;
 use common::*;
@@ -121,6 +122,30 @@ async fn one_node_of_each_kind_may_stay_paused_or_dead() {
     .await;
     done.await;
     assert_holds(&west, root, &disk).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn pieces_that_come_after_a_cancel_are_not_stored() {
+    let Pair { east, west, wire } = Pair::start().await;
+    let root = store(&east, &noise(1, DISK_BYTES)).await;
+    let (transfer, point) = (west.transfer_from(&east, "job").await, wire.bytes() + 4 * MIB as u64);
+    wire.shape(Duration::from_millis(80), 100e6);
+    wire.cut_at(point);
+    let (pull, _) = start_pull(&west, &transfer, &[wanted(root)]);
+    until(async || wire.bytes() >= point).await;
+    drop(pull);
+    let (site, hold) = (west.site(), &transfer.hold);
+    let close = |tx| async move {
+        hold.close(&tx);
+        Ok::<_, catalog::CatalogError>(())
+    };
+    site.catalog().transact(close).await.unwrap();
+    // Less than it takes to give the source up, which would end the trips another way.
+    tokio::time::sleep(Duration::from_millis(1500)).await;
+    let owed = unconfirmed_bytes(&east, &west, root).await;
+    wire.heal();
+    until_quiet(&wire, Duration::from_secs(1), 4 << 10).await;
+    assert_eq!(unconfirmed_bytes(&east, &west, root).await, owed);
 }
 
 #[tokio::test(flavor = "multi_thread")]

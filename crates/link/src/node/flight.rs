@@ -9,7 +9,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use format::{Chunk, Fingerprint, Packed};
-use site::{Claims, Verdict};
+use site::{Claims, HoldRecord, Verdict};
 
 use super::fetch::Errand;
 use super::join::{Arrived, Listing};
@@ -87,9 +87,19 @@ impl Flight {
     pub async fn fly_on(mut self, errand: Errand, lane: usize) {
         let flown = async {
             errand.job.pairing.lane(self.class, lane).carry(&errand, &mut self).await?;
+            if self.has_outlived_its_job().await {
+                return Err(LinkError::Unavailable("the transfer has ended".into()));
+            }
             self.land().await
         };
         self.outcome = flown.await.map(|()| std::mem::take(&mut self.later));
+    }
+
+    /// A piece that a cut link held up may come long after a cancel, and would be stored as garbage.
+    async fn has_outlived_its_job(&self) -> bool {
+        let hold = || self.node.site.catalog().get::<HoldRecord>(&self.job.transfer.hold.id);
+        self.tell(|schedule, _, trip| schedule.is_forsaken(trip))
+            && matches!(hold().await, Ok(None))
     }
 
     /// Asks for a guest's chunks on the shared connection, and returns once they have `arrived`.

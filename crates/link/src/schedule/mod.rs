@@ -258,6 +258,12 @@ impl Schedule {
         }
     }
 
+    /// Whether the run that a trip left for has been withdrawn.
+    pub fn is_forsaken(&self, trip: u64) -> bool {
+        let queued = self.trips.get(&trip).and_then(|trip| trip.queued);
+        queued.is_some_and(|(run, ..)| !self.wants.is_open(run))
+    }
+
     pub fn on_reply(&mut self, now: f64, trip: u64, link_bytes: u64) {
         let Some(trip) = self.trips.get_mut(&trip) else { return };
         trip.link_bytes = link_bytes;
