@@ -13,6 +13,8 @@ pub struct Tuning {
     pub lull_bytes_per_s: f64,
     /// As much as the link carries in this time crosses with a miss, if that covers a usual file.
     pub at_once_s: f64,
+    /// Bounds a walk's memory: it holds the children of this many lowest branches.
+    pub branches_max: usize,
     /// A task is sized to lack about this much. A link node hands back what is over twice that.
     pub task_bytes: u64,
     /// A link node holds a task's leaves in memory, and those of their basis.
@@ -35,6 +37,7 @@ impl Tuning {
         dealt_nodes_min: 4,
         lull_bytes_per_s: 250e9,
         at_once_s: 0.003,
+        branches_max: 2048,
         task_bytes: 64 << 20,
         task_leaves_max: 256,
         relief_after: Duration::from_secs(4),
@@ -51,6 +54,7 @@ impl Tuning {
         dealt_nodes_min: 2,
         lull_bytes_per_s: 16e6,
         at_once_s: 1.0,
+        branches_max: 16,
         task_bytes: 1 << 20,
         task_leaves_max: 2,
         relief_after: Duration::from_millis(200),

@@ -3,6 +3,7 @@
 //! The walk reads only branches, about 10 KiB for each GiB of disk, and link nodes do the rest. It
 //! keeps no state but the seals, so resuming is walking again.
 
+use std::cmp::Reverse;
 use std::collections::hash_map::Entry;
 use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::OnceLock;
@@ -26,8 +27,6 @@ use crate::wire::Disk;
 
 /// Fewer new leaves than this stay with their neighbours, to be coded in the same stream.
 const DENSE_LEAVES_MIN: usize = 32;
-/// Bounds the walk's memory: it holds the children of this many lowest branches.
-const BRANCHES_MAX: usize = 2048;
 const BRANCHES_PER_BATCH: usize = 16;
 /// A disk of a family is walked in about this many batches, so that the younger follow closely.
 const FAMILY_BATCHES: usize = 16;
@@ -71,6 +70,14 @@ fn by_kind(leaves: &[Placed], basis: &HashMap<u64, Fingerprint>) -> (Vec<Placed>
     (dense, sparse)
 }
 
+/// Data that the basis has no place for is sure to cross, so it fills the link while the rest is
+/// compared. See journal/mixed-copies.md.
+fn most_grown_first(batches: &mut [&[Placed]], basis: &[Placed]) {
+    let before = HashMap::<_, _>::from_iter(basis.iter().map(|(at, page)| (*at, page.blocks)));
+    let growth = |(at, page): &Placed| page.blocks.saturating_sub(*before.get(at).unwrap_or(&0));
+    batches.sort_by_cached_key(|batch| Reverse(batch.iter().map(growth).sum::<u64>()));
+}
+
 /// Splits off a task of about `bytes`.
 fn cut(leaves: &[Placed], leaves_max: usize, mut bytes: f64) -> (&[Placed], &[Placed]) {
     let fits = |leaf: &&Placed| {
@@ -90,7 +97,7 @@ impl<'a> Sweep<'a> {
             recent: OnceLock::new(),
             pools: OnceLock::new(),
             dense_turn: Default::default(),
-            branches: Semaphore::new(BRANCHES_MAX),
+            branches: Semaphore::new(team.crew.tuning.branches_max),
             patch_tasks: Semaphore::new(0),
             basis_pages: Pages::new(team.site.clone()),
             seen: Mutex::default(),
@@ -152,7 +159,11 @@ impl<'a> Sweep<'a> {
             Some(_) => pages.len().div_ceil(FAMILY_BATCHES).clamp(1, BRANCHES_PER_BATCH),
             None => BRANCHES_PER_BATCH,
         };
-        let batches = Vec::from_iter(pages.chunks(size));
+        let mut batches = Vec::from_iter(pages.chunks(size));
+        if let Some(basis) = disk.basis.filter(|_| batches.len() > 1) {
+            let before = maps::pages_like(&self.basis_pages, basis, lowest, &pages).await;
+            most_grown_first(&mut batches, &before.unwrap_or_default());
+        }
         let sealed = own.unwrap_or(&Trail::default()).lay(&batches);
         // Disks take turns at the room.
         let door = &tokio::sync::Mutex::new(());
@@ -350,6 +361,16 @@ mod tests {
     use format::PageRef;
 
     use super::*;
+
+    #[test]
+    fn the_batches_that_have_outgrown_the_basis_go_first() {
+        let page = Fingerprint::of_page(b"");
+        let placed = |(at, blocks)| (at, PageRef { page, blocks });
+        let disk = [(0, 9), (1, 2), (2, 9), (3, 5), (7, 4)].map(placed);
+        let mut batches = Vec::from_iter(disk.chunks(1));
+        most_grown_first(&mut batches, &[(0, 9), (1, 9), (2, 8), (3, 5)].map(placed));
+        assert_eq!(Vec::from_iter(batches.iter().map(|batch| batch[0].0)), [7, 2, 0, 1, 3]);
+    }
 
     #[test]
     fn only_a_long_run_that_the_basis_lacks_is_dense() {
