@@ -11,6 +11,7 @@ use catalog::Txn;
 use format::Name;
 use futures::future::try_join_all;
 use host::{Assignment, HostError, Mode, VmSpec, VmState, VmStatus};
+use jiff::Timestamp;
 use site::Hold;
 
 use crate::handover::Arrival;
@@ -332,9 +333,18 @@ async fn shut_down(runner: &Runner, vms: &[Assignment], timeout: Duration) -> Re
     }
 }
 
-/// The flock's disks at one instant, whether it runs or not, and the hold that keeps them until
-/// they are pinned. A cut that a host spoils is tried again for as long as `patience`.
-pub async fn cut(runner: &Runner, patience: Duration) -> Result<(Description, Option<Hold>)> {
+/// A flock's disks at one instant.
+pub struct Cut {
+    pub description: Description,
+    /// It has every write that was answered before this. Storing it may have taken much longer.
+    pub began: Timestamp,
+    /// Keeps a running flock's cut until it is pinned.
+    pub hold: Option<Hold>,
+}
+
+/// Works whether the flock runs or not. A cut that a host spoils is tried again for as long as
+/// `patience`.
+pub async fn cut(runner: &Runner, patience: Duration) -> Result<Cut> {
     let prepare = |tx: Txn, job: Job| async move {
         let (flock, disks, assigned) = read(&tx, &job).await?;
         if disks.mode.is_none() {
@@ -350,12 +360,13 @@ pub async fn cut(runner: &Runner, patience: Duration) -> Result<(Description, Op
     };
     let (disks, assigned, hold) = match runner.update(prepare).await? {
         Ok(running) => running,
-        Err(stopped) => return Ok((stopped, None)),
+        Err(description) => return Ok(Cut { description, began: Timestamp::now(), hold: None }),
     };
     let deadline = Instant::now() + patience;
     loop {
+        let began = Timestamp::now();
         match cut_once(runner, &disks, &assigned, &hold).await {
-            Ok(description) => return Ok((description, Some(hold))),
+            Ok(description) => return Ok(Cut { description, began, hold: Some(hold) }),
             Err(error) if error.is_transient() && Instant::now() < deadline => {
                 tokio::time::sleep(HOST_RETRY_PAUSE).await;
             }

@@ -190,16 +190,14 @@ async fn cut(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result<(Nam
         }
         false => Vec::new(),
     };
-    // Storing a cut can take long, and a snapshot must not pass for newer than its data.
-    let began = jiff::Timestamp::now();
     let cut = runner.flocks.hosts.frozen(&guests, vms::cut(runner, Duration::ZERO));
-    let (description, hold) = &cut.await.map_err(Error::Failed)??;
+    let vms::Cut { description, began, hold } = &cut.await.map_err(Error::Failed)??;
     let record = |tx: Txn, mut job: Job| async move {
         let mut flock = job.locked_flock(&tx).await?;
         if let Some(hold) = hold {
             hold.require(&tx).await?;
         }
-        let (label, arriving) = (flock.label_at(began, name, purpose), flock.arriving().cloned());
+        let (label, arriving) = (flock.label_at(*began, name, purpose), flock.arriving().cloned());
         flock.require_free(&label.name)?;
         let is_whole = arriving.is_none();
         job.logical_bytes = flock.put_snapshot(&tx, &label, description, arriving).logical_bytes;

@@ -32,6 +32,7 @@ use std::time::Duration;
 use catalog::Txn;
 use format::Name;
 use host::Mode;
+use jiff::Timestamp;
 use link::PairedSite;
 
 use self::wire::Want;
@@ -70,7 +71,8 @@ impl Flocks {
                     .await?;
             } else if flock.require_idle().and(flock.require_whole()).is_ok() {
                 let description = flock.live()?.describe(&tx).await?;
-                outgoing::load_present(&tx, &mut job, &mut flock, description).await?;
+                outgoing::load_present(&tx, &mut job, &mut flock, description, Timestamp::now())
+                    .await?;
                 flock.save(&tx);
             }
             Ok(self.enqueue(&tx, &job, None))

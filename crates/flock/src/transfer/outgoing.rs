@@ -113,15 +113,15 @@ async fn begin(runner: &Runner, moving: Option<&Move>) -> Result<()> {
     let record = |tx: Txn, mut job: Sent| async move {
         let mut flock = job.locked_flock(&tx).await?;
         flock.require_whole()?;
-        let description = match cut {
-            Some((description, Some(hold))) => {
-                hold.require(&tx).await.map(|()| description.clone())?
+        let (description, as_of) = match cut {
+            Some(vms::Cut { description, began, hold: Some(hold) }) => {
+                hold.require(&tx).await.map(|()| (description.clone(), *began))?
             }
-            _ => flock.live()?.describe(&tx).await?,
+            _ => (flock.live()?.describe(&tx).await?, Timestamp::now()),
         };
         match is_preview {
             true => load(&tx, &mut job, &flock, None, description).await?,
-            false => load_present(&tx, &mut job, &mut flock, description).await?,
+            false => load_present(&tx, &mut job, &mut flock, description, as_of).await?,
         }
         job.unlock(&tx, Some(&mut flock));
         job.save(&tx);
@@ -179,6 +179,7 @@ pub async fn load_present(
     job: &mut Sent,
     flock: &mut Flock,
     description: Description,
+    as_of: Timestamp,
 ) -> Result<()> {
     let is_move = job.task.moving.is_some();
     // A move's snapshot always has a name of its own, which the destination cannot have in use.
@@ -188,7 +189,7 @@ pub async fn load_present(
     {
         flock.newest()?.label.clone()
     } else {
-        let label = flock.label(None, if is_move { "move" } else { "copy" });
+        let label = flock.label_at(as_of, None, if is_move { "move" } else { "copy" });
         flock.put_snapshot(tx, &label, &description, None).interim_of =
             is_move.then(|| job.id.clone());
         label
@@ -240,7 +241,7 @@ async fn stop(runner: &Runner, moving: &Move) -> Result<()> {
         } else if is_sent {
             give(&tx, &mut job, &mut flock).await?;
         } else {
-            load_present(&tx, &mut job, &mut flock, description).await?;
+            load_present(&tx, &mut job, &mut flock, description, Timestamp::now()).await?;
             // Only a move whose rounds had caught up waits for the last changes.
             let has_caught_up = !moving.rounds.is_empty() && moving.round_began.is_none();
             if moving.when == When::Complete || (has_caught_up && live.is_none()) {
