@@ -115,9 +115,9 @@ class Client:
             await self.nap(0.3)
         return status
 
-    async def open_jobs(self, site: str, *flags: str) -> list[Json]:
+    async def open_jobs(self, site: str) -> list[Json]:
         states = ("--state", "queued,running,stalled")
-        return list((await self.succeed("job", "ls", site, *states, *flags))["jobs"])
+        return list((await self.succeed("job", "ls", site, *states))["jobs"])
 
     async def job(self, job: str, until_launched: bool = False) -> Json:
         while True:

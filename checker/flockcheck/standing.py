@@ -48,10 +48,6 @@ async def protected(client: Client, shared: range) -> None:
                 if name != snapshot and not name.startswith(("import", "auto")):
                     await flock.drop(site, name)
     await client.succeed("protect", flock.at(), "--off")
-    # A copy that is under way goes on, and would bring the flock back once it had been deleted.
-    for site in SITES:
-        for job in await client.open_jobs(site, "--name", flock.name):
-            await client.job(job["job"])
     await flock.destroy()
 
 

@@ -11,7 +11,7 @@ use format::Name;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::{Entry, Flock, Job};
+use super::{Entry, Flock, Job, Outgoing};
 use crate::Result;
 use crate::handover::Term;
 use crate::retention::Keep;
@@ -104,6 +104,19 @@ impl<T> Job<T> {
     pub fn scheduled(mut self) -> Self {
         self.id.insert_str(self.id.rfind('-').map_or(0, |dash| dash + 1), SCHEDULED);
         self
+    }
+}
+
+impl Job<Outgoing> {
+    /// Whether a schedule began this copy and has since been ended, redirected, or deleted or moved
+    /// with its flock. Nobody else asked for the copy, so it must not go on.
+    pub async fn is_orphaned(&self, tx: &Txn) -> Result<bool> {
+        if !is_scheduled(&self.id) {
+            return Ok(false);
+        }
+        let Some(flock) = self.find_flock(tx).await? else { return Ok(true) };
+        let copy = Schedule::find(tx, &flock).await?.and_then(|schedule| schedule.copy);
+        Ok(!flock.standing.live || copy.is_none_or(|(_, job)| job != self.id))
     }
 }
 

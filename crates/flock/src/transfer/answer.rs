@@ -9,11 +9,12 @@ use site::{Hold, Pin};
 
 use super::incoming::abandon;
 use super::live;
-use super::wire::{JobLetter, Letter, Report, Want};
+use super::wire::{Body, JobLetter, Letter, Report, Want};
 use crate::commands::launch::choose_mode;
 use crate::handover::{Arrival, Ask, Standing};
 use crate::records::{
     Cargo, Flock, Horizon, Incoming, Job, Key, Label, Lane, Outcome, Placed, Reached, Remnant,
+    is_scheduled,
 };
 use crate::runner::interrupt;
 use crate::tidy::horizon_key;
@@ -29,7 +30,19 @@ pub async fn job(flocks: &Flocks, letter: &Letter, asked: &JobLetter) -> Result<
     if matches!(asked.ask, Ask::Take(_)) && asked.memory_bytes.is_some() {
         Box::pin(live::refuse_if_lost(flocks, letter, id)).await?;
     }
-    let job = flocks.transact(|tx| async move { apply(flocks, &tx, letter, asked).await }).await?;
+    // A schedule's offer may have been held up while the schedule was ended and the flock deleted
+    // here. It would bring the flock back, unless the source is asked after the flock is seen gone.
+    let mut may_found = asked.ask != Ask::Offer || !is_scheduled(id);
+    let job = loop {
+        let apply = |tx| async move { apply(flocks, &tx, letter, asked, may_found).await };
+        if let Some(job) = flocks.transact(apply).await? {
+            break job;
+        }
+        let body = Body::Recheck { id: id.clone() };
+        let recheck = Letter::new(flocks, &letter.flock, &letter.lineage, &letter.term, body);
+        Box::pin(recheck.send(flocks, &letter.from)).await?;
+        may_found = true;
+    };
     if !is_worth_reporting(&job, asked) {
         let is_over = |job: Option<&Job>| {
             job.and_then(Job::narrow).is_none_or(|job| is_worth_reporting(&job, asked))
@@ -81,10 +94,20 @@ pub async fn part(flocks: &Flocks, letter: &Letter, id: &str) -> Result<()> {
         .await
 }
 
-async fn apply(flocks: &Flocks, tx: &Txn, letter: &Letter, asked: &JobLetter) -> Result<Received> {
+/// `None` if the job and its flock are both new to this site, and the letter may not found them.
+async fn apply(
+    flocks: &Flocks,
+    tx: &Txn,
+    letter: &Letter,
+    asked: &JobLetter,
+    may_found: bool,
+) -> Result<Option<Received>> {
     let id = &asked.id;
     let (job, existing) = tokio::join!(tx.get::<Job>(id), Flock::find(tx, &letter.flock));
     let (job, existing) = (job?, existing?);
+    if job.is_none() && existing.is_none() && !may_found {
+        return Ok(None);
+    }
     let is_foreign = existing.as_ref().is_some_and(|flock| flock.lineage != letter.lineage);
     let mut flock = match existing.filter(|_| !is_foreign) {
         Some(flock) => flock,
@@ -94,7 +117,9 @@ async fn apply(flocks: &Flocks, tx: &Txn, letter: &Letter, asked: &JobLetter) ->
             Flock::new(letter.flock.clone(), letter.lineage.clone(), Standing::heard_of(term))
         }
     };
-    let Some(job) = job else { return open(flocks, tx, letter, asked, flock, is_foreign).await };
+    let Some(job) = job else {
+        return open(flocks, tx, letter, asked, flock, is_foreign).await.map(Some);
+    };
     let taken = || {
         Error::Conflict(format!(
             "site {} has another job with the id {id}; start again",
@@ -104,7 +129,7 @@ async fn apply(flocks: &Flocks, tx: &Txn, letter: &Letter, asked: &JobLetter) ->
     let mut job =
         job.narrow::<Incoming>().filter(|job| job.task.from == letter.from).ok_or_else(taken)?;
     if job.outcome.is_some() || job.task.arrival == Some(Arrival::Taken) {
-        return Ok(job);
+        return Ok(Some(job));
     }
     // A snapshot that has begun to arrive may have been launched, so it finishes before the next.
     let is_free = job.task.target.is_none() || job.task.reached == Reached::Committed;
@@ -141,7 +166,7 @@ async fn apply(flocks: &Flocks, tx: &Txn, letter: &Letter, asked: &JobLetter) ->
         }
         (Ask::Offer | Ask::Watch, _) => {}
     }
-    Received::load(tx, id).await
+    Received::load(tx, id).await.map(Some)
 }
 
 fn withdrawn(asked: &JobLetter) -> Outcome {

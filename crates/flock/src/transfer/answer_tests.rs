@@ -5,11 +5,11 @@ use link::Link;
 use site::{HoldRecord, Pin, Site};
 
 use super::answer;
-use super::wire::{Body, JobLetter, Letter, Want};
+use super::wire::{Body, JobLetter, Letter, Report, Want};
 use crate::handover::{Arrival, Ask, Standing, Term};
 use crate::records::{Flock, Job, Receipt};
 use crate::samples::{cargo, flock, label, name, time};
-use crate::{Begun, Error, Flocks, ImportRequest};
+use crate::{Begun, Error, Flocks, ImportRequest, Result};
 
 struct West {
     flocks: Flocks,
@@ -38,15 +38,19 @@ impl West {
     }
 
     async fn tell(&self, ask: Ask) -> Arrival {
+        self.tell_of("east-1", true, ask).await.unwrap().arrival.unwrap()
+    }
+
+    async fn tell_of(&self, id: &str, is_move: bool, ask: Ask) -> Result<Report> {
         let (term, cargo) = match &ask {
             Ask::Take(term) => (term.clone(), cargo(2, Some(label("last")))),
-            _ => (Standing::founded(&name("east")).term, cargo(1, None)),
+            _ => (Standing::founded(&name("east")).term, cargo(1, (!is_move).then(|| label(id)))),
         };
         let asked = JobLetter {
             memory_bytes: None,
-            id: "east-1".into(),
+            id: id.into(),
             created: time(),
-            is_move: true,
+            is_move,
             disks_only: true,
             ask,
             round: cargo.round,
@@ -55,7 +59,7 @@ impl West {
             ending: None,
             until: Want::Nothing,
         };
-        answer::job(&self.flocks, &self.letter(term), &asked).await.unwrap().arrival.unwrap()
+        answer::job(&self.flocks, &self.letter(term), &asked).await
     }
 
     async fn count<R: catalog::Record>(&self) -> usize {
@@ -111,6 +115,17 @@ async fn a_promotion_overrules_a_late_hand_over_even_with_no_flock_here() {
     west.flocks.learn(&shop.key, &shop.lineage, &promoted).await.unwrap();
     west.tell(Ask::Offer).await;
     assert_eq!(west.tell(take()).await, Arrival::Refused);
+}
+
+#[tokio::test]
+async fn a_schedules_offer_alone_brings_no_flock_to_a_site_that_has_none() {
+    let west = West::start().await;
+    west.tell_of("east-auto1", false, Ask::Offer).await.unwrap_err();
+    assert_eq!([west.count::<Flock>().await, west.count::<Job>().await], [0; 2]);
+
+    west.tell_of("east-2", false, Ask::Offer).await.unwrap();
+    let report = west.tell_of("east-auto1", false, Ask::Offer).await.unwrap();
+    assert_eq!((report.round, report.outcome), (1, None), "with the flock here, nobody is asked");
 }
 
 #[tokio::test]

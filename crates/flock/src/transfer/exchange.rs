@@ -76,7 +76,11 @@ pub async fn ask(runner: &Runner, until: Want) -> Result<Report> {
 /// One letter, and whatever follows from its report.
 pub async fn talk(runner: &Runner) -> Result<()> {
     let flocks = &runner.flocks;
-    let write = |tx: Txn, job: Sent| async move {
+    let write = |tx: Txn, mut job: Sent| async move {
+        if job.task.ending.is_none() && job.is_orphaned(&tx).await? {
+            wind_up(&tx, &mut job, None, Outcome::Cancelled).await?;
+            job.save(&tx);
+        }
         let mode = job.find_flock(&tx).await?.and_then(|flock| flock.mode());
         Ok((letter(flocks, &tx, &job, None, want(&job, mode)).await?, job.task.to))
     };
@@ -102,6 +106,17 @@ pub async fn talk(runner: &Runner) -> Result<()> {
         false => runner.note(|progress| *progress = report.progress.clone()).await,
     }
     Ok(())
+}
+
+/// Answers [`Body::Recheck`].
+pub async fn require_offered(flocks: &Flocks, id: &str) -> Result<()> {
+    let check = |tx: Txn| async move {
+        match Sent::find(&tx, id).await? {
+            Some(job) if job.outcome.is_none() && !job.is_orphaned(&tx).await? => Ok(()),
+            _ => Err(Error::Unavailable(format!("job {id} is being withdrawn"))),
+        }
+    };
+    flocks.transact(check).await
 }
 
 async fn hear(

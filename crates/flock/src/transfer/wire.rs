@@ -17,7 +17,7 @@ use rpc::{Call, Method, Router, RpcError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{answer, estimate, live, releases};
+use super::{answer, estimate, exchange, live, releases};
 use crate::handover::{Arrival, Ask, Term};
 use crate::records::{Cargo, Key, Outcome, Plan, Progress, Reached};
 use crate::{Error, Estimated, Flocks, Result, VmView};
@@ -71,6 +71,10 @@ pub enum Body {
     Job(Box<JobLetter>),
     /// The source has ended this job and will not ask about it again.
     Part {
+        id: String,
+    },
+    /// From the destination: is this job, whose offer may be old, still offered?
+    Recheck {
         id: String,
     },
     Estimate(Box<Cargo>),
@@ -176,7 +180,7 @@ impl Letter {
             Body::Job(job) => job.until.patience(),
             Body::Estimate(_) => ESTIMATE_TIMEOUT,
             Body::Berths { .. } => BERTHS_TIMEOUT,
-            Body::Notice | Body::Part { .. } => Duration::ZERO,
+            Body::Notice | Body::Part { .. } | Body::Recheck { .. } => Duration::ZERO,
         };
         let timeout =
             CALL_TIMEOUT + waiting + Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_S_MIN);
@@ -253,6 +257,7 @@ async fn receive(flocks: &Flocks, letter: &Letter, call: &Call) -> Result<Answer
             .await
             .map(|hosts| answer.hosts = hosts),
         Body::Part { id } => answer::part(flocks, letter, id).await,
+        Body::Recheck { id } => exchange::require_offered(flocks, id).await,
         Body::Estimate(cargo) => Box::pin(estimate::answer(flocks, letter, cargo))
             .await
             .map(|cost| answer.estimate = Some(cost)),

@@ -1,6 +1,7 @@
 //! Schedules, through the real binary.
 
 use anyhow::{Result, ensure};
+use jiff::Timestamp;
 use lab::harness::{Lab, PATIENCE};
 use lab::wait::until;
 use serde_json::Value;
@@ -130,4 +131,72 @@ async fn the_last_copy_outlasts_a_cut_link_and_is_what_promote_takes() -> Result
     let kept = snapshots(lab, "east:flock1").await?;
     let fenced = kept.iter().find(|name| name.starts_with("fenced-"));
     check_snapshot(lab, "east", fenced.expect("the writes made at east"), &two).await
+}
+
+#[tokio::test]
+async fn a_copy_ends_with_its_schedule_and_brings_no_deleted_flock_back() -> Result<()> {
+    let lab = &cluster(&[]).await?;
+    let names = ["flock1", "flock2"];
+    for (number, name) in (1..).zip(names) {
+        sample(number, 8, 1).import(lab, "east", &[]).await?;
+        run(lab, format!("protect east:{name} west --every 1s")).await?;
+        next_copy(lab, &format!("east:{name}")).await?;
+    }
+    lab.cut().await?;
+    let unheard = until("two offers that west has not heard", PATIENCE, async || {
+        let (east, west) = (run(lab, "job ls east").await?, run(lab, "job ls west").await?);
+        let stalled = east["jobs"].as_array().into_iter().flatten();
+        let stalled = stalled.filter(|job| job["state"] == "stalled").map(|job| field(job, "job"));
+        let stalled = Vec::from_iter(stalled);
+        ensure!(stalled.len() == 2, "it is {east}");
+        Ok(stalled.into_iter().filter(move |job| !west.to_string().contains(job)))
+    });
+    let unheard = Vec::from_iter(unheard.await?);
+
+    run(lab, "protect east:flock1 --off").await?;
+    for flock in ["east:flock2", "west:flock1", "west:flock2"] {
+        run(lab, format!("rm {flock} --yes")).await?;
+    }
+    lab.heal().await?;
+    for job in unheard {
+        job_when(lab, "west", &job, |job| !job["ended"].is_null()).await?;
+    }
+    assert_eq!(flock_names(lab, "west").await?, [""; 0]);
+    assert_eq!(flock_names(lab, "east").await?, ["flock1"]);
+    Ok(())
+}
+
+/// The age of a copy is counted from its date, so no write from before that may be missing.
+#[tokio::test]
+async fn a_snapshot_has_every_write_from_before_its_date() -> Result<()> {
+    let lab = &cluster(&[]).await?;
+    let disk = nbd::Client::connect(&serve_at_east(lab, &sample(1, 8, 1)).await?[0]).await?;
+    let mut answered = Vec::new();
+    let mut write = async || {
+        disk.write(0, answered.len().to_le_bytes().to_vec().into(), false).await?;
+        answered.push(Timestamp::now());
+        anyhow::Ok(())
+    };
+    write().await?;
+    let mut names = Vec::new();
+    for command in ["snapshot east:flock1", "copy east:flock1 west"] {
+        let mut made = Box::pin(futures::future::maybe_done(run(lab, command)));
+        while futures::poll!(&mut made).is_pending() {
+            write().await?;
+        }
+        names.push(field(&made.as_mut().take_output().expect("it is done")?, "snapshot"));
+    }
+    write().await?;
+
+    let shown = run(lab, "show east:flock1").await?;
+    for (number, name) in names.iter().enumerate() {
+        let mut listed = shown["snapshots"].as_array().into_iter().flatten();
+        let listed = listed.find(|snapshot| snapshot["name"] == *name).expect("it is listed");
+        let clone = format!("launch east:flock1@{name} --as clone{number} --disks-only");
+        let last = nbd::Client::connect(&served(lab, clone).await?[0]).await?.read(0, 8).await?;
+        let first_missing = answered[usize::from_le_bytes(last[..].try_into()?) + 1];
+        let created: Timestamp = field(listed, "created").parse()?;
+        assert!(created <= first_missing, "{name} of {created} lacks a write of {first_missing}");
+    }
+    Ok(())
 }
