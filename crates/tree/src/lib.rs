@@ -2,12 +2,14 @@
 //!
 //! Every function works a whole level at a time, so its round trips follow the map's depth.
 
+mod compare;
 mod memory;
 mod read;
 mod shrink;
 mod store;
 mod write;
 
+pub use compare::added_bytes;
 pub use memory::Memory;
 pub use read::{
     Mapped, assemble, extents, leaf_refs, leaves, map_leaf, patch_refs, patches, read, read_blob,

@@ -109,3 +109,25 @@ fn a_missing_chunk_is_an_error_and_never_zeros() {
         store.chunks.lock().insert(id, chunk);
     }
 }
+
+#[test]
+fn what_a_map_adds_to_its_basis_is_found_from_a_sample() {
+    let (store, empty) = (&Memory::default(), Root::zeros(70_000 * SPAN_BYTES));
+    let spans = || (0..90).map(|span| span * 700);
+    let filled = |root, block, fill: fn(u64) -> u8| {
+        let bytes = |span| vec![fill(span); BLOCK_BYTES].into();
+        spans().fold(root, |root, span| block_on(write(store, root, span, block, bytes(span))))
+    };
+    let basis = filled(filled(empty, 0, |_| 255), 1, |_| 254);
+    let written = filled(basis, 1, |span| 1 + (span / 700) as u8);
+    let (listed, page) = Patch { changes: vec![Change::Zeros(5..8)] }.encode().unwrap();
+    block_on(store.put(vec![page])).unwrap();
+    let patched = block_on(tree::repatch(store, store, written, [].into(), vec![listed])).unwrap();
+
+    let added = |root, basis| {
+        (block_on(tree::added_bytes(store, root, basis, 8)).unwrap() as f64 / BLOCK as f64).round()
+    };
+    assert_eq!([added(basis, basis), added(empty, basis)], [0.0; 2]);
+    assert_eq!([added(basis, empty), added(basis, Root::zeros(1))], [180.0; 2]);
+    assert_eq!([added(written, basis), added(patched, basis)], [90.0, 93.0]);
+}

@@ -12,12 +12,12 @@ use bytes::Bytes;
 use format::Name;
 use host::Hardware;
 use jiff::{SignedDuration, Timestamp};
-use link::PairedSite;
+use link::{PairedSite, Wanted};
 use rpc::{Call, Method, Router, RpcError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{answer, estimate, exchange, live, releases};
+use super::{answer, estimate, exchange, live, releases, room};
 use crate::handover::{Arrival, Ask, Term};
 use crate::records::{Cargo, Key, Outcome, Plan, Progress, Reached};
 use crate::{Error, Estimated, Flocks, Result, VmView};
@@ -77,6 +77,8 @@ pub enum Body {
     Recheck {
         id: String,
     },
+    /// From the destination: how much does each of these roots add to its basis?
+    Measure(Vec<Wanted>),
     Estimate(Box<Cargo>),
     /// Get hosts ready for the memory of this job's guests.
     Berths {
@@ -139,6 +141,9 @@ pub struct Answer {
     /// For [`Body::Berths`], by VM.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub hosts: BTreeMap<Name, Name>,
+    /// For [`Body::Measure`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub added_bytes: Option<u64>,
 }
 
 /// The destination's record of a job. Everything in it is durable there.
@@ -180,7 +185,9 @@ impl Letter {
             Body::Job(job) => job.until.patience(),
             Body::Estimate(_) => ESTIMATE_TIMEOUT,
             Body::Berths { .. } => BERTHS_TIMEOUT,
-            Body::Notice | Body::Part { .. } | Body::Recheck { .. } => Duration::ZERO,
+            Body::Notice | Body::Part { .. } | Body::Recheck { .. } | Body::Measure(_) => {
+                Duration::ZERO
+            }
         };
         let timeout =
             CALL_TIMEOUT + waiting + Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_S_MIN);
@@ -258,6 +265,9 @@ async fn receive(flocks: &Flocks, letter: &Letter, call: &Call) -> Result<Answer
             .map(|hosts| answer.hosts = hosts),
         Body::Part { id } => answer::part(flocks, letter, id).await,
         Body::Recheck { id } => exchange::require_offered(flocks, id).await,
+        Body::Measure(wanted) => Box::pin(room::added_bytes(flocks, wanted))
+            .await
+            .map(|bytes| answer.added_bytes = Some(bytes)),
         Body::Estimate(cargo) => Box::pin(estimate::answer(flocks, letter, cargo))
             .await
             .map(|cost| answer.estimate = Some(cost)),
