@@ -121,14 +121,19 @@ impl Nodes {
 
     /// Waits until a segment may have lost a copy. A writer with nothing to send would not notice
     /// otherwise, and its nodes could be replaced one by one under it.
-    pub(super) async fn first_loss(&self, segment: u64, nodes: &[Peer]) -> String {
+    pub(super) async fn first_loss(
+        &self,
+        segment: u64,
+        nodes: &[Peer],
+        before: &Members,
+    ) -> String {
         let mut losses = FuturesUnordered::new();
         for node in nodes {
             losses.push(async move {
                 tokio::select! {
                     () = self.disconnection(segment, node) => {}
-                    () = self.ceasing(|members| members.is_up(&node.name)) => {}
-                    () = self.ceasing(|members| is_staying(members, &node.name)) => {}
+                    () = self.ceasing(before, |members| members.is_up(&node.name)) => {}
+                    () = self.ceasing(before, |members| is_staying(members, &node.name)) => {}
                 }
                 format!("{} has restarted, is down or is leaving", node.name)
             });
@@ -145,10 +150,13 @@ impl Nodes {
         }
     }
 
-    /// Waits until `holds` has been true and then false: a node may have been a last resort.
-    async fn ceasing(&self, holds: impl Fn(&Members) -> bool) {
+    /// Waits until `holds` has been true and then false: a node may have been a last resort. It may
+    /// also have ceased while its segment was being made, which only the members `before` that show.
+    async fn ceasing(&self, before: &Members, holds: impl Fn(&Members) -> bool) {
         let mut members = self.catalog().members();
-        _ = members.wait_for(|members| holds(members)).await;
+        if !holds(before) {
+            _ = members.wait_for(|members| holds(members)).await;
+        }
         if members.wait_for(|members| !holds(members)).await.is_err() {
             std::future::pending().await
         }

@@ -1,12 +1,14 @@
 //! The stored formats, and what needs a node to misbehave on request.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
+use catalog::NodeState;
 use rpc::Call;
 
 use super::file::{Label, SegmentFile};
-use super::nodes::encode;
+use super::nodes::{Nodes, encode};
 use super::wire::{Append, Create, Refusal};
 use crate::entry::Entry;
 use crate::record::DiskRecord;
@@ -95,4 +97,22 @@ async fn full_nodes_are_passed_over_and_then_named() {
         tokio::time::sleep(std::time::Duration::from_millis(20)).await;
     }
     assert_eq!(testing::settled_bytes(&cluster.site(), "d").await, "abcd");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_drain_that_begins_while_a_segment_is_made_is_noticed() {
+    let cluster = testing::cluster(4).await;
+    let (site, label) = (cluster.site(), Label { disk: "d".into(), ticket: 1, start: 0 });
+    let nodes = Nodes::new(site.clone());
+    let before = nodes.members().await;
+    let (segment, peers) = nodes.make(label, &[]).await.unwrap();
+    let leaving = &peers[0].name;
+    site.drain(leaving).await.unwrap();
+    let mut members = site.catalog().members();
+    let is_draining = |node: &catalog::Node| node.state == NodeState::Draining;
+    members.wait_for(|members| members.get(leaving).is_none_or(is_draining)).await.unwrap();
+
+    let loss = nodes.first_loss(segment.id, &peers, &before);
+    let cause = tokio::time::timeout(Duration::from_secs(60), loss).await.unwrap();
+    assert!(cause.contains(leaving.as_str()), "{cause}");
 }

@@ -175,6 +175,7 @@ impl Writer {
 
     /// Starts a segment, and writes to it for as long as it is good.
     async fn write_segment(&self, ticket: &mut u64) -> Result<(), DiskError> {
+        let members = self.nodes.members().await;
         let opened = self.open(ticket).await;
         let full = opened.as_ref().err().filter(|error| matches!(error, DiskError::Full(_)));
         self.progress.send_modify(|progress| progress.full = full.cloned());
@@ -182,7 +183,7 @@ impl Writer {
         let ending = tokio::select! {
             ending = self.keep_appending(id, start, &nodes) => ending,
             Err(cause) = self.keep_syncing(id, &nodes) => Ending::Failed(cause),
-            cause = self.nodes.first_loss(id, &nodes) => Ending::Failed(cause),
+            cause = self.nodes.first_loss(id, &nodes, &members) => Ending::Failed(cause),
             () = self.more_copies_possible(nodes.len()) => {
                 Ending::Failed("it is short of copies, and more nodes are fit now".into())
             }
