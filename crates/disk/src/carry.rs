@@ -16,16 +16,42 @@ use crate::DiskError;
 use crate::disks::Need;
 use crate::draft::{Draft, Pending};
 use crate::entry::Entry;
+use crate::error::Backoff;
 use crate::fold::Fold;
 use crate::journal::Durability;
-use crate::live::{Attached, ENTRY_OVERHEAD_BYTES};
+use crate::live::{Attached, ENTRY_OVERHEAD_BYTES, UNFOLDED_BYTES_MAX};
 use crate::overlay::Part;
 use crate::record::Kept;
 use crate::runs::Effort;
-use crate::upkeep::{FOLD_BYTES, Goal};
+use crate::upkeep::Goal;
 
-/// About 16,000 sectors. More would soon call for the next fold by themselves.
-const CARRIED_BYTES_MAX: usize = FOLD_BYTES as usize * 3 / 4;
+/// 65,536 sectors. A fold waits for the blocks of any more.
+const CARRIED_BYTES_MAX: u64 = 48 << 20;
+/// Each fold that fails leaves its copy of the carried writes behind, so their sum is bounded too.
+const JOURNAL_BYTES_MAX: u64 = UNFOLDED_BYTES_MAX as u64 + 2 * CARRIED_BYTES_MAX;
+
+/// The entries that the last fold to carry any has journalled again.
+#[derive(Default)]
+pub(crate) struct Carried {
+    from: u64,
+    bytes: u64,
+}
+
+impl Carried {
+    /// What they take of the host's memory, once the journal is folded to this position.
+    pub fn bytes(&self, folded: u64) -> u64 {
+        if folded <= self.from { self.bytes } else { 0 }
+    }
+}
+
+/// What a part takes of a host's memory, as an entry.
+fn cost((_, part): &(Range<u64>, Part)) -> u64 {
+    match part {
+        Part::Written(bytes) => (ENTRY_OVERHEAD_BYTES + bytes.len()) as u64,
+        Part::Zeroed => ENTRY_OVERHEAD_BYTES as u64,
+        Part::Inherited => 0,
+    }
+}
 
 /// Entries from `position` on that make the same changes. They keep no larger buffer alive.
 fn entries(mut position: u64, parts: impl Iterator<Item = (Range<u64>, Part)>) -> Vec<Arc<Entry>> {
@@ -54,21 +80,30 @@ impl Attached {
             Goal::Cut { .. } => 1,
             Goal::Detach => return Ok(Vec::new()),
         };
-        let blocks = pending.unreadable(&self.shared.reader(None, Need::Ahead)).await;
+        let mut blocks = pending.unreadable(&self.shared.reader(None, Need::Ahead)).await;
         let end = {
-            let mut state = self.state.lock();
-            // The blocks as they are now, since later writes must stay on top.
-            let parts = blocks.iter().flat_map(|block| state.overlay.parts(block.clone()));
-            let again = entries(state.end, parts);
-            let cost =
-                |entry: &Arc<Entry>| ENTRY_OVERHEAD_BYTES + (entry.end() - entry.position) as usize;
+            let state = &mut *self.state.lock();
+            let room = JOURNAL_BYTES_MAX.saturating_sub(state.unfolded_bytes());
+            let (mut again, mut bytes) = (Vec::new(), 0);
+            blocks.retain(|block| {
+                // The block as it is now, since later writes must stay on top.
+                let parts = state.overlay.parts(block.clone());
+                let with_it = bytes + parts.iter().map(cost).sum::<u64>();
+                let fits = with_it <= room.min(CARRIED_BYTES_MAX);
+                if fits {
+                    again.extend(parts);
+                    bytes = with_it;
+                }
+                fits
+            });
             // Another cut would lie between the fold and the new entries, and miss them.
-            let is_needed_now = state.cuts.len() > own_cuts || state.detaching;
-            let is_too_much = again.iter().map(cost).sum::<usize>() > CARRIED_BYTES_MAX;
-            if blocks.is_empty() || is_too_much || is_needed_now {
+            if blocks.is_empty() || state.cuts.len() > own_cuts || state.detaching {
                 return Ok(Vec::new());
             }
-            again.into_iter().for_each(|entry| _ = self.append(&mut state, entry));
+            state.carried = Carried { from: state.end, bytes };
+            for entry in entries(state.end, again.into_iter()) {
+                self.append(state, entry);
+            }
             state.end
         };
         let left_out = entries(0, blocks.iter().flat_map(|block| pending.writes_to(block)));
@@ -83,7 +118,8 @@ impl Attached {
         Ok(left_out)
     }
 
-    /// A cut's root with the writes that its fold left out. Both are kept for as long as `hold`.
+    /// A cut's root with the writes that its fold left out. Both are kept for as long as `hold`, and
+    /// it waits for the link as long too.
     pub async fn put_back(
         &self,
         root: Root,
@@ -93,26 +129,43 @@ impl Attached {
         if left_out.is_empty() {
             return Ok(root);
         }
-        let arriving = self.state.lock().arriving.clone();
-        let reader = &self.shared.reader(arriving.as_deref(), Need::Ahead);
-        let (nearby, sink) =
-            (&self.shared.reader(None, Need::Ahead), &self.shared.sink(hold, true));
+        let catalog = self.shared.site.catalog();
         self.unless_ended(async {
-            let draft = Draft::new(root, 0);
-            let draft = draft.extend(reader, sink, draft.pending(left_out)?).await?;
-            let catalog = self.shared.site.catalog();
-            let fold = Fold { reader, nearby, sink, effort: Effort::Least, catalog };
-            let root = fold.root(draft).await?;
-            sink.finish().await?;
+            let mut backoff = Backoff::default();
+            let root = &loop {
+                match self.add_to(root, left_out, hold).await {
+                    Err(error @ DiskError::Unavailable(_)) => {
+                        catalog.transact(|tx| async move { hold.require(&tx).await }).await?;
+                        backoff.after(&self.lease.disk, "completing a cut", &error).await;
+                    }
+                    added => break added?,
+                }
+            };
             let keep = |tx: Txn| async move {
                 let mut record = self.lease.load(&tx).await?;
                 hold.require(&tx).await?;
-                record.cuts.push(Kept { hold: hold.id.clone(), roots: vec![root] });
+                record.cuts.push(Kept { hold: hold.id.clone(), roots: vec![*root] });
                 record.save(&tx, &self.lease.disk);
-                Ok(root)
+                Ok(*root)
             };
             catalog.transact(keep).await
         })
         .await
+    }
+
+    async fn add_to(
+        &self,
+        root: Root,
+        writes: &[Arc<Entry>],
+        hold: &Hold,
+    ) -> Result<Root, DiskError> {
+        let (reader, nearby) = (&self.ahead().0, &self.shared.reader(None, Need::Ahead));
+        let (sink, catalog) = (&self.shared.sink(hold, true), self.shared.site.catalog());
+        let draft = Draft::new(root, 0);
+        let draft = draft.extend(reader, sink, draft.pending(writes)?).await?;
+        let root =
+            Fold { reader, nearby, sink, effort: Effort::Least, catalog }.root(draft).await?;
+        sink.finish().await?;
+        Ok(root)
     }
 }

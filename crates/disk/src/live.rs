@@ -18,6 +18,7 @@ use tree::ReadError;
 use crate::ahead::Streak;
 use crate::boot::{self, Boot};
 use crate::cache::Reader;
+use crate::carry::Carried;
 use crate::disks::{Need, Shared};
 use crate::entry::Entry;
 use crate::error::Backoff;
@@ -29,7 +30,7 @@ use crate::upkeep::{Folding, Goal};
 use crate::{DiskError, DiskState, Held, Run, read};
 
 /// Writers wait when this much is unfolded, which bounds the host's memory and the journal.
-const UNFOLDED_BYTES_MAX: usize = 64 << 20;
+pub(crate) const UNFOLDED_BYTES_MAX: usize = 64 << 20;
 /// Longer writes are split, so that no one entry can exceed the budget or a frame.
 const ENTRY_BYTES_MAX: usize = 1 << 20;
 /// What an entry costs in memory beyond its data.
@@ -87,6 +88,7 @@ pub(crate) struct State {
     pub drafted_stretches: usize,
     /// The bytes that cuts and checkpoints have folded since the last fold in the background.
     pub folded_in_haste: u64,
+    pub carried: Carried,
     /// The number of [`Held`]s. New writes wait while there is one.
     pub holds: usize,
     /// The positions that cuts still need. The root must not pass any of them.
@@ -128,6 +130,7 @@ impl LiveDisk {
             dirty_since: Instant::now(),
             drafted_stretches: 0,
             folded_in_haste: 0,
+            carried: Carried::default(),
             holds: 0,
             cuts: Vec::new(),
             detaching: false,

@@ -21,7 +21,7 @@ use crate::record::{DiskRecord, Kept, close_fold_hold, open_fold_hold};
 use crate::runs::Effort;
 
 /// A fold starts at this much, which is then about the most that a cut has left to store.
-pub(crate) const FOLD_BYTES: u64 = 16 << 20;
+const FOLD_BYTES: u64 = 16 << 20;
 /// It also starts at this age, which frees an idle disk's memory. Each costs two catalog writes.
 const FOLD_AGE: Duration = Duration::from_secs(30);
 /// Each separate write takes a chunk, so this many are drafted ahead of the fold. That needs no
@@ -110,14 +110,16 @@ impl State {
     }
 
     /// What the writes so far call for, whatever their age. Cuts leave upkeep undone, so they do
-    /// not put off the next fold in the background.
+    /// not put off the next fold in the background. Carried writes do: it may have to journal them
+    /// once more, which must be worth while, and no draft can take them.
     pub fn chore(&self) -> Option<Chore> {
+        let carried = self.carried.bytes(self.folded);
         if self.limit() <= self.folded {
             None
-        } else if self.unfolded_bytes() + self.folded_in_haste >= FOLD_BYTES {
+        } else if self.unfolded_bytes() + self.folded_in_haste >= FOLD_BYTES + carried * 3 / 2 {
             Some(Chore::Fold)
         } else {
-            (self.overlay.stretches() >= self.drafted_stretches + DRAFT_STRETCHES)
+            (carried == 0 && self.overlay.stretches() >= self.drafted_stretches + DRAFT_STRETCHES)
                 .then_some(Chore::Draft)
         }
     }

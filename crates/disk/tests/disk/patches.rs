@@ -178,6 +178,13 @@ async fn writes_to_part_of_a_block_that_has_not_arrived_hold_up_no_others() {
     eventually("the top page", async || tree::patch_refs(site, root).await.is_ok()).await;
 
     wire.cut();
+    // Every other sector of 32 MiB, which is more than it takes to start a fold.
+    let sectors = (12 * MIB + 512..44 * MIB).step_by(1024).map(|at| (at, noise(at as u64, 512)));
+    for sectors in Vec::from_iter(sectors).chunks(512) {
+        sectors.iter().for_each(|(at, data)| model[*at..][..512].copy_from_slice(data));
+        let writes = sectors.iter().map(|(at, data)| disk.write(*at as u64, data.clone(), false));
+        timeout(PATIENCE, try_join_all(writes)).await.unwrap().unwrap();
+    }
     let mut write = async |offset: usize, data: Bytes| {
         model[offset..][..data.len()].copy_from_slice(&data);
         timeout(PATIENCE, disk.write(offset as u64, data, false)).await.unwrap().unwrap();
