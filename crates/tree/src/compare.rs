@@ -1,8 +1,10 @@
-//! How much a map has that an earlier one lacks, from the two maps alone.
+//! How much some maps have that earlier ones lack, from the maps alone.
 
 use std::collections::HashSet;
 
-use format::{BLOCK_BYTES, CHUNK_BLOCKS_MAX, Page, PageRef, Root};
+use format::{BLOCK_BYTES, CHUNK_BLOCKS_MAX, Fingerprint, Page, PageRef, Root};
+use futures::future::try_join_all;
+use parking_lot::Mutex;
 
 use crate::{ChunkSource, ReadError};
 
@@ -11,15 +13,29 @@ const CHUNK_BLOCKS: u64 = CHUNK_BLOCKS_MAX as u64;
 /// A page, and the other page that the basis has in its place.
 type Change = (PageRef, Option<PageRef>);
 
-/// About how many bytes of chunks `root` names that `basis` does not name in the same place. It
-/// follows at most `sampled` pages of each level down, and counts a new patch whole.
+/// About how many bytes of chunks the roots name that their bases do not name in the same place.
+///
+/// It follows at most `sampled` pages of each level of each map down, and counts a new patch whole.
+/// Clones are sampled in the same places, so what they share counts once.
 pub async fn added_bytes(
     source: &dyn ChunkSource,
-    root: Root,
-    basis: Root,
+    roots_and_bases: &[(Root, Option<Root>)],
     sampled: usize,
 ) -> Result<u64, ReadError> {
-    let old_top = basis.top.filter(|_| basis.level() == root.level());
+    let counted = &Mutex::default();
+    let each =
+        roots_and_bases.iter().map(|&(root, basis)| added(source, root, basis, sampled, counted));
+    Ok(try_join_all(Vec::from_iter(each)).await?.into_iter().fold(0, u64::saturating_add))
+}
+
+async fn added(
+    source: &dyn ChunkSource,
+    root: Root,
+    basis: Option<Root>,
+    sampled: usize,
+    counted: &Mutex<HashSet<(usize, Fingerprint)>>,
+) -> Result<u64, ReadError> {
+    let old_top = basis.filter(|basis| basis.level() == root.level()).and_then(|basis| basis.top);
     let mut changes = Vec::from_iter(root.top.and_then(|top| change(top, old_top)));
     // How many pages each that is read stands for, and the blocks of all those.
     let (mut scale, mut blocks) = (1.0, 0.0);
@@ -29,12 +45,13 @@ pub async fn added_bytes(
         let both = some.iter().flat_map(|(new, old)| [*new].into_iter().chain(*old));
         let mut pages = source.pages(&Vec::from_iter(both.map(|it| it.page))).await?.into_iter();
         changes.clear();
-        for (listed, old) in some {
+        for (place, (listed, old)) in some.into_iter().enumerate() {
             let (new, old) = (pages.next(), old.and_then(|_| pages.next()));
-            let mut known = HashSet::<_>::from_iter(old.iter().flat_map(|old| old.children()));
+            let known = HashSet::<_>::from_iter(old.iter().flat_map(|old| old.children()));
+            let is_new = |id| !known.contains(&id) && counted.lock().insert((place, id));
             let added: u64 = match (new.as_deref(), old.as_deref()) {
                 (Some(Page::Leaf(leaf)), _) => {
-                    let added = leaf.extents.iter().filter(|extent| known.insert(extent.chunk));
+                    let added = leaf.extents.iter().filter(|extent| is_new(extent.chunk));
                     added.map(|extent| u64::from(extent.chunk_blocks)).sum()
                 }
                 (Some(Page::Branch(branch)), old) => {
@@ -45,7 +62,7 @@ pub async fn added_bytes(
                     let children = branch.children.iter();
                     changes.extend(children.filter_map(|(slot, it)| change(*it, old_child(slot))));
                     // A patch's count includes zeros, and it names at most a chunk for each change.
-                    let added = branch.patches.iter().filter(|patch| known.insert(patch.page));
+                    let added = branch.patches.iter().filter(|patch| is_new(patch.page));
                     added.map(|it| it.blocks.min(u64::from(it.changes) * CHUNK_BLOCKS)).sum()
                 }
                 _ => return Err(ReadError::Malformed(listed.page)),

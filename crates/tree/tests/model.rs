@@ -124,10 +124,14 @@ fn what_a_map_adds_to_its_basis_is_found_from_a_sample() {
     block_on(store.put(vec![page])).unwrap();
     let patched = block_on(tree::repatch(store, store, written, [].into(), vec![listed])).unwrap();
 
-    let added = |root, basis| {
-        (block_on(tree::added_bytes(store, root, basis, 8)).unwrap() as f64 / BLOCK as f64).round()
+    let all = |disks: &[_]| {
+        (block_on(tree::added_bytes(store, disks, 8)).unwrap() as f64 / BLOCK as f64).round()
     };
+    let added = |root, basis| all(&[(root, Some(basis))]);
     assert_eq!([added(basis, basis), added(empty, basis)], [0.0; 2]);
     assert_eq!([added(basis, empty), added(basis, Root::zeros(1))], [180.0; 2]);
     assert_eq!([added(written, basis), added(patched, basis)], [90.0, 93.0]);
+    let clone = filled(written, 2, |span| 100 + (span / 700) as u8);
+    let [one, two] = [all(&[(written, None)]), all(&[(written, None), (clone, None)])];
+    assert_eq!(two - one, 90.0);
 }

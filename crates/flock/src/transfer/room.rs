@@ -2,15 +2,14 @@
 //!
 //! A flock that runs out of room while it arrives stalls its guests, so each transfer reserves what
 //! it may still store. That starts as the flock's whole size, which costs no round trip. Only when
-//! the site seems short is anything measured: first what the source has added to the bases, which
-//! costs one, then what this site lacks, and last how large that would be when stored.
+//! the site seems short is anything measured: first the distinct data that the source adds to any
+//! bases, which costs one, then what this site lacks, and last how large that would be when stored.
 
 use std::collections::HashMap;
 use std::time::Duration;
 
 use bytesize::ByteSize;
 use catalog::{Record, Txn};
-use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use link::{Transfer, Wanted};
 use serde::{Deserialize, Serialize};
@@ -21,7 +20,7 @@ use crate::runner::Runner;
 use crate::{Error, Flocks, Result};
 
 /// How many pages of one level a source reads, over all disks, to measure their changes.
-const PAGES_PER_LEVEL: usize = 256;
+const PAGES_PER_LEVEL: usize = 512;
 const PAGES_PER_DISK_MIN: usize = 8;
 const MEASURED_AT_ONCE: usize = 8;
 /// A transfer whose source is out of reach keeps what it has reserved.
@@ -79,7 +78,6 @@ pub async fn admit(runner: &Runner, transfer: &Transfer, cargo: &Cargo) -> Resul
 /// What the source says that `wanted` adds to its bases. It reads the maps in milliseconds, where
 /// this site needs a round trip for each of their levels.
 async fn ask_source(runner: &Runner, transfer: &Transfer, wanted: &[Wanted]) -> Option<u64> {
-    wanted.iter().find(|wanted| wanted.basis.is_some())?;
     let write = |tx: Txn, job: Job| async move {
         let (term, body) = (job.load_flock(&tx).await?.standing.term, Body::Measure(wanted.into()));
         Ok(Letter::new(&runner.flocks, &job.flock, &job.lineage, &term, body))
@@ -91,12 +89,8 @@ async fn ask_source(runner: &Runner, transfer: &Transfer, wanted: &[Wanted]) -> 
 /// Answers [`Body::Measure`].
 pub async fn added_bytes(flocks: &Flocks, wanted: &[Wanted]) -> Result<u64> {
     let sampled = (PAGES_PER_LEVEL / wanted.len().max(1)).max(PAGES_PER_DISK_MIN);
-    let measure = async |&Wanted { root, basis, .. }: &Wanted| match basis {
-        Some(basis) => tree::added_bytes(&flocks.site, root, basis, sampled).await,
-        None => Ok(root.data_bytes()),
-    };
-    let added = try_join_all(Vec::from_iter(wanted.iter().map(measure))).await?;
-    Ok(added.into_iter().fold(0, u64::saturating_add))
+    let disks = Vec::from_iter(wanted.iter().map(|wanted| (wanted.root, wanted.basis)));
+    Ok(tree::added_bytes(&flocks.site, &disks, sampled).await?)
 }
 
 /// Fails if `bytes` more would take room that is reserved. It reserves nothing itself.
