@@ -61,6 +61,24 @@ That copy took 119 s, where it had taken 143.
 - Where the basis is another clone that was held already, the source reads that clone's own data as a basis, and gains nothing.
 - A link node of 0.3.0 takes an unfinished elder as the basis of its guesses. In a site of mixed releases some of those may cross twice.
 
+## The walk's memory hid the new data
+
+[At full size](scale-0.6.0.md) a move with its bases held left the link mostly idle for 21 s. The walk holds 2,048 GiB of branches at a time, taken from the start of each disk, and the flock has 3,000.
+All of those batches advance together, so the clones' own data was reached only when two thirds of the comparing was done. [The ablation](walk-ablation.md) that removed walking from the end was too small to meet that bound.
+
+Now a disk's batches go in order of how many more blocks they have than the basis at the same place. The upper pages say that, so it costs no call over the link, and it does not assume where a file system puts new data.
+
+[`held.sh`](mixed-copies/held.sh) copies twelve clones of 8 GB over 250 Mbit/s, with both sites on four cores and the bound scaled to two thirds of the flock. The link alone takes 26.5 s.
+
+| Seconds to the end, in turn | Cores shared with other work | Quiet cores |
+|---|--:|--:|
+| In order of position | 39.6, 41.1, 61.2, 64.7 | 31.8, 33.0, 33.5 |
+| **Most grown first** | 37.8, 36.1, 43.4, 48.5 | 32.2, 32.2, 38.9 |
+| That, and scattered chunks yield to others whenever the link has room | 39.1, 39.9, 40.3 | 30.3, 30.9, 34.2 |
+
+It won every pair where comparing was slow, and gained nothing on quiet cores, where each run's time follows its processor time. The third row is within the spread, and was not adopted.
+**Neither has run at full size.** It cannot help where the basis is another clone, which has data everywhere.
+
 ## Real disks
 
 `scripts/link-bytes.sh`, on newly built images in which one VM did not change on the second night. One run each.

@@ -41,9 +41,9 @@ Each row compares runs that took turns, on the build of that hour, so only a row
 | The source reads when it hears of a miss | fast 3.6 | 3.6 | Kept, on [its first figures](one-call-a-miss.md#at-full-size), which are of a large site |
 | Held blocks | fast 3.6, and 1.12 of the minimum | 3.5, and 1.16 | Kept |
 | Bulk yields its processor to misses | fast 3.1 | 3.3 | Kept. The copy ends 1.3 s later for it |
-| Hosts' prefetches follow staging | fast 3.6 | 3.7 | Kept: no gain shown, but it is there for the bytes of repeat moves, which this did not run |
+| Hosts' prefetches follow staging | fast 3.6 | 3.7 | Kept, on [a real disk's figures](#the-doubtful-ones-on-real-boots) |
 | Notice from the profiles alone | fast 3.6 | 4.0 | Kept |
-| Bulk around a lost guest's reads | never 6.1, and 1.11 | 6.2, and 1.10 | Kept, doubtfully. These guests read at random, and no real boot was run without it |
+| Bulk around a lost guest's reads | never 6.1, and 1.11 | 6.2, and 1.10 | Kept, on the same. These guests read at random |
 | A boot set's weight of 128, not 16 | twenty 6.6 | 6.0 | Not adopted |
 
 Four mechanisms went without a switch, so their gains are known only from the totals:
@@ -54,6 +54,36 @@ Four mechanisms went without a switch, so their gains are known only from the to
 | Upper pages that skipped the queue | Never measured alone | They lead the queue, and obey the cap |
 | The first elder's head start on the search for families | One round trip, by arithmetic | The plan comes first |
 | The list of hurried reads | Never measured alone | The table drops what is on its way |
+
+### The doubtful ones, on real boots
+
+Synthetic guests showed no gain for two mechanisms, and I meant to delete both. Recorded Debian boots reversed that. [`more-switches.patch`](one-scheduler/more-switches.patch) has the switches. The machine was busy.
+
+| Seconds to running, two runs each | With | Without |
+|---|--:|--:|
+| Bulk around a lost guest's reads: [six clones that never booted](one-scheduler/lost.sh), 100 Mbit/s | 22.8, 24.0 | 38.8, 46.4 |
+| The same at 1 Gbit/s, one run | 9.0 | 10.6 |
+| Without the wider boot-class window too, 100 Mbit/s | | 44.0, 48.6 |
+| Prefetches follow staging: `bench/peers.sh`, base missing | 3.7, 3.9 | 4.2, 4.4 |
+| The same, a repeat move | 1.2, 1.4 | 1.6, 1.9 |
+
+Following staging saves time and not bytes, which is the reverse of what I expected: the repeat move sent 19 to 20 MB either way.
+
+### A quicker start
+
+A trace of the real flock's first night showed two losses at 10 Gbit/s. For three round trips the window was full while the source's gate was empty, so the rate did not rise.
+Later a delay on the busy machine ended the start, and the rate fell from 900 to 140 MB/s and took a second to double. The same patch has a remedy for each. Both pass the simulation.
+
+| `bench/copy-cost.sh` at 10 Gbit/s on a quiet machine, three runs, s | 2.3 GB | 11.6 GB |
+|---|--:|--:|
+| **As it is** | 2.41, 2.42, 2.46 | 6.3, 6.3, 8.6 |
+| The start grows with what is carried, whatever limits that | 2.46, 2.48, 2.52 | 5.8, 6.5, 12.5 |
+| That, and a start that ends while the gate is empty keeps its peak | 2.43, 2.66, 2.72 | 6.3, 6.5, 6.5 |
+
+Neither gained anything, so neither was adopted. Those runs took 130 to 180 processor seconds, and the two slow ones spent the excess at the destination. The processors are the limit there, and no function has a tenth of the profile.
+
+The second night's trace has another limit. Half of its time was one lane coding a few runs at about 25 MB/s, after all others had ended. Cutting those runs [costs bytes](#the-walk).
+Coding a lane's pieces side by side, each with the earlier ones as its prefix, would not. It was not built: it would save about a second of a copy's end, whatever the copy's size.
 
 ## What is worse than 0.5.0
 
