@@ -11,8 +11,8 @@ At [full size](scale-0.6.0.md#one-slow-host) one host of eight lost two thirds o
 | Spinning for 20 ms now and then | Sees all but a quota, and would cost 1% of a core on every host |
 | **The agent's threads' time in the run queue, and steal** | Two counters that the kernel keeps anyway. Each gives time had over time wanted, and the speed is their product |
 
-Only the last was built. The sums decay by a tenth each second. My first try kept them for a minute, and a host that had booted four VMs then looked half as fast long after it was idle.
-A host counts 50 ms as had, so an idle one reads 1.0. So steal shows only once a host does some work, and a first launch on idle hosts cannot see it. That case was not tested.
+Only the last was built. My first try kept both sums for a minute, and a host that had booted four VMs then looked half as fast long after it was idle. Queueing now decays by a tenth each second.
+With the same decay for steal, an idle host would hide it until the launch that it spoils. So steal halves in six minutes, and a new agent starts from the share since the machine's boot. Only a unit test covers that.
 
 ## The rule
 

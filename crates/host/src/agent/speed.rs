@@ -13,9 +13,12 @@ use super::Host;
 use crate::record::Speed;
 
 const SAMPLE_EVERY: Duration = Duration::from_secs(1);
-/// What a sample's weight keeps at each later one. A burst of the host's own, such as a launch, is
-/// forgotten within a minute.
-const DECAY: f64 = 0.9;
+/// What a sample's weight keeps at each later one. Queueing is often a burst of the host's own, such
+/// as a launch, and is forgotten within a minute. Steal shows only under work, so it is kept for longer.
+const QUEUE_DECAY: f64 = 0.9;
+const STEAL_DECAY: f64 = 0.998;
+/// For the same reason a new agent starts from the steal since the boot, with at most this weight.
+const SINCE_BOOT_S: f64 = 10.0;
 /// Counted as had, so that a few late wake-ups do not condemn an idle host.
 const BENEFIT_S: f64 = 0.05;
 /// Smaller changes are not worth a catalog write.
@@ -28,58 +31,75 @@ struct Time {
     lost: f64,
 }
 
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-enum Counter {
-    Machine,
-    Thread(i32),
+impl Time {
+    fn times(self, weight: f64) -> Self {
+        Self { had: self.had * weight, lost: self.lost * weight }
+    }
+
+    fn add_growth(&mut self, from: Self, to: Self) {
+        self.had += (to.had - from.had).max(0.0);
+        self.lost += (to.lost - from.lost).max(0.0);
+    }
+
+    fn share(self) -> f64 {
+        (self.had + BENEFIT_S) / (self.had + BENEFIT_S + self.lost)
+    }
+}
+
+/// The kernel's totals.
+struct Counters {
+    machine: Time,
+    threads: HashMap<i32, Time>,
+}
+
+impl Counters {
+    fn read() -> ProcResult<Self> {
+        let cpu = KernelStats::current()?.total;
+        let machine = Time {
+            had: (cpu.user_ms() + cpu.nice_ms() + cpu.system_ms()) as f64 / 1e3,
+            lost: cpu.steal_ms().unwrap_or(0) as f64 / 1e3,
+        };
+        // A thread may end while this looks.
+        let threads = Process::myself()?.tasks()?.flatten().filter_map(|thread| {
+            let stat = thread.schedstat().ok()?;
+            let (had, lost) = (stat.sum_exec_runtime as f64 / 1e9, stat.run_delay as f64 / 1e9);
+            Some((thread.tid, Time { had, lost }))
+        });
+        Ok(Self { machine, threads: threads.collect() })
+    }
 }
 
 #[derive(Default)]
 struct Meter {
-    last: HashMap<Counter, Time>,
+    last: Option<Counters>,
     machine: Time,
     agent: Time,
 }
 
 impl Meter {
-    /// Takes in the counters' totals, and returns the share of its time that the host has lately had.
-    fn update(&mut self, now: HashMap<Counter, Time>) -> f64 {
-        for sum in [&mut self.machine, &mut self.agent] {
-            *sum = Time { had: sum.had * DECAY, lost: sum.lost * DECAY };
+    /// Returns the share of its time that the host has lately had.
+    fn update(&mut self, now: Counters) -> f64 {
+        if let Some(last) = &self.last {
+            self.machine = self.machine.times(STEAL_DECAY);
+            self.machine.add_growth(last.machine, now.machine);
+            self.agent = self.agent.times(QUEUE_DECAY);
+            for (id, total) in &now.threads {
+                self.agent.add_growth(last.threads.get(id).copied().unwrap_or_default(), *total);
+            }
+        } else {
+            let weight = SINCE_BOOT_S / (now.machine.had + now.machine.lost).max(SINCE_BOOT_S);
+            self.machine = now.machine.times(weight);
         }
-        for (counter, total) in &now {
-            let Some(before) = self.last.get(counter) else { continue };
-            let sum =
-                if *counter == Counter::Machine { &mut self.machine } else { &mut self.agent };
-            sum.had += (total.had - before.had).max(0.0);
-            sum.lost += (total.lost - before.lost).max(0.0);
-        }
-        self.last = now;
-        let share = |Time { had, lost }| (had + BENEFIT_S) / (had + BENEFIT_S + lost);
-        share(self.machine) * share(self.agent)
+        self.last = Some(now);
+        self.machine.share() * self.agent.share()
     }
-}
-
-fn read() -> ProcResult<HashMap<Counter, Time>> {
-    let cpu = KernelStats::current()?.total;
-    let machine = Time {
-        had: (cpu.user_ms() + cpu.nice_ms() + cpu.system_ms()) as f64 / 1e3,
-        lost: cpu.steal_ms().unwrap_or(0) as f64 / 1e3,
-    };
-    // A thread may end while this looks.
-    let threads = Process::myself()?.tasks()?.flatten().filter_map(|thread| {
-        let stat = thread.schedstat().ok()?;
-        let (had, lost) = (stat.sum_exec_runtime as f64 / 1e9, stat.run_delay as f64 / 1e9);
-        Some((Counter::Thread(thread.tid), Time { had, lost }))
-    });
-    Ok(threads.chain([(Counter::Machine, machine)]).collect())
 }
 
 /// Keeps the host's [`Speed`] in the catalog. Never returns.
 pub async fn report(host: &Host) {
     let (mut meter, mut stored) = (Meter::default(), None::<f64>);
     loop {
-        if let Ok(share) = read().map(|now| meter.update(now))
+        if let Ok(share) = Counters::read().map(|now| meter.update(now))
             && stored.is_none_or(|stored| (share - stored).abs() >= CHANGE_MIN)
             && host.site.catalog().put(&host.me, &Speed(share)).await.is_ok()
         {
@@ -95,24 +115,24 @@ mod tests {
     use super::*;
 
     #[test]
-    fn stolen_and_queued_time_both_slow_a_host_until_they_are_forgotten() {
-        let sample = |machine: (f64, f64), thread: (f64, f64)| {
-            let time = |(had, lost)| Time { had, lost };
-            [(Counter::Machine, time(machine)), (Counter::Thread(1), time(thread))].into()
-        };
+    fn queueing_is_soon_forgotten_and_steal_once_work_shows_that_it_has_ended() {
         let mut meter = Meter::default();
-        assert_eq!(meter.update(sample((50.0, 900.0), (1.0, 9.0))), 1.0);
-        let stolen = meter.update(sample((60.0, 920.0), (11.0, 9.0)));
-        assert!((0.32..0.35).contains(&stolen), "{stolen}");
-        let also_queued = meter.update(sample((60.0, 920.0), (11.0, 19.0)));
-        assert!((0.15..0.17).contains(&also_queued), "{also_queued}");
-        let later = (0..100).map(|_| meter.update(sample((60.0, 920.0), (11.0, 19.0)))).last();
-        assert!(later > Some(0.95), "{later:?}");
+        let mut tenths = |samples, machine, thread| {
+            let time = |(had, lost)| Time { had, lost };
+            let counters =
+                || Counters { machine: time(machine), threads: [(1, time(thread))].into() };
+            let share = (0..samples).fold(0.0, |_, _| meter.update(counters()));
+            (share * 10.0).round()
+        };
+        assert_eq!(tenths(1, (4000.0, 6000.0), (1.0, 9.0)), 4.0);
+        assert_eq!(tenths(1, (4000.0, 6000.0), (11.0, 19.0)), 2.0);
+        assert_eq!(tenths(100, (4000.0, 6000.0), (11.0, 19.0)), 4.0);
+        assert_eq!(tenths(1, (4200.0, 6000.0), (11.0, 19.0)), 10.0);
     }
 
     #[test]
     fn the_kernel_gives_both_counters() {
-        let counters = read().unwrap();
-        assert!(counters[&Counter::Machine].had > 0.0 && counters.len() > 1);
+        let Counters { machine, threads } = Counters::read().unwrap();
+        assert!(machine.had > 0.0 && !threads.is_empty());
     }
 }
