@@ -87,6 +87,33 @@ pub struct NodeHealth {
     pub last_error: Option<String>,
 }
 
+impl NodeHealth {
+    /// With only what the node's record and its own report say.
+    fn reported(node: &Node, report: Report) -> NodeHealth {
+        NodeHealth {
+            name: node.name.clone(),
+            roles: node.roles.iter().copied().collect(),
+            rack: node.rack.clone(),
+            state: node.state,
+            up: false,
+            partitions: 0,
+            vms: 0,
+            catching_up: false,
+            chunks: report.chunks,
+            stored_bytes: report.live_bytes,
+            disk_bytes: report.disk_bytes,
+            capacity_bytes: report.capacity_bytes,
+            free_bytes: report.free_bytes,
+            full: report.full,
+            repair_chunks: report.work.repair_chunks,
+            repair_partitions: report.work.repair_partitions,
+            lost_chunks: report.work.lost_chunks,
+            moving_partitions: report.work.incoming_partitions + report.work.outgoing_partitions,
+            last_error: report.last_error,
+        }
+    }
+}
+
 impl Site {
     /// Asks every storage node, at a cost that does not depend on how much is stored.
     pub async fn health(&self) -> Result<Health, CatalogError> {
@@ -187,32 +214,13 @@ fn assess(
     }
     let describe = |node: &Node| {
         let report = reports.get(&node.name);
-        let up = if node.has(Role::Storage) { report.is_some() } else { is_up(&node.name) };
-        let catching_up = unready_voters.contains(&node.name)
-            || report.is_some_and(|report| {
-                report.layout != layout_version || report.work.unsure_partitions > 0
-            });
-        let report = report.cloned().unwrap_or_default();
+        let is_behind =
+            |report: &Report| report.layout != layout_version || report.work.unsure_partitions > 0;
         NodeHealth {
-            name: node.name.clone(),
-            roles: node.roles.iter().copied().collect(),
-            rack: node.rack.clone(),
-            state: node.state,
-            up,
+            up: if node.has(Role::Storage) { report.is_some() } else { is_up(&node.name) },
+            catching_up: unready_voters.contains(&node.name) || report.is_some_and(is_behind),
             partitions: owned.get(&node.name).copied().unwrap_or(0),
-            vms: 0,
-            catching_up,
-            chunks: report.chunks,
-            stored_bytes: report.live_bytes,
-            disk_bytes: report.disk_bytes,
-            capacity_bytes: report.capacity_bytes,
-            free_bytes: report.free_bytes,
-            full: report.full,
-            repair_chunks: report.work.repair_chunks,
-            repair_partitions: report.work.repair_partitions,
-            lost_chunks: report.work.lost_chunks,
-            moving_partitions: report.work.incoming_partitions + report.work.outgoing_partitions,
-            last_error: report.last_error,
+            ..NodeHealth::reported(node, report.cloned().unwrap_or_default())
         }
     };
     let described: Vec<NodeHealth> = nodes.iter().map(describe).collect();
@@ -220,28 +228,18 @@ fn assess(
 
     let wanted = crate::plan::wanted_members(layout, nodes.iter(), &is_up, &[]);
     let copies = wanted.iter().filter(|member| member.weight > 0).count().min(COPIES);
-    // A node that is only late to hear of a layout has lost nothing.
-    let is_good =
-        |name: &Name| reports.get(name).is_some_and(|report| report.work.unsure_partitions == 0);
-    let fewest = layout.map_or(0, |layout| {
-        let good: Vec<bool> = layout.members.iter().map(|member| is_good(&member.name)).collect();
-        let count =
-            |partition| layout.owners(partition).iter().filter(|&owner| good[owner]).count();
-        Partition::all().map(count).min().unwrap_or(0)
-    });
+    let fewest = layout.map_or(0, |layout| fewest_good_owners(layout, reports));
 
-    let mut problems = Vec::new();
-    let mut name_nodes = |has: fn(&NodeHealth) -> bool, problem: &str| {
-        let names: Vec<&str> =
-            described.iter().filter(|node| has(node)).map(|node| node.name.as_str()).collect();
-        problems.extend((!names.is_empty()).then(|| format!("{}: {problem}", names.join(", "))));
+    let naming = |has: fn(&NodeHealth) -> bool, problem: &str| {
+        names(&described, has).map(|names| format!("{names}: {problem}"))
     };
-    name_nodes(|node| !node.up, "down; start the node, or remove it if it is lost");
-    name_nodes(|node| node.catching_up, "catching up; wait");
-    name_nodes(
+    let mut problems = Vec::new();
+    problems.extend(naming(|node| !node.up, "down; start the node, or remove it if it is lost"));
+    problems.extend(naming(|node| node.catching_up, "catching up; wait"));
+    problems.extend(naming(
         |node| node.lost_chunks > 0,
         "no good copy of some chunks is left; snapshots that need them are named here",
-    );
+    ));
     let (repair_chunks, repair_partitions) =
         (sum(|node| node.repair_chunks), sum(|node| node.repair_partitions));
     if layout.is_none() {
@@ -252,10 +250,8 @@ fn assess(
         ));
     }
     let healthy = problems.is_empty();
-    let full: Vec<&str> =
-        described.iter().filter(|node| node.full).map(|node| node.name.as_str()).collect();
-    problems
-        .extend((!full.is_empty()).then(|| tree::WriteError::Full(full.join(", ")).to_string()));
+    let full = names(&described, |node| node.full);
+    problems.extend(full.map(|names| tree::WriteError::Full(names).to_string()));
 
     let state = match () {
         () if fewest < copies.clamp(1, QUORUM) || sum(|node| node.lost_chunks) > 0 => State::AtRisk,
@@ -278,4 +274,19 @@ fn assess(
         layout_version,
         nodes: described,
     }
+}
+
+/// Of any partition. A node that is only late to hear of a layout has lost nothing.
+fn fewest_good_owners(layout: &Layout, reports: &BTreeMap<Name, Report>) -> usize {
+    let is_good =
+        |name: &Name| reports.get(name).is_some_and(|report| report.work.unsure_partitions == 0);
+    let good = Vec::from_iter(layout.members.iter().map(|member| is_good(&member.name)));
+    let count = |partition| layout.owners(partition).iter().filter(|&owner| good[owner]).count();
+    Partition::all().map(count).min().unwrap_or(0)
+}
+
+/// Those of the nodes that have something, as a list for a message.
+fn names(nodes: &[NodeHealth], has: fn(&NodeHealth) -> bool) -> Option<String> {
+    let names = nodes.iter().filter(|node| has(node)).map(|node| node.name.as_str());
+    Some(Vec::from_iter(names).join(", ")).filter(|names| !names.is_empty())
 }

@@ -4,7 +4,7 @@
 //! next looks in the site before asking. So a confirmed chunk is never asked for again. A trip
 //! never waits on another's claim, so no two can wait on each other.
 
-use std::collections::HashSet;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -13,15 +13,15 @@ use site::{Claims, HoldRecord, Verdict};
 
 use super::fetch::Errand;
 use super::join::{Arrived, Listing};
+use super::unpack::Opened;
 use super::{Job, LinkNode};
-use crate::code::{Decoder, Entry, hashed_bytes};
-use crate::maps::{self, Against};
+use crate::code::Decoder;
 use crate::metrics::{CALL_OVERHEAD_BYTES, METRICS, timed};
 use crate::pulse::hedged;
 use crate::remote::Remote;
 use crate::schedule::{Outcome, Schedule, Want};
 use crate::wire::{Ask, Disk, Item, Piece};
-use crate::{Class, LinkError, blocking, site_for};
+use crate::{Class, LinkError, site_for};
 
 /// A site that is slower than this to say what it lacks is asked for the bytes instead.
 const GLANCE_PATIENCE: Duration = Duration::from_secs(1);
@@ -207,94 +207,54 @@ impl Flight {
         &mut self,
         remote: &Remote,
         disk: Option<Disk>,
-        mut decoder: Decoder,
-        mut piece: Piece,
+        decoder: Decoder,
+        piece: Piece,
         pass_on: impl FnOnce(Decoder),
     ) -> Result<(), LinkError> {
-        let bad = || {
-            METRICS.bad_pieces.inc();
-            let why = format!(
-                "link node {} of the source sent bytes that fail verification; check that node",
-                remote.peer.name
-            );
-            remote.mark_down(&why);
-            LinkError::Unavailable(why)
-        };
-        let count = piece.count as usize;
-        if !(1..=self.wants.len()).contains(&count) {
-            return Err(bad());
-        }
-        let (node, class) = (self.node.clone(), self.class);
-        let borrowed = Vec::from_iter(std::mem::take(&mut piece.borrowed).into_iter().take(count));
-        let raw_bytes = self.wants[..count].iter().map(bytes_to_open).sum();
-        let mut room = timed(class, "raw", node.raw[class as usize].take(raw_bytes)).await;
-        let (entries, decoder) = blocking(class, move || (decoder.entries(piece), decoder)).await;
-        let entries = entries.ok_or_else(bad)?;
+        let (node, class, count) = (self.node.clone(), self.class, piece.count as usize);
+        let sent = self.wants.get(..count).filter(|_| count > 0).ok_or_else(|| blame(remote))?;
+        let decoded = node.decode(class, sent, decoder, piece).await;
+        let (decoded, decoder) = decoded.ok_or_else(|| blame(remote))?;
         pass_on(decoder);
-        // A chunk that is named by its fingerprint may be longer than was guessed.
-        room.resize(raw_bytes.max(entries.iter().map(Entry::len).sum()));
 
-        let sent: Vec<_> = self.wants.drain(..count).collect();
-        let needed = |(want, entry): (&Want, &Entry)| {
-            if entry.is_delta { want.against.clone() } else { Against::Nothing }
-        };
-        let against: Vec<_> = sent.iter().zip(&entries).map(needed).collect();
-        let (site, pages) = (site_for(&node.site, class), node.pages.for_class(class));
-        let mut blocks = Vec::new();
-        if !borrowed.is_empty() {
-            // The pieces that this one waits for may need the room.
-            drop(room);
-            blocks = timed(class, "borrowed", node.borrow(&self.job, &borrowed)).await;
-            room = node.raw[class as usize].take(raw_bytes).await;
-        }
-        let mut bases =
-            maps::bases(&site, &pages, disk.and_then(|disk| disk.basis), &against).await;
-        let has_borrowed = |at: usize| borrowed.get(at).is_some_and(|runs| !runs.is_empty());
-        let is_plain = Vec::from_iter(
-            sent.iter()
-                .enumerate()
-                .map(|(at, want)| matches!(want.against, Against::Nothing) && !has_borrowed(at)),
-        );
-        for (basis, blocks) in bases.iter_mut().zip(blocks).filter(|(_, blocks)| !blocks.is_empty())
-        {
-            *basis = Some([&blocks[..], basis.as_deref().unwrap_or_default()].concat().into());
-        }
-        let opened = blocking(class, move || {
-            let each = sent.into_iter().zip(entries).zip(bases.into_iter().zip(is_plain));
-            Vec::from_iter(each.map(|((want, entry), (basis, is_plain))| {
-                // The source does not verify what it forwards, and forwards only what is named by place.
-                let is_vouched_for = is_plain && !(entry.is_forwarded && want.item.is_by_place());
-                (is_vouched_for, entry.open_to_store(want.id, basis.as_deref()), want)
-            }))
-        });
-        let (mut opened, early) = tokio::join!(opened, self.listing.stage.early());
-        let came_early = |want: &Want| early.get(&want.id).and_then(Option::as_ref);
-        let left_off = self.wants.extract_if(.., |want| came_early(want).is_some());
-        opened.extend(left_off.map(|want| (true, None, want)));
-        let (mut arrived, mut raw_bytes) = (Vec::new(), 0);
-        let to_store = |chunk: &Chunk| (chunk.pack(), chunk.bytes().len());
-        for (is_vouched_for, chunk, want) in opened {
-            match chunk.or_else(|| came_early(&want).map(to_store)) {
-                Some((packed, length)) => {
-                    arrived.push((want.id, packed));
-                    raw_bytes += length;
-                    self.data_bytes += if want.id.is_page() { 0 } else { length as u64 };
-                }
-                None if is_vouched_for && !early.contains_key(&want.id) => {
-                    return Err(bad());
-                }
-                // Perhaps this site has lost the basis, the source's copy has rotted, or the chunk
-                // was to come early and did not.
-                None => self.later.push(Want { bytes: want.bytes, ..Want::by_id(want.id) }),
-            }
-        }
-        self.arrived = Arc::new(arrived);
+        let (sent, basis) = (self.wants.drain(..count).collect(), disk.and_then(|disk| disk.basis));
+        let opening = node.open(&self.job, class, basis, sent, decoded);
+        let ((opened, room), early) = tokio::join!(opening, self.listing.stage.early());
+        let raw_bytes = self.keep_sound(opened, &early).ok_or_else(|| blame(remote))?;
         self.count();
         drop(room);
         // First, or a guest that waits for one of those would find it still claimed.
         self.hand_back(raw_bytes).await;
         self.listing.arrived.send_replace(Some(self.arrived.clone()));
         Ok(())
+    }
+
+    /// Sorts a piece's chunks, and those that overtook it, into `arrived` and `later`. Returns the
+    /// length of those that arrived, or `None` if the source has sent wrong bytes.
+    fn keep_sound(
+        &mut self,
+        mut opened: Vec<Opened>,
+        early: &HashMap<Fingerprint, Option<Chunk>>,
+    ) -> Option<usize> {
+        let came_early = |want: &Want| early.get(&want.id).and_then(Option::as_ref);
+        let left_off = self.wants.extract_if(.., |want| came_early(want).is_some());
+        opened.extend(left_off.map(|want| Opened { want, chunk: None, is_vouched_for: true }));
+        let (mut arrived, mut raw_bytes) = (Vec::new(), 0);
+        let to_store = |chunk: &Chunk| (chunk.pack(), chunk.bytes().len());
+        for Opened { want, chunk, is_vouched_for } in opened {
+            match chunk.or_else(|| came_early(&want).map(to_store)) {
+                Some((packed, length)) => {
+                    arrived.push((want.id, packed));
+                    raw_bytes += length;
+                    self.data_bytes += if want.id.is_page() { 0 } else { length as u64 };
+                }
+                // The piece has a filler for a chunk that was to come early, even if it never did.
+                None if is_vouched_for && !early.contains_key(&want.id) => return None,
+                None => self.later.push(Want { bytes: want.bytes, ..Want::by_id(want.id) }),
+            }
+        }
+        self.arrived = Arc::new(arrived);
+        Some(raw_bytes)
     }
 
     fn count(&self) {
@@ -354,11 +314,13 @@ impl Flight {
     }
 }
 
-/// The memory for a chunk and its basis.
-fn bytes_to_open(want: &Want) -> usize {
-    match &want.against {
-        Against::Nothing => want.bytes,
-        Against::Page(_) | Against::Range(_) => 2 * want.bytes,
-        Against::Chunks { hashes, .. } => want.bytes + hashed_bytes(hashes),
-    }
+/// Has the next trips take another of the source's link nodes.
+fn blame(remote: &Remote) -> LinkError {
+    METRICS.bad_pieces.inc();
+    let why = format!(
+        "link node {} of the source sent bytes that fail verification; check that node",
+        remote.peer.name
+    );
+    remote.mark_down(&why);
+    LinkError::Unavailable(why)
 }

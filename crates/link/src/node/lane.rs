@@ -19,7 +19,7 @@ use crate::code::Decoder;
 use crate::maps::Against;
 use crate::metrics::{CALL_OVERHEAD_BYTES, timed};
 use crate::remote::{Path, Remote};
-use crate::schedule::Outlook;
+use crate::schedule::{Outlook, Want};
 use crate::wire::{Ask, Disk, InStream, Refusal, STREAM_IDLE_MAX, Turn};
 use crate::{Class, LinkError, site_for};
 
@@ -85,7 +85,7 @@ impl Lane {
         let prompt = &remote.prompt().await.map_err(|error| pairing.unreachable(error))?;
         flight.claim().await?;
         // Only now is the size known: clones' boot sets are mostly each other's chunks.
-        let Outlook { link_bytes, is_fast, is_link_the_limit: borrows } = flight
+        let outlook = flight
             .tell(|schedule, now, trip| schedule.board(now, trip, &flight.wants, &flight.later));
         if let Some(disk) = errand.disk {
             let site = site_for(&flight.node.site, class);
@@ -105,27 +105,9 @@ impl Lane {
         let Some(Place { turn, disk, before, after, broken }) = place else { return Ok(()) };
         let breaks_stream = broken.clone().drop_guard();
 
-        let held = (0..).zip(&flight.wants).filter_map(|(position, want)| match &want.against {
-            Against::Chunks { hashes, .. } => Some((position, hashes.clone())),
-            _ => None,
-        });
-        let scope = xxh3_64(errand.job.transfer.id.as_bytes()) as u32;
-        let scope =
-            Some(scope).filter(|_| class == Class::Bulk && !is_fast && errand.disk.is_some());
-        let (leads, is_fast) = (errand.tier.leads(), is_fast && errand.job.is_first.load(Relaxed));
-        let budget_bytes = (link_bytes * 3 / 2) as u32;
-        let stream = Some(InStream {
-            turn,
-            leads,
-            is_fast,
-            scope,
-            borrows,
-            budget_bytes,
-            disk,
-            held: held.collect(),
-        });
+        let stream = Some(in_stream(errand, &flight.wants, &outlook, turn, disk));
         let ask = Ask { class, gate: Some(remote.gate), items: flight.depart(), stream };
-        let asked = timed(class, "ask", remote.carry(prompt, false, link_bytes, &ask));
+        let asked = timed(class, "ask", remote.carry(prompt, false, outlook.link_bytes, &ask));
         let (reply, traffic) =
             broken.run_until_cancelled(asked).await.ok_or(Refusal::StreamBroke)?;
         flight.count_bytes(traffic.received, traffic.sent);
@@ -149,5 +131,30 @@ impl Lane {
         timed(class, "decode", flight.arrive(remote, errand.disk, decoder, piece, pass_on)).await?;
         breaks_stream.disarm();
         Ok(())
+    }
+}
+
+/// Tells the source how to code a piece.
+fn in_stream(
+    errand: &Errand,
+    wants: &[Want],
+    outlook: &Outlook,
+    turn: Turn,
+    disk: Option<Disk>,
+) -> InStream {
+    let held = (0..).zip(wants).filter_map(|(position, want)| match &want.against {
+        Against::Chunks { hashes, .. } => Some((position, hashes.clone())),
+        _ => None,
+    });
+    let lists_blocks = errand.class == Class::Bulk && !outlook.is_fast && errand.disk.is_some();
+    InStream {
+        turn,
+        leads: errand.tier.leads(),
+        is_fast: outlook.is_fast && errand.job.is_first.load(Relaxed),
+        scope: lists_blocks.then(|| xxh3_64(errand.job.transfer.id.as_bytes()) as u32),
+        borrows: outlook.is_link_the_limit,
+        budget_bytes: (outlook.link_bytes * 3 / 2) as u32,
+        disk,
+        held: held.collect(),
     }
 }

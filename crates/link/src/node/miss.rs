@@ -16,10 +16,11 @@ use super::fetch::Errand;
 use super::survey::wants_of;
 use super::{Job, LinkNode};
 use crate::calls::{Join, Miss, Stray};
+use crate::maps::{self, Placed};
 use crate::metrics::timed;
 use crate::schedule::{Tier, Want};
 use crate::wire::{Disk, Expect};
-use crate::{Class, Guide, LinkError, maps};
+use crate::{Class, Guide, LinkError};
 
 /// What follows a read this closely is probably the rest of its file.
 const NEXT_BYTES: u64 = 256 << 10;
@@ -50,61 +51,92 @@ impl LinkNode {
         Miss { transfer, ids, stray }: Miss,
     ) -> Result<Brought, LinkError> {
         let job = &self.job(&transfer).await?;
-        let Some(stray @ Stray { root, read, .. }) = &stray else {
-            return self.demand(job, &ids).await;
-        };
+        let Some(stray) = stray else { return self.demand(job, &ids).await };
         let rate = self.rate(&job.pairing).await;
-        let at_once =
-            Some((rate * self.tuning.at_once_s) as u64).filter(|bytes| *bytes >= NEXT_BYTES);
-        let at_once = at_once.map_or(0, |bytes| bytes.min(AT_ONCE_BYTES_MAX));
-        let range = &(read.start..read.end.saturating_add(at_once));
-        if let Some(remote) = job.pairing.remotes.pick_heard().filter(|_| at_once > 0) {
-            let expect = Expect { root: *root, range: range.clone(), ids: ids.clone() };
+        let at_once_bytes = (rate * self.tuning.at_once_s) as u64;
+        if at_once_bytes >= NEXT_BYTES {
+            return self.miss_onward(job, &ids, stray, at_once_bytes, rate).await;
+        }
+        match timed(Class::Demand, "leaf", self.pages_here(&ids)).await {
+            Some(pages) => Ok(pages),
+            None => {
+                self.guess(job, stray, 0, rate);
+                self.demand(job, &ids).await
+            }
+        }
+    }
+
+    /// A miss on a fast link, where the bytes after the read cross in its round trip.
+    async fn miss_onward(
+        self: &Arc<Self>,
+        job: &Arc<Job>,
+        ids: &[Fingerprint],
+        stray: Stray,
+        at_once_bytes: u64,
+        rate: f64,
+    ) -> Result<Brought, LinkError> {
+        let (Stray { root, read, .. }, at_once_bytes) =
+            (stray.clone(), at_once_bytes.min(AT_ONCE_BYTES_MAX));
+        let range = &(read.start..read.end.saturating_add(at_once_bytes));
+        if let Some(remote) = job.pairing.remotes.pick_heard() {
+            let expect = Expect { root, range: range.clone(), ids: ids.to_vec() };
             self.spawn(async move { remote.advise(&expect).await });
         }
 
         let (pages, wants_page) = (&self.pages.hasty(), ids.iter().any(|id| id.is_page()));
-        let looks_ahead = wants_page && at_once > 0;
-        let like = job.like(*root).filter(|_| looks_ahead);
+        let like = job.like(root).filter(|_| wants_page);
         let look = async {
             tokio::join!(
-                OptionFuture::from(wants_page.then(|| pages.get(&ids))),
+                self.pages_here(ids),
                 OptionFuture::from(like.map(|like| maps::extents_in(pages, like, range))),
-                OptionFuture::from(looks_ahead.then(|| maps::leaves_in(pages, *root, range))),
+                OptionFuture::from(wants_page.then(|| maps::leaves_in(pages, root, range))),
             )
         };
         let (here, alike, leaves) = timed(Class::Demand, "leaf", look).await;
-        let here = here.and_then(Result::ok);
-        let is_leaf_here = here.is_some();
-        if !is_leaf_here || at_once > 0 {
-            self.guess(job, stray.clone(), at_once, rate);
-        }
+        self.guess(job, stray, at_once_bytes, rate);
+        let lacks_leaf = wants_page && here.is_none();
         let demanded = async {
             match here {
-                Some(pages) => Ok(pages.iter().map(|page| (page.id(), page.pack())).collect()),
-                None => self.demand(job, &ids).await,
+                Some(pages) => Ok(pages),
+                None => self.demand(job, ids).await,
             }
         };
         let following = async {
             // While a leaf crosses so do the chunks of a like disk, which are mostly the same.
-            let mut extents = match wants_page && !is_leaf_here {
+            let mut extents = match lacks_leaf {
                 true => alike.unwrap_or_default(),
-                false if at_once > 0 => maps::extents_in(pages, *root, range).await,
-                false => Vec::new(),
+                false => maps::extents_in(pages, root, range).await,
             };
             extents.retain(|extent| !ids.contains(&extent.chunk));
-            let (own, rest) = extents.split_at(extents.partition_point(|at| at.offset < read.end));
-            let chunks = |extents: &[Mapped]| Vec::from_iter(extents.iter().map(|at| at.chunk));
-            // The file may run on into the next span.
-            let later = leaves.iter().flatten().filter(|(span, _)| span * SPAN_BYTES >= read.end);
-            let (own, rest) =
-                (chunks(own), [chunks(rest), Vec::from_iter(later.map(|(_, leaf)| leaf.page))]);
-            let trips = self.send_for(job, &own);
-            self.send_for(job, &rest.concat());
-            timed(Class::Demand, "following", self.gather(&own, trips)).await
+            self.follow(job, &read, &extents, &leaves.unwrap_or_default()).await
         };
         let (demanded, following) = tokio::join!(demanded, following);
         Ok([demanded?, following].concat())
+    }
+
+    /// A host asks for leaves without looking in the site, so they may well be here.
+    async fn pages_here(&self, ids: &[Fingerprint]) -> Option<Brought> {
+        ids.iter().any(|id| id.is_page()).then_some(())?;
+        let pages = self.pages.hasty().get(ids).await.ok()?;
+        Some(pages.iter().map(|page| (page.id(), page.pack())).collect())
+    }
+
+    /// Sends for the extents, and returns the chunks of those that begin before the read ends.
+    async fn follow(
+        self: &Arc<Self>,
+        job: &Arc<Job>,
+        read: &Range<u64>,
+        extents: &[Mapped],
+        leaves: &[Placed],
+    ) -> Brought {
+        let (own, rest) = extents.split_at(extents.partition_point(|at| at.offset < read.end));
+        let own = Vec::from_iter(own.iter().map(|at| at.chunk));
+        // The file may run on into the next span.
+        let later = leaves.iter().filter(|(span, _)| span * SPAN_BYTES >= read.end);
+        let rest = rest.iter().map(|at| at.chunk).chain(later.map(|(_, leaf)| leaf.page));
+        let trips = self.send_for(job, &own);
+        self.send_for(job, &Vec::from_iter(rest));
+        timed(Class::Demand, "following", self.gather(&own, trips)).await
     }
 
     /// Starts trips as quick as a guest's, for as many of the chunks as the job has room to guess at.

@@ -13,6 +13,7 @@ mod pages;
 mod pairing;
 mod survey;
 mod task;
+mod unpack;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
