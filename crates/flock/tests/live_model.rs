@@ -26,6 +26,8 @@ enum Break {
     KillEarly,
     /// The destination takes the flock without asking its hosts.
     TakeUnconfirmed,
+    /// QEMU obeys its other master at any time.
+    NoLatch,
 }
 
 struct Move(Break);
@@ -41,7 +43,9 @@ enum Qemu {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 enum Stream {
     Open,
-    /// The last pages, of this age, have left.
+    /// QEMU has written the last pages, of this age.
+    Ended(u8),
+    /// It has been latched, and they have left.
     Closed(u8),
     Confirmed,
     Void,
@@ -93,6 +97,9 @@ enum Action {
 enum Step {
     Work,
     Park,
+    Latch,
+    /// By another master, such as libvirt.
+    Resume,
     /// By the agent, or by the job's runner if the agent is slow.
     Fence,
     Load,
@@ -183,8 +190,20 @@ impl Move {
             (Step::Park, Qemu::Running(age)) if site == EAST && state.has_paused => {
                 guest.qemus[EAST] = Qemu::Paused(age);
                 if guest.stream == Stream::Open {
-                    guest.stream = Stream::Closed(age);
+                    guest.stream = Stream::Ended(age);
                 }
+            }
+            (Step::Latch, Qemu::Paused(_)) if site == EAST => {
+                let Stream::Ended(age) = guest.stream else { return None };
+                guest.stream = Stream::Closed(age);
+            }
+            (Step::Resume, Qemu::Paused(age)) => {
+                if site == EAST && matches!(guest.stream, Stream::Ended(_) | Stream::Void) {
+                    guest.stream = Stream::Void;
+                } else if self.0 != Break::NoLatch {
+                    return None;
+                }
+                guest.qemus[site] = Qemu::Running(age);
             }
             (Step::Fence, _) if !is_assigned => guest.attached[site] = false,
             (Step::Load, Qemu::Receiving) => {
@@ -266,7 +285,8 @@ impl Model for Move {
         actions.extend((0..state.reports.len()).map(Action::Hear));
         for site in [EAST, WEST] {
             actions.extend([Action::Launch(site), Action::GiveUpBerths(site)]);
-            for step in [Work, Park, Fence, Load, Confirm, Start, Reap, Restart, Die] {
+            for step in [Work, Park, Latch, Resume, Fence, Load, Confirm, Start, Reap, Restart, Die]
+            {
                 actions.extend([0, 1].map(|guest| Action::Agent(site, guest, step)));
             }
         }
@@ -315,6 +335,7 @@ fn each_guard_is_needed() {
     for (broken, property) in [
         (Break::GiveUnloaded, "one guest"),
         (Break::RunFromBerth, "one guest"),
+        (Break::NoLatch, "one guest"),
         (Break::KillEarly, "only its own host loses it"),
         (Break::TakeUnconfirmed, "only its own host loses it"),
     ] {

@@ -16,6 +16,7 @@ use crate::guest_move::describe_tiny;
 use crate::live_move::{Guests, WORDS, configure, number};
 
 const PACKAGING: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging");
+const FIRST: &str = "default:tiny:vm0";
 
 /// The odd size keeps clear of a fault in QEMU 7's emulation.
 const DOMAIN: &str = "\
@@ -83,7 +84,12 @@ impl Libvirt {
 
     async fn virsh(&self, args: &[&str]) -> Result<String> {
         let mut virsh = Command::new("virsh");
-        let ran = virsh.args(["-c", &uri(self.home.path())]).args(args).output().await?;
+        let ran = virsh
+            .args(["-c", &uri(self.home.path())])
+            .args(args)
+            .kill_on_drop(true)
+            .output()
+            .await?;
         ensure!(ran.status.success(), "{}", String::from_utf8_lossy(&ran.stderr));
         Ok(String::from_utf8(ran.stdout)?)
     }
@@ -147,14 +153,13 @@ async fn domains_go_there_and_back_and_leave_a_draining_host() -> Result<()> {
 
 #[tokio::test]
 async fn a_domain_whose_move_fails_runs_on_at_the_source_and_nowhere_else() -> Result<()> {
-    const DOMAIN: &str = "default:tiny:vm0";
     let Sites { guests, libvirts } = &mut launch(1, "1").await?;
     let (east, west) = (&libvirts[0], &libvirts[1]);
 
-    east.virsh(&["suspend", DOMAIN]).await?;
+    east.virsh(&["suspend", FIRST]).await?;
     let refusal = guests.lab.fails(&["move", "east:tiny", "west", "--live"]).await?;
     assert!(refusal.contains("it is paused"), "{refusal}");
-    east.virsh(&["resume", DOMAIN]).await?;
+    east.virsh(&["resume", FIRST]).await?;
 
     guests.lab.set_rate("4mbit").await?;
     for victim in [&east.host, &west.host] {
@@ -182,4 +187,57 @@ async fn a_domain_whose_move_fails_runs_on_at_the_source_and_nowhere_else() -> R
     guests.fly("east", "west", &[]).await?;
     assert_eq!(running(libvirts).await?, [0, 1]);
     Ok(())
+}
+
+#[tokio::test]
+async fn virsh_cannot_resume_a_domain_that_another_host_may_run() -> Result<()> {
+    let Sites { guests, libvirts } = &mut launch(1, "1").await?;
+    // A long way makes the hand-over last long enough to be interrupted.
+    guests.lab.dev(&["link", "set", "--rtt", "1500ms"]).await?;
+    // A destination whose agent has restarted refuses the guest.
+    for (restarts, home) in [(true, "east"), (false, "west")] {
+        let job = guests.begin_move("east", "west", &[]).await?;
+        guests.reach_step(&job, "handing over").await?;
+        guests.lab.cut().await?;
+        for libvirt in libvirts.iter() {
+            if restarts {
+                guests.lab.kill(&libvirt.host)?;
+            }
+            let refusal = libvirt.virsh(&["resume", FIRST]).await.expect_err(&libvirt.host);
+            assert!(refusal.to_string().contains("read-only"), "{refusal}");
+            if restarts {
+                guests.lab.start(&libvirt.host).await?;
+            }
+        }
+        assert_eq!(running(libvirts).await?, [0, 0]);
+        guests.lab.heal().await?;
+        assert_eq!(guests.lab.json(&["job", "wait", &job]).await.is_err(), restarts);
+        guests.run_on_at(home).await?;
+        guests.leave_nothing_behind().await?;
+    }
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_domain_that_is_resumed_at_every_step_of_its_move_runs_once() -> Result<()> {
+    let Sites { guests, libvirts } = &mut launch(1, "1").await?;
+    let job = guests.begin_move("east", "west", &[]).await?;
+    let pester = async |libvirt: &Libvirt| {
+        let commands = format!("resume {FIRST};").repeat(100);
+        loop {
+            _ = libvirt.virsh(&[&commands]).await;
+        }
+    };
+    let wait = ["job", "wait", &job];
+    let home = tokio::select! {
+        ended = guests.lab.json(&wait) => match ended {
+            Err(error) if format!("{error:#}").contains("was resumed") => "east",
+            ended => ended.map(|_| "west")?,
+        },
+        never = pester(&libvirts[0]) => never,
+        never = pester(&libvirts[1]) => never,
+    };
+    eprintln!("it went on at {home}");
+    guests.run_on_at(home).await?;
+    guests.leave_nothing_behind().await
 }

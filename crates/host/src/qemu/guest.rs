@@ -17,7 +17,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::qmp::Qmp;
-use super::{Machine, hooked, open_tap};
+use super::{Machine, hooked, latch, open_tap};
 use crate::Config;
 use crate::paths::{LaunchDir, Mark};
 
@@ -162,7 +162,7 @@ async fn steer(
             dir.set(Mark::Begun, has_begun);
         }
         let (phase, nudge) = match (status, wish) {
-            // Only the other master can have let it go, and another host may be running it.
+            // The other master let it go before the latch closed, and it has no disks.
             ("running", Wish::Pause) if *phases.borrow() == Phase::Waiting => {
                 (Phase::Waiting, Some("stop"))
             }
@@ -195,6 +195,9 @@ async fn steer(
         phases.send_replace(phase);
         match nudge {
             Some(command) if Instant::now() >= not_before => {
+                if command == "cont" && hooked.is_some() {
+                    latch::remove(&mut qmp).await?;
+                }
                 qmp.execute(command).await?;
                 not_before = Instant::now() + REPEAT_EVERY;
             }

@@ -106,6 +106,7 @@ impl Guest {
             self.enable(&["auto-converge"]).await?;
             self.throttle(1).await?;
         }
+        self.fit_latch().await?;
         // It is still on if the guest came here live.
         self.switch(&["multifd"], false).await?;
         self.enable(&["events"]).await?;
@@ -167,8 +168,9 @@ impl Guest {
 
     /// Has a QEMU that was started to take a guest over listen at `socket`.
     /// Returns how many [further channels](memory::multifd) it expects.
-    pub async fn receive_at(&self, socket: &Path, is_hooked: bool) -> io::Result<u8> {
-        let has_channels = !is_hooked && self.release().await? <= CHANNELS_RELEASE_MAX;
+    pub async fn receive_at(&self, socket: &Path) -> io::Result<u8> {
+        self.fit_closed_latch().await?;
+        let has_channels = !self.is_hooked && self.release().await? <= CHANNELS_RELEASE_MAX;
         if has_channels {
             self.enable(&["multifd"]).await?;
             self.set(json!({"multifd-channels": CHANNELS})).await?;

@@ -6,6 +6,7 @@ mod guest_agent;
 mod hooked;
 mod hotplug;
 mod kvm;
+mod latch;
 mod migration;
 mod qmp;
 mod tap;

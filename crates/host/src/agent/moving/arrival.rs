@@ -54,8 +54,7 @@ impl Arrival {
         doorway.lead_to(Behind::Nothing);
         *held.doorway.lock() = Some(doorway);
         let socket = &dir.incoming_socket();
-        let channels =
-            guest.receive_at(socket, landing.hardware.is_hooked).await.map_err(failed)?;
+        let channels = guest.receive_at(socket).await.map_err(failed)?;
         let feed = Feed::connect(socket, channels).await.map_err(failed)?;
         *held.guest.lock() = Some(guest.clone());
         Ok(Self {

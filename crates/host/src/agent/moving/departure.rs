@@ -170,7 +170,7 @@ impl Pump {
             let wish = wishes.wait_for(|wish| wish.is_over || wish.rounds > rounds).await;
             let wish = *wish.map_err(|_| "its move has ended")?;
             match wish.is_over {
-                true => self.finish().await?,
+                true => self.finish(guest).await?,
                 false => self.round(guest).await?,
             }
             rounds = wish.rounds;
@@ -213,11 +213,12 @@ impl Pump {
         Ok(())
     }
 
-    async fn finish(&mut self) -> Result<()> {
+    async fn finish(&mut self, guest: &Guest) -> Result<()> {
         self.is_urgent = true;
         while self.read().await? {
             self.pack().await?;
         }
+        guest.close_latch().await.map_err(|error| error.to_string())?;
         self.settle(|flight| flight.may_refer).await?;
         let devices = self.buffer.split().freeze();
         self.dispatch(Some(devices));
