@@ -5,6 +5,7 @@ use std::time::{Duration, Instant};
 
 use format::Name;
 use host::{Assignment, Berth, HostError, Route};
+use tokio_util::task::AbortOnDropHandle;
 
 use crate::runner::Runner;
 use crate::transfer::rounds::{self, Next};
@@ -16,9 +17,6 @@ pub const NO_ROOM: &str =
 const HAND_OVER_TIME: Duration = Duration::from_millis(100);
 /// QEMU takes a few seconds to slow a guest.
 const SLOWING_TIME: Duration = Duration::from_secs(6);
-/// How far past its bound a pause goes before the guests are let run on. That outlasts the loss of a
-/// link node, after which going on is quicker than going back.
-const PAUSE_SLACK: Duration = Duration::from_secs(5);
 
 /// Sends rounds until the next would fit in `max_pause`, and returns the bytes sent.
 pub async fn send(
@@ -60,22 +58,28 @@ pub async fn send(
 /// with the hosts' load. This times one such visit.
 async fn rehearse(flocks: &Flocks, berths: &[Berth]) -> Duration {
     let began = Instant::now();
-    let _the_round_fails_too = flocks.hosts.describe(berths).await;
+    let _the_round_fails_too = flocks.hosts.visit(berths).await;
     HAND_OVER_TIME + 2 * began.elapsed()
 }
 
 /// Ends the launches, which pauses their guests, and waits until the other hosts have loaded them.
+/// Fails if they have not while there is just time to resume the guests within `max_pause`.
 pub async fn pause(
     runner: &Runner,
     berths: &[Berth],
     assigned: &[Assignment],
     max_pause: Duration,
 ) -> Result<u64> {
+    let overdue = tokio::time::sleep(max_pause.saturating_sub(HAND_OVER_TIME));
+    let (hosts, berths) = (runner.flocks.hosts.clone(), berths.to_vec());
+    let finishing = tokio::spawn(async move { hosts.finish_sending(&berths).await });
+    let finishing = AbortOnDropHandle::new(finishing);
+    // Not bounded, since the guests can go on at neither end before it.
     vms::take_away(runner, assigned).await?;
-    let finishing = runner.flocks.hosts.finish_sending(berths);
-    match tokio::time::timeout(max_pause.saturating_add(PAUSE_SLACK), finishing).await {
-        Ok(sent) => Ok(sent.map_err(lost)?.bytes),
-        Err(_) => Err(interrupted()),
+    tokio::select! {
+        biased;
+        Ok(sent) = finishing => Ok(sent.map_err(lost)?.bytes),
+        () = overdue => Err(interrupted()),
     }
 }
 
@@ -86,8 +90,8 @@ pub fn hosts(berths: &[Berth]) -> BTreeMap<Name, Name> {
 
 pub fn interrupted() -> Error {
     Error::Failed(
-        "the destination stopped answering while the guests were paused, so they run on at the \
-         source; check the link, and move them again"
+        "the destination did not answer in time while the guests were paused, so they run on at \
+         the source; check the link or allow a longer --max-pause, and move them again"
             .into(),
     )
 }

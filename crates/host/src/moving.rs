@@ -35,11 +35,19 @@ pub(crate) struct Tend<S> {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
-pub(crate) struct Describe;
+pub(crate) struct Depart;
 
-impl Method for Tend<Describe> {
-    const NAME: &str = "host.move.describe.v1";
+impl Method for Tend<Depart> {
+    const NAME: &str = "host.move.depart.v1";
     type Reply = Result<Vec<Hardware>, HostError>;
+}
+
+#[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Visit;
+
+impl Method for Tend<Visit> {
+    const NAME: &str = "host.move.visit.v1";
+    type Reply = Result<Vec<()>, HostError>;
 }
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -80,10 +88,15 @@ impl Method for Tend<Confirm> {
 }
 
 impl Hosts {
-    /// At the source: fails unless every guest runs. From now on, the end of its launch pauses a
-    /// guest in place of killing it.
-    pub async fn describe(&self, berths: &[Berth]) -> Result<BTreeMap<Name, Hardware>, HostError> {
-        self.tend(berths, Describe).await
+    /// At the source: has QEMU get ready to send each guest, and fails unless all run. From now on,
+    /// the end of its launch pauses a guest in place of killing it.
+    pub async fn depart(&self, berths: &[Berth]) -> Result<BTreeMap<Name, Hardware>, HostError> {
+        self.tend(berths, Depart).await
+    }
+
+    /// At the source: asks the catalog and QEMU about every guest, as a pause does, and changes nothing.
+    pub async fn visit(&self, berths: &[Berth]) -> Result<(), HostError> {
+        self.tend(berths, Visit).await.map(drop)
     }
 
     /// At the destination: starts the QEMUs that will take the guests over.

@@ -104,12 +104,7 @@ impl LaunchDir {
 
     /// Where QEMU listens for the memory of a guest that arrives.
     pub fn incoming_socket(&self) -> PathBuf {
-        if self.is_hooked() { self.qemus_folder().join("ram") } else { self.memory_socket() }
-    }
-
-    /// Where the agent listens for the memory of a guest that leaves.
-    pub fn memory_socket(&self) -> PathBuf {
-        self.0.join("ram.sock")
+        if self.is_hooked() { self.qemus_folder().join("ram") } else { self.0.join("ram.sock") }
     }
 
     pub fn guest_agent_socket(&self) -> PathBuf {

@@ -14,7 +14,9 @@ use crate::records::{Evacuation, Flock, Job, Outcome};
 use crate::runner::Runner;
 use crate::{Error, Flocks, Result, memory, vms};
 
-const PAUSE_MAX: Duration = Duration::from_secs(1);
+const PAUSE_AIM: Duration = Duration::from_secs(1);
+/// Nobody has asked for a bound, and a failure would cost the guests a second pause.
+const PAUSE_MAX: Duration = Duration::from_secs(6);
 
 type Evacuating = Job<Evacuation>;
 
@@ -97,7 +99,7 @@ async fn carry(runner: &Runner, host: &Name) -> Result<()> {
     if leaving.is_empty() {
         return Ok(());
     }
-    let hardware = &hosts.describe(&leaving).await.map_err(memory::lost)?;
+    let hardware = &hosts.depart(&leaving).await.map_err(memory::lost)?;
     let reserve = |tx: Txn, job: Evacuating| async move {
         let flock = job.locked_flock(&tx).await?;
         if host::berths(&tx, &job.id).await?.iter().all(|berth| berth.landing.is_none()) {
@@ -120,7 +122,7 @@ async fn carry(runner: &Runner, host: &Name) -> Result<()> {
     let landing = runner.update(reserve).await?;
     hosts.prepare(&landing).await.map_err(memory::lost)?;
     let route = Route { site: None, hosts: memory::hosts(&landing) };
-    memory::send(&runner.flocks, &leaving, &route, PAUSE_MAX).await?;
+    memory::send(&runner.flocks, &leaving, &route, PAUSE_AIM).await?;
     let is_leaving = |vm: &&Assignment| hardware.contains_key(&vm.spec.name);
     let paused = Vec::from_iter(running.iter().filter(is_leaving).cloned());
     memory::pause(runner, &leaving, &paused, PAUSE_MAX).await?;

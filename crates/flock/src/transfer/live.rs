@@ -61,20 +61,33 @@ pub async fn copy(runner: &Runner, live: &Live) -> Result<()> {
     }
 }
 
-async fn copy_rounds(runner: &Runner, live: &Live) -> Result<()> {
-    let flocks = &runner.flocks;
+/// Gives the guests berths, and has their QEMUs get ready to send. Safe to repeat.
+pub async fn depart(runner: &Runner) -> Result<Departing> {
     let open = |tx: Txn, job: Sent| async move {
         let flock = job.load_flock(&tx).await?;
         require_running(&flock)?;
         let assigned = host::assignments(&tx, &flock.key.path()).await?;
         // A job that has been given up must get no berths, since nothing would remove them.
-        if job.task.step == Step::Copying && host::berths(&tx, &job.id).await?.is_empty() {
+        if job.task.ending.is_none() && host::berths(&tx, &job.id).await?.is_empty() {
             assigned.iter().for_each(|vm| Berth::departing(&job.id, vm).save(&tx));
         }
         Ok((host::berths(&tx, &job.id).await?, flock, job.task.to))
     };
     let (berths, flock, to) = runner.update(open).await?;
-    let hardware = flocks.hosts.describe(&berths).await.map_err(memory::lost)?;
+    let hardware = runner.flocks.hosts.depart(&berths).await.map_err(memory::lost)?;
+    Ok(Departing { berths, hardware, flock, to })
+}
+
+pub struct Departing {
+    berths: Vec<Berth>,
+    hardware: BTreeMap<Name, Hardware>,
+    flock: Flock,
+    to: Name,
+}
+
+async fn copy_rounds(runner: &Runner, live: &Live) -> Result<()> {
+    let flocks = &runner.flocks;
+    let Departing { berths, hardware, flock, to } = depart(runner).await?;
     let body = Body::Berths { id: runner.id.clone(), hardware };
     let letter = Letter::new(flocks, &flock.key, &flock.lineage, &flock.standing.term, body);
     let route = Route { hosts: letter.send(flocks, &to).await?.hosts, site: Some(to) };

@@ -10,6 +10,7 @@
 use std::time::{Duration, Instant};
 
 use catalog::Txn;
+use futures::future::OptionFuture;
 use host::Mode;
 use jiff::Timestamp;
 use site::Pin;
@@ -104,8 +105,11 @@ async fn begin(runner: &Runner, moving: Option<&Move>) -> Result<()> {
     }
     runner.lock().await?;
     // A cut also gets the latest boot profiles, and folds now what would be folded in the downtime.
-    let cut = &match vms::cut(runner, if is_preview { Duration::ZERO } else { CUT_PATIENCE }).await
-    {
+    let cutting = vms::cut(runner, if is_preview { Duration::ZERO } else { CUT_PATIENCE });
+    let is_memory_next = is_preview && moving.is_some_and(|moving| moving.live.is_some());
+    let departing = OptionFuture::from(is_memory_next.then(|| live::depart(runner)));
+    let (cut, _reported_when_memory_is_sent) = tokio::join!(cutting, departing);
+    let cut = &match cut {
         Ok(cut) => Some(cut),
         Err(_) if is_preview => None,
         Err(error) => return Err(error),

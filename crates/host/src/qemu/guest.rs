@@ -12,7 +12,7 @@ use command_fds::{CommandFdExt, FdMapping};
 use rustix::process::{Flock, FlockType, Signal, fcntl_getlk, kill_process};
 use serde_json::Value;
 use tokio::net::UnixStream;
-use tokio::sync::{mpsc, oneshot, watch};
+use tokio::sync::{OnceCell, mpsc, oneshot, watch};
 use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -48,13 +48,17 @@ pub enum Phase {
     Gone(Option<String>),
 }
 
-type Command = (&'static str, Value, oneshot::Sender<io::Result<Value>>);
+type Command = (&'static str, Value, Option<OwnedFd>, oneshot::Sender<io::Result<Value>>);
 
 /// Dropping it leaves QEMU running.
 pub struct Guest {
     pub wish: watch::Sender<Wish>,
     pub phase: watch::Receiver<Phase>,
+    /// How often QEMU has collected the pages that were written, which it does when it has nearly
+    /// sent all that it collected before. The greatest number once its stream has ended.
+    pub passes: watch::Receiver<u64>,
     pub is_hooked: bool,
+    pub(super) release: OnceCell<u64>,
     commands: mpsc::Sender<Command>,
     _monitor: AbortOnDropHandle<()>,
 }
@@ -97,11 +101,15 @@ impl Guest {
     fn watch(stream: UnixStream, dir: &LaunchDir) -> Self {
         let (wish, wishes) = watch::channel(Wish::Wait);
         let (phases, phase) = watch::channel(Phase::Loading);
+        let (counted, passes) = watch::channel(0);
         let (commands, queue) = mpsc::channel(1);
         let (dir, is_hooked) = (dir.clone(), dir.is_hooked());
         let monitor = tokio::spawn(async move {
-            let steered = steer(stream, wishes, queue, &phases, is_hooked.then_some(&dir)).await;
-            let fault = steered.unwrap_or_else(|_| match is_hooked {
+            let steering = async {
+                let qmp = Qmp::greet(stream, counted).await?;
+                steer(qmp, wishes, queue, &phases, is_hooked.then_some(&dir)).await
+            };
+            let fault = steering.await.unwrap_or_else(|_| match is_hooked {
                 true => (*phases.borrow() == Phase::Loading).then(|| HOOKED_REFUSAL.into()),
                 false => Some(last_words(&dir)),
             });
@@ -110,7 +118,8 @@ impl Guest {
             kill(&dir).await;
             phases.send_replace(Phase::Gone(fault));
         });
-        Self { wish, phase, is_hooked, commands, _monitor: AbortOnDropHandle::new(monitor) }
+        let (release, _monitor) = (OnceCell::new(), AbortOnDropHandle::new(monitor));
+        Self { wish, phase, passes, is_hooked, release, commands, _monitor }
     }
 
     pub(super) async fn execute(
@@ -118,8 +127,17 @@ impl Guest {
         command: &'static str,
         arguments: Value,
     ) -> io::Result<Value> {
+        self.execute_with(command, arguments, None).await
+    }
+
+    pub(super) async fn execute_with(
+        &self,
+        command: &'static str,
+        arguments: Value,
+        descriptor: Option<OwnedFd>,
+    ) -> io::Result<Value> {
         let (reply, answer) = oneshot::channel();
-        _ = self.commands.send((command, arguments, reply)).await;
+        _ = self.commands.send((command, arguments, descriptor, reply)).await;
         match answer.await {
             Ok(answer) => answer,
             Err(_) => Err(io::Error::other(match self.reach(|_| false).await {
@@ -142,13 +160,12 @@ impl Guest {
 /// A guest that is `hooked` has a second master. Once it has begun, that one may pause it, and says
 /// what follows its power-off or panic.
 async fn steer(
-    stream: UnixStream,
+    mut qmp: Qmp,
     mut wishes: watch::Receiver<Wish>,
     mut commands: mpsc::Receiver<Command>,
     phases: &watch::Sender<Phase>,
     hooked: Option<&LaunchDir>,
 ) -> io::Result<Option<String>> {
-    let mut qmp = Qmp::greet(stream).await?;
     let mut not_before = Instant::now();
     let mut has_begun = hooked.is_some_and(|dir| dir.has(Mark::Begun));
     loop {
@@ -201,13 +218,18 @@ async fn steer(
                 qmp.execute(command).await?;
                 not_before = Instant::now() + REPEAT_EVERY;
             }
-            _ => tokio::select! {
-                event = qmp.event() => event?,
-                Some((command, arguments, reply)) = commands.recv() => {
-                    _ = reply.send(qmp.call(command, arguments).await?);
+            _ => loop {
+                tokio::select! {
+                    event = qmp.event() => break event?,
+                    Some((command, arguments, descriptor, reply)) = commands.recv() => {
+                        if let Some(descriptor) = descriptor {
+                            qmp.attach(descriptor).await?;
+                        }
+                        _ = reply.send(qmp.call(command, arguments).await?);
+                    }
+                    Ok(()) = wishes.changed() => break not_before = Instant::now(),
+                    () = tokio::time::sleep_until(not_before), if nudge.is_some() => break,
                 }
-                Ok(()) = wishes.changed() => not_before = Instant::now(),
-                () = tokio::time::sleep_until(not_before), if nudge.is_some() => {}
             },
         }
     }

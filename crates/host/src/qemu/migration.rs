@@ -6,12 +6,10 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
-use tokio::io::AsyncWriteExt;
-use tokio::net::UnixStream;
-use tokio::time::timeout;
+use tokio::time::{sleep, timeout};
 
 use super::command::BRIDGE;
-use super::{Guest, Phase, Wish};
+use super::{Guest, Outflow, Phase, Wish};
 
 /// QEMU pauses a guest by itself once what is left would cross within its downtime limit, and even
 /// the least limit does not hold an idle guest. From this release, it can be made to wait for a word
@@ -24,7 +22,8 @@ const ANCHOR: &str = "anchor";
 const FAREWELL: [u8; 8] = [0, 1, 0, 4, 0, 0, 0, 0];
 /// QEMU looks for written pages again when it has a thousandth of this left to send.
 const SWITCHOVER_BYTES_PER_S: u64 = 64 << 20;
-const CONNECT_TIME_MAX: Duration = Duration::from_secs(30);
+/// The agent lets go of a failed move's stream a moment after that job has ended.
+const EARLIER_MOVE_WAIT: Duration = Duration::from_secs(2);
 /// Counts as twice what [`BYTES_PER_S_MAX`] sends in the least limit, of 1 ms.
 const ANCHOR_DISK_BYTES: u64 = 4 << 30;
 const BYTES_PER_S_MAX: u64 = 4 << 30;
@@ -93,9 +92,9 @@ impl Guest {
         }))
     }
 
-    /// Has QEMU send the guest's memory by way of `socket`, again and again, for as long as that is read.
-    pub async fn send_to(&self, socket: &Path) -> io::Result<UnixStream> {
-        let listener = crate::bind_for_group(socket)?;
+    /// Has QEMU send the guest's memory, again and again, for as long as that is read.
+    pub async fn send(&self) -> io::Result<Outflow> {
+        let _or_qemu_refuses = timeout(EARLIER_MOVE_WAIT, self.earlier_move_ended()).await;
         let is_acknowledging = self.release().await? >= ACKNOWLEDGING_RELEASE;
         if is_acknowledging {
             self.enable(&["return-path", "switchover-ack"]).await?;
@@ -111,12 +110,24 @@ impl Guest {
         self.switch(&["multifd"], false).await?;
         self.enable(&["events"]).await?;
         self.set(json!({"downtime-limit": 1, "max-bandwidth": BYTES_PER_S_MAX})).await?;
-        self.execute("migrate", uri(socket)).await?;
-        let (mut stream, _) = timeout(CONNECT_TIME_MAX, listener.accept()).await??;
+        let (mut stream, end) = Outflow::new()?;
+        self.execute_with("getfd", json!({"fdname": "memory"}), Some(end)).await?;
+        self.execute("migrate", json!({"uri": "fd:memory"})).await?;
         if is_acknowledging {
-            stream.write_all(&FAREWELL).await?;
+            stream.answer(&FAREWELL).await?;
         }
         Ok(stream)
+    }
+
+    async fn earlier_move_ended(&self) -> io::Result<()> {
+        while ["setup", "active"].map(Value::from).contains(&self.migration_status().await?) {
+            sleep(EARLIER_MOVE_WAIT / 100).await;
+        }
+        Ok(())
+    }
+
+    async fn migration_status(&self) -> io::Result<Value> {
+        Ok(self.query("query-migrate").await?["status"].take())
     }
 
     async fn drop_anchor(&self) -> io::Result<()> {
@@ -143,27 +154,24 @@ impl Guest {
         .await
     }
 
-    /// How often QEMU has collected the pages that were written. It does so when it has nearly sent
-    /// all that it collected before.
-    pub async fn passes(&self) -> io::Result<u64> {
-        let state = self.query("query-migrate").await?;
-        Ok(state["ram"]["dirty-sync-count"].as_u64().unwrap_or_default())
-    }
-
     /// Pauses the guest with no disk request under way, and lets QEMU end its stream. Returns false
     /// if that had ended already, as it does when something else pauses the guest for a moment. The
     /// stream is then of a guest that has run on since.
     ///
-    /// Otherwise `read_on` is called first, and must have the stream read. Later releases end it as
-    /// soon as the guest stops, and answer no command while they wait for its reader.
-    pub async fn pause_for_good(&self, read_on: impl FnOnce()) -> io::Result<bool> {
+    /// Otherwise `read_on` is called, and must have the stream read.
+    pub async fn pause_for_good(&self, read_on: impl Fn()) -> io::Result<bool> {
         self.wish.send_replace(Wish::Pause);
-        let is_sending = self.query("query-migrate").await?["status"] == "active";
-        if is_sending {
+        let is_sending = self.migration_status().await? == "active";
+        let read_on = || is_sending.then(&read_on);
+        // These end the stream as soon as the guest stops, and answer nothing while they wait for its reader.
+        if self.release().await? >= ACKNOWLEDGING_RELEASE {
             read_on();
         }
         self.query("stop").await?;
-        self.set(json!({"downtime-limit": DOWNTIME_MS_MAX})).await.map(|()| is_sending)
+        // QEMU heeds a new limit when it has waited for its reader, or else only after 100 ms.
+        self.set(json!({"downtime-limit": DOWNTIME_MS_MAX})).await?;
+        read_on();
+        Ok(is_sending)
     }
 
     /// Has a QEMU that was started to take a guest over listen at `socket`.
@@ -178,7 +186,8 @@ impl Guest {
         self.enable(&["events", "late-block-activate"]).await?;
         // It would draw the guest's traffic here as soon as it had loaded.
         self.set(json!({"announce-rounds": 0})).await?;
-        self.execute("migrate-incoming", uri(socket)).await?;
+        self.execute("migrate-incoming", json!({"uri": format!("unix:{}", socket.display())}))
+            .await?;
         Ok(if has_channels { CHANNELS } else { 0 })
     }
 
@@ -197,7 +206,10 @@ impl Guest {
     }
 
     async fn release(&self) -> io::Result<u64> {
-        Ok(self.query("query-version").await?["qemu"]["major"].as_u64().unwrap_or_default())
+        let ask = async || {
+            Ok(self.query("query-version").await?["qemu"]["major"].as_u64().unwrap_or_default())
+        };
+        self.release.get_or_try_init(ask).await.copied()
     }
 
     async fn enable(&self, capabilities: &[&str]) -> io::Result<()> {
@@ -226,8 +238,4 @@ fn hash_features(words: &Value) -> String {
     let mut lines = Vec::from_iter(words.map(|word| fields.map(|field| word[field].to_string())));
     lines.sort();
     crate::paths::hash(json!(lines).to_string().as_bytes())
-}
-
-fn uri(socket: &Path) -> Value {
-    json!({"uri": format!("unix:{}", socket.display())})
 }

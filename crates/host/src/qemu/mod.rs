@@ -8,6 +8,7 @@ mod hotplug;
 mod kvm;
 mod latch;
 mod migration;
+mod outflow;
 mod qmp;
 mod tap;
 #[cfg(test)]
@@ -18,6 +19,7 @@ pub use guest::{Guest, Phase, Wish, kill};
 pub use guest_agent::GuestAgent;
 pub use kvm::kvm_works;
 pub use migration::Hardware;
+pub use outflow::Outflow;
 pub use tap::open_tap;
 
 fn is_nobody_there(error: &std::io::Error) -> bool {

@@ -1,21 +1,26 @@
-//! Just enough of QEMU's monitor protocol: commands, and events as wake-ups.
+//! Just enough of QEMU's monitor protocol: commands, events as wake-ups, and a migration's passes.
 
-use std::io;
+use std::io::{self, IoSlice};
+use std::mem::MaybeUninit;
+use std::os::fd::{AsFd, OwnedFd};
 
+use rustix::net::{SendAncillaryBuffer, SendAncillaryMessage, SendFlags, sendmsg};
 use serde_json::{Value, json};
-use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Lines};
+use tokio::io::{AsyncBufReadExt, AsyncWriteExt, BufReader, Interest, Lines};
 use tokio::net::UnixStream;
+use tokio::sync::watch;
 
 pub struct Qmp {
     lines: Lines<BufReader<UnixStream>>,
-    /// An event arrived during a command.
+    /// An event has arrived that nobody has been woken by.
     event: bool,
+    passes: watch::Sender<u64>,
 }
 
 impl Qmp {
     /// Returns once QEMU has built the machine and is taking commands.
-    pub async fn greet(stream: UnixStream) -> io::Result<Self> {
-        let mut qmp = Self { lines: BufReader::new(stream).lines(), event: false };
+    pub async fn greet(stream: UnixStream, passes: watch::Sender<u64>) -> io::Result<Self> {
+        let mut qmp = Self { lines: BufReader::new(stream).lines(), event: false, passes };
         qmp.next().await?;
         qmp.execute("qmp_capabilities").await?;
         Ok(qmp)
@@ -40,13 +45,24 @@ impl Qmp {
                     None => Ok(message["return"].take()),
                 });
             }
-            self.event = true;
         }
     }
 
-    /// Waits until something may have changed. Survives cancellation.
+    /// Gives QEMU a descriptor for the next command.
+    pub async fn attach(&mut self, descriptor: OwnedFd) -> io::Result<()> {
+        let (socket, descriptors) = (self.lines.get_ref().get_ref(), [descriptor.as_fd()]);
+        let send = || {
+            let mut space = [MaybeUninit::uninit(); rustix::cmsg_space!(ScmRights(1))];
+            let mut control = SendAncillaryBuffer::new(&mut space);
+            control.push(SendAncillaryMessage::ScmRights(&descriptors));
+            Ok(sendmsg(socket, &[IoSlice::new(b" ")], &mut control, SendFlags::NOSIGNAL)?)
+        };
+        socket.async_io(Interest::WRITABLE, send).await.map(drop)
+    }
+
+    /// Waits until the guest's state may have changed. Survives cancellation.
     pub async fn event(&mut self) -> io::Result<()> {
-        if !std::mem::take(&mut self.event) {
+        while !std::mem::take(&mut self.event) {
             self.next().await?;
         }
         Ok(())
@@ -54,6 +70,16 @@ impl Qmp {
 
     async fn next(&mut self) -> io::Result<Value> {
         let line = self.lines.next_line().await?.ok_or(io::ErrorKind::UnexpectedEof)?;
-        Ok(serde_json::from_str(&line).unwrap_or_default())
+        let message: Value = serde_json::from_str(&line).unwrap_or_default();
+        let (event, data) = (message["event"].as_str(), &message["data"]);
+        let passes = match (event, data["status"].as_str()) {
+            (Some("MIGRATION_PASS"), _) => data["pass"].as_u64(),
+            (Some("MIGRATION"), Some("setup")) => Some(0),
+            (Some("MIGRATION"), Some("completed" | "failed" | "cancelled")) => Some(u64::MAX),
+            _ => None,
+        };
+        passes.inspect(|passes| _ = self.passes.send_replace(*passes));
+        self.event |= event.is_some_and(|event| event != "MIGRATION_PASS");
+        Ok(message)
     }
 }

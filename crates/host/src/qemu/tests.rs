@@ -3,9 +3,8 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use nbd::{Errno, Piece};
-use tokio::io::AsyncReadExt;
 use tokio::time::{sleep, timeout};
 
 use super::*;
@@ -86,15 +85,17 @@ async fn a_newer_qemu_runs_on_while_its_stream_is_not_read_and_owns_up_to_one_th
         while !std::fs::read(dir.0.join("console")).is_ok_and(|text| text.contains(&b'!')) {
             sleep(Duration::from_millis(20)).await;
         }
-        let mut stream = guest.send_to(&dir.memory_socket()).await?;
-        while guest.passes().await? < 5 {
-            _ = stream.read(&mut vec![0; 1 << 20]).await?;
+        let mut stream = guest.send().await?;
+        while *guest.passes.borrow() < 5 {
+            stream.read(&mut BytesMut::with_capacity(1 << 20)).await?;
         }
+        stream.narrow()?;
         // Two ticks of the timer that would take QEMU's big lock, and keep it.
         sleep(Duration::from_secs(11)).await;
         guest.wish.send_replace(Wish::Pause);
         guest.execute("stop", serde_json::json!({})).await?;
-        stream.read_to_end(&mut Vec::new()).await?;
+        stream.open_for_good()?;
+        while stream.read(&mut BytesMut::with_capacity(1 << 20)).await? > 0 {}
         guest.wish.send_replace(Wish::Run);
         guest.reach(|phase| *phase == Phase::Running).await;
         guest.pause_for_good(|| panic!("a stale stream must not be finished")).await

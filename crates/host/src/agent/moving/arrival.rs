@@ -13,7 +13,7 @@ use tree::ReadError;
 
 use super::feed::Feed;
 use super::siblings::{Share, Siblings};
-use super::{Answer, Held, receiver};
+use super::{Answer, Held, Load, receiver};
 use crate::agent::Host;
 use crate::agent::doorway::{Behind, Doorway};
 use crate::paths::{self, Mark};
@@ -69,18 +69,20 @@ impl Arrival {
     }
 
     /// The last batch is answered only once QEMU has the whole guest.
-    pub async fn receive(&self, number: u64, holders: &[Name], coded: Bytes) -> Answer {
+    pub(super) async fn receive(&self, load: Load) -> Answer {
+        let (Load { number, stage, holders, batch: coded, .. }, workers) =
+            (load, &self.host.berths.workers);
         let siblings = self.siblings.clone();
         let decode = move || {
             let batch = Batch::decode(&coded).map_err(|error| error.to_string())?;
             siblings.keep(batch.whole_pages());
             Ok::<_, String>(batch)
         };
-        let mut batch = rpc::joined(rpc::spawn_blocking(decode)).await?;
-        let found = self.find(Vec::from_iter(batch.references()), holders).await;
+        let mut batch = workers.run(stage, decode).await?;
+        let found = self.find(Vec::from_iter(batch.references()), &holders).await;
         let (is_last, served) = (batch.is_last(), self.served.clone());
         let resolve = move || (batch.resolve(found, &served), batch);
-        let (receipt, batch) = rpc::joined(rpc::spawn_blocking(resolve)).await;
+        let (receipt, batch) = workers.run(stage, resolve).await;
         let fed = self.feed.take(number, batch, receipt).await;
         match fed {
             Ok(receipt) if !is_last => Ok(receipt),

@@ -1,5 +1,6 @@
 //! Takes one guest's batches to the host that it is moving to.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,8 +11,9 @@ use memory::{Draft, Lacking, Likeness};
 use tokio::sync::Semaphore;
 
 use super::siblings::{Claim, Siblings};
-use super::{Answer, Load};
+use super::{Answer, Held, Load, Stage};
 use crate::agent::Host;
+use crate::moving::{Round, Route};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
 
@@ -29,14 +31,14 @@ impl Default for Posting {
 }
 
 pub struct Carrier {
-    pub host: Arc<Host>,
-    pub site: Option<Name>,
-    pub to: Name,
+    host: Arc<Host>,
+    site: Option<Name>,
+    to: Name,
     /// Every host that the job's guests are moving to.
-    pub holders: Vec<Name>,
-    pub keeper: Name,
-    pub siblings: Arc<Siblings>,
-    pub job: String,
+    holders: Vec<Name>,
+    keeper: Name,
+    siblings: Arc<Siblings>,
+    job: String,
     pub vm: Name,
 }
 
@@ -46,15 +48,25 @@ pub struct Landed {
 }
 
 impl Carrier {
+    pub fn new(host: &Arc<Host>, held: &Held, round: Round) -> Self {
+        let (job, vm) = (held.berth.job.clone(), held.berth.spec.name.clone());
+        let Round { route: Route { site, hosts }, keeper, .. } = round;
+        let to = hosts.get(&vm).unwrap_or(&host.me).clone();
+        let holders = Vec::from_iter(BTreeSet::from_iter(hosts.into_values()));
+        let siblings = held.siblings.clone();
+        Self { host: host.clone(), site, to, holders, keeper, siblings, job, vm }
+    }
+
     /// Waits out a cut link and the loss of link nodes.
-    pub async fn carry(
+    pub(super) async fn carry(
         self: Arc<Self>,
         number: u64,
         mut draft: Draft,
-        is_urgent: bool,
+        stage: Stage,
     ) -> Result<Landed, String> {
+        let is_urgent = stage == Stage::Last;
         let (draft, keys) = self
-            .work(move |sent| {
+            .work(stage, move |sent| {
                 let keys = if is_urgent { Vec::new() } else { draft.liken(sent) };
                 (draft, keys)
             })
@@ -62,13 +74,13 @@ impl Carrier {
         let to = self.holders.iter().position(|host| *host == self.to).unwrap_or(0) as u16;
         let holders = self.claim(to, keys).await;
         let (batch, referred) = self
-            .work(move |sent| {
+            .work(stage, move |sent| {
                 let (batch, referred) = draft.finish(to, holders, sent);
                 (batch.encode(), referred)
             })
             .await;
         let (job, vm, holders) = (self.job.clone(), self.vm.clone(), self.holders.clone());
-        let load = postcard::to_stdvec(&Load { job, vm, number, holders, batch });
+        let load = postcard::to_stdvec(&Load { job, vm, number, stage, holders, batch });
         let load = Bytes::from(load.map_err(|error| error.to_string())?);
         let turn =
             self.host.berths.posting.0.acquire_many(if is_urgent { 0 } else { load.len() as u32 });
@@ -79,7 +91,7 @@ impl Carrier {
                     let answer: Answer =
                         postcard::from_bytes(&answer).map_err(|e| e.to_string())?;
                     let (receipt, bytes) = (answer?, load.len() as u64);
-                    let lacking = self.work(move |_| referred.check(&receipt)).await;
+                    let lacking = self.work(stage, move |_| referred.check(&receipt)).await;
                     return Ok(Landed { lacking, bytes });
                 }
                 Err(LinkError::Unavailable(cause)) => {
@@ -93,10 +105,11 @@ impl Carrier {
 
     async fn work<T: Send + 'static>(
         &self,
+        stage: Stage,
         work: impl FnOnce(&Likeness) -> T + Send + 'static,
     ) -> T {
         let siblings = self.siblings.clone();
-        rpc::joined(rpc::spawn_blocking(move || work(&siblings.sent))).await
+        self.host.berths.workers.run(stage, move || work(&siblings.sent)).await
     }
 
     /// A keeper that does not answer only costs bytes.

@@ -1,42 +1,45 @@
 //! Sends one guest's memory, a round at a time. Between rounds QEMU waits, since nobody reads it.
 
-use std::collections::{BTreeSet, VecDeque};
+use std::collections::VecDeque;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use memory::{Packer, Parser, Served};
-use tokio::io::AsyncReadExt;
-use tokio::net::UnixStream;
 use tokio::sync::watch;
-use tokio::time::{Instant, sleep, timeout};
+use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
-use super::Held;
 use super::carrier::{Carrier, Landed};
-use crate::VmSpec;
+use super::{Held, Stage};
 use crate::agent::Host;
-use crate::moving::{Round, Route, Sent};
-use crate::qemu::Guest;
+use crate::moving::Sent;
+use crate::qemu::{Guest, Outflow};
+use crate::{Hardware, VmSpec};
 
 const READ_BYTES: usize = 1 << 20;
 /// Pages that have been read and not confirmed. A batch may wait half a second for blocks that the
 /// destination's disks lack, and QEMU gives about 1 GB/s.
 const IN_FLIGHT_BYTES_MAX: usize = 512 << 20;
 const DEVICES_BYTES_MAX: usize = 32 << 20;
-const PASS_POLL: Duration = Duration::from_millis(2);
 const SLOWED_PERCENT: u8 = 50;
 const SLOWED_TIME_MAX: Duration = Duration::from_secs(60);
+const GONE: &str = "QEMU stopped sending it, or has gone";
+const ENDED: &str = "its move has ended";
 
 type Result<T, E = String> = std::result::Result<T, E>;
 
 pub struct Departure {
+    /// As it was when the stream began.
+    pub hardware: Hardware,
     wish: watch::Sender<Wish>,
     state: watch::Receiver<State>,
 }
 
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Default)]
 struct Wish {
+    /// From the first round on.
+    carrier: Option<Arc<Carrier>>,
     rounds: u64,
     slowed_since: Option<Instant>,
     /// The guest has been paused.
@@ -51,29 +54,25 @@ struct State {
 }
 
 impl Departure {
+    /// QEMU gets ready to send while the destination is still being asked.
+    ///
     /// It goes on until the berth is void. QEMU then finds its stream closed, and gives it up.
     pub fn begin(
         host: &Arc<Host>,
         held: &Held,
         guest: Arc<Guest>,
         served: Arc<Served>,
-        round: &Round,
-    ) -> Arc<Self> {
-        let (job, vm) = (held.berth.job.clone(), held.berth.spec.name.clone());
-        let Round { route: Route { site, hosts }, keeper, .. } = round.clone();
-        let to = hosts.get(&vm).unwrap_or(&host.me).clone();
-        let holders = Vec::from_iter(BTreeSet::from_iter(hosts.into_values()));
-        let siblings = held.siblings.clone();
-        let carrier = Carrier { host: host.clone(), site, to, holders, keeper, siblings, job, vm };
+        hardware: Hardware,
+    ) -> Self {
         let packer = Packer::new(served.clone());
         let ((wish, wishes), (states, state)) =
             (watch::channel(Wish::default()), watch::channel(State::default()));
-        let socket = held.dir.memory_socket();
         tokio::spawn(note_boot_files(host.clone(), held.berth.spec.clone(), served));
         tokio::spawn(held.void.clone().run_until_cancelled_owned(async move {
             let sending = async {
-                let socket = guest.send_to(&socket).await.map_err(|error| error.to_string())?;
-                Pump::new(socket, packer, carrier).run(&guest, wishes.clone(), &states).await
+                let stream = guest.send().await.map_err(|error| error.to_string())?;
+                let carrier = carrier(wishes.clone()).await.ok_or(ENDED)?;
+                Pump::new(stream, packer, carrier).run(&guest, wishes.clone(), &states).await
             };
             let ended = tokio::select! {
                 ended = sending => ended,
@@ -81,12 +80,14 @@ impl Departure {
             };
             states.send_modify(|state| state.ended = Some(ended));
         }));
-        Arc::new(Self { wish, state })
+        Self { hardware, wish, state }
     }
 
-    pub async fn round(&self, is_slowed: bool) -> Result<Sent> {
+    /// Every round goes by the first one's carrier.
+    pub async fn round(&self, carrier: Carrier, is_slowed: bool) -> Result<Sent> {
         let mut round = 0;
         self.wish.send_modify(|wish| {
+            wish.carrier.get_or_insert(Arc::new(carrier));
             wish.rounds += 1;
             wish.slowed_since = wish.slowed_since.or(is_slowed.then(Instant::now));
             round = wish.rounds;
@@ -105,9 +106,14 @@ impl Departure {
     async fn reach(&self, is_reached: impl Fn(&State) -> bool) -> Result<Sent> {
         let mut state = self.state.clone();
         let state = state.wait_for(|state| state.ended.is_some() || is_reached(state)).await;
-        let state = state.map_err(|_| "its move has ended")?;
+        let state = state.map_err(|_| ENDED)?;
         state.ended.clone().unwrap_or(Ok(())).map(|()| state.sent)
     }
+}
+
+/// `None` if the guest is paused before its first round.
+async fn carrier(mut wishes: watch::Receiver<Wish>) -> Option<Arc<Carrier>> {
+    wishes.wait_for(|wish| wish.carrier.is_some() || wish.is_over).await.ok()?.carrier.clone()
 }
 
 /// QEMU itself put the kernel and initrd into memory, where much of them stays. They count as further disks.
@@ -134,7 +140,7 @@ async fn slow_down(guest: &Guest, mut wishes: watch::Receiver<Wish>) -> Result<(
 }
 
 struct Pump {
-    socket: UnixStream,
+    stream: Outflow,
     buffer: BytesMut,
     parser: Parser,
     packer: Packer,
@@ -142,7 +148,7 @@ struct Pump {
     flights: VecDeque<Flight>,
     batches: u64,
     sent: Sent,
-    is_urgent: bool,
+    stage: Stage,
 }
 
 /// A batch on its way.
@@ -153,10 +159,19 @@ struct Flight {
 }
 
 impl Pump {
-    fn new(socket: UnixStream, packer: Packer, carrier: Carrier) -> Self {
-        let (buffer, parser, flights, batches, sent, is_urgent) = Default::default();
-        let carrier = Arc::new(carrier);
-        Self { socket, buffer, parser, packer, carrier, flights, batches, sent, is_urgent }
+    fn new(stream: Outflow, packer: Packer, carrier: Arc<Carrier>) -> Self {
+        let (buffer, parser, flights, batches, sent) = Default::default();
+        Self {
+            stream,
+            buffer,
+            parser,
+            packer,
+            carrier,
+            flights,
+            batches,
+            sent,
+            stage: Stage::First,
+        }
     }
 
     async fn run(
@@ -168,7 +183,7 @@ impl Pump {
         let mut rounds = 0;
         loop {
             let wish = wishes.wait_for(|wish| wish.is_over || wish.rounds > rounds).await;
-            let wish = *wish.map_err(|_| "its move has ended")?;
+            let wish = wish.map_err(|_| ENDED)?.clone();
             match wish.is_over {
                 true => self.finish(guest).await?,
                 false => self.round(guest).await?,
@@ -185,22 +200,22 @@ impl Pump {
 
     /// Sends all that QEMU collects in a pass that begins after this call.
     async fn round(&mut self, guest: &Guest) -> Result<()> {
-        let is_first = self.batches == 0;
-        let mut passed = std::pin::pin!(async {
-            let enough = if is_first { 2 } else { guest.passes().await? + 2 };
-            let began = Instant::now();
-            while guest.passes().await? < enough {
-                sleep((began.elapsed() / 32).clamp(PASS_POLL, 16 * PASS_POLL)).await;
-            }
-            Ok::<_, std::io::Error>(())
-        });
+        let mut passes = guest.passes.clone();
+        // The second rise shows that the pass which the first began has been written.
+        let enough = if self.stage == Stage::First { 2 } else { passes.borrow().saturating_add(2) };
+        self.stream.open().map_err(|error| error.to_string())?;
         loop {
+            let passed = async { passes.wait_for(|passes| *passes >= enough).await.map(drop) };
             tokio::select! {
-                passed = &mut passed => break passed.map_err(|error| error.to_string())?,
-                is_open = self.read() => if !is_open? {
-                    break;
-                },
-            }
+                biased;
+                passed = passed => break passed.map_err(|_| GONE)?,
+                read = self.read() => read?,
+            };
+            self.pack().await?;
+        }
+        let mut unread = self.stream.narrow().map_err(|error| error.to_string())?;
+        while unread > 0 {
+            unread = unread.saturating_sub(self.read().await?);
             self.pack().await?;
         }
         if !self.packer.is_empty() {
@@ -210,12 +225,14 @@ impl Pump {
             self.land().await?;
         }
         // The few pages that were referred to in vain go with the next round.
+        self.stage = Stage::Later;
         Ok(())
     }
 
     async fn finish(&mut self, guest: &Guest) -> Result<()> {
-        self.is_urgent = true;
-        while self.read().await? {
+        self.stage = Stage::Last;
+        self.stream.open_for_good().map_err(|error| error.to_string())?;
+        while self.read().await? > 0 {
             self.pack().await?;
         }
         guest.close_latch().await.map_err(|error| error.to_string())?;
@@ -225,18 +242,18 @@ impl Pump {
         self.settle(|_| true).await
     }
 
-    /// Returns false at the end of a whole stream. Survives cancellation.
-    async fn read(&mut self) -> Result<bool> {
+    /// Returns the bytes read, which are none at the end of a whole stream. Survives cancellation.
+    async fn read(&mut self) -> Result<usize> {
         if self.buffer.capacity() - self.buffer.len() < READ_BYTES / 16 {
             self.buffer.reserve(READ_BYTES);
         }
-        match self.socket.read_buf(&mut self.buffer).await {
-            Ok(0) if self.parser.is_at_devices() => Ok(false),
-            Ok(0) | Err(_) => Err("QEMU stopped sending it, or has gone".into()),
+        match self.stream.read(&mut self.buffer).await {
+            Ok(0) if self.parser.is_at_devices() => Ok(0),
+            Ok(0) | Err(_) => Err(GONE.into()),
             Ok(_) if self.buffer.len() > DEVICES_BYTES_MAX => {
                 Err("its devices are too large".into())
             }
-            Ok(_) => Ok(true),
+            Ok(bytes) => Ok(bytes),
         }
     }
 
@@ -274,7 +291,7 @@ impl Pump {
         let held_bytes = self.packer.batch_bytes();
         let draft = self.packer.take(devices);
         let may_refer = draft.may_refer();
-        let carry = self.carrier.clone().carry(self.batches, draft, self.is_urgent);
+        let carry = self.carrier.clone().carry(self.batches, draft, self.stage);
         let landed = AbortOnDropHandle::new(tokio::spawn(carry));
         self.flights.push_back(Flight { held_bytes, may_refer, landed });
         self.batches += 1;

@@ -7,6 +7,7 @@ mod feed;
 mod receiver;
 pub mod requests;
 mod siblings;
+mod workers;
 
 use std::collections::BTreeMap;
 use std::sync::Arc;
@@ -24,6 +25,7 @@ use tokio_util::sync::CancellationToken;
 use self::arrival::Arrival;
 use self::departure::Departure;
 use self::siblings::Siblings;
+use self::workers::Workers;
 use super::doorway::{Behind, Doorway};
 use super::{Agent, Host};
 use crate::paths::LaunchDir;
@@ -43,9 +45,19 @@ struct Load {
     job: String,
     vm: Name,
     number: u64,
+    stage: Stage,
     /// The hosts that references to siblings count through.
     holders: Vec<Name>,
     batch: Bytes,
+}
+
+/// When a batch was read.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+enum Stage {
+    First,
+    Later,
+    /// While the guest is paused.
+    Last,
 }
 
 /// The answer to a [`Load`]. An error is final.
@@ -55,6 +67,7 @@ type Answer = Result<memory::Receipt, String>;
 pub struct Berths {
     held: Mutex<BTreeMap<String, Arc<Held>>>,
     posting: carrier::Posting,
+    workers: Workers,
 }
 
 /// A berth, and what this agent has under way in it.
@@ -64,7 +77,7 @@ pub struct Held {
     /// While no launch has the guest.
     guest: Mutex<Option<Arc<Guest>>>,
     doorway: Mutex<Option<Arc<Doorway>>>,
-    departure: Mutex<Option<Arc<Departure>>>,
+    departure: OnceCell<Departure>,
     arrival: OnceCell<Arrival>,
     siblings: Arc<Siblings>,
     /// The guest may have run on, so the memory that has left must never be used.
@@ -106,8 +119,8 @@ fn siblings_of(berths: &BTreeMap<String, Arc<Held>>, job: &str) -> Option<Arc<Si
 
 /// Pauses the guest of a launch that is ending, and has its last pages sent.
 pub async fn park(guest: Arc<Guest>, doorway: Option<Arc<Doorway>>, berths: &[Arc<Held>]) {
-    let departures = berths.iter().filter_map(|held| held.departure.lock().clone());
-    let read_on = || departures.for_each(|departure| departure.finish());
+    let departures = berths.iter().filter_map(|held| held.departure.get());
+    let read_on = || departures.clone().for_each(Departure::finish);
     let paused = tokio::time::timeout(PAUSE_TIME_MAX, guest.pause_for_good(read_on)).await;
     match &paused {
         Ok(Ok(_)) => doorway.iter().for_each(|doorway| doorway.lead_to(Behind::Nothing)),
@@ -118,7 +131,7 @@ pub async fn park(guest: Arc<Guest>, doorway: Option<Arc<Doorway>>, berths: &[Ar
     for held in berths {
         *held.guest.lock() = Some(guest.clone());
         held.doorway.lock().clone_from(&doorway);
-        if held.departure.lock().is_none() || !matches!(paused, Ok(Ok(true))) {
+        if !held.departure.initialized() || !matches!(paused, Ok(Ok(true))) {
             held.void.cancel();
         }
     }
@@ -179,7 +192,7 @@ impl Agent {
                 berth,
                 guest: Mutex::default(),
                 doorway: Mutex::default(),
-                departure: Mutex::default(),
+                departure: OnceCell::new(),
                 arrival: OnceCell::new(),
                 siblings: siblings.unwrap_or_default(),
                 void: self.host.stop.child_token(),

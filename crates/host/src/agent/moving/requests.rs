@@ -7,23 +7,27 @@ use link::Parcel;
 use rpc::{Method, Router};
 
 use super::arrival::Arrival;
+use super::carrier::Carrier;
 use super::departure::Departure;
 use super::siblings::{Claim, Share};
 use super::{Answer, Held, Load, siblings_of};
 use crate::agent::Agent;
 use crate::agent::requests::all;
 use crate::agent::vm::Vm;
-use crate::moving::{Confirm, Describe, Finish, Prepare, Round, Sent, Tend};
+use crate::moving::{Confirm, Depart, Finish, Prepare, Round, Sent, Tend, Visit};
 use crate::qemu::{Guest, Phase};
 use crate::{Hardware, HostError};
 
 pub fn register(router: &Router, agent: &Arc<Agent>) {
-    tend(router, agent, |agent, held, Describe| describe(agent, held));
+    tend(router, agent, |agent, held, Depart| depart(agent, held));
+    tend(router, agent, |agent, held, Visit| async move {
+        let (vm, guest) = running(&agent, &held)?;
+        agent.refit(&vm).await?;
+        guest.hardware().await.map(drop).map_err(|cause| held.fault(cause))
+    });
     tend(router, agent, send_round);
     tend(router, agent, |_, held, Finish| async move {
-        let departure = held.departure.lock().clone();
-        let departure =
-            departure.ok_or_else(|| held.fault("its host's agent restarted; try again"))?;
+        let departure = departure(&held)?;
         held.unless_void(async { departure.finished().await.map_err(|cause| held.fault(cause)) })
             .await
     });
@@ -83,22 +87,29 @@ fn running(agent: &Agent, held: &Held) -> Result<(Arc<Vm>, Arc<Guest>), HostErro
     })
 }
 
-async fn describe(agent: Arc<Agent>, held: Arc<Held>) -> Result<Hardware, HostError> {
+fn departure(held: &Held) -> Result<&Departure, HostError> {
+    held.departure.get().ok_or_else(|| held.fault("its host's agent restarted; try again"))
+}
+
+async fn depart(agent: Arc<Agent>, held: Arc<Held>) -> Result<Hardware, HostError> {
     let (vm, guest) = running(&agent, &held)?;
-    // The QEMU that takes it over will have the disks that the catalog has.
-    agent.refit(&vm).await?;
-    guest.describe().await.map_err(|cause| held.fault(cause))
+    let begin = async || {
+        // The QEMU that takes it over will have the disks that the catalog has.
+        agent.refit(&vm).await?;
+        let hardware = guest.describe().await.map_err(|cause| held.fault(cause))?;
+        Ok(Departure::begin(&agent.host, &held, guest, vm.served.clone(), hardware))
+    };
+    Ok(held.unless_void(held.departure.get_or_try_init(begin)).await?.hardware.clone())
 }
 
 async fn send_round(agent: Arc<Agent>, held: Arc<Held>, round: Round) -> Result<Sent, HostError> {
-    let (vm, guest) = running(&agent, &held)?;
-    let begin = || Departure::begin(&agent.host, &held, guest, vm.served.clone(), &round);
-    let departure = held.departure.lock().get_or_insert_with(begin).clone();
+    let ((vm, _), departure) = (running(&agent, &held)?, departure(&held)?);
+    let (is_slowed, carrier) = (round.is_slowed, Carrier::new(&agent.host, &held, round));
     // What is folded now need not be while the guest is paused. A failure only costs that time.
     let disks = vm.disks().unwrap_or_default();
     let folding = join_all(Vec::from_iter(disks.iter().map(|(_, disk)| disk.checkpoint())));
     let sending =
-        async { departure.round(round.is_slowed).await.map_err(|cause| held.fault(cause)) };
+        async { departure.round(carrier, is_slowed).await.map_err(|cause| held.fault(cause)) };
     held.unless_void(async { join(sending, folding).await.0 }).await
 }
 
@@ -108,10 +119,9 @@ async fn open<'a>(agent: &Agent, held: &'a Held) -> Result<&'a Arrival, HostErro
 
 /// The source does not wait for [`Prepare`], so a batch may come first.
 async fn receive(agent: Arc<Agent>, Parcel { from, bytes }: Parcel) -> Answer {
-    let Load { job, vm, number, holders, batch } =
-        postcard::from_bytes(&bytes).map_err(|error| error.to_string())?;
+    let load: Load = postcard::from_bytes(&bytes).map_err(|error| error.to_string())?;
     let lost = || format!("host {} is not expecting it; try again", agent.host.me);
-    let held = agent.berth(&job, &vm).await.map_err(|_| lost())?;
+    let held = agent.berth(&load.job, &load.vm).await.map_err(|_| lost())?;
     let landing = held.berth.landing.as_ref().ok_or_else(lost)?;
     if landing.arriving.as_ref().map(|transfer| &transfer.from) != from.as_ref() {
         return Err(lost());
@@ -120,8 +130,5 @@ async fn receive(agent: Arc<Agent>, Parcel { from, bytes }: Parcel) -> Answer {
         HostError::Immovable { cause, .. } => cause,
         error => error.to_string(),
     })?;
-    held.void
-        .run_until_cancelled(arrival.receive(number, &holders, batch))
-        .await
-        .ok_or_else(lost)?
+    held.void.run_until_cancelled(arrival.receive(load)).await.ok_or_else(lost)?
 }
