@@ -1,7 +1,7 @@
 //! The processors that code and check batches.
 //!
-//! A guest's first round is most of a move's work, and nothing is forecast by it. So it gives way to
-//! running guests and to other flocks' pauses, and takes no more threads than there are cores.
+//! A guest's first round is most of a move's work, and nothing is forecast by it. So its batches
+//! take turns, one for each core, and leave room for running guests and other flocks' pauses.
 
 use std::num::NonZero;
 
@@ -23,10 +23,7 @@ impl Workers {
         stage: Stage,
         work: impl FnOnce() -> T + Send + 'static,
     ) -> T {
-        if stage != Stage::First {
-            return rpc::joined(rpc::spawn_blocking(work)).await;
-        }
-        let _turn = self.0.acquire().await;
-        rpc::joined(rpc::spawn_background(work)).await
+        let _turn = if stage == Stage::First { self.0.acquire().await.ok() } else { None };
+        rpc::joined(rpc::spawn_blocking(work)).await
     }
 }
