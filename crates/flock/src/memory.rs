@@ -63,14 +63,14 @@ async fn rehearse(flocks: &Flocks, berths: &[Berth]) -> Duration {
 }
 
 /// Ends the launches, which pauses their guests, and waits until the other hosts have loaded them.
-/// Fails if they have not while there is just time to resume the guests within `max_pause`.
+/// Fails if that takes more than its [`patience`].
 pub async fn pause(
     runner: &Runner,
     berths: &[Berth],
     assigned: &[Assignment],
     max_pause: Duration,
 ) -> Result<u64> {
-    let overdue = tokio::time::sleep(max_pause.saturating_sub(HAND_OVER_TIME));
+    let overdue = tokio::time::sleep(patience(max_pause));
     let (hosts, berths) = (runner.flocks.hosts.clone(), berths.to_vec());
     let finishing = tokio::spawn(async move { hosts.finish_sending(&berths).await });
     let finishing = AbortOnDropHandle::new(finishing);
@@ -81,6 +81,11 @@ pub async fn pause(
         Ok(sent) = finishing => Ok(sent.map_err(lost)?.bytes),
         () = overdue => Err(interrupted()),
     }
+}
+
+/// How long paused guests can wait, and still go on at the source within `max_pause`.
+pub fn patience(max_pause: Duration) -> Duration {
+    max_pause.saturating_sub(HAND_OVER_TIME)
 }
 
 /// The host of each berth, by VM.

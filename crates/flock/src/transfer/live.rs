@@ -130,6 +130,23 @@ pub async fn pause(runner: &Runner, live: &Live) -> Result<u64> {
     memory::pause(runner, &berths, &assigned, live.max_pause).await
 }
 
+/// [`Step::Finishing`]: waits for the disks' last changes, unless the guests must go on here by now.
+pub async fn finish(runner: &Runner, live: &Live, paused_for: Duration) -> Result<()> {
+    let left = memory::patience(live.max_pause).saturating_sub(paused_for);
+    if let Ok(talked) = tokio::time::timeout(left, exchange::talk(runner)).await {
+        return talked;
+    }
+    let go_back = |tx: Txn, mut job: Sent| async move {
+        // The flock may have been handed over just as the time ran out.
+        if job.task.step == Step::Finishing {
+            job.task.step = Step::Restarting;
+            job.save(&tx);
+        }
+        Ok(())
+    };
+    runner.update(go_back).await
+}
+
 /// At the destination: reserves hosts and starts the QEMUs that will take the guests over.
 pub async fn prepare(
     flocks: &Flocks,

@@ -66,6 +66,9 @@ async fn take_step(runner: &Runner, job: &Outgoing) -> Result<()> {
         (Step::Begin, moving) => begin(runner, moving.as_ref()).await,
         (Step::Copying, Some(Move { live: Some(live), .. })) => live::copy(runner, live).await,
         (Step::Stopping, Some(moving)) => stop(runner, moving).await,
+        (Step::Finishing, Some(Move { live: Some(live), stopped: Some(stopped), .. })) => {
+            live::finish(runner, live, since(*stopped)).await
+        }
         (Step::Finishing, _) if runner.stalled_for() > FINISH_PATIENCE => {
             go_to(runner, Step::Restarting).await
         }

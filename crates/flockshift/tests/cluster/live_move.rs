@@ -300,3 +300,20 @@ async fn paused_guests_go_on_at_the_source_if_the_destination_cannot_have_them()
     guests.lab.start(&host).await?;
     guests.leave_nothing_behind().await
 }
+
+#[tokio::test]
+async fn paused_guests_go_on_at_the_source_if_their_disks_last_changes_are_late()
+-> anyhow::Result<()> {
+    let mut guests = Guests::launch(1, &["--hosts", "1"]).await?;
+    guests.lab.json(&["copy", "east:tiny", "west"]).await?;
+    // A long way makes the step last long enough to be interrupted.
+    guests.lab.dev(&["link", "set", "--rtt", "750ms"]).await?;
+    let job = guests.begin_move("east", "west", &["--when", "complete"]).await?;
+    guests.reach_step(&job, "last changes").await?;
+    guests.lab.cut().await?;
+    let failure = guests.lab.fails(&["job", "wait", &job]).await?;
+    assert!(failure.contains("a longer --max-pause"), "{failure}");
+    guests.run_on_at("east").await?;
+    guests.lab.heal().await?;
+    guests.leave_nothing_behind().await
+}
