@@ -31,6 +31,9 @@ pub struct Config {
     pub qemu_hook: Option<PathBuf>,
     /// Run when a guest has come to this host with its memory, to move its routes.
     pub arrive_hook: Option<PathBuf>,
+    /// Off only in the simulation, whose seeds would not replay if the real machine's load counted.
+    #[serde(skip)]
+    pub measures_speed: bool,
 }
 
 impl Default for Config {
@@ -47,6 +50,7 @@ impl Default for Config {
             stop_hook: None,
             qemu_hook: None,
             arrive_hook: None,
+            measures_speed: true,
         }
     }
 }

@@ -97,6 +97,9 @@ impl Meter {
 
 /// Keeps the host's [`Speed`] in the catalog. Never returns.
 pub async fn report(host: &Host) {
+    if !host.config.measures_speed {
+        return std::future::pending().await;
+    }
     let (mut meter, mut stored) = (Meter::default(), None::<f64>);
     loop {
         if let Ok(share) = Counters::read().map(|now| meter.update(now))

@@ -144,7 +144,12 @@ impl Plan {
         }
         if node.has(Role::Host) {
             let run_dir = Some(dir.with_extension("run"));
-            let config = host::Config { run_dir, kvm: Some(false), ..Default::default() };
+            let config = host::Config {
+                run_dir,
+                kvm: Some(false),
+                measures_speed: false,
+                ..Default::default()
+            };
             host::start(config, &dir, me.clone(), site, link, router, stop.clone()).await?;
         }
         catalog.heartbeat(me.clone(), stop.clone());
