@@ -10,7 +10,8 @@ use std::pin::pin;
 use std::sync::Arc;
 
 use bytes::Bytes;
-use futures::{Stream, TryStreamExt, stream};
+use futures::future::{self, BoxFuture, WeakShared, try_join_all};
+use futures::{FutureExt, Stream, TryStreamExt, stream};
 use parking_lot::Mutex;
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
@@ -20,10 +21,15 @@ use crate::protocol::{CHANGE_BYTES_MAX, Commit, Expired, Outcome, Page, Query, R
 use crate::record::{decode, encode, key_of, path};
 use crate::{CatalogError, Record, Restored};
 
+/// Keeps a request small, however long the keys are.
+const KEYS_PER_READ_MAX: usize = 1024;
+
+type Fetch = BoxFuture<'static, Result<(), CatalogError>>;
+
 /// One attempt at a transaction. Clones share it. Reads see the transaction's own writes.
 ///
 /// Each read of something new is a round trip, so read many keys with [`Txn::get_many`],
-/// [`Txn::list`] or joined futures. Repeated reads, and keys under a listed prefix, are free.
+/// [`Txn::list`] or joined futures, which share one. Repeated reads, and keys under a listed prefix, are free.
 #[derive(Clone)]
 pub struct Txn(Arc<Shared>);
 
@@ -39,6 +45,9 @@ struct Seen {
     /// Keys read singly, whether or not they exist.
     keys: BTreeSet<String>,
     prefixes: BTreeSet<String>,
+    /// Keys that wait for `next_fetch`, which has not sent its request yet.
+    wanted: BTreeSet<String>,
+    next_fetch: Option<WeakShared<Fetch>>,
     writes: BTreeMap<String, Option<Bytes>>,
     expired: bool,
     /// A write that could not be encoded, which fails the commit.
@@ -97,7 +106,10 @@ impl Txn {
             paths.iter().filter(|path| !seen.knows(path)).cloned().collect()
         };
         if !wanted.is_empty() {
-            self.fetch(Query::Keys(wanted.iter().cloned().collect())).await?;
+            let fetch = self.join_next_fetch(&wanted);
+            // Lets the futures that are joined with this one add their keys.
+            tokio::task::yield_now().await;
+            fetch.await?;
         }
         let mut seen = self.0.seen.lock();
         seen.keys.extend(wanted);
@@ -213,6 +225,28 @@ impl Txn {
     /// Whether the attempt outlived the leader's history, so that its result means nothing.
     pub(super) fn expired(&self) -> bool {
         self.0.seen.lock().expired
+    }
+
+    /// The fetch starts when it is first polled. Any of its waiters drives it, so none depends on
+    /// one that was dropped or left unpolled.
+    fn join_next_fetch(&self, keys: &BTreeSet<String>) -> future::Shared<Fetch> {
+        let mut seen = self.0.seen.lock();
+        seen.wanted.extend(keys.iter().cloned());
+        seen.next_fetch.as_ref().and_then(WeakShared::upgrade).unwrap_or_else(|| {
+            let fetch = self.clone().fetch_wanted().boxed().shared();
+            seen.next_fetch = fetch.downgrade();
+            fetch
+        })
+    }
+
+    async fn fetch_wanted(self) -> Result<(), CatalogError> {
+        let keys = {
+            let mut seen = self.0.seen.lock();
+            seen.next_fetch = None;
+            Vec::from_iter(std::mem::take(&mut seen.wanted))
+        };
+        let reads = keys.chunks(KEYS_PER_READ_MAX).map(|keys| self.fetch(Query::Keys(keys.into())));
+        try_join_all(Vec::from_iter(reads)).await.map(drop)
     }
 
     async fn fetch(&self, mut query: Query) -> Result<(), CatalogError> {

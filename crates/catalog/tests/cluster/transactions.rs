@@ -115,3 +115,30 @@ async fn mirrors_and_waits_follow_changes_through_a_failover() {
     let copy = soon(mirror.wait_for(|copy| copy.contains_key("x/new"))).await.unwrap().clone();
     assert_eq!(*copy, [("x/new".into(), Count(4)), ("x/newer".into(), Count(2))].into());
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn joined_reads_are_all_answered_and_none_waits_for_an_unpolled_one() {
+    let cluster = Cluster::start(1).await;
+    let catalog = &cluster.catalog();
+    let fill = catalog.transact(|tx| async move {
+        (0..3000).step_by(2).for_each(|number| tx.put(&number.to_string(), &Count(number)));
+        Ok::<_, CatalogError>(())
+    });
+    fill.await.unwrap();
+    let read = catalog.transact(|tx| async move {
+        // The first read fixes the revision, and all others do wait for it.
+        tx.get::<Count>("first").await?;
+        let (mut unpolled, mut dropped) =
+            (Box::pin(tx.get::<Count>("0")), Box::pin(tx.get::<Count>("2")));
+        assert!(
+            futures::poll!(&mut unpolled).is_pending() && futures::poll!(&mut dropped).is_pending()
+        );
+        drop(dropped);
+        let get = async |number: u64| tx.get::<Count>(&number.to_string()).await;
+        let all = futures::future::try_join_all((0..3000).map(get)).await?;
+        assert_eq!(unpolled.await?, Some(Count(0)));
+        Ok::<_, CatalogError>(all)
+    });
+    let expected = (0..3000).map(|number| (number % 2 == 0).then_some(Count(number)));
+    assert_eq!(read.await.unwrap(), Vec::from_iter(expected));
+}
