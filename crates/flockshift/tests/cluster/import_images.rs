@@ -244,3 +244,22 @@ async fn an_update_stores_only_the_blocks_that_differ() -> Result<()> {
     assert!(first_disk(&lab, dir, "east:shop").await? == nights[3]);
     Ok(())
 }
+
+#[tokio::test]
+async fn an_export_may_have_more_disks_than_open_files() -> Result<()> {
+    let (lab, bytes) = (&small_lab().await?, noise(1, 4096));
+    let dir = lab.dir();
+    std::fs::write(dir.join("disk.raw"), &bytes)?;
+    let vm = |n| format!("[[vm]]\nname = 'v{n}'\ndisks = [{{ name = 'd', image = 'disk.raw' }}]\n");
+    std::fs::write(
+        dir.join("wide.toml"),
+        "name = 'wide'\n".to_owned() + &String::from_iter((0..400).map(vm)),
+    )?;
+    lab.json(&["import", lab::harness::text(&dir.join("wide.toml")), "east"]).await?;
+    let binary = crate::user::BINARY;
+    run(dir, &format!("prlimit --nofile=256 {binary} --config config.toml export east:wide out"))?;
+    for number in 0..400 {
+        assert!(std::fs::read(dir.join(format!("out/v{number}/d.raw")))? == bytes);
+    }
+    Ok(())
+}

@@ -230,6 +230,7 @@ impl Span {
     fn write(&self, chunks: &Chunks) -> Result<(), Error> {
         let adjoin =
             |a: &format::Extent, b: &format::Extent| a.block_range().end == b.block_range().start;
+        let writer = self.output.open()?;
         for run in self.leaf.extents.chunk_by(adjoin) {
             let slices = run.iter().map(|extent| {
                 let chunk = &chunks[&extent.chunk];
@@ -240,7 +241,7 @@ impl Span {
                 Ok(&chunk[within..][..usize::from(extent.blocks) * BLOCK_BYTES])
             });
             let offset = self.number * SPAN_BYTES + u64::from(run[0].block) * BLOCK_BYTES as u64;
-            self.output.write(offset, &slices.collect::<Result<Vec<_>, _>>()?)?;
+            writer.write(offset, &slices.collect::<Result<Vec<_>, _>>()?)?;
         }
         Ok(())
     }
