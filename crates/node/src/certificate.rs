@@ -14,7 +14,7 @@ use rustls::sign::CertifiedKey;
 use serde::{Deserialize, Serialize};
 
 use crate::Folder;
-use crate::settings::https_hosts;
+use crate::address::https_hosts;
 
 const RENEW_EVERY: Duration = Duration::from_hours(7 * 24);
 const RENEW_RETRY: Duration = Duration::from_mins(1);

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tracing_subscriber::EnvFilter;
 
 use crate::settings::DEFAULT_DIR;
-use crate::{Folder, Options};
+use crate::{Folder, Joined, Options};
 
 /// Found a site, with this machine as its first node
 #[derive(Debug, clap::Args)]
@@ -47,10 +47,8 @@ pub struct Join {
 
 impl Join {
     pub async fn run(self, json: bool) -> anyhow::Result<()> {
-        let earlier = Folder::new(&self.options.dir).settings()?;
-        let settings = crate::join(&self.token.parse()?, self.options).await?;
+        let Joined { settings, changed } = crate::join(&self.token.parse()?, self.options).await?;
         let (site, node) = (&settings.site, &settings.name);
-        let changed = earlier.as_ref() != Some(&settings);
         let text = format!("Node {node} is in site {site}. Start it with `node run`.");
         report(json, json!({ "site": site, "node": node, "changed": changed }), text);
         Ok(())

@@ -1,7 +1,7 @@
 //! Joining a site: the new node's side, and the site's.
 
 use api::{Access, Code, Problem};
-use catalog::{Catalog, CatalogError, Node, Record, Role};
+use catalog::{Catalog, Node, Record, Role, Txn};
 use rpc::{KeyId, NodeKey, Peer};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -34,12 +34,22 @@ struct Request {
 struct Welcome {
     cert_pem: String,
     seeds: Vec<Peer>,
+    /// Whether the node's record in the catalog is new or different. Release 0.5.0 does not say.
+    #[serde(default)]
+    changed: bool,
+}
+
+pub struct Joined {
+    pub settings: Settings,
+    /// False if the node was a member with these options already.
+    pub changed: bool,
 }
 
 /// Enrols a node and writes its folder. Repeating it applies changed options and nothing else.
-pub async fn join(access: &Access, options: Options) -> anyhow::Result<Settings> {
+pub async fn join(access: &Access, options: Options) -> anyhow::Result<Joined> {
     let folder = Folder::new(&options.dir);
-    let (settings, node) = options.resolve(access.site.parse()?, folder.settings()?.as_ref())?;
+    let earlier = folder.settings()?;
+    let (settings, node) = options.resolve(access.site.parse()?, earlier.as_ref())?;
     data::check(&settings)?;
     let client = access.client()?;
     let request = |key: NodeKey| {
@@ -54,7 +64,7 @@ pub async fn join(access: &Access, options: Options) -> anyhow::Result<Settings>
     // Only now, so that a join that was refused can be tried under another name.
     data::claim(&settings)?;
     folder.save(&settings, &welcome.cert_pem, &access.ca_pem, &welcome.seeds)?;
-    Ok(settings)
+    Ok(Joined { changed: welcome.changed || earlier.as_ref() != Some(&settings), settings })
 }
 
 /// The site's side of [`join`].
@@ -66,56 +76,40 @@ pub(crate) async fn admit(catalog: Catalog, request: Value) -> Result<Value, Pro
     let invalid = |error: rpc::CertificateError| Code::Invalid.because(error.to_string());
     let cert_pem = authority.issue(&node, &public_pem).map_err(invalid)?;
     let key = KeyId::of_pem(&public_pem).map_err(invalid)?;
-    match record(&catalog, &node, &public_pem, &key)
-        .await
-        .map_err(|error| unavailable(error.into()))?
-    {
-        Ok(()) => {}
-        Err(refusal) => return Err(Code::Conflict.because(refusal)),
-    }
+    let changed = catalog.transact(|tx| record(tx, node.clone(), &public_pem, &key)).await?;
     let mut seeds = catalog.voters().borrow().to_vec();
     seeds.extend(catalog.members().borrow().with_role(Role::Catalog).map(Node::peer));
     seeds.sort();
     seeds.dedup();
-    Ok(serde_json::json!(Welcome { cert_pem, seeds }))
+    Ok(serde_json::json!(Welcome { cert_pem, seeds, changed }))
 }
 
-async fn record(
-    catalog: &Catalog,
-    node: &Node,
-    public_pem: &str,
-    key: &KeyId,
-) -> Result<Result<(), String>, CatalogError> {
+/// Returns false if the catalog has the node as it is.
+async fn record(tx: Txn, mut node: Node, public_pem: &str, key: &KeyId) -> Result<bool, Problem> {
     let name = &node.name;
-    catalog
-        .transact(|tx| async move {
-            let (known, enrolment) =
-                tokio::try_join!(tx.get::<Node>(name), tx.get::<Enrolment>(name))?;
-            if Revoked::includes(&tx, key).await? {
-                return Ok(Err(KEY_REVOKED.into()));
-            }
-            let mut node = node.clone();
-            if let Some(known) = known {
-                if enrolment.is_none_or(|enrolment| enrolment.public_pem != public_pem) {
-                    return Ok(Err(format!(
-                        "another machine is node {name}; choose another --name, or `node remove` it"
-                    )));
-                }
-                if !known.roles.is_subset(&node.roles) {
-                    return Ok(Err(format!(
-                        "node {name} cannot drop a role; drain and remove it, then join it again"
-                    )));
-                }
-                node.state = known.state;
-                if node == known {
-                    return Ok(Ok(()));
-                }
-            } else if let Some(old) = enrolment.filter(|old| old.public_pem != public_pem) {
-                Revoked::record(&tx, &old);
-            }
-            tx.put(name, &node);
-            tx.put(name, &Enrolment { public_pem: public_pem.to_owned() });
-            Ok(Ok(()))
-        })
-        .await
+    let (known, enrolment) = tokio::try_join!(tx.get::<Node>(name), tx.get::<Enrolment>(name))?;
+    if Revoked::includes(&tx, key).await? {
+        return Err(Code::Conflict.because(KEY_REVOKED));
+    }
+    if let Some(known) = known {
+        if enrolment.is_none_or(|enrolment| enrolment.public_pem != public_pem) {
+            return Err(Code::Conflict.because(format!(
+                "another machine is node {name}; choose another --name, or `node remove` it"
+            )));
+        }
+        if !known.roles.is_subset(&node.roles) {
+            return Err(Code::Conflict.because(format!(
+                "node {name} cannot drop a role; drain and remove it, then join it again"
+            )));
+        }
+        node.state = known.state;
+        if node == known {
+            return Ok(false);
+        }
+    } else if let Some(old) = enrolment.filter(|old| old.public_pem != public_pem) {
+        Revoked::record(&tx, &old);
+    }
+    tx.put(name, &node);
+    tx.put(name, &Enrolment { public_pem: public_pem.to_owned() });
+    Ok(true)
 }

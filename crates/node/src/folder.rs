@@ -9,6 +9,8 @@ use std::path::{Path, PathBuf};
 use anyhow::Context;
 use format::Name;
 use rpc::{Identity, NodeKey, Peer};
+use serde::Serialize;
+use serde::de::DeserializeOwned;
 
 use crate::Settings;
 use crate::revoke::Refused;
@@ -50,8 +52,6 @@ impl Folder {
         })
     }
 
-    /// The node's key, made on first use. It is saved before anyone hears of it, so that a join
-    /// that is repeated after a crash is recognised as the same node.
     /// A client of the node's site, under the node's identity.
     pub fn connect(&self) -> anyhow::Result<site::Site> {
         let endpoint = rpc::Endpoint::new(self.identity(&self.required_settings()?)?)?;
@@ -61,6 +61,8 @@ impl Folder {
         ))
     }
 
+    /// The node's key, made on first use. It is saved before anyone hears of it, so that a join
+    /// that is repeated after a crash is recognised as the same node.
     pub(crate) fn key(&self) -> anyhow::Result<NodeKey> {
         if let Some(pem) = self.read(KEY)? {
             return NodeKey::from_pem(&pem).with_context(|| self.invalid(KEY));
@@ -80,22 +82,20 @@ impl Folder {
     }
 
     pub(crate) fn save_seeds(&self, seeds: &[Peer]) -> anyhow::Result<()> {
-        write(&self.0.join(SEEDS), &serde_json::to_string_pretty(seeds)?)
+        self.save_json(SEEDS, &seeds)
     }
 
     pub(crate) fn refused(&self) -> anyhow::Result<Refused> {
-        let Some(text) = self.read(REFUSED)? else { return Ok(Refused::default()) };
-        serde_json::from_str(&text).with_context(|| self.invalid(REFUSED))
+        self.json_or_default(REFUSED)
     }
 
     pub(crate) fn save_refused(&self, refused: &Refused) -> anyhow::Result<()> {
-        write(&self.0.join(REFUSED), &serde_json::to_string_pretty(refused)?)
+        self.save_json(REFUSED, refused)
     }
 
     /// Every site that this node has seen paired with its own.
     pub(crate) fn ever_paired(&self) -> anyhow::Result<BTreeSet<Name>> {
-        let Some(text) = self.read(PAIRED)? else { return Ok(BTreeSet::new()) };
-        serde_json::from_str(&text).with_context(|| self.invalid(PAIRED))
+        self.json_or_default(PAIRED)
     }
 
     pub(crate) fn add_paired(&self, sites: impl Iterator<Item = Name>) -> anyhow::Result<()> {
@@ -104,7 +104,7 @@ impl Folder {
         if all == known {
             return Ok(());
         }
-        write(&self.0.join(PAIRED), &serde_json::to_string_pretty(&all)?)
+        self.save_json(PAIRED, &all)
     }
 
     pub(crate) fn save_certificate(&self, cert_pem: &str) -> anyhow::Result<()> {
@@ -136,6 +136,15 @@ impl Folder {
 
     fn read(&self, file: &str) -> anyhow::Result<Option<String>> {
         read(&self.0.join(file))
+    }
+
+    fn json_or_default<T: DeserializeOwned + Default>(&self, file: &str) -> anyhow::Result<T> {
+        let Some(text) = self.read(file)? else { return Ok(T::default()) };
+        serde_json::from_str(&text).with_context(|| self.invalid(file))
+    }
+
+    fn save_json(&self, file: &str, value: &impl Serialize) -> anyhow::Result<()> {
+        write(&self.0.join(file), &serde_json::to_string_pretty(value)?)
     }
 
     fn require(&self, file: &str) -> anyhow::Result<String> {

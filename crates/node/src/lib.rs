@@ -3,6 +3,7 @@
 //! A node's own folder holds what it is: settings, key and certificate. Its data folders hold what
 //! it stores, and any of them may come back old or empty at any start.
 
+mod address;
 mod certificate;
 pub mod cli;
 mod data;
@@ -10,13 +11,14 @@ mod enrol;
 mod folder;
 mod found;
 mod release;
+mod remember;
 mod revoke;
 mod run;
 mod settings;
 mod usage;
 
 pub use data::{DataFolder, mount_point};
-pub use enrol::join;
+pub use enrol::{Joined, join};
 pub use folder::Folder;
 pub use found::{init, restore};
 pub use run::Removed;

@@ -2,9 +2,9 @@
 
 use std::collections::BTreeSet;
 use std::fs::Metadata;
-use std::net::{IpAddr, SocketAddr};
+use std::net::SocketAddr;
 use std::os::unix::fs::MetadataExt;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use bytesize::ByteSize;
@@ -13,6 +13,7 @@ use format::Name;
 use rpc::Peer;
 use serde::{Deserialize, Serialize};
 
+use crate::address::advertised;
 use crate::data::{self, DataFolder};
 
 pub(crate) const DEFAULT_DIR: &str = "/var/lib/flockshift";
@@ -99,8 +100,7 @@ pub struct Settings {
 }
 
 impl Options {
-    /// The node's settings and its record in the catalog. The `[host]` settings that no flag
-    /// covers are kept from `earlier`.
+    /// The node's settings and its record in the catalog.
     pub(crate) fn resolve(
         self,
         site: Name,
@@ -114,6 +114,7 @@ impl Options {
              as in `sudo -u flockshift`",
             self.dir.display()
         );
+        let host_config = self.host_config(earlier)?;
         let roles = BTreeSet::from_iter(self.roles);
         let for_link = |given: Option<String>, step: u16| {
             let address = given.unwrap_or_else(|| format!("{host}:{}", port.saturating_add(step)));
@@ -130,13 +131,6 @@ impl Options {
             more_data.is_empty() || roles.contains(&Role::Storage),
             "only a storage node uses several data folders; give --data once"
         );
-        let mut host = earlier.map(|settings| settings.host.clone()).unwrap_or_default();
-        host.cache_bytes = self.cache.map_or(host.cache_bytes, |cache| cache.0);
-        let absolute = |path: Option<PathBuf>| path.map(std::path::absolute).transpose();
-        host.run_dir = absolute(self.run_dir)?.or(host.run_dir);
-        host.start_hook = absolute(self.start_hook)?.or(host.start_hook);
-        host.stop_hook = absolute(self.stop_hook)?.or(host.stop_hook);
-        host.qemu_hook = absolute(self.qemu_hook)?.or(host.qemu_hook);
         let settings = Settings {
             site,
             name: self.name,
@@ -150,25 +144,9 @@ impl Options {
             more_data,
             data_dir,
             capacity_bytes: self.capacity.map(|capacity| capacity.0),
-            host,
+            host: host_config,
         };
-        if let Some(earlier) = earlier {
-            ensure!(
-                (&earlier.site, &earlier.name) == (&settings.site, &settings.name),
-                "{} already belongs to node {} of site {}; choose another --dir",
-                self.dir.display(),
-                earlier.name,
-                earlier.site
-            );
-            let folders = settings.data_folders();
-            let is_kept =
-                |old: &&DataFolder| folders.iter().any(|new| new.data_dir == old.data_dir);
-            earlier
-                .data_folders()
-                .iter()
-                .filter(is_kept)
-                .try_for_each(DataFolder::check_mounted)?;
-        }
+        earlier.map_or(Ok(()), |earlier| settings.require_follows(earlier, &self.dir))?;
         let node = Node {
             wan_address: settings.wan_address.clone(),
             api_address: settings.api_address.clone(),
@@ -177,6 +155,18 @@ impl Options {
             ..Node::new(settings.peer(), settings.roles.clone())
         };
         Ok((settings, node))
+    }
+
+    /// The `[host]` settings that no flag covers are kept from `earlier`.
+    fn host_config(&self, earlier: Option<&Settings>) -> std::io::Result<host::Config> {
+        let mut host = earlier.map(|settings| settings.host.clone()).unwrap_or_default();
+        host.cache_bytes = self.cache.map_or(host.cache_bytes, |cache| cache.0);
+        let absolute = |path: &Option<PathBuf>| path.as_ref().map(std::path::absolute).transpose();
+        host.run_dir = absolute(&self.run_dir)?.or(host.run_dir);
+        host.start_hook = absolute(&self.start_hook)?.or(host.start_hook);
+        host.stop_hook = absolute(&self.stop_hook)?.or(host.stop_hook);
+        host.qemu_hook = absolute(&self.qemu_hook)?.or(host.qemu_hook);
+        Ok(host)
     }
 }
 
@@ -195,51 +185,21 @@ impl Settings {
         [DataFolder { data_dir, data_mount }].into_iter().chain(self.more_data.clone()).collect()
     }
 
+    /// Refuses settings for another node than the one in `dir`, or whose disks are not mounted.
+    fn require_follows(&self, earlier: &Self, dir: &Path) -> anyhow::Result<()> {
+        ensure!(
+            (&earlier.site, &earlier.name) == (&self.site, &self.name),
+            "{} already belongs to node {} of site {}; choose another --dir",
+            dir.display(),
+            earlier.name,
+            earlier.site
+        );
+        let folders = self.data_folders();
+        let is_kept = |old: &&DataFolder| folders.iter().any(|new| new.data_dir == old.data_dir);
+        earlier.data_folders().iter().filter(is_kept).try_for_each(DataFolder::check_mounted)
+    }
+
     pub(crate) fn has(&self, role: Role) -> bool {
         self.roles.contains(&role)
-    }
-}
-
-fn split(address: &str) -> anyhow::Result<(&str, u16)> {
-    let parts = address.rsplit_once(':').and_then(|(host, port)| Some((host, port.parse().ok()?)));
-    parts
-        .filter(|(host, _)| !host.is_empty())
-        .with_context(|| format!("{address:?} is not an address; write it as HOST:PORT"))
-}
-
-fn advertised(address: &str) -> anyhow::Result<(&str, u16)> {
-    ensure!(
-        !address.parse().is_ok_and(|address: SocketAddr| address.ip().is_unspecified()),
-        "other machines cannot reach {address}; give this machine's own name or address"
-    );
-    split(address)
-}
-
-/// What to bind for an advertised address. A machine's own name often resolves to loopback there,
-/// so a name binds every interface, in both IP versions where one socket can take both.
-pub(crate) fn bind_address(address: &str) -> anyhow::Result<SocketAddr> {
-    let is_dual = std::fs::read("/proc/sys/net/ipv6/bindv6only").is_ok_and(|only| only == b"0\n");
-    let any = if is_dual { IpAddr::from([0u16; 8]) } else { IpAddr::from([0u8; 4]) };
-    Ok(address.parse().unwrap_or(SocketAddr::new(any, split(address)?.1)))
-}
-
-/// The hosts that a node's certificate must cover for HTTPS.
-pub(crate) fn https_hosts(api_address: Option<&str>) -> Vec<String> {
-    let host = api_address.and_then(|address| split(address).ok());
-    host.map(|(host, _)| host.trim_matches(['[', ']']).to_owned()).into_iter().collect()
-}
-
-#[cfg(test)]
-mod tests {
-    use std::net::{TcpListener, TcpStream};
-
-    #[test]
-    fn a_host_name_is_served_in_every_ip_version_that_the_machine_has() {
-        let listener = TcpListener::bind(super::bind_address("e1.example:0").unwrap()).unwrap();
-        let port = listener.local_addr().unwrap().port();
-        for loopback in ["127.0.0.1", "::1"] {
-            let is_present = TcpListener::bind((loopback, 0)).is_ok();
-            assert_eq!(TcpStream::connect((loopback, port)).is_ok(), is_present, "{loopback}");
-        }
     }
 }
