@@ -3,21 +3,22 @@
 //! Nothing is kept on this side between runs. An import resumes because the site still has the
 //! spans of the last attempt, and says so.
 
-use std::collections::HashSet;
-use std::io;
+mod cut;
+
 use std::sync::Arc;
 
 use api::wire::{
-    self, Commit, ImportBegun, Mac, NewBranch, Outcome, Receipt, SpanReply, Spans, Uploaded,
+    self, Commit, ImportBegun, NewBranch, Outcome, Receipt, SpanReply, Spans, Uploaded,
 };
 use api::{Client, ClientError, Code, Empty};
 use flock::{Committed, Description, ImportRequest};
-use format::{Chunk, FANOUT, Fingerprint, Leaf, Name, Root, SPAN_BYTES};
+use format::{FANOUT, Fingerprint, Name, Root, SPAN_BYTES};
 use futures::future::try_join_all;
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use quick_cache::sync::Cache;
 use tokio::sync::{OwnedSemaphorePermit, Semaphore, mpsc};
 
+use self::cut::{Cut, Vouchers, cut};
 use crate::{Error, Progress, Source, blocking, cores, spawn};
 
 /// Batches of whole spans in memory at once, beyond one for each core: they cover an offer's latency.
@@ -54,7 +55,7 @@ pub struct Import {
     client: Client,
     id: String,
     progress: Arc<Progress>,
-    vouchers: Arc<Cache<Fingerprint, Mac>>,
+    vouchers: Arc<Vouchers>,
     /// A span that equals one of these needs no request.
     receipts: Arc<Cache<Fingerprint, Receipt>>,
     /// More threads than this would only push each other's spans out of the processor's cache.
@@ -77,17 +78,6 @@ struct Batch {
     index: usize,
     upload: Upload,
     spans: Vec<u64>,
-}
-
-/// A span that the site does not have a receipt for yet.
-struct Cut {
-    span: wire::Span,
-    /// One for each extent.
-    ids: Vec<Fingerprint>,
-    /// One for each extent, until the site has said which it needs.
-    chunks: Option<Vec<Chunk>>,
-    /// One for each extent.
-    vouchers: Vec<Option<Mac>>,
 }
 
 impl Import {
@@ -206,7 +196,8 @@ impl Import {
         blocking(work).await
     }
 
-    /// Trades `turn`, for whole spans, for room to upload once their chunks are compressed.
+    /// Holds `turn` while it has whole spans in memory, and room to upload once it has only their
+    /// compressed chunks.
     async fn send(&self, batch: Batch, turn: OwnedSemaphorePermit) -> Result<Level, Error> {
         let Batch { upload, spans, .. } = batch;
         let (mut turn, mut _room) = (Some(turn), None);
@@ -235,12 +226,7 @@ impl Import {
             let replies = self.client.bulk(&self.path("spans"), &request, pending.len()).await?;
             let mut packing = Vec::new();
             for (mut cut, SpanReply { outcome, vouchers }) in pending.into_iter().zip(replies) {
-                for (position, mac) in vouchers {
-                    if let Some(voucher) = cut.vouchers.get_mut(usize::from(position)) {
-                        *voucher = Some(mac);
-                        self.vouchers.insert(cut.ids[usize::from(position)], mac);
-                    }
-                }
+                cut.keep_vouchers(vouchers, &self.vouchers);
                 match outcome {
                     Outcome::Stored(receipt) => {
                         self.receipts.insert(receipt.page.page, receipt);
@@ -325,77 +311,4 @@ fn scan(
         }
     }
     Ok(())
-}
-
-/// Returns `None` if the span is all zeros.
-fn cut(source: &dyn Source, number: u64) -> Result<Option<Cut>, Error> {
-    let range = number * SPAN_BYTES..source.size().min((number + 1) * SPAN_BYTES);
-    let length = range.end - range.start;
-    let bytes = source.read(range).map_err(Error::reading(source.name()))?;
-    assert_eq!(bytes.len() as u64, length, "a source reads exactly what it is asked for");
-    let (leaf, chunks) = Leaf::cut(bytes);
-    Ok(leaf.encode().map(|(_, page)| {
-        let leaf = (page.id(), page.bytes().clone());
-        let span = wire::Span { number, leaf, chunks: Vec::new(), vouchers: Vec::new() };
-        let ids = chunks.iter().map(Chunk::id).collect();
-        Cut { span, ids, vouchers: vec![None; chunks.len()], chunks: Some(chunks) }
-    }))
-}
-
-impl Cut {
-    fn offer(&mut self, known: &Cache<Fingerprint, Mac>) -> wire::Span {
-        for (voucher, id) in self.vouchers.iter_mut().zip(&self.ids) {
-            *voucher = voucher.or_else(|| known.get(id));
-        }
-        let vouchers = (0..).zip(&self.vouchers).filter_map(|(at, mac)| Some((at, (*mac)?)));
-        wire::Span { vouchers: vouchers.collect(), ..self.span.clone() }
-    }
-
-    /// Lets go of the span's bytes. The site seldom asks twice, and the span is read again then.
-    fn with_chunks(
-        mut self,
-        extents: &[u16],
-        source: &dyn Source,
-        progress: &Progress,
-    ) -> Result<Self, Error> {
-        let chunks = match self.chunks.take() {
-            Some(chunks) => chunks,
-            None => cut(source, self.span.number)?
-                .filter(|again| again.span.leaf == self.span.leaf)
-                .and_then(|again| again.chunks)
-                .ok_or_else(|| io::Error::other("it changed during the import"))
-                .map_err(Error::reading(source.name()))?,
-        };
-        let mut included: HashSet<_> = self.span.chunks.iter().map(|(id, _)| *id).collect();
-        for chunk in extents.iter().filter_map(|extent| chunks.get(usize::from(*extent))) {
-            if included.insert(chunk.id()) {
-                let packed = chunk.pack();
-                progress.transferred.add(packed.bytes().len() as u64);
-                self.span.chunks.push((chunk.id(), packed));
-            }
-        }
-        Ok(self)
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use bytes::Bytes;
-    use format::BLOCK_BYTES;
-
-    use super::*;
-
-    #[test]
-    fn a_span_that_is_asked_for_twice_is_read_again_and_must_not_have_changed() {
-        let disk = |last| Bytes::from([1, 0, last].map(|byte| [byte; BLOCK_BYTES]).concat());
-        let progress = Progress::default();
-        let asked_once = || {
-            let cut = cut(&disk(2), 0).unwrap().unwrap();
-            cut.with_chunks(&[0], &disk(3), &progress).unwrap()
-        };
-        let twice = asked_once().with_chunks(&[0, 1], &disk(2), &progress).unwrap();
-        let sent = twice.span.chunks.iter().map(|(id, packed)| packed.open(*id).unwrap().id());
-        assert_eq!(Vec::from_iter(sent), twice.ids);
-        assert!(asked_once().with_chunks(&[1], &disk(3), &progress).is_err());
-    }
 }

@@ -1,28 +1,25 @@
-//! Routes for flocks and jobs. Each checks its caller and hands over to [`flock::Flocks`].
-
-use std::time::Duration;
+//! Routes for flocks. Each checks its caller and hands over to [`flock::Flocks`].
 
 use axum::Extension;
 use axum::extract::State;
 use flock::{
     Committed, CopyRequest, EstimateRequest, Estimated, FlockSummary, FlockView, JobView,
     LaunchRequest, Launched, MoveRequest, PromoteRequest, ProtectRequest, Protected, PruneRequest,
-    RemoveRequest, Removed, RestoreRequest, Restored, SnapshotRequest, StopRequest, Stopped, Until,
+    RemoveRequest, Removed, RestoreRequest, Restored, SnapshotRequest, StopRequest, Stopped,
     Verified,
 };
 use format::Name;
-use serde::{Deserialize, Serialize};
-use utoipa::{IntoParams, ToSchema};
+use serde::Serialize;
+use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Api;
 use super::auth::{Caller, Scope};
 use super::extract::{Json, Path, Query, Reply, reply};
+use super::jobs::job_for;
 use super::paging::{Listed, Listing};
 use crate::{Role, Which};
-
-const WAIT_MS_MAX: u64 = 60_000;
 
 pub fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new()
@@ -40,19 +37,6 @@ pub fn routes() -> OpenApiRouter<Api> {
         .routes(routes!(copy))
         .routes(routes!(move_to))
         .routes(routes!(estimate))
-        .routes(routes!(list_jobs))
-        .routes(routes!(show_job))
-        .routes(routes!(cancel_job))
-}
-
-/// What crossed the link shows what the destination held already, which may be another project's.
-fn job_for(caller: &Caller, mut job: JobView) -> JobView {
-    if caller.is_limited() {
-        (job.link_bytes, job.bytes_remaining) = (None, None);
-        (job.chunks_sent, job.chunks_sent_again) = (None, None);
-        job.boot_set_here = job.state == flock::JobState::Done;
-    }
-    job
 }
 
 fn estimate_for(caller: &Caller, mut estimated: Estimated) -> Estimated {
@@ -157,69 +141,4 @@ async fn verify(
 ) -> Reply<Verified> {
     let project = caller.project(Role::Operator)?;
     reply(api.flocks.verify(&project, &flock, which.snapshot.as_ref()).await)
-}
-
-#[derive(Serialize, ToSchema)]
-struct JobPage {
-    /// Oldest first.
-    jobs: Vec<JobView>,
-    /// Absent on the last page.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    next: Option<String>,
-}
-
-/// Lists jobs: one project's, or all that the credential may see.
-#[utoipa::path(get, path = "/v1/jobs", tag = "jobs", params(Listing, Scope),
-    responses((status = OK, body = JobPage)))]
-async fn list_jobs(
-    State(api): State<Api>,
-    Extension(caller): Extension<Caller>,
-    Query(listing): Query<Listing>,
-) -> Reply<JobPage> {
-    let all = api.flocks.jobs(caller.projects(Role::ReadOnly)?).await?.jobs;
-    let (jobs, next) = listing.page(all, |job| {
-        let key = format!("{:020}.{}", job.created.as_nanosecond(), job.job);
-        Listed { key, name: &job.flock, state: job.state }
-    })?;
-    Ok(JobPage { jobs: jobs.into_iter().map(|job| job_for(&caller, job)).collect(), next }.into())
-}
-
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-#[serde(deny_unknown_fields)]
-struct Wait {
-    /// Holds the reply for up to this long, a minute at most.
-    wait_ms: Option<u64>,
-    /// What ends the wait early.
-    #[param(inline)]
-    until: Option<Until>,
-}
-
-/// Describes a job, after waiting for it if asked to.
-#[utoipa::path(get, path = "/v1/jobs/{id}", tag = "jobs",
-    params(("id" = String, Path), Wait, Scope), responses((status = OK, body = JobView)))]
-async fn show_job(
-    State(api): State<Api>,
-    Extension(caller): Extension<Caller>,
-    Path(id): Path<String>,
-    Query(Wait { wait_ms, until }): Query<Wait>,
-) -> Reply<JobView> {
-    let projects = caller.projects(Role::ReadOnly)?;
-    let job = match wait_ms.map(|ms| Duration::from_millis(ms.min(WAIT_MS_MAX))) {
-        Some(wait) => api.flocks.job_wait(projects, &id, until.unwrap_or_default(), wait).await,
-        None => api.flocks.job(projects, &id).await,
-    };
-    reply(job.map(|job| job_for(&caller, job)))
-}
-
-/// Cancels a job.
-#[utoipa::path(post, path = "/v1/jobs/{id}/cancel", tag = "jobs",
-    params(("id" = String, Path), Scope), responses((status = OK, body = JobView)))]
-async fn cancel_job(
-    State(api): State<Api>,
-    Extension(caller): Extension<Caller>,
-    Path(id): Path<String>,
-) -> Reply<JobView> {
-    let job = api.flocks.job_cancel(caller.projects(Role::Operator)?, &id).await;
-    reply(job.map(|job| job_for(&caller, job)))
 }

@@ -9,16 +9,17 @@ use axum::response::IntoResponse;
 use flock::{JobState, JobView, Protection};
 use format::Name;
 use jiff::Timestamp;
+use prometheus_client::encoding::text::encode;
 use prometheus_client::metrics::family::Family;
 use prometheus_client::metrics::gauge::Gauge;
 use prometheus_client::registry::Registry;
-use site::{HoldRecord, NodeHealth};
+use site::{Health, HoldRecord, NodeHealth};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Api;
 use super::auth::Caller;
-use crate::{Problem, Role, Status};
+use crate::{LinkStatus, Problem, Role};
 
 const OPEN_METRICS: &str = "application/openmetrics-text; version=1.0.0; charset=utf-8";
 
@@ -36,12 +37,20 @@ async fn site_metrics(
     caller.whole_site(Role::ReadOnly)?;
     let holds = api.site.catalog().list::<HoldRecord>("");
     let (status, jobs, protected, holds) = tokio::join!(
-        super::operate::status(&api),
+        super::status::status(&api),
         api.flocks.jobs(None),
         api.flocks.protections(),
         holds
     );
-    let text = encode(&status?, &jobs?.jobs, &protected?, &holds?, Timestamp::now());
+    let (status, now) = (status?, Timestamp::now());
+    let mut gauges = Gauges(Registry::with_prefix("flockshift_status"));
+    gauges.health(&status.health);
+    gauges.link(&status.link);
+    gauges.jobs(&jobs?.jobs);
+    gauges.protection(&protected?, now);
+    gauges.collection(&status.collection, &holds?, now);
+    let mut text = String::new();
+    encode(&mut text, &gauges.0).expect("a string takes any text");
     Ok(([(CONTENT_TYPE, OPEN_METRICS)], text))
 }
 
@@ -64,89 +73,95 @@ impl Gauges {
         }
         self.0.register(name, help, family);
     }
-}
 
-fn encode(
-    status: &Status,
-    jobs: &[JobView],
-    protected: &[(Name, Name, Protection)],
-    holds: &[(String, HoldRecord)],
-    now: Timestamp,
-) -> String {
-    let mut gauges = Gauges(Registry::with_prefix("flockshift_status"));
-    let health = &status.health;
-    gauges.one("healthy", "Every node is up and no copy is missing", health.healthy.into());
-    let at_risk = health.state == site::State::AtRisk;
-    gauges.one("at_risk", "Some chunks may have one copy or none", at_risk.into());
-    gauges.one("stored_bytes", "Compressed bytes of all copies", health.stored_bytes);
-    gauges.one("capacity_bytes", "The size of the storage nodes' disks", health.capacity_bytes);
-    gauges.one("free_bytes", "Free space on the storage nodes", health.free_bytes);
-    gauges.one("repair_chunks", "Copies that are damaged or missing", health.repair_chunks);
-    gauges.one("repair_partitions", "Partitions still to be compared", health.repair_partitions);
+    fn health(&mut self, health: &Health) {
+        self.one("healthy", "Every node is up and no copy is missing", health.healthy.into());
+        let at_risk = health.state == site::State::AtRisk;
+        self.one("at_risk", "Some chunks may have one copy or none", at_risk.into());
+        self.one("stored_bytes", "Compressed bytes of all copies", health.stored_bytes);
+        self.one("capacity_bytes", "The size of the storage nodes' disks", health.capacity_bytes);
+        self.one("free_bytes", "Free space on the storage nodes", health.free_bytes);
+        self.one("repair_chunks", "Copies that are damaged or missing", health.repair_chunks);
+        self.one("repair_partitions", "Partitions still to be compared", health.repair_partitions);
 
-    let nodes = |value: fn(&NodeHealth) -> u64| {
-        health.nodes.iter().map(move |node| (vec![("node", node.name.to_string())], value(node)))
-    };
-    gauges.each("node_up", "The node answers", nodes(|node| node.up.into()));
-    gauges.each("node_free_bytes", "Free space on the node", nodes(|node| node.free_bytes));
-    gauges.each("node_lost_chunks", "Chunks with no good copy", nodes(|node| node.lost_chunks));
+        let nodes = |value: fn(&NodeHealth) -> u64| {
+            health
+                .nodes
+                .iter()
+                .map(move |node| (vec![("node", node.name.to_string())], value(node)))
+        };
+        self.each("node_up", "The node answers", nodes(|node| node.up.into()));
+        self.each("node_free_bytes", "Free space on the node", nodes(|node| node.free_bytes));
+        self.each("node_lost_chunks", "Chunks with no good copy", nodes(|node| node.lost_chunks));
+    }
 
-    let link = status.link.classes.iter().flat_map(|class| {
-        [("received", class.received_bytes), ("sent", class.sent_bytes)].map(|(way, bytes)| {
-            (vec![("class", class.class.clone()), ("direction", way.into())], bytes)
-        })
-    });
-    gauges.each("link_bytes", "Bytes on the link since the link nodes started", link);
+    fn link(&mut self, link: &LinkStatus) {
+        let rows = link.classes.iter().flat_map(|class| {
+            [("received", class.received_bytes), ("sent", class.sent_bytes)].map(|(way, bytes)| {
+                (vec![("class", class.class.clone()), ("direction", way.into())], bytes)
+            })
+        });
+        self.each("link_bytes", "Bytes on the link since the link nodes started", rows);
+    }
 
-    let open = |value: fn(&JobView) -> u64| {
-        jobs.iter().filter(|job| !job.state.has_ended()).map(move |job| {
-            let labels = [("id", &job.job), ("project", &job.project), ("flock", &job.flock)];
-            (labels.map(|(label, text)| (label, text.clone())).into(), value(job))
-        })
-    };
-    gauges.each(
-        "job_queued",
-        "The job waits its turn",
-        open(|j| (j.state == JobState::Queued).into()),
-    );
-    gauges.each(
-        "job_stalled",
-        "The job is stalled",
-        open(|j| (j.state == JobState::Stalled).into()),
-    );
-    let depends = open(|job| job.depends_on_source.into());
-    gauges.each("job_depends_on_source", "The moved flock still reads from its source", depends);
-    let remaining = open(|job| job.bytes_remaining.unwrap_or(0));
-    gauges.each("job_remaining_bytes", "Logical bytes that have yet to arrive", remaining);
-    let failed = jobs.iter().filter(|job| job.state == JobState::Failed).count();
-    gauges.one("jobs_failed", "Failed jobs on record", failed as u64);
+    fn jobs(&mut self, jobs: &[JobView]) {
+        let open = |value: fn(&JobView) -> u64| {
+            jobs.iter().filter(|job| !job.state.has_ended()).map(move |job| {
+                let labels = [("id", &job.job), ("project", &job.project), ("flock", &job.flock)];
+                (labels.map(|(label, text)| (label, text.clone())).into(), value(job))
+            })
+        };
+        self.each(
+            "job_queued",
+            "The job waits its turn",
+            open(|j| (j.state == JobState::Queued).into()),
+        );
+        self.each(
+            "job_stalled",
+            "The job is stalled",
+            open(|j| (j.state == JobState::Stalled).into()),
+        );
+        let depends = open(|job| job.depends_on_source.into());
+        self.each("job_depends_on_source", "The moved flock still reads from its source", depends);
+        let remaining = open(|job| job.bytes_remaining.unwrap_or(0));
+        self.each("job_remaining_bytes", "Logical bytes that have yet to arrive", remaining);
+        let failed = jobs.iter().filter(|job| job.state == JobState::Failed).count();
+        self.one("jobs_failed", "Failed jobs on record", failed as u64);
+    }
 
-    let schedules = |seconds: fn(&Protection, Timestamp) -> f64| {
-        protected.iter().map(move |(project, flock, protection)| {
-            let labels = vec![("project", project.to_string()), ("flock", flock.to_string())];
-            (labels, seconds(protection, now) as u64)
-        })
-    };
-    let ages = schedules(|it, now| it.age_s.unwrap_or(now.duration_since(it.since).as_secs_f64()));
-    let help = "The age of the newest complete copy, or of the schedule if there is none";
-    gauges.each("protection_age_seconds", help, ages);
-    let intervals = schedules(|it, _| it.every_s);
-    gauges.each("protection_interval_seconds", "The time between scheduled snapshots", intervals);
+    /// Each is given with its project and its flock.
+    fn protection(&mut self, protected: &[(Name, Name, Protection)], now: Timestamp) {
+        let schedules = |seconds: fn(&Protection, Timestamp) -> f64| {
+            protected.iter().map(move |(project, flock, protection)| {
+                let labels = vec![("project", project.to_string()), ("flock", flock.to_string())];
+                (labels, seconds(protection, now) as u64)
+            })
+        };
+        let ages =
+            schedules(|it, now| it.age_s.unwrap_or(now.duration_since(it.since).as_secs_f64()));
+        let help = "The age of the newest complete copy, or of the schedule if there is none";
+        self.each("protection_age_seconds", help, ages);
+        let intervals = schedules(|it, _| it.every_s);
+        self.each("protection_interval_seconds", "The time between scheduled snapshots", intervals);
+    }
 
-    let failing = status.collection.error.is_some();
-    gauges.one("collection_failing", "The last collection cycle failed", failing.into());
-    let blocked = status.collection.last.as_ref().is_some_and(|last| last.blocked_by.is_some());
-    gauges.one(
-        "collection_blocked",
-        "A hold kept the last cycle from freeing more",
-        blocked.into(),
-    );
-    let oldest = holds.iter().map(|(_, hold)| now.duration_since(hold.opened_at).as_secs()).max();
-    let help = "The age of the oldest hold, which keeps collection from freeing newer data";
-    gauges.one("oldest_hold_seconds", help, oldest.unwrap_or(0).max(0) as u64);
-
-    let mut text = String::new();
-    prometheus_client::encoding::text::encode(&mut text, &gauges.0)
-        .expect("a string takes any text");
-    text
+    fn collection(
+        &mut self,
+        collection: &collect::Status,
+        holds: &[(String, HoldRecord)],
+        now: Timestamp,
+    ) {
+        let failing = collection.error.is_some();
+        self.one("collection_failing", "The last collection cycle failed", failing.into());
+        let blocked = collection.last.as_ref().is_some_and(|last| last.blocked_by.is_some());
+        self.one(
+            "collection_blocked",
+            "A hold kept the last cycle from freeing more",
+            blocked.into(),
+        );
+        let oldest =
+            holds.iter().map(|(_, hold)| now.duration_since(hold.opened_at).as_secs()).max();
+        let help = "The age of the oldest hold, which keeps collection from freeing newer data";
+        self.one("oldest_hold_seconds", help, oldest.unwrap_or(0).max(0) as u64);
+    }
 }

@@ -10,17 +10,21 @@ mod extract;
 mod flocks;
 mod history;
 mod imports;
+mod jobs;
 mod metrics;
 mod networks;
 mod night;
+mod nodes;
 mod once;
-mod operate;
+mod openapi;
 mod paging;
+mod pairs;
 mod projects;
 mod rebase;
 mod recent;
 mod signer;
 mod spans;
+mod status;
 mod turns;
 
 use std::io;
@@ -40,10 +44,9 @@ use rustls::crypto::aws_lc_rs;
 use rustls::server::ResolvesServerCert;
 use serde_json::Value;
 use tokio_util::sync::CancellationToken;
-use utoipa::openapi::security::{Http, HttpAuthScheme, SecurityScheme};
-use utoipa::openapi::{Content, OpenApi, Ref, RefOr, ResponseBuilder};
 use utoipa_axum::router::OpenApiRouter;
 
+pub use self::openapi::openapi;
 use self::recent::Recent;
 use self::signer::Signer;
 use self::turns::Turns;
@@ -113,17 +116,6 @@ pub async fn serve(server: Server, stop: CancellationToken) -> io::Result<()> {
         exports: Recent::default(),
     }));
     tokio::spawn(stop.clone().run_until_cancelled_owned(night::problems::watch(api.clone())));
-    // Both halves are wrapped whole, so that no route can be left open by oversight.
-    let control = axum::Router::from(control_routes())
-        .fallback(unknown)
-        .method_not_allowed_fallback(unknown)
-        .layer(from_fn_with_state(api.clone(), audit::record))
-        .layer(from_fn_with_state(api.clone(), turns::if_large))
-        .layer(from_fn_with_state(api.clone(), auth::fresh));
-    let bulk = axum::Router::from(bulk_routes())
-        .layer(from_fn_with_state(api.clone(), turns::always))
-        .layer(from_fn_with_state(api.clone(), auth::recent));
-    let app = bulk.merge(control).layer(DefaultBodyLimit::max(turns::BODY_BYTES_MAX));
 
     let tls = rustls::ServerConfig::builder_with_provider(aws_lc_rs::default_provider().into())
         .with_safe_default_protocol_versions()
@@ -139,10 +131,24 @@ pub async fn serve(server: Server, stop: CancellationToken) -> io::Result<()> {
     let mut server =
         axum_server::from_tcp(listener)?.acceptor(tls).handle(handle.clone()).http1_only();
     server.http_builder().http1().header_read_timeout(IDLE_MAX);
-    let service = app.with_state(api).into_make_service_with_connect_info::<SocketAddr>();
+    let service = router(api).into_make_service_with_connect_info::<SocketAddr>();
     let served = stop.run_until_cancelled(server.serve(service)).await;
     handle.shutdown();
     served.unwrap_or(Ok(()))
+}
+
+fn router(api: Api) -> axum::Router {
+    // Both halves are wrapped whole, so that no route can be left open by oversight.
+    let control = axum::Router::from(control_routes())
+        .fallback(unknown)
+        .method_not_allowed_fallback(unknown)
+        .layer(from_fn_with_state(api.clone(), audit::record))
+        .layer(from_fn_with_state(api.clone(), turns::if_large))
+        .layer(from_fn_with_state(api.clone(), auth::fresh));
+    let bulk = axum::Router::from(bulk_routes())
+        .layer(from_fn_with_state(api.clone(), turns::always))
+        .layer(from_fn_with_state(api.clone(), auth::recent));
+    bulk.merge(control).layer(DefaultBodyLimit::max(turns::BODY_BYTES_MAX)).with_state(api)
 }
 
 fn control_routes() -> OpenApiRouter<Api> {
@@ -150,7 +156,10 @@ fn control_routes() -> OpenApiRouter<Api> {
         .merge(changes::routes())
         .merge(imports::routes())
         .merge(exports::routes())
-        .merge(operate::routes())
+        .merge(jobs::routes())
+        .merge(status::routes())
+        .merge(pairs::routes())
+        .merge(nodes::routes())
         .merge(credentials::routes())
         .merge(networks::routes())
         .merge(projects::routes())
@@ -166,35 +175,4 @@ fn bulk_routes() -> OpenApiRouter<Api> {
 async fn unknown(method: Method, uri: Uri) -> Problem {
     let path = uri.path();
     Code::NotFound.because(format!("this release has no route {method} {path}; see openapi.json"))
-}
-
-#[derive(utoipa::OpenApi)]
-#[openapi(
-    info(title = "Flockshift", version = "1", description = "One site's API. See api.md."),
-    security(("token" = [])),
-    components(schemas(Problem))
-)]
-struct Document;
-
-/// The description of every route.
-pub fn openapi() -> OpenApi {
-    let mut document = <Document as utoipa::OpenApi>::openapi();
-    document.merge(control_routes().merge(bulk_routes()).into_openapi());
-    let bearer = SecurityScheme::Http(Http::new(HttpAuthScheme::Bearer));
-    document.components.get_or_insert_default().add_security_scheme("token", bearer);
-    let failure = ResponseBuilder::new()
-        .description("A failure")
-        .content("application/json", Content::new(Some(Ref::from_schema_name("Problem"))))
-        .build();
-    for path in document.paths.paths.values_mut() {
-        for operation in path.get.iter_mut().chain(&mut path.post) {
-            if let Some(RefOr::T(success)) = operation.responses.responses.get_mut("200")
-                && success.description.is_empty()
-            {
-                success.description = "Success".into();
-            }
-            operation.responses.responses.insert("default".into(), failure.clone().into());
-        }
-    }
-    document
 }

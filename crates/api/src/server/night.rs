@@ -17,7 +17,7 @@ use self::problems::StandingProblem;
 use super::auth::Caller;
 use super::extract::{Path, Reply, reply};
 use super::history::{self, LinkHistory};
-use super::{Api, arrival, operate};
+use super::{Api, arrival, status};
 use crate::{Problem, Role, Status};
 
 const DISKS_AT_ONCE: usize = 8;
@@ -69,7 +69,7 @@ struct Night {
 #[utoipa::path(get, path = "/v1/night", tag = "site", responses((status = OK, body = Night)))]
 async fn night(State(api): State<Api>, Extension(caller): Extension<Caller>) -> Reply<Night> {
     caller.whole_site(Role::ReadOnly)?;
-    let (status, queues) = tokio::join!(operate::status(&api), api.flocks.queued_elsewhere());
+    let (status, queues) = tokio::join!(status::status(&api), api.flocks.queued_elsewhere());
     // After the queues, so that a job that is offered meanwhile is in one list at least.
     let (status, mut jobs) = (status?, api.flocks.jobs_to_watch().await?);
     let mut silent_sites = Vec::new();

@@ -182,7 +182,7 @@ async fn run(
 ) -> io::Result<Server> {
     let (disk, writer) = Disk::new(database);
     let close_disk = CancellationToken::new();
-    let mut writing = tokio::spawn(writer.run(options.simulated_sync, close_disk.clone()));
+    let writing = tokio::spawn(writer.run(options.simulated_sync, close_disk.clone()));
     let log = Log::new(disk.clone(), contents.vote, contents.purged, contents.log);
     let machine = Machine::new(disk, contents.image);
     let (id, gate) = (id_of(&me.name), Arc::new(Mutex::new(Gate::default())));
@@ -208,16 +208,26 @@ async fn run(
     });
     gated::serve(&voter, router);
     service::serve(&voter, router);
-    Ok(Server(tokio::spawn(async move {
+    Ok(Server(tokio::spawn(voter.work(stop, writing, close_disk))))
+}
+
+impl Voter {
+    /// Runs until `stop` or a failure of Raft or the disk, and then shuts both down.
+    async fn work(
+        self: Arc<Self>,
+        stop: CancellationToken,
+        mut writing: JoinHandle<io::Result<()>>,
+        close_disk: CancellationToken,
+    ) -> io::Result<()> {
         let work = async {
             tokio::join!(
                 biased;
-                voter.rejoin(),
-                voter.poll_while_stranded(),
-                voter.watch_leader(),
-                voter.stay_connected(),
-                voter.lead(),
-                voter.tidy(),
+                self.rejoin(),
+                self.poll_while_stranded(),
+                self.watch_leader(),
+                self.stay_connected(),
+                self.lead(),
+                self.tidy(),
             )
         };
         let mut written = None;
@@ -225,12 +235,12 @@ async fn run(
             biased;
             () = stop.cancelled() => {}
             result = &mut writing => written = Some(result),
-            () = voter.track_leader() => {}
+            () = self.track_leader() => {}
             _ = work => {}
         }
-        voter.leader.send_replace(None);
-        let fatal = voter.raft.metrics().borrow_watched().running_state.clone().err();
-        let _ = voter.raft.shutdown().await;
+        self.leader.send_replace(None);
+        let fatal = self.raft.metrics().borrow_watched().running_state.clone().err();
+        let _ = self.raft.shutdown().await;
         close_disk.cancel();
         let written = match written {
             Some(result) => result,
@@ -241,5 +251,5 @@ async fn run(
             fatal => Err(io::Error::other(format!("Raft failed: {fatal:?}"))),
         });
         result.inspect_err(|error| tracing::error!(%error, "this catalog node has stopped"))
-    })))
+    }
 }

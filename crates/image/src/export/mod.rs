@@ -7,30 +7,30 @@ mod fetch;
 mod loads;
 mod output;
 mod patches;
+mod plan;
 
 use std::ffi::OsStr;
 use std::fs::{self, File};
-use std::path::{Component, Path, PathBuf};
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use api::wire::ExportBegun;
 use api::{Client, Empty, Which};
 use flock::Description;
-use format::{Name, Root};
+use format::Name;
 use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tempfile::TempPath;
 
 use self::fetch::Fetch;
 use self::output::Output;
+use self::plan::plan;
 use crate::source::qemu_img;
-use crate::{DiskEntry, Error, FlockFile, Format, NicEntry, Progress, Size, VmEntry, blocking};
+use crate::{Error, Format, Progress, blocking};
 
 const FLOCK_FILE: &str = "flock.toml";
 /// Syncs that overlap share the file system's commits.
 const SYNCS_AT_ONCE: usize = 32;
-/// qcow2 rounds a disk's size up to this, so other sizes are written raw.
-const SECTOR_BYTES: u64 = 512;
 
 #[derive(Clone, Debug, Default)]
 pub struct ExportOptions {
@@ -51,13 +51,6 @@ pub struct Exported {
     pub flock_file: PathBuf,
     /// The non-zero bytes of the disks.
     pub logical_bytes: u64,
-}
-
-/// A file to write, relative to the export's folder.
-struct Planned {
-    path: PathBuf,
-    root: Root,
-    format: Format,
 }
 
 pub async fn export(
@@ -162,64 +155,4 @@ fn publish(whole: TempPath, path: &Path) -> Result<(), Error> {
         .and_then(|()| Ok(whole.persist(path)?))
         .and_then(|()| sync(path.parent().expect("the path is absolute")))
         .map_err(Error::writing(path.display()))
-}
-
-fn plan(
-    flock: &Name,
-    description: &Description,
-    qcow2: bool,
-) -> Result<(FlockFile, Vec<Planned>), Error> {
-    let mut planned = Vec::new();
-    let mut vms = Vec::new();
-    for flock::Vm { spec, disks } in &description.vms {
-        let mut add = |name: &str, root, format| {
-            let path = Path::new(spec.name.as_str()).join(name);
-            planned.push(Planned { path: path.clone(), root, format });
-            path
-        };
-        let nic = |nic: &host::Nic| NicEntry { mac: nic.mac.clone(), network: nic.bridge.clone() };
-        let file =
-            |(name, root): (&String, &Root)| add(&format!("files/{name}"), *root, Format::Raw);
-        let mut vm = VmEntry {
-            name: spec.name.clone(),
-            cpus: Some(spec.cpus),
-            memory: Some(Size(spec.memory_bytes)),
-            after: spec.after.clone(),
-            files: spec.files.iter().map(file).collect(),
-            kernel: spec.kernel.map(|root| add("kernel", root, Format::Raw)),
-            initrd: spec.initrd.map(|root| add("initrd", root, Format::Raw)),
-            cmdline: spec.cmdline.clone(),
-            freeze: spec.freeze,
-            firmware_vars: None,
-            disks: Vec::new(),
-            nics: spec.nics.iter().map(nic).collect(),
-        };
-        for (disk, image) in spec.disks.iter().zip(disks) {
-            let is_vars = spec.firmware_vars.as_ref() == Some(&disk.name);
-            let converts = qcow2 && !is_vars && disk.size.is_multiple_of(SECTOR_BYTES);
-            let format = if converts { Format::Qcow2 } else { Format::Raw };
-            let path = add(&format!("{}.{}", disk.name, format.as_str()), image.root, format);
-            if is_vars {
-                vm.firmware_vars = Some(path);
-            } else {
-                let image = path.display().to_string();
-                let sector_size = spec.large_sectors.contains(&disk.name).then_some(4096);
-                vm.disks.push(DiskEntry {
-                    name: disk.name.clone(),
-                    image: Some(image),
-                    size: None,
-                    format: None,
-                    sector_size,
-                });
-            }
-        }
-        vms.push(vm);
-    }
-    let stays_inside = |planned: &Planned| {
-        planned.path.components().all(|part| matches!(part, Component::Normal(_)))
-    };
-    if !planned.iter().all(stays_inside) {
-        return Err(Error::Damaged("a file's name is a path".into()));
-    }
-    Ok((FlockFile { name: flock.clone(), vms }, planned))
 }

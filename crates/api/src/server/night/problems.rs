@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::Status;
-use crate::server::{Api, operate};
+use crate::server::{Api, status};
 
 /// A problem that nobody asks about is dated at most this late.
 const LOOK_EVERY: Duration = Duration::from_secs(30);
@@ -61,7 +61,7 @@ pub(in crate::server) async fn watch(api: Api) {
         let members = api.site.catalog().members().borrow().clone();
         let first = members.up_with_role(Role::Link).map(|node| &node.name).min();
         if first == Some(api.flocks.node())
-            && let Ok(status) = operate::status(&api).await
+            && let Ok(status) = status::status(&api).await
         {
             _ = date(&api, &status).await;
         }

@@ -1,0 +1,116 @@
+//! Routes that enrol, drain and remove nodes.
+
+use axum::Extension;
+use axum::extract::State;
+use format::Name;
+use serde::Deserialize;
+use serde_json::Value;
+use site::AdminError;
+use utoipa::IntoParams;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::Api;
+use super::auth::Caller;
+use super::extract::{Json, Path, Query, Reply, reply};
+use super::once::once;
+use crate::{Code, Empty, NodeAction, NodeRequest, Problem, Role};
+
+pub fn routes() -> OpenApiRouter<Api> {
+    OpenApiRouter::new()
+        .routes(routes!(enrol))
+        .routes(routes!(change_node))
+        .routes(routes!(ok_to_stop))
+}
+
+impl From<AdminError> for Problem {
+    fn from(error: AdminError) -> Self {
+        match error {
+            AdminError::NoSuchNode(_) => Code::NotFound.because(error),
+            AdminError::Refused(_) => Code::Conflict.because(error),
+            AdminError::Catalog(error) => error.into(),
+        }
+    }
+}
+
+/// Enrols a node. Only `node join` calls this.
+#[utoipa::path(post, path = "/v1/enrol", tag = "nodes", request_body = Object,
+    responses((status = OK, body = Object)))]
+async fn enrol(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Json(request): Json<Value>,
+) -> Reply<Value> {
+    caller.whole_site(Role::Join)?;
+    reply((api.enrol)(request).await)
+}
+
+/// Drains or removes a node, or starts or ends its maintenance.
+#[utoipa::path(post, path = "/v1/nodes/{node}", tag = "nodes", params(("node" = String, Path)),
+    request_body = NodeRequest, responses((status = OK, body = Empty)))]
+async fn change_node(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Path(node): Path<Name>,
+    Json(NodeRequest { action, request_id }): Json<NodeRequest>,
+) -> Reply<Empty> {
+    caller.whole_site(Role::Admin)?;
+    let change = async {
+        Ok(match action {
+            NodeAction::Drain => {
+                api.site.drain(&node).await?;
+                return Ok(api.flocks.evacuate(&node).await?);
+            }
+            NodeAction::Maintain => api.site.set_maintenance(&node, true).await,
+            NodeAction::Activate => api.site.set_maintenance(&node, false).await,
+            NodeAction::Remove => {
+                require_no_vms(&api, &node, "use --force if it is lost for good").await?;
+                api.site.remove(&node, false).await
+            }
+            NodeAction::ForceRemove => api.site.remove(&node, true).await,
+        }?)
+    };
+    once(&api, request_id.as_deref(), ("node", &node, action), change).await
+}
+
+/// Succeeds if the site would lose nothing by a node's machine stopping now, and otherwise says why not.
+#[utoipa::path(get, path = "/v1/nodes/{node}/ok-to-stop", tag = "nodes",
+    params(("node" = String, Path), Stopping), responses((status = OK, body = Empty)))]
+async fn ok_to_stop(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Path(node): Path<Name>,
+    Query(Stopping { restart }): Query<Stopping>,
+) -> Reply<Empty> {
+    const RESTART: &str = "add --restart if only its Flockshift service will restart";
+    caller.whole_site(Role::ReadOnly)?;
+    let members = api.site.catalog().members().borrow().clone();
+    if !restart && members.is_up(&node) {
+        require_no_vms(&api, &node, RESTART).await?;
+        if members.up_with_role(catalog::Role::Link).all(|link| link.name == node) {
+            return Err(Code::Conflict.because(format!(
+                "{node} is the only link node that is up, so commands, jobs and the reads of \
+                 arriving flocks would stop; start another, or {RESTART}"
+            )));
+        }
+    }
+    reply(disk::journal::ok_to_stop(&api.site, &node).await.map(|()| Empty {}))
+}
+
+#[derive(Default, Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(default, deny_unknown_fields)]
+struct Stopping {
+    /// Only the node's process stops, and starts again at once. Guests outlive that.
+    #[param(required = false)]
+    restart: bool,
+}
+
+async fn require_no_vms(api: &Api, node: &Name, otherwise: &str) -> Result<(), Problem> {
+    match host::vm_counts(api.site.catalog()).await?.get(node) {
+        None => Ok(()),
+        Some(vms) => Err(Code::Conflict.because(format!(
+            "{node} serves {vms} VMs; drain it, and `stop` and `launch` any that stay, or {otherwise}"
+        ))),
+    }
+}

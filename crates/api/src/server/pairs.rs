@@ -1,0 +1,93 @@
+//! Routes that pair this site with others, and cap the link to them.
+
+use axum::Extension;
+use axum::extract::State;
+use catalog::Node;
+use format::Name;
+use link::PairedSite;
+use rpc::Peer;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::Api;
+use super::auth::Caller;
+use super::extract::{Json, Path, Reply};
+use super::once::once;
+use crate::{CapRequest, Code, Empty, PairRequest, Role, SiteInfo};
+
+pub fn routes() -> OpenApiRouter<Api> {
+    OpenApiRouter::new().routes(routes!(site_info)).routes(routes!(pair)).routes(routes!(cap))
+}
+
+/// Gives what another site needs in order to pair with this one.
+#[utoipa::path(get, path = "/v1/site", tag = "site", responses((status = OK, body = SiteInfo)))]
+async fn site_info(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+) -> Reply<SiteInfo> {
+    caller.whole_site(Role::ReadOnly)?;
+    let nodes = api.site.catalog().list::<Node>("").await?.into_iter();
+    let link_nodes = nodes
+        .filter(|(_, node)| node.has(catalog::Role::Link))
+        .filter_map(|(_, node)| Some(Peer { name: node.name, address: node.wan_address? }))
+        .collect();
+    Ok(SiteInfo { name: api.name.clone(), ca_pem: api.ca_pem.clone(), link_nodes }.into())
+}
+
+/// Makes this site trust another. Pairing takes one such request at each.
+#[utoipa::path(post, path = "/v1/pairs", tag = "site", request_body = PairRequest,
+    responses((status = OK, body = Empty)))]
+async fn pair(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Json(request): Json<PairRequest>,
+) -> Reply<Empty> {
+    caller.whole_site(Role::Admin)?;
+    let (SiteInfo { name, ca_pem, link_nodes }, replace) = (&request.site, request.replace);
+    if *name == api.name {
+        return Err(Code::Invalid.because(format!("both sites are named {name}; pair two sites")));
+    }
+    let ca = CertificateDer::from_pem_slice(ca_pem.as_bytes()).ok();
+    if link_nodes.is_empty() || ca.is_none_or(|ca| rustls::RootCertStore::empty().add(ca).is_err())
+    {
+        return Err(Code::Invalid.because(format!("site {name} needs a valid CA and a link node")));
+    }
+    let record = api.site.catalog().transact(|tx| async move {
+        let old = tx.get::<PairedSite>(name).await?;
+        if !replace && old.as_ref().is_some_and(|old| old.ca_pem != *ca_pem) {
+            return Err(Code::Conflict.because(format!(
+                "a different site named {name} is paired already; add --replace if it was rebuilt"
+            )));
+        }
+        let cap_bits_per_s = old.and_then(|old| old.cap_bits_per_s);
+        let (ca_pem, link_nodes) = (ca_pem.clone(), link_nodes.clone());
+        tx.put(name, &PairedSite { name: name.clone(), ca_pem, link_nodes, cap_bits_per_s });
+        Ok(())
+    });
+    once(&api, request.request_id.as_deref(), ("pair", name), record).await
+}
+
+/// Caps the bulk traffic that arrives from a paired site.
+#[utoipa::path(post, path = "/v1/pairs/{site}/cap", tag = "site", params(("site" = String, Path)),
+    request_body = CapRequest, responses((status = OK, body = Empty)))]
+async fn cap(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    Path(site): Path<Name>,
+    Json(CapRequest { bits_per_s, request_id }): Json<CapRequest>,
+) -> Reply<Empty> {
+    caller.whole_site(Role::Admin)?;
+    if bits_per_s == Some(0) {
+        return Err(Code::Invalid.because("a cap of zero would stall every job; give a rate"));
+    }
+    let site = &site;
+    let set = api.site.catalog().transact(|tx| async move {
+        let unpaired = || Code::NotFound.because(link::LinkError::NotPaired(site.clone()));
+        let old = tx.get::<PairedSite>(site).await?.ok_or_else(unpaired)?;
+        tx.put(site, &PairedSite { cap_bits_per_s: bits_per_s, ..old });
+        Ok(())
+    });
+    once(&api, request_id.as_deref(), ("cap", site, bits_per_s), set).await
+}

@@ -1,0 +1,92 @@
+//! Routes for the site as a whole: its health, collection and backups.
+
+use axum::Extension;
+use axum::body::Body;
+use axum::extract::State;
+use axum::http::header::CONTENT_TYPE;
+use axum::response::IntoResponse;
+use futures::{StreamExt, TryStreamExt, stream};
+use link::{Class, PairedSite};
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+
+use super::Api;
+use super::auth::Caller;
+use super::extract::{Reply, reply};
+use crate::{ClassUse, Code, Collected, LinkStatus, Pair, Problem, Role, Status, Urls};
+
+pub fn routes() -> OpenApiRouter<Api> {
+    OpenApiRouter::new()
+        .routes(routes!(urls))
+        .routes(routes!(site_status))
+        .routes(routes!(gc))
+        .routes(routes!(backup))
+}
+
+/// Lists the API nodes that are up.
+#[utoipa::path(get, path = "/v1/urls", tag = "site", responses((status = OK, body = Urls)))]
+async fn urls(State(api): State<Api>, Extension(caller): Extension<Caller>) -> Reply<Urls> {
+    caller.projects(Role::ReadOnly)?;
+    let members = api.site.catalog().members().borrow().clone();
+    let nodes = members.up_with_role(catalog::Role::Link);
+    let urls = nodes.filter_map(|node| Some(format!("https://{}", node.api_address.as_ref()?)));
+    Ok(Urls { urls: urls.collect() }.into())
+}
+
+/// Reports health, space, repair backlog and link use.
+#[utoipa::path(get, path = "/v1/status", tag = "site", responses((status = OK, body = Status)))]
+async fn site_status(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+) -> Reply<Status> {
+    caller.whole_site(Role::ReadOnly)?;
+    reply(status(&api).await)
+}
+
+pub async fn status(api: &Api) -> Result<Status, Problem> {
+    let pairs = api.site.catalog().list::<PairedSite>("");
+    let (health, pairs, usage, collection) = tokio::join!(
+        disk::journal::health(&api.site),
+        pairs,
+        api.link.usage(),
+        collect::status(&api.site)
+    );
+    let pair =
+        |(site, pair): (String, PairedSite)| Pair { site, cap_bits_per_s: pair.cap_bits_per_s };
+    let class = |(index, class): (usize, Class)| ClassUse {
+        class: class.name().into(),
+        received_bytes: usage.received_bytes[index],
+        sent_bytes: usage.sent_bytes[index],
+    };
+    let link = LinkStatus {
+        paired: pairs?.into_iter().map(pair).collect(),
+        round_trip_ms: usage.round_trip_ms,
+        classes: Class::ALL.into_iter().enumerate().map(class).collect(),
+    };
+    let mut health = health?;
+    let vms = host::vm_counts(api.site.catalog()).await?;
+    health.nodes.iter_mut().for_each(|node| node.vms = vms.get(&node.name).copied().unwrap_or(0));
+    api.flocks.add_problems(&mut health).await?;
+    let imports = api.flocks.open_imports().await?;
+    Ok(Status { site: api.name.to_string(), health, link, imports, collection: collection? })
+}
+
+/// Runs one whole collection cycle.
+#[utoipa::path(post, path = "/v1/gc", tag = "site", responses((status = OK, body = Collected)))]
+async fn gc(State(api): State<Api>, Extension(caller): Extension<Caller>) -> Reply<Collected> {
+    caller.whole_site(Role::Operator)?;
+    reply(collect::run_cycle(&api.site).await.map_err(|error| Code::Failed.because(error)))
+}
+
+/// Returns every catalog record at one instant, the site's secrets among them.
+#[utoipa::path(get, path = "/v1/backup", tag = "site", responses((status = OK, body = Object)))]
+async fn backup(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+) -> Result<impl IntoResponse, Problem> {
+    caller.whole_site(Role::Admin)?;
+    let mut text = api.site.catalog().backup_text().boxed();
+    // Any later failure can only cut the reply off.
+    let start = text.try_next().await?.map(Ok);
+    Ok(([(CONTENT_TYPE, "application/json")], Body::from_stream(stream::iter(start).chain(text))))
+}
