@@ -144,3 +144,12 @@ class Rules(unittest.TestCase):
         cycle = Call(1, 2, ["gc", "east"], "", "", True, {"bytes_freed": 10})
         self.assertFalse(verdict(cycle, Deleted("east", 0, 3, 10)))
         self.assertEqual(verdict(cycle, Deleted("east", 0, 3, 11)), {"space comes back"})
+
+    def test_a_deleted_flock_stays_deleted(self) -> None:
+        def look(purpose: str, *names: str) -> Call:
+            reply = {"flocks": [{"name": name} for name in names]}
+            return Call(0, 1, ["ls", "east"], "", purpose, True, reply)
+
+        first = look("flocks at first", "other")
+        self.assertEqual(verdict(first, look("flocks left", "other")), set())
+        self.assertEqual(verdict(first, look("flocks left", "other", "f")), {"stays deleted"})

@@ -174,6 +174,7 @@ async def _load(actors: Actors, cluster: Cluster | None, options: Options) -> bo
 
 async def _first_look(client: Client, site: str) -> None:
     await client.healthy(site, purpose="at first")
+    await client.succeed("ls", site, purpose="flocks at first")
 
 
 async def _look_at_space(actors: Actors, options: Options) -> bool:
@@ -188,6 +189,6 @@ async def _free_space(client: Client, site: str) -> None:
     for _ in range(3):
         await client.succeed("gc", site, purpose="last gc")
     await client.healthy(site, purpose="emptied")
-    # These say who keeps any space that is left.
-    await client.succeed("ls", site)
+    await client.succeed("ls", site, purpose="flocks left")
+    # This says who else keeps any space that is left.
     await client.open_jobs(site)

@@ -56,9 +56,8 @@ Found = Iterator[Violation]
 
 def violations(history: History) -> list[Violation]:
     rules = (_blocks, _exports, _listings, _verified, _crossings, _writers, _repeats, _ending)
-    return [
-        violation for rule in (*rules, _space, _ordeals, _one_guest) for violation in rule(history)
-    ]
+    more = (_space, _deleted, _ordeals, _one_guest)
+    return [violation for rule in (*rules, *more) for violation in rule(history)]
 
 
 def _contents(history: History) -> dict[str, Content]:
@@ -251,6 +250,17 @@ def _space(history: History) -> Found:
         cycles = [c for c in history.calls("last gc") if c.args[1] == site and c.end < look.begin]
         if left > _EMPTY_SITE_BYTES and not cycles[-1].reply.get("blocked_by"):
             yield Violation("space comes back", f"{site} keeps {left} bytes: {cycles[-1].reply}")
+
+
+def _deleted(history: History) -> Found:
+    """Every flock that the run made has been deleted, and none comes back, however small."""
+
+    def listed(purpose: str) -> set[str]:
+        looks = (call for call in history.calls(purpose) if call.ok)
+        return {f"{c.args[1]}:{flock['name']}" for c in looks for flock in c.reply["flocks"]}
+
+    for flock in sorted(listed("flocks left") - listed("flocks at first")):
+        yield Violation("stays deleted", f"{flock} was deleted, and is listed")
 
 
 def _ordeals(history: History) -> Found:
