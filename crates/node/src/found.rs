@@ -50,7 +50,7 @@ pub fn init(site: Name, options: Options, config: &Path) -> anyhow::Result<bool>
     data::claim(&settings)?;
     catalog::bootstrap(&data::catalog_dir(&settings), settings.peer(), records)?;
     folder::write(&config.with_file_name(ca_file(&settings)), &authority.0.cert_pem)?;
-    folder::write(config, &clients.to_toml()?)?;
+    folder::write(config, &clients)?;
     folder.save(&settings, &cert_pem, &authority.0.cert_pem, &[settings.peer()])?;
     Ok(true)
 }
@@ -59,18 +59,21 @@ fn ca_file(settings: &Settings) -> String {
     format!("{}-ca.pem", settings.site)
 }
 
-/// The client configuration at `path`, if there is one, with the new site added.
-fn with_site(path: &Path, settings: &Settings, token: String) -> anyhow::Result<Config> {
-    let mut config = if path.exists() { Config::load(Some(path))? } else { Config::default() };
+/// The text of the client configuration at `path`, if there is one, with the new site appended.
+fn with_site(path: &Path, settings: &Settings, token: String) -> anyhow::Result<String> {
+    let site = settings.site.to_string();
+    ensure!(
+        !path.exists() || !Config::load(Some(path))?.sites.contains_key(&site),
+        "{} already has a credential for a site named {site}; remove it, or name another file",
+        path.display()
+    );
     let urls = settings.api_address.iter().map(|address| format!("https://{address}")).collect();
     let entry = SiteConfig { urls, ca: ca_file(settings).into(), token };
-    ensure!(
-        config.sites.insert(settings.site.to_string(), entry).is_none(),
-        "{} already has a credential for a site named {}; remove it, or name another file",
-        path.display(),
-        settings.site
-    );
-    Ok(config)
+    let added = Config { sites: [(site, entry)].into(), ..Config::default() }.to_toml()?;
+    let text = folder::read(path)?.map(|text| text + "\n").unwrap_or_default() + &added;
+    toml::from_str::<Config>(&text)
+        .with_context(|| format!("cannot add a site to {}; name another file", path.display()))?;
+    Ok(text)
 }
 
 /// Makes a stopped catalog node the only voter of a catalog that holds a backup's records.
@@ -97,4 +100,35 @@ pub fn restore(folder: &Folder, backup: &Path) -> anyhow::Result<usize> {
     })?;
     folder.save_seeds(&[settings.peer()])?;
     Ok(records)
+}
+
+#[cfg(test)]
+mod tests {
+    use clap::Parser;
+
+    use super::*;
+
+    #[derive(Parser)]
+    struct Line {
+        #[command(flatten)]
+        options: Options,
+    }
+
+    #[test]
+    fn a_new_site_leaves_the_rest_of_the_client_configuration_as_it_was() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("config.toml");
+        let before =
+            "# Ask Zoë for a new token.\n[sites.west]\nurls = []\nca = 'w.pem'\ntoken = 't'";
+        std::fs::write(&path, before).unwrap();
+        let [node, data] = ["node", "data"].map(|name| dir.path().join(name).display().to_string());
+        let fixed = ["init", "--name=e1", "--address=127.0.0.1:7400", "--roles=catalog,link"];
+        let line = Line::parse_from(fixed.into_iter().chain(["--dir", &node, "--data", &data]));
+        assert!(init(Name::new("east").unwrap(), line.options, &path).unwrap());
+        assert!(std::fs::read_to_string(&path).unwrap().starts_with(before));
+        assert_eq!(
+            Vec::from_iter(Config::load(Some(&path)).unwrap().sites.keys()),
+            ["east", "west"]
+        );
+    }
 }
