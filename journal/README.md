@@ -36,6 +36,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 |---|---|
 | [A key-value store](catalog-as-a-key-value-store.md) | The catalog offers optimistic transactions over opaque records, and knows nothing of flocks |
 | [Transactions, failover and restore](catalog-transactions.md) | Reads are at one revision, a refused connection starts an election, and a restore raises every counter to the time |
+| [Joined reads](joined-reads.md) | A transaction's joined reads share one request, which halves the move of a flock of 6,656 disks |
 | [A voter with an old or empty disk](voter-recovery.md) | It polls its peers before it votes, and doubts those that did not answer. Three simpler rules lose data in the model |
 | [Restored catalogs](restored-catalogs.md) | Every node keeps the paired sites' names, and a restore waits for a majority's lists |
 | [A year of snapshots](a-year-of-snapshots.md) | Voters compress records in memory and stream backups: 0.8 GB at rest instead of 3 |
@@ -131,12 +132,13 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | Entry | Outcome |
 |---|---|
 | [The import protocol](import-protocol.md) | The client offers each leaf and uploads only what is asked for. 2.6 times borg's speed, against a target of 3 |
+| [Import plans](import-plans.md) | The site tries an import's commit before its upload, with the commit's own code |
 | [Image formats](image-formats.md) | Other formats are read through `qemu-nbd`, and content never picks the format |
 | [How an export writes](export-writes.md) | The same span of up to 32 disks at a time, with direct writes from huge pages: about as fast as `cp` |
 | [Slow clients](slow-clients.md) | Each project may take only a share of a node's free request slots |
-| [Quotas](quotas.md) | Usage is derived from the records that a transaction writes. Only checks conflict, so no hand-over waits for a quota |
+| [Quotas](quotas.md) | Usage is derived from the records that a transaction writes. Only checks conflict, so no hand-over waits for a quota. Open imports may hold twice the disk quota |
 | [Limits on disks](disk-limits.md) | The agent holds each disk to a rate. Beside two heavy writers, a neighbour keeps 82% of its synced writes instead of 9% |
-| [The audit log](audit-log.md) | An entry is in the catalog before its request acts, keeps only listed words, and a flood drops only its own project's |
+| [The audit log](audit-log.md) | An entry is in the catalog before its request acts, and keeps only listed words. A project's stay for a week, and a flood is refused |
 | [Timing between projects](timing-between-projects.md) | A project's copy commits after a random delay. A guest's reads of an arriving disk still show what the site holds |
 
 ## Scale and measurements

@@ -42,8 +42,7 @@ they only read. Its burst was 2.0 times slower with a quota, against 2.2 now, on
   same postings twice.
 - **Failed moves were a way round.** A move's snapshots are exempt, so that a full project can leave, and those of a failed
   move stay. A flock that has such a snapshot now needs room for one more.
-- **The early check of an import** is a query parameter and not a field. Bodies refuse unknown fields, so a new client could
-  not have imported into a site of 0.5.0, and the field would have become part of the request's identity.
+- **The early check of an import** took three totals, and got additions wrong. [Plans](import-plans.md) replaced it.
 
 ## What is counted
 
