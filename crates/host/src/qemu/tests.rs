@@ -71,16 +71,52 @@ async fn boot(config: &crate::Config, dir: &LaunchDir, disk: Flaky) -> Guest {
     guest
 }
 
-#[tokio::test]
-async fn a_newer_qemu_runs_on_while_its_stream_is_not_read_and_owns_up_to_one_that_ended_early() {
+fn newer_qemu() -> crate::Config {
     let script = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/newer-qemu.sh");
     let qemu = String::from_utf8(std::process::Command::new(script).output().unwrap().stdout);
-    let config = crate::Config { qemu: qemu.unwrap().trim().into(), ..Default::default() };
+    crate::Config { qemu: qemu.unwrap().trim().into(), ..Default::default() }
+}
+
+#[tokio::test]
+async fn a_guest_that_has_left_is_either_latched_or_known_to_have_run_on() {
+    for config in [crate::Config::default(), newer_qemu()] {
+        for is_resumed_early in [false, true] {
+            let folder = tempfile::tempdir().unwrap();
+            let dir = LaunchDir(folder.path().into());
+            let disk = Flaky { code: BOOT_CODE.into(), mended: Arc::new(true.into()) };
+            let mut guest = boot(&config, &dir, disk).await;
+            guest.is_hooked = true;
+            let resume = async || guest.execute("cont", serde_json::json!({})).await;
+            let story = timeout(Duration::from_secs(120), async {
+                guest.reach(|phase| *phase == Phase::Running).await;
+                let mut stream = guest.send().await?;
+                while *guest.passes.borrow() < 2 {
+                    stream.read(&mut BytesMut::with_capacity(1 << 20)).await?;
+                }
+                stream.open_for_good()?;
+                tokio::try_join!(guest.pause_for_good(|| ()), async {
+                    while stream.read(&mut BytesMut::with_capacity(1 << 20)).await? > 0 {}
+                    Ok(())
+                })?;
+                if is_resumed_early {
+                    resume().await?;
+                }
+                Ok::<_, std::io::Error>((guest.close_latch().await.is_ok(), resume().await.is_ok()))
+            });
+            let story = story.await;
+            kill(&dir).await;
+            assert_eq!(story.unwrap().unwrap(), (!is_resumed_early, is_resumed_early));
+        }
+    }
+}
+
+#[tokio::test]
+async fn a_newer_qemu_runs_on_while_its_stream_is_not_read_and_owns_up_to_one_that_ended_early() {
     let folder = tempfile::tempdir().unwrap();
     let dir = LaunchDir(folder.path().into());
     let disk =
         Flaky { code: [&BOOT_CODE[..6], &DIRTYING_CODE].concat(), mended: Arc::new(true.into()) };
-    let guest = boot(&config, &dir, disk).await;
+    let guest = boot(&newer_qemu(), &dir, disk).await;
     let story = timeout(Duration::from_secs(120), async {
         while !std::fs::read(dir.0.join("console")).is_ok_and(|text| text.contains(&b'!')) {
             sleep(Duration::from_millis(20)).await;
