@@ -64,6 +64,19 @@ The test does not depend on whether guesses were made, so they come back two rea
 The 97% that we had blamed on the link was the benchmark's own ceiling. With 4 reads a cell, nine in ten of them hot, e^-3.6 or 2.7% of the hot cells are never read before the move, and nothing can know of them.
 **With a longer record, the target is missed by 1 to 6 of 400 probes. With extents of 64 KiB it is still missed by far,** since the chunks that overlap an extent are nearly twice its size.
 
+## Measured again
+
+After [patches lost their place in the order](repeat-moves.md) and the link node was rebuilt: `hot_figures BINARY 25 hot EXTENT_KIB MULTIPLE 16`, three to five runs at once at a load of 50 to 150.
+
+| Share of the tenth that had arrived, after this multiple of its link time | 1.25 | 1.5 | 1.75 | 2 |
+|---|--:|--:|--:|--:|
+| Extents of 256 KiB | 87%, 93% | 97.2 to 98.2% in six runs | 99.2% | 99.8% |
+| Extents of 1 MiB | | 99.2%, 99.5% | | |
+| Extents of 64 KiB | | 74% | | |
+
+That is about one point less than before, and the target is still missed. The patches cannot be the cause: this is a first move, and they lose their place only where there is a basis.
+The link was full in every run, and the share falls steeply below 1.5, so the first limit is still the chunks that overlap an extent. We did not find what costs the one point. A repeat move's hot data has no benchmark.
+
 ## What remains
 
 - A chunk crosses whole, so small extents bring their neighbours. Blocks scattered singly cannot meet the target.

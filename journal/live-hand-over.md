@@ -26,13 +26,14 @@ socket closed and dials again at once, so no root has to be swapped under it.
 ## The model
 
 `crates/flock/tests/live_model.rs` searches one move of two guests, with late letters, agents that notice late, and one restart or death
-of a host at any point: 998,496 states. The hand-over's functions are the shipped ones. The agent's steps are a description of its code, not the code. Four guards were each taken
+of a host at any point, and another master that resumes them. The hand-over's functions are the shipped ones. The agent's steps are a description of its code, not the code. Five guards were each taken
 out, and the search fails without each:
 
 | Without | What goes wrong |
 |---|---|
 | Waiting until the destination has loaded | A guest runs at both sites |
 | Running only under an assignment | The same, after an agent's restart |
+| [The latch](live-libvirt.md#a-latch-against-virsh-resume) | The same, after `virsh resume` |
 | Keeping the source's berth until the answer | A refusal boots the guests |
 | Asking the destination's hosts just before taking | A host that died after loading boots guests that the source still had |
 

@@ -33,8 +33,8 @@ end of the stream took 12 ms and 136 kB, and `cont` worked afterwards.
 
 ## What else we learnt
 
-- QEMU recomputes its threshold only every 100 ms, which could add that much to the pause. It does not in practice: QEMU has been
-  blocked on its socket for the last round's two round trips, so it recomputes at once.
+- QEMU recomputes its threshold only every 100 ms, which could add that much to the pause. QEMU has been
+  blocked on its socket for the last round's two round trips, so it recomputes at once, but [only a limit that is raised by then counts](live-pause.md).
 - The stream does not mark passes. A round therefore reads until `dirty-sync-count` has risen by two: the first rise is after the round
   began, and the second shows that nearly all of that pass has been read.
 - `auto-converge` cannot be switched on during a migration, but its bounds can change. It starts at 1%, and slowing a guest sets 50%.
@@ -68,4 +68,4 @@ the agent's round trip: the new time is stale by its way in, and must not set th
 A test of an idle guest failed once, with the move "interrupted". Those releases end the stream as soon as the guest stops, and hold their big lock meanwhile. The agent read on only after QEMU had answered `stop`
 and one more command. If the socket was nearly full, each waited for the other until the pause's 4 s were up. If it was quite full, QEMU was already waiting without the lock, which is why busy guests never showed it.
 
-A script that stopped an idle guest 2 ms to 1 s after a round hung in 3 of 24 tries, all at 20 or 30 ms. With the stream being read it hung in none. The agent now reads on before it sends `stop`.
+A script that stopped an idle guest 2 ms to 1 s after a round hung in 3 of 24 tries, all at 20 or 30 ms. With the stream being read it hung in none. With those releases the agent reads on before it sends `stop`.

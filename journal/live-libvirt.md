@@ -28,9 +28,32 @@ libvirt follows by QEMU's events: `virsh list` shows the destination paused, the
 - **One name, two guests.** A flock that comes straight back finds its old domain still being destroyed. The monitor's path tells them apart.
 - **libvirt rounds memory to 1 MiB,** which is just the case that QEMU 7's emulation corrupts. Such domains are refused. The tests override the size.
 
-## What is left open
+## A latch against `virsh resume`
 
-`virsh resume` on a parked source runs it, with no disks, until the agent sees the event and pauses it again. We found no state in which QEMU refuses `cont` and can still go on later.
+At first `virsh resume` ran a parked source, with no disks, until the agent saw the event and paused it again. With the agent down it ran for good, beside
+the destination. We had found no state in which QEMU refuses `cont` and can still go on later. A test that cuts the link during the hand-over showed it: "Domain resumed".
+
+We had looked only at run states. `cont` has two more ways to fail.
+
+| Option | Why not |
+|---|---|
+| Stay in `finish-migrate` | That is before the last pages. Getting back there needs a second migration, and so another pass of all memory |
+| A memory dump into a pipe that nobody reads | `cont` is refused meanwhile, but a dump cannot begin in a QEMU that is taking a guest in. Not tried |
+| Stop the process, or block its main loop | The agent may not signal another user's QEMU, and `virsh` would hang. Not tried |
+| Take the network links down | The guest would see it, and would still run |
+| An image lock that the agent holds | It goes with the agent |
+| **A block node that cannot be activated** | Chosen |
+
+A migration inactivates every block node, and `cont` fails unless it can activate them all. A `copy-on-read` filter asks to write to its child only while it is active. So
+such a filter over a read-only `null-co` node can exist in a QEMU that has sent or is receiving a guest, and cannot be activated. Removing it releases the guest. It needs no file and no process.
+
+At the source the child can be made read-only only after the stream has ended, which leaves a few milliseconds. The agent therefore closes the latch, checks that QEMU is still in `postmigrate`,
+which no `cont` and `stop` can bring back, and only then sends the last batch. A guest that was resumed in between fails its move, so it has run at one place only.
+
+QEMU 7.2 and 10.0 both refuse at both ends. Release 10 accepts `cont` while it loads, but then follows the state that the source saved, which is paused.
+The agent's own guests have no second master, and get no latch. An operator who deletes the node through `virsh qemu-monitor-command` defeats it.
+
+## What was run
 
 The tests give each host a libvirt 9.0 daemon of its own, with QEMU 7.2, emulated. By hand, a system daemon ran QEMU 10 as one user for an agent that ran as another. Three moves of the tiny guest at 80 ms
-paused it for 185, 206 and 226 ms, and `virsh reboot` worked after them. KVM, AppArmor, later releases of libvirt and the answer to `virsh resume` were not run.
+paused it for 185, 206 and 226 ms, and `virsh reboot` worked after them. KVM, AppArmor and later releases of libvirt were not run.

@@ -44,8 +44,8 @@ pub async fn send(
             }
             Next::GiveUp(pause) if slowed.is_some_and(|since| since.elapsed() > SLOWING_TIME) => {
                 return Err(Error::Conflict(format!(
-                    "even at half speed the guests would pause for {:.1} s, which is over \
-                     --max-pause. They run on; allow a longer pause, or move when they write less",
+                    "even at half speed the guests would pause for {:.1} s, which is more than \
+                     --max-pause allows. They run on; allow a longer pause, or move when they write less",
                     (pause + hand_over).as_secs_f64()
                 )));
             }

@@ -126,7 +126,7 @@ pub struct MoveRequest {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub live: bool,
     /// Stops the guests only once the rest is forecast to cross in this long. Otherwise the move
-    /// fails and they run on. With `live`, by default 1 second.
+    /// fails and they run on. With `live`, by default 1 second, or 2 with `when` complete.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub max_pause_s: Option<f64>,
     /// Sends all that it can while the guests run, and hands over in time to be running this long

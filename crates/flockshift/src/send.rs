@@ -39,7 +39,7 @@ pub struct Move {
     /// Move the running guests with their memory. They pause together once, and do not boot
     #[arg(long, conflicts_with_all = ["disks_only", "force"])]
     live: bool,
-    /// With --live or --when complete: stop the guests only once the rest is forecast to cross in this long. Otherwise fail, and leave them running [default with --live: 1s]
+    /// With --live or --when complete: stop the guests only once the rest is forecast to cross in this long. Otherwise fail, and leave them running [default with --live: 1s, or 2s with --when complete]
     #[arg(long, value_name = "TIME", value_parser = args::duration)]
     max_pause: Option<Duration>,
     /// Send all that can cross while the guests run, and hand over in time to be running this long from now

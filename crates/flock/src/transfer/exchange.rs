@@ -269,7 +269,8 @@ fn judge_rounds(moving: &mut Move) -> Next {
 fn too_busy(pause: Duration, rounds: usize) -> Error {
     Error::Conflict(format!(
         "after {rounds} rounds, even with the guests' writes slowed, the last changes would take {:.1} s, \
-         which is over --max-pause. The guests run on; allow a longer pause, or move when they write less",
+         which is over --max-pause, or half of it with --live. The guests run on; allow a longer pause, or \
+         move when they write less",
         pause.as_secs_f64()
     ))
 }

@@ -43,8 +43,9 @@ pub async fn require_hooks(flocks: &Flocks, key: &Key) -> Result<()> {
     }
 }
 
-/// [`Step::Copying`]: sends memory while the guests run, until the rest would fit in the pause.
-pub async fn copy(runner: &Runner, live: &Live) -> Result<()> {
+/// [`Step::Copying`]: sends memory while the guests run, until the rest would fit in its
+/// `share` of the pause.
+pub async fn copy(runner: &Runner, live: &Live, share: Duration) -> Result<()> {
     let keep_in_touch = async {
         loop {
             exchange::talk(runner).await?;
@@ -56,7 +57,7 @@ pub async fn copy(runner: &Runner, live: &Live) -> Result<()> {
         }
     };
     tokio::select! {
-        copied = copy_rounds(runner, live) => copied,
+        copied = copy_rounds(runner, live, share) => copied,
         ended = keep_in_touch => ended,
     }
 }
@@ -85,14 +86,14 @@ pub struct Departing {
     to: Name,
 }
 
-async fn copy_rounds(runner: &Runner, live: &Live) -> Result<()> {
+async fn copy_rounds(runner: &Runner, live: &Live, share: Duration) -> Result<()> {
     let flocks = &runner.flocks;
     let Departing { berths, hardware, flock, to } = depart(runner).await?;
     let body = Body::Berths { id: runner.id.clone(), hardware };
     let letter = Letter::new(flocks, &flock.key, &flock.lineage, &flock.standing.term, body);
     let route = Route { hosts: letter.send(flocks, &to).await?.hosts, site: Some(to) };
     let (sent, usage) =
-        tokio::join!(memory::send(flocks, &berths, &route, live.max_pause), flocks.link.usage());
+        tokio::join!(memory::send(flocks, &berths, &route, share), flocks.link.usage());
     let memory_bytes = sent?;
     let trip = Duration::from_secs_f64(usage.round_trip_ms.unwrap_or(0.0) / 2e3);
     let record = |tx: Txn, mut job: Sent| async move {

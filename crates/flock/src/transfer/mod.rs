@@ -91,15 +91,19 @@ impl Flocks {
             (&Key::new(project, flock), &Name::new(&request.to)?, request.detach);
         let max_pause =
             request.max_pause_s.map(|time| duration("--max-pause", time)).transpose()?;
+        // The disks' last changes cross after the last pages, and each gets half of the pause.
+        let crossings = if request.when == When::Complete { 2 } else { 1 };
         let live = request.live.then(|| Live {
-            max_pause: max_pause.unwrap_or(LIVE_PAUSE_DEFAULT),
+            max_pause: max_pause.unwrap_or(LIVE_PAUSE_DEFAULT * crossings),
             ..Live::default()
         });
         let plan = &Move {
             departure: Departure::Holding,
             when: request.when,
             max_pause: match &live {
-                Some(live) => (request.when == When::Complete).then_some(live.max_pause),
+                Some(live) => {
+                    (request.when == When::Complete).then_some(live.max_pause / crossings)
+                }
                 None => max_pause,
             },
             within: request.within_s.map(|time| duration("--within", time)).transpose()?,

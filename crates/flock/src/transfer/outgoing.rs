@@ -64,7 +64,9 @@ async fn take_step(runner: &Runner, job: &Outgoing) -> Result<()> {
     tracing::debug!(job = runner.id, step = ?job.step, "sending");
     match (job.step, &job.moving) {
         (Step::Begin, moving) => begin(runner, moving.as_ref()).await,
-        (Step::Copying, Some(Move { live: Some(live), .. })) => live::copy(runner, live).await,
+        (Step::Copying, Some(Move { live: Some(live), max_pause, .. })) => {
+            live::copy(runner, live, max_pause.unwrap_or(live.max_pause)).await
+        }
         (Step::Stopping, Some(moving)) => stop(runner, moving).await,
         (Step::Finishing, Some(Move { live: Some(live), stopped: Some(stopped), .. })) => {
             live::finish(runner, live, since(*stopped)).await
