@@ -52,6 +52,31 @@ All but the last two rows are development builds.
 Twice as fast as QEMU at 10 Gbit/s would be 1.4 s, which is under that floor. For guests this small neither tool is bound by that link, and both wait for the same QEMU at the source.
 Two designs for loading did not change it. What is left to try: start QEMU's migration while the offer crosses (0.3 s), send small rounds without announcing them (0.08 s), and read the source through multifd too.
 
+## A second attempt at 10 Gbit/s
+
+QEMU now sets its dirty log up while the disks are cut and the offer crosses, and [the pause is 0.1 s shorter](live-pause.md). The first page is read 0.33 to 0.45 s after the request, where the table above has 0.7 to 1.0.
+These runs used disks of the guests' second night, which no tuning had seen. They followed each other within ten minutes, with raised priority, at a load of 60 to 140.
+
+| Six guests, three moves each | 10 Gbit/s | 1 Gbit/s |
+|---|--:|--:|
+| Before | 3.3 to 4.4 s | 3.3 to 3.8 s |
+| Now | 2.6 to 3.5 s | 2.8 to 2.9 s |
+| QEMU | 2.7 to 3.6 s | 6.2 to 6.7 s |
+
+**At 10 Gbit/s we are still only about level with QEMU.** Four later moves took 2.5 to 2.8 s. At a load of 30, a build that coded at nice 10 took 2.4 to 2.9 s. The last first page was read after 1.6 to 1.9 s, and loaded 0.4 to 0.6 s later. The second round and the pause took 0.2 s each.
+The link was the limit only while its pacer started from nothing. A profile of one move has no peak to remove. The largest items are the kernel's clearing of the new guests' memory (7 processor seconds), zstd (3) and the emulator's dirty log (3), of about 45 for both sites on one machine.
+
+| Not built | Why |
+|---|---|
+| Small rounds unannounced | It would save 0.08 s, but these guests' second round is too large to let past the cap |
+| Multifd at the source | One thread in QEMU would still find the pages, and the stages after it had queues already |
+| No second round | It would save 0.2 s and lose the only rehearsal of the pause, whose overrun now fails the move |
+| Leaving out zeros on their first read | It would trust the new QEMU's memory to be zero, which a hook's need not be |
+
+**One run of an intermediate build took 5, 7, 10 and 16 s** for four moves in a row, at a load near 100. Pages came at 10 to 50 MB/s, and less each time. We think that late probes ended the pacer's start, and that each move began from the last one's rate. It did not happen again, and we had no log of the pacer.
+
+With large heaps we send 41% of QEMU's bytes. The heaps alone are 25% at their entropy, so no coding reaches a quarter there, and one fitted to that benchmark's heap would say nothing of real ones.
+
 ## The pause's forecast
 
 The hand-over was forecast as 0.1 s. With 50 guests at a load of 200 it took 0.2 to 0.8 s, and one pause was 1.39 s. Doubling the last round would have refused moves that fit, and would still have missed that one.
