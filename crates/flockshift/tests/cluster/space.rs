@@ -187,6 +187,23 @@ async fn room_that_a_move_has_reserved_goes_to_nobody_else() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_repeat_copy_needs_room_for_its_changes_and_no_more() -> Result<()> {
+    let lab = &cluster(&["--capacity", "96MiB", "--rtt", "2ms"]).await?;
+    import(lab, "west", "old", &noise(1, 44 * MIB)).await?;
+    import(lab, "east", "shop", &noise(2, 26 * MIB)).await?;
+    run(lab, "copy east:shop west").await?;
+    let guest =
+        nbd::Client::connect(&served(lab, "launch east:shop --disks-only").await?[0]).await?;
+    guest.write(0, noise(3, MIB).into(), true).await?;
+    run(lab, "copy east:shop west").await?;
+
+    for at in 0..26 {
+        guest.write(at << 20, noise(10 + at, MIB).into(), true).await?;
+    }
+    refused(lab, "copy east:shop west", "too full").await
+}
+
+#[tokio::test]
 async fn a_move_whose_destination_fills_goes_on_once_something_is_deleted() -> Result<()> {
     let lab = &cluster(&["--capacity", "96MiB", "--link", "8mbit", "--rtt", "2ms"]).await?;
     let disk = noise(1, 32 * MIB);
