@@ -4,11 +4,12 @@
 
 use std::ops::Range;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
-use futures::future::join_all;
-
-use crate::boot::BATCH_CHUNKS;
 use crate::live::Attached;
+use crate::overlay::Part;
+use crate::read::read;
+use crate::windows::{WINDOW_BYTES, split};
 
 /// A scan is followed as far ahead as it has come, within these bounds.
 const LEAD_BYTES: Range<u64> = 512 << 10..8 << 20;
@@ -44,9 +45,12 @@ impl Streak {
 
 impl Attached {
     pub fn read_ahead(self: &Arc<Self>, read: &Range<u64>) {
-        let next = self.streak.lock().follow(read);
-        if let Some(next) = next {
-            self.guess(next);
+        let Some(next) = self.streak.lock().follow(read) else { return };
+        for part in split(next.start..next.end.min(self.size.load(Relaxed))) {
+            // The part that completes a window takes in the rest, unless the guest is there already.
+            let window = part.end.saturating_sub(WINDOW_BYTES)..part.end;
+            let is_whole = part.end.is_multiple_of(WINDOW_BYTES) && window.start >= read.end;
+            self.guess(if is_whole { window } else { part });
         }
     }
 
@@ -54,10 +58,10 @@ impl Attached {
         self.spawn(|disk| async move {
             let Ok(_slot) = disk.shared.guesses.try_acquire() else { return };
             let (reader, root) = disk.ahead();
-            let Ok(extents) = tree::extents(&reader, root, &[range]).await else { return };
-            let ids: Vec<_> = extents.iter().map(|extent| extent.chunk).collect();
-            let batches: Vec<_> = ids.chunks(BATCH_CHUNKS).map(|ids| reader.warm(ids)).collect();
-            join_all(batches).await;
+            let parts = vec![(range.clone(), Part::Inherited)];
+            if let Ok(slices) = read(&reader, root, parts).await {
+                reader.cache.windows.offer(root, &range, slices);
+            }
         });
     }
 }

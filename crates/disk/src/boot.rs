@@ -18,7 +18,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::DropGuard;
 use tree::{ChunkSource, ReadError};
 
-pub(crate) use self::prefetch::{BATCH_CHUNKS, prewarm};
+pub(crate) use self::prefetch::prewarm;
 use crate::cache::Reader;
 use crate::disks::Need;
 use crate::error::Backoff;

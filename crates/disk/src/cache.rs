@@ -17,6 +17,7 @@ use tokio::sync::Semaphore;
 use tree::{ChunkSource, ReadError};
 
 use crate::metrics::timed;
+use crate::windows::Windows;
 
 /// What an item costs beyond its bytes.
 const ITEM_BYTES: usize = 160;
@@ -81,6 +82,8 @@ pub(crate) enum Route {
 
 pub(crate) struct Cache {
     items: quick_cache::sync::Cache<Key, Item, ByBytes>,
+    /// Among the items, they would push out the chunks that have been fetched for other scans.
+    pub windows: Windows,
     flights: Mutex<HashMap<(Route, Fingerprint), (Flight, usize)>>,
 }
 
@@ -95,7 +98,7 @@ impl Cache {
             .expect("both capacities are set");
         let (hasher, lifecycle) = Default::default();
         let items = quick_cache::sync::Cache::with_options(options, ByBytes, hasher, lifecycle);
-        Arc::new(Self { items, flights: Mutex::default() })
+        Arc::new(Self { items, windows: Windows::default(), flights: Mutex::default() })
     }
 
     pub fn capacity_bytes(&self) -> u64 {

@@ -21,8 +21,8 @@ use crate::{DiskError, LiveDisk, boot};
 
 /// Chunks that a host's prefetches read from the site at once: about 128 MiB.
 pub(crate) const PREFETCHED_CHUNKS_MAX: usize = 4096;
-/// Guesses in flight, which must not wait for those.
-const GUESSES_MAX: usize = 64;
+/// Guesses in flight, of up to a window each, which must not wait for those.
+const GUESSES_MAX: usize = 128;
 
 /// One per host.
 #[derive(Clone)]

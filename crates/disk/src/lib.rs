@@ -34,6 +34,7 @@ mod strays;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod upkeep;
+mod windows;
 
 pub use borrow::borrow_profiles;
 pub use cut::{Cut, CutRoot, Held};

@@ -12,6 +12,7 @@ use tree::{Mapped, ReadError};
 
 use crate::cache::{Reader, Route};
 use crate::overlay::Part;
+use crate::windows;
 
 static ZEROS: [u8; 128 << 10] = [0; 128 << 10];
 /// One answer about block status covers no more spans of data than this.
@@ -25,7 +26,7 @@ pub struct Run {
 }
 
 enum Piece {
-    Written(Bytes),
+    Ready(Bytes),
     Zeros(u64),
     Stored(Mapped),
 }
@@ -39,9 +40,16 @@ pub(crate) async fn read(
     let mut pieces = Vec::with_capacity(parts.len());
     for (range, part) in parts {
         match part {
-            Part::Written(bytes) => pieces.push(Piece::Written(bytes)),
+            Part::Written(bytes) => pieces.push(Piece::Ready(bytes)),
             Part::Zeroed => pieces.push(Piece::Zeros(range.end - range.start)),
-            Part::Inherited => locate(reader, root, range, &mut pieces).await?,
+            Part::Inherited => {
+                for part in windows::split(range) {
+                    match reader.cache.windows.read(root, &part) {
+                        Some(bytes) => pieces.push(Piece::Ready(bytes)),
+                        None => locate(reader, root, part, &mut pieces).await?,
+                    }
+                }
+            }
         }
     }
     let stored = pieces.iter().filter_map(|piece| match piece {
@@ -52,7 +60,7 @@ pub(crate) async fn read(
     let mut slices = Vec::with_capacity(pieces.len());
     for piece in pieces {
         match piece {
-            Piece::Written(bytes) => slices.push(bytes),
+            Piece::Ready(bytes) => slices.push(bytes),
             Piece::Zeros(mut left) => {
                 while left > 0 {
                     let length = left.min(ZEROS.len() as u64);

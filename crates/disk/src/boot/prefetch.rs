@@ -16,7 +16,7 @@ use crate::error::Backoff;
 use crate::live::Attached;
 use crate::record::Arriving;
 
-pub(crate) const BATCH_CHUNKS: usize = 32;
+const BATCH_CHUNKS: usize = 32;
 /// A batch costs a call to each storage node that it touches, so later ones grow to this many
 /// chunks for each node.
 const BATCH_CHUNKS_PER_NODE: usize = 6;

@@ -74,3 +74,32 @@ async fn a_leaf_in_many_pieces_waits_for_more_changes_and_is_not_cut_afresh() {
     assert_eq!(every(32, 1).await, (1024, 1));
     assert_eq!(every(8, 3).await, (1024, 0));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn scans_of_a_disk_in_many_pieces_see_every_write() {
+    let cluster = testing::cluster(3).await;
+    let mut model = noise(1, 12 * MIB + 513).to_vec();
+    testing::create(&cluster.site(), "d", model.clone()).await;
+    let disk = testing::host(&cluster, "host").attach("d").await.unwrap();
+    let write = async |model: &mut [u8], at: usize, data: bytes::Bytes| {
+        model[at..][..data.len()].copy_from_slice(&data);
+        disk.write(at as u64, data, false).await.unwrap();
+    };
+    for at in (0..12 * MIB).step_by(5 * 4096) {
+        write(&mut model, at, noise(at as u64, 4096)).await;
+    }
+    disk.checkpoint().await.unwrap();
+    for (scan, step) in [MIB, 100_000, 3 * MIB / 2].into_iter().enumerate() {
+        for (number, at) in (0..model.len()).step_by(step).enumerate() {
+            // Within what has been fetched ahead, and now and then folded too.
+            let ahead = (at + 2 * MIB + 7) % (12 * MIB - 900);
+            write(&mut model, ahead, noise((at + scan) as u64, 900)).await;
+            if number % 7 == 6 {
+                disk.checkpoint().await.unwrap();
+            }
+            let wanted = &model[at..model.len().min(at + step)];
+            let found = disk.read(at as u64, wanted.len() as u64).await.unwrap();
+            assert_same(&found.concat(), wanted, &format!("scan {scan} at {at}"));
+        }
+    }
+}
