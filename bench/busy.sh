@@ -5,7 +5,7 @@
 #   bench/busy.sh target/release/examples/busy 'CASE...' FLOCKSHIFT...
 #
 # A `launch` or `complete` is seconds from the request. `stored` is for each copy, before any collection.
-# CHECKED=8TiB reads back every byte of the largest cases too, which takes about an hour of one core.
+# CHECKED=8TiB reads back every byte of the largest cases too, which takes about two hours of one core for each.
 set -euo pipefail
 busy=$1 cases=$2
 shift 2
