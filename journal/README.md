@@ -12,6 +12,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [The shape of a map](map-shape.md) | A leaf covers 4 MiB and a branch lists 256 pages, so a 60 GB disk has three levels |
 | [Maps that grow by patches](patches.md) | Scattered writes go into sorted pages of changes, and are stored at 1.06 times their size instead of 2.73 |
 | [Cheaper repeat moves](repeat-moves.md) | The hot pass no longer races the sweep, and old leaves wait for more changes. Compaction's copies and an old disk's scan have a floor |
+| [The targets that old, busy flocks still missed](old-disks.md) | A busy flock's launch waited for a sample of its maps. Scans read joined windows. Packing scattered blocks saves processor time, but doubles a database's link bytes |
 | [Folds of busy and old disks](compaction.md) | A chunk is copied once it is half overwritten. Its grouping of spans left cuts slow, which [patches](patches.md) fixed |
 
 ## Storage and collection

@@ -75,7 +75,8 @@ relief to show. Now a run counts only what it has seen become durable, and a rel
 
 **38 MB stayed at a site after everything was deleted,** once. The likely cause is the checker's: a scheduled copy that has begun
 outlives `protect --off` and both deletions, and brings the flock back. That was reproduced by hand, and fits the size and the timing,
-but the run's catalog was not kept, so it is not proved. The checker now waits for that copy, and records the flocks and jobs that remain.
+but the run's catalog was not kept, so it is not proved. The checker then waited for that copy, and records the flocks and jobs that remain.
+The product was [fixed later](schedules.md#a-deleted-flock-that-came-back), and the wait removed.
 
 **`killed_senders_resend_nothing_confirmed` failed 5 runs of 13,** by 3.3 to 5.2 MB against a slack of 3 MiB. Its wire delivers
 and counted what a dead sender had in flight. It now counts only connections that were opened after the kill. A slack of 1 MiB then failed

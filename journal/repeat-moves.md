@@ -87,6 +87,8 @@ Writers could still wait for the link in three ways.
 
 ## Beside 0.5.0
 
+[A later entry](old-disks.md) takes up the misses.
+
 `bench/busy.sh` and `bench/warm.py`. A list is one figure for each run. The 100 GiB moves ran side by side, and the rest in turn.
 
 | | 0.5.0 | Now | Target |

@@ -43,6 +43,22 @@ as having saved anything.
 For a like reason `promote` passes over `fenced-…`. Its time is that of the site's return, so it
 would look newer than a copy with later contents.
 
+## A deleted flock that came back
+
+A scheduled copy is an ordinary job, and a job outlives its flock on purpose: a user may `rm` the source as soon as `copy` has begun.
+So the last copy outlived `protect --off` and a deletion at both sites, and made the flock again at the standby.
+
+| Design | Why not, or why |
+|---|---|
+| The standby remembers when it deleted a flock, and refuses older offers | It compares two sites' clocks. It would also refuse a user's own copy, whose source may be gone |
+| `--off` and `rm` cancel the job | Each way of ending a schedule needs its own call, and an offer that a cut link has held up still arrives |
+| **A copy goes on only while its schedule names it, and a site that lacks the flock asks back before it takes an offer** | One rule covers `--off`, a new standby, `rm` and a move. The question is asked after the flock is seen to be gone, so no clock is needed. It costs a schedule's first copy one round trip |
+
+A user's own copy still arrives after both deletions, unless it is cancelled.
+
+**Dates.** A copy's age counts from its snapshot's date, so that date must not be later than the cut. The first fix covered `snapshot` and missed
+`copy` of a running flock. The cut now carries its own time. A test writes without pause, and compares each date with the first write that its snapshot lacks.
+
 ## A day's link bytes
 
 `bench/warm.py FLOCKSHIFT day MINUTES`. Four disks of 256 MiB, whose blocks compress to about half,
