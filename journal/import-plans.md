@@ -20,6 +20,9 @@ The early check was a second copy of the commit's rules, and had drifted from th
 | `commit?dry_run=true` | Not built. A site of 0.5.0 ignores the parameter, and would commit disks of zeros |
 | **The opening request carries the commit, with roots that have only sizes. The site runs the commit's own code on it and discards the writes** | One set of rules. A hash of the plan is part of the request's identity |
 
+In three turns each of `bench/quotas.sh`, at a load of 70 to 85, a small import under a quota took 56 to 92 ms before plans and the counts of
+uploads, and 57 to 95 ms with them. Their cost is below that noise.
+
 The price is that a site of 0.5.0 refuses the new field, so the command line must be upgraded after the link nodes. The
 upgrade steps already said so for `promote`. A client that sends no plan is checked at its commit, and is
 [bounded meanwhile](quotas.md#uploads-that-are-never-committed).
