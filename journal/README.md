@@ -150,7 +150,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [The baseline](baseline.md) | The figures of the first working build, before any tuning |
 | [Figures of releases 0.2.0 to 0.5.0](figures-0.5.0.md) | The earlier manual's measurements on one machine. [Performance](../docs/performance.md) has the present ones |
 | [Time to running](time-to-running.md) | On a slow link a boot is bound by bytes, not round trips. Guests stop when 1.5 s of the boot set remain |
-| [Time to the first start](time-to-start.md) | Half of it was a full site measuring what it lacked. It now asks the source, in one round trip |
+| [Time to the first start](time-to-start.md) | Half of it was a nearly full site measuring what it lacked. It now asks the source, in one round trip |
 | [Slow hosts](slow-hosts.md) | Placement divides a host's load by the share of its processor time that it gets |
 | [A night's moves](night.md) | An apparent regression was the machine's load. Boot sets got a window of their own |
 | [A link node's memory](memory.md) | Most was freed memory that allocators kept. The fix was jemalloc, and a bound on each stage |
@@ -159,6 +159,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Six hundred machines](six-hundred-machines.md) | Four runs at full size took a 3 TB flock's time to running from 35 s to 18, and showed faults that one machine had hidden |
 | [Release 0.5.0 on up to 1,000 nodes](scale-0.5.0.md) | A 3 TB flock ran 14 to 18 s after the request. |
 | [Release 0.6.0 on 1,000 nodes](scale-0.6.0.md) | With recorded Debian boots a 3 TB flock runs in 6 to 9 s, and a first move fills the link. Most targets are missed, each with its measured limit |
+| [Second designs, at a quarter of the size](scale-quarter.md) | VMs start in half the time, but a first move runs no sooner. A storm is bound by its hosts' processors, and fewer link nodes save a fifth of the processor time |
 
 ## Testing
 

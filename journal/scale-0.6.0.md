@@ -1,7 +1,7 @@
 # Release 0.6.0 on 1,000 nodes
 
 [Scale](../docs/scale.md) has the table. This is one visit of 41 minutes with `bf23e99`, after a rehearsal on 34 machines. [Its log](scale-0.6.0/log.txt) has every run.
-No change was tried at this size, so each limit below is measured, and the remedies are guesses.
+No change was tried at this size, so each limit below is measured, and the remedies are guesses. [Some were then tried](scale-quarter.md) at a quarter of the size.
 
 ## Method
 
@@ -56,4 +56,4 @@ Release 0.5.0 ran at 1,210 MB/s from 22 s to 70 s, when the visit ended. A fetch
   deleting west's newer snapshots and collecting 145 GB. A few of its disks lacked the end of their night's log.
 - **Putting a folder back made east's hosts run their start hooks again.** That failed one held move, because a writer was connected, and delayed one other until the boots had ended. So the first row has two clean runs each, not three.
 - Release 0.5.0 ran only the first case, and not to its end. Link nodes were neither killed nor paused. 160 guests is not known to be the most that the hosts could emulate.
-- `launch --as` of a flock that was still arriving, with no snapshot named, took 46 s to start its VMs. The cause was not looked into.
+- `launch --as` of a flock that was still arriving, with no snapshot named, took 46 s to start its VMs. [That is fixed](time-to-start.md#two-faults-found-on-the-way).
