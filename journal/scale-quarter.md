@@ -55,7 +55,7 @@ Larger machines did not fit in the visit, so I removed three of each site's eigh
 | Of east's link nodes | 690 to 710 | 390 |
 | Of all nodes | 2,910 to 3,060 | 2,340 |
 
-A quarter fewer calls saved the storage nodes a seventh, so most of their cost is not in calls. I had expected that to be the main gain, and the source's link nodes gained twice as much.
+A quarter fewer calls saved the storage nodes a seventh, so most of their cost is not in calls. I had expected that to be the main gain, but the source's link nodes gained more.
 Probably they compress less when they have fewer cores: 0.5% more bytes crossed. The target is out of reach by this means.
 
 ## Not run
