@@ -75,6 +75,9 @@ The link was the limit only while its pacer started from nothing. A profile of o
 
 **One run of an intermediate build took 5, 7, 10 and 16 s** for four moves in a row, at a load near 100. Pages came at 10 to 50 MB/s, and less each time. We think that late probes ended the pacer's start, and that each move began from the last one's rate. It did not happen again, and we had no log of the pacer.
 
+**Fifty idle guests of one image now send more:** 317 to 389 MB in five moves, against 188 and 254 MB just before. Without the bound on threads they sent 292 to 332 MB. The Debian guests and the flocks of four did not change.
+The likely cause is that all QEMUs now begin at one moment. A page can serve as a [like page](live-pages.md#like-pages) only once its batch has been claimed, and by then the siblings' batches for the same addresses have been compared. Making those wait for each other is untried.
+
 With large heaps we send 41% of QEMU's bytes. The heaps alone are 25% at their entropy, so no coding reaches a quarter there, and one fitted to that benchmark's heap would say nothing of real ones.
 
 ## The pause's forecast
