@@ -147,10 +147,13 @@ class Guest:
             await asyncio.sleep(0.02)
 
     async def scan(self) -> None:
-        """Reads every block, in random order."""
+        """Reads every block: mostly in random order, and at times in turn, so hosts read ahead."""
         self.client.doing = f"read all of {self.label}"
         pieces = [(d, b) for d, size in self.blocks.items() for b in range(0, size, _SCAN_BLOCKS)]
-        self.client.random.shuffle(pieces)
+        if in_turn := self.client.random.random() < 0.25:
+            pieces.reverse()
+        else:
+            self.client.random.shuffle(pieces)
 
         async def reader() -> None:
             with contextlib.closing(Lane(self)) as lane:
@@ -161,7 +164,7 @@ class Guest:
                     while not await lane.read(disk, block, count):
                         pass
 
-        await asyncio.gather(*(reader() for _ in range(4)))
+        await asyncio.gather(*(reader() for _ in range(1 if in_turn else 4)))
 
     async def _loop(
         self,
