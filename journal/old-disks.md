@@ -10,7 +10,7 @@ priority. Trust counts and bytes, and processor time within a third.
 | A busy flock's launch, after an idle one's | 1 s | 0.6 to 5.0 s | 0.16 to 0.29 s: met |
 | An old disk's scan over a fresh one's, by 128 KiB | 0.9 | 0.78 | 0.96: met, unless the host is short of processors |
 | By 1 MiB | 0.9 | 0.71 | 0.82: **missed** |
-| The night, over 0.5.0's flocks an hour | 2 | 1.76 | 2.1, 2.2: met |
+| The night, over 0.5.0's flocks an hour | 2 | 1.76 | 2.0 to 2.2: met |
 | Reads of scattered changes, over long runs | 2 | 2.9 | 2.6: **missed**, by choice |
 | Stored for writes to an old disk | 1.3 | 1.8 | 1.8: **missed**, by choice |
 
@@ -88,14 +88,15 @@ The night was then run again, in turn with 0.5.0, on a later build with neither.
 
 | | 0.5.0 | Now |
 |---|--:|--:|
-| Flocks an hour | 11,700, 14,600 | 24,600, 32,000 |
-| Worst time to running | 2.2, 2.4 s | 2.0, 1.8 s |
-| Worst outage | 1.55, 1.8 s | 1.5, 1.5 s |
-| Processor seconds for each GB written | 168, 150 | 65, 72 |
-| Link bytes over the writes' compressed size | 1.031, 1.030 | 1.028, 1.029 |
+| Flocks an hour | 11,700, 14,600, 13,800 | 24,600, 32,000, 27,700 |
+| Worst time to running | 2.2, 2.4, 2.0 s | 2.0, 1.8, 1.85 s |
+| Worst outage | 1.55, 1.8, 1.4 s | 1.5, 1.5, 1.5 s |
+| Processor seconds for each GB written | 168, 150, 185 | 65, 72, 84 |
+| Link bytes over the writes' compressed size | 1.031, 1.030, 1.030 | 1.028, 1.029, 1.030 |
 
 That meets the target, narrowly. The build also has other changes to the link, and two runs of one just before it gave 22,800 and 24,600,
-so no one change can be credited. The outage is longer than the 1.0 s of the earlier entry's runs, for a reason not looked for.
+so no one change can be credited. **The outage is now no better than 0.5.0's.** Those two runs had 1.2 s, and the earlier entry's 1.0.
+The launch is not slower, so the boots' reads are. The cause was not found.
 
 ## Stored bytes
 
@@ -125,7 +126,9 @@ No limit at all would need a map that can name part of a block. Three other faul
 
 ## Checks that were owed
 
-`large` ran once with `CHECKED=8TiB`. After the move, with the link cut, all 4.4 TB of its 40 disks were read back and were right. That took 37 minutes.
+`large` ran once with `CHECKED=8TiB`. After the move, with the link cut, all 4.3 TB of its 40 disks were read back and were right. That took 37 minutes.
+`busier`'s 60 disks, 6.4 TB, were all right too, and took 17. Neither run was at the timed runs' priority. `busier` reached only a third of its rate of writes,
+and its snapshots took 0.17 and 0.39 s.
 
 `bench/warm.py FLOCKSHIFT fleet 60` ran again: 200 flocks, each with 15 minutes' changes in every minute. In 1,864 samples the age had a median of 31.0 s and a worst of 60.5 s.
 None of 1,204 copies failed. A round took 27.3 kB and 0.36 processor seconds.
