@@ -116,3 +116,75 @@ before the cut. That fix has not been run on separate machines, nor has the late
 
 The power cuts did lose unflushed writes, as P1 allows: told of no outage, the checker finds 54 and 12 stale reads and cuts. Told of the two, it finds none.
 The live guests booted again only after their site had lost power. No surviving log had a panic. This is one run of six minutes, with small flocks.
+
+## The second check
+
+Commit 331ce55, by another who wrote none of the product. Every change to product code since the first check was read.
+Reading found no loss, wrong answer or hang, and no test had become looser. The run on separate machines found one fault.
+
+### A guest that nobody started
+
+West lost power just after a live move had paused its guest, and as the move was being cancelled. The job ended `cancelled`, the flock
+said `running` and the site `ok`. But the VM said `starting`, with no error and no QEMU, for the seven minutes until a `launch`. Its disk was exact.
+
+A move that is given up makes a new assignment for a paused guest, and then starts only the VMs whose hosts are up. Skipping a host is right for an old
+assignment, which the host either runs or finds when it starts. But an agent takes on a new one only when asked. By the logs' times, this host
+read its assignments within 0.2 s of the job's end, before it can have counted as up.
+
+That suggested a wider window, and [left-paused.sh](promise-checker-0.6.0/left-paused.sh) shows it on one machine: a host that is merely paused
+while the move fails keeps its guest paused for good. `launch` resumes it with its memory. P8 excuses a failure of the guest's own host, so the rule
+that broke is that of progress. The fault is older than the changes that were read, and no run on one machine had met it.
+
+It has not been fixed. The job must be able to end while the host is away, so the fix belongs in the agent, which should take on such an assignment by itself.
+
+### On the same 29 machines
+
+The layout was as above. The link had 100 Mbit/s for the trials and then 1 Gbit/s, and the usual pair also carried copies of 128 MiB. Each pair had 420 s of load.
+The byte counters dropped no packet.
+
+| Seconds | Fault |
+|--:|---|
+| Before the load | The link was cut in a copy, and both sites lost power |
+| 10 to 72 | In turn: a storage node of each site lost power, the link was cut, a link node of each site was paused, and another lost power |
+| 80 to 104 | A storage node was cut off. Then one of each site lost power and its disk |
+| 115 to 157 | A host of each site was paused, a host lost power, and the link was cut one way |
+| 163 to 181 | The link lost 1% of packets, repeated 1% and reordered 2% |
+| 188 to 244 | All of west lost power. Then east was split in two, and a west host was cut off |
+| 252 to 276 | A west link node lost power and its copy of the catalog. Then all of east lost power |
+| 298 to 333 | An east storage machine was destroyed and removed by force. Two west storage nodes lost power |
+
+| | Usual | Tight |
+|---|--:|--:|
+| Acknowledged writes, and reads | 89,589, 37,308 | 99,367, 32,001 |
+| Cuts among writes, exports, runs of `verify` | 380, 661, 311 | 416, 659, 328 |
+| Moves, and the live ones among them | 210, 92 | 172, 48 |
+| Writes sent after a fence | 28,399 | 30,906 |
+| Scheduled copies read, none older than `show` said | 76 | 68 |
+| P5: MB sent after the power cut, and MB that remained | 115.6, 113.1 | 19.9, 18.9 |
+| P6: MB sent for 16.8 that three wanted, and for 16.8 that were held | 17.2, 0.4 | 17.5, 0.2 |
+| Numbers that the live guest counted, none twice | 6,057 | 3,039 |
+| Stored at the end | Nothing | The guest above, in under 40 kB a site |
+| Result | Passed | **The guest above** |
+
+No `verify` missed a chunk, and no node panicked or exited. The live guests booted again three times, each within 4 s of power returning to a host or site.
+The checker reports those under P8, since it is not told of lost hosts, so they were matched to the faults by their times.
+Told of no outage, it finds 50 and 62 stale reads and cuts, so the power cuts did lose unflushed writes. Told of the two, it finds none.
+
+### On one machine
+
+| Run | Result |
+|---|---|
+| Seeds 101 and 104, and tight 102, 103 and 105, with 117,000 writes. 104 and 105 were of the final build | Passed |
+| `scripts/check-upgrade.sh` from 0.5.0 to the final build | Passed, with 5,381 writes |
+| The eight mutants that need no power cut | All caught. The one that ignores holds showed as missing chunks, which its patch now accepts |
+| The four tests that nothing confirmed is sent again, with the mutant of P5 | All fail, so counting only new connections has not blunted them |
+| About 70,000 writes of a few sectors to an arriving disk with its link cut, with hosts and storage nodes killed, three times | Read back exactly, as did a clone that was cut meanwhile |
+
+The checker now fails a run that leaves a deleted flock listed, and makes a quarter of its scans in order, since only those meet a host's joined slices.
+
+Two runs at a low priority, under a load of 130 to 160 on 32 cores, broke a limit. In one, the trial of P6 carried 18.8 MB against 18.5. Its copy took 11.6 s
+for the usual 2, and reported 15 chunks sent again, as P6 allows after a stall. In the other, the trial of cuts was still exporting after 60 s,
+where it usually takes 11. Its logs were not kept, so a hang is not ruled out. The next 819 exports of those trials took at most 0.6 s.
+
+By reading, a job's remaining bytes can still be too few. When a relief finishes first, its task counts at both nodes until the straggler hears of it,
+and a poll in that moment stays. That was not reproduced.
