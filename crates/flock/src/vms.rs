@@ -161,7 +161,8 @@ pub async fn as_run(
 }
 
 /// Undoes a [`halt`] that got any distance. A VM that was never halted stays where it is, even if
-/// its host is down: only the host's agent may be, with the guest waiting for it.
+/// its host is down: only the host's agent may be, with the guest waiting for it. A paused
+/// guest whose host is away is resumed by that host, once it sees the new assignment.
 pub async fn resume(runner: &Runner) -> Result<()> {
     let (_, disks, assigned) = current(runner).await?;
     if disks.mode.is_none() {

@@ -302,6 +302,24 @@ async fn paused_guests_go_on_at_the_source_if_the_destination_cannot_have_them()
 }
 
 #[tokio::test]
+async fn a_host_that_was_away_when_the_move_failed_resumes_its_guest() -> anyhow::Result<()> {
+    let mut guests = Guests::launch(1, &["--hosts", "1"]).await?;
+    guests.lab.dev(&["link", "set", "--rtt", "1500ms"]).await?;
+    let host = guests.hosts("east").await?.remove(0);
+
+    let job = guests.begin_move("east", "west", &[]).await?;
+    guests.reach_step(&job, "stopping").await?;
+    guests.lab.cut().await?;
+    tokio::time::sleep(Duration::from_secs(1)).await;
+    guests.lab.pause(&host)?;
+    guests.lab.fails(&["job", "wait", &job]).await?;
+    guests.lab.resume(&host)?;
+    guests.run_on_at("east").await?;
+    guests.lab.heal().await?;
+    guests.leave_nothing_behind().await
+}
+
+#[tokio::test]
 async fn paused_guests_go_on_at_the_source_if_their_disks_last_changes_are_late()
 -> anyhow::Result<()> {
     let mut guests = Guests::launch(1, &["--hosts", "1"]).await?;

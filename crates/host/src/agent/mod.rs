@@ -7,6 +7,7 @@ mod console;
 mod doorway;
 mod export;
 mod freezer;
+mod heirs;
 mod moving;
 mod occupancy;
 mod process;
@@ -88,10 +89,10 @@ pub async fn start(
     let agent =
         Arc::new(Agent { host: Arc::new(host), vms: Mutex::default(), loads: SetOnce::new() });
     requests::register(router, &agent);
-    let host = agent.host.clone();
+    let (host, tending) = (agent.host.clone(), agent.clone());
     tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
         let limiting = async { host.limiter.follow(host.site.catalog().mirror("").await).await };
-        tokio::join!(limiting, speed::report(&host));
+        tokio::join!(limiting, speed::report(&host), tending.tend_heirs());
     }));
     let recovering = agent.clone();
     tokio::spawn(stop.run_until_cancelled_owned(async move {
