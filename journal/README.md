@@ -80,7 +80,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Holding QEMU back](live-hold.md) | An empty dirty bitmap keeps a migration from ending until the whole flock is ready |
 | [Pages that need not cross](live-pages.md) | Pages that a disk or a sibling has, or nearly has, are sent as references: 22% of QEMU's bytes |
 | [The pause on busy hosts](live-pause.md) | Idle guests' QEMUs spun between rounds and in the pause. Guests whose last pages are late now go back within the bound |
-| [Where a live move's time went](live-speed.md) | A small window and one loading thread. Now twice as fast as QEMU at 1 Gbit/s, and level with it at 10 |
+| [Where a live move's time went](live-speed.md) | A small window and one loading thread. Now twice as fast as QEMU at 1 Gbit/s, and about level with it at 10 |
 | [Real guests that reboot](real-guests-0.5.0.md) | Earlier releases' figures, which the manual no longer carries |
 
 ## Bytes on the link

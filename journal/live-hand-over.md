@@ -42,3 +42,16 @@ out, and the search fails without each:
 The least is one and a half round trips: the last pages and their receipt, then the letter. That is 120 ms at 80 ms. Sending the letter with the last
 pages would save 80 ms, as the destination confirms the load before it takes the flock anyway. We kept the receipt because it is also the proof that the link worked a moment
 before the flock is given away. Without it, a link cut at any time since the last round would leave the guests paused until it healed.
+
+## A guest that nobody woke
+
+[The check on separate machines](promise-checker-0.6.0.md) cut a site's power just after a live move had paused its guest. The move was given up, and the VM stayed `starting` for seven minutes, with no error anywhere.
+Giving up makes a new assignment, and starts only those whose hosts are up. That is right for an old assignment, which a host finds when it recovers. But this host had already recovered and was not yet counted as up,
+and an agent took on no assignment unasked. A host that was only paused left its guest paused in the same way. The model missed it because its agents always notice an assignment in the end, which the code did not.
+
+| Option | Outcome |
+|---|---|
+| The job waits for the host | It would hold the flock's lock for as long as the host is away, or boot the guest elsewhere and lose its memory |
+| **The agent starts any assignment that names a paused QEMU, if it is still `starting` after 3 s** | Chosen. It is what a restarted agent does already, so it needs no new leave to run |
+
+The 3 s leave an ordinary hand-over to the job, which readies all guests before it runs any. Other assignments still wait to be asked, since a launch has an order.

@@ -106,6 +106,16 @@ Both cases have all nodes of both sites on eight cores. On separate machines the
 
 Most of the gap in twenty moves was [a forecast that stopped guests too soon](boot-set-wait.md#twenty-moves-stopped-their-guests-too-soon), found later. [The manual](../docs/performance.md#moves) has the figures after that.
 
+The gap is not closed. These are three new seeds on `331ce55`, in turn with 0.5.0, with the first case on 8 cores beside the others on 24. The VM's processors waited for its host for a tenth to a quarter of their time.
+
+| Seconds to running | 0.5.0 | Now |
+|---|--:|--:|
+| Never | 8.0, 7.0, 8.0 | 9.7, 7.4, 8.3 |
+| Fast | 2.5, 2.0, 2.3 | 2.3, 2.6, 2.2 |
+| Twenty | 6.6, 5.8, 6.0 | 7.1, 6.3, 7.1 |
+
+The first and last lose on every seed. Their median miss is 0.04 to 0.3 round trips longer in five pairs of six, which points at the misses again and not at the pacer's fill.
+
 ## Limits against the targets
 
 | Target | Measured | What limits it |
