@@ -135,7 +135,8 @@ That suggested a wider window, and [left-paused.sh](promise-checker-0.6.0/left-p
 while the move fails keeps its guest paused for good. `launch` resumes it with its memory. P8 excuses a failure of the guest's own host, so the rule
 that broke is that of progress. The fault is older than the changes that were read, and no run on one machine had met it.
 
-It has not been fixed. The job must be able to end while the host is away, so the fix belongs in the agent, which should take on such an assignment by itself.
+The job must be able to end while the host is away, so the agent [now takes on such an assignment by itself](live-hand-over.md). The script failed
+before that change and passes after it.
 
 ### On the same 29 machines
 
@@ -170,12 +171,32 @@ No `verify` missed a chunk, and no node panicked or exited. The live guests boot
 The checker reports those under P8, since it is not told of lost hosts, so they were matched to the faults by their times.
 Told of no outage, it finds 50 and 62 stale reads and cuts, so the power cuts did lose unflushed writes. Told of the two, it finds none.
 
+### After the fix, on 21 machines
+
+Commit 29637b0, with three link nodes, five storage nodes and two hosts a site, for 290 s at 1 Gbit/s. The trials of P5 and P6 were left out, as the link's code was the same.
+Twelve times an agent was frozen, for up to 14 s, at the moment that it had paused its guest for a move. In four of those its whole site then lost power.
+The link was cut once, a storage node lost its disk, a link node lost power, and each site's hosts were cut off.
+
+| | Usual | Tight |
+|---|--:|--:|
+| Acknowledged writes, and reads | 59,829, 22,852 | 63,119, 19,027 |
+| Cuts among writes, exports, runs of `verify` | 189, 339, 165 | 208, 362, 188 |
+| Moves, and the live ones among them | 78, 22 | 91, 31 |
+| Live moves that failed with their guest paused | 8 | 3 |
+| Bytes stored at the end | 0 | 0 |
+| Result | Passed | Passed |
+
+Every guest ran on unasked. They booted again five times, each within 4 s of power returning to the site that had it. The agent does not log that it has taken on an assignment,
+so the record does not say how often the fix did that and how often the job did. On one machine, seeds 106 to 109 passed with 89,095 writes, and so did the upgrade from 0.5.0.
+
+By reading, the fix has one small cost. After a host's reboot it also starts a guest that once came by a live move and is still `starting` after 4 s, without waiting for the VMs that it is `after`.
+
 ### On one machine
 
 | Run | Result |
 |---|---|
-| Seeds 101 and 104, and tight 102, 103 and 105, with 117,000 writes. 104 and 105 were of the final build | Passed |
-| `scripts/check-upgrade.sh` from 0.5.0 to the final build | Passed, with 5,381 writes |
+| Seeds 101 and 104, and tight 102, 103 and 105, with 117,000 writes. 104 and 105 were of 331ce55 | Passed |
+| `scripts/check-upgrade.sh` from 0.5.0 to 331ce55 | Passed, with 5,381 writes |
 | The eight mutants that need no power cut | All caught. The one that ignores holds showed as missing chunks, which its patch now accepts |
 | The four tests that nothing confirmed is sent again, with the mutant of P5 | All fail, so counting only new connections has not blunted them |
 | About 70,000 writes of a few sectors to an arriving disk with its link cut, with hosts and storage nodes killed, three times | Read back exactly, as did a clone that was cut meanwhile |
