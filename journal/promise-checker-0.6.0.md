@@ -189,7 +189,8 @@ The link was cut once, a storage node lost its disk, a link node lost power, and
 Every guest ran on unasked. They booted again five times, each within 4 s of power returning to the site that had it. The agent does not log that it has taken on an assignment,
 so the record does not say how often the fix did that and how often the job did. On one machine, seeds 106 to 109 passed with 89,095 writes, and so did the upgrade from 0.5.0.
 
-By reading, the fix has one small cost. After a host's reboot it also starts a guest that once came by a live move and is still `starting` after 4 s, without waiting for the VMs that it is `after`.
+By reading, the fix had one small cost. After a reboot, a host would also start a guest that once came by a live move without waiting for the VMs that it is `after`.
+The author then had it skip the launches that recovery found. That one statement came after these runs.
 
 ### On one machine
 

@@ -19,7 +19,9 @@ impl Agent {
     /// Sees once to each launch that is slow to start. Never returns.
     pub(super) async fn tend_heirs(self: &Arc<Self>) {
         let loads = self.loads.wait().await;
-        let mut looks = BTreeMap::<VmId, u32>::new();
+        // Recovery starts those that it found, and in their order.
+        let mut looks =
+            BTreeMap::from_iter(self.vms.lock().keys().map(|id| (id.clone(), LOOKS_WAITED)));
         loop {
             tokio::time::sleep(LOOK_EVERY).await;
             let look = |id: &VmId| (id.clone(), looks.get(id).map_or(0, |n| n.saturating_add(1)));
