@@ -1,0 +1,38 @@
+"""Corrupts every copy of a chunk in a `dev` cluster, and waits for the site to mend it."""
+
+import time
+from pathlib import Path
+
+from cluster import cluster
+from verdict import CONTROL, report
+
+
+def lose(c, site: str, needle: bytes) -> int:
+    """Zeroes these incompressible bytes wherever the site's packs have them, and counts the places."""
+    places = 0
+    for node in c.nodes(site, "storage"):
+        for pack in Path(node["data_dir"], "store", "packs").iterdir():
+            if (at := pack.read_bytes().find(needle)) >= 0:
+                with open(pack, "r+b") as file:
+                    file.seek(at)
+                    file.write(bytes(len(needle)))
+                places += 1
+    return places
+
+
+def damaged_after(c, site: str, seconds: float) -> list[str]:
+    """What `status` lists as damaged once it is healthy, or the time is up."""
+    end = time.monotonic() + seconds
+    while not (status := c.run("status", site))["healthy"] and time.monotonic() < end:
+        time.sleep(1)
+    return status["damaged"]
+
+
+def main(test) -> None:
+    """Runs test(cluster, control), which returns the exit status and the last line."""
+
+    def on_a_cluster():
+        with cluster("--nodes", 3, "--hosts", 1, "--link-nodes", 1, "--rtt", "5ms") as running:
+            return test(running, CONTROL)
+
+    report(on_a_cluster)

@@ -1,0 +1,108 @@
+"""Gives a host of a local cluster a libvirt daemon of its own, and the packaged QEMU hook."""
+
+from __future__ import annotations
+
+import os
+import subprocess
+from pathlib import Path
+from typing import Any
+
+from cluster import Cluster
+from real_guests import tiny
+from verdict import (
+    need,
+)
+
+# The odd size keeps clear of a fault in QEMU 7's emulation, as in the project's own tests.
+DOMAIN = """<domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>
+  <name>@NAME@</name>
+  <memory unit='MiB'>128</memory>
+  <os>
+    <type arch='x86_64' machine='q35'>hvm</type>
+    <kernel>{kernel}</kernel>
+    <initrd>{initrd}</initrd>
+    <cmdline>console=ttyS0 quiet no_timer_check rdinit=/start</cmdline>
+  </os>
+  <features><acpi/></features>
+  <devices>
+    @DISKS@
+    <serial type='file'><source path='{console}' append='on'/></serial>
+  </devices>
+  <qemu:commandline>
+    <qemu:arg value='-object'/><qemu:arg value='memory-backend-ram,id=odd,size=131080K'/>
+    <qemu:arg value='-machine'/><qemu:arg value='memory-backend=odd'/>
+    <qemu:arg value='-m'/><qemu:arg value='size=131080K'/>
+  </qemu:commandline>
+</domain>
+"""
+
+
+class Libvirt:
+    def __init__(self, c: Cluster, node: dict[str, Any], flock: str, vms: list[str]) -> None:
+        self.home = home = c.scratch / node["name"].replace("-host-", "")
+        self.folder = c.home / node["name"]
+        self.uri = f"qemu+unix:///session?socket={home}/libvirt/libvirt-sock"
+        (home / "default" / flock).mkdir(parents=True)
+        (home / "libvirt").mkdir()
+        (home / "libvirt/qemu.conf").write_text('stdio_handler = "file"\n')
+        for vm in vms:
+            xml = DOMAIN.format(
+                kernel=tiny() / "vmlinuz",
+                initrd=c.scratch / f"{vm}.initrd",
+                console=self.folder / f"{vm}.console",
+            )
+            (home / "default" / flock / f"{vm}.xml").write_text(xml)
+        for hook in "libvirt-qemu", "libvirt-start":
+            (home / hook).symlink_to(Path(f"packaging/{hook}.sh").resolve())
+        (home / "flockshift").symlink_to(c.program.resolve())
+        (home / "hook").write_text(
+            f"#!/bin/sh\nPATH={home}:$PATH FLOCKSHIFT_DOMAINS={home} LIBVIRT_AUTOSTART=0 "
+            f"LIBVIRT_DEFAULT_URI='{self.uri}' exec libvirt-qemu \"$@\"\n"
+        )
+        (home / "hook").chmod(0o755)
+        self.start()
+        with open(self.folder / "node/node.toml", "a") as settings:
+            settings.write(f'qemu_hook = "{home}/hook"\n')
+        c.kill(node)
+        c.dev("start", node["name"])
+
+    def start(self) -> None:
+        # A libvirt that took itself for root's would use the machine's folders. A daemon that is
+        # started again joins the first one's user namespace, which a sleeping process keeps.
+        if not hasattr(self, "keeper"):
+            self.keeper = subprocess.Popen(
+                ["unshare", "--user", "--map-user=1000", "sleep", "3600"]
+            )
+            need(
+                lambda: "1000" in Path(f"/proc/{self.keeper.pid}/uid_map").read_text(),
+                10,
+                "a user namespace",
+            )
+        env = {
+            **os.environ,
+            **dict.fromkeys(["HOME", "XDG_RUNTIME_DIR", "XDG_CONFIG_HOME"], str(self.home)),
+        }
+        enter = ["nsenter", "--user", "--preserve-credentials", f"--target={self.keeper.pid}"]
+        self.daemon = subprocess.Popen(
+            [*enter, "/usr/sbin/libvirtd"], env=env, stderr=subprocess.DEVNULL
+        )
+        need(lambda: self.virsh("list").returncode == 0, 60, "libvirt")
+
+    def stop(self) -> None:
+        self.daemon.terminate()
+        self.daemon.wait()
+
+    def close(self) -> None:
+        for process in self.daemon, self.keeper:
+            process.kill()
+            process.wait()
+
+    def virsh(self, *words: str) -> subprocess.CompletedProcess[str]:
+        env = {**os.environ, "LIBVIRT_AUTOSTART": "0"}
+        return subprocess.run(
+            ["virsh", "-c", self.uri, *words], env=env, capture_output=True, text=True, timeout=60
+        )
+
+    def console(self, vm: str) -> str:
+        file = self.folder / f"{vm}.console"
+        return file.read_text(errors="replace") if file.exists() else ""

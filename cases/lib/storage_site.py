@@ -1,0 +1,98 @@
+"""Sites made by hand whose flocks have one disk, and whose nodes can have file systems of their own."""
+
+import fcntl
+import os
+import shutil
+import struct
+import subprocess
+import tempfile
+from pathlib import Path
+
+import sites_by_hand
+from sites_by_hand import Sites
+from verdict import SetUpFailed, require_root
+
+
+class StorageSites(Sites):
+    def __init__(self, program: Path | None = None) -> None:
+        super().__init__(program)
+        self.mounts: list[Path] = []
+
+    def describe(self, site: str, name: str, roles: str, **more) -> None:
+        """A node that joins again keeps its address."""
+        if name not in self.nodes:
+            super().describe(site, name, roles, **more)
+
+    def data(self, name: str) -> Path:
+        return self.home / name / "data"
+
+    def flock_file(self, flock: str, image: Path) -> Path:
+        file = self.home / f"{flock}.toml"
+        file.write_text(
+            f'name = "{flock}"\n[[vm]]\nname = "vm"\ndisks = [{{ name = "d", image = "{image}" }}]\n'
+        )
+        return file
+
+    def try_import(
+        self,
+        flock: str,
+        image: Path,
+        snapshot: str = "s1",
+        *more: object,
+        site: str = "east",
+        timeout: float = 120,
+    ):
+        return self.attempt(
+            "import",
+            self.flock_file(flock, image),
+            site,
+            "--snapshot",
+            snapshot,
+            *more,
+            timeout=timeout,
+        )
+
+    def exports(self, name: str, image: Path, timeout: float = 120):
+        """Returns (whether the snapshot reads back as the image, why not)."""
+        out = Path(tempfile.mkdtemp(dir=self.home)) / "export"
+        try:
+            worked, reply = self.attempt("export", name, out, timeout=timeout)
+            if not worked:
+                return False, reply
+            same = (out / "vm" / "d.raw").read_bytes() == image.read_bytes()
+            return same, "" if same else "WRONG BYTES"
+        finally:
+            shutil.rmtree(out.parent)
+
+    def mount_disk(self, name: str, mib: int) -> None:
+        """Gives a node that has yet to join an ext4 disk of its own. Needs root."""
+        require_root()
+        data, image = self.data(name), self.home / f"{name}.img"
+        data.mkdir(parents=True)
+        with open(image, "wb") as file:
+            file.truncate(mib << 20)
+        for command in (["mkfs.ext4", "-q", "-m0", image], ["mount", "-o", "loop", image, data]):
+            if subprocess.run(command, capture_output=True).returncode:
+                raise SetUpFailed(f"{command[0]} failed; this needs root and loop devices")
+        self.mounts.append(data)
+
+    def fail_disk(self, name: str) -> None:
+        """Shuts down the file system from mount_disk, as the kernel does when its disk dies. I/O then gives EIO."""
+        assert self.data(name) in self.mounts and os.path.ismount(self.data(name))
+        folder = os.open(self.data(name), os.O_RDONLY)
+        fcntl.ioctl(
+            folder, 0x8004587D, struct.pack("I", 1)
+        )  # EXT4_IOC_SHUTDOWN, after flushing its log
+        os.close(folder)
+
+    def close(self) -> None:
+        for mount in self.mounts:
+            subprocess.run(["fsfreeze", "-u", mount], capture_output=True)
+        self.stop(*self.nodes)
+        for mount in self.mounts:
+            subprocess.run(["umount", mount], capture_output=True)
+        super().close()
+
+
+def main(trial) -> None:
+    sites_by_hand.main(trial, kind=StorageSites)

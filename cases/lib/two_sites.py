@@ -1,0 +1,64 @@
+"""Helpers for scripts that move --disks-only flocks between the two sites of a local cluster."""
+
+from __future__ import annotations
+
+import os
+
+from cluster import Cluster, noise, uris
+from nbd import Disk
+
+
+def make(c: Cluster, flock="shop", mib=4, vms=("a",), site="east", snapshot="base"):
+    images = {vm: {"d": noise(c.scratch / f"{flock}-{vm}.raw", mib)} for vm in vms}
+    c.load(site, flock, images, snapshot)
+    return images
+
+
+def attempt(c: Cluster, *words, timeout=120):
+    """The reply and None, or None and the error."""
+    try:
+        return c.run(*words, timeout=timeout), None
+    except Exception as error:
+        return None, str(error)
+
+
+def uri(c: Cluster, flock: str, vm="a") -> str:
+    return uris(c.run("show", flock))[(vm, "d")]
+
+
+def put(c: Cluster, flock: str, data: bytes, offset=0, vm="a") -> None:
+    disk = Disk(uri(c, flock, vm))
+    for at in range(0, len(data), 1 << 20):
+        disk.write(offset + at, data[at : at + (1 << 20)])
+    disk.flush()
+    disk.close()
+
+
+def get(c: Cluster, flock: str, length=4096, offset=0, vm="a") -> bytes:
+    disk = Disk(uri(c, flock, vm))
+    try:
+        return disk.read(offset, length)
+    finally:
+        disk.close()
+
+
+def block(text: str) -> bytes:
+    return text.encode().ljust(4096, b".")
+
+
+def snapshots(c: Cluster, flock: str, kind="snapshots") -> list[str]:
+    view, _ = attempt(c, "show", flock)
+    return [s["name"] for s in view[kind]] if view else []
+
+
+def exported(c: Cluster, name: str, vm="a") -> bytes:
+    out = c.scratch / f"export-{os.urandom(4).hex()}"
+    c.run("export", name, out)
+    data = (out / vm / "d.raw").read_bytes()
+    for file in out.glob("*/*.raw"):
+        file.unlink()
+    return data
+
+
+def jobs(c: Cluster, site: str):
+    return c.run("job", "ls", site)["jobs"]

@@ -1,0 +1,85 @@
+# Expected to fail: see the known issues in the README.
+"""An export to a network share that runs out of room fails; one that succeeds is byte-identical and has its flock file.
+
+Needs root (for a small tmpfs), sshfs and openssh-sftp-server. No ssh is used: sshfs talks to sftp-server over a socket pair.
+"""
+
+import os
+import shutil
+import socket
+import subprocess
+
+from sites_by_hand import main
+from verdict import (
+    SetUpFailed,
+    require_root,
+    until,
+)
+
+SFTP_SERVER = "/usr/lib/openssh/sftp-server"
+
+
+def trial(sites, control):
+    if not shutil.which("sshfs") or not os.path.exists(SFTP_SERVER):
+        raise SetUpFailed("this needs sshfs and openssh-sftp-server")
+    sites.site("east", {"e1": "catalog,link,storage"})
+    image = os.urandom(32 << 20)
+    sites.load("east", "shop", {"vm": image})
+    server_disk, share = sites.home / "server", sites.home / "share"
+    server_disk.mkdir()
+    share.mkdir()
+    subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", server_disk], check=True)
+    near, far = socket.socketpair()
+    helpers = [
+        subprocess.Popen([SFTP_SERVER], stdin=far, stdout=far),
+        subprocess.Popen(
+            ["sshfs", "-f", "-o", "passive", f":{server_disk}", share], stdin=near, stdout=near
+        ),
+    ]
+    try:
+        if not until(lambda: os.path.ismount(share), 10):
+            raise SetUpFailed("sshfs did not mount")
+        seen, right = [], True
+        for lacking_kib in (4, 64, 256):
+            room = (64 << 20) if control else len(image) - (lacking_kib << 10)
+            subprocess.run(["mount", "-o", f"remount,size={room}", server_disk], check=True)
+            if (
+                not control
+                and not subprocess.run(
+                    ["cp", sites.home / "shop-vm.raw", share / "probe"], capture_output=True
+                ).returncode
+            ):
+                raise SetUpFailed("the share does not tell `cp` that it is full")
+            (server_disk / "probe").unlink(missing_ok=True)
+            name = f"backup-{lacking_kib}"
+            worked, reply = sites.attempt("export", "east:shop@one", share / name)
+            if worked:
+                saved = (server_disk / name / "vm/root.raw").read_bytes()
+                wrong = sum(
+                    saved[at : at + 4096] != image[at : at + 4096]
+                    for at in range(0, len(image), 4096)
+                )
+                flock_file = (server_disk / name / "flock.toml").stat().st_size
+                right &= not wrong and flock_file > 0
+                seen.append(
+                    f"exit 0 with {wrong} wrong blocks and a flock.toml of {flock_file} bytes"
+                )
+            elif control:
+                raise SetUpFailed(reply)
+            else:
+                seen.append("refused")
+            shutil.rmtree(server_disk / name, ignore_errors=True)
+    finally:
+        subprocess.run(["umount", "-l", share], capture_output=True)
+        for helper in helpers:
+            helper.kill()
+            helper.wait()
+        subprocess.run(["umount", "-l", server_disk], capture_output=True)
+    return (
+        right,
+        f"exports to a share {'with room' if control else 'that is 4, 64 and 256 KiB too small'}: {'; '.join(seen)}",
+    )
+
+
+require_root()
+main(trial)

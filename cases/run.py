@@ -1,0 +1,97 @@
+#!/usr/bin/env python3
+"""Runs cases side by side. Fails unless each one passes, is skipped, or is expected to fail."""
+
+import argparse
+import os
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from collections import Counter
+from concurrent.futures import ThreadPoolExecutor
+from dataclasses import dataclass
+from pathlib import Path
+
+from lib.verdict import RIGHT, SKIPPED, WRONG
+
+HERE = Path(__file__).resolve().parent
+TIME_LIMIT_S = 1000
+
+
+@dataclass(frozen=True)
+class Case:
+    path: Path
+    is_open: bool
+    seconds: int
+
+    @staticmethod
+    def read(path: Path) -> "Case":
+        text = path.read_text()
+        takes = re.search(r"^# Takes (\d+) minutes", text, re.M)
+        return Case(path, text.startswith("# Expected to fail"), 60 * int(takes[1]) if takes else 0)
+
+    def outcome(self, status: int, control: bool) -> str:
+        if status == SKIPPED:
+            return "skipped"
+        if self.is_open and not control:
+            return {RIGHT: "open, missed", WRONG: "open"}.get(status, "open, undecided")
+        return "passed" if status == RIGHT else "failed"
+
+
+def run(case: Case, binary: Path, control: bool) -> str:
+    scratch = Path(tempfile.mkdtemp(prefix="c"))
+    scratch.chmod(0o755)
+    command = ["timeout", "-k", "30", str(TIME_LIMIT_S), sys.executable, str(case.path)]
+    env = {
+        **os.environ,
+        "FLOCKSHIFT_BIN": str(binary),
+        "PYTHONPATH": str(HERE / "lib"),
+        "PYTHONDONTWRITEBYTECODE": "1",
+        "PYTHONUNBUFFERED": "1",
+        "TMPDIR": str(scratch),
+    }
+    began = time.monotonic()
+    # A file, since a pipe would stay open for as long as any node that the case left behind.
+    with tempfile.TemporaryFile("w+", errors="replace") as log:
+        status = subprocess.call(
+            command + ["--control"] * control,
+            cwd=HERE.parent,
+            env=env,
+            stdin=subprocess.DEVNULL,
+            stdout=log,
+            stderr=log,
+        )
+        log.seek(0)
+        output = log.read().strip()
+    shutil.rmtree(scratch, ignore_errors=True)
+    outcome = case.outcome(status, control)
+    said = output if outcome == "failed" else output.rpartition("\n")[2][:200]
+    print(f"{outcome:15} {time.monotonic() - began:4.0f} s  {case.path.stem}: {said}", flush=True)
+    return outcome
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("binary", type=Path)
+    parser.add_argument("names", nargs="*", help="the cases to run; all by default")
+    parser.add_argument("--jobs", type=int, default=max(1, (os.cpu_count() or 1) // 3))
+    parser.add_argument("--repeat", type=int, default=1)
+    parser.add_argument("--control", action="store_true", help="leave each trigger out")
+    options = parser.parse_args()
+    binary = options.binary.resolve(strict=True)
+    paths = [HERE / f"{name}.py" for name in options.names] or sorted(HERE.glob("*-*.py"))
+    cases = sorted(map(Case.read, paths), key=lambda case: -case.seconds) * options.repeat
+    with ThreadPoolExecutor(options.jobs) as pool:
+        counts = Counter(pool.map(lambda case: run(case, binary, options.control), cases))
+    still_open = sum(count for outcome, count in counts.items() if outcome.startswith("open"))
+    print(f"{still_open} expected to fail, of which {counts['open']} showed their bug")
+    print(
+        f"cases: {counts['passed']} passed, {counts['failed']} failed, {counts['skipped']} skipped"
+    )
+    return int(counts["failed"] > 0)
+
+
+if __name__ == "__main__":
+    sys.exit(main())

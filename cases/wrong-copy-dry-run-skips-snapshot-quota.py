@@ -1,0 +1,39 @@
+# Expected to fail: see the known issues in the README.
+"""`copy --dry-run` must refuse what the copy itself would: here, a snapshot past the source's quota."""
+
+import subprocess
+
+from api_calls import as_project, must
+from cluster import cluster, noise, uris
+from verdict import (
+    CONTROL,
+    conclude,
+)
+
+
+def trial(is_control):
+    with cluster("--nodes", 3, "--hosts", 1, "--rtt", "10ms") as c:
+        acme = as_project(c, "acme")
+        file = c.scratch / "shop.toml"
+        file.write_text(
+            f'name = "shop"\n[[vm]]\nname = "db"\ndisks = [{{ name = "d", image = "{noise(c.scratch / "d.raw", 4)}" }}]\n'
+        )
+        must(acme("import", file, "east"))
+        uri = uris(must(acme("launch", "east:shop", "--disks-only")))["db", "d"]
+        subprocess.run(
+            ["qemu-io", "-f", "raw", "-c", "write -P 1 0 4k", uri], check=True, capture_output=True
+        )
+        must(acme("stop", "east:shop"))
+        c.run("project", "set", "east", "acme", "--snapshots", 2 if is_control else 1)
+
+        def both():
+            return [acme("copy", "east:shop", "west", *flag) for flag in (["--dry-run"], [])]
+
+        def said(result):
+            return result[1]["error"][:95] if result[0] else "ok"
+
+        dry, real = both()
+        return dry[0] == real[0], f"the dry run: {said(dry)}; the copy: {said(real)}"
+
+
+conclude(lambda: trial(CONTROL))

@@ -1,0 +1,67 @@
+# Expected to fail: see the known issues in the README.
+"""While a moved flock runs on data that has not arrived, `/metrics` says so, also if its first launch had failed."""
+
+import contextlib
+import os
+import re
+import ssl
+import tomllib
+import urllib.request
+
+from sites_by_hand import main
+from verdict import (
+    SetUpFailed,
+    until,
+)
+
+
+def raised(sites, name):
+    """Whether either site has this series at 1, which is what packaging/alerts.yml looks for."""
+    text = ""
+    for site in tomllib.loads(sites.config.read_text())["sites"].values():
+        trust = ssl.create_default_context(cafile=sites.home / site["ca"])
+        opener = urllib.request.build_opener(
+            urllib.request.ProxyHandler({}), urllib.request.HTTPSHandler(context=trust)
+        )
+        request = urllib.request.Request(
+            site["urls"][0] + "/metrics", headers={"Authorization": f"Bearer {site['token']}"}
+        )
+        with contextlib.suppress(OSError):
+            text += opener.open(request, timeout=20).read().decode()
+    if "flockshift_status_healthy" not in text:
+        raise SetUpFailed("no site gave metrics")
+    return bool(re.search(rf"^flockshift_status_{name}\{{.*\}} 1$", text, re.M))
+
+
+def trial(sites, control):
+    hook, fault = sites.home / "start.sh", sites.home / "fault"
+    hook.write_text(f"#!/bin/sh\ntest ! -e {fault}\n")
+    hook.chmod(0o755)
+    sites.site("east", {"e1": "catalog,link,storage,host"})
+    sites.found("west", "w1", "catalog,link,storage,host", more=["--start-hook", hook])
+    sites.settle("west")
+    sites.run("site", "pair", "east", "west")
+    sites.load("east", "shop", {"a": os.urandom(64 << 20)})
+    sites.run("link", "cap", "east", "west", "2mbit")
+    if not control:
+        fault.touch()  # The VM does not start at the first try.
+    print("move ->", str(sites.attempt("move", "east:shop", "west", "--disks-only")[1])[:200])
+    fault.unlink(missing_ok=True)
+    sites.run("launch", "west:shop", "--disks-only")
+    shown = sites.run("show", "west:shop")
+    if (shown["state"], shown["depends_on_source"]) != ("running", True):
+        raise SetUpFailed(f"the flock is not running on arriving data: {shown}")
+    depends = bool(until(lambda: raised(sites, "job_depends_on_source"), 5))
+    sites.stop("e1")
+    if not until(
+        lambda: any("stalled" in problem for problem in sites.status("west")["problems"]), 30
+    ):
+        raise SetUpFailed("the transfer did not stall")
+    stalled = bool(until(lambda: raised(sites, "job_stalled"), 10))
+    return (
+        depends and stalled,
+        f"the flock depends on its source, which then goes down; job_depends_on_source {depends}, job_stalled {stalled}",
+    )
+
+
+main(trial)

@@ -1,0 +1,115 @@
+# Expected to fail: see the known issues in the README.
+"""When the catalog leader's disk stops answering, another leads, and every other node stays up and keeps working.
+
+Needs root and loop devices. The disk is stalled with fsfreeze. The control pauses the leader's process instead.
+"""
+
+import os
+import re
+import signal
+import subprocess
+import threading
+import time
+
+from sites_by_hand import main
+from verdict import (
+    SetUpFailed,
+    require_root,
+    until,
+)
+
+VOTERS = ["c1", "c2", "c3", "c4", "c5"]
+
+
+def shell(*words):
+    done = subprocess.run(list(map(str, words)), capture_output=True, text=True)
+    if done.returncode:
+        raise SetUpFailed(f"{words[0]}: {done.stderr.strip()}")
+
+
+def trial(sites, control):
+    def leader():
+        return max(
+            (int(term), name)
+            for name in VOTERS
+            for term in re.findall(r"leading the catalog term=(\d+)", sites.log(name))
+        )
+
+    def down():
+        return [
+            node["name"]
+            for node in sites.status("east")["nodes"]
+            if not node["up"] and node["name"] != victim
+        ]
+
+    mounts = []
+    try:
+        for name in VOTERS[1:]:
+            data, image = sites.home / name / "data", sites.home / f"{name}.img"
+            data.mkdir(parents=True)
+            with open(image, "wb") as file:
+                file.truncate(200 << 20)
+            shell("mkfs.ext4", "-q", image)
+            shell("mount", "-o", "loop", image, data)
+            mounts.append(data)
+        sites.site(
+            "east",
+            {
+                "c1": "catalog,link",
+                **dict.fromkeys(VOTERS[1:], "catalog"),
+                **dict.fromkeys(["s1", "s2", "s3"], "storage"),
+                "h1": "host",
+                "h2": "host",
+            },
+        )
+        if not until(lambda: sites.voters("c1") == VOTERS, 30):
+            raise SetUpFailed("the five catalog nodes do not all vote")
+        sites.stop("c1")  # So that a node without the link role leads.
+        until(lambda: leader()[1] != "c1", 20)
+        sites.start("c1")
+        sites.settle("east")
+        for flock in ("shop", "other"):
+            sites.load("east", flock, {"vm": os.urandom(1 << 20)})
+        host = sites.run("launch", "east:shop", "--disks-only")["vms"][0]["host"]
+        time.sleep(3)
+
+        first = leader()
+        victim = first[1]
+        if control:
+            sites.signal(victim, signal.SIGSTOP)
+        else:
+            shell("fsfreeze", "-f", sites.home / victim / "data")
+
+        def use(number):  # Ordinary commands. A stalled leader lasts for 4,096 catalog writes.
+            deadline, count = time.time() + 70, 0
+            while leader() == first and time.time() < deadline:
+                count += 1
+                sites.attempt("snapshot", f"east:other@s{number}-{count}", timeout=40)
+                sites.attempt("rm", f"east:other@s{number}-{count}", "--yes", timeout=40)
+
+        users = [threading.Thread(target=use, args=(number,)) for number in range(4)]
+        [user.start() for user in users]
+        [user.join() for user in users]
+        if leader() == first:
+            raise SetUpFailed("no other voter took the lead")
+
+        time.sleep(10)
+        until(lambda: not down(), 20)
+        wrongly_down = down()
+        began = time.time()
+        saved, reply = sites.attempt("snapshot", "east:shop@later", timeout=45)
+        snapshot = f"took {time.time() - began:.0f} s" if saved else f"failed ({reply})"
+        return (
+            saved and not wrongly_down,
+            f"{victim} led and stalled, and {leader()[1]} leads; healthy nodes shown as down: {wrongly_down}; a snapshot of the flock on {host} {snapshot}",
+        )
+    finally:
+        for mount in mounts:
+            subprocess.run(["fsfreeze", "-u", mount], capture_output=True)
+        sites.stop(*sites.nodes)
+        for mount in mounts:
+            subprocess.run(["umount", mount], capture_output=True)
+
+
+require_root()
+main(trial)
