@@ -83,6 +83,10 @@ impl Node {
     pub fn is_behind(&self) -> bool {
         self.release < Release::CURRENT.number()
     }
+
+    pub fn reads_patches(&self) -> bool {
+        self.release >= Release::V0_6.number()
+    }
 }
 
 /// The site's nodes and which of them are up. Being up is a hint: no promise may rest on it.

@@ -50,8 +50,9 @@ impl Fold<'_> {
         }
         let mut patches = tree::patch_refs(self.reader, parent).await?;
         // A node of 0.5.0 cannot read patches, and would send them to a site that cannot either.
-        let is_mixed = self.catalog.members_loaded().await.borrow().nodes().any(Node::is_behind);
-        if is_mixed && patches.is_empty() {
+        let all_read =
+            self.catalog.members_loaded().await.borrow().nodes().all(Node::reads_patches);
+        if !all_read && patches.is_empty() {
             return self.push(self.reader, parent, &[patch], patches).await;
         }
         let mut run = Run::new(patch, self.effort);

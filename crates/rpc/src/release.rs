@@ -2,23 +2,25 @@
 
 use std::{fmt, io};
 
-/// A release works beside the one before it, and both ends then speak the older one.
+/// A release works beside earlier ones, and both ends then speak the older one.
 #[derive(Debug, Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Release {
     V0_5,
     V0_6,
+    V0_7,
 }
 
 impl Release {
-    pub const CURRENT: Self = Self::V0_6;
+    pub const CURRENT: Self = Self::V0_7;
     /// In the order of preference.
-    const SPOKEN: [Self; 2] = [Self::V0_6, Self::V0_5];
+    const SPOKEN: [Self; 3] = [Self::V0_7, Self::V0_6, Self::V0_5];
 
     /// Major and minor. This is the form to store, since a later release's still reads and compares.
     pub fn number(self) -> [u16; 2] {
         match self {
             Self::V0_5 => [0, 5],
             Self::V0_6 => [0, 6],
+            Self::V0_7 => [0, 7],
         }
     }
 
@@ -26,6 +28,7 @@ impl Release {
         match self {
             Self::V0_5 => b"flockshift/1",
             Self::V0_6 => b"flockshift/0.6",
+            Self::V0_7 => b"flockshift/0.7",
         }
     }
 
