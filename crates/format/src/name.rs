@@ -31,7 +31,7 @@ impl Name {
         let text = text.as_ref();
         let valid = text.len() <= Self::BYTES_MAX
             && text.starts_with(char::is_alphanumeric)
-            && text.chars().all(|c| c.is_alphanumeric() || matches!(c, '-' | '_' | '.'));
+            && text.chars().all(is_in_word);
         if valid {
             Ok(Self(text.into()))
         } else {
@@ -42,6 +42,11 @@ impl Name {
     pub fn as_str(&self) -> &str {
         &self.0
     }
+}
+
+/// Many scripts cannot be spelled without combining signs and joiners, which are not letters.
+fn is_in_word(c: char) -> bool {
+    c.is_alphanumeric() || unicode_ident::is_xid_continue(c) || matches!(c, '-' | '.')
 }
 
 impl FromStr for Name {
@@ -83,5 +88,23 @@ impl fmt::Display for Name {
 impl fmt::Debug for Name {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         fmt::Debug::fmt(&self.0, f)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn words_of_any_script_are_names_and_separators_are_not() {
+        for word in ["सर्वर", "เซิร์ฟเวอร์", "தரவுத்தளம்", "cafe\u{301}", "پایگاه\u{200c}داده", "a_b-c.d"]
+        {
+            assert_eq!(Name::new(word).as_deref(), Ok(word));
+        }
+        for text in
+            ["", "\u{301}a", "_a", "a/b", "a:b", "a@b", "a b", "a\0", "a\u{202e}b", "a\u{2044}b"]
+        {
+            assert!(Name::new(text).is_err(), "{text:?}");
+        }
     }
 }

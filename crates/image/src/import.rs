@@ -5,7 +5,9 @@
 
 mod cut;
 
+use std::convert::Infallible;
 use std::sync::Arc;
+use std::time::Duration;
 
 use api::wire::{
     self, Commit, ImportBegun, NewBranch, Outcome, Receipt, SpanReply, Spans, Uploaded,
@@ -42,6 +44,8 @@ const RECEIPTS_MAX: usize = 1 << 16;
 const REQUESTS_IN_FLIGHT: usize = 16;
 /// An offer, the chunks, and once more for each thing that can change at the site in between.
 const ROUNDS_MAX: usize = 6;
+/// The site ends an import that it has not heard from in an hour.
+const SIGN_OF_LIFE_PERIOD: Duration = Duration::from_secs(60);
 
 pub enum Begun {
     Open(Import),
@@ -152,12 +156,28 @@ impl Import {
             }
             Ok(disks)
         };
-        let ((), disks) = tokio::try_join!(scan, store)?;
+        let ((), disks) = tokio::select! {
+            stored = async { tokio::try_join!(scan, store) } => stored?,
+            never = self.give_signs_of_life() => match never {},
+        };
 
         let tops: Vec<_> = (sizes.into_iter().zip(disks))
             .map(|(size, (leaves, branches))| self.finish(size, leaves, branches))
             .collect();
         stream::iter(tops).buffered(REQUESTS_IN_FLIGHT).try_collect().await
+    }
+
+    /// Zeros and repeated spans need no request, however long they take to read.
+    async fn give_signs_of_life(&self) -> Infallible {
+        loop {
+            let done = self.progress.done.get();
+            tokio::time::sleep(SIGN_OF_LIFE_PERIOD).await;
+            if self.progress.done.get() > done {
+                let (path, nothing) = (self.path("branches"), Vec::<NewBranch>::new());
+                // A failure that lasts is reported by the next request that matters.
+                let _ = self.client.bulk::<Receipt>(&path, &nothing, 0).await;
+            }
+        }
     }
 
     /// Makes the snapshot. Each root in `description` must be that of one of `uploaded`.

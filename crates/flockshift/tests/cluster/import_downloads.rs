@@ -113,3 +113,20 @@ async fn large_sectors_must_be_stated_and_are_exported() -> Result<()> {
     says(&again, &["sector_size = 4096"]);
     Ok(())
 }
+
+#[tokio::test]
+async fn an_export_imports_again_whatever_its_names_and_sectors() -> Result<()> {
+    let lab = small_lab().await?;
+    let mut disk = vec![0; MIB];
+    disk[4096..4104].copy_from_slice(b"EFI PART");
+    let file = flock_of(lab.dir(), "f", &disk)?;
+    let text = fs::read_to_string(&file)?.replace(" },", ", sector_size = 512 },");
+    fs::write(&file, text.replace("\"vm\"", "\"flock.toml\""))?;
+    lab.json(&["import", &file, "east"]).await?;
+    let first = export(&lab, lab.dir(), "east:f").await?.join("flock.toml");
+    lab.json(&["import", lab::harness::text(&first), "west"]).await?;
+    let second = export(&lab, lab.dir(), "west:f").await?;
+    assert!(fs::read(second.join("_flock.toml/d0.raw"))? == disk);
+    assert_eq!(fs::read(second.join("flock.toml"))?, fs::read(first)?);
+    Ok(())
+}

@@ -14,10 +14,11 @@ use futures::{StreamExt, TryStreamExt, stream};
 use tokio::sync::{Semaphore, mpsc};
 
 use super::loads::{Chunks, Load, Loads};
-use super::output::Output;
+use super::output::{Blank, Output};
 use super::patches::{Granting, Patches};
 use crate::{Error, Progress, blocking, cores, spawn};
 
+/// Only these are open, since a flock may have more disks than a process can have files.
 const DISKS_AT_ONCE: usize = 32;
 /// Rows in progress, beyond one for each core: they cover the latency of the site and the files.
 const ROWS_SPARE: usize = 12;
@@ -64,19 +65,24 @@ impl Fetch {
         }))
     }
 
-    /// Fills files that are all holes and already have their full length.
-    pub async fn write_all(self, mut outputs: Vec<Arc<Output>>) -> Result<(), Error> {
-        self.0.progress.total.add(outputs.iter().map(|output| output.root.data_bytes()).sum());
+    /// Fills the files and syncs them.
+    pub async fn write_all(self, mut blanks: Vec<Blank>) -> Result<(), Error> {
+        self.0.progress.total.add(blanks.iter().map(|blank| blank.root.data_bytes()).sum());
         // Clones have the same size.
-        outputs.sort_by_key(|output| output.root.size);
+        blanks.sort_by_key(|blank| blank.root.size);
+        for blanks in blanks.chunks(DISKS_AT_ONCE) {
+            let outputs = blanks.iter().map(|blank| blank.open().map(Arc::new));
+            let outputs = outputs.collect::<Result<Vec<_>, _>>()?;
+            self.write_together(&outputs).await?;
+            // Syncs that overlap share the file system's commits.
+            try_join_all(outputs.into_iter().map(|output| blocking(move || output.sync()))).await?;
+        }
+        Ok(())
+    }
+
+    async fn write_together(&self, outputs: &[Arc<Output>]) -> Result<(), Error> {
         let (rows, found) = mpsc::channel(1);
-        let walk = async {
-            let rows = rows;
-            for outputs in outputs.chunks(DISKS_AT_ONCE) {
-                self.walk_together(outputs, &rows).await?;
-            }
-            Ok(())
-        };
+        let walk = async move { self.walk_together(outputs, &rows).await };
         let covered = stream::unfold((found, Loads::default()), |(mut found, mut loads)| async {
             let row: Row = found.recv().await?;
             let covering = loads.cover(Vec::from_iter(row.iter().flat_map(Span::chunks))).await;
@@ -230,7 +236,6 @@ impl Span {
     fn write(&self, chunks: &Chunks) -> Result<(), Error> {
         let adjoin =
             |a: &format::Extent, b: &format::Extent| a.block_range().end == b.block_range().start;
-        let writer = self.output.open()?;
         for run in self.leaf.extents.chunk_by(adjoin) {
             let slices = run.iter().map(|extent| {
                 let chunk = &chunks[&extent.chunk];
@@ -241,7 +246,7 @@ impl Span {
                 Ok(&chunk[within..][..usize::from(extent.blocks) * BLOCK_BYTES])
             });
             let offset = self.number * SPAN_BYTES + u64::from(run[0].block) * BLOCK_BYTES as u64;
-            writer.write(offset, &slices.collect::<Result<Vec<_>, _>>()?)?;
+            self.output.write(offset, &slices.collect::<Result<Vec<_>, _>>()?)?;
         }
         Ok(())
     }

@@ -1,16 +1,15 @@
 //! From a snapshot to a folder of images and the flock file that imports them again.
-//!
-//! Files get their names only once they are whole and synced, and the flock file comes last.
 
 mod buffer;
 mod fetch;
+mod folder;
 mod loads;
 mod output;
 mod patches;
 mod plan;
 
 use std::ffi::OsStr;
-use std::fs::{self, File};
+use std::io::Write;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
@@ -18,19 +17,17 @@ use api::wire::ExportBegun;
 use api::{Client, Empty, Which};
 use flock::Description;
 use format::Name;
-use futures::{StreamExt, TryStreamExt, stream};
 use serde::Serialize;
 use tempfile::TempPath;
 
 use self::fetch::Fetch;
-use self::output::Output;
+use self::folder::{Folder, create_beside};
+use self::output::Blank;
 use self::plan::plan;
 use crate::source::qemu_img;
 use crate::{Error, Format, Progress, blocking};
 
 const FLOCK_FILE: &str = "flock.toml";
-/// Syncs that overlap share the file system's commits.
-const SYNCS_AT_ONCE: usize = 32;
 
 #[derive(Clone, Debug, Default)]
 pub struct ExportOptions {
@@ -76,6 +73,8 @@ pub async fn export(
         written = writing => written,
         () = interrupted => Err(Error::Interrupted),
     };
+    // An interruption now would only leave the folder with neither export.
+    let written = async { blocking(written?).await }.await;
     // The site drops an export that nobody ends, so this may fail.
     let _ = client.post::<Empty>(&format!("/v1/exports/{}/end", begun.id), &Empty {}).await;
     written.map(|()| Exported {
@@ -86,73 +85,46 @@ pub async fn export(
     })
 }
 
+/// Writes and syncs every file under a name of its own. What it returns gives them their real names.
 async fn write(
     fetch: Fetch,
     flock: &Name,
     description: &Description,
     folder: &Path,
     options: &ExportOptions,
-) -> Result<(), Error> {
-    let folder = std::path::absolute(folder).map_err(Error::writing(folder.display()))?;
+) -> Result<impl FnOnce() -> Result<(), Error> + use<>, Error> {
     let (file, planned) = plan(flock, description, options.qcow2)?;
-    let flock_file = folder.join(FLOCK_FILE);
-    let paths: Vec<_> = planned.iter().map(|planned| folder.join(&planned.path)).collect();
-    if !options.overwrite
-        && let Some(path) = paths.iter().chain([&flock_file]).find(|path| path.exists())
-    {
-        let path = path.display();
-        return Err(Error::Invalid(format!("{path} exists; name another folder, or add --force")));
-    }
+    let names = planned.iter().map(|planned| planned.path.as_path());
+    let folder = Folder::new(folder, names, options.overwrite)?;
 
-    let (mut outputs, mut partials) = (Vec::new(), Vec::new());
-    for (path, planned) in paths.iter().zip(&planned) {
+    let (mut blanks, mut partials) = (Vec::new(), Vec::new());
+    for (path, planned) in folder.images.iter().zip(&planned) {
         let (file, partial) = create_beside(path)?;
-        outputs.push(Arc::new(Output::new(file, &partial, path, planned.root)?));
+        blanks.push(Blank::new(file, &partial, path, planned.root)?);
         partials.push(partial);
     }
-    fetch.write_all(outputs).await?;
+    fetch.write_all(blanks).await?;
 
-    let mut finished = Vec::new();
-    for ((path, planned), partial) in paths.into_iter().zip(planned).zip(partials) {
-        let whole = match planned.format {
+    let mut images = Vec::new();
+    for ((path, planned), partial) in folder.images.iter().zip(planned).zip(partials) {
+        images.push(match planned.format {
             Format::Raw => partial,
-            format => convert(partial, &path, format).await?,
-        };
-        finished.push((whole, path));
+            format => convert(partial, path, format).await?,
+        });
     }
-    stream::iter(finished)
-        .map(|(whole, path)| blocking(move || publish(whole, &path)))
-        .buffer_unordered(SYNCS_AT_ONCE)
-        .try_collect::<()>()
-        .await?;
-    let (_, partial) = create_beside(&flock_file)?;
+    let (mut listing, flock_file) = create_beside(&folder.flock_file)?;
     let text = toml::to_string(&file).expect("paths made of names are UTF-8");
-    fs::write(&partial, text).map_err(Error::writing(flock_file.display()))?;
-    blocking(move || publish(partial, &flock_file)).await
-}
-
-/// A file that only its owner can read, and that is deleted unless it is published.
-fn create_beside(path: &Path) -> Result<(File, TempPath), Error> {
-    let folder = path.parent().expect("the path is absolute");
-    fs::create_dir_all(folder)
-        .and_then(|()| tempfile::Builder::new().prefix(".partial-").tempfile_in(folder))
-        .map(tempfile::NamedTempFile::into_parts)
-        .map_err(Error::writing(path.display()))
+    (listing.write_all(text.as_bytes()).and_then(|()| listing.sync_all()))
+        .map_err(Error::writing(folder.flock_file.display()))?;
+    Ok(move || folder.publish(images, flock_file))
 }
 
 async fn convert(raw: TempPath, path: &Path, format: Format) -> Result<TempPath, Error> {
-    let (_, converted) = create_beside(path)?;
-    let options = ["convert", "-f", "raw", "-O", format.as_str()].map(OsStr::new);
-    let args = options.into_iter().chain([raw.as_os_str(), converted.as_os_str()]);
+    let (file, converted) = create_beside(path)?;
+    // By default QEMU never syncs, and so never hears of a delayed write that failed.
+    let options = ["convert", "-t", "writethrough", "-f", "raw", "-O", format.as_str()];
+    let args = options.map(OsStr::new).into_iter().chain([raw.as_os_str(), converted.as_os_str()]);
     qemu_img(args).await.map_err(Error::writing(path.display()))?;
+    blocking(move || file.sync_all()).await.map_err(Error::writing(path.display()))?;
     Ok(converted)
-}
-
-/// A crash before the rename leaves only a `.partial-` file, never a short image.
-fn publish(whole: TempPath, path: &Path) -> Result<(), Error> {
-    let sync = |path: &Path| File::open(path)?.sync_all();
-    sync(&whole)
-        .and_then(|()| Ok(whole.persist(path)?))
-        .and_then(|()| sync(path.parent().expect("the path is absolute")))
-        .map_err(Error::writing(path.display()))
 }

@@ -17,46 +17,60 @@ use crate::Error;
 /// A direct write waits for the device, so shorter runs are left for the kernel to gather.
 const DIRECT_BYTES_MIN: usize = 256 << 10;
 
-/// It is open only while a span is written, since a flock may have more disks than a process can
-/// have files.
-pub struct Output {
+/// A file to fill. It is all holes, and has its full length.
+pub struct Blank {
     path: PathBuf,
     name: PathBuf,
     pub root: Root,
-    turn: Mutex<()>,
 }
 
-pub struct Writer<'a> {
-    output: &'a Output,
+/// It stays open until it is synced, since a delayed write reports its failure only to the
+/// descriptor that made it.
+pub struct Output {
+    name: PathBuf,
+    pub root: Root,
+    turn: Mutex<()>,
     file: File,
     /// `None` on a file system that has no direct writes.
     direct: Option<File>,
 }
 
-impl Output {
+impl Blank {
     /// `file` is empty and lies at `path`. Errors call it `name`.
     pub fn new(file: File, path: &Path, name: &Path, root: Root) -> Result<Self, Error> {
         file.set_len(root.size).map_err(Error::writing(name.display()))?;
-        Ok(Self { path: path.into(), name: name.into(), root, turn: Mutex::default() })
+        Ok(Self { path: path.into(), name: name.into(), root })
     }
 
+    pub fn open(&self) -> Result<Output, Error> {
+        let open = |flags| File::options().write(true).custom_flags(flags).open(&self.path);
+        let file = open(libc::O_NOFOLLOW).map_err(Error::writing(self.name.display()))?;
+        let direct = open(libc::O_NOFOLLOW | libc::O_DIRECT).ok();
+        Ok(Output {
+            name: self.name.clone(),
+            root: self.root,
+            turn: Mutex::default(),
+            file,
+            direct,
+        })
+    }
+}
+
+impl Output {
     /// Writers wait here, since they would spin on the kernel's lock.
     pub async fn turn(&self) -> MutexGuard<'_, ()> {
         self.turn.lock().await
     }
 
-    /// The caller holds the [`Self::turn`].
-    pub fn open(&self) -> Result<Writer<'_>, Error> {
-        let open = |flags| File::options().write(true).custom_flags(flags).open(&self.path);
-        let file = open(libc::O_NOFOLLOW).map_err(Error::writing(self.name.display()))?;
-        Ok(Writer { output: self, file, direct: open(libc::O_NOFOLLOW | libc::O_DIRECT).ok() })
+    pub fn sync(&self) -> Result<(), Error> {
+        let mut files = self.direct.iter().chain([&self.file]);
+        files.try_for_each(File::sync_all).map_err(Error::writing(self.name.display()))
     }
-}
 
-impl Writer<'_> {
-    /// Writes whole blocks from `offset` on, less the padding past the file's end.
+    /// Writes whole blocks from `offset` on, less the padding past the file's end. The caller holds
+    /// the [`Self::turn`].
     pub fn write(&self, offset: u64, slices: &[&[u8]]) -> Result<(), Error> {
-        let mut room = self.output.root.size.saturating_sub(offset);
+        let mut room = self.root.size.saturating_sub(offset);
         let inside = slices.iter().map(|slice| {
             let inside = &slice[..room.min(slice.len() as u64) as usize];
             room -= inside.len() as u64;
@@ -72,7 +86,7 @@ impl Writer<'_> {
             Some(Ok(())) => Ok(()),
             _ => write_all(&self.file, &inside, offset),
         }
-        .map_err(Error::writing(self.output.name.display()))
+        .map_err(Error::writing(self.name.display()))
     }
 }
 

@@ -35,8 +35,11 @@ pub fn plan(
 
 /// Adds the VM's files to `planned`.
 fn plan_vm(Vm { spec, disks }: &Vm, qcow2: bool, planned: &mut Vec<Planned>) -> VmEntry {
+    // No name starts with `_`.
+    let aside = if spec.name.eq_ignore_ascii_case(super::FLOCK_FILE) { "_" } else { "" };
+    let folder = format!("{aside}{}", spec.name);
     let mut add = |name: &str, root, format| {
-        let path = Path::new(spec.name.as_str()).join(name);
+        let path = Path::new(&folder).join(name);
         planned.push(Planned { path: path.clone(), root, format });
         path
     };
@@ -70,7 +73,8 @@ fn plan_vm(Vm { spec, disks }: &Vm, qcow2: bool, planned: &mut Vec<Planned>) -> 
             image: Some(path.display().to_string()),
             size: None,
             format: None,
-            sector_size: spec.large_sectors.contains(&disk.name).then_some(4096),
+            // Always stated, since an import refuses a disk that leaves it in doubt.
+            sector_size: Some(if spec.large_sectors.contains(&disk.name) { 4096 } else { 512 }),
         });
     }
     vm

@@ -4,28 +4,27 @@
 
 use std::ffi::OsString;
 use std::io;
+use std::os::unix::ffi::{OsStrExt, OsStringExt};
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use serde::Deserialize;
 use serde::de::DeserializeOwned;
 use tokio::process::Command;
 
+use super::headers::{self, Flaw, vmdk};
 use super::qemu::output;
 use super::raw::Raw;
 use super::unpack::is_vmdk_extent;
 use super::{Format, Source};
-use crate::Error;
-
-/// Where a VHD's header gives its kind, and the kind that needs a parent.
-const VHD_KIND: std::ops::Range<u64> = 60..64;
-const VHD_DIFFERENCING: [u8; 4] = [0, 0, 0, 4];
+use crate::{Error, blocking};
 
 pub(super) struct Layer {
     pub path: PathBuf,
     pub format: Format,
     pub info: Info,
     /// The layer's own file, and then the others that hold its data. All are locked.
-    files: Vec<Raw>,
+    files: Arc<[Raw]>,
 }
 
 #[derive(Deserialize)]
@@ -66,8 +65,6 @@ struct Details {
 struct Extent {
     filename: PathBuf,
     virtual_size: u64,
-    /// Only a sparse extent has one.
-    cluster_size: Option<u64>,
 }
 
 #[derive(Deserialize)]
@@ -86,6 +83,13 @@ impl Layer {
         within: Option<&Path>,
     ) -> Result<Self, Error> {
         let refuse = |why: &str| Err(Error::Invalid(format!("{} {why}", path.display())));
+        let flawed = |flaw: Flaw| Error::Invalid(format!("{} {flaw}", path.display()));
+        let (file, descriptor) = blocking(move || {
+            let descriptor = (format == Format::Vmdk).then(|| vmdk::Descriptor::read(&file));
+            (file, descriptor.transpose())
+        })
+        .await;
+        let descriptor = descriptor.map_err(flawed)?;
         let info: Info = match inspect("info", path, format).await {
             Ok(info) => info,
             Err(error) => {
@@ -96,11 +100,10 @@ impl Layer {
         if info.encrypted {
             return refuse("is encrypted; decrypt it with `qemu-img convert`");
         }
-        if format == Format::Vhd
-            && file.read(0..8).is_ok_and(|magic| magic == "conectix")
-            && file.read(VHD_KIND).is_ok_and(|kind| kind[..] == VHD_DIFFERENCING)
+        if descriptor.as_ref().is_some_and(|it| it.has_parent)
+            && info.full_backing_filename.is_none()
         {
-            return refuse("holds only the differences from a parent; merge the two first");
+            return Err(flawed(Flaw::NeedsParent));
         }
 
         let mut files = vec![file];
@@ -111,6 +114,14 @@ impl Layer {
         for name in data_file.iter().chain(extents.iter().map(|extent| &extent.filename)) {
             files.push(open_named(path, &folder_of(path).join(name), within)?);
         }
+        let files = Arc::<[Raw]>::from(files);
+        let (read, lengths) =
+            (files.clone(), Vec::from_iter(extents.iter().map(|it| it.virtual_size)));
+        let agreed = blocking(move || match descriptor {
+            Some(it) => it.check(&Vec::from_iter(lengths.into_iter().zip(&read[1..]))),
+            None => headers::check(format, &read[0]),
+        });
+        agreed.await.map_err(flawed)?;
         Ok(Self { path: path.into(), format, info, files })
     }
 
@@ -147,11 +158,6 @@ impl Layer {
             }
         }
         let extents = &self.info.format_specific.data.extents;
-        for (extent, file) in extents.iter().zip(&self.files[1..]) {
-            if extent.cluster_size.is_none() && file.size() < extent.virtual_size {
-                return Err(damaged(&format_args!("{} ends early", file.name())));
-            }
-        }
         // The map's offsets do not say which of several extents they are in.
         let file = self.files.last().expect("a layer has its own file");
         let map: Vec<Mapped> =
@@ -204,9 +210,20 @@ fn hint(path: &Path, format: Format) -> &'static str {
 
 fn command(action: &str, path: &Path, format: Format) -> Command {
     let mut command = Command::new("qemu-img");
-    let arguments = [action, "--output=json", "-f", format.in_qemu()].map(OsString::from);
-    command.args(arguments).arg(path).current_dir(folder_of(path));
+    command.args([action, "--output=json", "--image-opts"]).arg(image_options(path, &[format]));
+    command.current_dir(folder_of(path));
     command
+}
+
+/// How QEMU is to open the image at `path`. `formats` are its own, then those of its backing files.
+pub(super) fn image_options(path: &Path, formats: &[Format]) -> OsString {
+    let mut options = format!("driver={},", formats[0].in_qemu());
+    if let Some(depth) = formats.iter().position(|format| *format == Format::Vhd) {
+        // For most makers' files QEMU would go by the geometry, which rounds the size down.
+        options += &format!("{}force_size_calc=current_size,", "backing.".repeat(depth));
+    }
+    let parts = Vec::from_iter(path.as_os_str().as_bytes().split(|byte| *byte == b','));
+    OsString::from_vec([options.as_bytes(), b"file.filename=", &parts.join(&b",,"[..])].concat())
 }
 
 async fn inspect<T: DeserializeOwned>(action: &str, path: &Path, format: Format) -> io::Result<T> {

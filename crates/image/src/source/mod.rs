@@ -3,6 +3,8 @@
 //! A format is stated or follows from an extension, and is never guessed from content. A guest
 //! controls a raw disk's first bytes, and a header there could name any file on this machine.
 
+mod gzip;
+mod headers;
 mod layer;
 mod qemu;
 mod raw;
@@ -102,7 +104,7 @@ impl Format {
 }
 
 /// Bytes, at their offsets, of what must not be mistaken for a raw disk.
-const SIGNATURES: [(usize, &[u8], &str); 21] = [
+const SIGNATURES: [(usize, &[u8], &str); 26] = [
     (0, b"QFI\xfb", "qcow2"),
     (0, b"KDMV", "vmdk"),
     (0, b"COWD", "vmdk"),
@@ -115,6 +117,11 @@ const SIGNATURES: [(usize, &[u8], &str); 21] = [
     (0, b"WithoutFreeSpace", "Parallels"),
     (0, b"WithouFreSpacExt", "Parallels"),
     (0, b"VMA\0", "Proxmox VMA"),
+    (0, b"EVF\t\r\n\xff\0", "EnCase"),
+    (0, b"EVF2\r\n\x81\0", "EnCase"),
+    (0, b"MSWIM\0\0\0", "WIM"),
+    (0, b"rbd image v2\n", "Ceph export"),
+    (0, b"rbd diff v", "Ceph export"),
     (0, b"\x1f\x8b\x08", "gz"),
     (0, b"\xfd7zXZ\0", "xz"),
     (4, b"1AY&SY", "bz2"),

@@ -12,7 +12,7 @@ use tokio::process::Command;
 use tokio::runtime::Handle;
 use tokio::sync::OnceCell;
 
-use super::layer::{Layer, folder_of, open_named};
+use super::layer::{Layer, folder_of, image_options, open_named};
 use super::raw::Raw;
 use super::remote::Remote;
 use super::{Format, Source};
@@ -85,7 +85,8 @@ impl Layered {
     }
 
     async fn serve(&self) -> io::Result<Remote> {
-        Ok(Remote::new(self.name(), serve(&self.top().path, self.top().format).await?))
+        let formats = Vec::from_iter(self.layers.iter().map(|layer| layer.format));
+        Ok(Remote::new(self.name(), serve(&self.top().path, &formats).await?))
     }
 }
 
@@ -123,17 +124,18 @@ pub(crate) async fn qemu_img(args: impl IntoIterator<Item = &OsStr>) -> io::Resu
 
 /// Serves the image at `path`, which must be absolute so that QEMU sees no protocol in it.
 /// The server exits when the client disconnects, even if that is because this process died.
-async fn serve(path: &Path, format: Format) -> io::Result<nbd::Client> {
+async fn serve(path: &Path, formats: &[Format]) -> io::Result<nbd::Client> {
     let folder = tempfile::tempdir()?;
     let socket = folder.path().join("nbd");
     let mut command = Command::new("qemu-nbd");
-    command.args(["--fork", "--read-only", "--format", format.in_qemu(), "--socket"]).arg(&socket);
+    command.args(["--fork", "--read-only", "--image-opts", "--socket"]).arg(&socket);
+    command.arg(image_options(path, formats));
     // A qcow2's data file is looked for in the current folder.
     command.current_dir(folder_of(path));
     // Before release 7.2.5 the server keeps these open, so a pipe would never end.
     let log = folder.path().join("log");
     command.stdin(Stdio::null()).stdout(Stdio::null()).stderr(std::fs::File::create(&log)?);
-    if !command.arg(path).status().await.map_err(|error| cannot_run(&command, error))?.success() {
+    if !command.status().await.map_err(|error| cannot_run(&command, error))?.success() {
         return Err(complaint(&std::fs::read(log)?));
     }
     nbd::Client::over(UnixStream::connect(socket).await?, "").await.map_err(io::Error::other)

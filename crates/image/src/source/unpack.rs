@@ -2,6 +2,7 @@
 //!
 //! Each is unpacked into a sparse temporary file, as its extensions say from the outside in.
 
+use std::ffi::OsStr;
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read, Seek, Write};
 use std::ops::Range;
@@ -80,7 +81,9 @@ pub(super) fn unpack(path: &Path) -> Result<(TempDir, PathBuf), Error> {
     };
     unpack().map_err(|error| {
         let hint = match error.kind() {
-            io::ErrorKind::Other => "unpack it yourself and name the disk",
+            io::ErrorKind::Other | io::ErrorKind::Unsupported => {
+                "unpack it yourself and name the disk"
+            }
             io::ErrorKind::StorageFull => "set TMPDIR to a folder with room for it",
             _ => "it is damaged, cut short or not what its name says",
         };
@@ -99,10 +102,11 @@ fn unpack_once(path: &Path, how: Packing, into: &Path) -> io::Result<PathBuf> {
         Packing::Tar(how) => {
             let mut archive = tar::Archive::new(decoder(file, how)?);
             for entry in archive.entries()? {
-                let entry = entry?;
+                let mut entry = entry?;
                 let (kind, name, size) =
                     (entry.header().entry_type(), entry.path()?.into_owned(), entry.size());
-                if name.to_string_lossy().contains("GNUSparseFile.") {
+                let mut keys = entry.pax_extensions()?.into_iter().flatten().flatten();
+                if keys.any(|key| key.key_bytes().starts_with(b"GNU.sparse.")) {
                     return Err(io::Error::other("it has a sparse file in the PAX form"));
                 }
                 if (kind.is_file() || kind.is_gnu_sparse())
@@ -130,7 +134,7 @@ fn unpack_once(path: &Path, how: Packing, into: &Path) -> io::Result<PathBuf> {
 fn decoder(file: BufReader<File>, how: Option<Compression>) -> io::Result<Box<dyn Read>> {
     Ok(match how {
         None => Box::new(file),
-        Some(Compression::Gzip) => Box::new(flate2::bufread::MultiGzDecoder::new(file)),
+        Some(Compression::Gzip) => Box::new(super::gzip::Members::new(file)),
         Some(Compression::Xz) => Box::new(liblzma::bufread::XzDecoder::new_multi_decoder(file)),
         Some(Compression::Bzip2) => Box::new(bzip2::bufread::MultiBzDecoder::new(file)),
         Some(Compression::Zstd) => {
@@ -170,12 +174,15 @@ fn only_disk(folder: &Path) -> io::Result<PathBuf> {
     for entry in fs::read_dir(folder)? {
         names.push(entry?.file_name());
     }
+    let lower = |name: &OsStr| name.to_string_lossy().to_ascii_lowercase();
+    let mut lowered = names.iter().map(|name| lower(name));
+    let has_descriptor = lowered.any(|name| name.contains(".vmdk") && !is_vmdk_extent(&name));
     names.retain(|name| {
-        let lower = name.to_string_lossy().to_ascii_lowercase();
+        let lower = lower(name);
         !(COMPANIONS.contains(&&*extension(name.as_ref()))
             || COMPANION_NAMES.contains(&&*lower)
             || lower.starts_with('.')
-            || is_vmdk_extent(&lower))
+            || (has_descriptor && is_vmdk_extent(&lower)))
     });
     names.sort();
     match &names[..] {
