@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """An import that is busy reading is not ended as idle, even if all that it reads for 80 minutes is zeros.
 
 The source is an NBD server that reports no holes, as a VHDX or a block device reports none. Stepped clocks

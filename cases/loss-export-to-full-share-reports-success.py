@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """An export to a network share that runs out of room fails; one that succeeds is byte-identical and has its flock file.
 
 Needs root (for a small tmpfs), sshfs and openssh-sftp-server. No ssh is used: sshfs talks to sftp-server over a socket pair.
