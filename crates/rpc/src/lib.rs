@@ -105,6 +105,8 @@ pub fn spawn_background<T: Send + 'static>(
     static POOL: std::sync::LazyLock<tokio::runtime::Runtime> = std::sync::LazyLock::new(|| {
         let mut pool = tokio::runtime::Builder::new_current_thread();
         pool.thread_name("background").on_thread_start(|| _ = rustix::process::nice(10));
+        // Tokio panics if it has no thread and the system refuses it one, so those that it has stay.
+        pool.thread_keep_alive(std::time::Duration::from_secs(u32::MAX.into()));
         pool.build().expect("a runtime without drivers takes nothing from the system")
     });
     #[cfg(feature = "sim")]

@@ -6,6 +6,9 @@
 
 use std::path::Path;
 use std::sync::Arc;
+use std::thread::Builder;
+
+use parking_lot::Mutex;
 
 use crate::node::Node;
 use crate::upkeep::Upkeep;
@@ -69,17 +72,42 @@ impl Disks {
 
 /// Runs `work` on all the inputs at once, so that a call waits for its slowest disk alone.
 pub fn together<I: Send, T: Send>(
+    inputs: Vec<I>,
+    work: impl Fn(I) -> Result<T> + Sync,
+) -> Result<Vec<T>> {
+    on_threads(Builder::new, inputs, work)
+}
+
+/// The caller's thread takes the last input, and any for which the system refuses a thread.
+fn on_threads<I: Send, T: Send>(
+    thread: impl Fn() -> Builder,
     mut inputs: Vec<I>,
     work: impl Fn(I) -> Result<T> + Sync,
 ) -> Result<Vec<T>> {
-    let (last, work) = (inputs.pop(), &work);
+    let last = inputs.pop();
+    let waiting = Vec::from_iter(inputs.into_iter().map(|input| Mutex::new(Some(input))));
+    let take = &|slot: &Mutex<Option<I>>| work(slot.lock().take().expect("each is taken once"));
     std::thread::scope(|scope| {
-        let others: Vec<_> =
-            inputs.into_iter().map(|input| scope.spawn(move || work(input))).collect();
-        let last = last.map(work);
-        let join = |other: std::thread::ScopedJoinHandle<_>| {
-            other.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
-        };
-        others.into_iter().map(join).chain(last).collect()
+        let others = Vec::from_iter(
+            waiting.iter().map(|slot| (slot, thread().spawn_scoped(scope, move || take(slot)))),
+        );
+        let last = last.map(&work);
+        let answers = others.into_iter().map(|(slot, other)| match other {
+            Ok(other) => other.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic)),
+            Err(_) => take(slot),
+        });
+        answers.chain(last).collect()
     })
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn work_that_gets_no_thread_is_done_by_the_caller() {
+        let refused = || Builder::new().stack_size(1 << 60);
+        assert!(refused().spawn(|| ()).is_err());
+        assert_eq!(on_threads(refused, vec![1, 2, 3], |n| Ok(n * 10)).unwrap(), [10, 20, 30]);
+    }
 }

@@ -8,6 +8,7 @@ use format::Fingerprint;
 
 use tokio::sync::watch::Sender;
 
+use crate::disks::together;
 use crate::edit::Slot;
 use crate::index::Index;
 use crate::ledger::Ledger;
@@ -161,9 +162,5 @@ fn look_up(
     let find = |share: &[(Record, Place)]| -> Result<Vec<_>> {
         share.iter().map(|(record, _)| Ok((record.entry.id, index.get(record.entry.id)?))).collect()
     };
-    std::thread::scope(|scope| {
-        let threads: Vec<_> = shares.map(|share| scope.spawn(move || find(share))).collect();
-        let found = threads.into_iter().map(|thread| thread.join().expect("a look-up panicked"));
-        itertools::Itertools::flatten_ok(found).collect()
-    })
+    Ok(together(shares.collect(), find)?.into_iter().flatten().collect())
 }
