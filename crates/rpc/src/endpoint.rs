@@ -16,7 +16,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::network::LongTcp;
 use crate::server::{self, HANDSHAKE_TIME_MAX};
-use crate::tls::{Revoked, Tls};
+use crate::tls::{OtherSite, Revoked, Tls};
 use crate::wire::Metered;
 use crate::{
     CertificateError, Connection, Identity, KeyId, Method, Network, Peer, Release, Router,
@@ -94,15 +94,16 @@ impl Endpoint {
     /// Uses a renewed certificate for new connections.
     pub fn set_identity(&self, identity: Identity) -> Result<(), CertificateError> {
         let _alone = self.0.rebuilding.lock();
-        let also_trusted = self.0.tls.load().also_trusted.clone();
-        self.0.tls.store(Arc::new(Tls::new(identity, also_trusted)?));
+        let old = self.0.tls.load_full();
+        self.0.tls.store(Arc::new(Tls::new(identity, old.also_trusted.clone())?.take_over(&old)));
         Ok(())
     }
 
-    /// Sets which other sites' authorities new connections trust.
+    /// Sets which other sites' authorities are trusted, and ends all connections with any other's nodes.
     pub fn set_trust(&self, ca_pems: Vec<String>) -> Result<(), CertificateError> {
         let _alone = self.0.rebuilding.lock();
-        self.0.tls.store(Arc::new(Tls::new(self.identity(), ca_pems)?));
+        let old = self.0.tls.load_full();
+        self.0.tls.store(Arc::new(Tls::new(self.identity(), ca_pems)?.take_over(&old)));
         Ok(())
     }
 
@@ -120,6 +121,8 @@ impl Endpoint {
     pub async fn listen(&self, address: &str, router: Router) -> io::Result<String> {
         let listener = self.0.network.listen(address).await?;
         let bound = listener.address()?;
+        // Gives that pool its first thread before there can be a shortage of them.
+        crate::spawn_background(|| ());
         let Inner { tls, revoked, closed, has_quic, .. } = &*self.0;
         if *has_quic {
             quic::listen(bound, tls.clone(), revoked.clone(), router.clone(), closed.clone())?;
@@ -238,6 +241,13 @@ impl Endpoint {
             };
             match timeout(HANDSHAKE_TIME_MAX, handshake).await {
                 Ok(Ok((session, meter))) => {
+                    if let Some(site) = tls.authority_of(session.chain.as_deref()) {
+                        let closed = closed.clone();
+                        tokio::spawn(async move {
+                            OtherSite::while_trusted(Some(&site), closed.cancelled()).await;
+                            closed.cancel();
+                        });
+                    }
                     let name = peer.name.clone();
                     let connection = Connection::spawn(name, session, meter, closed, shut_out);
                     if with_quic && connection.release() >= Release::V0_6 {

@@ -15,7 +15,7 @@ use crate::metrics::WIRE;
 use crate::outbox::Outbox;
 use crate::records::{self, Session};
 use crate::reply::{Reply, Route};
-use crate::tls::{Revoked, Tls};
+use crate::tls::{OtherSite, Revoked, Tls};
 use crate::wire::Metered;
 use crate::{Call, Listener, Router, Stream, certificate};
 
@@ -66,14 +66,18 @@ async fn serve(
     let Session { chain, release, reader, sealer, writer } =
         timeout(HANDSHAKE_TIME_MAX, handshake).await??;
     let (caller, key) = certificate::holder(chain.as_deref())?;
-    let call = Call::new(caller, tls.authority_of(chain.as_deref()), release, closed);
+    let site = tls.authority_of(chain.as_deref());
+    let call = Call::new(caller, site.as_ref().map(|site| site.ca_pem.clone()), release, closed);
     let (outbox, drain) = Outbox::new(sealer, writer);
     let route = || Route::Tcp(outbox.clone());
-    tokio::select! {
-        biased;
-        ended = drain => ended,
-        ended = dispatch(reader, route, router, call, || revoked.includes(&key)) => ended,
-    }
+    let served = async {
+        tokio::select! {
+            biased;
+            ended = drain => ended,
+            ended = dispatch(reader, route, router, call, || revoked.includes(&key)) => ended,
+        }
+    };
+    OtherSite::while_trusted(site.as_ref(), served).await.unwrap_or(Ok(()))
 }
 
 pub(crate) async fn dispatch(

@@ -11,6 +11,7 @@ use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::WebPkiClientVerifier;
 use rustls::server::danger::ClientCertVerifier;
 use rustls::{ClientConfig, RootCertStore, ServerConfig, version};
+use tokio_util::sync::CancellationToken;
 
 use crate::{CertificateError, Identity, KeyId, Release, certificate};
 
@@ -36,24 +37,53 @@ impl Revoked {
     }
 }
 
+#[derive(Clone)]
+pub(crate) struct OtherSite {
+    pub ca_pem: Arc<str>,
+    /// Trusts this authority alone.
+    verifier: Arc<dyn ClientCertVerifier>,
+    /// Cancelled once the authority is no longer trusted, which ends every connection with its nodes.
+    distrusted: CancellationToken,
+}
+
+impl OtherSite {
+    /// Runs `work` for as long as the peer's site is trusted. `None` stands for this node's own.
+    pub async fn while_trusted<T>(site: Option<&Self>, work: impl Future<Output = T>) -> Option<T> {
+        match site {
+            Some(site) => site.distrusted.run_until_cancelled(work).await,
+            None => Some(work.await),
+        }
+    }
+}
+
 pub(crate) struct Tls {
     pub identity: Identity,
     pub also_trusted: Vec<String>,
-    /// Each of `also_trusted`, with a verifier that trusts it alone.
-    others: Vec<(Arc<str>, Arc<dyn ClientCertVerifier>)>,
+    /// One for each of `also_trusted`.
+    others: Vec<OtherSite>,
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
 }
 
 impl Tls {
-    /// Which other site's authority signed a caller's certificate. Names prove nothing, since any
+    /// Which other site's authority signed a peer's certificate. Names prove nothing, since any
     /// authority can use another's.
-    pub fn authority_of(&self, chain: Option<&[CertificateDer]>) -> Option<Arc<str>> {
+    pub fn authority_of(&self, chain: Option<&[CertificateDer]>) -> Option<OtherSite> {
         let (own, rest) = chain?.split_first()?;
         let mut others = self.others.iter();
-        let signer =
-            others.find(|other| other.1.verify_client_cert(own, rest, UnixTime::now()).is_ok());
-        Some(signer?.0.clone())
+        let now = UnixTime::now();
+        others.find(|other| other.verifier.verify_client_cert(own, rest, now).is_ok()).cloned()
+    }
+
+    /// Makes these settings the successor of `old`, and ends the trust that they do not share.
+    pub fn take_over(mut self, old: &Self) -> Self {
+        for old in &old.others {
+            match self.others.iter_mut().find(|new| new.ca_pem == old.ca_pem) {
+                Some(new) => new.distrusted = old.distrusted.clone(),
+                None => old.distrusted.cancel(),
+            }
+        }
+        self
     }
 
     pub fn new(identity: Identity, also_trusted: Vec<String>) -> Result<Self, CertificateError> {
@@ -70,11 +100,12 @@ impl Tls {
         });
 
         let mut others = Vec::new();
-        for pem in &also_trusted {
+        for pem in BTreeSet::from_iter(&also_trusted) {
             let mut root = RootCertStore::empty();
             root.add(CertificateDer::from_pem_slice(pem.as_bytes())?)?;
             let alone = WebPkiClientVerifier::builder_with_provider(root.into(), provider.clone());
-            others.push((pem.as_str().into(), alone.build()?));
+            let (ca_pem, distrusted) = (pem.as_str().into(), CancellationToken::new());
+            others.push(OtherSite { ca_pem, verifier: alone.build()?, distrusted });
         }
 
         let mut client = ClientConfig::builder_with_provider(provider.clone())

@@ -260,3 +260,34 @@ async fn another_thread_can_reply_and_a_dropped_reply_fails_the_call() {
     let failed = client.call(&peer, &Relay(Vec::new()), LIMIT).await;
     assert_eq!(failed.err(), Some(RpcError::Lost(peer.name)));
 }
+
+#[tokio::test]
+async fn a_site_that_is_no_longer_trusted_loses_its_open_connections() {
+    let [east, west, north] =
+        ["east", "west", "north"].map(|site| Authority::generate(&name(site)).unwrap());
+    let start = async |site: &Authority, trusted: &[&Authority]| {
+        let node = Endpoint::between_sites(site.identity(&name("link"), &[]).unwrap()).unwrap();
+        node.set_trust(trusted.iter().map(|site| site.cert_pem.clone()).collect()).unwrap();
+        let router = Router::new();
+        router.handle(|call: rpc::Call, WhichConnection| async move { call.connection });
+        let address = node.listen("127.0.0.1:0", router).await.unwrap();
+        (node, Peer { name: name("link"), address })
+    };
+    let (ours, at_east) = start(&east, &[&west, &north]).await;
+    let ((replaced, at_west), (staying, _)) =
+        (start(&west, &[&east]).await, start(&north, &[&east]).await);
+    let (on_quic, on_tcp) = (replaced.pooled(0, &at_east).await, replaced.connect(&at_east).await);
+    let ending = [on_quic, on_tcp, ours.connect(&at_west).await].map(Result::unwrap);
+    let lasting = staying.connect(&at_east).await.unwrap();
+    for connection in ending.iter().chain([&lasting]) {
+        connection.call(&WhichConnection).await.unwrap();
+    }
+
+    ours.set_identity(ours.identity()).unwrap();
+    ours.set_trust(vec![north.cert_pem.clone()]).unwrap();
+    for connection in &ending {
+        tokio::time::timeout(LIMIT, connection.closed()).await.expect("the connection stays open");
+        assert!(connection.call(&WhichConnection).await.is_err());
+    }
+    lasting.call(&WhichConnection).await.unwrap();
+}

@@ -24,7 +24,7 @@ use crate::metrics::WIRE;
 use crate::network::{KEEPALIVE_AFTER, SILENCE_MAX, resolve};
 use crate::reply::Route;
 use crate::server::{HANDSHAKE_TIME_MAX, Unanswered};
-use crate::tls::{Revoked, Tls};
+use crate::tls::{OtherSite, Revoked, Tls};
 use crate::wire::Meter;
 use crate::{Call, Peer, Release, Router, certificate};
 
@@ -151,15 +151,16 @@ async fn serve(
     let (caller, key) = certificate::holder(chain(&connection).as_deref())?;
     let handshake = connection.handshake_data().and_then(|data| data.downcast().ok());
     let protocol = handshake.and_then(|data: Box<HandshakeData>| data.protocol);
+    let site = tls.authority_of(chain(&connection).as_deref());
     let call = Call::new(
         caller,
-        tls.authority_of(chain(&connection).as_deref()),
+        site.as_ref().map(|site| site.ca_pem.clone()),
         Release::agreed(protocol.as_deref())?,
         closed,
     );
     let unanswered = Unanswered::default();
-    loop {
-        let (mut send, mut receive) = connection.accept_bi().await?;
+    while let Some(stream) = OtherSite::while_trusted(site.as_ref(), connection.accept_bi()).await {
+        let (mut send, mut receive) = stream?;
         let (unanswered, router, call) = (unanswered.clone(), router.clone(), call.clone());
         let is_revoked = revoked.includes(&key);
         tokio::spawn(async move {
@@ -171,6 +172,8 @@ async fn serve(
             io::Result::Ok(send.write_chunk(reply.into()).await?)
         });
     }
+    connection.close(0u32.into(), b"");
+    Ok(())
 }
 
 fn chain(connection: &quinn::Connection) -> Option<Vec<CertificateDer<'static>>> {
