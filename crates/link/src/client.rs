@@ -13,7 +13,7 @@ use tokio_util::sync::CancellationToken;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::calls::{GetUsage, Poll, Relay};
-use crate::crew::Crew;
+use crate::crew::{Crew, Ping};
 use crate::node::StatsRecord;
 use crate::walk::{self, Plans};
 use crate::{
@@ -159,6 +159,18 @@ impl Link {
             sum.round_trip_ms = sum.round_trip_ms.or(usage.round_trip_ms);
         }
         sum
+    }
+
+    /// This site's nodes that answer as link nodes now.
+    pub async fn working_nodes(&self) -> Vec<Name> {
+        let ask =
+            async |node: rpc::Peer| self.crew.call(&node, &Ping).await.ok().map(|()| node.name);
+        let nodes = self.crew.nodes().await.unwrap_or_default();
+        futures::future::join_all(Vec::from_iter(nodes.into_iter().map(ask)))
+            .await
+            .into_iter()
+            .flatten()
+            .collect()
     }
 
     /// Calls a handler on the `wan` router of one of `site`'s link nodes, at most once.

@@ -227,6 +227,15 @@ impl Method for Roster {
     type Reply = Vec<Peer>;
 }
 
+/// Tells the other site of the caller's link nodes, since it may know none that is left to ask.
+#[derive(Serialize, Deserialize)]
+pub struct Announce {
+    pub site: Name,
+    pub link_nodes: Vec<Peer>,
+}
+
+rpc::method!(Announce, "link.wan.announce.v1" -> ());
+
 /// Asks which of these pages the source has sealed, and so could code against.
 #[derive(Serialize, Deserialize)]
 pub struct Holds(pub Vec<Fingerprint>);

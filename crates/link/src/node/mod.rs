@@ -11,6 +11,7 @@ mod lane;
 mod miss;
 mod pages;
 mod pairing;
+mod roster;
 mod survey;
 mod task;
 mod unpack;
@@ -50,6 +51,7 @@ const SURVEYED_BYTES_MAX: usize = 32 << 20;
 const RAW_BYTES_MAX: usize = 32 << 20;
 
 pub struct LinkNode {
+    site_name: Name,
     me: Name,
     site: Site,
     crew: Crew,
@@ -84,6 +86,7 @@ pub fn start(
     let source = Source::serve(crew.clone(), pages.clone(), traffic.clone(), router, wan_router);
     let node = Arc::new(LinkNode {
         gate: GateId::of(site_name, &me),
+        site_name: site_name.clone(),
         me,
         tuning: crew.tuning,
         crew,
@@ -100,6 +103,7 @@ pub fn start(
         stop,
     });
     serve(router, &node);
+    roster::serve(wan_router, &node);
     Courier::serve(site_name.clone(), node.clone(), source.gates.clone(), router, wan_router);
     node.spawn(source.gates.clone().run());
     node.spawn(node.clone().follow_pairings());

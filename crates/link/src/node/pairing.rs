@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use catalog::{CatalogError, Role};
+use catalog::Role;
 use format::Name;
 use parking_lot::Mutex;
 use rpc::RpcError;
@@ -14,13 +14,9 @@ use super::dispatch::Dispatcher;
 use super::lane::Lane;
 use crate::remote::{Remote, Remotes};
 use crate::schedule::{LANES, Parts};
-use crate::wire::Roster;
 use crate::{Class, LinkError, PairedSite, room};
 
-/// This exchange is all that an idle link carries. It also keeps the shared connection warm.
-const ROSTER_EVERY: Duration = Duration::from_secs(60);
 const RATE_AGE_MAX: Duration = Duration::from_millis(250);
-const ROSTER_RETRY: Duration = Duration::from_secs(2);
 
 /// What one link node keeps for one paired site.
 pub struct Pairing {
@@ -158,38 +154,5 @@ impl LinkNode {
         }
         let rate = ask.await.unwrap_or(0.0);
         pairing.rate.lock().insert((Instant::now(), rate)).1
-    }
-
-    async fn follow_roster(&self, pairing: &Pairing) {
-        loop {
-            let refreshed = self.refresh_roster(pairing).await;
-            tokio::time::sleep(if refreshed.is_some() { ROSTER_EVERY } else { ROSTER_RETRY }).await;
-        }
-    }
-
-    /// Every link node probes its partner. The first also records the other site's link nodes.
-    async fn refresh_roster(&self, pairing: &Pairing) -> Option<()> {
-        let remote = pairing.remote().ok()?;
-        let Some((stamp, _)) = remote.probe().await else {
-            remote.mark_down(&"it does not answer probes");
-            return None;
-        };
-        pairing.dispatcher.change(|schedule, now| schedule.credits.rate.on_stamp(now, stamp));
-        tokio::join!(remote.keep_ready(), remote.sound());
-        if self.crew.nodes().await.ok()?[0].name != self.me {
-            return Some(());
-        }
-        let roster = &remote.call(&Roster).await.ok().filter(|roster| !roster.is_empty())?;
-        let record = self.site.catalog().transact(|tx| async move {
-            let stale = tx
-                .get::<PairedSite>(&pairing.from)
-                .await?
-                .filter(|site| site.link_nodes != *roster);
-            if let Some(site) = stale {
-                tx.put(&pairing.from, &PairedSite { link_nodes: roster.clone(), ..site });
-            }
-            Ok::<(), CatalogError>(())
-        });
-        record.await.ok()
     }
 }

@@ -16,7 +16,7 @@ use catalog::Role;
 use format::{BLOCK_BYTES, Chunk};
 use futures::future::OptionFuture;
 use parking_lot::Mutex;
-use rpc::{Peer, Router};
+use rpc::Router;
 use site::Site;
 use tokio::sync::Semaphore;
 
@@ -106,13 +106,6 @@ impl Source {
             timed(Class::Demand, "expect", source.expected.prepare(&source.pages, expect)).await;
         });
         handle(wan_router, &source, |source, _, Probe| async move { source.gates.stamp() });
-        handle(wan_router, &source, |source, _, Roster| async move {
-            let members = source.site.catalog().members().borrow().clone();
-            let peer = |node: &catalog::Node| {
-                Some(Peer { name: node.name.clone(), address: node.wan_address.clone()? })
-            };
-            members.with_role(Role::Link).filter_map(peer).collect()
-        });
         handle(wan_router, &source, |source, _, Holds(pages)| async move {
             let found = source.site.find(&pages[..pages.len().min(PIECE_CHUNKS_MAX)]).await;
             found.unwrap_or_default().iter().map(Option::is_some).collect()
