@@ -135,9 +135,15 @@ impl OneNode {
                 let why = failure.map(|error| format!(" ({error})")).unwrap_or_default();
                 anyhow::ensure!(
                     node.vms == 0,
-                    "{} takes no new VMs but still serves {}{why}; `stop` and `launch` their flocks to move them",
+                    "{} takes no new VMs but still serves {}{why}; `stop` and `launch` their flocks to move them, \
+                     or if they are in a live move, drain it again once that has ended",
                     self.node,
                     node.vms
+                );
+                anyhow::ensure!(
+                    !node.votes,
+                    "{} still keeps the catalog, since no other catalog node is staying; join one",
+                    self.node
                 );
                 return Ok(());
             }

@@ -102,7 +102,8 @@ async fn record(tx: Txn, mut node: Node, public_pem: &str, key: &KeyId) -> Resul
                 "node {name} cannot drop a role; drain and remove it, then join it again"
             )));
         }
-        node.state = known.state;
+        // The joining command may be newer than the running node, which records its own release.
+        (node.state, node.release) = (known.state, known.release);
         if node == known {
             return Ok(false);
         }
@@ -112,4 +113,23 @@ async fn record(tx: Txn, mut node: Node, public_pem: &str, key: &KeyId) -> Resul
     tx.put(name, &node);
     tx.put(name, &Enrolment { public_pem: public_pem.to_owned() });
     Ok(true)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_repeated_join_leaves_the_running_nodes_release() {
+        let cluster = catalog::testing::Cluster::start(1).await;
+        let (catalog, public_pem) = (cluster.catalog(), &NodeKey::generate().unwrap().public_pem);
+        let key = &KeyId::of_pem(public_pem).unwrap();
+        let join =
+            |node: Node| catalog.transact(move |tx| record(tx, node.clone(), public_pem, key));
+        let peer = Peer { name: "host".parse().unwrap(), address: "127.0.0.1:1".into() };
+        let old = Node { release: [0, 0], ..Node::new(peer.clone(), [Role::Host]) };
+        assert!(join(old.clone()).await.unwrap());
+        assert!(!join(Node::new(peer, [Role::Host])).await.unwrap());
+        assert_eq!(catalog.get::<Node>("host").await.unwrap(), Some(old));
+    }
 }

@@ -43,15 +43,32 @@ impl Site {
     pub async fn set_maintenance(&self, name: &Name, on: bool) -> Result<(), AdminError> {
         let state = if on { NodeState::Maintenance } else { NodeState::Active };
         let set = |tx: Txn| async move {
-            tx.put(name, &Node { state, ..record(&tx, name).await? });
+            let node = record(&tx, name).await?;
+            if on && node.state == NodeState::Draining {
+                return Err(AdminError::Refused(format!(
+                    "{name} is draining, and can be stopped once it is drained; to keep it, call the \
+                     drain off first with `maintenance off`"
+                )));
+            }
+            tx.put(name, &Node { state, ..node });
             Ok(())
         };
         self.catalog().transact(set).await
     }
 
     /// Forgets a node that has been drained or replaced. With `force` it forgets one that still owns
-    /// partitions: its copies stop counting at once, and are made again from the others.
-    pub async fn remove(&self, name: &Name, force: bool) -> Result<(), AdminError> {
+    /// partitions or votes: its copies stop counting at once, and are made again from the others.
+    ///
+    /// Only a link node can admit a node, so one of `working_links`, which are known to serve as
+    /// such, has to stay.
+    pub async fn remove(
+        &self,
+        name: &Name,
+        force: bool,
+        working_links: &[Name],
+    ) -> Result<(), AdminError> {
+        let votes =
+            !force && self.catalog().ask_voters().await?.iter().any(|one| one.name == *name);
         let remove = |tx: Txn| async move {
             let (nodes, layout) =
                 futures::try_join!(tx.list::<Node>(""), tx.get::<Layout>(Layout::KEY))?;
@@ -64,9 +81,21 @@ impl Site {
                     )));
                 }
             }
+            let stays = |other: &Node| other.name != *name && working_links.contains(&other.name);
+            if node.has(Role::Link) && !nodes.iter().any(|(_, other)| stays(other)) {
+                return Err(AdminError::Refused(format!(
+                    "{name} is the only link node that is running, and without one no command \
+                     reaches the site; join and start another first"
+                )));
+            }
             if !force && layout.is_some_and(|layout| layout.position(name).is_some()) {
                 return Err(AdminError::Refused(format!(
                     "{name} still keeps data; drain it and wait for that to finish, or use --force if it is lost for good"
+                )));
+            }
+            if votes {
+                return Err(AdminError::Refused(format!(
+                    "{name} still votes in the catalog; drain it and wait for that to finish, or use --force if it is lost for good"
                 )));
             }
             crate::loss::set_emptied(&tx, name, true).await?;

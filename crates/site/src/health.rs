@@ -47,7 +47,7 @@ pub struct Health {
     pub repair_chunks: u64,
     /// Comparisons of one partition between two nodes that are due.
     pub repair_partitions: u64,
-    /// Whether data is moving, or is about to, because nodes have joined or are leaving.
+    /// Whether data or a vote is moving, or is about to, because nodes have joined or are leaving.
     pub rebalancing: bool,
     pub layout_version: u64,
     pub nodes: Vec<NodeHealth>,
@@ -69,6 +69,9 @@ pub struct NodeHealth {
     /// The VMs that it serves as a host. A draining node can be removed when this is zero too.
     #[serde(default)]
     pub vms: u64,
+    /// Whether it has a seat in the catalog, which a draining node must give up as well.
+    #[serde(default)]
+    pub votes: bool,
     pub catching_up: bool,
     pub chunks: u64,
     pub stored_bytes: u64,
@@ -98,6 +101,7 @@ impl NodeHealth {
             up: false,
             partitions: 0,
             vms: 0,
+            votes: false,
             catching_up: false,
             chunks: report.chunks,
             stored_bytes: report.live_bytes,
@@ -111,6 +115,28 @@ impl NodeHealth {
             moving_partitions: report.work.incoming_partitions + report.work.outgoing_partitions,
             last_error: report.last_error,
         }
+    }
+}
+
+impl Health {
+    fn count_seats(&mut self, voters: &[rpc::Peer]) {
+        for voter in voters {
+            if let Some(node) = self.nodes.iter_mut().find(|node| node.name == voter.name) {
+                node.votes = true;
+                continue;
+            }
+            self.healthy = false;
+            self.state = if self.state == State::Ok { State::Degraded } else { self.state };
+            self.problems.push(format!(
+                "{}: removed, but the catalog still needs its vote; leave it running if it is, and \
+                 start or join other catalog nodes",
+                voter.name
+            ));
+        }
+        let is_leaving = |node: &NodeHealth| node.state == NodeState::Draining;
+        let stays = |node: &NodeHealth| node.roles.contains(&Role::Catalog) && !is_leaving(node);
+        self.rebalancing |= self.nodes.iter().any(|node| node.votes && is_leaving(node))
+            && self.nodes.iter().any(stays);
     }
 }
 
@@ -173,7 +199,9 @@ impl Site {
             self.catalog().unready_voters()
         );
         let is_up = |name: &Name| members.is_up(name);
-        let health = assess(layout.as_ref(), &nodes, is_up, &reports, &unready?);
+        let mut health = assess(layout.as_ref(), &nodes, is_up, &reports, &unready?);
+        // As the leader has just given them.
+        health.count_seats(&self.catalog().voters().borrow());
         Ok((layout, health))
     }
 

@@ -83,7 +83,20 @@ pub(crate) fn wanted_members<'a>(
             members.insert(at, member);
         }
     }
+    keep_enough_takers(layout, &mut members);
     members
+}
+
+/// Leaving members keep a share until [`COPIES`] others take data, or their copies would be deleted
+/// with none made in their place. Those that still have a share are the first to stay.
+fn keep_enough_takers(layout: &Layout, members: &mut [Member]) {
+    let takers = members.iter().filter(|member| member.weight > 0).count();
+    let before = |name: &Name| layout.position(name).map_or(0, |at| layout.members[at].weight);
+    let mut leaving = Vec::from_iter(members.iter_mut().filter(|member| member.weight == 0));
+    leaving.sort_by_key(|member| before(&member.name) == 0);
+    for member in leaving.into_iter().take(COPIES.saturating_sub(takers)) {
+        member.weight = before(&member.name).max(1);
+    }
 }
 
 /// Whether the change should not wait for more joins, because chunks are short of copies until it is made.

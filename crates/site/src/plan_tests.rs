@@ -163,3 +163,17 @@ fn grace_starts_again_when_a_node_returns() {
     assert_eq!(outages.overdue(at(12), grace), [name(0)]);
     assert_eq!(outages.next_due(at(12), grace), Some(at(15)));
 }
+
+#[test]
+fn draining_nodes_keep_their_copies_until_three_others_take_data() {
+    let layout = first(members(3, 0));
+    let nodes = Vec::from_iter((0..5).map(|index| Node {
+        state: if [1, 2].contains(&index) { NodeState::Draining } else { NodeState::Active },
+        ..Node::new(Peer { name: name(index), address: String::new() }, [Role::Storage])
+    }));
+    for (running, expected) in [(3, [0, 1, 2]), (4, [0, 1, 3]), (5, [0, 3, 4])] {
+        let wanted = wanted_members(Some(&layout), nodes.iter(), |up| *up < name(running), &[]);
+        let takers = wanted.into_iter().filter(|member| member.weight > 0);
+        assert_eq!(Vec::from_iter(takers.map(|member| member.name)), expected.map(name));
+    }
+}

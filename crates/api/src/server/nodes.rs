@@ -65,9 +65,12 @@ async fn change_node(
             NodeAction::Activate => api.site.set_maintenance(&node, false).await,
             NodeAction::Remove => {
                 require_no_vms(&api, &node, "use --force if it is lost for good").await?;
-                api.site.remove(&node, false).await
+                disk::journal::ok_to_forget(&api.site, &node).await?;
+                api.site.remove(&node, false, &api.link.working_nodes().await).await
             }
-            NodeAction::ForceRemove => api.site.remove(&node, true).await,
+            NodeAction::ForceRemove => {
+                api.site.remove(&node, true, &api.link.working_nodes().await).await
+            }
         }?)
     };
     once(&api, request_id.as_deref(), ("node", &node, action), change).await

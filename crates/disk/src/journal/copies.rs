@@ -1,4 +1,4 @@
-//! How many copies of each journal are within reach, for `status` and `ok-to-stop`.
+//! How many copies of each journal are within reach, for `status`, `ok-to-stop` and `node remove`.
 
 use catalog::{CatalogError, NodeState, Record, Role};
 use format::Name;
@@ -6,6 +6,7 @@ use futures::{StreamExt, stream};
 use serde::{Deserialize, Serialize};
 use site::{AdminError, Health, Site, State};
 
+use super::chain::Segment;
 use super::nodes::{COPIES, COPIES_MIN, Nodes};
 use crate::DiskId;
 use crate::record::DiskRecord;
@@ -87,6 +88,19 @@ pub async fn ok_to_stop(site: &Site, node: &Name) -> Result<(), AdminError> {
             "it is not safe to stop {node}: recent writes to {} would have fewer than \
              {COPIES_MIN} copies; wait until `status` is healthy",
             name_disks(short)
+        ))),
+    }
+}
+
+/// Succeeds if no journal counts on `node`. Recovery takes a node that was removed for an empty one.
+pub async fn ok_to_forget(site: &Site, node: &Name) -> Result<(), AdminError> {
+    let disks = site.catalog().list::<DiskRecord>("").await?;
+    let is_there = |segment: &Segment| segment.nodes.contains(node);
+    match disks.iter().find(|(_, record)| record.journal.segments.iter().any(is_there)) {
+        None => Ok(()),
+        Some((disk, _)) => Err(AdminError::Refused(format!(
+            "{node} still keeps recent writes, as to disk {disk}; drain it and wait for that to \
+             finish, or use --force if it is lost for good"
         ))),
     }
 }

@@ -22,7 +22,7 @@ mod writer;
 
 pub(crate) use chain::Chain;
 pub(crate) use copies::Unreadable;
-pub use copies::{health, ok_to_stop};
+pub use copies::{health, ok_to_forget, ok_to_stop};
 pub(crate) use nodes::Nodes;
 pub(crate) use recover::recover;
 pub use service::serve;

@@ -117,6 +117,8 @@ async fn a_drain_waits_for_a_copy_that_its_node_cannot_vouch_for() {
     eventually("the drain", async || !site.health().await.unwrap().rebalancing).await;
     cluster.settled().await;
     assert!(journal::health(&site).await.unwrap().rebalancing);
+    let refusal = journal::ok_to_forget(&site, &cluster.name(spare(&first)[0])).await.unwrap_err();
+    assert!(refusal.to_string().contains("recent writes, as to disk d"), "{refusal}");
 }
 
 #[tokio::test(flavor = "multi_thread")]

@@ -25,14 +25,14 @@ async fn a_site_grows_from_one_node_and_replaces_all_of_them_under_load() {
     }
     cluster.settled().await;
 
-    assert!(matches!(site.remove(&cluster.name(0), false).await, Err(AdminError::Refused(_))));
+    assert!(matches!(site.remove(&cluster.name(0), false, &[]).await, Err(AdminError::Refused(_))));
     for node in 0..4 {
         site.drain(&cluster.name(node)).await.unwrap();
     }
     assert!(matches!(site.drain(&cluster.name(4)).await, Err(AdminError::Refused(_))));
     cluster.settled().await;
     for node in 0..4 {
-        site.remove(&cluster.name(node), false).await.unwrap();
+        site.remove(&cluster.name(node), false, &[]).await.unwrap();
         cluster.wipe(node).await;
     }
     load.run_on().await;
@@ -106,7 +106,7 @@ async fn a_node_that_was_given_up_for_lost_hands_over_the_last_copies() {
     let packed: Vec<_> = stored.iter().map(|chunk| (chunk.id(), chunk.pack())).collect();
     cluster.node(4).storage.store().put(&packed, 2).unwrap();
     cluster.stop(4).await;
-    site.remove(&cluster.name(4), true).await.unwrap();
+    site.remove(&cluster.name(4), true, &[]).await.unwrap();
     cluster.settled().await;
     assert_eq!(site.find(&ids(&stored)).await.unwrap(), vec![None; 300]);
 
@@ -137,4 +137,24 @@ async fn data_follows_an_older_layout_back_after_the_catalog_is_restored() {
     assert_fully_stored(&cluster, &ids(&stored), 2).await;
     assert_eq!(site.get(&ids(&stored)).await.unwrap(), stored);
     site.put(chunks(2, 100), 2).await.unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_is_not_drained_or_removed_while_it_has_its_seat() {
+    let cluster = Cluster::start(3).await;
+    let (site, voter) = (cluster.site(), &format::Name::new("catalog0").unwrap());
+    // It has joined and never started, so it cannot take the seat.
+    let peer = rpc::Peer { name: "spare".parse().unwrap(), address: "127.0.0.1:1".into() };
+    site.catalog().put("spare", &catalog::Node::new(peer, [catalog::Role::Catalog])).await.unwrap();
+    site.drain(voter).await.unwrap();
+    assert!(site.health().await.unwrap().rebalancing);
+    let refusal = site.remove(voter, false, &[]).await.unwrap_err().to_string();
+    assert!(refusal.contains("still votes"), "{refusal}");
+
+    site.remove(voter, true, &[]).await.unwrap();
+    let problems = site.health().await.unwrap().problems;
+    assert!(
+        problems.iter().any(|problem| problem.starts_with("catalog0: removed")),
+        "{problems:?}"
+    );
 }
