@@ -135,8 +135,22 @@ pub struct CredentialRequest {
     pub role: Role,
     /// By default it never expires.
     pub valid_for_s: Option<u32>,
-    /// At least 32 random characters. It is the caller's choice so that a repeat is harmless.
-    pub token: String,
+    /// At least 32 random characters. With the same one, a repeat is harmless. By default the site
+    /// makes one.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token: Option<String>,
+    /// A repeat by the same caller gets the token that the site made the first time.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub request_id: Option<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
+pub struct NewCredential {
+    #[serde(flatten)]
+    pub credential: Credential,
+    /// Only if the site made it.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub token: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]

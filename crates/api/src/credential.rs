@@ -41,6 +41,7 @@ impl catalog::Record for Credential {
 }
 
 /// A new secret, and the catalog key under which to store its [`Credential`].
+#[derive(Clone)]
 pub struct Token {
     pub secret: String,
     pub key: String,

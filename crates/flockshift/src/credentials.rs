@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use api::{Access, Credential, CredentialList, CredentialRequest, Empty, Once, Role};
+use api::{Access, Credential, CredentialList, Empty, Once, Role};
 use clap::builder::{PossibleValuesParser, TypedValueParser};
 use format::Name;
 use serde_json::json;
@@ -81,12 +81,8 @@ async fn create(
     role: Role,
     valid_for: Option<Duration>,
 ) -> anyhow::Result<(Credential, String)> {
-    let client = session.client(site)?;
-    let token = client.new_token();
-    let name = name.map_or_else(|| Name::new(format!("{role}-{}", &token.key[..8])), Ok)?;
     let valid_for_s = valid_for.map(|duration| duration.as_secs() as u32);
-    let request = CredentialRequest { name, role, valid_for_s, token: token.secret };
-    Ok((client.post("/v1/credentials", &request).await?, request.token))
+    Ok(session.client(site)?.create_credential(name, role, valid_for_s).await?)
 }
 
 fn print_token(session: &Session, credential: &Credential, token: &str) -> anyhow::Result<()> {

@@ -13,13 +13,17 @@ use std::sync::Arc;
 use std::time::{Duration, Instant};
 
 use bytes::Bytes;
+use format::Name;
 use reqwest::Method;
 use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use serde::Serialize;
 use serde::de::DeserializeOwned;
 
 use self::nodes::{Node, Nodes, root_cause};
-use crate::{Access, Code, Empty, PairRequest, Problem, SiteInfo, Token, Urls};
+use crate::{
+    Access, Code, Credential, CredentialRequest, Empty, NewCredential, PairRequest, Problem, Role,
+    SiteInfo, Token, Urls,
+};
 
 /// How long a request keeps trying after its first failure, while every node refuses connections.
 const REFUSED_PATIENCE: Duration = Duration::from_secs(8);
@@ -143,10 +147,22 @@ impl Client {
         self.change("/v1/pairs", &request).await.map(|Empty {}| ())
     }
 
-    /// A secret for a new credential: the same one if the request id is repeated.
-    pub fn new_token(&self) -> Token {
-        let seed = crate::to_postcard(&(self.bearer.as_bytes(), self.request_id()));
-        Token::from_seed(&seed)
+    /// Returns the credential and its token. With no name, it gets one that starts with its role.
+    pub async fn create_credential(
+        &self,
+        name: Option<Name>,
+        role: Role,
+        valid_for_s: Option<u32>,
+    ) -> Result<(Credential, String), ClientError> {
+        let mark = blake3::hash(&crate::to_postcard(&(self.bearer.as_bytes(), self.request_id())));
+        let made_up =
+            || Name::new(format!("{role}-{}", &mark.to_hex()[..8])).expect("a valid name");
+        // Only the site can give a later process the same token again.
+        let (name, request_id) = (name.unwrap_or_else(made_up), self.request_id.clone());
+        let token = request_id.is_none().then(|| Token::generate().secret);
+        let request = CredentialRequest { name, role, valid_for_s, token, request_id };
+        let NewCredential { credential, token } = self.post("/v1/credentials", &request).await?;
+        Ok((credential, token.or(request.token).ok_or_else(|| self.unreadable("no token"))?))
     }
 
     pub async fn get<R: DeserializeOwned>(&self, path: &str) -> Result<R, ClientError> {

@@ -15,7 +15,7 @@ use axum::body::{Body, to_bytes};
 use axum::extract::{ConnectInfo, Request, State};
 use axum::http::Method;
 use axum::middleware::Next;
-use axum::response::Response;
+use axum::response::{IntoResponse, Response};
 use bytes::Bytes;
 use catalog::{Catalog, CatalogError, Record};
 use jiff::Timestamp;
@@ -39,42 +39,72 @@ pub fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new().routes(routes!(search))
 }
 
-/// Records every request that can change something or read a disk, and every backup.
-pub async fn record(
+/// Marks the reply to a request that came as far as [`record`].
+#[derive(Clone)]
+struct Seen;
+
+/// Every request that can change something or read a disk, and every backup.
+fn is_audited(request: &Request) -> bool {
+    request.method() == Method::POST || request.uri().path() == "/v1/backup"
+}
+
+/// Records a request that is refused before it comes to [`record`], so with its body unread.
+pub async fn record_refusal(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     ConnectInfo(address): ConnectInfo<SocketAddr>,
     request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    let is_post = request.method() == Method::POST;
-    if !is_post && request.uri().path() != "/v1/backup" {
-        return Ok(next.run(request).await);
+    let (is_audited, uri) = (is_audited(&request), request.uri().clone());
+    let mut response = next.run(request).await;
+    if is_audited
+        && response.extensions().get::<Seen>().is_none()
+        && response.status().is_client_error()
+    {
+        let mut entry = begin(&api, &caller, address, uri.path()).await?;
+        entry.conclude(false, &read(&mut response).await?);
+        retention::append(api.site.catalog(), &new_key(&entry), &entry).await?;
+        tracing::info!(entry = %serde_json::json!(entry), "audit");
+        retention::trim_sometimes(api.site.catalog()).await?;
     }
+    Ok(response)
+}
+
+/// Records a request whose body has arrived, and then lets it act.
+pub async fn record(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    ConnectInfo(address): ConnectInfo<SocketAddr>,
+    request: Request,
+    next: Next,
+) -> Response {
+    if !is_audited(&request) {
+        return next.run(request).await;
+    }
+    (Extension(Seen), record_and_run(api, &caller, address, request, next).await).into_response()
+}
+
+async fn record_and_run(
+    api: Api,
+    caller: &Caller,
+    address: SocketAddr,
+    request: Request,
+    next: Next,
+) -> Result<Response, Problem> {
+    let is_post = request.method() == Method::POST;
     let (head, body) = request.into_parts();
-    let (body, path) = (collect(body).await?, head.uri.path());
-    let mut entry = AuditEntry {
-        at: Timestamp::now(),
-        credential: caller.credential.name.clone(),
-        role: caller.credential.role,
-        credential_project: caller.credential.project.as_ref().map(ToString::to_string),
-        address: address.ip().to_canonical().to_string(),
-        project: project(&caller, path),
-        path: entry::path(path),
-        details: entry::details(&parse(&body)),
-        outcome: None,
-    };
-    let key = format!("{}.{:08x}", time_key(entry.at), rand::random::<u32>());
+    let body = collect(body).await?;
+    let mut entry = begin(&api, caller, address, head.uri.path()).await?;
+    entry.details = entry::details(&parse(&body));
+    let key = new_key(&entry);
     retention::append(api.site.catalog(), &key, &entry).await?;
 
     let mut response = next.run(Request::from_parts(head, body.into())).await;
-    let (is_ok, mut reply) = (response.status().is_success(), Bytes::new());
-    if is_post || !is_ok {
-        reply = collect(std::mem::take(response.body_mut())).await?;
-        *response.body_mut() = reply.clone().into();
-    }
+    let is_ok = response.status().is_success();
+    let reply = if is_post || !is_ok { read(&mut response).await? } else { Value::Null };
     tokio::spawn(async move {
-        entry.conclude(is_ok, &parse(&reply));
+        entry.conclude(is_ok, &reply);
         tracing::info!(entry = %serde_json::json!(entry), "audit");
         if let Err(error) = finish(api.site.catalog(), &key, &entry).await {
             tracing::warn!(%error, "could not complete an entry of the audit log");
@@ -92,12 +122,56 @@ fn parse(body: &[u8]) -> Value {
     serde_json::from_slice(body).unwrap_or_default()
 }
 
-/// A limited credential's entries stay in its own project, whichever it asked for.
-fn project(caller: &Caller, path: &str) -> Option<String> {
-    let is_on_flock = ["/v1/flocks/", "/v1/imports/", "/v1/exports/"];
-    let is_on_flock = is_on_flock.iter().any(|start| path.starts_with(start));
+/// Leaves the reply as it was.
+async fn read(response: &mut Response) -> Result<Value, Problem> {
+    let reply = collect(std::mem::take(response.body_mut())).await?;
+    *response.body_mut() = reply.clone().into();
+    Ok(parse(&reply))
+}
+
+async fn begin(
+    api: &Api,
+    caller: &Caller,
+    address: SocketAddr,
+    path: &str,
+) -> Result<AuditEntry, Problem> {
+    let path = entry::path(path);
+    Ok(AuditEntry {
+        at: Timestamp::now(),
+        credential: caller.credential.name.clone(),
+        role: caller.credential.role,
+        credential_project: caller.credential.project.as_ref().map(ToString::to_string),
+        address: address.ip().to_canonical().to_string(),
+        project: project(api, caller, &path).await?,
+        path,
+        details: String::new(),
+        outcome: None,
+    })
+}
+
+/// The project that the route acts on. The routes of the site itself ignore the one that a request
+/// names. A limited credential's entries stay in its own project, whatever it asked for.
+async fn project(api: &Api, caller: &Caller, path: &str) -> Result<Option<String>, Problem> {
     let named = caller.named_project().map(ToString::to_string);
-    named.or(is_on_flock.then(|| flock::DEFAULT_PROJECT.into()))
+    if caller.is_limited() {
+        return Ok(named);
+    }
+    Ok(match Vec::from_iter(path.split('/'))[..] {
+        ["", "v1", "flocks" | "imports" | "exports", ..] => {
+            named.or_else(|| Some(flock::DEFAULT_PROJECT.into()))
+        }
+        ["", "v1", "credentials", ..] => named,
+        ["", "v1", "jobs", id, ..] => match api.flocks.job(None, id).await {
+            Ok(job) => Some(job.project),
+            Err(error @ flock::Error::Unavailable(_)) => return Err(error.into()),
+            Err(_) => None,
+        },
+        _ => None,
+    })
+}
+
+fn new_key(entry: &AuditEntry) -> String {
+    format!("{}.{:08x}", time_key(entry.at), rand::random::<u32>())
 }
 
 fn time_key(time: Timestamp) -> String {

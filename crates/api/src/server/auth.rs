@@ -32,6 +32,7 @@ pub struct Scope {
 #[derive(Clone)]
 pub struct Caller {
     pub credential: Credential,
+    pub token: Token,
     asked: Option<Name>,
 }
 
@@ -86,8 +87,12 @@ pub async fn fresh(
     request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    let (is_page, key) = (request.uri().path() == "/", token_key(&request));
-    match async { admit(look_up(&api, &key?).await?, request, next).await }.await {
+    let (is_page, token) = (request.uri().path() == "/", token(&request));
+    let answer = async {
+        let token = token?;
+        admit(look_up(&api, &token.key).await?, token, request, next).await
+    };
+    match answer.await {
         Err(problem) if is_page => Ok(super::night::refusal(problem)),
         answer => answer,
     }
@@ -99,12 +104,12 @@ pub async fn recent(
     request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
-    let key = token_key(&request)?;
-    let credential = api.credentials.get(key.clone(), look_up(&api, &key)).await?;
-    admit(credential, request, next).await
+    let token = token(&request)?;
+    let credential = api.credentials.get(token.key.clone(), look_up(&api, &token.key)).await?;
+    admit(credential, token, request, next).await
 }
 
-fn token_key(request: &Request) -> Result<String, Problem> {
+fn token(request: &Request) -> Result<Token, Problem> {
     let header = request.headers().get(AUTHORIZATION).and_then(|value| value.to_str().ok());
     let secret = match header.and_then(|value| value.split_once(' ')) {
         Some((scheme, secret)) if scheme.eq_ignore_ascii_case("bearer") => {
@@ -114,7 +119,7 @@ fn token_key(request: &Request) -> Result<String, Problem> {
         Some(("Basic", pair)) if request.method() == Method::GET => password(pair),
         _ => None,
     };
-    secret.map(|secret| Token::from_secret(secret).key).ok_or_else(|| {
+    secret.map(Token::from_secret).ok_or_else(|| {
         Code::Unauthorized.because("no token was sent; add `Authorization: Bearer TOKEN`")
     })
 }
@@ -136,16 +141,29 @@ async fn look_up(api: &Api, key: &str) -> Result<Credential, Problem> {
 
 async fn admit(
     credential: Credential,
+    token: Token,
     mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
+    require_working(&credential)?;
+    // A bad name is left to `check_parameters`, whose refusal is audited.
+    let asked = Query::<Scope>::try_from_uri(request.uri()).ok().and_then(|scope| scope.0.project);
+    request.extensions_mut().insert(Caller { credential, token, asked });
+    Ok(next.run(request).await)
+}
+
+pub fn require_working(credential: &Credential) -> Result<(), Problem> {
     if !credential.works_at(Timestamp::now()) {
         return Err(Code::Unauthorized.because(format!(
             "credential {} has expired or was revoked; ask an admin for a new one",
             credential.name
         )));
     }
-    let Query(scope) = Query::<Scope>::try_from_uri(request.uri())?;
+    Ok(())
+}
+
+pub async fn check_parameters(request: Request, next: Next) -> Result<Response, Problem> {
+    Query::<Scope>::try_from_uri(request.uri()).map(drop)?;
     // Ignoring the parameter of `remove?snapshot=old` would delete the whole flock.
     if request.method() == Method::POST
         && let Some(stray) = own_parameters(request.uri()).next()
@@ -154,6 +172,5 @@ async fn admit(
             "a POST takes no parameter but `project`; put {stray} in its JSON body"
         )));
     }
-    request.extensions_mut().insert(Caller { credential, asked: scope.project });
     Ok(next.run(request).await)
 }

@@ -2,18 +2,21 @@
 
 use axum::Extension;
 use axum::extract::State;
+use catalog::{CatalogError, Record, Txn};
 use format::Name;
 use jiff::{SignedDuration, Timestamp};
+use serde::{Deserialize, Serialize};
 use utoipa_axum::router::OpenApiRouter;
 use utoipa_axum::routes;
 
 use super::Api;
-use super::auth::{Caller, Scope};
+use super::auth::{Caller, Scope, require_working};
 use super::extract::{Json, Path, Query, Reply, reply};
 use super::once::once;
 use super::paging::{Listed, Listing};
 use crate::{
-    Code, Credential, CredentialList, CredentialRequest, Empty, Once, Problem, Role, Token,
+    Code, Credential, CredentialList, CredentialRequest, Empty, NewCredential, Once, Problem, Role,
+    Token,
 };
 
 const TOKEN_BYTES: std::ops::RangeInclusive<usize> = 32..=256;
@@ -56,18 +59,19 @@ async fn list_credentials(
 
 /// Creates a credential.
 #[utoipa::path(post, path = "/v1/credentials", tag = "credentials", params(Scope),
-    request_body = CredentialRequest, responses((status = OK, body = Credential)))]
+    request_body = CredentialRequest, responses((status = OK, body = NewCredential)))]
 async fn create_credential(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     Json(request): Json<CredentialRequest>,
-) -> Reply<Credential> {
+) -> Reply<NewCredential> {
     let project = caller.projects(Role::Admin)?.cloned();
     if request.role == Role::Join && project.is_some() {
         return Err(Code::Forbidden.because("nodes belong to no project; ask a site admin"));
     }
-    if !TOKEN_BYTES.contains(&request.token.len())
-        || !request.token.bytes().all(|byte| byte.is_ascii_graphic())
+    if let Some(token) = &request.token
+        && !(TOKEN_BYTES.contains(&token.len())
+            && token.bytes().all(|byte| byte.is_ascii_graphic()))
     {
         return Err(Code::Invalid.because("a token is 32 to 256 ASCII characters with no spaces"));
     }
@@ -77,13 +81,20 @@ async fn create_credential(
     let expires = asked.into_iter().chain(caller.credential.expires).min();
     let name = request.name.to_string();
     let new = &Credential { name, role: request.role, project, expires, revoked: false };
-    let key = &Token::from_secret(request.token).key;
+    let (caller, request) = (&caller, &request);
     let created = api.site.catalog().transact(|tx| async move {
         let all = tx.list::<Credential>("").await?;
+        let own = all.iter().find(|(key, _)| *key == caller.token.key);
+        own.map_or(Ok(()), |(_, own)| require_working(own))?;
+        let Token { secret, key } = &match &request.token {
+            Some(chosen) => Token::from_secret(chosen.clone()),
+            None => make_token(&tx, &caller.token, request.request_id.as_deref()).await?,
+        };
+        let token = request.token.is_none().then(|| secret.clone());
         let conflict = |why: String| Err(Code::Conflict.because(why));
         if let Some((_, old)) = all.iter().find(|(other, _)| other == key) {
             if (&old.name, old.role, &old.project) == (&new.name, new.role, &new.project) {
-                return Ok(old.clone());
+                return Ok(NewCredential { credential: old.clone(), token });
             }
             return conflict("that token or request id has been used; choose another".into());
         }
@@ -95,9 +106,27 @@ async fn create_credential(
             return conflict(format!("there are {PER_PROJECT_MAX} credentials; revoke some"));
         }
         tx.put(key, new);
-        Ok::<_, Problem>(new.clone())
+        Ok::<_, Problem>(NewCredential { credential: new.clone(), token })
     });
     reply(created.await)
+}
+
+/// The random part of a token that the site made. Keyed by a hash of the request's id and token.
+#[derive(Serialize, Deserialize)]
+struct Salt([u8; 32]);
+
+impl Record for Salt {
+    const TABLE: &'static str = "credential_salt";
+}
+
+/// The same token for a repeat. Working it out takes both the caller's secret, which the catalog
+/// lacks, and the salt, which a revoked caller cannot get.
+async fn make_token(tx: &Txn, caller: &Token, id: Option<&str>) -> Result<Token, CatalogError> {
+    let Some(id) = id else { return Ok(Token::generate()) };
+    let key = blake3::hash(&crate::to_postcard(&(&caller.secret, id))).to_hex();
+    let salt = tx.get(&key).await?.unwrap_or_else(|| Salt(rand::random()));
+    tx.put(&key, &salt);
+    Ok(Token::from_seed(&crate::to_postcard(&(&caller.secret, salt))))
 }
 
 /// Revokes a credential of the request's project, or with none one for the whole site.

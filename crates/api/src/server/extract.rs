@@ -12,11 +12,8 @@ use serde::de::DeserializeOwned;
 use tree::{ReadError, WriteError};
 
 use super::Api;
+pub use super::body::{Json, NoOptions};
 use crate::{Code, Problem};
-
-#[derive(FromRequest)]
-#[from_request(via(axum::Json), rejection(Problem))]
-pub struct Json<T>(pub T);
 
 #[derive(FromRequestParts)]
 #[from_request(via(axum::extract::Path), rejection(Problem))]

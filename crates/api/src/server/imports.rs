@@ -13,7 +13,8 @@ use utoipa_axum::routes;
 
 use super::Api;
 use super::auth::{Caller, Scope};
-use super::extract::{Bulk, Json, Path, Reply, at_most, postcard_reply, reply};
+use super::extract::{Bulk, Json, NoOptions, Path, Reply, at_most, postcard_reply, reply};
+use super::once::once;
 use super::signer::Signer;
 use super::spans::Intake;
 use crate::wire::{self, Commit, ImportBegun, NewBranch, Spans};
@@ -178,6 +179,7 @@ async fn commit(
             return Err(Code::Forbidden.because("a root has no receipt; upload it in this import"));
         }
     }
+    super::edge::check_all(&api.site.bulk(), wire::roots(&description).collect()).await?;
     reply(api.flocks.import_commit(&project, &id, description, addition).await)
 }
 
@@ -188,6 +190,7 @@ async fn abort(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
+    _: NoOptions,
 ) -> Reply<Empty> {
     reply(api.flocks.import_abort(&caller.project(Role::Operator)?, &id).await.map(|()| Empty {}))
 }
@@ -199,6 +202,9 @@ async fn abort_all(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     Path(flock): Path<Name>,
+    NoOptions(request): NoOptions,
 ) -> Reply<Empty> {
-    reply(api.flocks.end_imports(&caller.project(Role::Operator)?, &flock).await.map(|()| Empty {}))
+    let project = caller.project(Role::Operator)?;
+    let end = async { Ok(api.flocks.end_imports(&project, &flock).await?) };
+    once(&api, request.request_id.as_deref(), ("abort-imports", &project, &flock), end).await
 }

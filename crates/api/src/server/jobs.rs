@@ -12,7 +12,7 @@ use utoipa_axum::routes;
 
 use super::Api;
 use super::auth::{Caller, Scope};
-use super::extract::{Json, Path, Query, Reply, reply};
+use super::extract::{Json, NoOptions, Path, Query, Reply, reply};
 use super::once::once;
 use super::paging::{Listed, Listing};
 use crate::{Empty, LimitsRequest, Role};
@@ -97,6 +97,7 @@ async fn cancel_job(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
+    _: NoOptions,
 ) -> Reply<JobView> {
     let job = api.flocks.job_cancel(caller.projects(Role::Operator)?, &id).await;
     reply(job.map(|job| job_for(&caller, job)))

@@ -3,8 +3,10 @@
 mod arrival;
 mod audit;
 mod auth;
+mod body;
 mod changes;
 mod credentials;
+mod edge;
 mod exports;
 mod extract;
 mod flocks;
@@ -35,7 +37,7 @@ use std::time::Duration;
 
 use axum::extract::DefaultBodyLimit;
 use axum::http::{Method, Uri};
-use axum::middleware::from_fn_with_state;
+use axum::middleware::{from_fn, from_fn_with_state};
 use axum_server::accept::NoDelayAcceptor;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use format::Name;
@@ -101,6 +103,8 @@ impl Deref for Api {
 /// Serves until `stop`, then drops its connections: clients carry on at another node.
 pub async fn serve(server: Server, stop: CancellationToken) -> io::Result<()> {
     let Server { listener, certificate, name, ca_pem, site, link, flocks, enrol } = server;
+    // Rayon starts its threads at first use, and panics if the system has none to give by then.
+    rayon::spawn(|| ());
     tokio::spawn(stop.clone().run_until_cancelled_owned(history::record(site.catalog().clone())));
     let api = Api(Arc::new(Shared {
         name,
@@ -138,15 +142,22 @@ pub async fn serve(server: Server, stop: CancellationToken) -> io::Result<()> {
 }
 
 fn router(api: Api) -> axum::Router {
-    // Both halves are wrapped whole, so that no route can be left open by oversight.
+    // Both halves are wrapped whole, so that no route can be left open by oversight. A request
+    // meets the last layer first. Its token is checked before its body is read, and again after,
+    // since a client can take as long as it likes over that.
     let control = axum::Router::from(control_routes())
         .fallback(unknown)
         .method_not_allowed_fallback(unknown)
         .layer(from_fn_with_state(api.clone(), audit::record))
+        .layer(from_fn_with_state(api.clone(), auth::fresh))
         .layer(from_fn_with_state(api.clone(), turns::if_large))
+        .layer(from_fn(auth::check_parameters))
+        .layer(from_fn_with_state(api.clone(), audit::record_refusal))
         .layer(from_fn_with_state(api.clone(), auth::fresh));
     let bulk = axum::Router::from(bulk_routes())
+        .layer(from_fn_with_state(api.clone(), auth::recent))
         .layer(from_fn_with_state(api.clone(), turns::always))
+        .layer(from_fn(auth::check_parameters))
         .layer(from_fn_with_state(api.clone(), auth::recent));
     bulk.merge(control).layer(DefaultBodyLimit::max(turns::BODY_BYTES_MAX)).with_state(api)
 }

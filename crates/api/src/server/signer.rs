@@ -1,7 +1,7 @@
 //! MACs under a secret that the site's API nodes share through the catalog.
 
 use catalog::{CatalogError, Record};
-use format::{BLOCK_BYTES, Chunk, Fingerprint, Name, PageRef};
+use format::{BLOCK_BYTES, Chunk, Extent, Fingerprint, Name, PageRef};
 use serde::{Deserialize, Serialize};
 
 use super::Api;
@@ -47,19 +47,24 @@ impl Signer {
         Grant { id, mac: self.mac(id.as_bytes()) }
     }
 
-    /// Says that the chunk was stamped at `floor`, whose low bytes take the place of the MAC's last.
-    /// The message is longer than any receipt's, so one cannot pass for the other.
-    pub fn voucher(&self, chunk: Fingerprint, floor: u64) -> Mac {
-        let floor = (floor as u32).to_le_bytes();
-        let mut voucher = self.mac(&[&chunk.as_bytes()[..], &floor, &[0; 28]].concat());
-        voucher[12..].copy_from_slice(&floor);
+    /// Says that the extent's chunk has the length that it gives, and was stamped at `floor`.
+    pub fn voucher(&self, extent: &Extent, floor: u64) -> Mac {
+        self.voucher_on(extent.chunk, terms(extent, floor))
+    }
+
+    /// The terms take the place of the MAC's last bytes. The message is longer than any receipt's,
+    /// so one cannot pass for the other.
+    fn voucher_on(&self, chunk: Fingerprint, terms: [u8; 4]) -> Mac {
+        let mut voucher = self.mac(&[&chunk.as_bytes()[..], &terms, &[0; 28]].concat());
+        voucher[12..].copy_from_slice(&terms);
         voucher
     }
 
-    /// False for one that is genuine, but from before the import's hold was renewed.
-    pub fn check_voucher(&self, chunk: Fingerprint, floor: u64, mac: Mac) -> Result<bool, Problem> {
-        let issued_at = u32::from_le_bytes(*mac.last_chunk().expect("16 bytes"));
-        check(self.voucher(chunk, issued_at.into()), mac).map(|()| issued_at == floor as u32)
+    /// False for one that is genuine, but for another length or from before the import's hold was
+    /// renewed.
+    pub fn check_voucher(&self, extent: &Extent, floor: u64, mac: Mac) -> Result<bool, Problem> {
+        let given = *mac.last_chunk().expect("16 bytes");
+        check(self.voucher_on(extent.chunk, given), mac).map(|()| given == terms(extent, floor))
     }
 
     pub fn check_receipt(&self, receipt: &Receipt) -> Result<(), Problem> {
@@ -77,6 +82,11 @@ impl Signer {
         block.resize(BLOCK_BYTES, 0);
         Chunk::data(block.into())
     }
+}
+
+/// The low bytes of the floor, with the chunk's length mixed into the highest of them.
+fn terms(extent: &Extent, floor: u64) -> [u8; 4] {
+    (floor as u32 ^ u32::from(extent.chunk_blocks) << 24).to_le_bytes()
 }
 
 /// Compares whole words, so the time taken does not tell how many bytes were right.

@@ -10,7 +10,7 @@
 use std::collections::{HashMap, HashSet};
 
 use format::{
-    BLOCK_BYTES, Chunk, Fingerprint, Leaf, Name, Packed, Page, PageRef, Root, SPAN_BYTES,
+    BLOCK_BYTES, Chunk, Extent, Fingerprint, Leaf, Name, Packed, Page, PageRef, Root, SPAN_BYTES,
 };
 use futures::future::try_join_all;
 use site::Site;
@@ -20,6 +20,11 @@ use super::rebase::{self, Chunks};
 use super::signer::Signer;
 use crate::wire::{self, Outcome, SpanReply};
 use crate::{Code, Problem};
+
+/// Bounds a request's memory, however short its leaves say that the chunks are.
+const READS_AT_ONCE: usize = 128;
+
+type Lengths = HashMap<Fingerprint, usize>;
 
 pub struct Intake {
     pub site: Site,
@@ -46,7 +51,7 @@ struct Offer {
     leaf: Leaf,
     page: (PageRef, Chunk),
     /// The chunks that came with it, and their lengths.
-    sent: HashMap<Fingerprint, usize>,
+    sent: Lengths,
     packed: Vec<(Fingerprint, Packed)>,
     /// Empty except in an update, since nothing else needs their bytes.
     opened: Chunks,
@@ -141,7 +146,14 @@ impl Intake {
     /// Answers the offers that cannot be stored as they are.
     async fn ask_for_chunks(&self, offers: Vec<&mut Offer>) -> Result<(), Problem> {
         let askable = offers.iter().filter(|offer| offer.may_ask);
-        let lacking = self.lacking(askable.flat_map(|offer| offer.unproven()).collect()).await?;
+        let mut lacking =
+            self.lacking(askable.clone().flat_map(|offer| offer.unproven()).collect()).await?;
+        let held = askable.flat_map(|offer| offer.unproven()).filter(|id| !lacking.contains(id));
+        let lengths = self.lengths(held.collect()).await?;
+        for offer in offers.iter().filter(|offer| offer.may_ask) {
+            lacking.extend(offer.unproven().filter(|id| !lengths.contains_key(id)));
+            check_lengths(offer.number, &offer.leaf, &lengths)?;
+        }
         for offer in offers {
             let (mut needed, held): (HashSet<_>, HashSet<_>) =
                 offer.unproven().partition(|id| !offer.may_ask || lacking.contains(id));
@@ -223,6 +235,16 @@ impl Intake {
         Ok(ids.into_iter().zip(held).filter(|(_, held)| !held).map(|(id, _)| id).collect())
     }
 
+    /// Of those of the chunks that can be read. No index knows a chunk's length before packing.
+    async fn lengths(&self, ids: HashSet<Fingerprint>) -> Result<Lengths, Problem> {
+        let mut lengths = Lengths::new();
+        for some in Vec::from_iter(ids).chunks(READS_AT_ONCE) {
+            let found = self.site.find(some).await?.into_iter().flatten();
+            lengths.extend(found.map(|chunk| (chunk.id(), chunk.bytes().len())));
+        }
+        Ok(lengths)
+    }
+
     fn stored(&self, offer: &Offer) -> SpanReply {
         let outcome = Outcome::Stored(self.signer.receipt(offer.page.0, 0));
         SpanReply { outcome, vouchers: self.vouchers(offer, |id| !offer.vouched.contains(id)) }
@@ -231,23 +253,29 @@ impl Intake {
     fn vouchers(&self, offer: &Offer, wanted: impl Fn(&Fingerprint) -> bool) -> Vec<wire::Voucher> {
         let extents = (0..).zip(&offer.leaf.extents).filter(|(_, extent)| wanted(&extent.chunk));
         extents
-            .map(|(position, extent)| (position, self.signer.voucher(extent.chunk, self.floor)))
+            .map(|(position, extent)| (position, self.signer.voucher(extent, self.floor)))
             .collect()
     }
 }
 
 /// Accepts only what cutting a span can give: whole chunks, each the length that its extent says.
-fn check(span: wire::Span, signer: &Signer, floor: u64, is_update: bool) -> Result<Offer, Problem> {
-    let bad =
-        |what: &str| Code::Invalid.because(format!("span {} {what}; import again", span.number));
+fn check(
+    mut span: wire::Span,
+    signer: &Signer,
+    floor: u64,
+    is_update: bool,
+) -> Result<Offer, Problem> {
+    let bad = |what: &str| bad_span(span.number, what);
     let page = Chunk::verify(span.leaf.0, span.leaf.1).ok().and_then(|c| Page::decode(&c).ok());
     let Some(Page::Leaf(leaf)) = page else { return Err(bad("has a damaged leaf page")) };
-    let listed: HashSet<_> = leaf.extents.iter().map(|extent| extent.chunk).collect();
+    let listed: Lengths =
+        leaf.extents.iter().map(|extent| (extent.chunk, length_of(extent))).collect();
+    check_lengths(span.number, &leaf, &listed)?;
     let (mut sent, mut opened) = (HashMap::new(), Chunks::new());
     let mut sent_bytes = 0;
-    for (id, packed) in &span.chunks {
+    for (id, packed) in &mut span.chunks {
         let damaged = || bad("has a damaged or stray chunk");
-        if !listed.contains(id) || packed.bytes().len() > Packed::BYTES_MAX {
+        if !listed.contains_key(id) || packed.bytes().len() > Packed::BYTES_MAX {
             return Err(damaged());
         }
         let length = if is_update {
@@ -260,21 +288,19 @@ fn check(span: wire::Span, signer: &Signer, floor: u64, is_update: bool) -> Resu
         if sent_bytes > SPAN_BYTES {
             return Err(bad("has more chunks than fit in it"));
         }
+        // Quotas and reservations count unpacked bytes, so no chunk may be stored longer than those
+        // and its codec's byte.
+        if packed.bytes().len() > length + 1 {
+            *packed = packed.open(*id).map_err(|_| damaged())?.pack();
+        }
         sent.insert(*id, length);
     }
-    for extent in &leaf.extents {
-        let length = usize::from(extent.blocks) * BLOCK_BYTES;
-        if extent.blocks != extent.chunk_blocks
-            || sent.get(&extent.chunk).is_some_and(|&sent| sent != length)
-        {
-            return Err(bad("has an extent that is not a whole chunk"));
-        }
-    }
+    check_lengths(span.number, &leaf, &sent)?;
     let mut vouched = HashSet::new();
     for (position, mac) in span.vouchers {
         let extent = leaf.extents.get(usize::from(position));
-        let id = extent.ok_or_else(|| bad("has a stray voucher"))?.chunk;
-        vouched.extend(signer.check_voucher(id, floor, mac)?.then_some(id));
+        let extent = extent.ok_or_else(|| bad("has a stray voucher"))?;
+        vouched.extend(signer.check_voucher(extent, floor, mac)?.then_some(extent.chunk));
     }
     let page = leaf.encode().ok_or_else(|| bad("is empty"))?;
     Ok(Offer {
@@ -289,6 +315,25 @@ fn check(span: wire::Span, signer: &Signer, floor: u64, is_update: bool) -> Resu
         may_ask: false,
         reply: None,
     })
+}
+
+fn length_of(extent: &Extent) -> usize {
+    usize::from(extent.blocks) * BLOCK_BYTES
+}
+
+fn check_lengths(span: u64, leaf: &Leaf, known: &Lengths) -> Result<(), Problem> {
+    let is_whole = |extent: &Extent| {
+        extent.blocks == extent.chunk_blocks
+            && known.get(&extent.chunk).is_none_or(|length| *length == length_of(extent))
+    };
+    if !leaf.extents.iter().all(is_whole) {
+        return Err(bad_span(span, "has an extent that is not a whole chunk"));
+    }
+    Ok(())
+}
+
+fn bad_span(number: u64, what: &str) -> Problem {
+    Code::Invalid.because(format!("span {number} {what}; import again"))
 }
 
 /// Keeps hashing off the threads that also answer guests' reads and clients' pings.

@@ -12,7 +12,7 @@ use utoipa_axum::routes;
 
 use super::Api;
 use super::auth::Caller;
-use super::extract::{Reply, reply};
+use super::extract::{NoOptions, Reply, reply};
 use crate::{ClassUse, Code, Collected, LinkStatus, Pair, Problem, Role, Status, Urls};
 
 pub fn routes() -> OpenApiRouter<Api> {
@@ -73,7 +73,11 @@ pub async fn status(api: &Api) -> Result<Status, Problem> {
 
 /// Runs one whole collection cycle.
 #[utoipa::path(post, path = "/v1/gc", tag = "site", responses((status = OK, body = Collected)))]
-async fn gc(State(api): State<Api>, Extension(caller): Extension<Caller>) -> Reply<Collected> {
+async fn gc(
+    State(api): State<Api>,
+    Extension(caller): Extension<Caller>,
+    _: NoOptions,
+) -> Reply<Collected> {
     caller.whole_site(Role::Operator)?;
     reply(collect::run_cycle(&api.site).await.map_err(|error| Code::Failed.because(error)))
 }

@@ -3,6 +3,7 @@
 mod api_access;
 mod api_neighbours;
 mod api_night;
+mod api_strictness;
 mod change_guests;
 mod change_races;
 mod changes;
@@ -31,6 +32,7 @@ mod move_kernels;
 mod nbd_tools;
 mod networks;
 mod node_folders;
+mod node_retiring;
 mod patched_disks;
 mod projects;
 mod protect;

@@ -1,0 +1,83 @@
+//! JSON bodies, which are understood whole or refused.
+//!
+//! Serde by itself skips a key that it does not know, and takes an array for a struct. The first
+//! would act on a misspelt rule's default, and the second would hide a request's names from the
+//! audit log. The check is here and not on the types, since stored records share some of them and
+//! must let a later release add keys.
+
+use axum::extract::{FromRequest, Request};
+use bytes::Bytes;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer, Serialize};
+use serde_json::Value;
+
+use super::Api;
+use crate::{Code, Once, Problem};
+
+pub struct Json<T>(pub T);
+
+impl<T: DeserializeOwned + Serialize> FromRequest<Api> for Json<T> {
+    type Rejection = Problem;
+
+    async fn from_request(request: Request, api: &Api) -> Result<Self, Problem> {
+        let (head, body) = request.into_parts();
+        let bytes = Bytes::from_request(Request::from_parts(head.clone(), body), api).await?;
+        let request = Request::from_parts(head, bytes.clone().into());
+        let axum::Json(sent) = axum::Json::from_request(request, api).await?;
+        parse(&bytes, &sent).map(Self)
+    }
+}
+
+/// The body of a route that has no options. It may be empty.
+pub struct NoOptions(pub Once);
+
+impl FromRequest<Api> for NoOptions {
+    type Rejection = Problem;
+
+    async fn from_request(request: Request, api: &Api) -> Result<Self, Problem> {
+        let bytes = Bytes::from_request(request, api).await?;
+        if bytes.trim_ascii().is_empty() {
+            return Ok(Self(Once::default()));
+        }
+        parse(&bytes, &axum::Json::from_bytes(&bytes)?.0).map(Self)
+    }
+}
+
+/// A value, and the first key in its text that it has no place for.
+struct Parsed<T>(T, Option<String>);
+
+impl<'de, T: Deserialize<'de>> Deserialize<'de> for Parsed<T> {
+    fn deserialize<D: Deserializer<'de>>(text: D) -> Result<Self, D::Error> {
+        let mut unknown = None;
+        let value = serde_ignored::deserialize(text, |path| {
+            unknown.get_or_insert_with(|| path.to_string().replace("?.", ""));
+        })?;
+        Ok(Self(value, unknown))
+    }
+}
+
+/// `sent` is what `bytes` say.
+fn parse<T: DeserializeOwned + Serialize>(bytes: &[u8], sent: &Value) -> Result<T, Problem> {
+    let axum::Json(Parsed::<T>(value, unknown)) = axum::Json::from_bytes(bytes)?;
+    if let Some(key) = unknown {
+        return Err(Code::Invalid.because(format!("unknown field `{key}`; see openapi.json")));
+    }
+    if !sent.is_object() || has_array_for_object(sent, &serde_json::json!(value)) {
+        return Err(Code::Invalid
+            .because("the body needs an object where it has a bare value; see openapi.json"));
+    }
+    Ok(value)
+}
+
+fn has_array_for_object(sent: &Value, understood: &Value) -> bool {
+    match (sent, understood) {
+        (Value::Array(_), Value::Object(_)) => true,
+        (Value::Array(sent), Value::Array(understood)) => {
+            sent.iter().zip(understood).any(|(sent, item)| has_array_for_object(sent, item))
+        }
+        (Value::Object(sent), _) => {
+            sent.iter().any(|(key, sent)| has_array_for_object(sent, &understood[key]))
+        }
+        _ => false,
+    }
+}
