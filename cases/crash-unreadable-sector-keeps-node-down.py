@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A node with one unreadable sector in its catalog file or in a journal segment starts, and catches up from its peers.
 
 Needs root, loop devices and mkfs.btrfs. btrfs gives EIO for a block with a flipped bit, as a disk does for a bad sector.

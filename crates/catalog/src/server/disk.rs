@@ -10,6 +10,7 @@ use std::time::Duration;
 use redb::{
     Database, ReadableDatabase, ReadableTable, StorageBackend, TableDefinition, WriteTransaction,
 };
+use rustix::io::Errno;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
@@ -78,10 +79,15 @@ impl DiskError {
     /// Whether the bytes are bad, rather than out of reach or from another release.
     pub fn is_damage(&self) -> bool {
         match self {
+            // A bad sector gives EIO, and so does a flipped bit on a file system with checksums.
             Self::Database(redb::Error::Io(error)) => {
                 matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
+                    || Errno::from_io_error(error) == Some(Errno::IO)
             }
-            Self::Database(error) => matches!(error, redb::Error::Corrupted(_)),
+            // redb reads its version before any checksum, and no release wrote an older one.
+            Self::Database(error) => {
+                matches!(error, redb::Error::Corrupted(_) | redb::Error::UpgradeRequired(_))
+            }
             Self::Encoding(_) | Self::Format(_) => false,
         }
     }
@@ -297,4 +303,63 @@ async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> T + Send + 'static,
 ) -> io::Result<T> {
     if inline { Ok(work()) } else { Ok(rpc::spawn_blocking(work).await?) }
+}
+
+#[cfg(test)]
+mod tests {
+    use redb::BackendError;
+    use redb::backends::InMemoryBackend;
+
+    use super::*;
+
+    /// A file in which the byte at `bad` reads as `damage` leaves it.
+    #[derive(Debug)]
+    struct Damaged {
+        file: std::sync::Arc<InMemoryBackend>,
+        bad: u64,
+        damage: fn(&mut u8) -> io::Result<()>,
+    }
+
+    impl StorageBackend for Damaged {
+        fn len(&self) -> Result<u64, BackendError> {
+            self.file.len()
+        }
+
+        fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
+            self.file.read(offset, out)?;
+            let byte = self.bad.checked_sub(offset).and_then(|at| out.get_mut(at as usize));
+            Ok(byte.map_or(Ok(()), self.damage)?)
+        }
+
+        fn set_len(&self, len: u64) -> Result<(), BackendError> {
+            self.file.set_len(len)
+        }
+
+        fn sync_data(&self) -> Result<(), BackendError> {
+            Ok(())
+        }
+
+        fn write(&self, offset: u64, data: &[u8]) -> Result<(), BackendError> {
+            self.file.write(offset, data)
+        }
+    }
+
+    #[test]
+    fn an_unreadable_sector_and_a_spoilt_version_are_damage() {
+        let open_with = |bad, damage| {
+            let file = std::sync::Arc::new(InMemoryBackend::new());
+            let (database, _) =
+                open(Damaged { file: file.clone(), bad: u64::MAX, damage }).unwrap();
+            write(&database, vec![Update::TruncateFrom(0)]).unwrap();
+            drop(database);
+            open(Damaged { file, bad, damage }).map(drop).unwrap_err()
+        };
+        assert!(open_with(9, |_| Err(Errno::IO.into())).is_damage());
+        assert!(!open_with(9, |_| Err(Errno::NOMEM.into())).is_damage());
+        let flip: fn(&mut u8) -> _ = |byte| {
+            *byte ^= 1;
+            Ok(())
+        };
+        assert!(open_with(64, flip).is_damage());
+    }
 }

@@ -12,12 +12,13 @@
 //! why a fence needs no record on disk. Methods may block, unless async.
 
 use std::fs::{self, File};
-use std::io::{self, Read, Write};
+use std::io::{self, Write};
 use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use parking_lot::Mutex;
+use rustix::io::Errno;
 use serde::{Deserialize, Serialize};
 use tokio::sync::watch;
 use xxhash_rust::xxh3::xxh3_64;
@@ -28,6 +29,7 @@ use crate::DiskId;
 const MAGIC: &[u8; 4] = b"FSJ2";
 const MAGIC_WITHOUT_MARK: &[u8; 4] = b"FSJ1";
 const MARK_BYTES: usize = 16;
+const SECTOR_BYTES: u64 = 4096;
 const LABEL_BYTES_MAX: usize = 64 << 10;
 /// An earlier append that takes longer than this was lost with its connection.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(10);
@@ -78,14 +80,18 @@ impl SegmentFile {
     /// Opens a file that an earlier process made. Returns `None` if its header is torn or damaged.
     pub fn open(path: PathBuf) -> io::Result<Option<Self>> {
         let file = File::open(&path)?;
-        let mut head = Vec::new();
-        (&file).take(LABEL_BYTES_MAX as u64).read_to_end(&mut head)?;
+        let length = file.metadata()?.len();
+        let mut head = vec![0; length.min(LABEL_BYTES_MAX as u64) as usize];
+        // Without its first sector a file says nothing, but it is not known to be torn.
+        let first = head.len().min(SECTOR_BYTES as usize);
+        file.read_exact_at(&mut head[..first], 0)?;
+        read_around_damage(&file, &mut head, 0)?;
         if head.starts_with(&MAGIC[..3]) && head.get(3).is_some_and(|v| (b'3'..=b'9').contains(v)) {
             let message = format!("{} is from a later release; run that release", path.display());
             return Err(io::Error::new(io::ErrorKind::Unsupported, message));
         }
         let Some((label, header_bytes)) = parse_header(&head) else { return Ok(None) };
-        let found = file.metadata()?.len() - header_bytes;
+        let found = length - header_bytes;
         Ok(Some(Self::new(path, file, label, header_bytes, Some(found))))
     }
 
@@ -173,7 +179,7 @@ impl SegmentFile {
             return Err(Refusal::Unknown);
         }
         let mut bytes = vec![0; end.saturating_sub(position).min(SLICE_BYTES as u64) as usize];
-        match self.file.read_exact_at(&mut bytes, self.offset_of(position.min(end))) {
+        match read_around_damage(&self.file, &mut bytes, self.offset_of(position.min(end))) {
             Ok(()) => Ok(Slice { bytes: bytes.into(), end, vouched }),
             // Cut short behind our back: a damaged copy is one that ends early.
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
@@ -200,6 +206,36 @@ impl SegmentFile {
     fn offset_of(&self, position: u64) -> u64 {
         self.header_bytes + (position - self.label.start)
     }
+}
+
+/// A bad sector gives this, and so does a flipped bit on a file system with checksums.
+pub(super) fn is_unreadable(error: &io::Error) -> bool {
+    Errno::from_io_error(error) == Some(Errno::IO)
+}
+
+/// Gives zeros for unreadable sectors. The entries there then fail their checksums like any
+/// damaged ones, and the rest of the copy still counts. Fails if no sector can be read.
+pub(super) fn read_around_damage(
+    file: &impl FileExt,
+    bytes: &mut [u8],
+    offset: u64,
+) -> io::Result<()> {
+    let mut outcome = file.read_exact_at(bytes, offset);
+    if !outcome.as_ref().is_err_and(is_unreadable) {
+        return outcome;
+    }
+    let mut done = 0;
+    while done < bytes.len() {
+        let at = offset + done as u64;
+        let end = bytes.len().min(done + (SECTOR_BYTES - at % SECTOR_BYTES) as usize);
+        match file.read_exact_at(&mut bytes[done..end], at) {
+            Ok(()) => outcome = Ok(()),
+            Err(error) if is_unreadable(&error) => bytes[done..end].fill(0),
+            Err(error) => return Err(error),
+        }
+        done = end;
+    }
+    outcome
 }
 
 fn mark(position: u64) -> [u8; MARK_BYTES] {

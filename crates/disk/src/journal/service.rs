@@ -11,7 +11,7 @@ use rpc::{Call, Method, Router};
 use site::Site;
 use tokio_util::sync::CancellationToken;
 
-use super::file::{SegmentFile, sync_parent};
+use super::file::{SegmentFile, is_unreadable, sync_parent};
 use super::janitor;
 use super::wire::{Append, Create, Delete, Fence, Probe, Refusal, Sync, SyncedTo};
 
@@ -83,12 +83,17 @@ impl Shelf {
             let Some(id) = name.and_then(|name| u64::from_str_radix(name, 16).ok()) else {
                 continue;
             };
-            match SegmentFile::open(path.clone())? {
-                Some(file) => _ = segments.insert(id, Arc::new(file)),
-                None => {
+            match SegmentFile::open(path.clone()) {
+                Ok(Some(file)) => _ = segments.insert(id, Arc::new(file)),
+                Ok(None) => {
                     tracing::warn!(?path, "deleting a journal segment with a torn header");
                     fs::remove_file(path)?;
                 }
+                // It stays, since the fault may pass and this may be the last copy.
+                Err(error) if is_unreadable(&error) => {
+                    tracing::error!(?path, %error, "doing without an unreadable journal segment");
+                }
+                Err(error) => return Err(error),
             }
         }
         Ok(Self { dir: dir.to_owned(), segments: Mutex::new(segments) })
