@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """Collection goes on without a storage node that is shown as down, also if that node still answers calls."""
 
 import time

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """When one storage node's disk stops answering, `gc` goes on without that node, or fails and names it."""
 
 import subprocess

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """Guests keep writing when a firewall closes one storage node's port, also if that node leads the catalog and can still dial out."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """When the catalog leader's disk stops answering, another leads, and every other node stays up and keeps working.
 
 Needs root and loop devices. The disk is stalled with fsfreeze. The control pauses the leader's process instead.

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """Once a storage node's disk has died and reads have met that, `status` is not healthy and `ok-to-stop` refuses the nodes that share its chunks."""
 
 import time

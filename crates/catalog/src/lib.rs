@@ -7,6 +7,7 @@ mod client;
 mod dump;
 mod node;
 mod protocol;
+pub mod reach;
 mod record;
 mod server;
 #[cfg(feature = "testing")]

@@ -99,12 +99,17 @@ impl Coordinator {
         }
         let started = Instant::now();
         let mut marked = Cycle::mark(&self.site).await;
+        let (mut failed, mut left_out) = (Vec::new(), Vec::new());
         for _ in 1..ATTEMPTS {
-            // A node that fell over during the walk takes no part in the next attempt.
+            // A node that fell over during the walk takes no part in the next attempt. One that is
+            // up may have failed for a peer's fault, so it has a second chance.
+            if let Err(Error::Node { node, .. }) = &marked {
+                if failed.contains(node) { &mut left_out } else { &mut failed }.push(node.clone());
+            }
             if matches!(marked, Err(Error::Node { .. } | Error::Unavailable(_) | Error::Superseded))
             {
                 sleep(RETRY_PAUSE).await;
-                marked = Cycle::mark(&self.site).await;
+                marked = Cycle::mark_without(&self.site, &left_out).await;
             }
         }
         let has_run = marked.as_ref().is_ok_and(Cycle::has_run);

@@ -4,6 +4,7 @@ use std::collections::HashSet;
 use std::ops::ControlFlow;
 
 use catalog::{CatalogError, Restored, Txn};
+use format::Name;
 use futures::future::join_all;
 use rpc::{Method, Peer};
 use site::{Generation, HoldRecord, Pin, Site};
@@ -42,6 +43,10 @@ impl Cycle {
     /// Runs a cycle up to its sweep, taking over from any other. Most callers want
     /// [`crate::run_cycle`], which takes turns instead.
     pub async fn mark(site: &Site) -> Result<Self, Error> {
+        Self::mark_without(site, &[]).await
+    }
+
+    pub(crate) async fn mark_without(site: &Site, left_out: &[Name]) -> Result<Self, Error> {
         let mut cycle = Self {
             site: site.clone(),
             number: 0,
@@ -49,7 +54,7 @@ impl Cycle {
             sweep: None,
             report: Report::default(),
         };
-        let marked = cycle.run().await;
+        let marked = cycle.run(left_out).await;
         if marked.is_err() {
             // Frees the nodes' memory and temporary files.
             cycle.ask_all(&End { cycle: cycle.number, sweep: None }).await;
@@ -76,7 +81,7 @@ impl Cycle {
         self.report
     }
 
-    async fn run(&mut self) -> Result<(), Error> {
+    async fn run(&mut self, left_out: &[Name]) -> Result<(), Error> {
         let site = self.site.clone();
         let catalog = site.catalog();
         let survey = catalog.transact(|tx| async move {
@@ -95,7 +100,7 @@ impl Cycle {
 
         let (past, generation) = catalog.transact(claim).await?;
         (self.number, self.report.generation) = (past.cycle, generation);
-        let plan = self.begin(past.cycles()).await?;
+        let plan = self.begin(past.cycles(), left_out).await?;
         holds::overtake(&site, &holds, generation).await?;
         // After the claim, so a hold that this misses has either pinned its roots or got a new floor.
         let Listing { whole, arriving, holds } = list(&site).await?;
@@ -129,15 +134,23 @@ impl Cycle {
         Ok(())
     }
 
-    /// Enlists the storage nodes that answer.
-    async fn begin(&mut self, keep: Vec<u64>) -> Result<Plan, Error> {
+    /// Enlists the storage nodes that answer and are up.
+    async fn begin(&mut self, keep: Vec<u64>, left_out: &[Name]) -> Result<Plan, Error> {
         let layout = self.site.fresh_layout().await?;
         let layout = layout.ok_or(Error::Unavailable("the site has no storage yet".into()))?;
         let members = self.site.catalog().members_loaded().await.borrow().clone();
         self.nodes =
             layout.members().iter().filter_map(|m| Some(members.get(&m.name)?.peer())).collect();
         let least_stamp = self.report.generation - 1;
-        let answers = self.ask_all(&Begin { cycle: self.number, keep, least_stamp }).await;
+        let request = &Begin { cycle: self.number, keep, least_stamp };
+        let enlist = async |peer: &Peer| {
+            if left_out.contains(&peer.name) {
+                return Err(Fault::Unreachable("it failed twice in the walk".into()));
+            }
+            let stamp = wire::call(&self.site, peer, request).await?;
+            wire::require_up(&self.site, peer).await.map(|()| stamp)
+        };
+        let answers = join_all(Vec::from_iter(self.nodes.iter().map(enlist))).await;
         let stamps = self.warn_of_faults(answers, "took no part");
         // Read again, since a loss moves the generation too.
         let read = |tx| async move { Generation::read(&tx).await };

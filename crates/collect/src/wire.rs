@@ -141,6 +141,15 @@ where
        }
 }
 
+/// A node that is down may still answer, but be unable to call its peers or to use its disk.
+pub async fn require_up(site: &Site, peer: &Peer) -> Result<(), Fault> {
+    let mut members = site.catalog().members();
+    // The hint may lag behind a node that has just come back.
+    let up = members.wait_for(|members| members.is_up(&peer.name));
+    let up = tokio::time::timeout(PING_EVERY, up).await.map(drop);
+    up.map_err(|_| Fault::Unreachable(format!("{} is down", peer.name)))
+}
+
 /// Sends each node of the plan its parcel, unless that is empty.
 pub async fn deliver(site: &Site, plan: &Plan, parcels: &[Deliver]) -> Result<(), Fault> {
     let full = plan.nodes.iter().zip(parcels).filter(|(_, parcel)| {

@@ -8,6 +8,7 @@ mod certificate;
 pub mod cli;
 mod data;
 mod enrol;
+mod fitness;
 mod folder;
 mod found;
 mod release;

@@ -18,7 +18,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::address::bind_address;
 use crate::certificate::{Presented, Renewal};
-use crate::{Folder, Settings, data, enrol, release, remember, revoke, usage};
+use crate::{Folder, Settings, data, enrol, fitness, release, remember, revoke, usage};
 
 /// Why a node stops, and is not worth starting again.
 #[derive(Debug)]
@@ -69,6 +69,7 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
     let _stopping = stop.clone().drop_guard();
     let mut vital = JoinSet::new();
     listen(&endpoint, bind_address(&settings.address)?, &router).await?;
+    catalog::reach::serve(&endpoint, &router);
 
     // First, because the other roles wait for a catalog that may need this node's vote.
     if settings.has(Role::Catalog) {
@@ -87,9 +88,7 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
 
     let presented = Arc::new(Presented::new(&identity)?);
     let mut endpoints = vec![endpoint];
-    if node.settings.has(Role::Storage) {
-        node.start_storage()?;
-    }
+    let disks = node.settings.has(Role::Storage).then(|| node.start_storage()).transpose()?;
     // Only for tests: see `Tuning::TIGHT`.
     let is_tight = std::env::var_os("FLOCKSHIFT_TIGHT").is_some();
     let link =
@@ -107,7 +106,8 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
         node.start_metrics(address)?;
     }
     // Last, so that nobody is sent here before every role answers.
-    catalog.heartbeat(node.settings.name.clone(), node.stop.clone());
+    let beating = fitness::run(catalog.clone(), node.settings.peer(), disks);
+    tokio::spawn(node.stop.clone().run_until_cancelled_owned(beating));
     tokio::spawn(release::publish(catalog.clone(), node.settings.name.clone()));
     tokio::spawn(revoke::follow(folder.clone(), catalog.clone(), endpoints.get(1).cloned()));
     tokio::spawn(Renewal { folder, catalog, endpoints, presented }.run());
@@ -121,7 +121,7 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
 }
 
 impl Node {
-    fn start_storage(&self) -> anyhow::Result<()> {
+    fn start_storage(&self) -> anyhow::Result<fitness::Disks> {
         let Self { settings, site, router, stop, .. } = self;
         let (dir, me) = (&settings.data_dir, &settings.name);
         let options =
@@ -129,10 +129,13 @@ impl Node {
         let store = tokio::task::block_in_place(|| {
             Store::open_across(&data::store_dirs(settings), options)
         })?;
-        disk::journal::serve(&dir.join("journal"), me.clone(), site.clone(), router, stop.clone())?;
-        let storage = site::serve(site, me.clone(), store, dir, router, stop.clone())?;
+        let journals = dir.join("journal");
+        disk::journal::serve(&journals, me.clone(), site.clone(), router, stop.clone())
+            .with_context(|| format!("cannot open the journals in {}", journals.display()))?;
+        let storage = site::serve(site, me.clone(), store.clone(), dir, router, stop.clone())?;
         collect::start(site, storage, router, collect::Options::default(), stop.clone());
-        Ok(())
+        let folders = settings.data_folders().into_iter().map(|folder| folder.data_dir).collect();
+        Ok(fitness::Disks { store, folders })
     }
 
     async fn start_link(

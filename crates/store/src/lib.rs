@@ -251,6 +251,16 @@ impl Store {
         self.disks.all[0].losses.subscribe()
     }
 
+    /// Fails if the store has met a fault that lasts until it is opened again.
+    pub fn check(&self) -> Result<()> {
+        self.disks.all.iter().try_for_each(|node| {
+            if index::Index::is_damaged(&node.dir.join("index")) {
+                return Err(Error::Failed("its index is damaged".into()));
+            }
+            node.log.sync_to(Position::default())
+        })
+    }
+
     pub fn usage(&self) -> Usage {
         Usage::across(self.disks.all.iter().map(|node| node.usage()))
     }

@@ -13,9 +13,9 @@ use super::Voter;
 use super::presence::TICK;
 use super::roster::{Candidate, Health, Roster, Step};
 use super::types::id_of;
-use crate::protocol::NotLeader;
+use crate::protocol::{HEARTBEAT_PERIOD, NotLeader};
 use crate::record::{decode, path};
-use crate::{Node, NodeState, Role};
+use crate::{Node, NodeState, Role, reach};
 
 /// A member this close to the leader, in entries and in time, can vote without delaying commits.
 const LAG_ENTRIES_MAX: u64 = 256;
@@ -62,6 +62,7 @@ impl Voter {
                     () = self.deposed(ballot) => {}
                     _ = self.take_attendance() => {}
                     _ = self.choose_voters() => {}
+                    _ = self.give_way_if_shut_out() => {}
                 }
             }
             let _ = leader.changed().await;
@@ -116,6 +117,25 @@ impl Voter {
                 let _ = self.raft.trigger().transfer_leader(heir).await;
             }
             sleep(pause).await;
+        }
+    }
+
+    /// Raft runs over connections that the leader opens, so a leader whose port is shut would keep
+    /// its seat while no client could use it.
+    async fn give_way_if_shut_out(&self) -> Result<(), NotLeader> {
+        loop {
+            sleep(HEARTBEAT_PERIOD).await;
+            let (roster, _) = self.roster(&Nodes::default())?;
+            let others = roster.voters.intersection(&roster.caught_up).filter(|&&id| id != self.id);
+            let others = Vec::from_iter(others.map(|id| roster.members[id].clone()));
+            let is_heard = self.attend(|all| others.iter().any(|peer| all.is_up(&peer.name)))?;
+            if !is_heard
+                && others.len() > roster.voters.len() / 2
+                && reach::is_shut_out(&self.endpoint, &self.me, &others).await
+            {
+                tracing::warn!("no other voter can connect to this leader, so it gives way");
+                let _ = self.raft.trigger().transfer_leader(id_of(&others[0].name)).await;
+            }
         }
     }
 

@@ -208,6 +208,7 @@ async fn run(
     });
     gated::serve(&voter, router);
     service::serve(&voter, router);
+    crate::reach::serve(&voter.endpoint, router);
     Ok(Server(tokio::spawn(voter.work(stop, writing, close_disk))))
 }
 

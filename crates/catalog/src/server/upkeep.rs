@@ -14,6 +14,8 @@ use super::types::{Vote, ballot_of, position_of, voters_of};
 use crate::protocol::Leader;
 
 const PERIOD: Duration = Duration::from_secs(1);
+/// Longer than the others wait before they elect another leader.
+const STALL_PERIODS: u32 = 2;
 /// Past this the log is checkpointed and purged, however few its entries.
 const LOG_BYTES_MAX: usize = 16 << 20;
 /// A node that is behind, with no leader to catch it up, polls again this often.
@@ -25,6 +27,9 @@ const STAGGER: Duration = Duration::from_millis(100);
 
 impl Voter {
     /// Publishes who leads. Returns when Raft stops.
+    ///
+    /// Raft's core stands still while it waits for a stalled disk, and its metrics with it. They
+    /// may then name a leader that has long been replaced, so this node names none.
     pub(super) async fn track_leader(&self) {
         let mut metrics = self.raft.server_metrics();
         loop {
@@ -40,8 +45,31 @@ impl Voter {
                 METRICS.leader_changes.inc_by(seen.is_some().into());
                 self.leader.send_replace(seen);
             }
-            if metrics.changed().await.is_err() {
-                return;
+            tokio::select! {
+                biased;
+                changed = metrics.changed() => if changed.is_err() { return },
+                () = self.core_stalls() => {
+                    tracing::warn!("this catalog node has stalled; check its disk");
+                    self.leader.send_replace(None);
+                    self.standing().await;
+                }
+            }
+        }
+    }
+
+    async fn core_stalls(&self) {
+        loop {
+            sleep(PERIOD).await;
+            // In steps, so that a pause of the whole process does not pass for a stall.
+            let patience = async {
+                for _ in 0..STALL_PERIODS {
+                    sleep(PERIOD).await;
+                }
+            };
+            tokio::select! {
+                biased;
+                _ = self.standing() => {}
+                () = patience => return,
             }
         }
     }

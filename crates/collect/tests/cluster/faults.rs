@@ -239,3 +239,21 @@ async fn a_catalog_from_the_past_collects_only_once_it_is_known_to_be_restored()
     assert_eq!(site.find(&[after_the_backup.top()]).await.unwrap(), [None]);
     kept.assert_whole(site).await;
 }
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_keeps_failing_the_walk_is_left_out() {
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct Walk;
+    rpc::method!(Walk, "collect.walk.v2" -> ());
+
+    let cluster = cluster(4).await;
+    let site = &cluster.site();
+    let disk = Disk::import(site, "disk", 1).await;
+    Disk::import(site, "garbage", 5).await;
+    unpin(site, "garbage").await;
+    cluster.settled().await;
+    cluster.node(3).router.handle(|_, Walk| async {});
+    let report = cycles(site, 2).await;
+    assert!(report.bytes_freed > 0 && report.warnings[0].starts_with("node3 took no part"));
+    disk.assert_whole(site).await;
+}

@@ -1,0 +1,184 @@
+//! A node that cannot work counts as down, so it sends heartbeats only while it can.
+//!
+//! Its process may outlive its disk, or its port. The site then does what it does for a dead node:
+//! it says so, goes on without it, and in time copies its data elsewhere.
+
+use std::fs::File;
+use std::io::{self, ErrorKind};
+use std::os::unix::fs::FileExt;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use catalog::{Catalog, Node};
+use rpc::Peer;
+use store::Store;
+use tokio::sync::watch;
+use tokio::time::{sleep, timeout};
+use tokio_util::sync::CancellationToken;
+
+const TRIAL_PERIOD: Duration = Duration::from_secs(2);
+/// A disk that takes longer over one block has stalled, and is not merely busy.
+const TRIAL_TIME_MAX: Duration = Duration::from_secs(20);
+const DIAL_PERIOD: Duration = Duration::from_secs(10);
+const WITNESSES: usize = 5;
+
+/// Why the node cannot work, if it cannot.
+type Fault = watch::Sender<Option<String>>;
+
+/// A storage node's store, and the data folders that it lies in.
+pub(crate) struct Disks {
+    pub store: Store,
+    pub folders: Vec<PathBuf>,
+}
+
+/// Sends heartbeats whenever the node can work.
+pub(crate) async fn run(catalog: Catalog, me: Peer, disks: Option<Disks>) {
+    let (disk, port) = (Fault::default(), Fault::default());
+    let watch_disks = async {
+        if let Some(disks) = disks {
+            watch_disks(disks, &disk).await;
+        }
+    };
+    tokio::join!(
+        beat(&catalog, &me, disk.subscribe(), port.subscribe()),
+        watch_disks,
+        watch_port(&catalog, &me, &port)
+    );
+}
+
+async fn beat(
+    catalog: &Catalog,
+    me: &Peer,
+    mut disk: watch::Receiver<Option<String>>,
+    mut port: watch::Receiver<Option<String>>,
+) {
+    let mut beating = None;
+    loop {
+        let fault = disk.borrow_and_update().clone().or(port.borrow_and_update().clone());
+        if let Some(fault) = fault {
+            tracing::error!("this node counts as down, because {fault}");
+            beating = None;
+        } else if beating.is_none() {
+            let stop = CancellationToken::new();
+            catalog.heartbeat(me.name.clone(), stop.clone());
+            beating = Some(stop.drop_guard());
+        }
+        tokio::select! {
+            _ = disk.changed() => {}
+            _ = port.changed() => {}
+        }
+    }
+}
+
+fn report(fault: &Fault, found: Option<String>) {
+    fault.send_if_modified(|known| std::mem::replace(known, found.clone()) != found);
+}
+
+async fn watch_disks(Disks { store, folders }: Disks, fault: &Fault) {
+    let mut trials = Vec::from_iter(folders.into_iter().map(|dir| Trial { dir, file: None }));
+    loop {
+        sleep(TRIAL_PERIOD).await;
+        let store = store.clone();
+        let mut round = std::pin::pin!(rpc::joined(rpc::spawn_blocking(move || {
+            let tried = trials.iter_mut().try_for_each(Trial::run);
+            (trials, tried.and_then(|()| store.check().map_err(|error| error.to_string())))
+        })));
+        let tried;
+        (trials, tried) = match timeout(TRIAL_TIME_MAX, &mut round).await {
+            Ok(ended) => ended,
+            Err(_) => {
+                report(fault, Some("a data disk has stopped answering".into()));
+                round.await
+            }
+        };
+        report(fault, tried.err());
+    }
+}
+
+/// One block of a file without a name, which is written and synced over and over.
+struct Trial {
+    dir: PathBuf,
+    file: Option<File>,
+}
+
+impl Trial {
+    fn run(&mut self) -> Result<(), String> {
+        let mut write = |dir: &Path| {
+            let file = self.file.take().map_or_else(|| tempfile::tempfile_in(dir), Ok)?;
+            file.write_all_at(&[1; 4096], 0)?;
+            file.sync_data()?;
+            self.file = Some(file);
+            io::Result::Ok(())
+        };
+        // A full disk still serves reads and deletions.
+        let is_full = |kind| matches!(kind, ErrorKind::StorageFull | ErrorKind::QuotaExceeded);
+        match write(&self.dir) {
+            Err(error) if !is_full(error.kind()) => Err(format!(
+                "the disk of {} has failed: {error}; mend or replace it, then restart the node",
+                self.dir.display()
+            )),
+            _ => Ok(()),
+        }
+    }
+}
+
+async fn watch_port(catalog: &Catalog, me: &Peer, fault: &Fault) {
+    let members = catalog.members_loaded().await;
+    let (mut turn, mut was_shut_out) = (0, false);
+    loop {
+        sleep(if was_shut_out { TRIAL_PERIOD } else { DIAL_PERIOD }).await;
+        // Nodes that are down are asked too: all may be, after a fault that shut every port.
+        let witnesses = {
+            let members = members.borrow();
+            let mut others = Vec::from_iter(members.nodes().filter(|node| node.name != me.name));
+            let after_me = others.partition_point(|node| node.name < me.name);
+            others.rotate_left(after_me);
+            others.sort_by_key(|node| !members.is_up(&node.name));
+            // While it is refused it asks ever further away, in case its neighbours are at fault.
+            let start = turn * WITNESSES % others.len().max(1);
+            others.rotate_left(start);
+            Vec::from_iter(others.into_iter().take(WITNESSES).map(Node::peer))
+        };
+        let is_shut_out = catalog::reach::is_shut_out(catalog.endpoint(), me, &witnesses).await;
+        let cause = format!("no other node can connect to {}; check the firewall", me.address);
+        report(fault, (is_shut_out && was_shut_out).then_some(cause));
+        (turn, was_shut_out) = (if is_shut_out { turn + 1 } else { 0 }, is_shut_out);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use catalog::Role;
+    use catalog::testing::Cluster;
+
+    use super::*;
+
+    /// Starts `me`, and returns once it has been up and gone down.
+    async fn falls(cluster: &Cluster, me: Peer, disks: Option<Disks>, once_up: impl FnOnce()) {
+        let catalog = Catalog::connect(cluster.endpoint(&me.name), cluster.seeds());
+        catalog.put(&me.name, &Node::new(me.clone(), [Role::Storage])).await.unwrap();
+        let mut members = cluster.catalog().members();
+        tokio::spawn(run(catalog, me.clone(), disks));
+        members.wait_for(|members| members.is_up(&me.name)).await.unwrap();
+        once_up();
+        let down = members.wait_for(|members| !members.is_up(&me.name));
+        timeout(Duration::from_secs(90), down).await.expect("it goes down").unwrap();
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_node_whose_port_is_shut_goes_down() {
+        let cluster = Cluster::start(2).await;
+        let (endpoint, _router, me) = cluster.listen("store").await;
+        falls(&cluster, me, None, || endpoint.close()).await;
+    }
+
+    #[tokio::test(flavor = "multi_thread")]
+    async fn a_node_whose_index_is_damaged_goes_down() {
+        let (cluster, dir) = (Cluster::start(1).await, tempfile::tempdir().unwrap());
+        let (_endpoint, _router, me) = cluster.listen("store").await;
+        let store = Store::open(dir.path(), store::Options::default()).unwrap();
+        let disks = Disks { store, folders: vec![dir.path().to_owned()] };
+        let damage = || std::fs::write(dir.path().join("index/damaged"), "").unwrap();
+        falls(&cluster, me, Some(disks), damage).await;
+    }
+}
