@@ -153,11 +153,15 @@ impl Writer {
             let step = if self.has_unfolded_or_unacknowledged() {
                 listed = true;
                 self.write_segment(&mut ticket).await
-            } else if listed {
-                self.retire(&mut ticket).await.map(|()| listed = false)
             } else {
-                self.to_append.notified().await;
-                Ok(())
+                // Only the next write can find out whether there is room by now.
+                self.progress.send_modify(|progress| progress.full = None);
+                if listed {
+                    self.retire(&mut ticket).await.map(|()| listed = false)
+                } else {
+                    self.to_append.notified().await;
+                    Ok(())
+                }
             };
             match step {
                 Ok(()) => backoff = Backoff::default(),
@@ -316,6 +320,16 @@ mod tests {
     use futures::FutureExt;
 
     use super::*;
+
+    #[tokio::test]
+    async fn a_writer_with_nothing_left_to_journal_forgets_that_there_was_no_room() {
+        let cluster = crate::testing::cluster(1).await;
+        let lease = Lease { disk: "d".into(), incarnation: 0, attachment: 0 };
+        let writer = Writer::new(Nodes::new(cluster.site()), lease, 0, &[]);
+        writer.progress.send_modify(|progress| progress.full = Some(DiskError::Full("n".into())));
+        assert!(writer.run(Chain::default()).now_or_never().is_none());
+        assert_eq!(writer.full(), None);
+    }
 
     #[tokio::test]
     async fn a_write_that_is_folded_before_it_is_received_needs_no_sync() {
