@@ -3,7 +3,9 @@
 //! Everything in it is named by content, so disks share it and nothing in it is ever stale.
 
 use std::collections::{HashMap, HashSet};
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::sync::Arc;
+use std::time::Duration;
 
 use async_trait::async_trait;
 use bytes::Bytes;
@@ -25,6 +27,8 @@ const TYPICAL_ITEM_BYTES: u64 = 24 << 10;
 /// Items enter a probationary queue, where prefetched chunks must last until the guest asks for
 /// them. The library's default would leave that queue 3% of a full cache.
 const PROTECTED_SHARE: f64 = 0.5;
+/// How long a read waits on a flight that also has chunks which it does not need.
+const COMPANY_PATIENCE: Duration = Duration::from_millis(500);
 
 #[derive(Clone, PartialEq, Eq, Hash)]
 enum Key {
@@ -65,6 +69,14 @@ impl Weighter<Key, Item> for ByBytes {
 /// One request for several chunks, which any number of readers may wait on.
 type Flight = Shared<BoxFuture<'static, Result<Arc<Vec<Chunk>>, ReadError>>>;
 
+/// One chunk's place on a flight.
+#[derive(Clone)]
+struct Seat {
+    flight: Flight,
+    aboard: Arc<[Fingerprint]>,
+    index: usize,
+}
+
 /// Who may wait on whose request. A guest must not wait behind a prefetch that is crossing the
 /// link, since its own request is what hurries the chunk, nor on another transfer, which may stall.
 #[derive(Clone, PartialEq, Eq, Hash)]
@@ -78,13 +90,15 @@ pub(crate) enum Route {
     Summons {
         transfer: Arc<str>,
     },
+    /// Only those who want the same chunks by the same route, of which this is a hash.
+    Alone(u64),
 }
 
 pub(crate) struct Cache {
     items: quick_cache::sync::Cache<Key, Item, ByBytes>,
     /// Among the items, they would push out the chunks that have been fetched for other scans.
     pub windows: Windows,
-    flights: Mutex<HashMap<(Route, Fingerprint), (Flight, usize)>>,
+    flights: Mutex<HashMap<(Route, Fingerprint), Seat>>,
 }
 
 impl Cache {
@@ -156,7 +170,7 @@ impl Cache {
         route: &Route,
         ids: Vec<Fingerprint>,
         fly: impl FnOnce(Vec<Fingerprint>) -> F,
-    ) -> Vec<(Flight, usize)>
+    ) -> Vec<Seat>
     where
         F: Future<Output = Result<Vec<Chunk>, ReadError>> + Send + 'static,
     {
@@ -179,19 +193,29 @@ impl Cache {
             });
             let stopped = |_| Err(ReadError::Unavailable("this host is shutting down".into()));
             let flight = task.map(move |done| done.unwrap_or_else(stopped)).boxed().shared();
-            for (seat, id) in new.iter().enumerate() {
-                flights.insert(key(id), (flight.clone(), seat));
+            let aboard = Arc::<[_]>::from(new);
+            for (index, id) in aboard.iter().enumerate() {
+                let seat = Seat { flight: flight.clone(), aboard: aboard.clone(), index };
+                flights.insert(key(id), seat);
             }
         }
         ids.iter().map(|id| flights[&key(id)].clone()).collect()
     }
 }
 
-async fn land(flights: Vec<(Flight, usize)>) -> Result<(), ReadError> {
-    for (flight, _) in flights {
-        flight.await?;
+async fn land(seats: Vec<Seat>) -> Result<(), ReadError> {
+    for seat in seats {
+        seat.flight.await?;
     }
     Ok(())
+}
+
+async fn unload(seats: &[Seat]) -> Result<Vec<Bytes>, ReadError> {
+    let mut chunks = Vec::with_capacity(seats.len());
+    for seat in seats {
+        chunks.push(seat.flight.clone().await?[seat.index].bytes().clone());
+    }
+    Ok(chunks)
 }
 
 /// Reads through the cache.
@@ -207,11 +231,35 @@ impl Reader {
     pub async fn chunks(&self, ids: &[Fingerprint]) -> Result<Vec<Bytes>, ReadError> {
         let mut found: Vec<_> = ids.iter().map(|id| self.cache.chunk(*id)).collect();
         let misses = ids.iter().zip(&found).filter(|(_, found)| found.is_none());
-        let flights = self.board(misses.map(|(id, _)| *id).collect());
-        for (slot, (flight, seat)) in found.iter_mut().filter(|slot| slot.is_none()).zip(flights) {
-            *slot = Some(flight.await?[seat].bytes().clone());
+        let misses = Vec::from_iter(misses.map(|(id, _)| *id));
+        if !misses.is_empty() {
+            let fetched = self.fetch(misses).boxed().await?;
+            for (slot, bytes) in found.iter_mut().filter(|slot| slot.is_none()).zip(fetched) {
+                *slot = Some(bytes);
+            }
         }
         Ok(found.into_iter().map(|bytes| bytes.expect("each miss had a flight")).collect())
+    }
+
+    /// A flight waits and fails as a whole, perhaps for a chunk that only someone else needs.
+    async fn fetch(&self, ids: Vec<Fingerprint>) -> Result<Vec<Bytes>, ReadError> {
+        let seats = self.board(ids.clone());
+        let failure = match tokio::time::timeout(COMPANY_PATIENCE, unload(&seats)).await {
+            Ok(Ok(chunks)) => return Ok(chunks),
+            late => late.ok(),
+        };
+        let own: HashSet<_> = ids.iter().collect();
+        let mut flights = seats.chunk_by(|one, next| Arc::ptr_eq(&one.aboard, &next.aboard));
+        if flights.all(|seats| seats[0].aboard.iter().all(|id| own.contains(id))) {
+            return if let Some(failure) = failure { failure } else { unload(&seats).await };
+        }
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        let route = Route::Alone(hasher.hash_one((&self.route, &ids)));
+        let alone = self.cache.board(&route, ids, |ids| self.clone().fly(ids));
+        tokio::select! {
+            Ok(chunks) = unload(&seats) => Ok(chunks),
+            fetched = unload(&alone) => fetched,
+        }
     }
 
     /// Brings chunks into the cache without counting as a use of those already there.
@@ -236,7 +284,7 @@ impl Reader {
         timed("prefetch_read", land(flights)).await.0
     }
 
-    fn board(&self, ids: Vec<Fingerprint>) -> Vec<(Flight, usize)> {
+    fn board(&self, ids: Vec<Fingerprint>) -> Vec<Seat> {
         self.cache.board(&self.route, ids, |ids| self.clone().fly(ids))
     }
 
@@ -291,5 +339,40 @@ impl ChunkSource for Reader {
             }
         }
         Ok(found.into_iter().map(|page| page.expect("each miss was read")).collect())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Answers only for its one chunk, and for any other fails or waits.
+    struct Origin {
+        held: Chunk,
+        fails: bool,
+    }
+
+    #[async_trait]
+    impl ChunkSource for Origin {
+        async fn get(&self, ids: &[Fingerprint]) -> Result<Vec<Chunk>, ReadError> {
+            match ids.iter().find(|id| **id != self.held.id()) {
+                None => Ok(vec![self.held.clone()]),
+                Some(id) if self.fails => Err(ReadError::Missing(*id)),
+                Some(_) => std::future::pending().await,
+            }
+        }
+    }
+
+    #[tokio::test]
+    async fn a_read_does_not_share_the_fate_of_a_larger_one() {
+        let [held, other] = [1, 2].map(|byte| Chunk::data(vec![byte; 4096].into()));
+        for fails in [false, true] {
+            let origin = Arc::new(Origin { held: held.clone(), fails });
+            let reader = Reader { cache: Cache::new(1 << 20), route: Route::Site, origin };
+            let both = [held.id(), other.id()];
+            assert!(reader.chunks(&both).now_or_never().is_none());
+            let read = tokio::time::timeout(Duration::from_secs(30), reader.chunks(&both[..1]));
+            assert_eq!(read.await.unwrap().unwrap(), [held.bytes().clone()]);
+        }
     }
 }
