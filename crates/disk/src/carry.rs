@@ -1,8 +1,8 @@
-//! Keeps a fold, and so in the end the guest's writes, from waiting for the link.
+//! Keeps a fold, and so in the end the guest's writes, from waiting for the link or a lost chunk.
 //!
 //! A write to part of a block cannot be stored until the rest of the block has arrived. A fold
 //! leaves such writes out and journals them again, for a later fold. A cut then adds them to its own
-//! root, which holds up nobody else.
+//! root, which holds up nobody else. A block that is lost is like one that never arrives.
 
 use std::ops::Range;
 use std::sync::Arc;
@@ -19,7 +19,7 @@ use crate::entry::Entry;
 use crate::error::Backoff;
 use crate::fold::Fold;
 use crate::journal::Durability;
-use crate::live::{Attached, ENTRY_OVERHEAD_BYTES, UNFOLDED_BYTES_MAX};
+use crate::live::{Attached, ENTRY_OVERHEAD_BYTES, State, UNFOLDED_BYTES_MAX};
 use crate::overlay::Part;
 use crate::record::Kept;
 use crate::runs::Effort;
@@ -27,20 +27,36 @@ use crate::upkeep::Goal;
 
 /// 65,536 sectors. A fold waits for the blocks of any more.
 const CARRIED_BYTES_MAX: u64 = 48 << 20;
-/// Each fold that fails leaves its copy of the carried writes behind, so their sum is bounded too.
+/// A fold that fails leaves its copy of the carried writes behind. Further copies must fit in this.
 const JOURNAL_BYTES_MAX: u64 = UNFOLDED_BYTES_MAX as u64 + 2 * CARRIED_BYTES_MAX;
 
 /// The entries that the last fold to carry any has journalled again.
 #[derive(Default)]
 pub(crate) struct Carried {
-    from: u64,
+    /// Where they lie in the journal.
+    copy: Range<u64>,
     bytes: u64,
+    /// The position that the fold was for, and the blocks that it left out, in order.
+    position: u64,
+    blocks: Vec<Range<u64>>,
 }
 
 impl Carried {
     /// What they take of the host's memory, once the journal is folded to this position.
     pub fn bytes(&self, folded: u64) -> u64 {
-        if folded <= self.from { self.bytes } else { 0 }
+        if folded <= self.copy.start { self.bytes } else { 0 }
+    }
+
+    /// The position of that fold, if it was not committed. One that stops there needs no new copy.
+    pub fn unfinished(&self, folded: u64) -> Option<u64> {
+        Some(self.position).filter(|position| *position > folded)
+    }
+
+    fn covers(&self, position: u64, blocks: &[Range<u64>]) -> bool {
+        let has = |block: &Range<u64>| {
+            self.blocks.binary_search_by_key(&block.start, |known| known.start).is_ok()
+        };
+        position == self.position && blocks.iter().all(has)
     }
 }
 
@@ -73,6 +89,7 @@ impl Attached {
     pub async fn carry_over(
         &self,
         goal: Goal<'_>,
+        position: u64,
         pending: &mut Pending,
     ) -> Result<Vec<Arc<Entry>>, DiskError> {
         let own_cuts = match goal {
@@ -80,31 +97,19 @@ impl Attached {
             Goal::Cut { .. } => 1,
             Goal::Detach => return Ok(Vec::new()),
         };
-        let mut blocks = pending.unreadable(&self.shared.reader(None, Need::Ahead)).await;
+        let unreadable = pending.unreadable(&self.shared.reader(None, Need::Ahead)).await;
+        let mut blocks = Vec::from_iter(unreadable.into_iter().map(|(block, _)| block));
         let end = {
             let state = &mut *self.state.lock();
-            let room = JOURNAL_BYTES_MAX.saturating_sub(state.unfolded_bytes());
-            let (mut again, mut bytes) = (Vec::new(), 0);
-            blocks.retain(|block| {
-                // The block as it is now, since later writes must stay on top.
-                let parts = state.overlay.parts(block.clone());
-                let with_it = bytes + parts.iter().map(cost).sum::<u64>();
-                let fits = with_it <= room.min(CARRIED_BYTES_MAX);
-                if fits {
-                    again.extend(parts);
-                    bytes = with_it;
-                }
-                fits
-            });
             // Another cut would lie between the fold and the new entries, and miss them.
             if blocks.is_empty() || state.cuts.len() > own_cuts || state.detaching {
                 return Ok(Vec::new());
             }
-            state.carried = Carried { from: state.end, bytes };
-            for entry in entries(state.end, again.into_iter()) {
-                self.append(state, entry);
+            if !state.carried.covers(position, &blocks) && !self.copy(state, position, &mut blocks)
+            {
+                return Ok(Vec::new());
             }
-            state.end
+            state.carried.copy.end
         };
         let left_out = entries(0, blocks.iter().flat_map(|block| pending.writes_to(block)));
         blocks.iter().for_each(|block| pending.leave_out(block));
@@ -116,6 +121,33 @@ impl Attached {
         // The commit lets go of the first copies, which may have been flushed.
         self.journal.reach(end, Durability::Synced).await?;
         Ok(left_out)
+    }
+
+    /// Journals the writes to `blocks` again, and keeps only those that fit. Says whether it did.
+    fn copy(&self, state: &mut State, position: u64, blocks: &mut Vec<Range<u64>>) -> bool {
+        let (mut again, mut bytes) = (Vec::new(), 0);
+        blocks.retain(|block| {
+            // The block as it is now, since later writes must stay on top.
+            let parts = state.overlay.parts(block.clone());
+            let with_it = bytes + parts.iter().map(cost).sum::<u64>();
+            let fits = with_it <= CARRIED_BYTES_MAX;
+            if fits {
+                again.extend(parts);
+                bytes = with_it;
+            }
+            fits
+        });
+        // The first copy is never refused, since only a fold can make the journal shorter.
+        let is_further = state.carried.unfinished(state.folded).is_some();
+        if is_further && state.unfolded_bytes() + bytes > JOURNAL_BYTES_MAX {
+            return false;
+        }
+        let start = state.end;
+        for entry in entries(start, again.into_iter()) {
+            self.append(state, entry);
+        }
+        state.carried = Carried { copy: start..state.end, bytes, position, blocks: blocks.clone() };
+        true
     }
 
     /// A cut's root with the writes that its fold left out. Both are kept for as long as `hold`, and
@@ -134,7 +166,7 @@ impl Attached {
             let mut backoff = Backoff::default();
             let root = &loop {
                 match self.add_to(root, left_out, hold).await {
-                    Err(error @ DiskError::Unavailable(_)) => {
+                    Err(error @ (DiskError::Unavailable(_) | DiskError::Missing(_))) => {
                         catalog.transact(|tx| async move { hold.require(&tx).await }).await?;
                         backoff.after(&self.lease.disk, "completing a cut", &error).await;
                     }

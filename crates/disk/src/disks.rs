@@ -16,6 +16,7 @@ use tree::ReadError;
 use crate::batches::Batches;
 use crate::cache::{Cache, Reader, Route};
 use crate::journal::{Nodes, Unreadable, recover};
+use crate::live::whole_sectors;
 use crate::record::{Arriving, DiskRecord, close_fold_hold};
 use crate::{DiskError, LiveDisk, boot};
 
@@ -214,6 +215,13 @@ impl Shared {
                 let unreadable = Unreadable { problem: problem.clone(), segments };
                 self.site.catalog().put(id, &unreadable).await?;
                 Err(DiskError::Damaged(problem))
+            }
+            // A disk that grew after the backup has lost its new end, and so all writes from there on.
+            Ok(mut entries) if record.journal.from_backup => {
+                let capacity = whole_sectors(record.root.size);
+                let beyond = entries.iter().position(|entry| entry.range.end > capacity);
+                entries.truncate(beyond.unwrap_or(entries.len()));
+                Ok(entries)
             }
             recovered => recovered,
         }

@@ -10,7 +10,7 @@ use futures::future::{join_all, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use rangemap::RangeSet;
 use tokio_util::task::AbortOnDropHandle;
-use tree::ChunkSink;
+use tree::{ChunkSink, ReadError};
 
 use crate::DiskError;
 use crate::batches::Batches;
@@ -141,12 +141,12 @@ impl Pending {
         self.parts(&(block..block + 1)).iter().any(|(_, part)| matches!(part, Part::Inherited))
     }
 
-    /// The bytes of each block that is written in part, and whose rest `reader` cannot get.
-    pub async fn unreadable(&self, reader: &Reader) -> Vec<Range<u64>> {
+    /// The bytes of each block that is written in part, and whose rest `reader` cannot get, with the cause.
+    pub async fn unreadable(&self, reader: &Reader) -> Vec<(Range<u64>, ReadError)> {
         let try_one = async |block: u64| {
             let blocks = block..block + 1;
             let found = read(reader, self.parent, self.parts(&blocks)).await;
-            found.is_err().then(|| self.bytes_of(&blocks))
+            Some((self.bytes_of(&blocks), found.err()?))
         };
         let tries = Vec::from_iter(self.partial.iter().copied().map(try_one));
         join_all(tries).await.into_iter().flatten().collect()

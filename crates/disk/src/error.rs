@@ -29,6 +29,9 @@ pub enum DiskError {
     /// Retrying will not help.
     #[error("{0}")]
     Damaged(String),
+    /// No node has a chunk. Retrying helps only once one has come back, or the chunk is mended.
+    #[error("{0}")]
+    Missing(String),
 }
 
 impl From<CatalogError> for DiskError {
@@ -50,10 +53,8 @@ impl From<ReadError> for DiskError {
     fn from(error: ReadError) -> Self {
         match error {
             ReadError::Malformed(_) => Self::Damaged(error.to_string()),
-            // A missing chunk's nodes may come back.
-            ReadError::Missing(_) | ReadError::Unavailable(_) => {
-                Self::Unavailable(error.to_string())
-            }
+            ReadError::Missing(_) => Self::Missing(error.to_string()),
+            ReadError::Unavailable(_) => Self::Unavailable(error.to_string()),
         }
     }
 }

@@ -3,6 +3,7 @@
 use futures::FutureExt;
 use link::Link;
 use site::{Hold, Site};
+use tree::ReadError;
 
 use crate::disks::{Need, Shared};
 use crate::draft::Draft;
@@ -20,6 +21,9 @@ const ATTEMPTS_MAX: u32 = 4;
 ///
 /// Any node may call it, any number of times. With `up_to`, a disk whose attachment number has
 /// passed that is left alone. A disk that was detached costs one read.
+///
+/// If a write needs a chunk that is lost, the disk is `Damaged`. Its journal then stays open, and
+/// its root gains all the other writes that it can, for whoever gives the journal up.
 pub async fn fence(
     site: &Site,
     link: &Link,
@@ -94,15 +98,37 @@ async fn settle(
     let entries = shared.recover(id, &parent).await?;
     let reader = &shared.reader(parent.arriving.as_ref(), Need::Ahead);
     let (nearby, sink) = (&shared.reader(None, Need::Ahead), &shared.sink(hold, true));
-    let draft = Draft::new(parent.root, parent.journal.folded);
-    let draft = draft.extend(reader, sink, draft.pending(&entries)?).await?;
-    let end = draft.position;
-    let root = Fold { reader, nearby, sink, effort: Effort::Least, catalog: shared.site.catalog() }
-        .root(draft)
-        .await?;
-    sink.finish().await?;
+    let empty = &Draft::new(parent.root, parent.journal.folded);
+    let fold = |pending| async move {
+        let draft = empty.extend(reader, sink, pending).await?;
+        let (end, effort, catalog) = (draft.position, Effort::Least, shared.site.catalog());
+        let root = Fold { reader, nearby, sink, effort, catalog }.root(draft).await?;
+        sink.finish().await?;
+        Ok((root, end))
+    };
+    let damaged = |cause| {
+        shared.site.doubt(parent.root.top.map(|top| top.page));
+        DiskError::Damaged(format!(
+            "the last writes to disk {id} lie over data that is lost ({cause}); `stop` the flock \
+             again once that is mended, or `restore` a snapshot"
+        ))
+    };
+    let (mut folded, mut lost) = (fold(empty.pending(&entries)?).await, None);
+    if let Err(DiskError::Missing(cause)) = folded {
+        let mut pending = empty.pending(&entries)?;
+        for (block, error) in pending.unreadable(reader).await {
+            if let ReadError::Missing(_) = error {
+                pending.leave_out(&block);
+            }
+        }
+        (folded, lost) = (fold(pending).await, Some(cause));
+    }
+    let (root, end) = folded.map_err(|error| match error {
+        DiskError::Missing(cause) => damaged(cause),
+        error => error,
+    })?;
 
-    let lease = &lease;
+    let (lease, is_whole) = (&lease, lost.is_none());
     let commit = |tx| async move {
         let mut record = DiskRecord::require(&tx, id).await?;
         if record.lease(id) != *lease {
@@ -115,13 +141,19 @@ async fn settle(
             hold.require(&tx).await?;
             hold.close(&tx);
             record.root = root;
-            record.journal.fold_to(end);
-            record.journal.close(rand::random());
+            // Otherwise it is replayed over writes of its own, which comes to the same.
+            if is_whole {
+                record.journal.fold_to(end);
+                record.journal.close(rand::random());
+            }
             record.save(&tx, id);
         }
         Ok((record.state(), spent))
     };
     let (state, spent) = shared.site.catalog().transact(commit).await?;
+    if let Some(cause) = lost.filter(|_| state.journal_open) {
+        return Err(damaged(cause));
+    }
     shared.nodes.discard(spent);
     Ok(state)
 }

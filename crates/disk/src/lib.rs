@@ -41,7 +41,7 @@ pub use cut::{Cut, CutRoot, Held};
 pub use disks::Disks;
 pub use error::DiskError;
 pub use fence::{fence, is_silenced};
-pub use live::LiveDisk;
+pub use live::{LiveDisk, whole_sectors};
 pub use read::Run;
 pub use record::{DiskState, after_restore, create, feed, remove, state};
 pub use resize::resize;

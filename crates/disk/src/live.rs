@@ -11,7 +11,7 @@ use format::Root;
 use futures::FutureExt;
 use parking_lot::Mutex;
 use tokio::sync::{Notify, Semaphore, watch};
-use tokio::time::Instant;
+use tokio::time::{Instant, timeout};
 use tokio_util::sync::{CancellationToken, DropGuard};
 use tree::ReadError;
 
@@ -36,10 +36,12 @@ const ENTRY_BYTES_MAX: usize = 1 << 20;
 /// What an entry costs in memory beyond its data.
 pub(crate) const ENTRY_OVERHEAD_BYTES: usize = 256;
 const SLOW_READ: Duration = Duration::from_secs(1);
+/// How long the last fold of an arriving disk may wait for the link.
+const DETACH_PATIENCE: Duration = Duration::from_secs(5);
 const SECTOR_BYTES: u64 = 512;
 
 /// The length that a guest sees, since it cannot address part of a sector.
-pub(crate) fn whole_sectors(size: u64) -> u64 {
+pub fn whole_sectors(size: u64) -> u64 {
     size.checked_next_multiple_of(SECTOR_BYTES).unwrap_or(size)
 }
 
@@ -114,8 +116,13 @@ impl LiveDisk {
         shared: Arc<Shared>,
         id: &str,
         record: DiskRecord,
-        recovered: Vec<Arc<Entry>>,
+        mut recovered: Vec<Arc<Entry>>,
     ) -> Arc<Self> {
+        // Or each attachment that ends before a fold would lengthen the journal by a whole budget.
+        let budget = Arc::new(Semaphore::new(UNFOLDED_BYTES_MAX));
+        for entry in recovered.iter_mut().filter_map(Arc::get_mut) {
+            entry._budget = budget.clone().try_acquire_many_owned(cost(entry.data.as_ref())).ok();
+        }
         let (lease, folded) = (record.lease(id), record.journal.folded);
         let journal = Writer::new(shared.nodes.clone(), lease.clone(), folded, &recovered);
         let state = State {
@@ -149,7 +156,7 @@ impl LiveDisk {
             fold_due: Notify::new(),
             folding: Folding::default(),
             site_full: watch::Sender::new(None),
-            budget: Arc::new(Semaphore::new(UNFOLDED_BYTES_MAX)),
+            budget,
         });
         disk.spawn(|disk| async move {
             disk.journal.run(record.journal).await;
@@ -258,12 +265,23 @@ impl LiveDisk {
     }
 
     /// Refuses further writes, folds the journal, stores the boot profile and gives the disk up.
-    /// After an error it may be called again.
+    /// After an error it may be called again. It does not wait long for the link: the journal can
+    /// be left to a [`crate::fence`], or to the next attachment.
     pub async fn detach(&self) -> Result<DiskState, DiskError> {
         let Attached { shared, lease, state, ended, .. } = &*self.disk;
         state.lock().detaching = true;
-        self.disk.take_sample().await;
-        let state = match self.disk.fold(Goal::Detach).await {
+        let is_arriving = state.lock().arriving.is_some();
+        let fold = async {
+            self.disk.take_sample().await;
+            self.disk.fold(Goal::Detach).await
+        };
+        let slow =
+            || DiskError::Unavailable(format!("disk {} is waiting for the link", lease.disk));
+        let folded = match is_arriving {
+            true => timeout(DETACH_PATIENCE, fold).await.map_err(|_| slow())?,
+            false => fold.await,
+        };
+        let state = match folded {
             Ok(folded) => folded.record.state(),
             Err(DiskError::Fenced(id)) => {
                 crate::fence(&shared.site, &shared.link, &id, Some(lease.attachment)).await?
@@ -279,6 +297,11 @@ impl LiveDisk {
         let end = offset.checked_add(len).filter(|end| *end <= self.capacity());
         Ok(offset..end.ok_or(DiskError::OutOfRange)?)
     }
+}
+
+/// What an entry takes of the budget.
+fn cost(data: Option<&Bytes>) -> u32 {
+    (ENTRY_OVERHEAD_BYTES + data.map_or(0, Bytes::len)) as u32
 }
 
 fn durability(fua: bool) -> Durability {
@@ -333,7 +356,7 @@ impl Attached {
                     tracing::debug!(disk = self.lease.disk, ?range, cause, ?waited, "a slow read");
                 }
                 match done.map_err(DiskError::from) {
-                    Err(error @ DiskError::Unavailable(_)) => {
+                    Err(error @ (DiskError::Unavailable(_) | DiskError::Missing(_))) => {
                         backoff.after(&self.lease.disk, "a read", &error).await;
                     }
                     done => return done,
@@ -348,11 +371,10 @@ impl Attached {
         if let Some(error) = self.journal.full() {
             return Err(error);
         }
-        let cost = ENTRY_OVERHEAD_BYTES + data.as_ref().map_or(0, Bytes::len);
         let mut site_full = self.site_full.subscribe();
         let budget = tokio::select! {
             biased;
-            budget = self.budget.clone().acquire_many_owned(cost as u32) => budget.ok(),
+            budget = self.budget.clone().acquire_many_owned(cost(data.as_ref())) => budget.ok(),
             Ok(full) = site_full.wait_for(Option::is_some) => {
                 return Err(full.clone().expect("it was waited for"));
             }

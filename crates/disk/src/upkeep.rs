@@ -1,6 +1,7 @@
 //! When an attached disk is folded, and how the result reaches the catalog.
 
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
 
 use catalog::Txn;
@@ -51,6 +52,8 @@ pub(crate) struct Folding {
     turn: tokio::sync::Mutex<Option<Begun>>,
     /// How many folds somebody is waiting for. Work in the background gives way to them.
     awaited: watch::Sender<usize>,
+    /// Set while folds in the background are being tried again because a chunk was missing.
+    has_met_loss: AtomicBool,
 }
 
 /// A fold that has not been committed.
@@ -136,9 +139,15 @@ impl Attached {
             while let Err(error) = self.fold(Goal::Background).await {
                 let full = matches!(error, DiskError::Full(_)).then(|| error.clone());
                 self.site_full.send_replace(full);
+                if matches!(error, DiskError::Missing(_))
+                    && !self.folding.has_met_loss.swap(true, Relaxed)
+                {
+                    self.shared.site.doubt(self.state.lock().root.top.map(|top| top.page));
+                }
                 backoff.after(&self.lease.disk, "a fold", &error).await;
             }
             self.site_full.send_replace(None);
+            self.folding.has_met_loss.store(false, Relaxed);
         }
     }
 
@@ -279,6 +288,10 @@ impl Attached {
             Some(begun) => begun,
             None => self.begin(goal, has_writes || profile.is_some()).await?,
         };
+        let position = match (goal, self.state.lock().carried.unfinished(parent_position)) {
+            (Goal::Background, Some(tried)) if (draft.position..position).contains(&tried) => tried,
+            _ => position,
+        };
         assert!(draft.position <= position, "a fold passed a position that was still needed");
         let mut outcome = Outcome {
             parent_position,
@@ -301,8 +314,9 @@ impl Attached {
         };
         let sink = &self.shared.sink(hold, effort != Effort::Full);
         let mut pending = draft.pending(&self.entries_before(position))?;
-        if arriving.is_some() {
-            outcome.left_out = self.carry_over(goal, &mut pending).await?;
+        let has_loss = effort == Effort::Full && self.folding.has_met_loss.load(Relaxed);
+        if arriving.is_some() || has_loss {
+            outcome.left_out = self.carry_over(goal, position, &mut pending).await?;
         }
         let extend = draft.extend(reader, sink, pending);
         let draft = if effort == Effort::Full && arriving.is_some() {

@@ -51,6 +51,18 @@ impl Error {
         matches!(self, Self::Unavailable(_))
     }
 
+    /// The same error, with more said.
+    pub(crate) fn and(mut self, more: &str) -> Self {
+        let (Self::Invalid(text)
+        | Self::NotFound(text)
+        | Self::Conflict(text)
+        | Self::Full(text)
+        | Self::Unavailable(text)
+        | Self::Failed(text)) = &mut self;
+        *text = format!("{text} ({more})");
+        self
+    }
+
     /// The same error, for a step that will not be tried again.
     pub(crate) fn given_up(self) -> Self {
         if let Self::Unavailable(text) = self { Self::Failed(text) } else { self }
@@ -102,7 +114,9 @@ impl From<DiskError> for Error {
         let text = error.to_string();
         match error {
             DiskError::Full { .. } => Self::Full(text),
-            DiskError::Unavailable { .. } | DiskError::Superseded { .. } => Self::Unavailable(text),
+            DiskError::Unavailable(_) | DiskError::Missing(_) | DiskError::Superseded(_) => {
+                Self::Unavailable(text)
+            }
             _ => Self::Failed(text),
         }
     }

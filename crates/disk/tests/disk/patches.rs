@@ -80,7 +80,7 @@ impl Model {
     }
 }
 
-async fn pair() -> Pair {
+pub async fn pair() -> Pair {
     let site =
         site::testing::Options { hook: Arc::new(testing::serve_journal), ..Default::default() };
     Pair::with_options(Options { site, ..Options::default() }).await

@@ -5,7 +5,7 @@ use site::Site;
 
 use crate::{MIB, assert_same, noise, read_all};
 
-async fn resize(site: &Site, size: usize) -> Result<(), DiskError> {
+pub async fn resize(site: &Site, size: usize) -> Result<(), DiskError> {
     let hold = &site.open_hold("resize", "fold").await.unwrap();
     let resize = |tx| async move { disk::resize(&tx, site, hold, "d", size as u64).await };
     let resized = site.catalog().transact(resize).await;

@@ -88,10 +88,36 @@ async fn a_backup_whose_journal_is_gone_goes_back_to_its_root() {
     testing::create(&site, "d", "at the backup").await;
     let disk = testing::host(&cluster, "host").attach("d").await.unwrap();
     disk.write(0, "no".into(), true).await.unwrap();
-    let mut backup = site.catalog().backup().await.unwrap();
+    let backup = site.catalog().backup().await.unwrap();
     disk.detach().await.unwrap();
     eventually("no segments", async || holders(&cluster).is_empty()).await;
+    restore(&site, backup).await;
+    let settled =
+        tokio::time::timeout(Duration::from_secs(120), testing::settled_bytes(&site, "d"));
+    assert_eq!(settled.await.unwrap(), "at the backup");
+}
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_backup_from_before_a_disk_grew_keeps_the_writes_up_to_the_first_that_does_not_fit() {
+    let cluster = testing::cluster(3).await;
+    let site = &cluster.site();
+    testing::create(site, "d", "at the backup").await;
+    let disk = testing::host(&cluster, "host").attach("d").await.unwrap();
+    disk.write(0, "AT".into(), true).await.unwrap();
+    let backup = site.catalog().backup().await.unwrap();
+    crate::resize::resize(site, MIB).await.unwrap();
+    disk.lengthen().await.unwrap();
+    disk.write(5000, "beyond".into(), true).await.unwrap();
+    disk.write(3, "later".into(), true).await.unwrap();
+    drop(disk);
+    restore(site, backup).await;
+    let disk = testing::host(&cluster, "other").attach("d").await.unwrap();
+    disk.write(7, "B".into(), true).await.unwrap();
+    drop(disk);
+    assert_eq!(testing::settled_bytes(site, "d").await, "AT the Backup");
+}
+
+async fn restore(site: &site::Site, mut backup: catalog::Dump) {
     #[derive(serde::Serialize, serde::Deserialize)]
     struct Raw(serde_json::Value);
     impl catalog::Record for Raw {
@@ -99,7 +125,4 @@ async fn a_backup_whose_journal_is_gone_goes_back_to_its_root() {
     }
     disk::after_restore(&mut backup).unwrap();
     site.catalog().put("d", &backup.get::<Raw>("d").unwrap().unwrap()).await.unwrap();
-    let settled =
-        tokio::time::timeout(Duration::from_secs(120), testing::settled_bytes(&site, "d"));
-    assert_eq!(settled.await.unwrap(), "at the backup");
 }
