@@ -16,6 +16,9 @@ pub use credential::{Credential, Role, Token};
 pub use problem::{Code, Problem};
 pub use server::{Enrol, Server, openapi, serve};
 
+/// The header that says when a client first sent a change.
+const ASKED: &str = "flockshift-asked";
+
 fn to_postcard(value: &impl serde::Serialize) -> Vec<u8> {
     let size = postcard::experimental::serialized_size(value).expect("bodies have known lengths");
     postcard::to_io(value, Vec::with_capacity(size)).expect("bodies have known lengths")

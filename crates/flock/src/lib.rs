@@ -30,6 +30,7 @@ mod vms;
 pub use commands::change::{Addition, Change, ChangeRequest, Changed};
 pub use commands::export::Export;
 pub use commands::import::{Begun, Import, OpenImport};
+pub use commands::refusal::Attempt;
 pub use description::{DISK_BYTES_MAX, DISKS_PER_VM_MAX, Description, Image, VMS_MAX, Vm};
 pub use error::{Error, Result};
 pub use flocks::{Flocks, start};

@@ -14,6 +14,7 @@ use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use format::Name;
+use jiff::Timestamp;
 use reqwest::Method;
 use reqwest::header::{AUTHORIZATION, CONTENT_TYPE, HeaderValue};
 use serde::Serialize;
@@ -79,6 +80,7 @@ struct Request<'a> {
     body: Bytes,
     /// Set on requests that change something.
     id: Option<String>,
+    asked: Timestamp,
     /// Bulk data goes to the least busy node, and everything else stays with one.
     spread: bool,
     /// Takes the reply as it comes, in place of memory.
@@ -283,6 +285,9 @@ impl Client {
             .header(AUTHORIZATION, &self.bearer)
             .header(CONTENT_TYPE, request.content_type)
             .body(request.body.clone());
+        if request.id.is_some() {
+            builder = builder.header(crate::ASKED, request.asked.to_string());
+        }
         if let Some(project) = &self.project {
             builder = builder.query(&[("project", project)]);
         }
@@ -335,7 +340,16 @@ impl<'a> Request<'a> {
     }
 
     fn new(method: Method, path: &'a str) -> Self {
-        let content_type = "application/json";
-        Self { method, path, content_type, body: Bytes::new(), id: None, spread: false, file: None }
+        let (content_type, asked) = ("application/json", Timestamp::now());
+        Self {
+            method,
+            path,
+            content_type,
+            body: Bytes::new(),
+            id: None,
+            asked,
+            spread: false,
+            file: None,
+        }
     }
 }

@@ -2,6 +2,7 @@
 
 use axum::Extension;
 use axum::extract::State;
+use axum::http::HeaderMap;
 use flock::{Change, ChangeRequest, Changed};
 use format::Name;
 use utoipa_axum::router::OpenApiRouter;
@@ -10,6 +11,7 @@ use utoipa_axum::routes;
 use super::Api;
 use super::auth::{Caller, Scope};
 use super::extract::{Json, Path, Reply, reply};
+use super::once::attempt;
 use crate::{Code, Role};
 
 pub fn routes() -> OpenApiRouter<Api> {
@@ -24,11 +26,14 @@ async fn change(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     Path(flock): Path<Name>,
+    headers: HeaderMap,
     Json(request): Json<ChangeRequest>,
 ) -> Reply<Changed> {
     let project = caller.project(Role::Operator)?;
     if matches!(request.change, Change::ResizeDisk { size, .. } if size > flock::DISK_BYTES_MAX) {
         return Err(Code::Invalid.because("a disk holds at most 64 TiB; add another"));
     }
-    reply(api.flocks.change(&project, &flock, request).await)
+    let attempt = attempt(&project, &flock, request.request_id.as_ref(), &headers);
+    let change = || api.flocks.change(&project, &flock, request.clone());
+    reply(api.flocks.conclusively(attempt, change).await)
 }

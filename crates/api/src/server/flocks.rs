@@ -2,6 +2,7 @@
 
 use axum::Extension;
 use axum::extract::State;
+use axum::http::HeaderMap;
 use flock::{
     Committed, CopyRequest, EstimateRequest, Estimated, FlockSummary, FlockView, JobView,
     LaunchRequest, Launched, MoveRequest, PromoteRequest, ProtectRequest, Protected, PruneRequest,
@@ -18,6 +19,7 @@ use super::Api;
 use super::auth::{Caller, Scope};
 use super::extract::{Json, Path, Query, Reply, reply};
 use super::jobs::job_for;
+use super::once::attempt;
 use super::paging::{Listed, Listing};
 use crate::{Role, Which};
 
@@ -46,6 +48,36 @@ fn estimate_for(caller: &Caller, mut estimated: Estimated) -> Estimated {
     estimated
 }
 
+trait Action {
+    /// `None` also for a request that changes nothing.
+    fn id(&self) -> Option<&String>;
+}
+
+macro_rules! with_ids {
+    ($($request:ident)*) => {$(
+        impl Action for $request {
+            fn id(&self) -> Option<&String> {
+                self.request_id.as_ref()
+            }
+        }
+    )*};
+}
+
+with_ids!(SnapshotRequest LaunchRequest StopRequest RestoreRequest PromoteRequest);
+with_ids!(RemoveRequest ProtectRequest CopyRequest MoveRequest);
+
+impl Action for PruneRequest {
+    fn id(&self) -> Option<&String> {
+        self.request_id.as_ref().filter(|_| !self.dry_run)
+    }
+}
+
+impl Action for EstimateRequest {
+    fn id(&self) -> Option<&String> {
+        None
+    }
+}
+
 /// An operator's route that calls the method of the same name.
 macro_rules! action {
     ($(#[doc = $doc:tt] $method:ident $path:tt $request:ident -> $reply:ident $(, $filter:ident)?;)*) => {$(
@@ -57,9 +89,13 @@ macro_rules! action {
             State(api): State<Api>,
             Extension(caller): Extension<Caller>,
             Path(flock): Path<Name>,
+            headers: HeaderMap,
             Json(request): Json<$request>,
         ) -> Reply<$reply> {
-            let done = api.flocks.$method(&caller.project(Role::Operator)?, &flock, request).await;
+            let project = &caller.project(Role::Operator)?;
+            let attempt = attempt(project, &flock, request.id(), &headers);
+            let command = || api.flocks.$method(project, &flock, request.clone());
+            let done = api.flocks.conclusively(attempt, command).await;
             reply(done$(.map(|done| $filter(&caller, done)))?)
         }
     )*};

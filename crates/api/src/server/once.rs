@@ -3,7 +3,10 @@
 //! Each such change sets a state, so doing it twice in a row is harmless. The record keeps a later
 //! repeat from undoing what someone else has set since.
 
+use axum::http::HeaderMap;
 use catalog::{CatalogError, Record};
+use flock::Attempt;
+use format::Name;
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 
@@ -12,6 +15,17 @@ use super::extract::Reply;
 use crate::{Empty, Problem};
 
 const REMEMBERED_FOR: SignedDuration = SignedDuration::from_hours(7 * 24);
+
+/// A change to a flock, which [`flock::Flocks::conclusively`] runs.
+pub fn attempt<'a>(
+    project: &'a Name,
+    flock: &'a Name,
+    request_id: Option<&'a String>,
+    headers: &HeaderMap,
+) -> Attempt<'a> {
+    let asked = headers.get(crate::ASKED).and_then(|time| time.to_str().ok()?.parse().ok());
+    Attempt { project, flock, request_id, asked }
+}
 
 #[derive(Serialize, Deserialize)]
 struct Done {

@@ -10,6 +10,7 @@ pub mod jobs;
 pub mod launch;
 pub mod lease;
 pub mod promote;
+pub mod refusal;
 mod remove;
 mod show;
 pub mod snapshot;

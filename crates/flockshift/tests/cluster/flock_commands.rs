@@ -121,6 +121,26 @@ async fn deleting_everything_gives_the_space_back() -> Result<()> {
 }
 
 #[tokio::test]
+async fn a_late_copy_of_a_refused_request_does_not_act() -> Result<()> {
+    let lab = &cluster(&[]).await?;
+    serve_at_east(lab, &sample(1, 1, 1)).await?;
+    let east = api::Config::load(Some(&lab.dir().join("config.toml")))?.client("east")?;
+    let copy = async |action: &str, snapshot: Option<&str>| {
+        let body = serde_json::json!({ "snapshot": snapshot, "request_id": action });
+        let path = format!("/v1/flocks/flock1/{action}");
+        let refusal = east.post::<serde_json::Value>(&path, &body).await.expect_err("it acted");
+        assert!(refusal.to_string().contains("is running"), "{refusal}");
+    };
+    tokio::join!(copy("remove", None), copy("restore", Some("s1")));
+    refused(lab, "rm east:flock1 --yes --request-id mine", "is running").await?;
+    run(lab, "stop east:flock1").await?;
+    tokio::join!(copy("remove", None), copy("restore", Some("s1")));
+    assert_eq!(snapshots(lab, "east:flock1").await?, ["s1"]);
+    // A new command is no copy of an earlier one.
+    run(lab, "rm east:flock1 --yes --request-id mine").await.map(drop)
+}
+
+#[tokio::test]
 async fn a_repeated_request_does_not_act_twice() -> Result<()> {
     let lab = &cluster(&[]).await?;
     let flock = sample(1, 4, 1);
