@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A full storage node whose file system is grown has room again, or says that it needs a restart. Needs a mount namespace."""
 
 import os

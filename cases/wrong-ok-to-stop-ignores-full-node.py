@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """`ok-to-stop` refuses a storage node if writes would stop without it, because a node that shares its chunks is full. Needs a mount namespace."""
 
 import os

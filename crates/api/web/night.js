@@ -3,6 +3,7 @@
 
 const CLASSES = ["demand", "boot", "bulk"];
 const DAY_S = 86400;
+const STALE_MS = 10000;
 const SVG_TAGS = new Set(["svg", "rect", "line", "text", "title"]);
 const CELL_CLASSES = { "#": "arrived", "+": "begun", ".": "awaited" };
 
@@ -52,8 +53,13 @@ function scaled(count, unit) {
   return `${Number((count / 1000 ** power).toPrecision(3))} ${["", ..."kMGTP"][power]}${unit}`;
 }
 
+// Ages go by the site's clock, since the browser's may be wrong.
+let siteAhead_ms = 0;
+const siteNow = () => Date.now() + siteAhead_ms;
+
 async function get(path) {
   const response = await fetch(location.origin + path, { signal: AbortSignal.timeout(30000) });
+  siteAhead_ms = Date.parse(response.headers.get("Date") ?? "") - Date.now() || 0;
   const body = await response.json();
   if (!response.ok) throw Object.assign(new Error(body.error), { code: body.code });
   return body;
@@ -65,7 +71,7 @@ function drawState(state) {
 }
 
 function drawProblems({ problems, silent_sites }) {
-  const age = (since) => `since ${clock(since / 1000)}, ${span(Math.max(1, (Date.now() - since) / 1000))}`;
+  const age = (since) => `since ${clock(since / 1000)}, ${span(Math.max(1, (siteNow() - since) / 1000))}`;
   fill("problems", [
     ...problems.map(({ text, since }) => make("li", {}, text, make("small", {}, age(Date.parse(since))))),
     ...silent_sites.map((site) => make("li", {}, `Site ${site} does not say what it has queued for this one`)),
@@ -139,7 +145,15 @@ function drawLink(history) {
   }));
 }
 
-const arrived = (job) => job.logical_bytes - job.bytes_remaining;
+// By job. The bytes left count what disks share only once, so they overstate how much of each is here.
+let mappedShares = new Map();
+function mappedShare(disks) {
+  const count = (pattern) => sum(disks.map(({ size, cells }) => (cells.match(pattern)?.length ?? 0) * size / (cells.length || 1)));
+  return (count(/#/g) + count(/\+/g) / 2) / (count(/[#+.]/g) || 1);
+}
+
+const arrived = (job) => Math.min(job.logical_bytes - job.bytes_remaining,
+  job.logical_bytes * ((job.ended ? undefined : mappedShares.get(job.job)) ?? 1));
 const saved = (job) => Math.max(0, arrived(job) - job.link_bytes);
 
 const toCome = (job) => (job.ended ? 0 : job.bytes_remaining);
@@ -152,19 +166,23 @@ function sight(jobs) {
   sightings = new Map(jobs.filter((job) => job.state === "running").map((job) => [job.job, [...recent(job), [now, toCome(job)]]]));
 }
 
-// Bytes a second, or 0 until the job has been seen to move.
+// Bytes a second, or 0 until the job has been seen to move. The steepest fall is left out, since
+// the bytes left drop at once when the destination turns out to hold them.
 function pace(job) {
   const seen = sightings.get(job.job) ?? [];
-  return seen.length < 2 ? 0 : (seen[0][1] - seen.at(-1)[1]) / (seen.at(-1)[0] - seen[0][0]);
+  const steps = seen.slice(1).map(([at, count], n) => ({ seconds: at - seen[n][0], fall: seen[n][1] - count }));
+  const steady = steps.sort((a, b) => b.fall - a.fall).slice(1);
+  return steady.length < 2 ? 0 : sum(steady.map((step) => step.fall)) / sum(steady.map((step) => step.seconds));
 }
 const timeLeft = (count, perSecond) => (!count ? "" : perSecond ? span(count / perSecond) : "unknown");
 
+let isAnySilent = false;
 function drawTotals(jobs) {
   const count = (...states) => jobs.filter((job) => states.includes(job.state)).length;
   const totals = {
     "done": count("done"),
     "under way": count("running", "stalled"),
-    "queued": count("queued"),
+    "queued": isAnySilent ? "unknown" : count("queued"),
     "failed": count("failed"),
     "depend on their source": jobs.filter((job) => job.depends_on_source).length,
     "left": bytes(sum(jobs.map(toCome))),
@@ -191,14 +209,14 @@ function drawJobs() {
     const detail = job.error ?? (job.ended ? clock(Date.parse(job.ended) / 1000) : live);
     const route = `${job.kind} ${job.from} → ${job.to}`;
     const figures = {
-      "Data": bytes(job.logical_bytes),
+      "Data": job.logical_bytes || job.state === "done" ? bytes(job.logical_bytes) : "unknown",
       "Left": toCome(job) ? bytes(toCome(job)) : "",
       "Time left": timeLeft(toCome(job), pace(job)),
       "Over the link": bytes(job.link_bytes),
       "Saved": bytes(saved(job)),
       "Outage": outage(job),
     };
-    const text = `${flockName(job)} ${job.job} ${route} ${job.state}`.toLowerCase();
+    const text = `${job.from}:${job.flock} ${job.to}:${job.flock} ${flockName(job)} ${job.job} ${route} ${job.state}`.toLowerCase();
     const matches = words.every((word) => text.includes(word)) && (!stateMenu.value || stateMenu.value.includes(job.state));
     return make("tr", { "data-job": job.job, ...(matches ? {} : { hidden: "" }) },
       make("td", {}, make("b", {}, flockName(job)), make("button", { title: "Copy the job's id" }, job.job)),
@@ -228,39 +246,66 @@ function diskMap({ vm, disk, size, cells }) {
 // One job at a time, since each map costs the site some look-ups.
 async function drawMaps(jobs) {
   const drawn = [];
+  const shares = new Map();
   for (const job of jobs) {
     // A job may end, or not have its snapshot yet.
     const { disks } = await get(`/v1/jobs/${job.job}/map`).catch((error) => {
       if (error.code !== "conflict") throw error;
       return {};
     });
-    if (disks) drawn.push(make("h3", {}, flockName(job)), make("div", { class: "disks" }, ...disks.map(diskMap)));
+    if (!disks) continue;
+    drawn.push(make("h3", {}, flockName(job)), make("div", { class: "disks" }, ...disks.map(diskMap)));
+    shares.set(job.job, mappedShare(disks));
   }
+  mappedShares = shares;
   fill("maps", drawn.length ? drawn : [make("span", { class: "dim" }, "Nothing is arriving at this site.")]);
 }
 
-// Runs `work` again and again. While it fails, the page says that what it shows is old.
 const failures = new Map();
+let answered;
+
+// What was last heard says nothing of a site that no longer answers.
+function drawStaleness() {
+  const isLate = answered && performance.now() - answered.at_ms > STALE_MS;
+  const isStale = Boolean(isLate) || failures.has(refreshSite);
+  if (isStale) drawState("unknown");
+  document.body.classList.toggle("stale", isStale);
+  const last = isStale && answered ? [`the last answer came at ${answered.time}`] : [];
+  const causes = [...new Set(failures.values()), ...last];
+  fill("offline", causes.length ? [`Not up to date: ${causes.join("; ")}.`] : []);
+}
+setInterval(drawStaleness, 1000);
+
+// Runs `work` again and again. While it fails, the page says that what it shows is old.
 async function repeat(pause_ms, work) {
   await work().then(() => failures.delete(work), (error) => failures.set(work, error.message));
-  // The last state that was heard says nothing of a site that no longer answers.
-  if (failures.has(refreshSite)) drawState("unknown");
-  fill("offline", [...new Set(failures.values())].map((cause) => `Not up to date: ${cause}. `));
+  drawStaleness();
   setTimeout(() => repeat(pause_ms, work), pause_ms);
 }
+
+function drawFigures() {
+  drawTotals(shownJobs);
+  drawJobs();
+}
+
+// Apart from the site's state, which must not wait for many jobs' maps.
+let arrivingJobs;
+const refreshMaps = () => drawMaps(arrivingJobs).then(drawFigures);
 
 async function refreshSite() {
   const night = await get("/v1/night");
   const { status } = night;
-  const isRecent = (job) => !job.ended || Date.now() - Date.parse(job.ended) < DAY_S * 1000;
+  answered = { at_ms: performance.now(), time: new Date(siteNow()).toTimeString().slice(0, 8) };
+  const isRecent = (job) => !job.ended || siteNow() - Date.parse(job.ended) < DAY_S * 1000;
   const urgency = (job) => ["stalled", "failed", "running", "queued", "done", "cancelled"].indexOf(job.state);
   const jobs = night.jobs.filter((job) => job.to && isRecent(job)).reverse().sort((a, b) => urgency(a) - urgency(b));
   sight(shownJobs = jobs);
+  isAnySilent = night.silent_sites.length > 0;
   drawProblems(night);
   drawNodes(status);
-  drawTotals(jobs);
-  drawJobs();
-  await drawMaps(jobs.filter((job) => job.to === status.site && ["running", "stalled"].includes(job.state)));
+  drawFigures();
+  if (!arrivingJobs) setTimeout(() => repeat(3000, refreshMaps));
+  arrivingJobs = jobs.filter((job) => job.to === status.site && ["running", "stalled"].includes(job.state));
 }
 searchBox.addEventListener("input", drawJobs);
 stateMenu.addEventListener("change", drawJobs);

@@ -19,7 +19,14 @@ const shows = (selector, pattern) => page.waitForFunction(
   { polling: 100 }, selector, pattern.source,
 ).catch(async () => assert.fail(`${selector} never matched ${pattern} in:\n${await page.$eval("body", (body) => body.innerText)}`));
 const listed = () => page.$$eval("#jobs tr", (rows) => rows.filter((row) => row.checkVisibility()).map((row) => row.querySelector("b").textContent));
-const kill = (name) => process.kill(run("dev status --dir lab").nodes.find((node) => node.name === name).pid, "SIGKILL");
+const kill = (name, signal = "SIGKILL") => process.kill(run("dev status --dir lab").nodes.find((node) => node.name === name).pid, signal);
+
+function load(name, image, vms = 1) {
+  fs.writeFileSync(`${dir}/disk.raw`, image);
+  const vm = (_, n) => `[[vm]]\nname = "vm${n}"\ndisks = [{ name = "root", image = "disk.raw" }]`;
+  fs.writeFileSync(`${dir}/flock.toml`, [`name = "${name}"`, ...Array.from({ length: vms }, vm)].join("\n"));
+  run("import flock.toml east");
+}
 
 async function open(password) {
   const tab = await (await browser.createBrowserContext()).newPage();
@@ -35,9 +42,7 @@ before(async () => {
   token = run("credential create west watcher --role read-only").token;
   run("link cap east west 500kbit");
   for (const [name, megabytes] of [["shop", 40], ["mail", 2], ["wiki", 3]]) {
-    fs.writeFileSync(`${dir}/disk.raw`, randomBytes(megabytes * 1e6));
-    fs.writeFileSync(`${dir}/flock.toml`, `name = "${name}"\n[[vm]]\nname = "vm"\ndisks = [{ name = "root", image = "disk.raw" }]`);
-    run("import flock.toml east");
+    load(name, randomBytes(megabytes * 1e6));
     if (name === "shop") run("launch east:shop --disks-only");
     jobs[name] = run(`move east:${name} west --disks-only${name === "shop" ? "" : " --detach"}`).job;
     run("job limits east --moves 0");
@@ -45,6 +50,8 @@ before(async () => {
   const args = ["--no-sandbox", "--no-proxy-server", "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*"];
   browser = await puppeteer.launch({ executablePath: "/usr/bin/chromium", acceptInsecureCerts: true, args });
   page = await open(token);
+  // The browser's clock is an hour ahead.
+  await page.evaluateOnNewDocument(() => Object.assign(Date, { now: () => Number(new Date()) + 3600_000 }));
   await page.goto(url);
 });
 
@@ -66,7 +73,7 @@ test("the destination shows what is queued for it, what is left, and the outage"
 test("jobs can be searched and filtered, and their ids copied", async () => {
   await page.select("#filter", "queued");
   assert.deepEqual(await listed(), ["wiki", "mail"]);
-  await page.type("#search", "MAI");
+  await page.type("#search", "east:MAI");
   assert.deepEqual(await listed(), ["mail"]);
   await page.browserContext().overridePermissions(url, ["clipboard-read", "clipboard-sanitized-write"]);
   await page.click(`${row("mail")} button`);
@@ -87,6 +94,47 @@ test("a refresh keeps the search and the selection, even of a row that moves", a
   assert.equal((await listed())[0], "wiki");
   assert.ok(!(await listed()).includes("shop"));
   assert.equal(await page.evaluate(() => getSelection().toString()), jobs.wiki);
+});
+
+test("a cut link is named, though the only job is queued", async () => {
+  run("dev link cut --dir lab");
+  await shows('[data-total="queued"]', /^unknown/);
+  const { state, problems } = run("status east");
+  assert.equal(state, "degraded");
+  assert.match(problems.join(), /west/);
+  run("dev link heal --dir lab");
+  await shows('[data-total="queued"]', /^1queued/);
+});
+
+test("a copy's share and time left go by what must cross, and a cut link stalls it visibly", async () => {
+  const held = randomBytes(64 << 20);
+  load("base", held);
+  run("copy east:base west");
+  run("link cap east west 500kbit");
+  load("alike", randomBytes(24 << 20), 10);
+  load("mostly", Buffer.concat([held, randomBytes(24 << 20)]));
+  for (const name of ["alike", "mostly"]) jobs[name] = run(`copy east:${name} west --detach`).job;
+  await shows(`${row("mostly")} [data-name="Time left"]`, /\d/);
+  await shows("#maps", /vm9\/root/);
+  assert.match(await page.$eval(`${row("mostly")} [data-name="Time left"]`, (cell) => cell.textContent), /min|h/);
+  assert.ok(await page.$eval(`${row("alike")} progress`, (bar) => bar.value) < 0.5);
+
+  run("dev link cut --dir lab");
+  await shows("#state", /degraded/);
+  await shows("#problems", /stalled.*east/);
+  assert.equal(run("status east").state, "degraded");
+  run("dev link heal --dir lab");
+  run("link cap east west off");
+  for (const name of ["alike", "mostly"]) run(`job wait ${jobs[name]}`);
+  await shows("#state", /ok/);
+});
+
+test("a node that is paused is not up to date, long before its call times out", async () => {
+  const paused = Date.now();
+  kill("west-1", "SIGSTOP");
+  await shows("#offline", /last answer came at \d\d:\d\d:\d\d/).finally(() => kill("west-1", "SIGCONT"));
+  assert.ok(Date.now() - paused < 25_000);
+  await shows("#state", /ok/);
 });
 
 test("problems come first, and keep their age when the page is loaded again", async () => {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use format::Name;
 use futures::future::join_all;
 
-use crate::layout::{COPIES, Layout};
+use crate::layout::{COPIES, Layout, QUORUM};
 use crate::wire::IsInStep;
 use crate::{Health, NodeHealth, Site, State};
 
@@ -46,6 +46,15 @@ impl Site {
             return Err(format!(
                 "{other}, which keeps some of the same chunks, is down or repairing; wait until `status` is healthy"
             ));
+        }
+        let has_room = |node: &NodeHealth| node.up && node.partitions > 0 && !node.full;
+        let with_room = health.nodes.iter().filter(|other| has_room(other)).count();
+        if has_room(node)
+            && with_room == QUORUM
+            && let Some(full) = health.nodes.iter().find(|other| other.full)
+        {
+            let full = &full.name;
+            return Err(format!("{full} is full, so writes would stop; make room there first"));
         }
         if node.moving_partitions > 0 && health.state == State::AtRisk {
             return Err("it may be standing in for nodes that are down; start those first".into());

@@ -50,10 +50,10 @@ impl Usage {
 }
 
 pub struct Space {
-    capacity_bytes: u64,
+    /// `u64::MAX` for the whole file system.
+    configured_bytes: u64,
     /// A pack is closed at this length: small enough to compact inside the slack.
     pub pack_bytes: u32,
-    file_system_slack_bytes: u64,
 }
 
 /// The room kept for write journals, the catalog, marks and compaction.
@@ -64,27 +64,31 @@ fn slack(capacity_bytes: u64) -> u64 {
 impl Space {
     pub fn new(dir: &Path, configured_bytes: Option<u64>) -> Result<Self> {
         let stat = rustix::fs::statvfs(dir).map_err(std::io::Error::from)?;
-        let file_system_bytes = stat.f_blocks * stat.f_frsize;
-        let capacity_bytes = configured_bytes.unwrap_or(u64::MAX).min(file_system_bytes);
-        Ok(Self {
-            capacity_bytes,
-            pack_bytes: (slack(capacity_bytes) / 4).clamp(64 << 10, 256 << 20) as u32,
-            file_system_slack_bytes: slack(file_system_bytes),
-        })
+        let configured_bytes = configured_bytes.unwrap_or(u64::MAX);
+        let capacity_bytes = configured_bytes.min(stat.f_blocks * stat.f_frsize);
+        let pack_bytes = (slack(capacity_bytes) / 4).clamp(64 << 10, 256 << 20) as u32;
+        Ok(Self { configured_bytes, pack_bytes })
     }
 }
 
 impl Node {
-    /// Zero if the file system cannot say, which refuses writes.
+    /// Its size, which may grow while the node runs, and what is available. Both are zero if it
+    /// cannot say, which refuses writes.
+    fn file_system_bytes(&self) -> (u64, u64) {
+        let stat = rustix::fs::statvfs(&self.dir);
+        stat.map_or((0, 0), |stat| (stat.f_blocks * stat.f_frsize, stat.f_bavail * stat.f_frsize))
+    }
+
     fn available_bytes(&self) -> u64 {
-        rustix::fs::statvfs(&self.dir).map_or(0, |stat| stat.f_bavail * stat.f_frsize)
+        self.file_system_bytes().1
     }
 
     pub fn free_bytes(&self) -> u64 {
-        let Space { capacity_bytes, file_system_slack_bytes, .. } = self.space;
+        let (size, available) = self.file_system_bytes();
+        let capacity_bytes = self.space.configured_bytes.min(size);
         let used = self.packs.total_bytes() + self.index.disk_bytes();
         let within_capacity = capacity_bytes.saturating_sub(slack(capacity_bytes) + used);
-        within_capacity.min(self.available_bytes().saturating_sub(file_system_slack_bytes))
+        within_capacity.min(available.saturating_sub(slack(size)))
     }
 
     pub fn usage(&self) -> Usage {
@@ -95,7 +99,7 @@ impl Node {
             live_bytes: total.bytes,
             disk_bytes: self.packs.total_bytes() + index_bytes,
             index_bytes,
-            capacity_bytes: self.space.capacity_bytes,
+            capacity_bytes: self.space.configured_bytes.min(self.file_system_bytes().0),
             free_bytes,
             full: free_bytes < format::CHUNK_BYTES_MAX as u64,
         }

@@ -1,14 +1,15 @@
 //! What `status` says of flocks, beside what it says of nodes.
 
-use std::collections::HashMap;
+use std::collections::{BTreeSet, HashMap};
 
+use futures::future::{join_all, try_join_all};
 use site::{Damage, Health, Loss, State};
 
 use crate::records::{Flock, Job, Progress, Reached, Run, Task};
 use crate::{Flocks, Result};
 
 impl Flocks {
-    /// Adds damaged snapshots, and VMs whose data cannot arrive.
+    /// Adds damaged snapshots, and jobs that cannot go on.
     pub async fn add_problems(&self, health: &mut Health) -> Result<()> {
         let (losses, damage) = self.catalog().snapshot2::<Loss, Damage>().await?;
         health.damaged = damage.iter().flat_map(|(flock, damage)| names(flock, damage)).collect();
@@ -24,24 +25,43 @@ impl Flocks {
 
         self.name_disks(&mut health.problems).await?;
 
+        let held_up = self.jobs_held_up().await?;
+        if !held_up.is_empty() && health.state == State::Ok {
+            health.state = State::Degraded;
+        }
+        health.problems.extend(held_up);
+        Ok(())
+    }
+
+    async fn jobs_held_up(&self) -> Result<Vec<String>> {
         let (runs, progress) = self.catalog().snapshot2::<Run, Progress>().await?;
         let mut progress: HashMap<_, _> = progress.into_iter().collect();
-        for (id, _) in runs {
-            let Some(cause) = progress.remove(&id).and_then(|progress| progress.stalled) else {
-                continue;
-            };
-            let Some(job) = self.catalog().get::<Job>(&id).await? else { continue };
-            if self.has_vms_waiting(&job).await? {
-                let flock = job.flock.path();
-                health.problems.push(format!(
+        let jobs = try_join_all(runs.iter().map(|(id, _)| self.catalog().get::<Job>(id))).await?;
+        let (mut problems, mut causes, mut partners) = (Vec::new(), Vec::new(), BTreeSet::new());
+        for job in jobs.into_iter().flatten() {
+            let (id, flock) = (&job.id, job.flock.path());
+            match (progress.remove(id).and_then(|progress| progress.stalled), &job.task) {
+                (Some(cause), _) if self.has_vms_waiting(&job).await? => problems.push(format!(
                     "VMs of {flock} wait for data of job {id}, which is stalled: {cause}"
-                ));
-                if health.state == State::Ok {
-                    health.state = State::Degraded;
-                }
+                )),
+                _ if job.outcome.is_some() => {}
+                (Some(cause), _) => causes.push(cause),
+                (None, Task::Send(task)) => _ = partners.insert(task.to.clone()),
+                (None, Task::Receive(task)) => _ = partners.insert(task.from.clone()),
+                (None, _) => {}
             }
         }
-        Ok(())
+        problems.extend(causes.first().map(|cause| {
+            let count = causes.len();
+            format!("`job ls` lists {count} stalled in all, and one is stalled: {cause}")
+        }));
+        // A job that waits for its turn, or for the other site's next step, tries nothing that could fail.
+        let answers = join_all(partners.iter().map(|site| self.queued_at(site))).await;
+        for (site, _) in partners.iter().zip(answers).filter(|(_, answer)| answer.is_none()) {
+            problems
+                .push(format!("jobs wait for site {site}, which does not answer; check the link"));
+        }
+        Ok(problems)
     }
 
     /// The layers below know a disk only by an id, which no command takes.

@@ -49,7 +49,7 @@ impl Flocks {
     /// Every job. One that has yet to cut its disks is given the size of its flock's newest snapshot.
     pub async fn jobs_to_watch(&self) -> Result<Vec<JobView>> {
         let mut jobs = self.jobs(None).await?.jobs;
-        let is_unsized = |job: &JobView| is_unoffered(job) && job.logical_bytes == 0;
+        let is_unsized = |job: &JobView| !job.offered && job.logical_bytes == 0;
         if jobs.iter().any(is_unsized) {
             let flocks: HashMap<_, _> = HashMap::from_iter(self.catalog().list::<Flock>("").await?);
             for job in jobs.iter_mut().filter(|job| is_unsized(job)) {
@@ -62,11 +62,15 @@ impl Flocks {
         Ok(jobs)
     }
 
+    pub(crate) async fn queued_at(&self, site: &Name) -> Option<Vec<JobView>> {
+        serde_json::from_str(&self.link.call(site, &ListQueued, TIMEOUT).await.ok()?.ok()?).ok()
+    }
+
     /// What each paired site has queued for this one, or `None` if it does not say.
     pub async fn queued_elsewhere(&self) -> Result<Vec<(Name, Option<Vec<JobView>>)>> {
         let ask = |(_, PairedSite { name, .. }): (String, PairedSite)| async move {
-            let reply = self.link.call(&name, &ListQueued, TIMEOUT).await;
-            (name, reply.ok().and_then(|json| serde_json::from_str(&json.ok()?).ok()))
+            let queued = self.queued_at(&name).await;
+            (name, queued)
         };
         Ok(join_all(self.catalog().list("").await?.into_iter().map(ask)).await)
     }

@@ -30,8 +30,9 @@ impl Record for FirstSeen {
     const TABLE: &str = "problems_since";
 }
 
-/// A problem's text without the figures that may change while it stands.
+/// A problem's text without what may change while it stands: figures, and a stalled job's last error.
 fn identity(text: &str) -> String {
+    let text = text.split_once("is stalled: ").map_or(text, |(problem, _)| problem);
     let is_figure = |word: &&str| word.starts_with(|first: char| first.is_ascii_digit());
     Vec::from_iter(text.split(' ').filter(|word| !is_figure(word))).join(" ")
 }
