@@ -22,6 +22,7 @@ mod recover;
 mod runs;
 mod space;
 mod sweep;
+mod unreadable;
 mod upkeep;
 
 use std::ops::RangeInclusive;
@@ -184,6 +185,7 @@ impl Store {
     }
 
     /// Reads chunks. A copy that fails its checksum is dropped, reported lost, and read as `None`.
+    /// One that gives an I/O error is reported and read so too, but kept.
     pub fn get(&self, ids: &[Fingerprint]) -> Result<Vec<Option<Packed>>> {
         let read = |&id: &Fingerprint| self.disks.of(id.prefix()).read(id);
         ids.iter().map(|id| Ok(read(id)?.map(Packed::from_bytes))).collect()

@@ -14,7 +14,7 @@ use crate::edit::{Edit, Slot};
 use crate::index::Index;
 use crate::ledger::{Digest, Ledger};
 use crate::log::Log;
-use crate::pack::{Packs, Place, Position};
+use crate::pack::{Found, Packs, Place, Position};
 use crate::recent::Latest;
 use crate::record::{BODY_BYTES_MAX, Record};
 use crate::recover::FolderLock;
@@ -28,9 +28,9 @@ const TURN_EDITS: usize = 256;
 const CHECKPOINT_BYTES: u64 = 1 << 30;
 /// Past this, writers stop to help merge the index.
 const UNMERGED_RUNS_MAX: usize = 16;
-const LOST_IDS_MAX: usize = 65_536;
+pub const LOST_IDS_MAX: usize = 65_536;
 
-/// Copies that were found damaged and dropped.
+/// Copies that were found damaged and dropped, or could not be read.
 #[derive(Debug, Default)]
 pub struct Lost {
     pub ids: Vec<Fingerprint>,
@@ -80,6 +80,8 @@ pub struct Node {
     pub checkpointing: Mutex<()>,
     pub compacting: Mutex<()>,
     pub lost: Mutex<Lost>,
+    /// Copies whose last read failed. They count as absent, but stay until they are replaced.
+    pub unreadable: Mutex<HashMap<Fingerprint, Place>>,
     pub losses: tokio::sync::watch::Sender<u64>,
     pub wake: Wake,
     /// Last, so that the lock outlives everything that touches the folder.
@@ -89,8 +91,10 @@ pub struct Node {
 impl Node {
     /// Applies edits durably, and says for each whether its chunk is here afterwards.
     pub fn commit<'a>(&self, edits: impl Iterator<Item = Edit<'a>>) -> Result<Vec<bool>> {
-        let (present, written) = self.apply_edits(edits)?;
+        let edits = Vec::from_iter(edits);
+        let (mut present, written) = self.apply_edits(edits.iter().copied())?;
         self.log.sync_to(written)?;
+        self.correct_for_unreadable(&edits, &mut present)?;
         Ok(present)
     }
 
@@ -240,12 +244,13 @@ impl Node {
     pub fn read(&self, id: Fingerprint) -> Result<Option<Bytes>> {
         // A further round happens only if compaction or repair has moved the chunk meanwhile.
         while let Some(slot) = self.index.get(id)? {
-            if let Some(body) = self.packs.read(id, slot.place)? {
-                return Ok(Some(body));
-            }
-            match self.lose(id, slot.place) {
-                Err(Error::Full) => break,
-                other => other?,
+            match self.packs.read(id, slot.place)? {
+                Found::Sound(body) => return Ok(Some(body)),
+                Found::Unreadable => return self.set_aside(id, slot.place).map(|()| None),
+                Found::Damaged => match self.lose(id, slot.place) {
+                    Err(Error::Full) => break,
+                    other => other?,
+                },
             }
         }
         Ok(None)
@@ -258,14 +263,18 @@ impl Node {
         }
         if self.write([Edit::DropAt(id, place)].into_iter())? == [false] {
             tracing::warn!(%id, pack = place.pack, offset = place.offset, "dropped a damaged copy");
-            let mut lost = self.lost.lock();
-            match lost.ids.len() < LOST_IDS_MAX {
-                true => lost.ids.push(id),
-                false => lost.overflowed = true,
-            }
-            self.losses.send_modify(|count| *count += 1);
+            self.report_lost(id);
         }
         Ok(())
+    }
+
+    pub fn report_lost(&self, id: Fingerprint) {
+        let mut lost = self.lost.lock();
+        match lost.ids.len() < LOST_IDS_MAX {
+            true => lost.ids.push(id),
+            false => lost.overflowed = true,
+        }
+        self.losses.send_modify(|count| *count += 1);
     }
 
     pub fn digest(&self, range: RangeInclusive<u64>) -> Result<Digest> {

@@ -41,6 +41,15 @@ struct Known {
     bytes: u32,
 }
 
+/// What a read found at a chunk's place.
+pub enum Found {
+    Sound(Bytes),
+    /// The bytes there are not its record, or the pack is gone.
+    Damaged,
+    /// An I/O error, which says nothing about the bytes. They may read well in a moment.
+    Unreadable,
+}
+
 pub struct Packs {
     dir: PathBuf,
     known: RwLock<BTreeMap<u32, Known>>,
@@ -104,19 +113,25 @@ impl Packs {
         let Some(pack) = self.known.write().remove(&number) else { return Ok(()) };
         self.total_bytes.fetch_sub(pack.bytes.into(), Relaxed);
         self.files.remove(&number);
-        unless_damaged(fs::remove_file(self.path(number, pack.salt))).map(drop)
+        Ok(unless_gone(fs::remove_file(self.path(number, pack.salt))).map(drop)?)
     }
 
-    fn file(&self, number: u32) -> Result<Option<(Arc<File>, Known)>> {
+    fn file(&self, number: u32) -> io::Result<Option<(Arc<File>, Known)>> {
         // Held while opening, so that `remove` cannot leave a deleted file open in the cache.
         let known = self.known.read();
         let Some(&pack) = known.get(&number) else { return Ok(None) };
         let open = || File::open(self.path(number, pack.salt)).map(Arc::new);
-        Ok(unless_damaged(self.files.get_or_insert_with(&number, open))?.map(|file| (file, pack)))
+        let file = unless_gone(self.files.get_or_insert_with(&number, open))?;
+        if file.is_none() {
+            // If the whole folder is gone, its mount may only be away.
+            fs::metadata(&self.dir)?;
+        }
+        Ok(file.map(|file| (file, pack)))
     }
 
     pub fn sync(&self, number: u32) -> Result<()> {
-        Ok(self.file(number)?.map_or(Ok(()), |(file, _)| file.sync_data())?)
+        let file = unless_unreadable(self.file(number))?.flatten();
+        Ok(file.map_or(Ok(()), |(file, _)| file.sync_data())?)
     }
 
     /// Gives a stretch of a pack back to the file system. It reads as damage from then on.
@@ -128,13 +143,24 @@ impl Packs {
             .map_err(io::Error::from)?)
     }
 
-    /// A chunk's packed bytes, or `None` if no sound record of it lies at that place.
-    pub fn read(&self, id: Fingerprint, place: Place) -> Result<Option<Bytes>> {
-        let Some((file, pack)) = self.file(place.pack)? else { return Ok(None) };
-        let mut bytes = vec![0; place.bytes as usize];
-        let sound = unless_damaged(file.read_exact_at(&mut bytes, place.offset.into()))?.is_some()
-            && Record::decode(&bytes, pack.salt, place.offset).is_some_and(|r| r.entry.id == id);
-        Ok(sound.then(|| Bytes::from(bytes).slice(HEADER_BYTES..)))
+    pub fn read(&self, id: Fingerprint, place: Place) -> Result<Found> {
+        let read = || {
+            let Some((file, pack)) = self.file(place.pack)? else { return Ok(Found::Damaged) };
+            let mut bytes = vec![0; place.bytes as usize];
+            let sound = unless_gone(file.read_exact_at(&mut bytes, place.offset.into()))?.is_some()
+                && Record::decode(&bytes, pack.salt, place.offset)
+                    .is_some_and(|r| r.entry.id == id);
+            Ok(if sound {
+                Found::Sound(Bytes::from(bytes).slice(HEADER_BYTES..))
+            } else {
+                Found::Damaged
+            })
+        };
+        Ok(unless_unreadable(read())?.unwrap_or_else(|| {
+            // A descriptor may go on failing after its device has come back.
+            self.files.remove(&place.pack);
+            Found::Unreadable
+        }))
     }
 
     /// Shows `visit` the sound records from `from` to the end of its pack, a window at a time, and
@@ -146,7 +172,9 @@ impl Packs {
     ) -> Result<bool> {
         // Opened afresh: a cached descriptor would go on reading a file that someone has deleted.
         self.files.remove(&from.pack);
-        let Some((file, pack)) = self.file(from.pack)? else { return Ok(false) };
+        let Some((file, pack)) = unless_unreadable(self.file(from.pack))?.flatten() else {
+            return Ok(false);
+        };
         let (mut at, mut sound, mut window) = (from, true, Vec::new());
         while at.offset < pack.bytes {
             let left = (pack.bytes - at.offset) as usize;
@@ -190,23 +218,31 @@ fn parse(window: &[u8], stop: usize, salt: u64, at: Position) -> (Vec<(Record<'_
 
 /// Fills `window`, with zeros in place of sectors that cannot be read.
 fn read_what_is_left(file: &File, window: &mut [u8], offset: u64) -> Result<()> {
-    if unless_damaged(file.read_exact_at(window, offset))?.is_none() {
+    let read =
+        |into: &mut [u8], offset| unless_unreadable(unless_gone(file.read_exact_at(into, offset)));
+    if read(window, offset)?.flatten().is_none() {
         window.fill(0);
         for (sector, offset) in window.chunks_mut(4096).zip((offset..).step_by(4096)) {
-            unless_damaged(file.read_exact_at(sector, offset))?;
+            read(sector, offset)?;
         }
     }
     Ok(())
 }
 
-/// Tells bytes that are gone (`None`) from passing trouble, such as too many open files.
-fn unless_damaged<T>(result: io::Result<T>) -> Result<Option<T>> {
+/// `None` if the file, or that part of it, does not exist.
+fn unless_gone<T>(result: io::Result<T>) -> io::Result<Option<T>> {
     match result {
-        Ok(value) => Ok(Some(value)),
         Err(e) if matches!(e.kind(), io::ErrorKind::NotFound | io::ErrorKind::UnexpectedEof) => {
             Ok(None)
         }
+        other => other.map(Some),
+    }
+}
+
+/// `None` if the device failed. Other trouble, such as too many open files, stays an error.
+fn unless_unreadable<T>(result: io::Result<T>) -> io::Result<Option<T>> {
+    match result {
         Err(e) if rustix::io::Errno::from_io_error(&e) == Some(rustix::io::Errno::IO) => Ok(None),
-        Err(e) => Err(e.into()),
+        other => other.map(Some),
     }
 }

@@ -147,8 +147,10 @@ impl Node {
             let ledger = self.ledger.lock();
             self.packs.numbers().into_iter().map(|pack| (ledger.live_bytes(pack), pack)).collect()
         };
+        let waiting_for_repair = self.packs_with_unreadable()?;
         chosen.retain(|&(live, pack)| {
             (newest_too || pack < newest)
+                && !waiting_for_repair.contains(&pack)
                 && worth_compacting(self.packs.bytes(pack), live, pack >= newest, full)
         });
         // Emptiest first: on a full disk those make room for the rest.
@@ -194,6 +196,8 @@ impl Node {
             })?;
         }
         self.drop_unreadable(&packs.iter().copied().filter(holds_chunks).collect())?;
+        // A pack stays until each of its copies that could not be read has been replaced.
+        let packs = packs - &self.packs_with_unreadable()?;
         if let Some(pack) = packs.iter().copied().find(holds_chunks) {
             return Err(Error::Failed(format!(
                 "pack {pack} reads differently from one time to the next"

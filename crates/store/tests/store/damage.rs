@@ -99,6 +99,28 @@ fn a_read_drops_and_reports_a_corrupt_copy() {
 }
 
 #[test]
+fn a_copy_that_gives_io_errors_is_kept_until_it_is_replaced() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open(&dir);
+    store.put(&chunks(0..3), 1).unwrap();
+    let (pack, away) = (files(dir.path().join("packs")).remove(0), dir.path().join("away"));
+    fs::rename(&pack, &away).unwrap();
+    // Nothing is mapped at the start of a process's memory, so reads there give EIO.
+    std::os::unix::fs::symlink("/proc/self/mem", &pack).unwrap();
+
+    assert_eq!(store.scrub().unwrap(), 3);
+    assert_eq!(store.get(&ids(0..3)).unwrap(), [None, None, None]);
+    store.put(&chunks(0..1), 1).unwrap();
+    assert_eq!(store.have(&ids(0..3), 1).unwrap(), [true, false, false]);
+    assert_eq!(store.get(&ids(0..1)).unwrap(), [Some(chunk(0).1)]);
+
+    fs::rename(&away, &pack).unwrap();
+    assert_holds(&store, 0..3);
+    drop(store);
+    assert_holds(&open(&dir), 0..3);
+}
+
+#[test]
 fn scrubbing_runs_by_itself_and_notices_a_deleted_pack() {
     let dir = tempfile::tempdir().unwrap();
     let options =
