@@ -11,9 +11,12 @@ use host::{Nic, VmSpec};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
+use crate::handover::Arrival;
+use crate::records::{Incoming, Job, Run};
+use crate::runner::interrupt;
 use crate::{Error, Flocks, Result};
 
-pub const DEFAULT_PROJECT: &str = "default";
+pub use host::DEFAULT_PROJECT;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
 pub struct Network {
@@ -24,7 +27,7 @@ pub struct Network {
 }
 
 impl Record for Network {
-    const TABLE: &str = "network";
+    const TABLE: &str = host::NETWORK_TABLE;
 }
 
 /// Running VMs stay connected as they are, until they are stopped.
@@ -77,7 +80,27 @@ impl Flocks {
             }
             Ok(())
         })
-        .await
+        .await?;
+        // The hand-over checks too, but only once the guests have stopped.
+        if let Err(error) = self.recheck_expected_moves().await {
+            tracing::warn!(%error, "cannot have the moves to this site check their networks");
+        }
+        Ok(())
+    }
+
+    /// A move's runner checks that its VMs can start here whenever it starts over.
+    async fn recheck_expected_moves(&self) -> Result<()> {
+        for (id, _) in &self.catalog().list::<Run>("").await? {
+            let recheck = |tx: Txn| async move {
+                let job = Job::<Incoming>::find(&tx, id).await?;
+                match job.is_some_and(|job| job.task.arrival == Some(Arrival::Expected)) {
+                    true => interrupt(&tx, id).await,
+                    false => Ok(()),
+                }
+            };
+            self.transact(recheck).await?;
+        }
+        Ok(())
     }
 }
 
@@ -119,10 +142,10 @@ impl Networks {
 
     /// The answer does not tell whether a network that is not the project's exists.
     pub fn require_granted(&self, project: &Name, vm: &VmSpec) -> Result<()> {
-        for Nic { mac, bridge: name } in &vm.nics {
+        for nic @ Nic { mac, bridge: name } in &vm.nics {
             let prefix = self.0.get(name).and_then(|network| network.projects.get(&**project));
             let fault = match prefix {
-                Some(prefix) if mac.to_ascii_lowercase().starts_with(prefix) => continue,
+                Some(prefix) if nic.has_prefix(prefix) => continue,
                 Some(prefix) => format!(
                     "has the MAC address {mac}; on network {name}, use one that begins with {prefix}"
                 ),

@@ -63,6 +63,7 @@ async fn current(runner: &Runner) -> Result<(Flock, Disks, Vec<Assignment>)> {
 pub async fn launch(runner: &Runner, only: &[Name]) -> Result<Result<Vec<VmView>>> {
     let hosts = &runner.flocks.hosts;
     let (mut rebooted, began) = (Vec::new(), Instant::now());
+    reconnect(runner, only).await?;
     loop {
         let (all, are_paused) = assign(runner).await?;
         let mut assigned = all.clone();
@@ -106,6 +107,33 @@ pub async fn launch(runner: &Runner, only: &[Name]) -> Result<Result<Vec<VmView>
         }
         return Ok(Err(error.into()));
     }
+}
+
+/// Takes the VMs that are off from their hosts if their networks have changed since they were
+/// assigned, so that they boot on the present bridges. Fails if one has lost a network.
+async fn reconnect(runner: &Runner, only: &[Name]) -> Result<()> {
+    let find = |tx: Txn, job: Job| async move {
+        let (flock, disks, assigned) = read(&tx, &job).await?;
+        let mut changed = Vec::new();
+        for vm in assigned.into_iter().filter(|vm| only.is_empty() || only.contains(&vm.spec.name))
+        {
+            match as_run(&tx, &flock, vm.mode, [disks.vm(&vm.spec.name)?].into_iter()).await {
+                Ok(now) if now[0].nics == vm.spec.nics => {}
+                Err(error) if error.is_transient() => return Err(error),
+                now => changed.push((vm, now)),
+            }
+        }
+        Ok(changed)
+    };
+    let (changed, verdicts): (Vec<_>, Vec<_>) = runner.update(find).await?.into_iter().unzip();
+    if changed.is_empty() {
+        return Ok(());
+    }
+    let statuses = runner.flocks.hosts.status(&changed).await;
+    let all = changed.into_iter().zip(verdicts).zip(statuses);
+    let off = all.filter(|(_, status)| status.state == VmState::Off);
+    let off = off.map(|((vm, verdict), _)| verdict.map(|_| vm)).collect::<Result<Vec<_>>>()?;
+    if off.is_empty() { Ok(()) } else { withdraw(runner, &off).await }
 }
 
 /// Chooses hosts that can start a flock which is about to move here, or fails the move while its
@@ -214,11 +242,19 @@ async fn assign(runner: &Runner) -> Result<(Vec<Assignment>, bool)> {
             .ok_or_else(|| Error::Failed(format!("no VM of {} would start", flock.key)))?;
         let is_assigned = |name| assigned.iter().any(|vm| vm.spec.name == name);
         let homeless = Vec::from_iter(disks.launched().filter(|vm| !is_assigned(vm.name.clone())));
-        let homeless = as_run(&tx, &flock, mode, homeless.into_iter()).await?;
         if homeless.is_empty() {
             return Ok((assigned, false));
         }
         let berths = host::berths(&tx, &job.id).await?;
+        // A paused guest has its cards already, and a refusal now would cost it its memory.
+        let as_paused = |vm: &VmSpec| {
+            let berth = berths.iter().find(|berth| berth.spec.name == vm.name)?;
+            Some(VmSpec { nics: berth.spec.nics.clone(), ..vm.clone() })
+        };
+        let homeless = match berths.is_empty() {
+            true => as_run(&tx, &flock, mode, homeless.into_iter()).await?,
+            false => homeless.into_iter().filter_map(as_paused).collect(),
+        };
         flock.hosts.extend(match berths.is_empty() {
             true => runner.flocks.hosts.choose(&homeless, &flock.hosts).await?,
             false => memory::hosts(&berths),

@@ -10,6 +10,7 @@ mod client;
 mod config;
 mod cut;
 mod freeze;
+mod grant;
 mod hook;
 mod moving;
 mod paths;
@@ -30,6 +31,7 @@ pub use agent::{kill_guests, start};
 pub use berth::{Berth, Landing, berths, give_up_berths};
 pub use client::{Hosts, Warm};
 pub use config::Config;
+pub use grant::{DEFAULT_PROJECT, NETWORK_TABLE};
 pub use moving::{Route, Sent};
 pub use qemu::Hardware;
 pub use record::{

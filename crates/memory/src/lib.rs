@@ -7,6 +7,7 @@
 mod batch;
 mod delta;
 mod draft;
+mod flash;
 mod likeness;
 mod loader;
 pub mod multifd;
@@ -19,6 +20,7 @@ mod tests;
 
 pub use batch::{Batch, Receipt, Reference};
 pub use draft::{Draft, Lacking, Referred};
+pub use flash::{Programmed, SentFlash};
 pub use likeness::Likeness;
 pub use loader::Loader;
 pub use packer::{Packer, Tally};

@@ -1,6 +1,7 @@
 //! What a host can tell about a VM's start without starting it.
 
 use std::collections::BTreeMap;
+use std::fs::Metadata;
 use std::path::Path;
 
 use crate::qemu::open_tap;
@@ -37,10 +38,23 @@ fn missing_file(config: &Config, vm: &VmSpec) -> Option<String> {
     if !is_installed(&config.qemu) {
         return Some(format!("it has no {}; install QEMU there", config.qemu.display()));
     }
-    if vm.firmware_vars.is_some() && !config.firmware.is_file() {
-        return Some(format!("it has no {}; install OVMF there", config.firmware.display()));
-    }
-    None
+    firmware_fault(&config.firmware, vm)
+}
+
+/// OVMF is built as one image whose size is a power of two, and is split into variables and code.
+/// With variables of another size it stores none, or hangs.
+pub fn firmware_fault(firmware: &Path, vm: &VmSpec) -> Option<String> {
+    let has = vm.disks.iter().find(|disk| vm.firmware_vars.as_ref() == Some(&disk.name))?.size;
+    let (code, path) = (firmware.metadata().ok().filter(Metadata::is_file), firmware.display());
+    let Some(code) = code else { return Some(format!("it has no {path}; install OVMF there")) };
+    let needs = code.len().next_power_of_two() - code.len();
+    (has != needs).then(|| {
+        format!(
+            "its firmware {path} needs a raw store of UEFI variables of {needs} bytes, and the VM's \
+             has {has}; set the host's `firmware` to the code that the store came with, or import \
+             a store of that size"
+        )
+    })
 }
 
 fn is_installed(program: &Path) -> bool {
@@ -60,7 +74,7 @@ fn has_interface(name: &str) -> bool {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::Nic;
+    use crate::{DiskSpec, Nic};
 
     async fn obstacle(config: &Config, vm: &VmSpec, network: bool) -> Option<String> {
         obstacles(config, std::slice::from_ref(vm), network).await.remove(0)
@@ -78,7 +92,17 @@ mod tests {
             assert_eq!(obstacle(&config, &vm, false).await, None);
         }
         vm.firmware_vars = Some("vars".parse().unwrap());
+        vm.disks.push(DiskSpec { name: "vars".parse().unwrap(), size: 0 });
         assert!(obstacle(&config, &vm, false).await.unwrap().contains("/none.fd"));
+        let code = tempfile::NamedTempFile::new().unwrap();
+        config.firmware = code.path().into();
+        for (code_bytes, fitting) in [(1_966_080, 131_072), (3_653_632, 540_672)] {
+            code.as_file().set_len(code_bytes).unwrap();
+            for size in [131_072, 540_672, 1 << 20, 4 << 20] {
+                vm.disks[0].size = size;
+                assert_eq!(obstacle(&config, &vm, false).await.is_none(), size == fitting);
+            }
+        }
         config.qemu = "absent-qemu".into();
         assert!(obstacle(&config, &vm, false).await.unwrap().contains("absent-qemu"));
     }

@@ -6,6 +6,7 @@
 use std::io;
 use std::path::Path;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use bytes::Bytes;
 use memory::Served;
@@ -14,12 +15,14 @@ use tokio::sync::watch;
 use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::export::{self, Export};
+use super::flash::Flash;
 use super::throttle::Throttles;
 use super::vm::Disks;
-use crate::DiskSpec;
+use crate::{DiskSpec, VmSpec};
 
 /// Dropping it hangs up.
 pub struct Doorway {
+    pub flash: Arc<Flash>,
     behind: watch::Sender<Behind>,
     _open: DropGuard,
 }
@@ -33,12 +36,20 @@ pub enum Behind {
 }
 
 impl Doorway {
-    pub fn open(socket: &Path, behind: Behind, stop: &CancellationToken) -> io::Result<Arc<Self>> {
+    pub fn open(
+        socket: &Path,
+        vm: &VmSpec,
+        behind: Behind,
+        stop: &CancellationToken,
+    ) -> io::Result<Arc<Self>> {
         let (listener, open) = (crate::bind_for_group(socket)?, stop.child_token());
         let (behind, caller) = watch::channel(behind);
-        let caller = move |_: &_| Caller(caller.clone());
+        let flash = Arc::new(Flash::new(vm.firmware_vars.clone()));
+        let caller =
+            Caller { behind: caller, flash: flash.clone(), flash_openings: Arc::default() };
+        let caller = move |_: &_| caller.clone();
         tokio::spawn(export::accept(listener, open.clone(), open.clone(), caller));
-        Ok(Arc::new(Self { behind, _open: open.drop_guard() }))
+        Ok(Arc::new(Self { flash, behind, _open: open.drop_guard() }))
     }
 
     pub fn lead_to(&self, behind: Behind) {
@@ -46,11 +57,16 @@ impl Doorway {
     }
 }
 
-struct Caller(watch::Receiver<Behind>);
+#[derive(Clone)]
+struct Caller {
+    behind: watch::Receiver<Behind>,
+    flash: Arc<Flash>,
+    flash_openings: Arc<AtomicU64>,
+}
 
 impl Caller {
     fn sizes(&self) -> Vec<(String, u64)> {
-        match &*self.0.borrow() {
+        match &*self.behind.borrow() {
             Behind::Blanks(disks) => {
                 disks.iter().map(|it| (it.name.to_string(), it.size)).collect()
             }
@@ -72,7 +88,9 @@ impl nbd::Exports for Caller {
     fn open(&self, name: &str) -> Result<Passage, String> {
         let found = self.sizes().into_iter().find(|(disk, _)| disk == name);
         let (name, size) = found.ok_or_else(|| format!("this VM has no disk {name} now"))?;
-        Ok(Passage { name, size, behind: self.0.clone() })
+        let is_flash = self.flash.disk.as_deref() == Some(&name);
+        let flash_opening = is_flash.then(|| self.flash_openings.fetch_add(1, Relaxed) + 1);
+        Ok(Passage { name, size, caller: self.clone(), flash_opening })
     }
 }
 
@@ -80,12 +98,14 @@ impl nbd::Exports for Caller {
 struct Passage {
     name: String,
     size: u64,
-    behind: watch::Receiver<Behind>,
+    caller: Caller,
+    /// Which connection to the UEFI variables this is, if it is one.
+    flash_opening: Option<u64>,
 }
 
 impl Passage {
     fn disk(&self) -> Result<Export, Errno> {
-        let Behind::Disks(disks, served, throttles) = &*self.behind.borrow() else {
+        let Behind::Disks(disks, served, throttles) = &*self.caller.behind.borrow() else {
             return Err(Errno::IO);
         };
         let found = (0..).zip(disks.iter()).find(|(_, (name, _))| name.as_str() == self.name);
@@ -94,7 +114,7 @@ impl Passage {
     }
 
     fn is_blank(&self) -> bool {
-        matches!(*self.behind.borrow(), Behind::Blanks(_))
+        matches!(*self.caller.behind.borrow(), Behind::Blanks(_))
     }
 }
 
@@ -111,7 +131,15 @@ impl nbd::Export for Passage {
     }
 
     async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), Errno> {
-        self.disk()?.write(offset, data, fua).await
+        let Some(opening) = self.flash_opening else {
+            return self.disk()?.write(offset, data, fua).await;
+        };
+        let Caller { flash, flash_openings, .. } = &self.caller;
+        flash.note(offset, &data);
+        // Even a fenced disk comes back, with the launch that resumes the guest. But a QEMU that
+        // has taken this one's place has read the disk without this write.
+        let write = || async { self.disk()?.write(offset, data.clone(), fua).await };
+        flash.persist(write, |_| flash_openings.load(Relaxed) == opening).await
     }
 
     async fn zero(&self, offset: u64, len: u32, fua: bool) -> Result<(), Errno> {
@@ -119,7 +147,7 @@ impl nbd::Export for Passage {
     }
 
     async fn flush(&self) -> Result<(), Errno> {
-        let has_disks = matches!(*self.behind.borrow(), Behind::Disks(..));
+        let has_disks = matches!(*self.caller.behind.borrow(), Behind::Disks(..));
         if has_disks { self.disk()?.flush().await } else { Ok(()) }
     }
 

@@ -56,6 +56,16 @@ impl Freezer {
         lasted
     }
 
+    /// False if the guest is overdue for a thaw, and still is after the time that one takes.
+    pub async fn thaws_in_time(&self) -> bool {
+        let thawed = async {
+            while self.dir.has(Mark::Frozen) && self.wanted.borrow().is_none() {
+                sleep(RETRY_PAUSE / 10).await;
+            }
+        };
+        timeout(ANSWER_TIME_MAX, thawed).await.is_ok()
+    }
+
     /// Thaws a guest that nobody else has. Never returns.
     pub async fn tend(&self) {
         let mut wanted = self.wanted.subscribe();

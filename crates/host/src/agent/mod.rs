@@ -6,6 +6,7 @@ mod clock;
 mod console;
 mod doorway;
 mod export;
+mod flash;
 mod freezer;
 mod heirs;
 mod moving;

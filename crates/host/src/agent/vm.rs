@@ -384,6 +384,9 @@ impl Vm {
                 error = error.or(fault);
                 VmState::Off
             }
+            Some(_) if self.doorway.lock().as_ref().is_some_and(|it| it.flash.is_stalled()) => {
+                VmState::Stalled
+            }
             Some(Phase::Running) if self.disks().is_some() => VmState::Running,
             Some(Phase::Running | Phase::Stalled) => VmState::Stalled,
             None if self.dir.has(Mark::Off) => VmState::Off,

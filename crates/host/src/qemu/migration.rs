@@ -35,6 +35,9 @@ const DOWNTIME_MS_MAX: u64 = 2_000_000;
 const EMULATION_MENDED_RELEASE: u64 = 9;
 /// Before that release, emulation can miss writes to memory whose size is a multiple of this.
 pub(super) const EMULATED_UNSAFE_MULTIPLE_BYTES: u64 = 256 << 10;
+const PAUSED: &str = "it is paused; resume it first";
+/// Before 9.0, QEMU would send it as running, and it would never wake.
+const ASLEEP: &str = "it is suspended to RAM; try again once it is awake";
 
 /// What a running guest has been shown of its machine. The QEMU that takes it over must show the same.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,12 +77,15 @@ impl Guest {
 
     /// The hardware of a guest that is about to leave. Fails if it should not.
     pub async fn describe(&self) -> io::Result<Hardware> {
+        if let Some(cause) = self.hindrance().await? {
+            return Err(io::Error::other(cause));
+        }
         let hardware = self.hardware().await?;
         let is_unsafe = !hardware.kvm
             && hardware.memory_bytes.is_multiple_of(EMULATED_UNSAFE_MULTIPLE_BYTES)
             && self.release().await? < EMULATION_MENDED_RELEASE;
         Err(io::Error::other(match self.is_hooked {
-            true if *self.phase.borrow() == Phase::Stalled => "it is paused; resume it first",
+            true if *self.phase.borrow() == Phase::Stalled => PAUSED,
             true if is_unsafe => {
                 "QEMU before 9.0 can corrupt an emulated guest that moves; run it under KVM or a \
                  later QEMU, or move it without --live"
@@ -90,6 +96,15 @@ impl Guest {
             }
             _ => return Ok(hardware),
         }))
+    }
+
+    /// Why the guest would not go on at another host as it is now.
+    pub async fn hindrance(&self) -> io::Result<Option<&'static str>> {
+        Ok(match self.query("query-status").await?["status"].as_str().unwrap_or_default() {
+            "suspended" => Some(ASLEEP),
+            "running" | "io-error" => None,
+            _ => (self.is_hooked && *self.wish.borrow() == Wish::Run).then_some(PAUSED),
+        })
     }
 
     /// Has QEMU send the guest's memory, again and again, for as long as that is read.
@@ -168,6 +183,10 @@ impl Guest {
             read_on();
         }
         self.query("stop").await?;
+        // These do not stop a guest that has just fallen asleep.
+        if self.release().await? < ACKNOWLEDGING_RELEASE && self.hindrance().await?.is_some() {
+            return Ok(false);
+        }
         // QEMU heeds a new limit when it has waited for its reader, or else only after 100 ms.
         self.set(json!({"downtime-limit": DOWNTIME_MS_MAX})).await?;
         read_on();

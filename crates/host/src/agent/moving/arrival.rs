@@ -45,7 +45,8 @@ impl Arrival {
         paths::create_private(&dir.0).map_err(failed)?;
         dir.set(Mark::Arrived, true);
         let blanks = Behind::Blanks(spec.disks.clone());
-        let doorway = Doorway::open(&dir.disk_socket(), blanks, &host.stop).map_err(failed)?;
+        let doorway =
+            Doorway::open(&dir.disk_socket(), spec, blanks, &host.stop).map_err(failed)?;
         let guest = Arc::new(receiver::spawn(host, held, &landing).await?);
         guest.wish.send_replace(Wish::Pause);
         if guest.hardware().await.map_err(failed)? != landing.hardware {

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use memory::{Packer, Parser, Served};
+use memory::{Packer, Parser, Record, SentFlash, Served};
 use tokio::sync::watch;
 use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
@@ -13,6 +13,7 @@ use tokio_util::task::AbortOnDropHandle;
 use super::carrier::{Carrier, Landed};
 use super::{Held, Stage};
 use crate::agent::Host;
+use crate::agent::flash::Flash;
 use crate::moving::Sent;
 use crate::qemu::{Guest, Outflow};
 use crate::{Hardware, VmSpec};
@@ -62,9 +63,11 @@ impl Departure {
         held: &Held,
         guest: Arc<Guest>,
         served: Arc<Served>,
+        flash: Arc<Flash>,
         hardware: Hardware,
     ) -> Self {
         let packer = Packer::new(served.clone());
+        let _will_be_in_the_stream = flash.take_programmed();
         let ((wish, wishes), (states, state)) =
             (watch::channel(Wish::default()), watch::channel(State::default()));
         tokio::spawn(note_boot_files(host.clone(), held.berth.spec.clone(), served));
@@ -72,7 +75,7 @@ impl Departure {
             let sending = async {
                 let stream = guest.send().await.map_err(|error| error.to_string())?;
                 let carrier = carrier(wishes.clone()).await.ok_or(ENDED)?;
-                Pump::new(stream, packer, carrier).run(&guest, wishes.clone(), &states).await
+                Pump::new(stream, packer, flash, carrier).run(&guest, wishes.clone(), &states).await
             };
             let ended = tokio::select! {
                 ended = sending => ended,
@@ -144,6 +147,8 @@ struct Pump {
     buffer: BytesMut,
     parser: Parser,
     packer: Packer,
+    flash: Arc<Flash>,
+    sent_flash: SentFlash,
     carrier: Arc<Carrier>,
     flights: VecDeque<Flight>,
     batches: u64,
@@ -159,13 +164,15 @@ struct Flight {
 }
 
 impl Pump {
-    fn new(stream: Outflow, packer: Packer, carrier: Arc<Carrier>) -> Self {
-        let (buffer, parser, flights, batches, sent) = Default::default();
+    fn new(stream: Outflow, packer: Packer, flash: Arc<Flash>, carrier: Arc<Carrier>) -> Self {
+        let (buffer, parser, sent_flash, flights, batches, sent) = Default::default();
         Self {
             stream,
             buffer,
             parser,
             packer,
+            flash,
+            sent_flash,
             carrier,
             flights,
             batches,
@@ -236,6 +243,10 @@ impl Pump {
             self.pack().await?;
         }
         guest.close_latch().await.map_err(|error| error.to_string())?;
+        let amended = self.sent_flash.amend(self.flash.take_programmed());
+        for record in amended.map_err(|error| error.to_string())? {
+            self.add(record).await?;
+        }
         self.settle(|flight| flight.may_refer).await?;
         let devices = self.buffer.split().freeze();
         self.dispatch(Some(devices));
@@ -259,12 +270,18 @@ impl Pump {
 
     async fn pack(&mut self) -> Result<()> {
         while let Some(record) = self.parser.next(&mut self.buffer).map_err(|e| e.to_string())? {
-            self.packer.add(record);
-            if self.packer.is_full() {
-                self.dispatch(None);
-                while self.in_flight_bytes() > IN_FLIGHT_BYTES_MAX {
-                    self.land().await?;
-                }
+            self.sent_flash.see(&record);
+            self.add(record).await?;
+        }
+        Ok(())
+    }
+
+    async fn add(&mut self, record: Record) -> Result<()> {
+        self.packer.add(record);
+        if self.packer.is_full() {
+            self.dispatch(None);
+            while self.in_flight_bytes() > IN_FLIGHT_BYTES_MAX {
+                self.land().await?;
             }
         }
         Ok(())

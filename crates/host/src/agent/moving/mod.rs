@@ -10,7 +10,7 @@ mod siblings;
 mod workers;
 
 use std::collections::BTreeMap;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -28,7 +28,7 @@ use self::siblings::Siblings;
 use self::workers::Workers;
 use super::doorway::{Behind, Doorway};
 use super::{Agent, Host};
-use crate::paths::LaunchDir;
+use crate::paths::{LaunchDir, Mark};
 use crate::qemu::{self, Guest};
 use crate::record::VmId;
 use crate::wire::{LANE, PATIENCE};
@@ -38,6 +38,8 @@ const PAGES_LANE: u8 = LANE + 1;
 const CHECK_EVERY: Duration = Duration::from_millis(500);
 /// A guest is slow to pause only while a request to its disks hangs. Detaching them ends that.
 const PAUSE_TIME_MAX: Duration = Duration::from_secs(4);
+/// Only this host knows that the guest is owed a thaw.
+const FROZEN: &str = "it is still frozen for a snapshot; try again once its guest agent answers";
 
 /// One [`memory::Batch`], as it travels in a [`link::Parcel`].
 #[derive(Serialize, Deserialize)]
@@ -82,6 +84,8 @@ pub struct Held {
     siblings: Arc<Siblings>,
     /// The guest may have run on, so the memory that has left must never be used.
     void: CancellationToken,
+    /// Why it is void, if the guest itself is the cause.
+    hindrance: OnceLock<&'static str>,
 }
 
 impl Berths {
@@ -117,11 +121,21 @@ fn siblings_of(berths: &BTreeMap<String, Arc<Held>>, job: &str) -> Option<Arc<Si
     berths.values().find(|held| held.berth.job == job).map(|held| held.siblings.clone())
 }
 
-/// Pauses the guest of a launch that is ending, and has its last pages sent.
+/// Pauses the guest of a launch that is ending, and has its last pages sent unless it must stay.
 pub async fn park(guest: Arc<Guest>, doorway: Option<Arc<Doorway>>, berths: &[Arc<Held>]) {
     let departures = berths.iter().filter_map(|held| held.departure.get());
     let read_on = || departures.clone().for_each(Departure::finish);
-    let paused = tokio::time::timeout(PAUSE_TIME_MAX, guest.pause_for_good(read_on)).await;
+    let pause = async {
+        // One that sleeps or that its hypervisor has paused is left as it is, and so stays so.
+        if let Some(cause) = guest.hindrance().await? {
+            berths.iter().for_each(|held| held.keep_here(cause));
+            return Ok(false);
+        }
+        let frozen = berths.iter().filter(|held| held.dir.has(Mark::Frozen));
+        frozen.for_each(|held| held.keep_here(FROZEN));
+        guest.pause_for_good(read_on).await
+    };
+    let paused = tokio::time::timeout(PAUSE_TIME_MAX, pause).await;
     match &paused {
         Ok(Ok(_)) => doorway.iter().for_each(|doorway| doorway.lead_to(Behind::Nothing)),
         Ok(Err(error)) => tracing::warn!(%error, "cannot pause a guest"),
@@ -142,14 +156,18 @@ impl Held {
         HostError::Immovable { vm: self.berth.spec.name.clone(), cause: cause.to_string() }
     }
 
+    fn keep_here(&self, cause: &'static str) {
+        self.hindrance.get_or_init(|| cause);
+        self.void.cancel();
+    }
+
     async fn unless_void<T>(
         &self,
         work: impl Future<Output = Result<T, HostError>>,
     ) -> Result<T, HostError> {
         let done = self.void.run_until_cancelled(work).await.filter(|_| !self.void.is_cancelled());
-        done.unwrap_or_else(|| {
-            Err(self.fault(format!("it was interrupted on host {}; try again", self.berth.host)))
-        })
+        let interrupted = format!("it was interrupted on host {}; try again", self.berth.host);
+        done.unwrap_or_else(|| Err(self.fault(self.hindrance.get().unwrap_or(&&*interrupted))))
     }
 }
 
@@ -196,6 +214,7 @@ impl Agent {
                 arrival: OnceCell::new(),
                 siblings: siblings.unwrap_or_default(),
                 void: self.host.stop.child_token(),
+                hindrance: OnceLock::new(),
             });
             let keep = self.clone().keep(held.clone());
             tokio::spawn(self.host.stop.clone().run_until_cancelled_owned(keep));

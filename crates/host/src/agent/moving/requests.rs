@@ -10,7 +10,7 @@ use super::arrival::Arrival;
 use super::carrier::Carrier;
 use super::departure::Departure;
 use super::siblings::{Claim, Share};
-use super::{Answer, Held, Load, siblings_of};
+use super::{Answer, FROZEN, Held, Load, siblings_of};
 use crate::agent::Agent;
 use crate::agent::requests::all;
 use crate::agent::vm::Vm;
@@ -96,21 +96,36 @@ async fn depart(agent: Arc<Agent>, held: Arc<Held>) -> Result<Hardware, HostErro
     let begin = async || {
         // The QEMU that takes it over will have the disks that the catalog has.
         agent.refit(&vm).await?;
+        if !vm.freezer.thaws_in_time().await {
+            return Err(held.fault(FROZEN));
+        }
+        let flash = vm.flash().await?;
+        if flash.is_stalled() {
+            return Err(held.fault("it is stalled on a disk error; try again once it runs"));
+        }
         let hardware = guest.describe().await.map_err(|cause| held.fault(cause))?;
-        Ok(Departure::begin(&agent.host, &held, guest, vm.served.clone(), hardware))
+        Ok(Departure::begin(&agent.host, &held, guest, vm.served.clone(), flash, hardware))
     };
     Ok(held.unless_void(held.departure.get_or_try_init(begin)).await?.hardware.clone())
 }
 
 async fn send_round(agent: Arc<Agent>, held: Arc<Held>, round: Round) -> Result<Sent, HostError> {
-    let ((vm, _), departure) = (running(&agent, &held)?, departure(&held)?);
+    let ((vm, guest), departure) = (running(&agent, &held)?, departure(&held)?);
     let (is_slowed, carrier) = (round.is_slowed, Carrier::new(&agent.host, &held, round));
     // What is folded now need not be while the guest is paused. A failure only costs that time.
     let disks = vm.disks().unwrap_or_default();
     let folding = join_all(Vec::from_iter(disks.iter().map(|(_, disk)| disk.checkpoint())));
     let sending =
         async { departure.round(carrier, is_slowed).await.map_err(|cause| held.fault(cause)) };
-    held.unless_void(async { join(sending, folding).await.0 }).await
+    let round = async {
+        tokio::select! {
+            biased;
+            // The pause would find it too, but only after stopping the flock's other guests.
+            Ok(Some(cause)) = guest.hindrance() => Err(held.fault(cause)),
+            (sent, _) = join(sending, folding) => sent,
+        }
+    };
+    held.unless_void(round).await
 }
 
 async fn open<'a>(agent: &Agent, held: &'a Held) -> Result<&'a Arrival, HostError> {

@@ -10,10 +10,11 @@ use tokio::time::timeout;
 
 use super::{Disks, Vm};
 use crate::agent::doorway::{Behind, Doorway};
-use crate::agent::{clock, console};
+use crate::agent::flash::Flash;
+use crate::agent::{ability, clock, console};
 use crate::paths::{self, Mark};
 use crate::qemu::{Guest, Machine, Phase, Wish};
-use crate::{HostError, Mode, hook};
+use crate::{Assignment, HostError, Mode, grant, hook};
 
 /// After a shut-down that timed out, a guest that powers off within this time is taken to be
 /// obeying it late, and is booted again.
@@ -29,10 +30,38 @@ impl Vm {
                 doorway.lead_to(behind);
                 doorway
             }
-            None => Doorway::open(&self.dir.disk_socket(), behind, &self.host.stop)?,
+            None => Doorway::open(
+                &self.dir.disk_socket(),
+                &self.assignment.spec,
+                behind,
+                &self.host.stop,
+            )?,
         };
         *self.doorway.lock() = Some(doorway);
         Ok(())
+    }
+
+    /// Serves the disks first, if a new agent has yet to.
+    pub async fn flash(&self) -> Result<Arc<Flash>, HostError> {
+        if self.disks().is_none() {
+            self.serve().await?;
+        }
+        self.served_flash()
+    }
+
+    fn served_flash(&self) -> Result<Arc<Flash>, HostError> {
+        self.doorway.lock().as_ref().map(|it| it.flash.clone()).ok_or_else(|| self.gone())
+    }
+
+    /// A guest that is refused stays off.
+    async fn check_boot(&self, vm: &Assignment) -> Result<(), HostError> {
+        let firmware = ability::firmware_fault(&self.host.config.firmware, &vm.spec);
+        let firmware = firmware.filter(|_| vm.mode != Mode::DisksOnly);
+        let Some(cause) = firmware.or(grant::lack(self.host.site.catalog(), vm).await?) else {
+            return Ok(());
+        };
+        self.dir.set(Mark::Off, true);
+        Err(self.did_not_start(cause))
     }
 
     pub(super) async fn start_qemu(self: &Arc<Self>, run: bool) -> Result<(), HostError> {
@@ -57,6 +86,7 @@ impl Vm {
         let guest = match running {
             Some(guest) => guest,
             None => {
+                self.check_boot(&revised).await?;
                 self.dir.set(Mark::Off, false);
                 self.begin_boot();
                 let machine = Machine {
@@ -86,12 +116,15 @@ impl Vm {
             }
             _ => {}
         }
-        match guest
-            .reach(|phase| *phase != Phase::Loading && !(run && *phase == Phase::Waiting))
-            .await
-        {
-            Phase::Gone(Some(cause)) => Err(self.did_not_start(cause)),
-            _ => Ok(()),
+        let is_ready = |phase: &_| *phase != Phase::Loading && !(run && *phase == Phase::Waiting);
+        let flash = self.served_flash()?;
+        tokio::select! {
+            biased;
+            phase = guest.reach(is_ready) => match phase {
+                Phase::Gone(Some(cause)) => Err(self.did_not_start(cause)),
+                _ => Ok(()),
+            },
+            () = flash.stalled() => Ok(()),
         }
     }
 
