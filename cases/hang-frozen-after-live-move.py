@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A guest that was slow to freeze for a snapshot is thawed, also if it is moved live or drained meanwhile."""
 
 import time

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A guest that is suspended to RAM during a live move or a drain wakes afterwards, wherever it then is."""
 
 import sys

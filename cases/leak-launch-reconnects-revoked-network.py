@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """After `network revoke`, a `launch` of the project's guest that has powered itself off must not connect it to that network again."""
 
 from api_calls import as_project, must

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A running guest outlives a `node drain` of its host, also after its project's network was revoked.
 
 It needs root, for a bridge in a network namespace of its own."""

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A UEFI variable that a guest has set is still there after a live move, also if it was set while memory crossed."""
 
 import re

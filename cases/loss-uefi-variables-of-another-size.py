@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A UEFI variable that a guest has set is there at its next boot. A store that does not fit the
 host's firmware is either made to work, or refused at `import` or `launch`."""
 

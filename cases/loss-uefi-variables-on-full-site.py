@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A UEFI guest that has written its variables while the site was full loses none, and boots again.
 
 It needs root, for a small file system in a mount namespace of its own."""

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A libvirt domain that is suspended while its memory crosses is not moved, and stays suspended."""
 
 import os

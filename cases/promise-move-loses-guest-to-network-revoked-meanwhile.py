@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """If the destination revokes a network while a live move sends memory, the guest must end up running at one site."""
 
 from api_calls import Api, as_project, must
