@@ -57,6 +57,7 @@ pub fn start(
     tokio::spawn(stop.clone().run_until_cancelled_owned(runner::supervise(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(mend::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(protect::scheduler::run(flocks.clone())));
+    tokio::spawn(stop.clone().run_until_cancelled_owned(protect::notice::run(flocks.clone())));
     tokio::spawn(stop.run_until_cancelled_owned(tidy::run(flocks.clone())));
     flocks
 }

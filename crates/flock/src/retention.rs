@@ -71,7 +71,7 @@ mod tests {
         let mut labels = Vec::<Label>::new();
         for (time, purpose) in snapshots {
             let now = format!("2027-{time}:00:00Z").parse().unwrap();
-            labels.push(Label::after(labels.last(), now, None, purpose));
+            labels.push(Label::after(labels.last().map(Label::order), now, None, purpose));
         }
         assert!(labels.is_sorted_by_key(Label::order));
         labels

@@ -131,7 +131,7 @@ impl Runner {
     async fn step(&self) -> Result<()> {
         let job: Job = self.update(|_, job| async { Ok(job) }).await?;
         let step = match &job.task {
-            Task::Snapshot { name } => snapshot::run(self, name.as_ref()).boxed(),
+            Task::Snapshot { name, rescue } => snapshot::run(self, name.as_ref(), *rescue).boxed(),
             Task::Launch { disks_only, network, vms } => {
                 launch::run(self, *disks_only, *network, vms).boxed()
             }
@@ -156,7 +156,8 @@ impl Runner {
         self.update(|tx, mut job: Job| async move {
             let outcome = Outcome::Failed(error.clone());
             let ended = match &job.task {
-                Task::Fence | Task::Announce(_) | Task::Confirm => false,
+                Task::Fence => promote::end_needless_fence(&tx, &mut job).await?,
+                Task::Announce(_) | Task::Confirm => false,
                 Task::Send(_) => outgoing::abandon(&tx, &job.id, outcome).await?,
                 Task::Receive(_) => incoming::abandon(&tx, &job.id, outcome).await?,
                 Task::Snapshot { .. }

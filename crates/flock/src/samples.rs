@@ -1,13 +1,15 @@
-//! Fixed values for tests.
+//! Fixed values for tests, and a site to try them on.
 
 use bytes::Bytes;
 use format::{Leaf, Name, Root};
 use host::{DiskSpec, VmSpec};
 use jiff::Timestamp;
+use link::{Link, PairedSite};
+use site::Site;
 
 use crate::handover::Standing;
 use crate::records::{Cargo, Flock, Key, Label};
-use crate::{Description, Image, Vm};
+use crate::{Description, Flocks, Image, PromoteRequest, Vm};
 
 pub fn name(text: &str) -> Name {
     Name::new(text).unwrap()
@@ -28,7 +30,7 @@ pub fn vm(vm: &str) -> Vm {
 }
 
 pub fn label(id: &str) -> Label {
-    Label { name: name(id), id: id.into(), sorts_at: None, created: time() }
+    Label { name: name(id), id: id.into(), sorts_at: None, term: None, created: time() }
 }
 
 /// A flock that was made at east.
@@ -49,5 +51,33 @@ pub fn cargo(round: u32, snapshot: Option<Label>) -> Cargo {
         isolated: false,
         off: Default::default(),
         wanted: Vec::new(),
+    }
+}
+
+/// A site with a real catalog and no runners. It is paired with east, which never answers.
+pub struct West {
+    pub flocks: Flocks,
+    _cluster: catalog::testing::Cluster,
+}
+
+impl West {
+    pub async fn start() -> Self {
+        let cluster = catalog::testing::Cluster::start(1).await;
+        let site = Site::connect(cluster.catalog(), cluster.endpoint("link"));
+        let flocks = Flocks::new(name("west"), name("link"), site.clone(), Link::connect(site));
+        let east = serde_json::json!({ "name": "east", "ca_pem": "", "link_nodes": [] });
+        let east: PairedSite = serde_json::from_value(east).unwrap();
+        flocks.catalog().put("east", &east).await.unwrap();
+        Self { flocks, _cluster: cluster }
+    }
+
+    pub async fn shop(&self) -> Flock {
+        self.flocks.flock(&flock("shop").key).await.unwrap()
+    }
+
+    /// Promotes the flock `shop`, and names the snapshot that it took.
+    pub async fn promote(&self) -> String {
+        let request = PromoteRequest { force: true, ..Default::default() };
+        self.flocks.promote(&name("acme"), &name("shop"), request).await.unwrap().snapshot
     }
 }

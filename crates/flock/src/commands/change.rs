@@ -164,7 +164,7 @@ impl Flocks {
             Ok(true)
         };
         if self.transact(is_due).await? {
-            self.snapshot_if_running(key, Awaited::Commit).await
+            self.save_if_running(key, Some(Rescue::BeforeRestore), Awaited::Commit).await
         } else {
             Ok(None)
         }

@@ -9,9 +9,10 @@ use crate::commands::snapshot::Awaited;
 use crate::commands::stop;
 use crate::flocks::{Once, names, optional_name};
 use crate::handover::Standing;
-use crate::records::{Flock, Job, Key, Outcome, Placed, SnapshotRef, Task, random_id};
+use crate::records::{Entry, Flock, Job, Key, Outcome, Placed, SnapshotRef, Task, random_id};
 use crate::runner::Runner;
 use crate::transfer::incoming;
+use crate::transfer::wire::{Body, Letter};
 use crate::{Error, Flocks, LaunchRequest, Launched, Result, vms};
 
 impl Flocks {
@@ -35,7 +36,7 @@ impl Flocks {
         if let (None, Some(clone)) = (&snapshot, clone) {
             // A name in use is either refused below or this request's own earlier work.
             if self.catalog().get::<Flock>(&clone.path()).await?.is_none() {
-                snapshot = self.snapshot_if_running(key, Awaited::Cut).await?;
+                snapshot = self.snapshot_to_clone(key).await?;
             }
         }
         let (snapshot, LaunchRequest { disks_only, network, .. }) = (snapshot.as_ref(), request);
@@ -77,6 +78,28 @@ impl Flocks {
             Ok(Launched { flock: job.flock.to_string(), vms, depends_on_source })
         })
         .await
+    }
+
+    /// What a clone starts from if no snapshot is named. `None` leaves it to [`Flock::state`].
+    async fn snapshot_to_clone(&self, key: &Key) -> Result<Option<Name>> {
+        let flock = self.flock(key).await?;
+        if flock.standing.live {
+            return self.snapshot_if_running(key, Awaited::Cut).await;
+        }
+        let newest = flock.snapshots.iter().rfind(|entry| !entry.label.saves_writes());
+        let Some(Entry { label, arriving: Some(transfer), .. }) = newest else { return Ok(None) };
+        if let Ok(whole) = flock.whole(None)
+            && let term = &flock.standing.term
+            && let letter = Letter::new(self, key, &flock.lineage, term, Body::Notice)
+            && let Err(error) = letter.send(self, &transfer.from).await
+        {
+            return Err(Error::Conflict(format!(
+                "{key}@{} is still arriving, and a clone of it would wait: {error}. Name it to clone it \
+                 all the same, or clone {key}@{}, which is complete",
+                label.name, whole.label.name
+            )));
+        }
+        Ok(Some(label.name.clone()))
     }
 }
 

@@ -8,10 +8,12 @@ use site::Damage;
 
 use crate::flocks::{Once, optional_name};
 use crate::handover::{Standing, Term};
-use crate::records::{Flock, Halt, Job, Key, Outcome, Remnant, Rescue, Task, random_id};
-use crate::runner::Runner;
-use crate::transfer::incoming;
+use crate::records::{
+    Flock, Halt, Job, Key, Outcome, Outgoing, Remnant, Rescue, Schedule, Task, random_id,
+};
+use crate::runner::{Runner, interrupt};
 use crate::transfer::wire::{Body, Letter};
+use crate::transfer::{incoming, outgoing};
 use crate::{Error, Flocks, ForgottenSite, PromoteRequest, Restored, Result, vms};
 
 impl Flocks {
@@ -37,19 +39,22 @@ impl Flocks {
                     "{key} already lives at this site; `restore` it instead"
                 )));
             }
+            let was_restored = flock.unconfirmed;
             let name = &match name {
                 Some(name) => name.clone(),
                 None => newest_complete(&tx, &flock).await?,
             };
-            let description = flock.contents(&tx, flock.whole(Some(name))?).await?;
+            let entry = flock.whole(Some(name))?;
+            let (id, description) = (entry.label.id.clone(), flock.contents(&tx, entry).await?);
             if let Some(id) = &flock.moving {
                 let text =
                     format!("{key} was promoted at site {} before the move was through", self.name);
-                incoming::abandon(&tx, id, Outcome::Failed(Error::Conflict(text))).await?;
+                end_move(&tx, id, Outcome::Failed(Error::Conflict(text))).await?;
             }
             let mut flock = Flock::load(&tx, key).await?;
-            // A move from here that has had no answer is overruled by the new term.
+            // A hand-over from here that has had no answer is overruled by the new term.
             flock.moving = None;
+            flock.retain(&id);
             let set_aside_as = self.set_aside(&tx, &mut flock).await?.map(|name| name.to_string());
             flock.require_idle()?;
             let saved_as = flock
@@ -58,6 +63,10 @@ impl Flocks {
                 .map(|name| name.to_string());
             flock.set_disks(&tx, &description, None).await?;
             self.raise_term(&tx, &mut flock, Some(name));
+            // The plan in a backup may be older than the one that the standby prunes by.
+            if !was_restored {
+                Schedule::take_over(&tx, &flock).await?;
+            }
             flock.save(&tx);
             Ok(Restored {
                 flock: key.to_string(),
@@ -81,7 +90,10 @@ impl Flocks {
             .await?
             .iter()
             .for_each(|vm| host::unassign(tx, vm));
-        flock.busy = None;
+        // Its holder may be waiting for the link, and must find out now that it has lost the disks.
+        if let Some(holder) = flock.busy.take() {
+            interrupt(tx, &holder).await?;
+        }
         let (lineage, stem) = (random_id(), flock.key.name.chars().take(24).collect::<String>());
         let key = flock.key.sibling(&Name::new(format!("{stem}-aside-{}", &lineage[..8]))?);
         incoming::depend(tx, disks.arriving.as_ref(), &key).await?;
@@ -135,6 +147,16 @@ impl Flocks {
     }
 }
 
+/// Ends a move to or from this site, unless it has handed the flock over from here.
+async fn end_move(tx: &Txn, id: &str, outcome: Outcome) -> Result<()> {
+    if Job::<Outgoing>::find(tx, id).await?.is_none() {
+        incoming::abandon(tx, id, outcome).await?;
+    } else if outgoing::abandon(tx, id, outcome).await? {
+        interrupt(tx, id).await?;
+    }
+    Ok(())
+}
+
 async fn newest_complete(tx: &Txn, flock: &Flock) -> Result<Name> {
     let damage = tx.get::<Damage>(&flock.key.path()).await?.unwrap_or_default();
     let mut names = flock.history().map(|entry| &entry.label.name);
@@ -149,7 +171,9 @@ async fn newest_complete(tx: &Txn, flock: &Flock) -> Result<Name> {
 /// Trades terms with every paired site. Succeeds once none is writing under an earlier one.
 pub async fn tell_all(runner: &Runner, job: &Job, term: &Term) -> Result<()> {
     let flocks = &runner.flocks;
-    let letter = &Letter::new(flocks, &job.flock, &job.lineage, term, Body::Notice);
+    let plan = flocks.plan(&job.flock, &job.lineage).await?;
+    let letter =
+        &Letter { plan, ..Letter::new(flocks, &job.flock, &job.lineage, term, Body::Notice) };
     let tell = |site: Name| async move {
         let answer = letter.send(flocks, &site).await?;
         match answer.fencing {
@@ -179,6 +203,16 @@ pub async fn announce(runner: &Runner, job: &Job, term: &Term) -> Result<()> {
         Ok(())
     };
     runner.update(finish).await
+}
+
+/// Ends a fence whose disks have been set aside or deleted. Returns false if they are still its own.
+pub async fn end_needless_fence(tx: &Txn, job: &mut Job) -> Result<bool> {
+    let flock = job.find_flock(tx).await?;
+    let is_needless = flock.is_none_or(|flock| flock.busy.as_ref() != Some(&job.id));
+    if is_needless {
+        job.finish(tx, None, Outcome::Cancelled);
+    }
+    Ok(is_needless)
 }
 
 /// Stops a flock that now lives elsewhere, and keeps what it wrote since its last snapshot.

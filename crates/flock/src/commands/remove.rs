@@ -8,6 +8,7 @@ use format::Name;
 
 use crate::commands::lease::Lease;
 use crate::flocks::{Once, optional_name};
+use crate::protect::notice;
 use crate::records::{Entry, Flock, Job, Key, Schedule, Task};
 use crate::retention::Keep;
 use crate::transfer::incoming;
@@ -41,6 +42,7 @@ impl Flocks {
             }
             let mut flock = Flock::load(&tx, key).await?;
             let mut transfers = BTreeSet::new();
+            let ends_schedule = name.is_none() && flock.live().is_ok();
             if let Some(name) = name {
                 flock.entry(name)?;
             } else {
@@ -54,10 +56,12 @@ impl Flocks {
             let removed = flock.remove_snapshots(&tx, |entry| {
                 name.as_ref().is_none_or(|name| entry.label.name == *name)
             });
+            notice::post_deletion(&tx, &self.name, &flock, &removed, ends_schedule).await?;
             flock.save(&tx);
-            transfers.extend(
-                removed.iter().filter_map(|entry| Some(entry.arriving.as_ref()?.id.clone())),
-            );
+            for entry in &removed {
+                transfers.extend(entry.arriving.as_ref().map(|transfer| transfer.id.clone()));
+                transfers.extend(entry.also_in.iter().cloned());
+            }
             for id in transfers {
                 incoming::end_if_unwanted(&tx, &id, &removed).await?;
             }
@@ -66,7 +70,7 @@ impl Flocks {
         .await
     }
 
-    /// Deletes the committed snapshots that no rule keeps, and that no schedule relies on.
+    /// Deletes the committed snapshots that no rule keeps, but none that a schedule prunes or relies on.
     pub async fn prune(
         &self,
         project: &Name,
@@ -86,8 +90,11 @@ impl Flocks {
             Once::new("prune", key, &request, request.request_id.as_ref().filter(|_| !dry_run))?;
         let body = |tx: Txn| async move {
             let mut flock = Flock::load(&tx, key).await?;
-            let labels: Vec<_> = flock.committed().map(|entry| &entry.label).collect();
+            let mut labels: Vec<_> = flock.committed().map(|entry| &entry.label).collect();
             let schedule = Schedule::find(&tx, &flock).await?;
+            if schedule.as_ref().is_some_and(|it| it.rule_at(&flock, &self.name).is_some()) {
+                labels.retain(|label| !label.is_scheduled());
+            }
             let vital = schedule.as_ref().map(|schedule| schedule.vital(&flock, &self.name));
             let doomed = keep.doomed(&labels, &vital.unwrap_or_default());
             let is_doomed = |entry: &Entry| doomed.contains(&entry.label.id);
@@ -97,6 +104,7 @@ impl Flocks {
                 return Ok(report(&flock, &removed));
             }
             let removed = flock.remove_snapshots(&tx, is_doomed);
+            notice::post_deletion(&tx, &self.name, &flock, &removed, false).await?;
             flock.save(&tx);
             Ok(report(&flock, &removed))
         };

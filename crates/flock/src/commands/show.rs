@@ -18,7 +18,7 @@ impl Flocks {
             home: flock.standing.term.home.to_string(),
             vm_count: match &flock.disks {
                 Some(disks) => disks.vms.len(),
-                None => flock.snapshots.last().map_or(0, |entry| entry.vm_count),
+                None => flock.latest().map_or(0, |entry| entry.vm_count),
             },
             snapshot_count: flock.committed().count(),
             depends_on_source: flock.arriving().is_some(),
@@ -28,7 +28,7 @@ impl Flocks {
         Ok(FlockList { flocks: flocks.into_iter().map(summarise).collect() })
     }
 
-    /// Describes a snapshot or else the present state, which for a copy is its newest snapshot.
+    /// Describes a snapshot or else the present state, which for a copy is its newest complete snapshot.
     pub async fn show(
         &self,
         project: &Name,
@@ -41,7 +41,7 @@ impl Flocks {
             let entry = match (snapshot, &flock.disks) {
                 (Some(name), _) => Some(flock.entry(name)?.clone()),
                 (None, Some(_)) => None,
-                (None, None) => flock.snapshots.last().cloned(),
+                (None, None) => flock.latest().ok().cloned(),
             };
             let (specs, assigned) = match (&entry, &flock.disks) {
                 (Some(entry), _) => {

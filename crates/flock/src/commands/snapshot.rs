@@ -35,7 +35,7 @@ impl Flocks {
         let key = Key::new(project, flock);
         let once = Once::new("snapshot", &key, &request, request.request_id.as_ref())?;
         let name = optional_name(request.snapshot.as_ref())?;
-        let name = self.take_snapshot(&key, name, &once, Awaited::Commit).await?;
+        let name = self.take_snapshot(&key, name, None, &once, Awaited::Commit).await?;
         Ok(Committed { flock: flock.to_string(), snapshot: name.to_string() })
     }
 
@@ -106,11 +106,21 @@ impl Flocks {
         key: &Key,
         awaited: Awaited,
     ) -> Result<Option<Name>> {
+        self.save_if_running(key, None, awaited).await
+    }
+
+    /// As [`Self::snapshot_if_running`]. With `rescue`, it is a snapshot that only `rm` deletes.
+    pub(crate) async fn save_if_running(
+        &self,
+        key: &Key,
+        rescue: Option<Rescue>,
+        awaited: Awaited,
+    ) -> Result<Option<Name>> {
         let flock = self.flock(key).await?;
         if !flock.standing.live || flock.mode().is_none() {
             return Ok(None);
         }
-        self.take_snapshot(key, None, &Once::new("snapshot", key, &(), None)?, awaited)
+        self.take_snapshot(key, None, rescue, &Once::new("snapshot", key, &(), None)?, awaited)
             .await
             .map(Some)
     }
@@ -119,6 +129,7 @@ impl Flocks {
         &self,
         key: &Key,
         name: Option<Name>,
+        rescue: Option<Rescue>,
         once: &Once,
         awaited: Awaited,
     ) -> Result<Name> {
@@ -128,7 +139,8 @@ impl Flocks {
             flock.live()?;
             name.iter().try_for_each(|name| flock.require_free(name))?;
             self.require_room(&tx, &key.project, Usage::SNAPSHOT).await?;
-            let mut job = Job::new(&self.name, &flock, Task::Snapshot { name: name.clone() });
+            let mut job =
+                Job::new(&self.name, &flock, Task::Snapshot { name: name.clone(), rescue });
             if job.try_lock(&mut flock) {
                 flock.save(&tx);
             }
@@ -149,8 +161,9 @@ async fn unsettled(tx: &Txn, disks: &Disks) -> Result<BTreeMap<DiskId, u64>> {
     Ok(open.map(|(id, state)| (id, state.attachment)).collect())
 }
 
-pub async fn run(runner: &Runner, name: Option<&Name>) -> Result<()> {
-    take(runner, name, if is_scheduled(&runner.id) { SCHEDULED } else { "snap" }).await?;
+pub async fn run(runner: &Runner, name: Option<&Name>, rescue: Option<Rescue>) -> Result<()> {
+    let usual = if is_scheduled(&runner.id) { SCHEDULED } else { "snap" };
+    take(runner, name, rescue.map_or(usual, Rescue::purpose)).await?;
     let finish = |tx: Txn, mut job: Job| async move {
         job.finish(&tx, None, Outcome::Done);
         Ok(())

@@ -1,6 +1,9 @@
 //! `protect`: keeping a recent copy of a flock at another site. The [`scheduler`] does the work.
 
+pub mod notice;
 pub mod scheduler;
+#[cfg(test)]
+mod tests;
 
 use std::time::Duration;
 
@@ -11,6 +14,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::flocks::Once;
+use crate::handover::Term;
 use crate::records::{
     Flock, Job, Key, Outcome, Plan, Progress, Rule, SNAPSHOTS_MAX, Schedule, Task,
 };
@@ -78,15 +82,14 @@ impl Flocks {
             if let Some(rule) = rule {
                 self.require_destination(&tx, &rule.to).await?;
             }
-            let version = (flock.standing.term.clone(), 0);
             let known = Schedule::find(&tx, &flock).await?;
-            let mut schedule = known.unwrap_or_else(|| Schedule::new(Plan { version, rule: None }));
+            let mut schedule =
+                known.unwrap_or_else(|| Schedule::new(Plan::after(None, &flock, None)));
             let standby = |plan: &Plan| Some(plan.rule.as_ref()?.standby(&flock).clone());
             let before = standby(&schedule.plan);
-            let version = (flock.standing.term.clone(), schedule.plan.version.1 + 1);
-            schedule.plan = Plan { version, rule: rule.clone() };
+            schedule.plan = Plan::after(Some(&schedule.plan), &flock, rule.clone());
             if before != standby(&schedule.plan) {
-                schedule.untold.extend(before);
+                notice::post(&tx, &flock, Some(&schedule.plan), &before);
                 (schedule.cut, schedule.copy) = (None, None);
             }
             tx.put(&key.path(), &schedule);
@@ -131,17 +134,34 @@ impl Flocks {
         Ok(Some(protection))
     }
 
-    /// Takes in the plan that came with a letter, unless this site has a later one.
-    pub(crate) async fn adopt(&self, key: &Key, lineage: &str, plan: &Plan) -> Result<()> {
+    /// Takes in a plan from a site that knows of `term`, unless this site has a later plan, or is
+    /// the home under a later term.
+    pub(crate) async fn adopt(
+        &self,
+        key: &Key,
+        lineage: &str,
+        term: &Term,
+        plan: &Plan,
+    ) -> Result<()> {
+        let may_yield = |flock: Flock| !flock.standing.live || flock.standing.term <= *term;
         self.transact(|tx| async move {
             let known = tx.get::<Schedule>(&key.path()).await?;
             if known.as_ref().is_none_or(|known| known.plan.version < plan.version)
-                && Flock::find_of(&tx, key, lineage).await?.is_some()
+                && Flock::find_of(&tx, key, lineage).await?.is_some_and(may_yield)
             {
                 let untold = known.map(|known| known.untold).unwrap_or_default();
                 tx.put(&key.path(), &Schedule { untold, ..Schedule::new(plan.clone()) });
             }
             Ok(())
+        })
+        .await
+    }
+
+    /// The flock's plan, if this site has the flock and that has ever had one.
+    pub(crate) async fn plan(&self, key: &Key, lineage: &str) -> Result<Option<Plan>> {
+        self.transact(|tx| async move {
+            let Some(flock) = Flock::find_of(&tx, key, lineage).await? else { return Ok(None) };
+            Ok(Schedule::find(&tx, &flock).await?.map(|schedule| schedule.plan))
         })
         .await
     }
@@ -168,6 +188,7 @@ impl Flocks {
 fn view(schedule: &Schedule, flock: &Flock, me: &Name) -> Option<Protection> {
     let rule = schedule.rule_at(flock, me)?;
     let copy = rule.newest_copy(flock, me).map(|entry| &entry.label);
+    let copy = copy.filter(|label| schedule.plan.counts(label));
     Some(Protection {
         site: rule.standby(flock).to_string(),
         every_s: rule.every.as_secs_f64(),

@@ -16,10 +16,10 @@ use jiff::Timestamp;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
+use super::notice;
 use crate::flocks::heir;
 use crate::records::{Flock, Job, Label, Outcome, Plan, Rule, SCHEDULED, Schedule, Task};
 use crate::transfer::outgoing;
-use crate::transfer::wire::{self, Body, Letter};
 use crate::{Flocks, Result, Usage};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -54,24 +54,16 @@ pub async fn run(flocks: Flocks) {
 }
 
 async fn follow(flocks: Flocks, path: String) {
-    let telling = async {
-        while tell(&flocks, &path).await.is_err() {
-            sleep(RETRY_PAUSE).await;
-        }
-    };
-    let turning = async {
-        loop {
-            match take_turn(&flocks, &path).await {
-                Ok(true) => {}
-                Ok(false) => return,
-                Err(error) => {
-                    tracing::warn!(flock = path, %error, "a schedule is held up; trying again");
-                    sleep(RETRY_PAUSE).await;
-                }
+    loop {
+        match take_turn(&flocks, &path).await {
+            Ok(true) => {}
+            Ok(false) => return,
+            Err(error) => {
+                tracing::warn!(flock = path, %error, "a schedule is held up; trying again");
+                sleep(RETRY_PAUSE).await;
             }
         }
-    };
-    tokio::join!(telling, turning);
+    }
 }
 
 /// What a turn leaves, and so what is worth another.
@@ -103,6 +95,7 @@ async fn act(flocks: &Flocks, tx: &Txn, path: &str, now: Timestamp) -> Result<Op
     let (flock, schedule) = tokio::try_join!(tx.get::<Flock>(path), tx.get::<Schedule>(path))?;
     let Some(before) = flock.zip(schedule) else { return Ok(None) };
     let (mut flock, mut schedule) = before.clone();
+    notice::post(tx, &flock, Some(&before.1.plan), &std::mem::take(&mut schedule.untold));
     let mut rest = (None, None);
     if let Some(rule) = before.1.rule_at(&before.0, &flocks.name) {
         prune(tx, &mut flock, &schedule, rule, &flocks.name);
@@ -155,7 +148,8 @@ async fn cut(flocks: &Flocks, tx: &Txn, flock: &mut Flock) -> Result<Option<Stri
         flock.put_snapshot(tx, &label, &description, None);
         return Ok(None);
     }
-    let mut job = Job::new(&flocks.name, flock, Task::Snapshot { name: None }).scheduled();
+    let task = Task::Snapshot { name: None, rescue: None };
+    let mut job = Job::new(&flocks.name, flock, task).scheduled();
     job.seize(flock);
     Ok(Some(flocks.enqueue(tx, &job, None)))
 }
@@ -188,30 +182,6 @@ async fn copy(
     let description = flock.contents(tx, entry).await?;
     outgoing::load(tx, &mut job, flock, Some(entry.label.clone()), description).await?;
     Ok(Some(flocks.enqueue(tx, &job, None)))
-}
-
-/// Sends the plan to the sites that no copy will take it to.
-async fn tell(flocks: &Flocks, path: &str) -> Result<()> {
-    let catalog = flocks.catalog();
-    let Some(Schedule { plan, untold, .. }) = &catalog.get(path).await? else { return Ok(()) };
-    for site in untold {
-        let Some(flock) = catalog.get::<Flock>(path).await? else { return Ok(()) };
-        let letter =
-            Letter::new(flocks, &flock.key, &flock.lineage, &flock.standing.term, Body::Notice);
-        match (Letter { plan: Some(plan.clone()), ..letter }).send(flocks, site).await {
-            Err(error) if error != wire::not_paired(site) => return Err(error),
-            _ => {}
-        }
-        let told = |tx: Txn| async move {
-            if let Some(mut now) = tx.get::<Schedule>(path).await?.filter(|now| now.plan == *plan) {
-                now.untold.remove(site);
-                tx.put(path, &now);
-            }
-            Ok(())
-        };
-        flocks.transact(told).await?;
-    }
-    Ok(())
 }
 
 #[cfg(test)]

@@ -58,8 +58,11 @@ pub struct Flock {
     pub standing: Standing,
     /// Present while the standing is live, and afterwards until the last writes are saved.
     pub disks: Option<Disks>,
-    /// Oldest first.
+    /// Oldest first, by [`Label::place`].
     pub snapshots: Vec<Entry>,
+    /// The highest [`Label::order`] of any deleted snapshot, which another site may still hold.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub deleted_order: Option<Timestamp>,
     /// The snapshot that a clone was made from.
     pub origin: Option<SnapshotRef>,
     /// A clone that nobody has asked to connect to the network.
@@ -125,10 +128,20 @@ pub struct Entry {
     pub disk_bytes: Option<u64>,
     /// The transfer that it waits for. `None` once it is committed.
     pub arriving: Option<Transfer>,
+    /// Later jobs that bring it too. One of them takes over if that transfer ends early.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub also_in: BTreeSet<String>,
     /// Other sites that held it when last heard from.
     pub shared: BTreeSet<Name>,
     /// The move that made it on its way, and deletes it once a later one has arrived.
     pub interim_of: Option<String>,
+}
+
+impl Entry {
+    /// Whether it is whole, and no job or schedule will delete it.
+    pub fn is_lasting(&self) -> bool {
+        self.arriving.is_none() && self.interim_of.is_none() && !self.label.is_scheduled()
+    }
 }
 
 /// A snapshot's description, keyed by the flock and the snapshot's id.
@@ -231,6 +244,7 @@ impl Flock {
             standing,
             disks: None,
             snapshots: Vec::new(),
+            deleted_order: None,
             origin: None,
             isolated: false,
             hosts: BTreeMap::new(),
@@ -394,6 +408,15 @@ impl Flock {
         self.snapshots.iter().find(|entry| entry.label.id == id)
     }
 
+    pub fn entry_mut(&mut self, id: &str) -> Option<&mut Entry> {
+        self.snapshots.iter_mut().find(|entry| entry.label.id == id)
+    }
+
+    /// Takes a snapshot that something else now relies on from the move that would delete it.
+    pub fn retain(&mut self, id: &str) {
+        self.entry_mut(id).into_iter().for_each(|entry| entry.interim_of = None);
+    }
+
     pub fn committed(&self) -> impl DoubleEndedIterator<Item = &Entry> {
         self.snapshots.iter().filter(|entry| entry.arriving.is_none())
     }
@@ -403,12 +426,9 @@ impl Flock {
         self.committed().filter(|entry| !entry.label.saves_writes())
     }
 
-    /// The snapshot of this name or else the newest, which must have arrived whole.
+    /// The snapshot of this name or else the [latest](Self::latest), which must have arrived whole.
     pub fn whole(&self, name: Option<&Name>) -> Result<&Entry> {
-        let entry = match name {
-            Some(name) => self.entry(name)?,
-            None => self.committed().next_back().map_or_else(|| self.newest(), Ok)?,
-        };
+        let entry = name.map_or_else(|| self.latest(), |name| self.entry(name))?;
         match &entry.arriving {
             Some(transfer) => {
                 Err(still_arriving(&format!("{}@{}", self.key, entry.label.name), transfer))
@@ -417,14 +437,17 @@ impl Flock {
         }
     }
 
-    pub fn newest(&self) -> Result<&Entry> {
+    /// The snapshot that stands for a flock which lives elsewhere: the last of its history, or
+    /// failing that the best that there is.
+    pub fn latest(&self) -> Result<&Entry> {
         let none = || {
             Error::NotFound(format!(
                 "no snapshot of {} has reached this site yet; see `job ls`",
                 self.key
             ))
         };
-        self.snapshots.last().ok_or_else(none)
+        let whole = self.history().next_back().or_else(|| self.committed().next_back());
+        whole.or(self.snapshots.last()).ok_or_else(none)
     }
 
     pub async fn contents(&self, tx: &Txn, entry: &Entry) -> Result<Description> {
@@ -447,27 +470,27 @@ impl Flock {
         Ok(description)
     }
 
-    /// Whether the newest snapshot already holds these bytes.
-    pub async fn newest_holds(&self, tx: &Txn, description: &Description) -> Result<bool> {
-        match self.snapshots.last() {
-            Some(entry) => Ok(self.contents(tx, entry).await?.same_content(description)),
-            None => Ok(false),
-        }
+    /// The newest snapshot, if it holds these bytes and [lasts](Entry::is_lasting).
+    pub async fn holding(&self, tx: &Txn, description: &Description) -> Result<Option<&Label>> {
+        let Some(entry) = self.snapshots.last().filter(|entry| entry.is_lasting()) else {
+            return Ok(None);
+        };
+        Ok(self.contents(tx, entry).await?.same_content(description).then_some(&entry.label))
     }
 
-    /// The named snapshot. With no name, the disks as last folded, or a copy's newest snapshot.
+    /// The named snapshot. With no name, the disks as last folded, or a copy's
+    /// [latest](Self::latest) snapshot.
     pub async fn state(
         &self,
         tx: &Txn,
         name: Option<&Name>,
     ) -> Result<(Description, Option<Entry>)> {
-        match (name, self.live()) {
-            (None, Ok(disks)) => Ok((disks.describe(tx).await?, None)),
-            _ => {
-                let entry = name.map_or_else(|| self.newest(), |name| self.entry(name))?;
-                Ok((self.contents_to_boot(tx, entry).await?, Some(entry.clone())))
-            }
-        }
+        let entry = match name {
+            Some(name) => self.entry(name)?,
+            None if self.standing.live => return Ok((self.live()?.describe(tx).await?, None)),
+            None => self.latest()?,
+        };
+        Ok((self.contents_to_boot(tx, entry).await?, Some(entry.clone())))
     }
 
     pub fn require_free(&self, name: &Name) -> Result<()> {
@@ -492,7 +515,15 @@ impl Flock {
     }
 
     pub fn label_at(&self, created: Timestamp, name: Option<&Name>, purpose: &str) -> Label {
-        Label::after(self.snapshots.last().map(|last| &last.label), created, name, purpose)
+        let labels = || self.snapshots.iter().map(|entry| &entry.label);
+        let now = &self.standing.term;
+        let term = match self.standing.live {
+            true => Some(now),
+            // The writes of a fenced site belong before those of the term that fenced it.
+            false => labels().filter_map(|label| label.term.as_ref()).rfind(|term| *term < now),
+        };
+        let last = labels().map(Label::order).max().max(self.deleted_order);
+        Label { term: term.cloned(), ..Label::after(last, created, name, purpose) }
     }
 
     /// Records a snapshot with its pin, replacing an earlier record of the same snapshot.
@@ -513,19 +544,21 @@ impl Flock {
             .position(|entry| entry.label.id == label.id)
             .unwrap_or_else(|| {
                 let index =
-                    self.snapshots.partition_point(|entry| entry.label.order() <= label.order());
+                    self.snapshots.partition_point(|entry| entry.label.place() <= label.place());
                 let entry = Entry {
                     label: label.clone(),
                     vm_count: description.vms.len(),
                     logical_bytes: description.logical_bytes(),
                     disk_bytes: Some(description.usage().disk_bytes),
                     arriving: None,
+                    also_in: BTreeSet::new(),
                     shared: BTreeSet::new(),
                     interim_of: None,
                 };
                 self.snapshots.insert(index, entry);
                 index
             });
+        self.snapshots[index].also_in.retain(|_| arriving.is_some());
         self.snapshots[index].arriving = arriving;
         if self.committed().next_back().is_some_and(|newest| newest.label.id == label.id) {
             tx.put(&self.newest_pin_key(), &pin);
@@ -544,13 +577,7 @@ impl Flock {
     /// As [`Self::save_disks`], unless the newest snapshot holds that state already.
     pub async fn save_later_writes(&mut self, tx: &Txn, why: Rescue) -> Result<Option<Name>> {
         let Some(disks) = &self.disks else { return Ok(None) };
-        // One that a job or a schedule may yet delete saves nothing.
-        let is_lasting = |entry: &Entry| {
-            entry.arriving.is_none() && entry.interim_of.is_none() && !entry.label.is_scheduled()
-        };
-        if self.snapshots.last().is_some_and(is_lasting)
-            && self.newest_holds(tx, &disks.describe(tx).await?).await?
-        {
+        if self.holding(tx, &disks.describe(tx).await?).await?.is_some() {
             return Ok(None);
         }
         self.save_disks(tx, why).await
@@ -568,6 +595,7 @@ impl Flock {
             tx.delete::<Pin>(&self.newest_pin_key());
         }
         for entry in &removed {
+            self.deleted_order = self.deleted_order.max(Some(entry.label.order()));
             let key = self.contents_key(&entry.label.id);
             tx.delete::<Contents>(&key);
             tx.delete::<Pin>(&pin_key(&key));

@@ -13,7 +13,7 @@ use jiff::Timestamp;
 use link::{Transfer, Wanted};
 use serde::{Deserialize, Serialize};
 
-use super::{Flock, Key, Label, SnapshotRef};
+use super::{Flock, Key, Label, Rescue, SnapshotRef};
 use crate::handover::{Arrival, Departure, Term};
 use crate::{Description, Error, Limits, Result, VmView, When};
 
@@ -51,6 +51,9 @@ pub enum Outcome {
 pub enum Task {
     Snapshot {
         name: Option<Name>,
+        /// Present if a command is about to replace some of the writes that it holds.
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        rescue: Option<Rescue>,
     },
     Launch {
         disks_only: bool,

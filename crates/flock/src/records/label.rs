@@ -1,10 +1,11 @@
-//! A snapshot's name, identity and place in time.
+//! A snapshot's name, identity and place in its flock's history.
 
 use format::Name;
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
 
 use super::{SCHEDULED, random_id};
+use crate::handover::Term;
 
 const NAME_ID_CHARS: usize = 6;
 const TICK: SignedDuration = SignedDuration::from_micros(1);
@@ -19,19 +20,28 @@ pub struct Label {
     /// Its place among the flock's snapshots, if an earlier one claims a later time than `created`.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub sorts_at: Option<Timestamp>,
+    /// The tenure whose writes it holds. Releases before 0.7.0 recorded none.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub term: Option<Term>,
 }
 
 impl Label {
-    /// A label that sorts after `last`. With no `name`, one is made from `purpose` and the time.
-    pub fn after(last: Option<&Self>, now: Timestamp, name: Option<&Name>, purpose: &str) -> Self {
-        let sorts_at = last.map(|last| last.order() + TICK).filter(|next| *next > now);
+    /// A label whose [order](Self::order) is past `last`. With no `name`, one is made from `purpose`
+    /// and the time.
+    pub fn after(
+        last: Option<Timestamp>,
+        now: Timestamp,
+        name: Option<&Name>,
+        purpose: &str,
+    ) -> Self {
+        let sorts_at = last.map(|last| last + TICK).filter(|next| *next > now);
         let id = random_id();
         let made = || {
             let time = now.strftime("%Y%m%d-%H%M%S");
             Name::new(format!("{purpose}-{time}-{}", &id[..NAME_ID_CHARS]))
                 .expect("a purpose, digits and dashes make a name")
         };
-        Self { name: name.cloned().unwrap_or_else(made), id, created: now, sorts_at }
+        Self { name: name.cloned().unwrap_or_else(made), id, created: now, sorts_at, term: None }
     }
 
     /// Whether `created` may be no more than `previous`'s time plus one, as release 0.5.0 stored it
@@ -40,8 +50,15 @@ impl Label {
         self.created == previous.created + TICK
     }
 
+    /// Rises with each snapshot of a term, whatever the clocks do.
     pub fn order(&self) -> Timestamp {
         self.sorts_at.unwrap_or(self.created)
+    }
+
+    /// What snapshots are sorted by. A home that has yet to hear of a promotion goes on making
+    /// them, and those come before all of the new home's.
+    pub fn place(&self) -> (Option<&Term>, Timestamp) {
+        (self.term.as_ref(), self.order())
     }
 
     /// Whether a command made it to keep writes that it was about to replace.
@@ -61,7 +78,8 @@ impl Label {
 }
 
 /// Why a present state that no snapshot holds is being saved.
-#[derive(Clone, Copy, Debug)]
+#[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
 pub enum Rescue {
     BeforeImport,
     BeforePromote,

@@ -1,7 +1,8 @@
 //! A flock's schedule of snapshots, copies and pruning.
 //!
 //! The flock's home sets the [`Plan`], and every letter about a job carries it. So any site that
-//! can become the home, by a move or a promotion, has it already.
+//! can become the home, by a move or a promotion, has it already. A promotion sets it anew, which
+//! outranks whatever the old home does to it before it is fenced.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -11,7 +12,7 @@ use format::Name;
 use jiff::Timestamp;
 use serde::{Deserialize, Serialize};
 
-use super::{Entry, Flock, Job, Outgoing};
+use super::{Entry, Flock, Job, Label, Outgoing};
 use crate::Result;
 use crate::handover::Term;
 use crate::retention::Keep;
@@ -27,7 +28,7 @@ pub struct Schedule {
     pub cut: Option<(Timestamp, Option<String>)>,
     /// The id of the last snapshot that this site began to copy, and the job for it.
     pub copy: Option<(String, String)>,
-    /// Sites that no longer get copies, and have yet to hear so.
+    /// Former standbys that a release before 0.7.0 had yet to tell. They are sent a notice.
     pub untold: BTreeSet<Name>,
 }
 
@@ -50,6 +51,20 @@ pub struct Rule {
     pub every: Duration,
     pub keep: Keep,
     pub since: Timestamp,
+}
+
+impl Plan {
+    /// The plan with which the flock's home replaces `known`.
+    pub fn after(known: Option<&Self>, flock: &Flock, rule: Option<Rule>) -> Self {
+        let changes = known.map_or(0, |known| known.version.1) + 1;
+        Self { version: (flock.standing.term.clone(), changes), rule }
+    }
+
+    /// Whether a snapshot says how much work is at risk under this plan. One of an earlier term may
+    /// be of a fenced home, or have been deleted where the flock came from.
+    pub fn counts(&self, label: &Label) -> bool {
+        label.term.as_ref().is_none_or(|term| *term >= self.version.0)
+    }
 }
 
 impl Rule {
@@ -81,6 +96,17 @@ impl Schedule {
 
     pub async fn find(tx: &Txn, flock: &Flock) -> Result<Option<Self>> {
         Ok(tx.get(&flock.key.path()).await?)
+    }
+
+    /// Makes the plan that a promoted flock came with its new home's own, even if that is to have none.
+    pub async fn take_over(tx: &Txn, flock: &Flock) -> Result<()> {
+        let Some(known) = Self::find(tx, flock).await? else {
+            tx.put(&flock.key.path(), &Self::new(Plan::after(None, flock, None)));
+            return Ok(());
+        };
+        let plan = Plan::after(Some(&known.plan), flock, known.plan.rule.clone());
+        tx.put(&flock.key.path(), &Self { untold: known.untold, ..Self::new(plan) });
+        Ok(())
     }
 
     /// The rule in force, if site `me` is the flock's home or its standby.

@@ -49,6 +49,7 @@ fn the_first_releases_records_and_letters_open() {
         vm_count: 1,
         logical_bytes: 4096,
         arriving: arriving.clone(),
+        also_in: [].into(),
         shared: [name("east")].into(),
         interim_of: Some("east-1".into()),
     });
@@ -99,7 +100,7 @@ fn the_first_releases_records_and_letters_open() {
         parted: false,
     };
     let tasks = [
-        Task::Snapshot { name: Some(name("s2")) },
+        Task::Snapshot { name: Some(name("s2")), rescue: None },
         Task::Launch { disks_only: true, network: false, vms: Vec::new() },
         Task::Stop(Halt::Force),
         Task::Fence,
@@ -159,6 +160,7 @@ fn the_first_releases_records_and_letters_open() {
         Letter {
             trial: None,
             plan: None,
+            holds: None,
             from: name("east"),
             flock,
             lineage,
@@ -174,6 +176,7 @@ fn the_first_releases_records_and_letters_open() {
         downtime_s: None,
         outcome: Some(failure),
         closed: true,
+        deleted: false,
         progress: Progress { bytes_remaining: Some(9), ..Default::default() },
     };
     golden.holds("answer", Answer { term: Some(term), report: Some(report), ..Default::default() });

@@ -52,8 +52,11 @@ pub async fn job(flocks: &Flocks, letter: &Letter, asked: &JobLetter) -> Result<
     }
     flocks
         .transact(|tx| async move {
-            let (job, progress) = tokio::join!(Received::load(&tx, id), tx.get(id));
+            let flock = Flock::find_of(&tx, &letter.flock, &letter.lineage);
+            let (job, progress, flock) = tokio::join!(Received::load(&tx, id), tx.get(id), flock);
             let Job { task, outcome, downtime_s, .. } = job?;
+            let listed = flock?.zip(task.target.as_ref());
+            let deleted = listed.is_none_or(|(flock, id)| flock.entry_by_id(id).is_none());
             let launched = match (asked.until, task.launched) {
                 (Want::Launched, Some(Ok(()))) => {
                     tx.get::<Placed>(id).await?.map(|placed| placed.0)
@@ -62,7 +65,17 @@ pub async fn job(flocks: &Flocks, letter: &Letter, asked: &JobLetter) -> Result<
             };
             let Incoming { arrival, round, reached, transfer, .. } = task;
             let (closed, progress) = (transfer.is_none(), progress?.unwrap_or_default());
-            Ok(Report { arrival, round, reached, launched, downtime_s, outcome, closed, progress })
+            Ok(Report {
+                arrival,
+                round,
+                reached,
+                launched,
+                downtime_s,
+                outcome,
+                closed,
+                deleted,
+                progress,
+            })
         })
         .await
 }
@@ -128,6 +141,11 @@ async fn apply(
     };
     let mut job =
         job.narrow::<Incoming>().filter(|job| job.task.from == letter.from).ok_or_else(taken)?;
+    if let (Some(outcome), Some(Arrival::Expected)) = (&job.outcome, job.task.arrival) {
+        // Release 0.6.0 could fail a move without refusing it, which left its source with no answer.
+        abandon(tx, id, outcome.clone()).await?;
+        return Received::load(tx, id).await.map(Some);
+    }
     if job.outcome.is_some() || job.task.arrival == Some(Arrival::Taken) {
         return Ok(Some(job));
     }
@@ -348,10 +366,16 @@ async fn unload(
     }
     let Some(label) = &cargo.snapshot else { return Ok(None) };
     // One that is listed already is walked all the same. Only its seals say that it is still whole.
-    if flock.entry_by_id(&label.id).is_none() {
-        let entry = flock.put_snapshot(tx, label, &cargo.description, task.transfer.clone());
-        entry.shared.insert(task.from.clone());
-        entry.interim_of = task.arrival.map(|_| job.id.clone());
+    match flock.entry_mut(&label.id) {
+        Some(entry) => {
+            entry.also_in.extend(entry.arriving.as_ref().map(|_| job.id.clone()));
+            entry.interim_of.take_if(|_| task.arrival.is_none());
+        }
+        None => {
+            let entry = flock.put_snapshot(tx, label, &cargo.description, task.transfer.clone());
+            entry.shared.insert(task.from.clone());
+            entry.interim_of = task.arrival.map(|_| job.id.clone());
+        }
     }
     Ok((!cargo.urgent).then_some(Lane::Copies))
 }
@@ -365,11 +389,7 @@ async fn take(tx: &Txn, job: &mut Received, flock: &mut Flock, round: u32) -> Re
     let arriving = job.task.transfer.clone().filter(|_| job.task.reached != Reached::Committed);
     job.task.arrival = Some(Arrival::Taken);
     job.task.dependents.extend(arriving.as_ref().map(|_| flock.key.name.clone()));
-    flock
-        .snapshots
-        .iter_mut()
-        .filter(|entry| entry.label.id == label.id)
-        .for_each(|entry| entry.interim_of = None);
+    flock.retain(&label.id);
     flock.set_disks(tx, &cargo.description, arriving).await?;
     flock.set_off(cargo.off);
     (flock.moving, flock.awaited) = (None, None);

@@ -1,34 +1,22 @@
 //! A destination with a real catalog and no runners, fed letters out of order.
 
 use jiff::{SignedDuration, Timestamp};
-use link::Link;
-use site::{HoldRecord, Pin, Site};
+use site::{HoldRecord, Pin};
 
-use super::answer;
 use super::wire::{Body, JobLetter, Letter, Report, Want};
+use super::{answer, incoming};
 use crate::handover::{Arrival, Ask, Standing, Term};
-use crate::records::{Flock, Job, Receipt};
-use crate::samples::{cargo, flock, label, name, time};
-use crate::{Begun, Error, Flocks, ImportRequest, Result};
-
-struct West {
-    flocks: Flocks,
-    _cluster: catalog::testing::Cluster,
-}
+use crate::records::{Cargo, Flock, Incoming, Job, Outcome, Receipt};
+use crate::samples::{West, cargo, flock, label, name, time};
+use crate::{Begun, Error, ImportRequest, RemoveRequest, Result};
 
 impl West {
-    async fn start() -> Self {
-        let cluster = catalog::testing::Cluster::start(1).await;
-        let site = Site::connect(cluster.catalog(), cluster.endpoint("link"));
-        let flocks = Flocks::new(name("west"), name("link"), site.clone(), Link::connect(site));
-        Self { flocks, _cluster: cluster }
-    }
-
     fn letter(&self, term: Term) -> Letter {
         let shop = flock("shop");
         Letter {
             trial: None,
             plan: None,
+            holds: None,
             from: name("east"),
             flock: shop.key,
             lineage: shop.lineage,
@@ -46,6 +34,33 @@ impl West {
             Ask::Take(term) => (term.clone(), cargo(2, Some(label("last")))),
             _ => (Standing::founded(&name("east")).term, cargo(1, (!is_move).then(|| label(id)))),
         };
+        self.tell_with(id, is_move, ask, term, cargo).await
+    }
+
+    /// Offers the snapshot `s1`.
+    async fn offer(&self, id: &str, is_move: bool) -> Report {
+        let (term, cargo) = (flock("shop").standing.term, cargo(1, Some(label("s1"))));
+        self.tell_with(id, is_move, Ask::Offer, term, cargo).await.unwrap()
+    }
+
+    /// Does what the job's runner does once all of the round has arrived.
+    async fn commit(&self, id: &str) {
+        let commit = |tx| async move {
+            let job = Job::<Incoming>::load(&tx, id).await?;
+            let cargo = job.cargo(&tx).await?;
+            incoming::commit(&tx, job, &cargo).await
+        };
+        self.flocks.transact(commit).await.unwrap();
+    }
+
+    async fn tell_with(
+        &self,
+        id: &str,
+        is_move: bool,
+        ask: Ask,
+        term: Term,
+        cargo: Cargo,
+    ) -> Result<Report> {
         let asked = JobLetter {
             memory_bytes: None,
             id: id.into(),
@@ -126,6 +141,90 @@ async fn a_schedules_offer_alone_brings_no_flock_to_a_site_that_has_none() {
     west.tell_of("east-2", false, Ask::Offer).await.unwrap();
     let report = west.tell_of("east-auto1", false, Ask::Offer).await.unwrap();
     assert_eq!((report.round, report.outcome), (1, None), "with the flock here, nobody is asked");
+}
+
+#[tokio::test]
+async fn a_snapshot_that_two_jobs_bring_outlives_the_first_under_the_seconds_hold() {
+    for is_move in [false, true] {
+        let west = West::start().await;
+        west.offer("east-1", false).await;
+        west.offer("east-2", is_move).await;
+        west.flocks.job_cancel(None, "east-1").await.unwrap();
+        let pins = west.flocks.catalog().list::<Pin>(Pin::HISTORY).await.unwrap();
+        let holds = Vec::from_iter(pins.iter().map(|(_, pin)| pin.covered_by.as_deref()));
+        assert_eq!(holds, [Some("east-2")]);
+
+        west.commit("east-2").await;
+        let report = west.offer("east-2", is_move).await;
+        assert_eq!((report.outcome, report.deleted), ((!is_move).then_some(Outcome::Done), false));
+        assert_eq!(west.shop().await.whole(None).unwrap().label.id, "s1");
+    }
+}
+
+#[tokio::test]
+async fn a_move_whose_snapshot_is_deleted_here_is_refused() {
+    for is_whole_by_then in [false, true] {
+        let west = West::start().await;
+        west.offer("east-1", false).await;
+        west.offer("east-2", true).await;
+        if is_whole_by_then {
+            west.commit("east-1").await;
+        }
+        let request = RemoveRequest { snapshot: Some("s1".into()), request_id: None };
+        west.flocks.remove(&name("acme"), &name("shop"), request).await.unwrap();
+        if is_whole_by_then {
+            west.commit("east-2").await;
+        }
+        assert_eq!([west.count::<Flock>().await, west.count::<HoldRecord>().await], [0; 2]);
+        let report = west.offer("east-2", true).await;
+        assert_eq!((report.arrival, report.deleted), (Some(Arrival::Refused), true));
+    }
+}
+
+#[tokio::test]
+async fn a_round_that_a_copy_brings_too_is_not_the_moves_to_delete() {
+    let west = West::start().await;
+    west.offer("east-1", true).await;
+    west.offer("east-2", false).await;
+    assert_eq!(west.shop().await.snapshots[0].interim_of, None);
+}
+
+#[tokio::test]
+async fn a_standby_whose_source_is_lost_gives_its_complete_snapshot() {
+    let (west, acme, shop) = (West::start().await, &name("acme"), &name("shop"));
+    west.offer("east-1", false).await;
+    west.commit("east-1").await;
+    west.tell_of("east-2", false, Ask::Offer).await.unwrap();
+    assert_eq!(west.flocks.export_begin(acme, shop, None).await.unwrap().snapshot, "s1");
+    let request = crate::LaunchRequest { clone_as: Some("twin".into()), ..Default::default() };
+    let refusal = west.flocks.launch(acme, shop, request).await.unwrap_err().to_string();
+    assert!(refusal.contains("clone shop@s1"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_promotion_ends_the_move_and_the_fence_whose_disks_it_sets_aside() {
+    for is_fenced in [false, true] {
+        let (west, shop) = (West::start().await, flock("shop"));
+        let (flocks, acme) = (&west.flocks, &shop.key.project);
+        west.offer("east-0", false).await;
+        west.commit("east-0").await;
+        west.tell(Ask::Offer).await;
+        west.tell(take()).await;
+        let id = if is_fenced {
+            let term = Term { promotions: 1, moves: 0, home: name("east") };
+            flocks.learn(&shop.key, &shop.lineage, &term).await.unwrap().unwrap().busy.unwrap()
+        } else {
+            let request = crate::MoveRequest { to: "east".into(), ..Default::default() };
+            flocks.move_to(acme, &shop.key.name, request).await.unwrap().job
+        };
+        west.promote().await;
+        if is_fenced {
+            tokio::spawn(crate::runner::supervise(flocks.clone()));
+        }
+        let patience = std::time::Duration::from_secs(60);
+        let job = flocks.job_wait(None, &id, crate::Until::Ended, patience).await.unwrap();
+        assert!(job.state.has_ended(), "{job:?}");
+    }
 }
 
 #[tokio::test]

@@ -128,6 +128,7 @@ mod tests {
             logical_bytes: 0,
             disk_bytes: None,
             arriving: None,
+            also_in: [].into(),
             shared: is_shared.then(|| name("west")).into_iter().collect(),
             interim_of: None,
         };

@@ -129,10 +129,13 @@ async fn hear(
     job.task.round_heard = job.task.round_heard.max(report.round);
     let reached = Some(report.reached).filter(|_| report.round == job.task.round);
     if let (Some(Reached::Committed), Some(flock)) = (reached, flock.as_mut()) {
-        let sent = job.cargo(tx).await?.snapshot.map(|label| label.id);
-        let entries =
-            flock.snapshots.iter_mut().filter(|entry| sent.as_ref() == Some(&entry.label.id));
-        entries.for_each(|entry| entry.shared.extend([job.task.to.clone()]));
+        let sent = job.cargo(tx).await?.snapshot;
+        if let Some(entry) = sent.and_then(|label| flock.entry_mut(&label.id)) {
+            match report.deleted {
+                true => entry.shared.remove(&job.task.to),
+                false => entry.shared.insert(job.task.to.clone()),
+            };
+        }
     }
     if let Some(arrival) = report.arrival {
         hear_arrival(tx, me, job, flock.as_mut(), arrival, report).await?;
@@ -145,7 +148,10 @@ async fn hear(
             give(tx, job, flock).await?
         }
         (Step::Following, flock) if report.closed => {
-            job.conclude(report.outcome.clone().unwrap_or(Outcome::Done));
+            let outcome = report.outcome.clone().unwrap_or(Outcome::Done);
+            // A copy that was given up without the destination's word may have got through.
+            job.outcome.take_if(|_| job.task.moving.is_none() && outcome == Outcome::Done);
+            job.conclude(outcome);
             if let (Some(Outcome::Done), Some(flock)) = (&job.outcome, flock) {
                 flock.remove_snapshots(tx, |entry| entry.interim_of.as_ref() == Some(&job.id));
             }
@@ -317,4 +323,33 @@ pub async fn part(runner: &Runner) -> Result<()> {
         Ok(())
     };
     runner.update(end).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::samples::{West, flock, name};
+
+    #[tokio::test]
+    async fn a_cancelled_copy_that_got_through_is_done() {
+        let flocks = &West::start().await.flocks;
+        let report = &Report {
+            arrival: None,
+            round: 0,
+            reached: Reached::Committed,
+            launched: None,
+            downtime_s: None,
+            outcome: Some(Outcome::Done),
+            closed: true,
+            deleted: false,
+            progress: Default::default(),
+        };
+        let heard = flocks.transact(|tx| async move {
+            let mut job = flocks.outgoing(&flock("shop"), &name("east"), true, None);
+            job.task.round = 1;
+            wind_up(&tx, &mut job, None, Outcome::Cancelled).await?;
+            hear(&tx, &flocks.name, &mut job, &mut None, report).await.map(|()| job.outcome)
+        });
+        assert_eq!(heard.await, Ok(Some(Outcome::Done)));
+    }
 }

@@ -210,7 +210,7 @@ pub async fn report(runner: &Runner, job: &Received, change: impl FnOnce(&mut Pr
 }
 
 /// Records that the round's snapshot, and everything that was made from it early, is whole.
-async fn commit(tx: &Txn, mut job: Received, cargo: &Cargo) -> Result<()> {
+pub(super) async fn commit(tx: &Txn, mut job: Received, cargo: &Cargo) -> Result<()> {
     let label = cargo.snapshot.as_ref().filter(|_| job.task.target.is_some());
     if let Some(label) = label {
         let flock = Flock::find(tx, &job.flock).await?;
@@ -222,11 +222,20 @@ async fn commit(tx: &Txn, mut job: Received, cargo: &Cargo) -> Result<()> {
                 mend::note(tx, &flock.key, Some(&label.name), true).await?;
                 flock.save(tx);
             }
-            // It was listed under another job that brought it too, and went with that one.
-            None => job.conclude(Outcome::Failed(Error::Conflict(format!(
-                "snapshot {} was cancelled or deleted at the destination; send it again",
-                label.name
-            )))),
+            // It was whole already, so its deletion did not end this job.
+            None => {
+                let text = format!(
+                    "snapshot {} was deleted at the destination; send it again",
+                    label.name
+                );
+                job.task.target = None;
+                job.save(tx);
+                abandon(tx, &job.id, Outcome::Failed(Error::Conflict(text))).await?;
+                job = Received::load(tx, &job.id).await?;
+                if job.task.transfer.is_none() {
+                    return Ok(());
+                }
+            }
         }
     }
     for name in std::mem::take(&mut job.task.dependents) {
@@ -255,11 +264,34 @@ fn waits_for(entry: &Entry, id: &str) -> bool {
     entry.arriving.as_ref().is_some_and(|transfer| transfer.id == id)
 }
 
-/// Closes the hold, drops a snapshot that did not finish arriving, and saves the job as ended.
+/// Leaves the job's snapshot, if it is still arriving, to another job that brings it. Its pin moves
+/// under that job's hold in the transaction that closes this one's.
+async fn pass_on(tx: &Txn, job: &Received, flock: &mut Flock) -> Result<()> {
+    let Some(entry) = job.task.target.as_ref().and_then(|id| flock.entry_mut(id)) else {
+        return Ok(());
+    };
+    entry.also_in.remove(&job.id);
+    while waits_for(entry, &job.id)
+        && let Some(id) = entry.also_in.pop_first()
+    {
+        if let Some(heir) = Received::find(tx, &id).await?
+            && heir.task.transfer.is_some()
+            && heir.task.target == job.task.target
+        {
+            let (label, cargo) = (entry.label.clone(), heir.cargo(tx).await?);
+            flock.put_snapshot(tx, &label, &cargo.description, heir.task.transfer);
+            break;
+        }
+    }
+    Ok(())
+}
+
+/// Closes the hold, drops an unfinished snapshot that no other job brings, and saves the job as ended.
 pub async fn close(tx: &Txn, job: &mut Received, outcome: Outcome) -> Result<()> {
     job.conclude(outcome.clone());
     let mut flock = job.find_flock(tx).await?;
     if let Some(flock) = &mut flock {
+        pass_on(tx, job, flock).await?;
         let is_spent = |entry: &Entry| {
             job.outcome == Some(Outcome::Done) && entry.interim_of.as_ref() == Some(&job.id)
         };
@@ -328,7 +360,7 @@ pub async fn depend(tx: &Txn, arriving: Option<&Transfer>, flock: &Key) -> Resul
 
 /// Cancels a job if, now that the snapshots `removed` are gone, nobody wants what it brings.
 pub async fn end_if_unwanted(tx: &Txn, id: &str, removed: &[Entry]) -> Result<()> {
-    let mut job = Received::load(tx, id).await?;
+    let Some(mut job) = Received::find(tx, id).await? else { return Ok(()) };
     job.task.target.take_if(|target| removed.iter().any(|entry| entry.label.id == *target));
     job.save(tx);
     if job.task.target.is_none() {

@@ -66,9 +66,14 @@ impl Flocks {
             // Whatever can be pinned now is, so that deleting it next does not fail the job.
             if snapshot.is_some() || !flock.standing.live {
                 let entry = flock.whole(snapshot.as_ref())?;
+                let label = entry.label.clone();
+                crate::mend::require_undamaged(&tx, key, Some(&label.name)).await?;
                 let description = flock.contents_to_boot(&tx, entry).await?;
-                outgoing::load(&tx, &mut job, &flock, Some(entry.label.clone()), description)
-                    .await?;
+                if entry.interim_of.is_some() {
+                    flock.retain(&label.id);
+                    flock.save(&tx);
+                }
+                outgoing::load(&tx, &mut job, &flock, Some(label), description).await?;
             } else if flock.require_idle().and(flock.require_whole()).is_ok() {
                 let description = flock.live()?.describe(&tx).await?;
                 outgoing::load_present(&tx, &mut job, &mut flock, description, Timestamp::now())

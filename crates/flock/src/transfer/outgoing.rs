@@ -192,11 +192,10 @@ pub async fn load_present(
 ) -> Result<()> {
     let is_move = job.task.moving.is_some();
     // A move's snapshot always has a name of its own, which the destination cannot have in use.
-    let label = if !is_move
-        && flock.newest_holds(tx, &description).await?
-        && flock.newest()?.arriving.is_none()
-    {
-        flock.newest()?.label.clone()
+    let held = if is_move { None } else { flock.holding(tx, &description).await? };
+    // `promote` passes over one that saved replaced writes, so that is no copy of the present state.
+    let label = if let Some(label) = held.filter(|label| !label.saves_writes()) {
+        label.clone()
     } else {
         let label = flock.label_at(as_of, None, if is_move { "move" } else { "copy" });
         flock.put_snapshot(tx, &label, &description, None).interim_of =
@@ -280,8 +279,7 @@ pub async fn give(tx: &Txn, job: &mut Sent, flock: &mut Flock) -> Result<()> {
     moving.was = flock.mode();
     moving.disks_only |= moving.was == Some(Mode::DisksOnly);
     *step = Step::Following;
-    let last = flock.snapshots.iter_mut().filter(|entry| sent.as_ref() == Some(&entry.label.id));
-    last.for_each(|entry| entry.interim_of = None);
+    sent.iter().for_each(|id| flock.retain(id));
     flock.remove_disks(tx).await?;
     job.unlock(tx, Some(flock));
     Ok(())

@@ -5,7 +5,7 @@
 //!
 //! Letters travel as compressed JSON, which lets releases that differ by added fields work together.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use super::{answer, estimate, exchange, live, releases, room};
 use crate::handover::{Arrival, Ask, Term};
+use crate::protect::notice;
 use crate::records::{Cargo, Key, Outcome, Plan, Progress, Reached};
 use crate::{Error, Estimated, Flocks, Result, VmView};
 
@@ -56,6 +57,9 @@ pub struct Letter {
     /// The flock's schedule, if it has ever had one.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub plan: Option<Plan>,
+    /// After a deletion, the ids of all the flock's snapshots that the sender still has.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub holds: Option<BTreeSet<String>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -66,7 +70,7 @@ pub struct TrialMove {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Body {
-    /// Nothing but the term.
+    /// Nothing but what any letter carries.
     Notice,
     Job(Box<JobLetter>),
     /// The source has ended this job and will not ask about it again.
@@ -144,6 +148,9 @@ pub struct Answer {
     /// For [`Body::Measure`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub added_bytes: Option<u64>,
+    /// For [`Body::Notice`], so that a site whose catalog was restored gets a later plan back.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub plan: Option<Plan>,
 }
 
 /// The destination's record of a job. Everything in it is durable there.
@@ -158,6 +165,9 @@ pub struct Report {
     pub outcome: Option<Outcome>,
     /// The destination will ask for no more of the job's data.
     pub closed: bool,
+    /// The round's snapshot is not listed there, though its data may all have arrived.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub deleted: bool,
     pub progress: Progress,
 }
 
@@ -171,6 +181,7 @@ impl Letter {
             body,
             trial: None,
             plan: None,
+            holds: None,
         }
     }
 
@@ -206,6 +217,9 @@ impl Letter {
         };
         if let Some(term) = answer.term.as_ref().filter(|term| **term > self.term) {
             flocks.learn(&self.flock, &self.lineage, term).await?;
+        }
+        if let (Some(term), Some(plan)) = (&answer.term, &answer.plan) {
+            flocks.adopt(&self.flock, &self.lineage, term, plan).await?;
         }
         answer.error.take().map_or(Ok(answer), Err)
     }
@@ -256,7 +270,7 @@ async fn receive(flocks: &Flocks, letter: &Letter, call: &Call) -> Result<Answer
         {
             Err(held)
         }
-        Body::Notice => Ok(()),
+        Body::Notice => notice::hear(flocks, letter).await.map(|plan| answer.plan = plan),
         Body::Job(job) => {
             answer::job(flocks, letter, job).await.map(|report| answer.report = Some(report))
         }
@@ -274,7 +288,7 @@ async fn receive(flocks: &Flocks, letter: &Letter, call: &Call) -> Result<Answer
     };
     answer.error = handled.err();
     if let Some(plan) = &letter.plan {
-        flocks.adopt(&letter.flock, &letter.lineage, plan).await?;
+        flocks.adopt(&letter.flock, &letter.lineage, &letter.term, plan).await?;
     }
     // Last, so that the term is no older than the report. A hand-over has stored its own by now.
     if let Some(flock) = flocks.learn(&letter.flock, &letter.lineage, &letter.term).await? {

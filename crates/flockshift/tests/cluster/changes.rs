@@ -90,6 +90,7 @@ async fn one_vm_is_stopped_changed_and_restored_while_another_writes() -> Result
     assert!(copied_bytes(lab, "shop").await? > 0 && web("west:shop").await? == written);
 
     let saved = field(&run(lab, "restore east:shop@added --vm web").await?, "saved_as");
+    assert!(saved.starts_with("before-restore-"), "`prune` would delete {saved}");
     assert!(web("east:shop").await? == disk);
     run(lab, format!("restore east:shop@{saved} --vm web")).await?;
     assert!(writer.is_writing());

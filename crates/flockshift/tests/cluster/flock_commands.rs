@@ -167,8 +167,8 @@ async fn a_repeated_request_does_not_act_twice() -> Result<()> {
             "{command}"
         );
     }
-    // The import's, the snapshot, what the restore replaced, and the move's.
-    assert_eq!(snapshots(lab, "east:flock1").await?.len(), 4);
+    // The import's, the snapshot, what the restore replaced, the copy's and the move's.
+    assert_eq!(snapshots(lab, "east:flock1").await?.len(), 5);
     refused(lab, "snapshot east:flock1@other --request-id 0", "different request").await
 }
 

@@ -166,6 +166,30 @@ async fn a_copy_ends_with_its_schedule_and_brings_no_deleted_flock_back() -> Res
     Ok(())
 }
 
+#[tokio::test]
+async fn each_site_hears_of_a_deletion_at_the_other() -> Result<()> {
+    let lab = &cluster(&[]).await?;
+    let shows = async |flock: &str, holds: fn(&Value) -> bool| {
+        until("the flock's protection", PATIENCE, async || {
+            let shown = protection(lab, flock).await?;
+            ensure!(holds(&shown), "{flock} has {shown}");
+            Ok(())
+        })
+        .await
+    };
+    for number in [1, 2] {
+        sample(number, 1, 1).import(lab, "east", &[]).await?;
+        run(lab, format!("protect east:flock{number} west --every 8000h")).await?;
+        shows(&format!("east:flock{number}"), |it| it["snapshot"].is_string()).await?;
+    }
+    lab.cut().await?;
+    run(lab, "rm west:flock1 --yes").await?;
+    run(lab, "rm east:flock2 --yes").await?;
+    lab.heal().await?;
+    shows("east:flock1", |it| it["site"] == "west" && it["snapshot"].is_null()).await?;
+    shows("west:flock2", Value::is_null).await
+}
+
 /// The age of a copy is counted from its date, so no write from before that may be missing.
 #[tokio::test]
 async fn a_snapshot_has_every_write_from_before_its_date() -> Result<()> {

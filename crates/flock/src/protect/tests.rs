@@ -1,0 +1,141 @@
+//! Which snapshot and which plan each command goes by, at a site with no runners.
+
+use std::time::Duration;
+
+use catalog::Txn;
+use jiff::SignedDuration;
+
+use super::*;
+use crate::handover::Standing;
+use crate::records::{Label, Rescue, SCHEDULED};
+use crate::samples::{West, cargo, flock, name, time};
+use crate::{CopyRequest, PruneRequest};
+
+fn term(promotions: u64, home: &str) -> Term {
+    Term { promotions, moves: 0, home: name(home) }
+}
+
+/// The flock as its home has it under `term`.
+fn home(term: Term) -> Flock {
+    Flock { standing: Standing { term, live: true }, ..flock("shop") }
+}
+
+fn plan(changes: u64, last: u32) -> Plan {
+    let (every, keep) = (Duration::from_secs(60), Keep { last, daily: 0, weekly: 0 });
+    let rule = Rule { from: name("east"), to: name("west"), every, keep, since: time() };
+    Plan { version: (term(0, "east"), changes), rule: Some(rule) }
+}
+
+impl West {
+    /// Stores the flock with these snapshots, all of the same bytes as its disks.
+    async fn put(&self, flock: &Flock, labels: &[Label], change: impl Fn(&mut Flock)) {
+        let change = &change;
+        let put = |tx: Txn| async move {
+            let (mut flock, description) = (flock.clone(), cargo(0, None).description);
+            for label in labels {
+                flock.put_snapshot(&tx, label, &description, None).shared.insert(name("east"));
+            }
+            if flock.standing.live {
+                flock.set_disks(&tx, &description, None).await?;
+            }
+            change(&mut flock);
+            flock.save(&tx);
+            Ok(())
+        };
+        self.flocks.transact(put).await.unwrap();
+    }
+
+    async fn put_copy(&self, known: Term, labels: &[Label]) {
+        self.put(&Flock { standing: Standing::heard_of(known), ..flock("shop") }, labels, |_| {})
+            .await;
+    }
+
+    async fn copy(&self, snapshot: Option<&Name>) -> String {
+        let snapshot = snapshot.map(Name::to_string);
+        let request = CopyRequest { to: "east".into(), snapshot, ..Default::default() };
+        self.flocks.copy(&name("acme"), &name("shop"), request).await.unwrap().snapshot.unwrap()
+    }
+
+    async fn hear_plan(&self, under: &Term, plan: &Plan) {
+        let shop = flock("shop");
+        self.flocks.adopt(&shop.key, &shop.lineage, under, plan).await.unwrap();
+    }
+
+    async fn protection(&self) -> Option<Protection> {
+        self.flocks.show(&name("acme"), &name("shop"), None).await.unwrap().protection
+    }
+}
+
+#[tokio::test]
+async fn a_copy_of_the_present_state_reuses_only_a_snapshot_that_lasts_and_can_be_promoted() {
+    for purpose in ["snap", "move", SCHEDULED, Rescue::BeforeRestore.purpose()] {
+        let (west, shop) = (West::start().await, home(term(0, "west")));
+        let interim_of = (purpose == "move").then(|| "west-1".to_owned());
+        let mark = |flock: &mut Flock| flock.snapshots[0].interim_of = interim_of.clone();
+        west.put(&shop, &[shop.label(None, purpose)], mark).await;
+        let sent = west.copy(None).await;
+        assert!(sent.starts_with(if purpose == "snap" { "snap" } else { "copy" }), "{sent}");
+
+        west.copy(Some(&west.shop().await.snapshots[0].label.name)).await;
+        assert_eq!(west.shop().await.snapshots[0].interim_of, None, "a copy has named it");
+    }
+}
+
+#[tokio::test]
+async fn prune_leaves_a_schedules_snapshots_to_it_and_gives_them_no_place() {
+    let west = West::start().await;
+    let purposes = ["a", "b", "c", SCHEDULED, SCHEDULED, SCHEDULED].into_iter().zip(0..);
+    let at = |hours| time() + SignedDuration::from_hours(hours);
+    let labels = Vec::from_iter(purposes.map(|(it, hour)| Label::after(None, at(hour), None, it)));
+    west.put_copy(term(0, "east"), &labels).await;
+    west.hear_plan(&term(0, "east"), &plan(1, 100)).await;
+    let request = PruneRequest { keep_last: 2, ..Default::default() };
+    let pruned = west.flocks.prune(&name("acme"), &name("shop"), request).await.unwrap();
+    assert_eq!(pruned.removed, [labels[0].name.to_string()]);
+}
+
+#[tokio::test]
+async fn no_snapshot_stands_in_for_the_present_state_of_a_restored_flock() {
+    let (west, shop) = (West::start().await, home(term(0, "west")));
+    west.put(&shop, &[shop.label(None, "snap")], |flock| flock.unconfirmed = true).await;
+    let refusal = west.flocks.export_begin(&name("acme"), &name("shop"), None).await.unwrap_err();
+    assert!(refusal.to_string().contains("restored from a backup"), "{refusal}");
+}
+
+#[tokio::test]
+async fn a_fenced_homes_snapshot_comes_before_the_new_homes_however_late_it_was_made() {
+    let west = West::start().await;
+    let rightful = home(term(1, "east")).label_at(time(), None, "rightful");
+    let fenced = home(term(0, "west")).label_at(time() + Duration::from_secs(9), None, "late");
+    west.put_copy(term(1, "east"), &[rightful.clone(), fenced]).await;
+    assert_eq!(west.promote().await, rightful.name.to_string());
+}
+
+#[tokio::test]
+async fn a_snapshot_comes_after_a_deleted_one_whose_clock_was_ahead() {
+    let (west, shop) = (West::start().await, home(term(0, "west")));
+    let first = shop.label_at(Timestamp::now() + Duration::from_secs(3600), None, "first");
+    west.put(&shop, std::slice::from_ref(&first), |_| {}).await;
+    let request = crate::RemoveRequest { snapshot: Some(first.name.to_string()), request_id: None };
+    west.flocks.remove(&name("acme"), &name("shop"), request).await.unwrap();
+    assert!(west.shop().await.label(None, "second").place() > first.place());
+}
+
+#[tokio::test]
+async fn a_promoted_site_takes_neither_plan_nor_protection_from_the_fenced_one() {
+    for known in [None, Some(plan(1, 100))] {
+        let (west, old) = (West::start().await, term(0, "east"));
+        west.put_copy(old.clone(), &[home(old.clone()).label(None, SCHEDULED)]).await;
+        if let Some(known) = &known {
+            west.hear_plan(&old, known).await;
+            assert!(west.protection().await.unwrap().snapshot.is_some());
+        }
+        west.promote().await;
+        // East's letters carry the new term once it has heard of it.
+        for under in [old, term(1, "west")] {
+            west.hear_plan(&under, &plan(9, 1)).await;
+        }
+        let shown = west.protection().await.map(|it| (it.keep.last, it.snapshot));
+        assert_eq!(shown, known.map(|_| (100, None)));
+    }
+}
