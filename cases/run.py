@@ -83,6 +83,8 @@ def main() -> int:
     binary = options.binary.resolve(strict=True)
     paths = [HERE / f"{name}.py" for name in options.names] or sorted(HERE.glob("*-*.py"))
     cases = sorted(map(Case.read, paths), key=lambda case: -case.seconds) * options.repeat
+    # A case in a network of its own could not download the guest's kernel.
+    subprocess.run([HERE.parent / "scripts/tiny-guest.sh"], check=True, stdout=subprocess.DEVNULL)
     with ThreadPoolExecutor(options.jobs) as pool:
         counts = Counter(pool.map(lambda case: run(case, binary, options.control), cases))
     still_open = sum(count for outcome, count in counts.items() if outcome.startswith("open"))

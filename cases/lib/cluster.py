@@ -62,6 +62,12 @@ class Cluster:
     def disks(self, flock: str) -> list[str]:
         return list(uris(self.run("show", flock)).values())
 
+    def cpu_seconds(self) -> float:
+        """Processor time of every node at both sites."""
+        stats = (Path(f"/proc/{n['pid']}/stat").read_text() for n in self.dev("status")["nodes"])
+        ticks = sum(int(n) for stat in stats for n in stat.rsplit(")", 1)[1].split()[11:13])
+        return ticks / os.sysconf("SC_CLK_TCK")
+
     def dev(self, *words: object) -> Any:
         return self.run("dev", *words, "--dir", self.home)
 

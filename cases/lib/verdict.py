@@ -51,13 +51,14 @@ def require_root() -> None:
         sys.exit(SKIPPED)
 
 
-def enter_namespace() -> None:
-    """Starts the case again with its own network and mounts, which end with it."""
+def enter_namespace(own_network: bool = True) -> None:
+    """Starts the case again with its own mounts and network, which end with it."""
     require_root()
     if "IN_OWN_NAMESPACE" not in os.environ:
-        command = ["unshare", "--net", "--mount", sys.executable, *sys.argv]
+        command = ["unshare", "--mount", *["--net"] * own_network, sys.executable, *sys.argv]
         os.execvpe("unshare", command, {**os.environ, "IN_OWN_NAMESPACE": "1"})
-    subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
+    if own_network:
+        subprocess.run(["ip", "link", "set", "lo", "up"], check=True)
 
 
 def report(case: Callable[[], tuple[int, str]]) -> NoReturn:

@@ -1,0 +1,75 @@
+# Expected to fail: see the known issues in the README.
+"""A snapshot reads back once a few seconds of read errors on the storage nodes' disks are over, since no disk lost a byte."""
+
+import os
+import signal
+import subprocess
+import time
+
+from sites_by_hand import main
+from verdict import SetUpFailed
+
+STORES = ["s1", "s2", "s3"]
+
+
+def trial(s, control):  # In the control the reads fail with ETIMEDOUT instead of EIO.
+    s.found("east", "c", "catalog,link")
+    for name in STORES:
+        s.join("east", name, "storage")
+    s.settle("east")
+    image = os.urandom(8 << 20)
+    s.load("east", "f", {"vm": image})
+    s.settle("east")
+    tracers = []
+    try:
+        for name in (
+            STORES
+        ):  # Only reads of packs fail, as when a shared array or its path is away for a moment.
+            packs = [
+                word
+                for pack in (s.home / name / "data/store/packs").iterdir()
+                for word in ("-P", pack)
+            ]
+            tracers.append(
+                subprocess.Popen(
+                    [
+                        "strace",
+                        "-f",
+                        "-qq",
+                        "-o",
+                        s.home / f"{name}.trace",
+                        "-p",
+                        str(s.nodes[name]["process"].pid),
+                        *packs,
+                        "-e",
+                        "trace=pread64",
+                        "-e",
+                        f"inject=pread64:error={'ETIMEDOUT' if control else 'EIO'}",
+                    ]
+                )
+            )
+        time.sleep(1.5)
+        s.attempt("export", "east:f@one", s.home / "out", timeout=3)
+    finally:
+        for tracer in tracers:
+            tracer.send_signal(signal.SIGTERM)
+            tracer.wait()
+    failed = [(s.home / f"{name}.trace").read_text().count("INJECTED") for name in STORES]
+    if not all(failed):
+        raise SetUpFailed(f"reads that failed: {failed}")
+    s.stop(*STORES)
+    for name in STORES:
+        s.start(name)
+    time.sleep(8)
+    try:
+        ok, out = s.export("east:f@one") == {"vm": image}, "right"
+    except Exception as error:
+        ok, out = False, error
+    status = s.status("east")
+    return (
+        ok,
+        f"{failed} reads failed. With the disks well and the nodes restarted, export: {out}; {status['state']}, damaged {status['damaged']}",
+    )
+
+
+main(trial)
