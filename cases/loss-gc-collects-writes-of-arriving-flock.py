@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """`gc` deletes none of an arriving flock's flushed writes while the one node with a copy of its map's top page is down."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A snapshot reads back once a few seconds of read errors on the storage nodes' disks are over, since no disk lost a byte."""
 
 import os

@@ -113,7 +113,9 @@ impl Cycle {
         self.report.blocked_by = oldest(stale).map(|(id, _)| id.clone());
         // In this order, since a page is walked only once.
         self.walk(&plan, &whole, Reach::Whole).await?;
-        self.walk(&plan, &arriving, Reach::Arriving).await?;
+        let (sent, folded) = arriving.into_iter().partition(|(key, _)| key.starts_with(Pin::SENT));
+        self.walk(&plan, &sent, Reach::Arriving).await?;
+        self.walk(&plan, &folded, Reach::Folded).await?;
         let saved = self.ask_all(&Save { cycle: self.number, plan: plan.clone() }).await;
         let unfound = plan.unfound(&self.warn_of_faults(saved, "could not keep its marks"));
         let (count, sum) = (unfound.len(), unfound.into_iter().fold(0, u64::wrapping_add));

@@ -65,6 +65,8 @@ pub enum Reach {
     Whole,
     /// Whatever is here must be kept, but none of it is missed or resealed.
     Arriving,
+    /// As `Arriving`, but a page that the walk of `Arriving` did not meet may be this site's own.
+    Folded,
 }
 
 #[derive(Default, Serialize, Deserialize)]

@@ -3,6 +3,7 @@
 use std::collections::HashSet;
 use std::sync::Arc;
 
+use catalog::Role;
 use format::{Chunk, Fingerprint, Page};
 use parking_lot::Mutex;
 use rpc::Router;
@@ -87,7 +88,7 @@ impl Worker {
         // A mark that cannot be kept makes `save` fail, so this node will not sweep. The others can.
         let _ = match reach {
             Reach::Whole => marking.add(&data, &pages),
-            Reach::Arriving => marking.spare(&data, &pages),
+            Reach::Arriving | Reach::Folded => marking.spare(&data, &pages),
         };
         Ok(())
     }
@@ -105,10 +106,29 @@ impl Worker {
                 return Ok(walked);
             }
             walked += batch.len() as u64;
-            let pages = self.read(&batch).await?;
+            let mut pages = self.read(&batch).await?;
+            if reach == Reach::Folded && pages.iter().any(Option::is_none) {
+                // With a node away, "absent" can be wrong, and nothing could bring a fold's data back.
+                self.require_every_node().await?;
+                pages = self.read(&batch).await?;
+                self.require_every_node().await?;
+            }
             let routes = plan.clone();
             let parcels = blocking(move || route(cycle, reach, &routes, &batch, &pages)).await?;
             wire::deliver(&self.site, &plan, &parcels).await?;
+        }
+    }
+
+    async fn require_every_node(&self) -> Result<(), Fault> {
+        let health = self.site.health().await.map_err(|e| Fault::Unreachable(e.to_string()))?;
+        let mut stores = health.nodes.iter().filter(|node| node.roles.contains(&Role::Storage));
+        match stores.find(|node| !node.up || node.catching_up || node.moving_partitions > 0) {
+            Some(node) => Err(Fault::Unreachable(format!(
+                "a page of an arriving flock's writes may be on {}, which is down or catching up; \
+                 start it, or remove it if it is lost",
+                node.name
+            ))),
+            None => Ok(()),
         }
     }
 
@@ -179,8 +199,8 @@ fn route(
         let damaged = |cause| Fault::DamagedMap { pin, cause };
         let mut children = match (chunk.as_ref().map(Page::decode), reach) {
             (Some(Ok(decoded)), _) => decoded.children(),
-            // The search was thorough, so this is no page of a fold, which only this site would have.
-            (_, Reach::Arriving) => Vec::new(),
+            // It has yet to arrive, or no node has it.
+            (_, Reach::Arriving) | (None, Reach::Folded) => Vec::new(),
             (Some(Err(error)), _) => return Err(damaged(error.to_string())),
             (None, _) => return Err(damaged(format!("no live node has page {page}"))),
         };

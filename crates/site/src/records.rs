@@ -190,6 +190,8 @@ impl Pin {
     /// Starts the keys of snapshots' pins. They grow with time and sort after all others, so a reader
     /// that wants only what is current can stop there.
     pub const HISTORY: &str = "snapshot/";
+    /// Starts the keys of transfers' own pins, whose roots are as the source sent them.
+    pub const SENT: &str = "arriving/";
 }
 
 impl Record for Pin {

@@ -224,6 +224,31 @@ async fn an_arriving_root_may_lack_pages_only_while_its_hold_is_open() {
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn an_absent_page_that_the_source_did_not_send_stops_the_sweep_while_a_node_is_down() {
+    let mut cluster = cluster(4).await;
+    let site = &cluster.site();
+    let hold = site.open_hold("job", Hold::TRANSFER).await.unwrap();
+    give_way(site, &hold, SignedDuration::ZERO).await;
+    let pin_absent = async |key: &str, seed| {
+        let disk = Disk::write(&tree::Memory::default(), seed).await.unwrap();
+        let pin = Pin { roots: vec![disk.root], covered_by: Some("job".into()) };
+        site.catalog().put(key, &pin).await.unwrap();
+    };
+    pin_absent(&format!("{}job/0", Pin::SENT), 1).await;
+    pin_absent("unwritten disk", 1).await;
+    cluster.stop(3).await;
+    cycles(site, 1).await;
+
+    // For all that the others know, the node that is down has this one.
+    pin_absent("written disk", 5).await;
+    let error = collect::run_cycle(site).await.unwrap_err().to_string();
+    assert!(error.contains("may be on node3"), "{error}");
+    cluster.restart(3).await;
+    cluster.settled().await;
+    cycles(site, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn abandoned_holds_are_closed_but_a_transfers_never_is() {
     let cluster = cluster(3).await;
     let site = &cluster.site();

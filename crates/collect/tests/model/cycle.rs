@@ -12,6 +12,8 @@ fn walk(state: &State, top: usize) -> Chunks {
     match top {
         _ if !is_found(top) => 1 << top,
         LEAF => reach(LEAF),
+        FOLDED if state.is_fold_hidden => 1 << top,
+        FOLDED => 1 << top | u8::from(state.has_written) << WRITTEN | walk(state, LEAF),
         _ => 1 << top | walk(state, LEAF),
     }
 }
@@ -33,11 +35,21 @@ impl Limits {
             let marks = walk(state, top);
             match is_arriving {
                 true if self.breaks(Break::SkipArrivingPins) => {}
+                // No transfer's own pin leads to this page, and not every node is there to ask.
+                true if top == FOLDED
+                    && state.is_fold_hidden
+                    && !self.breaks(Break::TakeAFoldForUnsent) =>
+                {
+                    state.cycle = None;
+                    return Some(());
+                }
                 true => arriving |= marks,
                 _ if self.breaks(Break::MarkOnlyBelowSeals) && !state.sealed(top, 1) => {
                     whole |= 1 << top
                 }
-                _ if marks == reach(top) || self.breaks(Break::SweepPastALostPage) => {
+                _ if marks & !(1 << WRITTEN) == reach(top)
+                    || self.breaks(Break::SweepPastALostPage) =>
+                {
                     whole |= marks
                 }
                 _ => {

@@ -9,7 +9,8 @@
 //! is not sealed. Pins are deleted, holds are closed or overtaken under their owners, writes miss a
 //! node, cycles die or miss a node, sweeps run arbitrarily late, a disk is wiped or rolled back, and
 //! every copy of a chunk is lost. A node that catches up may be full for any length of time, and then
-//! copies stamps but only some chunks. The bounds and the choice of marks come from `collect::rules`.
+//! copies stamps but only some chunks. A fold's page may be wrongly called absent.
+//! The bounds and the choice of marks come from `collect::rules`.
 
 mod cycle;
 mod state;
@@ -42,6 +43,7 @@ enum Break {
     VoidOneGenerationTooFew,
     CommitDespiteALoss,
     LetKnownDamageExplainALoss,
+    TakeAFoldForUnsent,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -56,6 +58,8 @@ struct Limits {
     overtakings: u8,
     /// How often every copy of a chunk is lost.
     losses: u8,
+    /// Whether a fold adds data, and the nodes with its page can be out of reach.
+    hides: bool,
     kinds: &'static [Kind],
     broken: Option<Break>,
 }
@@ -67,11 +71,13 @@ const PLAIN: Limits = Limits {
     fills: false,
     overtakings: 0,
     losses: 0,
+    hides: false,
     kinds: &[Kind::Transfer, Kind::Fold],
     broken: None,
 };
 const FULL: Limits = Limits { cycles: 2, faults: 1, fills: true, ..PLAIN };
 const OVERTAKEN: Limits = Limits { cycles: 2, writers: 2, overtakings: 1, ..PLAIN };
+const HIDING: Limits = Limits { hides: true, ..OVERTAKEN };
 const IMPORTING: Limits = Limits { cycles: 3, writers: 1, kinds: &[Kind::Import], ..OVERTAKEN };
 const IMPORTING_AND_SENDING: Limits =
     Limits { kinds: &[Kind::Import, Kind::Transfer], ..OVERTAKEN };
@@ -126,6 +132,7 @@ enum Action {
     CatchUp(usize),
     LoseChunk(usize),
     NoticeLoss,
+    HideOrShowFold,
 }
 
 impl Model for Limits {
@@ -155,6 +162,7 @@ impl Model for Limits {
         }
         actions.extend([Action::Unpin, Action::Claim(None), Action::List, Action::SaveAndFinish]);
         actions.extend([Action::Reseal, Action::NoticeLoss]);
+        actions.extend(self.hides.then_some(Action::HideOrShowFold));
         actions.extend([DATA, LEAF].map(Action::LoseChunk));
         for node in NODES {
             actions.extend([Action::Claim(Some(node)), Action::Sweep(node), Action::CatchUp(node)]);
@@ -240,6 +248,9 @@ impl Model for Limits {
                 state.excused |= 1 << chunk;
                 (state.losses, state.is_loss_hidden) = (state.losses + 1, true);
             }
+            Action::HideOrShowFold => {
+                last.has_written.then(|| state.is_fold_hidden = !last.is_fold_hidden)?
+            }
             Action::NoticeLoss => last.is_loss_hidden.then(|| self.notice_loss(&mut state))?,
         }
         let within = state.history.cycle <= self.cycles
@@ -322,6 +333,11 @@ fn an_overtaken_transfer() {
 }
 
 #[test]
+fn a_fold_of_an_arriving_disk_is_out_of_reach() {
+    assert_safe(HIDING);
+}
+
+#[test]
 fn an_overtaken_import() {
     assert_safe(IMPORTING);
 }
@@ -368,6 +384,7 @@ fn each_guard_is_needed() {
         (Break::VoidOneGenerationTooFew, LOSING),
         (Break::CommitDespiteALoss, LOSING),
         (Break::LetKnownDamageExplainALoss, LOSING_TWICE),
+        (Break::TakeAFoldForUnsent, HIDING),
     ] {
         let checker = check(Limits { broken: Some(guard), ..limits });
         unnoticed.extend(checker.discovery(SAFE).is_none().then_some(guard));

@@ -12,6 +12,8 @@ pub const DATA: usize = 0;
 pub const LEAF: usize = 1;
 pub const ROOT: usize = 2;
 pub const FOLDED: usize = 3;
+/// A guest's write, which only `FOLDED` leads to.
+pub const WRITTEN: usize = 4;
 pub const NODES: [usize; 3] = [0, 1, 2];
 
 pub fn reach(top: usize) -> Chunks {
@@ -19,13 +21,13 @@ pub fn reach(top: usize) -> Chunks {
 }
 
 pub fn members(chunks: Chunks) -> impl Iterator<Item = usize> {
-    (0..4).filter(move |chunk| chunks >> chunk & 1 == 1)
+    (0..5).filter(move |chunk| chunks >> chunk & 1 == 1)
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Node {
     /// Stamp and seal, where 0 is no seal.
-    pub copies: [Option<(u8, u8)>; 4],
+    pub copies: [Option<(u8, u8)>; 5],
     pub marks: BTreeMap<u64, Chunks>,
     pub sweep: Option<Sweep>,
     /// Since its disk was lost, until it has caught up.
@@ -43,7 +45,7 @@ pub struct Behind {
 
 impl Node {
     pub fn imported() -> Self {
-        Self { copies: [Some((1, 0)), Some((1, 1)), Some((1, 1)), None], ..Self::default() }
+        Self { copies: [Some((1, 0)), Some((1, 1)), Some((1, 1)), None, None], ..Self::default() }
     }
 
     pub fn put(&mut self, chunk: usize, (stamp, seal): (u8, u8)) {
@@ -93,6 +95,9 @@ pub struct State {
     pub losses: u8,
     pub disk_lost: bool,
     pub trusted_a_reseal: bool,
+    /// The nodes with `FOLDED` are out of reach or behind, so that the others call it absent.
+    pub is_fold_hidden: bool,
+    pub has_written: bool,
 }
 
 impl State {
@@ -124,6 +129,7 @@ impl State {
             Some((top, true)) => 1 << top & 1 << FOLDED,
             None => 0,
         };
-        promised & !self.excused
+        let has_written = self.has_written && self.pin.is_some_and(|(top, _)| top == FOLDED);
+        (promised | u8::from(has_written) << WRITTEN) & !self.excused
     }
 }

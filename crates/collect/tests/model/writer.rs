@@ -146,6 +146,10 @@ impl Limits {
             }
             Stage::PutTop => {
                 put(state, FOLDED);
+                if self.hides {
+                    put(state, WRITTEN);
+                    state.has_written = true;
+                }
                 Stage::Commit
             }
             Stage::Commit if kind == Kind::Fold => return self.commit_fold(state, index),

@@ -45,7 +45,7 @@ pub fn close(tx: &Txn, transfer: &Transfer) {
 }
 
 fn pin_key(id: &str, round: u32) -> String {
-    format!("arriving/{id}/{}", round % 2)
+    format!("{}{id}/{}", Pin::SENT, round % 2)
 }
 
 /// Whether all that a walk under this transfer was told is still true.
