@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A paired site follows the replacement of the other's link node by itself, so copies go on without pairing again."""
 
 import os

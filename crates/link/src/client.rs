@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use catalog::CatalogError;
-use format::Name;
+use format::{Fingerprint, Name};
 use rpc::{Method, RpcError};
 use site::Site;
 use tokio::sync::watch;
@@ -16,6 +16,7 @@ use crate::calls::{GetUsage, Poll, Relay};
 use crate::crew::{Crew, Ping};
 use crate::node::StatsRecord;
 use crate::walk::{self, Plans};
+use crate::wire::{LENT_CHUNKS_MAX, Lend};
 use crate::{
     Class, Estimate, Lead, LinkError, LinkSource, Progress, Stats, Transfer, Tuning, Usage, Wanted,
     estimate,
@@ -159,6 +160,19 @@ impl Link {
             sum.round_trip_ms = sum.round_trip_ms.or(usage.round_trip_ms);
         }
         sum
+    }
+
+    /// Stores those of these lost chunks that the site `from` has, under whatever map. Says whether
+    /// there were any.
+    pub async fn fetch_lost(&self, from: &Name, ids: &[Fingerprint], floor: u64) -> bool {
+        const PATIENCE: Duration = Duration::from_secs(60);
+        let mut has_gained = false;
+        for ids in ids.chunks(LENT_CHUNKS_MAX) {
+            let Ok(mut lent) = self.call(from, &Lend(ids.to_vec()), PATIENCE).await else { break };
+            lent.retain(|(id, packed)| ids.contains(id) && packed.verify(*id).is_ok());
+            has_gained |= !lent.is_empty() && self.crew.site.put_packed(lent, floor).await.is_ok();
+        }
+        has_gained
     }
 
     /// This site's nodes that answer as link nodes now.

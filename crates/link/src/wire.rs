@@ -229,12 +229,21 @@ impl Method for Roster {
 
 /// Tells the other site of the caller's link nodes, since it may know none that is left to ask.
 #[derive(Serialize, Deserialize)]
-pub struct Announce {
+pub struct OwnRoster {
     pub site: Name,
     pub link_nodes: Vec<Peer>,
 }
 
-rpc::method!(Announce, "link.wan.announce.v1" -> ());
+rpc::method!(OwnRoster, "link.wan.own-roster.v1" -> ());
+
+/// Asks for up to [`LENT_CHUNKS_MAX`] chunks that the caller has lost. Those that the other site
+/// lacks too are left out.
+#[derive(Serialize, Deserialize)]
+pub struct Lend(pub Vec<Fingerprint>);
+
+pub const LENT_CHUNKS_MAX: usize = 16;
+
+rpc::method!(Lend, "link.wan.lend.v1" -> Vec<(Fingerprint, Packed)>);
 
 /// Asks which of these pages the source has sealed, and so could code against.
 #[derive(Serialize, Deserialize)]

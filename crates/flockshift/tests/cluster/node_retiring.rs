@@ -1,9 +1,8 @@
 //! No drain or removal takes a node that the site still needs.
 
-use anyhow::{Result, ensure};
+use anyhow::Result;
 use lab::emulator::Side;
-use lab::harness::{Lab, PATIENCE};
-use lab::wait::until;
+use lab::harness::Lab;
 
 use crate::flock_support::run;
 use crate::user::{BINARY, says};
@@ -32,25 +31,4 @@ async fn maintenance_does_not_call_a_drain_off() -> Result<()> {
     says(&lab.fails(&["node", "maintenance", "east", "east-4", "on"]).await?, &["is draining"]);
     run(&lab, "node maintenance east east-4 off").await?;
     run(&lab, "node maintenance east east-4 on").await.map(drop)
-}
-
-#[tokio::test(flavor = "multi_thread")]
-async fn a_site_learns_of_link_nodes_that_it_has_no_way_to_ask() -> Result<()> {
-    let lab = four_nodes().await?;
-    let config = api::Config::load(Some(&lab.dir().join("config.toml")))?;
-    let (east, west) = (config.client("east")?, config.client("west")?);
-    let mut site: api::SiteInfo = west.get("/v1/site").await?;
-    // As if west had replaced them all.
-    site.link_nodes.truncate(1);
-    site.link_nodes[0].name = "retired".parse()?;
-    let request = api::PairRequest { site, replace: false, request_id: None };
-    east.post::<api::Empty>("/v1/pairs", &request).await?;
-
-    let links = lab.nodes(Side::West, catalog::Role::Link);
-    run(&lab, &format!("node remove west {} --force", links[1])).await?;
-    until("east to hear of the change", PATIENCE, async || {
-        ensure!(!String::from_utf8_lossy(&east.get_bytes("/v1/backup").await?).contains("retired"));
-        Ok(())
-    })
-    .await
 }

@@ -11,7 +11,7 @@ use rpc::{Call, Peer, Router};
 
 use super::LinkNode;
 use super::pairing::Pairing;
-use crate::wire::{Announce, Roster};
+use crate::wire::{OwnRoster, Roster};
 use crate::{PairedSite, handle};
 
 /// This exchange is all that an idle link carries. It also keeps the shared connection warm.
@@ -20,7 +20,7 @@ const RETRY: Duration = Duration::from_secs(2);
 
 pub fn serve(wan_router: &Router, node: &Arc<LinkNode>) {
     handle(wan_router, node, |node, _, Roster| async move { node.own_roster() });
-    handle(wan_router, node, |node, call, Announce { site, link_nodes }| async move {
+    handle(wan_router, node, |node, call, OwnRoster { site, link_nodes }| async move {
         node.record_roster(&site, &link_nodes, Some(&call)).await;
     });
 }
@@ -60,7 +60,7 @@ impl LinkNode {
         tokio::join!(remote.keep_ready(), remote.sound());
         // Only advice, since release 0.6.0 refuses it.
         remote
-            .advise(&Announce { site: self.site_name.clone(), link_nodes: self.own_roster() })
+            .advise(&OwnRoster { site: self.site_name.clone(), link_nodes: self.own_roster() })
             .await;
         if self.crew.nodes().await.ok()?[0].name != self.me {
             return Some(());

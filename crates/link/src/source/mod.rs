@@ -110,6 +110,11 @@ impl Source {
             let found = source.site.find(&pages[..pages.len().min(PIECE_CHUNKS_MAX)]).await;
             found.unwrap_or_default().iter().map(Option::is_some).collect()
         });
+        handle(wan_router, &source, |source, _, Lend(ids)| async move {
+            let found = source.site.bulk().find(&ids[..ids.len().min(LENT_CHUNKS_MAX)]).await;
+            let found = found.unwrap_or_default().into_iter().flatten();
+            blocking(Class::Bulk, || found.map(|chunk| (chunk.id(), chunk.pack())).collect()).await
+        });
         source
     }
 
