@@ -94,6 +94,12 @@ impl Drain {
 
 impl Drop for Drain {
     fn drop(&mut self) {
-        self.0.0.lock().take();
+        let open = self.0.0.lock().take();
+        // The alert is left out if the kernel has no room for it.
+        if let Some((sealer, mut writer)) = open
+            && let Some(alert) = sealer.farewell()
+        {
+            writer.write(&alert);
+        }
     }
 }

@@ -64,7 +64,8 @@ impl<S: Stream> Session<S> {
             Direction::Sending => tls.update_tx_secret(),
             Direction::Receiving => tls.update_rx_secret(),
         });
-        let schedule = Arc::new(Schedule { derive: derive.into(), update_requested: false.into() });
+        let (update_requested, farewell) = Default::default();
+        let schedule = Arc::new(Schedule { derive: derive.into(), update_requested, farewell });
         let (reader, writer) = tokio::io::split(stream);
         let reader = Opener::new(reader, Key::new(secrets.rx), Arc::clone(&schedule));
         Self { chain, release, reader, sealer: Sealer::new(Key::new(secrets.tx), schedule), writer }

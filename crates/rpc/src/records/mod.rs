@@ -16,8 +16,8 @@ use std::sync::atomic::AtomicBool;
 
 use aws_lc_rs::aead::{AES_128_GCM, LessSafeKey, Nonce, UnboundKey};
 use parking_lot::Mutex;
-use rustls::ConnectionTrafficSecrets;
 use rustls::crypto::cipher::{self, Iv};
+use rustls::{AlertDescription, ConnectionTrafficSecrets};
 
 pub(crate) use self::handshake::{Session, accept, connect};
 pub(crate) use self::open::Opener;
@@ -28,6 +28,7 @@ const TAG_BYTES: usize = 16;
 const PLAIN_BYTES_MAX: usize = 1 << 14;
 const SEALED_BYTES_MAX: usize = PLAIN_BYTES_MAX + 256;
 
+const ALERT: u8 = 21;
 const HANDSHAKE: u8 = 22;
 const APPLICATION_DATA: u8 = 23;
 /// A handshake message's type and length. One more byte says whether the peer must update too.
@@ -86,9 +87,16 @@ struct Schedule {
     derive: Mutex<Derive>,
     /// The peer has asked for a new sending key.
     update_requested: AtomicBool,
+    /// Why receiving has ended, which the peer is yet to be told.
+    farewell: Mutex<Option<AlertDescription>>,
 }
 
 impl Schedule {
+    fn end(&self, alert: AlertDescription, why: &str) -> io::Error {
+        *self.farewell.lock() = Some(alert);
+        invalid(why)
+    }
+
     fn next(&self, direction: Direction) -> Key {
         Key::new(self.derive.lock()(direction).expect("TLS 1.3 has key updates"))
     }

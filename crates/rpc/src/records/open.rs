@@ -8,12 +8,15 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::task::{Context, Poll, ready};
 
 use aws_lc_rs::aead::Aad;
+use rustls::AlertDescription::{
+    self, BadRecordMac, CloseNotify, RecordOverflow, UnexpectedMessage,
+};
 use tokio::io::{AsyncRead, ReadBuf};
 use tokio_util::io::poll_read_buf;
 
 use super::{
-    APPLICATION_DATA, Direction, HANDSHAKE, HEADER_BYTES, KEY_UPDATE, Key, SPARE, Schedule,
-    borrow_buffer, invalid, record_bytes,
+    ALERT, APPLICATION_DATA, Direction, HANDSHAKE, HEADER_BYTES, KEY_UPDATE, Key, PLAIN_BYTES_MAX,
+    SPARE, Schedule, borrow_buffer, invalid, record_bytes,
 };
 
 /// Reads as the plain bytes, each only once its record is authenticated. Of no use after an error.
@@ -36,11 +39,21 @@ impl<R> Opener<R> {
     /// False if the next record is not all here.
     fn open_next(&mut self) -> io::Result<bool> {
         let Some(&header) = self.buffer[self.next..].first_chunk() else { return Ok(false) };
-        let (start, end) = (self.next + HEADER_BYTES, self.next + record_bytes(&header)?);
+        let oversized = || self.schedule.end(RecordOverflow, "an oversized TLS record");
+        let unexpected = || self.schedule.end(UnexpectedMessage, "an unexpected TLS record");
+        let length = record_bytes(&header).map_err(|_| oversized())?;
+        if header[0] != APPLICATION_DATA {
+            return Err(unexpected());
+        }
+        let (start, end) = (self.next + HEADER_BYTES, self.next + length);
         let Some(sealed) = self.buffer.get_mut(start..end) else { return Ok(false) };
         let nonce = self.key.next_nonce();
         let opened = self.key.cipher.open_in_place(nonce, Aad::from(header), sealed);
-        let opened = opened.map_err(|_| invalid("a TLS record failed its check"))?;
+        let opened =
+            opened.map_err(|_| self.schedule.end(BadRecordMac, "a TLS record failed its check"))?;
+        if opened.len() > PLAIN_BYTES_MAX + 1 {
+            return Err(oversized());
+        }
         // The last byte before any padding says what the record holds.
         let length = opened.iter().rposition(|&byte| byte != 0);
         match length.map(|length| (opened[length], &opened[..length])) {
@@ -49,7 +62,13 @@ impl<R> Opener<R> {
                 self.schedule.update_requested.fetch_or(*requested == 1, Relaxed);
                 self.key = self.schedule.next(Direction::Receiving);
             }
-            _ => return Err(invalid("the peer ended the TLS session")),
+            Some((ALERT, &[_, alert])) => {
+                return Err(match AlertDescription::from(alert) {
+                    CloseNotify => self.schedule.end(CloseNotify, "the peer ended the TLS session"),
+                    alert => invalid(format!("the peer ended the TLS session with {alert:?}")),
+                });
+            }
+            _ => return Err(unexpected()),
         }
         self.next = end;
         Ok(true)

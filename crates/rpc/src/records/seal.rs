@@ -4,10 +4,11 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use aws_lc_rs::aead::Aad;
+use rustls::AlertDescription;
 use rustls::crypto::cipher::make_tls13_aad;
 
 use super::{
-    APPLICATION_DATA, BUFFER_BYTES, Direction, HANDSHAKE, HEADER_BYTES, KEY_UPDATE, Key,
+    ALERT, APPLICATION_DATA, BUFFER_BYTES, Direction, HANDSHAKE, HEADER_BYTES, KEY_UPDATE, Key,
     PLAIN_BYTES_MAX, SEALED_BYTES_MAX, SPARE, Schedule, TAG_BYTES, borrow_buffer,
 };
 use crate::frame::Sink;
@@ -43,6 +44,17 @@ impl Sealer {
         self.finish(&mut buffer, start, APPLICATION_DATA);
         send(&buffer);
         SPARE.set(buffer);
+    }
+
+    /// The alert that answers whatever ended the receiving direction, as the last record to send.
+    pub fn farewell(mut self) -> Option<Vec<u8>> {
+        let alert = self.schedule.farewell.lock().take()?;
+        let level = if alert == AlertDescription::CloseNotify { 1 } else { 2 };
+        let mut buffer = Vec::new();
+        let start = self.begin(&mut buffer);
+        buffer.extend([level, alert.into()]);
+        self.finish(&mut buffer, start, ALERT);
+        Some(buffer)
     }
 
     /// Changes the key if that is due, and returns where the next record starts.

@@ -108,3 +108,26 @@ async fn a_record_that_is_changed_repeated_or_left_out_gives_no_bytes() {
         assert_eq!(read, expected);
     }
 }
+
+#[tokio::test]
+async fn the_peer_is_told_why_its_records_are_no_longer_read() {
+    let record = |kind: u8, length: u16| {
+        [&[kind, 3, 3][..], &length.to_be_bytes(), &vec![0; length.into()]].concat()
+    };
+    for (record, expected) in [
+        (record(23, 32), Some("BadRecordMac")),
+        (record(23, 0x4801), Some("RecordOverflow")),
+        (record(22, 32), Some("UnexpectedMessage")),
+        (Vec::new(), None),
+    ] {
+        let (Session { mut reader, sealer, writer, .. }, mut theirs) = pair(false, 1 << 16).await;
+        match expected {
+            Some(_) => theirs.get_mut().0.write_all(&record).await.unwrap(),
+            None => theirs.shutdown().await.unwrap(),
+        }
+        assert!(reader.read_u8().await.is_err());
+        drop((crate::outbox::Outbox::new(sealer, writer), reader));
+        let said = theirs.read(&mut [0]).await.err().map(|error| error.to_string());
+        assert_eq!(said, expected.map(|alert| format!("received fatal alert: {alert}")));
+    }
+}
