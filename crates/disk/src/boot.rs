@@ -242,14 +242,14 @@ impl Attached {
     }
 }
 
-/// A profile that cannot be understood is as good as none.
+/// A profile that is lost or cannot be understood is as good as none.
 pub(crate) async fn load(source: &dyn ChunkSource, blob: Root) -> Result<Profile, DiskError> {
     if blob.size > Profile::ENCODED_BYTES_MAX {
         return Ok(Profile::default());
     }
     match tree::read_blob(source, blob).await {
         Ok(bytes) => Ok(Profile::decode(&bytes).unwrap_or_default()),
-        Err(ReadError::Malformed(_)) => Ok(Profile::default()),
+        Err(ReadError::Malformed(_) | ReadError::Missing(_)) => Ok(Profile::default()),
         Err(error) => Err(error.into()),
     }
 }

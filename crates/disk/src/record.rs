@@ -240,6 +240,18 @@ pub async fn feed(tx: &Txn, clone: &str, parent: &str) -> Result<(), CatalogErro
     Ok(())
 }
 
+impl DiskState {
+    /// For a profile that has been lost. An attached disk hears of it at its next fold.
+    pub async fn forget_profile(tx: &Txn, id: &str) -> Result<(), CatalogError> {
+        if let Some(mut record) = DiskRecord::load(tx, id).await? {
+            (record.profile, record.boot_sample) = Default::default();
+            record.save(tx, id);
+            tx.delete::<Donor>(id);
+        }
+        Ok(())
+    }
+}
+
 /// Prepares a backup of the catalog for being restored.
 ///
 /// Every disk loses its writer. One whose journal has since been folded and deleted goes back to

@@ -1,7 +1,10 @@
 //! After a [`Loss`]: naming the snapshots that lack chunks, and fetching those from paired sites.
 //!
-//! One link node does this. It keeps nothing in memory, so any other can take over.
+//! One link node does this. It needs nothing from its memory, so any other can take over.
 
+mod recut;
+
+use std::collections::HashSet;
 use std::time::{Duration, Instant};
 
 use catalog::Txn;
@@ -53,13 +56,14 @@ async fn mend(flocks: &Flocks) {
         catalog.mirror::<Damage>(""),
         catalog.members_loaded()
     );
+    let mut seen = Seen::default();
     loop {
         let loss = losses.borrow_and_update().get(Loss::KEY).copied().unwrap_or_default();
         let is_due = loss.surveyed < loss.floor || !damage.borrow().is_empty();
         let began = Instant::now();
         if is_due
             && is_mine(flocks)
-            && let Err(error) = pass(flocks, loss).await
+            && let Err(error) = pass(flocks, loss, &mut seen).await
         {
             tracing::warn!(%error, "could not look for damaged snapshots; trying again");
         }
@@ -72,13 +76,24 @@ async fn mend(flocks: &Flocks) {
     }
 }
 
+/// What has been looked at since the latest loss. Forgetting it only costs another look.
+#[derive(Default)]
+struct Seen {
+    loss_floor: u64,
+    /// By path and lineage. Only a new loss can damage a flock that has been found whole.
+    flocks: HashSet<(String, String)>,
+    /// Each damaged flock, with a disk from which its chunks could not all be cut again.
+    donors: HashSet<(String, Root)>,
+}
+
 /// Surveys every flock after a new loss, and then mends those that are damaged.
-async fn pass(flocks: &Flocks, loss: Loss) -> Result<()> {
+async fn pass(flocks: &Flocks, loss: Loss, seen: &mut Seen) -> Result<()> {
     let catalog = flocks.catalog();
+    if seen.loss_floor != loss.floor {
+        *seen = Seen { loss_floor: loss.floor, ..Seen::default() };
+    }
     if loss.surveyed < loss.floor {
-        for (path, _) in catalog.list::<Flock>("").await? {
-            survey(flocks, &path).await?;
-        }
+        survey_new(flocks, seen).await?;
         let done = |tx: Txn| async move {
             let now = Loss::read(&tx).await?;
             tx.put(Loss::KEY, &Loss { surveyed: now.surveyed.max(loss.floor), ..now });
@@ -86,9 +101,10 @@ async fn pass(flocks: &Flocks, loss: Loss) -> Result<()> {
         };
         flocks.transact(done).await?;
     }
+    let mut left = Vec::new();
     for (path, damage) in catalog.list::<Damage>("").await? {
         for (_, site) in catalog.list::<PairedSite>("").await? {
-            let broken = stream::iter(survey(flocks, &path).await?);
+            let broken = stream::iter(examine(flocks, &path).await?.1);
             let fetches = broken.map(|root| fetch(flocks, &site.name, root, &path, &damage));
             fetches
                 .buffer_unordered(FETCHES_AT_ONCE)
@@ -96,10 +112,43 @@ async fn pass(flocks: &Flocks, loss: Loss) -> Result<()> {
                 .await
                 .into_iter()
                 .collect::<Result<()>>()?;
+            // That names data by its place, so it needs the other site to have the very same map.
+            while let lost = flocks.lost_below(&examine(flocks, &path).await?.1).await?
+                && flocks.link.fetch_lost(&site.name, &lost, repair_floor(flocks).await?).await
+            {
+            }
         }
-        survey(flocks, &path).await?;
+        recut::from_equal_disks(flocks, &path, &examine(flocks, &path).await?.1, &mut seen.donors)
+            .await?;
+        left.push((examine(flocks, &path).await?.0, path));
+    }
+    // Before any record goes: what was deleted may have been cloned first.
+    survey_new(flocks, seen).await?;
+    for (damage, path) in &left {
+        flocks.transact(|tx| async move { save(&tx, path, damage).await }).await?;
     }
     Ok(())
+}
+
+/// Records the damage of each flock that has not been looked at. None is taken off the list here.
+async fn survey_new(flocks: &Flocks, seen: &mut Seen) -> Result<()> {
+    for (path, flock) in flocks.catalog().list::<Flock>("").await? {
+        let id = (path, flock.lineage);
+        if !seen.flocks.contains(&id) {
+            let (path, (damage, _)) = (&id.0, &examine(flocks, &id.0).await?);
+            if *damage != Damage::default() {
+                flocks.transact(|tx| async move { save(&tx, path, damage).await }).await?;
+            }
+            seen.flocks.insert(id);
+        }
+    }
+    Ok(())
+}
+
+/// No hold is opened. The snapshot's pin keeps all that a repair stores, and it commits nothing, so
+/// it need not delay the freeing of anything, even of that snapshot.
+async fn repair_floor(flocks: &Flocks) -> Result<u64> {
+    flocks.transact(|tx| async move { Ok(Generation::read(&tx).await?.g - 1) }).await
 }
 
 /// Records a loss if a snapshot or present state that a reader doubts is damaged, and was not known to be.
@@ -145,15 +194,55 @@ fn lacking<'a>(states: &'a [State], broken: &[Root]) -> Vec<Option<&'a Name>> {
     states.iter().filter(lacks).map(|state| state.0.as_ref()).collect()
 }
 
-/// Records what is damaged in the flock at `path`, and returns the roots at fault.
-async fn survey(flocks: &Flocks, path: &str) -> Result<Vec<Root>> {
-    let states = states(flocks, path).await?;
-    let broken = flocks.broken(states.iter().flat_map(|state| state.1.clone()).collect()).await?;
+/// What is damaged in the flock at `path`, and the roots at fault.
+async fn examine(flocks: &Flocks, path: &str) -> Result<(Damage, Vec<Root>)> {
+    let before = states(flocks, path).await?;
+    let mut broken =
+        flocks.broken(before.iter().flat_map(|state| state.1.clone()).collect()).await?;
     let mut damage = Damage::default();
-    lacking(&states, &broken).into_iter().for_each(|name| mark(&mut damage, name, false));
-    let damage = &damage;
-    flocks.transact(|tx| async move { save(&tx, path, damage).await }).await?;
-    Ok(broken)
+    let mut needed = HashSet::new();
+    for name in lacking(&before, &broken) {
+        let broken = &broken;
+        let left = flocks
+            .transact(|tx| async move { drop_profiles(&tx, path, name, broken).await })
+            .await?;
+        mark(&mut damage, name, !left.iter().any(|root| broken.contains(root)));
+        needed.extend(left);
+    }
+    broken.retain(|root| needed.contains(root));
+    Ok((damage, broken))
+}
+
+/// Takes `broken` boot profiles out of a snapshot, or else the present state. They are only hints,
+/// and no import could bring one back. Returns the roots that it had besides.
+async fn drop_profiles(
+    tx: &Txn,
+    path: &str,
+    name: Option<&Name>,
+    broken: &[Root],
+) -> Result<Vec<Root>> {
+    let Some(mut flock) = tx.get::<Flock>(path).await? else { return Ok(Vec::new()) };
+    let entry = flock.committed().find(|entry| Some(&entry.label.name) == name).cloned();
+    let known = match (&entry, &flock.disks) {
+        (Some(entry), _) => flock.contents(tx, entry).await?,
+        (None, Some(disks)) if name.is_none() => disks.describe(tx).await?,
+        _ => return Ok(Vec::new()),
+    };
+    let mut kept = known.clone();
+    for vm in &mut kept.vms {
+        for (disk, image) in vm.spec.disks.iter().zip(&mut vm.disks) {
+            if image.profile.take_if(|profile| broken.contains(profile)).is_some()
+                && let Some(disks) = flock.disks.as_ref().filter(|_| name.is_none())
+            {
+                disk::DiskState::forget_profile(tx, &disks.id_of(&vm.spec.name, &disk.name))
+                    .await?;
+            }
+        }
+    }
+    if let Some(entry) = entry.filter(|_| kept != known) {
+        flock.put_snapshot(tx, &entry.label, &kept, None);
+    }
+    Ok(kept.roots())
 }
 
 /// Brings what `root` lacks from the site `from`, as far as that site has it, for the flock at `path`.
@@ -164,10 +253,7 @@ async fn fetch(
     path: &str,
     damage: &Damage,
 ) -> Result<()> {
-    // The hold is never opened. The snapshot's pin keeps all that a repair stores, and it commits
-    // nothing, so it need not delay the freeing of anything, even of that snapshot.
-    let generation = flocks.transact(|tx| async move { Ok(Generation::read(&tx).await?) }).await?;
-    let hold = Hold { id: format!("repair-{}", random_id()), floor: generation.g - 1 };
+    let hold = Hold { id: format!("repair-{}", random_id()), floor: repair_floor(flocks).await? };
     let transfer = Transfer { id: hold.id.clone(), from: from.clone(), hold };
     let wanted = [Wanted { root, basis: None, profile: None }];
     let (sender, mut progress) = watch::channel(link::Progress::default());

@@ -6,7 +6,7 @@
 //! The pages that all disks have at one place go out together, so a chunk that clones share is read
 //! once and not once for each.
 
-use std::collections::{BTreeMap, HashMap, HashSet};
+use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
 use catalog::Role;
@@ -197,6 +197,25 @@ impl Flocks {
         let damaged = self.damaged_pages(tops, Depth::Index, &mut Verified::default()).await?;
         roots.retain(|root| root.top.is_some_and(|top| damaged.contains(&top.page)));
         Ok(roots)
+    }
+
+    /// The pages and chunks below `roots` that no node has, as far as the maps can be read.
+    pub(crate) async fn lost_below(&self, roots: &[Root]) -> Result<Vec<Fingerprint>> {
+        let tops = roots.iter().filter_map(|root| Some(root.top?.page)).collect();
+        let damaged = self.damaged_pages(tops, Depth::Index, &mut Verified::default()).await?;
+        let (site, mut lost) = (self.site.bulk(), BTreeSet::new());
+        for ids in Vec::from_iter(damaged).chunks(PAGES_PER_CALL) {
+            let mut chunks = Vec::new();
+            for (id, found) in ids.iter().zip(site.search(ids).await?) {
+                match found.and_then(|chunk| Page::decode(&chunk).ok()) {
+                    Some(page) => chunks.extend(page.extents().iter().map(|extent| extent.chunk)),
+                    None => _ = lost.insert(*id),
+                }
+            }
+            let held = site.holds(&chunks).await?;
+            lost.extend(chunks.into_iter().zip(held).filter(|(_, held)| !held).map(|(id, _)| id));
+        }
+        Ok(lost.into_iter().collect())
     }
 
     /// The pages that are damaged or have damage below them, among `tops` and their descendants.

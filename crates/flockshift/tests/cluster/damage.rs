@@ -232,3 +232,46 @@ async fn a_damaged_map_stops_collection_until_it_is_mended_or_deleted() -> Resul
     }
     Ok(())
 }
+
+/// Imports `disk` as `f@monday` at east, and then with one block changed as `f@tuesday`.
+async fn updated(lab: &Lab, disk: &mut [u8], block: &[u8]) -> Result<()> {
+    lab.json(&["import", &flock_of(lab.dir(), "f", disk)?, "east", "--snapshot", "monday"]).await?;
+    disk[5 * MIB..][..4096].copy_from_slice(block);
+    let file = flock_of(lab.dir(), "f", disk)?;
+    lab.json(&["import", &file, "east", "--update", "--snapshot", "tuesday"]).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_lost_chunk_comes_from_a_pair_that_has_it_under_another_map() -> Result<()> {
+    let (lab, mut disk) = (&small_lab().await?, noise(1, 9 * MIB));
+    updated(lab, &mut disk, &noise(2, 4096)).await?;
+    run(lab, "copy east:f@monday west").await?;
+    run(lab, "rm east:f@monday --yes").await?;
+    rot_every_copy(lab, Side::East, &disk[6 * MIB..][..64]).await?;
+    assert!(!is_whole(lab, "east:f@tuesday").await?);
+    lab.healthy(Side::East).await?;
+    assert!(first_disk(lab, lab.dir(), "east:f@tuesday").await? == disk);
+    Ok(())
+}
+
+#[tokio::test]
+async fn a_clone_of_damage_is_named_and_a_fresh_import_mends_an_update() -> Result<()> {
+    let (lab, mut disk, block) = (&small_lab().await?, noise(1, 9 * MIB), noise(2, 4096));
+    updated(lab, &mut disk, &block).await?;
+    rot_every_copy(lab, Side::East, &block[..64]).await?;
+    assert!(!is_whole(lab, "east:f@tuesday").await?);
+    until("the survey's end", PATIENCE, async || {
+        ensure!(!status_when(lab, "east", "f@tuesday").await?.to_string().contains("are checked"));
+        Ok(())
+    })
+    .await?;
+    run(lab, "launch east:f@tuesday --as twin --disks-only").await?;
+    run(lab, "stop east:twin").await?;
+    run(lab, "rm east:f --yes").await?;
+    status_when(lab, "east", "twin").await?;
+
+    lab.json(&["import", &flock_of(lab.dir(), "fresh", &disk)?, "east"]).await?;
+    lab.healthy(Side::East).await?;
+    assert!(first_disk(lab, lab.dir(), "east:twin").await? == disk);
+    Ok(())
+}

@@ -1,0 +1,101 @@
+//! Making lost chunks again from another disk that has the same bytes in the same place.
+//!
+//! An update or a fold stores a changed run as a chunk of its own. A fresh import of those bytes cuts
+//! them elsewhere, so it never stores that chunk by itself.
+
+use std::collections::{HashMap, HashSet};
+use std::ops::Range;
+
+use format::{BLOCK_BYTES, Chunk, Fingerprint, Root, SPAN_BYTES};
+use site::Site;
+use tree::ReadError;
+
+use super::repair_floor;
+use crate::records::Flock;
+use crate::{Flocks, Result};
+
+/// The part of a disk whose leaves are in memory at once.
+const WINDOW_BYTES: u64 = 1 << 30;
+/// A disk that gives none of about this many chunks, from all over, is passed over.
+const PROBES: usize = 16;
+
+type Places = Vec<(Fingerprint, Range<u64>)>;
+
+/// Tries the disks of each flock's newest snapshot, but none that is in `tried` for this `path`.
+pub async fn from_equal_disks(
+    flocks: &Flocks,
+    path: &str,
+    broken: &[Root],
+    tried: &mut HashSet<(String, Root)>,
+) -> Result<()> {
+    if broken.is_empty() {
+        return Ok(());
+    }
+    let mut donors = HashSet::new();
+    for (_, flock) in &flocks.catalog().list::<Flock>("").await? {
+        let Some(newest) = flock.committed().next_back() else { continue };
+        // It may just have been deleted.
+        let contents = flocks.transact(|tx| async move { flock.contents(&tx, newest).await }).await;
+        donors.extend(contents.iter().flat_map(|contents| contents.roots()));
+    }
+    donors.retain(|donor| !broken.contains(donor) && !tried.contains(&(path.into(), *donor)));
+    let site = &flocks.site.bulk();
+    for root in broken.iter().filter(|root| donors.iter().any(|donor| donor.size == root.size)) {
+        let mut places = places(site, *root, flocks.lost_below(&[*root]).await?).await?;
+        for donor in donors.iter().filter(|donor| donor.size == root.size) {
+            let floor = repair_floor(flocks).await?;
+            let probes = Vec::from_iter(places.iter().step_by(places.len() / PROBES + 1).cloned());
+            if recut(site, *donor, probes.clone(), floor).await?.len() < probes.len() {
+                places = recut(site, *donor, places, floor).await?;
+            }
+        }
+    }
+    tried.extend(donors.into_iter().map(|donor| (path.into(), donor)));
+    Ok(())
+}
+
+/// Where each lost chunk would lie on the disk if all of it were still in use.
+async fn places(site: &Site, root: Root, lost: Vec<Fingerprint>) -> Result<Places> {
+    let (lost, mut places) = (HashSet::<_>::from_iter(lost), HashMap::new());
+    let bytes = |blocks: u16| u64::from(blocks) * BLOCK_BYTES as u64;
+    for start in (0..root.size).step_by(WINDOW_BYTES as usize) {
+        let window = start..root.size.min(start + WINDOW_BYTES);
+        for (span, leaf) in
+            unless_lost(tree::leaves(site, root, &[window]).await)?.unwrap_or_default()
+        {
+            for extent in leaf.extents.iter().filter(|extent| lost.contains(&extent.chunk)) {
+                let used_from = span * SPAN_BYTES + bytes(extent.block);
+                let at = used_from.saturating_sub(bytes(extent.chunk_block.into()));
+                places.insert(extent.chunk, at..at + bytes(extent.chunk_blocks.into()));
+            }
+        }
+    }
+    let mut places = Vec::from_iter(places);
+    places.sort_by_key(|(_, range)| range.start);
+    Ok(places)
+}
+
+/// Stores the chunks whose bytes `donor` has, and returns the others.
+async fn recut(site: &Site, donor: Root, places: Places, floor: u64) -> Result<Places> {
+    let mut left = Places::new();
+    for (id, range) in places {
+        let read = tree::read(site, donor, range.start..range.end.min(donor.size)).await;
+        let chunk = unless_lost(read)?.and_then(|read| {
+            let mut bytes = read.to_vec();
+            bytes.resize((range.end - range.start) as usize, 0);
+            Chunk::verify(id, bytes.into()).ok()
+        });
+        match chunk {
+            Some(chunk) => site.put(vec![chunk], floor).await?,
+            None => left.push((id, range)),
+        }
+    }
+    Ok(left)
+}
+
+fn unless_lost<T>(read: Result<T, ReadError>) -> Result<Option<T>> {
+    match read {
+        Err(ReadError::Missing(_) | ReadError::Malformed(_)) => Ok(None),
+        read => Ok(Some(read?)),
+    }
+}
