@@ -22,8 +22,7 @@ const COMMIT_GRACE: SignedDuration = SignedDuration::from_secs(30);
 pub struct Import {
     pub id: String,
     pub project: Name,
-    /// As it was opened. Store the chunks through a [`crate::Tally`], or with `site.writer(&hold)`,
-    /// which holds collection back until the import ends.
+    /// As it was opened. Collection may overtake it, so store the chunks through a [`crate::Tally`].
     pub hold: Hold,
     /// With `update`, the flock's present state, kept until the import ends.
     pub parent: Option<Description>,
@@ -106,6 +105,7 @@ impl Flocks {
             };
             let id = random_id();
             let hold = Hold::open(&tx, &format!("import/{id}"), Hold::IMPORT).await?;
+            hold.give_way(&tx, SignedDuration::ZERO).await?;
             let pinned = parent.as_ref().map(|(_, description)| description.clone());
             let purpose = Purpose::Import {
                 hold,

@@ -77,7 +77,18 @@ async fn import(side: &Side, flock: &str, contents: &Contents) -> Result<()> {
     let attempt = async || {
         let begun = side.flocks.import_begin(&name("p"), &name(flock), request.clone()).await?;
         let Begun::Open(import) = begun else { return Ok(()) };
-        let root = tree::write_blob(&side.site.writer(&import.hold), contents.bytes()).await?;
+        let tally = flock::Tally::open(&side.flocks, import.clone()).await?;
+        let store = |floor| {
+            let writer = side.site.writer(&site::Hold { floor, ..import.hold.clone() });
+            async move {
+                let root = tree::write_blob(&writer, contents.bytes()).await?;
+                Ok::<_, flock::Error>((
+                    root,
+                    Vec::from_iter(root.top.map(|top| (root.level(), top))),
+                ))
+            }
+        };
+        let root = tally.keep(store).await?;
         let spec = VmSpec::new(name("vm"), vec![DiskSpec { name: name("root"), size: root.size }]);
         let vms = vec![Vm { spec, disks: vec![Image { root, profile: None }] }];
         side.flocks.import_commit(&name("p"), &import.id, Description { vms }, None).await?;
