@@ -133,9 +133,13 @@ pub(crate) fn replan(
         });
     };
     let owners = layout.renumber(&layout.owners, &members);
-    // Starting from an unfinished move keeps what it has copied.
-    let start = layout.renumber(layout.next.as_ref().unwrap_or(&layout.owners), &members);
-    let next = Some(balance(&members, &start, &owners));
+    // A move that is called off goes back to the owners, which needs no room. Otherwise, starting
+    // from an unfinished move keeps what it has copied.
+    let mut next = balance(&members, &owners, &owners);
+    if let Some(unfinished) = layout.next.as_ref().filter(|_| next != owners) {
+        next = balance(&members, &layout.renumber(unfinished, &members), &owners);
+    }
+    let next = Some(next);
     Some(Layout { version, members, owners, next })
 }
 

@@ -177,3 +177,13 @@ fn draining_nodes_keep_their_copies_until_three_others_take_data() {
         assert_eq!(Vec::from_iter(takers.map(|member| member.name)), expected.map(name));
     }
 }
+
+#[test]
+fn a_drain_that_is_called_off_moves_nothing() {
+    for (count, racks) in [(5, 0), (9, 3), (40, 4)] {
+        let (all, mut draining) = (members(count, racks), members(count, racks));
+        draining[1].weight = 0;
+        let moving = replan(Some(&first(all.clone())), draining, 2).unwrap();
+        assert_eq!(change(&moving, all).1, 0, "{count} nodes");
+    }
+}

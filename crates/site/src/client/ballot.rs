@@ -218,6 +218,10 @@ impl Ballot {
                 Step::Done(Verdict::No)
             }
             _ if patient => Step::Wait,
+            // The owner that lacks it may be full, so that a stand-in has the second copy.
+            Confirm | Seal if any(Yes) && missed && uncalled && !self.all_answered() => {
+                Step::CallStandIns
+            }
             Confirm | Seal if any(Yes) && missed => Step::Done(Verdict::Short),
             Look | Confirm if self.is_denied() || self.is_out_of_reach() => Step::Done(Verdict::No),
             Read | Seal if uncalled && self.is_denied() => Step::CallStandIns,
@@ -249,6 +253,10 @@ impl Ballot {
     fn is_denied(&self) -> bool {
         self.count(self.owners, |vote| vote == Vote::No) >= self.owners.quorum().max(1)
             || self.no_holder_has_it()
+    }
+
+    fn all_answered(&self) -> bool {
+        self.votes().all(|(_, vote)| vote == Vote::Yes || vote.is_denial())
     }
 
     fn no_holder_has_it(&self) -> bool {

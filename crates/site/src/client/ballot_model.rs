@@ -2,7 +2,8 @@
 //!
 //! A writer asks whether the site has the chunk, stores it if not, and pins it. A reader then asks
 //! for it. Between any two answers nodes stop and return, owners repair each other, stand-ins hand
-//! over, and any owner sweeps. The chunk may start as garbage from an earlier generation.
+//! over, and any owner sweeps. The chunk may start as garbage from an earlier generation,
+//! and one owner may be full.
 //!
 //! Versions, which deal with wiped disks, and the choice of marks have checks of their own.
 
@@ -36,6 +37,8 @@ enum Copy {
 struct State {
     copies: [Copy; NODES],
     down: [bool; NODES],
+    /// An owner that takes no new copy. It counts towards the nodes that may be down.
+    full: Option<usize>,
     goal: Goal,
     ballot: Ballot,
     pinned: bool,
@@ -91,6 +94,7 @@ impl State {
     fn answer(&mut self, node: usize) -> Vote {
         match (self.goal, self.copies[node]) {
             _ if self.down[node] => Vote::Silent,
+            (Goal::Store, Copy::None) if self.full == Some(node) => Vote::Full,
             (Goal::Store, _) | (Goal::Confirm, Copy::Stale) => {
                 self.copies[node] = Copy::Stamped;
                 Vote::Yes
@@ -99,6 +103,19 @@ impl State {
             (_, Copy::None) => Vote::No,
             _ => Vote::Yes,
         }
+    }
+
+    /// What a writer would be told of the chunk if no node stopped or started meanwhile.
+    fn confirmation(&self) -> Option<Verdict> {
+        let mut state = Self { goal: Goal::Confirm, ballot: fresh_ballot(), ..self.clone() };
+        while state.read.is_none() {
+            Site(None).step(&mut state)?;
+            for node in state.ballot.clone().voters(Vote::Waiting) {
+                let vote = state.answer(node);
+                state.ballot.set(node, vote);
+            }
+        }
+        state.read
     }
 
     /// Whether the client would wait for good if no node stopped or started.
@@ -117,7 +134,8 @@ impl Model for Site {
     type Action = Action;
 
     fn init_states(&self) -> Vec<State> {
-        let start = |copy| State {
+        let start = |copy, full| State {
+            full,
             copies: [copy, copy, copy, Copy::None, Copy::None],
             down: [false; NODES],
             goal: Goal::Confirm,
@@ -125,7 +143,7 @@ impl Model for Site {
             pinned: false,
             read: None,
         };
-        vec![start(Copy::None), start(Copy::Stale)]
+        vec![start(Copy::None, None), start(Copy::Stale, None), start(Copy::None, Some(0))]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -138,7 +156,7 @@ impl Model for Site {
             if !state.down[node] {
                 actions.push(Action::Sweep(node));
                 actions.extend(STAND_INS.contains(&node).then_some(Action::HandOver(node)));
-                let takers = OWNERS.filter(|&to| !state.down[to]);
+                let takers = OWNERS.filter(|&to| !state.down[to] && state.full != Some(to));
                 actions.extend(takers.map(|to| Action::Offer { from: node, to }));
             }
         }
@@ -176,7 +194,8 @@ impl Model for Site {
                 (last.copies[node] == Copy::Stale).then(|| state.copies[node] = Copy::None)?;
             }
         }
-        (state.down.iter().filter(|&&down| down).count() <= DOWN_MAX).then_some(state)
+        let faulty = (0..NODES).filter(|&node| state.down[node] || state.full == Some(node));
+        (faulty.count() <= DOWN_MAX).then_some(state)
     }
 
     fn properties(&self) -> Vec<Property<Self>> {
@@ -189,6 +208,18 @@ impl Model for Site {
             Property::always("a writer never waits for two nodes", |_, state: &State| {
                 state.pinned || !state.is_stalled()
             }),
+            Property::always(
+                "a chunk that needs no further copy is confirmed",
+                |_, state: &State| {
+                    let has_it =
+                        |node: usize| !state.down[node] && state.copies[node] == Copy::Stamped;
+                    let cannot_take_it = |node: usize| state.down[node] || state.full == Some(node);
+                    let is_stored = OWNERS.into_iter().any(has_it)
+                        && STAND_INS.into_iter().any(has_it)
+                        && OWNERS.into_iter().all(|owner| has_it(owner) || cannot_take_it(owner));
+                    !(state.pinned && is_stored) || state.confirmation() == Some(Verdict::Yes)
+                },
+            ),
             Property::sometimes("only a stand-in can serve the read", |_, state: &State| {
                 let is_useless =
                     |owner: usize| state.down[owner] || state.copies[owner] == Copy::None;
