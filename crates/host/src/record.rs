@@ -188,11 +188,14 @@ pub async fn may_linger(tx: &Txn, flock: &str) -> Result<bool, CatalogError> {
     Ok(has_hook || vms.iter().any(|vm| vm.mode != Mode::DisksOnly))
 }
 
-/// How many VMs each host has been given.
+/// How many VMs each host has been given, with those that a live move is bringing or has paused.
 pub async fn vm_counts(catalog: &Catalog) -> Result<BTreeMap<Name, u64>, CatalogError> {
+    let (loads, berths) = catalog.snapshot2::<Load, crate::Berth>().await?;
+    let assigned = loads.into_iter().map(|(_, load)| (load.host, load.id.flock, load.id.vm));
+    let moving = berths.into_iter().map(|(_, berth)| (berth.host, berth.flock, berth.spec.name));
     let mut counts = BTreeMap::new();
-    for (_, load) in catalog.list::<Load>("").await? {
-        *counts.entry(load.host).or_default() += 1;
+    for (host, ..) in std::collections::BTreeSet::from_iter(assigned.chain(moving)) {
+        *counts.entry(host).or_default() += 1;
     }
     Ok(counts)
 }
