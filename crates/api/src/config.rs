@@ -10,7 +10,7 @@ use base64::engine::general_purpose::URL_SAFE_NO_PAD;
 use etcetera::BaseStrategy;
 use serde::{Deserialize, Serialize};
 
-use crate::Client;
+use crate::{Client, Token};
 
 #[derive(Debug, thiserror::Error)]
 pub enum ConfigError {
@@ -20,7 +20,7 @@ pub enum ConfigError {
     )]
     Unreadable(PathBuf, std::io::Error),
     #[error("{0} is not a valid client configuration: {1}")]
-    Malformed(PathBuf, Box<toml::de::Error>),
+    Malformed(PathBuf, String),
     #[error("{path} has no site named {site:?}; it has: {known}")]
     UnknownSite { path: PathBuf, site: String, known: String },
     #[error("cannot read the CA certificate {0}: {1}; correct `ca` in the client configuration")]
@@ -66,9 +66,20 @@ impl Config {
         };
         let text = std::fs::read_to_string(&path)
             .map_err(|error| ConfigError::Unreadable(path.clone(), error))?;
-        let config: Self = toml::from_str(&text)
-            .map_err(|error| ConfigError::Malformed(path.clone(), Box::new(error)))?;
-        Ok(Self { path, ..config })
+        Self::parse(&text, path)
+    }
+
+    /// An error gives the line's number and nothing that may be a token, since scripts log it.
+    pub fn parse(text: &str, path: PathBuf) -> Result<Self, ConfigError> {
+        let error = match toml::from_str(text) {
+            Ok(config) => return Ok(Self { path, ..config }),
+            Err(error) => error,
+        };
+        let before = &text.as_bytes()[..error.span().map_or(0, |span| span.start)];
+        let line = 1 + before.iter().filter(|byte| **byte == b'\n').count();
+        let hidden = |word| if str::len(word) < *Token::BYTES.start() { word } else { "..." };
+        let cause = Vec::from_iter(error.message().split_whitespace().map(hidden)).join(" ");
+        Err(ConfigError::Malformed(path, format!("line {line}: {cause}")))
     }
 
     pub fn to_toml(&self) -> Result<String, toml::ser::Error> {
@@ -133,5 +144,20 @@ impl FromStr for Access {
             .and_then(|text| URL_SAFE_NO_PAD.decode(text).ok())
             .and_then(|json| serde_json::from_slice(&json).ok())
             .ok_or(ConfigError::DamagedToken)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn an_error_gives_the_line_and_never_the_token() {
+        let token = Token::generate().secret;
+        for line in ["token = T", "tokn = 'T'", "T = 1", "urls = 'T'", "ca = 'T'"] {
+            let text = format!("[sites.east]\nca = 'ca.pem'\n{}\n", line.replace('T', &token));
+            let error = Config::parse(&text, "config.toml".into()).unwrap_err().to_string();
+            assert!(error.contains("line 3: ") && !error.contains(&token), "{error}");
+        }
     }
 }

@@ -83,6 +83,8 @@ impl Credential {
 }
 
 impl Token {
+    pub(crate) const BYTES: std::ops::RangeInclusive<usize> = 32..=256;
+
     pub fn generate() -> Self {
         Self::from_seed(&rand::random::<[u8; 32]>())
     }

@@ -205,6 +205,9 @@ pub struct JobView {
     pub runner: Option<String>,
     /// Why it failed or is stalled.
     pub error: Option<String>,
+    /// Only for a job that failed: the `code` that a request would have failed with.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub code: Option<String>,
     /// The destination has recorded the job.
     pub offered: bool,
     /// A moved flock has been launched at the destination.

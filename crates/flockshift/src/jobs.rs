@@ -4,7 +4,6 @@ mod sites;
 
 use std::time::Duration;
 
-use anyhow::bail;
 use api::{Empty, LimitsRequest};
 use flock::{JobState, JobView, Limits, Until};
 use format::Name;
@@ -68,11 +67,14 @@ impl Command {
             }
             Self::Wait { id, timeout } => {
                 let job = Sites::all(session)?.follow(&id, Until::Ended, timeout).await?;
-                report(session, &job)?;
-                if !job.state.has_ended() {
-                    bail!("job {id} is still {}; wait again, or give it longer", word(job.state));
+                if job.state.has_ended() {
+                    return report(session, &job);
                 }
-                Ok(())
+                let why: String = job.error.iter().map(|error| format!(" ({error})")).collect();
+                let state = word(job.state);
+                let error =
+                    format!("job {id} is still {state}{why}; wait again, or give it longer");
+                session.print_failure(&job, describe(&job), error)
             }
             Self::Cancel { id } => {
                 let job = spin("cancelling", Sites::all(session)?.cancel(&id)).await?;
@@ -97,12 +99,12 @@ impl Command {
 
 /// Prints a job, and fails if it did.
 pub fn report(session: &Session, job: &JobView) -> anyhow::Result<()> {
-    session.print(job, describe(job))?;
-    match job.state {
-        JobState::Failed => bail!("job {} failed: {}", job.job, or_dash(job.error.as_ref())),
-        JobState::Cancelled => bail!("job {} was cancelled", job.job),
-        _ => Ok(()),
-    }
+    let error = match job.state {
+        JobState::Failed => format!("job {} failed: {}", job.job, or_dash(job.error.as_ref())),
+        JobState::Cancelled => format!("job {} was cancelled", job.job),
+        _ => return session.print(job, describe(job)),
+    };
+    session.print_failure(job, describe(job), error)
 }
 
 fn list(jobs: &[JobView]) -> String {

@@ -86,6 +86,23 @@ impl Session {
         }
     }
 
+    /// As [`Self::print`], for a command that fails and still has a result. The document also gets
+    /// what every failure has: `error`, and a `code` unless it has one of its own.
+    pub fn print_failure(
+        &self,
+        document: &impl Serialize,
+        text: impl Display,
+        error: String,
+    ) -> anyhow::Result<()> {
+        let mut document = serde_json::to_value(document)?;
+        document["error"] = error.as_str().into();
+        if document["code"].is_null() {
+            document["code"] = serde_json::to_value(Code::Failed)?;
+        }
+        self.print(&document, text)?;
+        anyhow::bail!(error)
+    }
+
     pub fn fail(&self, error: &anyhow::Error) -> ExitCode {
         let message = format!("{error:#}");
         if !self.json_lines.get() {

@@ -1,6 +1,5 @@
 //! Making a snapshot, checking one, and going back to one.
 
-use anyhow::ensure;
 use api::Which;
 use flock::{
     Change, Committed, PromoteRequest, RestoreRequest, Restored, SnapshotRequest, Verified,
@@ -88,15 +87,17 @@ impl Verify {
         let copies = copies.map(|(copies, chunks)| [copies.to_string(), chunks.to_string()]);
         let verdict = if done.ok { "is whole" } else { "is damaged" };
         let (size, copies) = (bytes(done.bytes), table(["COPIES", "CHUNKS"], copies));
-        session.print(&done, format!("{target} {verdict} ({size} read).\n{copies}"))?;
-        ensure!(
-            done.ok,
+        let text = format!("{target} {verdict} ({size} read).\n{copies}");
+        if done.ok {
+            return session.print(&done, text);
+        }
+        let error = format!(
             "{} chunks of {} have no good copy; start any storage node that is down, or copy the \
              snapshot again from the other site",
             done.missing,
             done.damaged.join(", ")
         );
-        Ok(())
+        session.print_failure(&done, text, error)
     }
 }
 

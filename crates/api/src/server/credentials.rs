@@ -19,7 +19,6 @@ use crate::{
     Token,
 };
 
-const TOKEN_BYTES: std::ops::RangeInclusive<usize> = 32..=256;
 const PER_PROJECT_MAX: usize = 1000;
 
 pub fn routes() -> OpenApiRouter<Api> {
@@ -70,7 +69,7 @@ async fn create_credential(
         return Err(Code::Forbidden.because("nodes belong to no project; ask a site admin"));
     }
     if let Some(token) = &request.token
-        && !(TOKEN_BYTES.contains(&token.len())
+        && !(Token::BYTES.contains(&token.len())
             && token.bytes().all(|byte| byte.is_ascii_graphic()))
     {
         return Err(Code::Invalid.because("a token is 32 to 256 ASCII characters with no spaces"));

@@ -161,6 +161,17 @@ impl Flocks {
                 (if has_begun { JobState::Running } else { JobState::Queued }, step.into(), None)
             }
         };
+        let code = match shown_outcome(job) {
+            Some(Outcome::Failed(error)) => Some(match error {
+                Error::Invalid(_) => "invalid",
+                Error::NotFound(_) => "not_found",
+                Error::Conflict(_) => "conflict",
+                Error::Full(_) => "full",
+                // Sending it again under the same id would only find this job.
+                _ => "failed",
+            }),
+            _ => None,
+        };
         let (from, to) = match &job.task {
             Task::Send(outgoing) => (&self.name, Some(&outgoing.to)),
             Task::Receive(incoming) => (&incoming.from, Some(&self.name)),
@@ -186,6 +197,7 @@ impl Flocks {
             step,
             runner: run.map(|run| run.runner.to_string()),
             error,
+            code: code.map(Into::into),
             offered,
             launched,
             vms: Vec::new(),

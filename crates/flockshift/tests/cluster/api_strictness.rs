@@ -200,3 +200,16 @@ async fn padding_in_a_packed_chunk_is_not_stored() -> Result<()> {
     assert!((1..50_000).contains(&stored), "{stored} bytes are stored");
     Ok(())
 }
+
+#[tokio::test]
+async fn a_command_whose_job_fails_prints_a_code_and_an_error() -> Result<()> {
+    let lab = small_lab().await?;
+    for site in ["east", "west"] {
+        lab.json(&["import", &flock_of(lab.dir(), "shop", &noise(1, 4096))?, site]).await?;
+    }
+    let copy = lab.output(&["copy", "east:shop", "west", "--json"]).await?;
+    let printed: Value = serde_json::from_slice(&copy.stdout)?;
+    assert_eq!((copy.status.code(), &printed["code"]), (Some(1), &json!("conflict")), "{printed}");
+    says(&printed["error"].to_string(), &["shop"]);
+    Ok(())
+}
