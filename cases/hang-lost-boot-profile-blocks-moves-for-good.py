@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A flock whose disks are whole can be moved although every copy of its boot profile is lost, at the latest after the import that `status` advises and another boot."""
 
 import random

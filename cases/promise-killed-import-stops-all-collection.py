@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """An import whose client is killed, at whatever moment, keeps its own data and does not stop other data from being collected."""
 
 import subprocess

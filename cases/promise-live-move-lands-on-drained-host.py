@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """Once `node drain --wait` and `ok-to-stop` have said that a host is empty, no guest of a live move lands on it."""
 
 import time
