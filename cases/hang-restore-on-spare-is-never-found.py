@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A catalog that is restored on the one catalog node that is left, a spare, is found by the site's other nodes."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """After a catalog restore a flock launches, also if one of the site's nodes has the site's own name."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A node that is removed exits with status 3 and is refused, also if it got a new key between a backup and its restore."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A node that was removed stays refused after the catalog is restored from a backup older than the node."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A token that was revoked stays refused after a catalog restore, or the restore tells the operator which credentials it brings back."""
 
 import os

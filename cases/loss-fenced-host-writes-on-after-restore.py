@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """Once a restored flock has been fenced and launched elsewhere, its old host acknowledges no more writes."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """Restoring an older backup first, with no `gc`, does not destroy flushed writes that a newer backup then needs."""
 
 import time

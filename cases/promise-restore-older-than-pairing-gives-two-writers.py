@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A flock that has moved away does not launch again at a site restored from a backup older than the pairing."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """After a catalog restore, a snapshot that is acknowledged reads back, or else it is refused or `status` has named the damage."""
 
 import os

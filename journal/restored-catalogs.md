@@ -15,8 +15,8 @@ paired sites came from the backup too. One from before the pairing asked nobody,
 | Every node keeps them, and all must report | no | A restore follows the loss of machines, so it would always wait for some |
 | Every node keeps them, and a majority must report | yes | Chosen |
 
-A restore lists the backup's nodes as witnesses. Each node waits on its own record, and answers with the names in its folder.
+A restore lists the backup's nodes as witnesses. Every node, listed or not, answers with the names in its folder.
 Nodes that have been removed do not count. The test deletes the restoring node's list, and the host's is enough.
 
 This is not a proof. It fails if most of the backup's nodes missed the pairing, or have been removed by force, as when a site
-was replaced almost whole since the backup. Release 0.5.0 keeps no list, but a node writes one as soon as it is upgraded.
+was replaced almost whole since the backup. A node that reports later then stops the flocks again. Release 0.5.0 keeps no list, but a node writes one as soon as it is upgraded.

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use format::Name;
-use rpc::{Method, Peer};
+use rpc::{Method, Peer, RpcError};
 use serde::{Deserialize, Serialize};
 
 /// A reply stops growing past this, and the client asks for the rest.
@@ -73,6 +73,16 @@ pub struct Sighting {
 }
 
 rpc::method!(Find, "catalog.find.v1" -> Sighting);
+
+/// Has a catalog node pass a call on to the leader, once. An error says what became of that call.
+#[derive(Serialize, Deserialize)]
+pub struct Relay {
+    pub leader: Peer,
+    pub method: String,
+    pub request: Bytes,
+}
+
+rpc::method!(Relay, "catalog.relay.v1" -> Result<Bytes, RpcError>);
 
 /// Asks a voter whether it may vote, and has applied this revision.
 #[derive(Serialize, Deserialize)]

@@ -145,6 +145,7 @@ impl Cluster {
         let options = Options {
             reserve_bytes: 1 << 20,
             replace_after: Duration::from_secs(5),
+            mark: Some(self.data_dir(node).with_extension("mark")),
             ..Options::default()
         };
         let (dir, seeds) = (self.data_dir(node), self.seeds());

@@ -7,11 +7,11 @@ use catalog::{CatalogError, Restored, Txn};
 use format::Name;
 use futures::future::join_all;
 use rpc::{Method, Peer};
-use site::{Generation, HoldRecord, Pin, Site};
+use site::{Generation, HoldRecord, Pin, Reprieve, Site};
 
 use crate::holds::{self, Holds};
 use crate::plan::Plan;
-use crate::records::{Holes, KEY, note_holes};
+use crate::records::{Ahead, Holes, KEY, note_holes};
 use crate::rules::{Bounds, Finished, Floor, History, Sweep};
 use crate::wire::{self, Begin, End, Fault, Reach, Reseal, Save, Visit, Walk};
 use crate::{Error, Report};
@@ -88,6 +88,7 @@ impl Cycle {
             futures::try_join!(history(&tx), Generation::read(&tx), tx.list::<HoldRecord>(""))
         });
         let (past, Generation { g }, holds) = survey.await?;
+        catalog.transact(|tx| async move { Ahead::require_none(&tx).await }).await?;
         let holds = holds::close_abandoned(&site, holds, g).await?;
         let firm = holds.iter().filter(|(_, hold)| hold.trusts_seals() && !holds::gives_way(hold));
         if let Some((id, _)) =
@@ -161,10 +162,11 @@ impl Cycle {
         for (peer, stamp) in self.nodes.iter().zip(stamps) {
             let Some(stamp) = stamp else { continue };
             if stamp > generation {
-                return Err(Error::CatalogBehind { node: peer.name.clone(), stamp, generation });
+                self.site.catalog().put(&peer.name, &Ahead { stamp, generation }).await?;
             }
             joined.push(peer.clone());
         }
+        self.site.catalog().transact(|tx| async move { Ahead::require_none(&tx).await }).await?;
         self.nodes = joined;
         let plan = Plan::new(&layout, self.nodes.clone());
         let plan = plan.ok_or_else(|| Error::Unavailable(self.report.warnings.join("; ")))?;
@@ -237,6 +239,8 @@ async fn claim(tx: Txn) -> Result<(History, u64), CatalogError> {
     }
     history.cycle = tx.next_number(history.cycle).await?;
     tx.put(KEY, &history);
+    // After a restore only the operator starts the first cycle.
+    tx.delete::<Reprieve>(Reprieve::KEY);
     Ok((history, generation.g))
 }
 

@@ -59,7 +59,8 @@ pub enum Error {
     DamagedMap { pin: String, cause: String },
     #[error(
         "nothing was collected, because {node} has chunks stamped {stamp} and the catalog is only \
-         at generation {generation}; restore the catalog from a backup"
+         at generation {generation}; restore the catalog from a backup, or remove that node if its disk is \
+         another site's"
     )]
     CatalogBehind { node: Name, stamp: u64, generation: u64 },
 }

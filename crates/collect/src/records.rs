@@ -78,3 +78,32 @@ pub(crate) async fn note_holes(site: &Site, holes: Option<Holes>) -> Result<(), 
 pub async fn status(site: &Site) -> Result<Status, CatalogError> {
     Ok(site.catalog().get(KEY).await?.unwrap_or_default())
 }
+
+/// A node that has seen a later generation than the catalog had reached, keyed by its name. The
+/// catalog is then not the one that its chunks belong to, and does not become so by counting on.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Ahead {
+    pub stamp: u64,
+    pub generation: u64,
+}
+
+impl Record for Ahead {
+    const TABLE: &str = "collect_ahead";
+}
+
+impl Ahead {
+    /// Forgets the nodes that have left the site, and all that a restore has overtaken.
+    pub async fn require_none(tx: &catalog::Txn) -> Result<(), crate::Error> {
+        let restored = tx.get::<catalog::Restored>(catalog::Restored::KEY).await?;
+        for (name, Self { stamp, generation }) in tx.list::<Self>("").await? {
+            let is_overtaken = restored.as_ref().is_some_and(|last| last.number_floor > stamp);
+            match tx.get::<catalog::Node>(&name).await?.filter(|_| !is_overtaken) {
+                Some(node) => {
+                    return Err(crate::Error::CatalogBehind { node: node.name, stamp, generation });
+                }
+                None => tx.delete::<Self>(&name),
+            }
+        }
+        Ok(())
+    }
+}

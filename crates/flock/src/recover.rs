@@ -4,13 +4,16 @@
 //! site its writer. Each flock that lived here is stopped, and stays unusable until every paired
 //! site has said that it knows of no later term, or an operator promotes it.
 
-use catalog::{Catalog, CatalogError, Dump, Node, Record, Txn};
+use std::collections::BTreeMap;
+
+use catalog::{Catalog, CatalogError, Dump, Node, Record, Role, Txn};
 use format::Name;
 use link::PairedSite;
 use serde::{Deserialize, Serialize};
 
 use crate::commands::promote::tell_all;
-use crate::records::{Flock, Halt, Job, Outcome, Run, Task};
+use crate::handover::{Standing, Term};
+use crate::records::{Flock, Halt, Job, Outcome, Run, Task, random_id};
 use crate::runner::Runner;
 use crate::{Error, Result, vms};
 
@@ -22,8 +25,9 @@ impl Record for ForgottenSite {
     const TABLE: &str = "forgotten_site";
 }
 
-/// A node that a restored backup lists, keyed by its name. The node that restored it may have been down
-/// since before a pairing, but most nodes of a site that went on working were not.
+/// A node that a restored backup lists, or that has spoken up since, keyed by its name. The node that
+/// restored it may have been down since before a pairing, but most nodes of a site that went on
+/// working were not. A storage node closes its journal segments before it is heard.
 #[derive(Serialize, Deserialize)]
 struct Witness {
     heard: bool,
@@ -33,20 +37,39 @@ impl Record for Witness {
     const TABLE: &str = "restore_witness";
 }
 
+/// How a flock came to be confirmed, keyed by its path. A node that speaks up late can undo that.
+#[derive(Serialize, Deserialize)]
+struct Confirmed {
+    lineage: String,
+    /// As in the backup.
+    before: Term,
+    after: Term,
+}
+
+impl Record for Confirmed {
+    const TABLE: &str = "restore_confirmed";
+}
+
 impl ForgottenSite {
-    /// Waits until the catalog has been restored and has not heard from the node `me` since.
-    pub async fn until_asked(catalog: &Catalog, me: &Name) -> Result<(), CatalogError> {
-        let is_asked = |witness: Option<&Witness>| witness.is_some_and(|witness| !witness.heard);
-        catalog.wait(me, is_asked).await.map(drop)
+    /// Whether the node `me` has [reported](Self::report) since the last restore.
+    pub async fn has_heard(catalog: &Catalog, me: &Name) -> Result<bool, CatalogError> {
+        Ok(catalog.get::<Witness>(me).await?.is_some_and(|witness| witness.heard))
     }
 
     /// Records those of the sites that the node `me` has seen paired and the catalog has not.
     pub async fn report(catalog: &Catalog, me: &Name, seen: &[Name]) -> Result<(), CatalogError> {
         let report = |tx: Txn| async move {
+            let mut is_news = false;
             for site in seen {
-                if tx.get::<PairedSite>(site).await?.is_none() {
+                if let (None, None) =
+                    tokio::try_join!(tx.get::<PairedSite>(site), tx.get::<Self>(site))?
+                {
                     tx.put(site, &Self {});
+                    is_news = true;
                 }
+            }
+            if is_news {
+                doubt_again(&tx).await?;
             }
             tx.put(me, &Witness { heard: true });
             Ok(())
@@ -55,18 +78,65 @@ impl ForgottenSite {
     }
 }
 
+/// Stops the flocks that were confirmed without the word of a site that has only now come to light.
+/// Each gets its old term back, or the new one would fence that site when the two are paired again.
+async fn doubt_again(tx: &Txn) -> Result<(), CatalogError> {
+    for (path, confirmed) in tx.list::<Confirmed>("").await? {
+        tx.delete::<Confirmed>(&path);
+        let standing = Standing { term: confirmed.after, live: true };
+        let is_same =
+            |flock: &Flock| flock.lineage == confirmed.lineage && flock.standing == standing;
+        if let Some(mut flock) = tx.get::<Flock>(&path).await?.filter(is_same) {
+            flock.standing.term = confirmed.before;
+            let job = doubt(&mut flock);
+            tx.put(&path, &flock);
+            tx.put(&job.id, &job);
+            tx.put(&job.id, &unassigned());
+        }
+    }
+    Ok(())
+}
+
+/// Returns the job that will stop the flock and ask about it. The caller saves both.
+fn doubt(flock: &mut Flock) -> Job {
+    let mut job = Job::new(&flock.standing.term.home, flock, Task::Confirm);
+    job.seize(flock);
+    flock.unconfirmed = true;
+    job
+}
+
+/// No node has this name, so the first link node to come up takes the job over.
+fn unassigned() -> Run {
+    let runner = Name::new(format!("nobody-{}", &random_id()[..16])).expect("a valid name");
+    Run { runner, fence: 0, queue: None }
+}
+
 async fn require_witnesses(catalog: &Catalog) -> Result<()> {
-    let (mut witnesses, nodes) = catalog.snapshot2::<Witness, Node>().await?;
-    witnesses.retain(|(name, _)| nodes.iter().any(|(node, _)| node == name));
-    let silent = Vec::from_iter(witnesses.iter().filter(|one| !one.1.heard).map(|one| &*one.0));
-    if silent.is_empty() || 2 * silent.len() < witnesses.len() {
+    let (witnesses, nodes) = catalog.snapshot2::<Witness, Node>().await?;
+    let nodes = BTreeMap::from_iter(nodes);
+    let witnesses = witnesses.iter().filter_map(|(name, one)| Some((nodes.get(name)?, one.heard)));
+    let awaited = Vec::from_iter(awaited(witnesses).into_iter().map(|node| node.name.as_str()));
+    if awaited.is_empty() {
         return Ok(());
     }
     Err(Error::Unavailable(format!(
-        "too few nodes have said which sites this one was paired with after the backup; start {}, \
-         or `node remove --force` those that are lost",
-        silent.join(", ")
+        "too few nodes have said which sites this one was paired with after the backup, and fenced \
+         the hosts of that time; start {}, or `node remove --force` those that are lost",
+        awaited.join(", ")
     )))
+}
+
+/// The silent nodes, if they are too many. A host from before the restore can go on writing to any
+/// two storage nodes, or to a site's only one.
+fn awaited<'a>(witnesses: impl Iterator<Item = (&'a Node, bool)>) -> Vec<&'a Node> {
+    let (heard, mut silent): (Vec<_>, Vec<_>) = witnesses.partition(|(_, heard)| *heard);
+    if silent.len() < heard.len() {
+        silent.retain(|(node, _)| node.has(Role::Storage));
+        if silent.len() == 1 && heard.iter().any(|(node, _)| node.has(Role::Storage)) {
+            silent.clear();
+        }
+    }
+    silent.into_iter().map(|(node, _)| node).collect()
 }
 
 /// Edits a backup that is about to become a site's catalog. The caller also drops the hosts'
@@ -78,20 +148,19 @@ pub fn after_restore(dump: &mut Dump, ever_paired: &[Name]) -> Result<(), Catalo
     for site in ever_paired.iter().filter(|site| known.iter().all(|known| known.1.name != **site)) {
         dump.put(site, &ForgottenSite {});
     }
+    // These are of an earlier restore.
+    dump.list::<Witness>()?.iter().for_each(|(node, _)| dump.delete::<Witness>(node));
+    dump.list::<Confirmed>()?.iter().for_each(|(path, _)| dump.delete::<Confirmed>(path));
     for (node, _) in dump.list::<Node>()? {
         dump.put(&node, &Witness { heard: false });
     }
     for (path, mut flock) in
         dump.list::<Flock>()?.into_iter().filter(|(_, flock)| flock.standing.live)
     {
-        let site = flock.standing.term.home.clone();
-        let mut job = Job::new(&site, &flock, Task::Confirm);
-        job.seize(&mut flock);
-        flock.unconfirmed = true;
+        let job = doubt(&mut flock);
         dump.put(&path, &flock);
         dump.put(&job.id, &job);
-        // No node has the site's name, so the first link node to come up takes the job over.
-        dump.put(&job.id, &Run { runner: site, fence: 0, queue: None });
+        dump.put(&job.id, &unassigned());
     }
     Ok(())
 }
@@ -129,8 +198,16 @@ pub async fn confirm(runner: &Runner, job: &Job) -> Result<()> {
     let finish = |tx: Txn, mut job: Job| async move {
         let mut flock = doubtful(tx.clone(), job.clone()).await?;
         if let Some(flock) = &mut flock {
+            for (site, _) in tx.list::<ForgottenSite>("").await? {
+                if tx.get::<PairedSite>(&site).await?.is_none() {
+                    return Err(Error::Unavailable(format!("site {site} has yet to be asked")));
+                }
+            }
             // A new term outranks any hand-over that the lost catalog had begun.
+            let before = flock.standing.term.clone();
             runner.flocks.raise_term(&tx, flock, None);
+            let (lineage, after) = (flock.lineage.clone(), flock.standing.term.clone());
+            tx.put(&flock.key.path(), &Confirmed { lineage, before, after });
         }
         job.finish(&tx, flock, Outcome::Done);
         Ok(())

@@ -99,9 +99,19 @@ pub struct Restore {
 
 impl Restore {
     pub async fn run(self, json: bool) -> anyhow::Result<()> {
-        let records = crate::restore(&Folder::new(self.dir), &self.backup)?;
-        let text = format!("Restored {records} records. Start this node, then the others.");
-        report(json, json!({ "records": records }), text);
+        let done = crate::restore(&Folder::new(self.dir), &self.backup)?;
+        let mut text =
+            format!("Restored {} records. Start this node, then the others.", done.records);
+        if !done.credentials.is_empty() {
+            text += &format!(
+                "\nThese credentials work again, unless another node remembers their revocation: {}.",
+                done.credentials.join(", ")
+            );
+        }
+        if let Some(token) = &done.token {
+            text += &format!("\nThe backup's admins have all been revoked. A new token is {token}");
+        }
+        report(json, json!(done), text);
         Ok(())
     }
 }

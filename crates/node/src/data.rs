@@ -12,6 +12,9 @@ use crate::{Settings, folder};
 
 /// Names the node that the folder belongs to and, if it has several, which of them this is.
 const OWNER: &str = "owner";
+/// The certificate of the site's authority. A site that is founded again under its old name has
+/// another, and must not take the old one's catalog, stamps and seals for its own.
+const AUTHORITY: &str = "authority.pem";
 
 #[derive(Debug, Clone, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields)]
@@ -62,6 +65,19 @@ impl DataFolder {
         );
         Ok(!found.is_empty())
     }
+
+    /// False for a folder that names no authority, as release 0.6.0 left it.
+    fn serves(&self, ca_pem: &str) -> anyhow::Result<bool> {
+        let found = folder::read(&self.data_dir.join(AUTHORITY))?;
+        ensure!(
+            found.as_ref().is_none_or(|found| found.trim() == ca_pem.trim()),
+            "the data folder {} holds the data of an earlier site of this name. To keep that data, \
+             bring the earlier site back with `site restore` on one of its catalog nodes; to give it \
+             up, empty the folder",
+            self.data_dir.display()
+        );
+        Ok(found.is_some())
+    }
 }
 
 pub(crate) fn catalog_dir(settings: &Settings) -> PathBuf {
@@ -85,9 +101,10 @@ pub fn mount_point(path: &Path) -> anyhow::Result<PathBuf> {
     Ok(existing.ancestors().take_while(same_device).last().unwrap_or(&existing).to_owned())
 }
 
-/// Refuses another node's folder, and this node's own in another order, where the store would look
-/// for each chunk on the wrong disk. Returns the folders that are nobody's, each with its label.
-pub(crate) fn check(settings: &Settings) -> anyhow::Result<Vec<(PathBuf, String)>> {
+/// Refuses another site's or node's folder, and this node's own in another order, where the store
+/// would look for each chunk on the wrong disk. Returns the folders that are nobody's, each with its
+/// label.
+pub(crate) fn check(settings: &Settings, ca_pem: &str) -> anyhow::Result<Vec<(PathBuf, String)>> {
     let (folders, me) = (settings.data_folders(), format!("{}:{}", settings.site, settings.name));
     let (mut unclaimed, mut seen) = (Vec::new(), BTreeSet::new());
     for (folder, number) in folders.iter().zip(1..) {
@@ -97,7 +114,9 @@ pub(crate) fn check(settings: &Settings) -> anyhow::Result<Vec<(PathBuf, String)
             1 => format!("{me}\n"),
             count => format!("{me}, folder {number} of {count}\n"),
         };
-        if !folder.bears(&label)? {
+        let is_claimed = folder.bears(&label)?;
+        folder.serves(ca_pem)?;
+        if !is_claimed {
             // An empty label claims nothing.
             folder::write(&dir.join(OWNER), "").with_context(|| {
                 format!("this user must be able to write in the data folder {shown}")
@@ -110,11 +129,19 @@ pub(crate) fn check(settings: &Settings) -> anyhow::Result<Vec<(PathBuf, String)
 }
 
 /// Makes empty folders this node's, if all pass [`check`].
-pub(crate) fn claim(settings: &Settings) -> anyhow::Result<()> {
-    for (dir, label) in check(settings)? {
+pub(crate) fn claim(settings: &Settings, ca_pem: &str) -> anyhow::Result<()> {
+    for (dir, label) in check(settings, ca_pem)? {
         // First, so that no crash leaves an empty disk that passes for one in use.
         forget_having_caught_up(settings)?;
         folder::write(&dir.join(OWNER), &label)?;
+    }
+    for folder in settings.data_folders() {
+        // A node must start on a full disk, so this can wait for the next start.
+        if !folder.serves(ca_pem)?
+            && let Err(error) = folder::write(&folder.data_dir.join(AUTHORITY), ca_pem)
+        {
+            tracing::warn!("cannot label a data folder with its site: {error:#}");
+        }
     }
     Ok(())
 }

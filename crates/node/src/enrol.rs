@@ -1,7 +1,7 @@
 //! Joining a site: the new node's side, and the site's.
 
 use api::{Access, Code, Problem};
-use catalog::{Catalog, Node, Record, Role, Txn};
+use catalog::{Catalog, CatalogError, Node, Record, Role, Txn};
 use rpc::{KeyId, NodeKey, Peer};
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
@@ -22,6 +22,16 @@ pub(crate) struct Enrolment {
 
 impl Record for Enrolment {
     const TABLE: &'static str = "enrolment";
+}
+
+impl Enrolment {
+    /// Only a restored backup binds a name to a key that has been revoked.
+    pub async fn is_revoked(tx: &Txn, enrolment: Option<&Self>) -> Result<bool, CatalogError> {
+        match enrolment.map(|enrolment| KeyId::of_pem(&enrolment.public_pem)) {
+            Some(Ok(key)) => Revoked::includes(tx, &key).await,
+            _ => Ok(false),
+        }
+    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -50,7 +60,7 @@ pub async fn join(access: &Access, options: Options) -> anyhow::Result<Joined> {
     let folder = Folder::new(&options.dir);
     let earlier = folder.settings()?;
     let (settings, node) = options.resolve(access.site.parse()?, earlier.as_ref())?;
-    data::check(&settings)?;
+    data::check(&settings, &access.ca_pem)?;
     let client = access.client()?;
     let request = |key: NodeKey| {
         serde_json::to_value(Request { node: node.clone(), public_pem: key.public_pem })
@@ -62,8 +72,9 @@ pub async fn join(access: &Access, options: Options) -> anyhow::Result<Joined> {
         welcome => welcome?,
     };
     // Only now, so that a join that was refused can be tried under another name.
-    data::claim(&settings)?;
+    data::claim(&settings, &access.ca_pem)?;
     folder.save(&settings, &welcome.cert_pem, &access.ca_pem, &welcome.seeds)?;
+    folder.save_place(&node)?;
     Ok(Joined { changed: welcome.changed || earlier.as_ref() != Some(&settings), settings })
 }
 
@@ -92,7 +103,8 @@ async fn record(tx: Txn, mut node: Node, public_pem: &str, key: &KeyId) -> Resul
         return Err(Code::Conflict.because(KEY_REVOKED));
     }
     if let Some(known) = known {
-        if enrolment.is_none_or(|enrolment| enrolment.public_pem != public_pem) {
+        let is_same = enrolment.as_ref().is_some_and(|old| old.public_pem == public_pem);
+        if !is_same && !Enrolment::is_revoked(&tx, enrolment.as_ref()).await? {
             return Err(Code::Conflict.because(format!(
                 "another machine is node {name}; choose another --name, or `node remove` it"
             )));
@@ -104,7 +116,7 @@ async fn record(tx: Txn, mut node: Node, public_pem: &str, key: &KeyId) -> Resul
         }
         // The joining command may be newer than the running node, which records its own release.
         (node.state, node.release) = (known.state, known.release);
-        if node == known {
+        if is_same && node == known {
             return Ok(false);
         }
     } else if let Some(old) = enrolment.filter(|old| old.public_pem != public_pem) {

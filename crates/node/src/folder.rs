@@ -22,6 +22,10 @@ const AUTHORITY: &str = "ca.pem";
 const REFUSED: &str = "revoked-keys.json";
 const PAIRED: &str = "paired-sites.json";
 const SEEDS: &str = "catalog-nodes.json";
+const SPARES: &str = "catalog-spares.json";
+const MARK: &str = "catalog-mark";
+const TOKENS: &str = "revoked-credentials.json";
+const PLACE: &str = "place.json";
 
 #[derive(Debug, Clone)]
 pub struct Folder(PathBuf);
@@ -85,6 +89,38 @@ impl Folder {
         self.save_json(SEEDS, &seeds)
     }
 
+    /// The catalog nodes that this node last knew of, whether or not they voted.
+    pub(crate) fn spares(&self) -> anyhow::Result<Vec<Peer>> {
+        self.json_or_default(SPARES)
+    }
+
+    pub(crate) fn save_spares(&self, spares: Vec<Peer>) -> anyhow::Result<()> {
+        self.update(SPARES, |known| *known = spares)
+    }
+
+    /// The file by which a lone voter knows an old disk.
+    pub(crate) fn catalog_mark(&self) -> PathBuf {
+        self.0.join(MARK)
+    }
+
+    /// The node's rack and weight, as it last knew them.
+    pub(crate) fn place(&self) -> anyhow::Result<Option<(String, u32)>> {
+        self.json_or_default(PLACE)
+    }
+
+    pub(crate) fn save_place(&self, node: &catalog::Node) -> anyhow::Result<()> {
+        self.update(PLACE, |known| *known = Some((node.rack.clone(), node.weight)))
+    }
+
+    /// The keys of every credential that this node has seen revoked.
+    pub(crate) fn revoked_credentials(&self) -> anyhow::Result<BTreeSet<String>> {
+        self.json_or_default(TOKENS)
+    }
+
+    pub(crate) fn add_revoked_credentials(&self, keys: Vec<String>) -> anyhow::Result<()> {
+        self.update(TOKENS, |known: &mut BTreeSet<String>| known.extend(keys))
+    }
+
     pub(crate) fn refused(&self) -> anyhow::Result<Refused> {
         self.json_or_default(REFUSED)
     }
@@ -99,12 +135,7 @@ impl Folder {
     }
 
     pub(crate) fn add_paired(&self, sites: impl Iterator<Item = Name>) -> anyhow::Result<()> {
-        let known = self.ever_paired()?;
-        let all: BTreeSet<_> = sites.chain(known.iter().cloned()).collect();
-        if all == known {
-            return Ok(());
-        }
-        self.save_json(PAIRED, &all)
+        self.update(PAIRED, |known: &mut BTreeSet<Name>| known.extend(sites))
     }
 
     pub(crate) fn save_certificate(&self, cert_pem: &str) -> anyhow::Result<()> {
@@ -119,6 +150,11 @@ impl Folder {
         ca_pem: &str,
         seeds: &[Peer],
     ) -> anyhow::Result<()> {
+        if self.read(AUTHORITY)?.is_some_and(|earlier| earlier != ca_pem) {
+            // What the node remembers is of another site.
+            write(&self.catalog_mark(), "")?;
+            self.save_json(PAIRED, &BTreeSet::<Name>::new())?;
+        }
         self.save_certificate(cert_pem)?;
         write(&self.0.join(AUTHORITY), ca_pem)?;
         self.save_seeds(seeds)?;
@@ -141,6 +177,17 @@ impl Folder {
     fn json_or_default<T: DeserializeOwned + Default>(&self, file: &str) -> anyhow::Result<T> {
         let Some(text) = self.read(file)? else { return Ok(T::default()) };
         serde_json::from_str(&text).with_context(|| self.invalid(file))
+    }
+
+    /// Writes the file only if `change` changes it.
+    fn update<T>(&self, file: &str, change: impl FnOnce(&mut T)) -> anyhow::Result<()>
+    where
+        T: Serialize + DeserializeOwned + Default + Clone + PartialEq,
+    {
+        let known: T = self.json_or_default(file)?;
+        let mut changed = known.clone();
+        change(&mut changed);
+        if changed == known { Ok(()) } else { self.save_json(file, &changed) }
     }
 
     fn save_json(&self, file: &str, value: &impl Serialize) -> anyhow::Result<()> {

@@ -1,10 +1,8 @@
-//! The two ways that a catalog comes into being: a new site, and a restore from a backup.
+//! Founding a site.
 //!
-//! A running node never founds one. If it did, a first node with an emptied disk would start a
+//! A running node never does. If it did, a first node with an emptied disk would start a
 //! second site under the same name.
 
-use std::fs::File;
-use std::io::BufReader;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
@@ -25,9 +23,17 @@ pub fn init(site: Name, options: Options, config: &Path) -> anyhow::Result<bool>
     let (settings, node) = options.resolve(site, earlier.as_ref())?;
     if let Some(earlier) = earlier {
         ensure!(
-            earlier == settings,
+            earlier == settings
+                && folder.place()?.is_none_or(|place| place == (node.rack, node.weight)),
             "site {} was founded here with other options; use `node join` to change a node",
             settings.site
+        );
+        ensure!(
+            has_site(config, &settings)?,
+            "site {} was founded here before, and its admin credential is not in {}; name the file \
+             that it was written to, or make another with `credential create`",
+            settings.site,
+            config.display()
         );
         return Ok(false);
     }
@@ -35,10 +41,10 @@ pub fn init(site: Name, options: Options, config: &Path) -> anyhow::Result<bool>
         settings.has(Role::Catalog) && settings.has(Role::Link),
         "a site's first node needs the catalog and link roles; add them to --roles"
     );
-    data::check(&settings)?;
+    let authority = SiteAuthority(Authority::generate(&settings.site)?);
+    data::check(&settings, &authority.0.cert_pem)?;
 
     let (key, token) = (folder.key()?, Token::generate());
-    let authority = SiteAuthority(Authority::generate(&settings.site)?);
     let cert_pem = authority.issue(&node, &key.public_pem)?;
     let mut records = Dump::new();
     records.put(SiteAuthority::KEY, &authority);
@@ -47,8 +53,10 @@ pub fn init(site: Name, options: Options, config: &Path) -> anyhow::Result<bool>
     records.put(&token.key, &Credential::first_admin());
 
     let clients = with_site(config, &settings, token.secret)?;
-    data::claim(&settings)?;
     catalog::bootstrap(&data::catalog_dir(&settings), settings.peer(), records)?;
+    // Only now, or a folder that holds an old catalog would get the new site's label.
+    data::claim(&settings, &authority.0.cert_pem)?;
+    folder.save_place(&node)?;
     folder::write(&config.with_file_name(ca_file(&settings)), &authority.0.cert_pem)?;
     folder::write(config, &clients)?;
     folder.save(&settings, &cert_pem, &authority.0.cert_pem, &[settings.peer()])?;
@@ -59,11 +67,15 @@ fn ca_file(settings: &Settings) -> String {
     format!("{}-ca.pem", settings.site)
 }
 
+fn has_site(config: &Path, settings: &Settings) -> anyhow::Result<bool> {
+    Ok(config.exists() && Config::load(Some(config))?.sites.contains_key(settings.site.as_str()))
+}
+
 /// The text of the client configuration at `path`, if there is one, with the new site appended.
 fn with_site(path: &Path, settings: &Settings, token: String) -> anyhow::Result<String> {
     let site = settings.site.to_string();
     ensure!(
-        !path.exists() || !Config::load(Some(path))?.sites.contains_key(&site),
+        !has_site(path, settings)?,
         "{} already has a credential for a site named {site}; remove it, or name another file",
         path.display()
     );
@@ -74,32 +86,6 @@ fn with_site(path: &Path, settings: &Settings, token: String) -> anyhow::Result<
     toml::from_str::<Config>(&text)
         .with_context(|| format!("cannot add a site to {}; name another file", path.display()))?;
     Ok(text)
-}
-
-/// Makes a stopped catalog node the only voter of a catalog that holds a backup's records.
-/// Returns how many there are.
-pub fn restore(folder: &Folder, backup: &Path) -> anyhow::Result<usize> {
-    let settings = folder.required_settings()?;
-    let _stopped = folder.lock()?;
-    ensure!(settings.has(Role::Catalog), "restore on a node that has the catalog role");
-    let file = File::open(backup).with_context(|| format!("cannot read {}", backup.display()))?;
-    let dump: Dump = serde_json::from_reader(BufReader::new(file))
-        .with_context(|| format!("{} is not a catalog backup", backup.display()))?;
-    let ca_pem = folder.identity(&settings)?.ca_pem;
-    ensure!(
-        dump.get::<SiteAuthority>(SiteAuthority::KEY)?.is_some_and(|ca| ca.0.cert_pem == ca_pem),
-        "{} is a backup of another site",
-        backup.display()
-    );
-    data::claim(&settings)?;
-    let (records, ever_paired) = (dump.records(), Vec::from_iter(folder.ever_paired()?));
-    catalog::restore(&data::catalog_dir(&settings), settings.peer(), dump, |dump, _| {
-        disk::after_restore(dump)?;
-        host::after_restore(dump)?;
-        flock::after_restore(dump, &ever_paired)
-    })?;
-    folder.save_seeds(&[settings.peer()])?;
-    Ok(records)
 }
 
 #[cfg(test)]
@@ -130,5 +116,32 @@ mod tests {
             Vec::from_iter(Config::load(Some(&path)).unwrap().sites.keys()),
             ["east", "west"]
         );
+    }
+
+    fn init_in(dir: &Path, config: &str, more: &[&str]) -> anyhow::Result<bool> {
+        let [node, data] = ["node", "data"].map(|name| dir.join(name).display().to_string());
+        let fixed = ["init", "--name=e1", "--address=127.0.0.1:7400", "--roles=catalog,link"];
+        let line = Line::parse_from([&fixed, &["--dir", &node, "--data", &data], more].concat());
+        init(Name::new("east").unwrap(), line.options, &dir.join(config))
+    }
+
+    #[test]
+    fn a_repeat_that_asks_for_something_else_is_refused() {
+        let dir = tempfile::tempdir().unwrap();
+        assert!(init_in(dir.path(), "a.toml", &["--rack=r1"]).unwrap());
+        assert!(!init_in(dir.path(), "a.toml", &["--rack=r1"]).unwrap());
+        assert!(init_in(dir.path(), "a.toml", &["--rack=r2"]).is_err());
+        assert!(init_in(dir.path(), "a.toml", &["--rack=r1", "--weight=7"]).is_err());
+        assert!(init_in(dir.path(), "b.toml", &["--rack=r1"]).is_err());
+    }
+
+    #[test]
+    fn a_data_folder_serves_no_later_site_of_the_same_name() {
+        let dir = tempfile::tempdir().unwrap();
+        init_in(dir.path(), "a.toml", &[]).unwrap();
+        std::fs::remove_dir_all(dir.path().join("node")).unwrap();
+        std::fs::remove_dir_all(dir.path().join("data/catalog")).unwrap();
+        let refusal = init_in(dir.path(), "b.toml", &[]).unwrap_err().to_string();
+        assert!(refusal.contains("an earlier site"), "{refusal}");
     }
 }

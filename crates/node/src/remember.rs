@@ -1,14 +1,22 @@
 //! What a node keeps of the catalog in its own folder, for the day that the catalog is lost.
 
-use catalog::Catalog;
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use api::Credential;
+use catalog::{Catalog, CatalogError, Node, Restored, Role, Txn};
+use disk::journal::Journals;
 use format::Name;
 
 use crate::Folder;
+use crate::enrol::Enrolment;
+use crate::revoke::Refused;
 
 pub(crate) fn start(folder: &Folder, catalog: &Catalog, me: &Name) {
     tokio::spawn(remember_voters(folder.clone(), catalog.clone()));
     tokio::spawn(remember_pairings(folder.clone(), catalog.clone()));
-    tokio::spawn(recall_pairings(folder.clone(), catalog.clone(), me.clone()));
+    tokio::spawn(remember_nodes(folder.clone(), catalog.clone(), me.clone()));
+    tokio::spawn(remember_revocations(folder.clone(), catalog.clone()));
 }
 
 /// Keeps the voters outside the data folder, so that the node finds them after losing that.
@@ -41,17 +49,85 @@ async fn remember_pairings(folder: Folder, catalog: Catalog) {
     }
 }
 
-/// Tells each restored catalog what [`remember_pairings`] has kept.
-async fn recall_pairings(folder: Folder, catalog: Catalog, me: Name) {
-    let recall = async || {
-        flock::ForgottenSite::until_asked(&catalog, &me).await?;
-        let seen = Vec::from_iter(folder.ever_paired()?);
-        anyhow::Ok(flock::ForgottenSite::report(&catalog, &me, &seen).await?)
-    };
+/// A catalog may be restored on a node that had no vote, and must then be looked for there.
+async fn remember_nodes(folder: Folder, catalog: Catalog, me: Name) {
+    let mut members = catalog.members_loaded().await;
     loop {
-        if let Err(error) = recall().await {
-            tracing::warn!("cannot tell the restored catalog of earlier pairings: {error:#}");
-            tokio::time::sleep(std::time::Duration::from_secs(1)).await;
+        let now = members.borrow_and_update().clone();
+        let saved = folder
+            .save_spares(now.with_role(Role::Catalog).map(Node::peer).collect())
+            .and_then(|()| now.get(&me).map_or(Ok(()), |node| folder.save_place(node)));
+        if let Err(error) = saved {
+            tracing::warn!("cannot record the site's catalog nodes: {error:#}");
+        }
+        if members.changed().await.is_err() {
+            return;
         }
     }
+}
+
+async fn remember_revocations(folder: Folder, catalog: Catalog) {
+    let mut credentials = catalog.mirror::<Credential>("").await;
+    loop {
+        let all = credentials.borrow_and_update().clone();
+        let revoked = all.iter().filter(|(_, one)| one.revoked).map(|(key, _)| key.clone());
+        if let Err(error) = folder.add_revoked_credentials(revoked.collect()) {
+            tracing::warn!("cannot record the revoked credentials: {error:#}");
+        }
+        if credentials.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+/// Tells each restored catalog what this node has kept, whether or not the backup lists the node.
+pub(crate) async fn recall(folder: Folder, catalog: Catalog, me: Name, journals: Option<Journals>) {
+    let mut restores = catalog.mirror::<Restored>("").await;
+    let recall = async || {
+        if flock::ForgottenSite::has_heard(&catalog, &me).await? {
+            return anyhow::Ok(());
+        }
+        // The backup cannot fence a host that writes to a segment which it does not list.
+        if let Some(journals) = journals.clone() {
+            rpc::spawn_blocking(move || journals.close_all()).await?;
+        }
+        let (refused, credentials) = (folder.refused()?, folder.revoked_credentials()?);
+        let own = Enrolment { public_pem: folder.key()?.public_pem };
+        catalog.transact(|tx| revoke_again(tx, &refused, &credentials, &me, &own)).await?;
+        Ok(flock::ForgottenSite::report(&catalog, &me, &Vec::from_iter(folder.ever_paired()?))
+            .await?)
+    };
+    loop {
+        let is_restored = !restores.borrow_and_update().is_empty();
+        if is_restored && let Err(error) = recall().await {
+            tracing::warn!("cannot tell the restored catalog what it has missed: {error:#}");
+            tokio::time::sleep(Duration::from_secs(1)).await;
+        } else if restores.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+async fn revoke_again(
+    tx: Txn,
+    refused: &Refused,
+    credentials: &BTreeSet<String>,
+    me: &Name,
+    own: &Enrolment,
+) -> Result<(), CatalogError> {
+    for (key, revoked) in refused.records() {
+        if revoked.adds_to(tx.get(key).await?) {
+            tx.put(key, &revoked);
+        }
+    }
+    for key in credentials {
+        if let Some(credential) = tx.get::<Credential>(key).await?.filter(|one| !one.revoked) {
+            tx.put(key, &Credential { revoked: true, ..credential });
+        }
+    }
+    // It was removed and joined again since the backup. Its next removal must revoke its present key.
+    if Enrolment::is_revoked(&tx, tx.get(me).await?.as_ref()).await? {
+        tx.put(me, own);
+    }
+    Ok(())
 }

@@ -40,6 +40,11 @@ impl Revoked {
         }
     }
 
+    /// Whether this adds to what is `known` of its key.
+    pub fn adds_to(&self, known: Option<Self>) -> bool {
+        known.is_none_or(|known| self.by_this_site && !known.by_this_site)
+    }
+
     pub async fn includes(tx: &Txn, key: &KeyId) -> Result<bool, CatalogError> {
         Ok(tx.get::<Self>(&key.0).await?.is_some_and(|revoked| revoked.by_this_site))
     }
@@ -58,13 +63,22 @@ impl Refused {
         let here = records.clone().filter(|(_, revoked)| revoked.by_this_site).map(key).collect();
         Self { here, anywhere: records.map(key).collect() }
     }
+
+    /// The records that say so, by their keys.
+    pub fn records(&self) -> impl Iterator<Item = (&str, Revoked)> {
+        self.anywhere.iter().map(|key| (&*key.0, Revoked { by_this_site: self.here.contains(key) }))
+    }
 }
 
-/// Keeps a node's endpoints and its folder in step with the catalog.
+/// Keeps a node's endpoints and its folder in step with the catalog. The list only grows, since a
+/// restored catalog has forgotten the removals after its backup.
 pub(crate) async fn follow(folder: Folder, catalog: Catalog, wan: Option<Endpoint>) {
     let mut records = catalog.mirror::<Revoked>("").await;
+    let mut refused = folder.refused().unwrap_or_default();
     loop {
-        let refused = Refused::of(records.borrow_and_update().iter());
+        let listed = Refused::of(records.borrow_and_update().iter());
+        refused.here.extend(listed.here);
+        refused.anywhere.extend(listed.anywhere);
         catalog.endpoint().set_revoked(refused.here.clone());
         wan.iter().for_each(|wan| wan.set_revoked(refused.anywhere.clone()));
         let stale = folder.refused().ok().as_ref() != Some(&refused);

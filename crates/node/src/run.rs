@@ -38,9 +38,10 @@ impl std::error::Error for Removed {}
 pub(crate) async fn run(folder: Folder) -> anyhow::Result<()> {
     let settings = folder.required_settings()?;
     let _running = folder.lock()?;
-    data::claim(&settings)?;
+    let identity = folder.identity(&settings)?;
+    data::claim(&settings, &identity.ca_pem)?;
 
-    let endpoint = Endpoint::new(folder.identity(&settings)?)?;
+    let endpoint = Endpoint::new(identity)?;
     let mut terminate = signal(SignalKind::terminate())?;
     tokio::select! {
         _ = terminate.recv() => Ok(()),
@@ -73,22 +74,26 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
 
     // First, because the other roles wait for a catalog that may need this node's vote.
     if settings.has(Role::Catalog) {
-        let (dir, me) = (data::catalog_dir(&settings), settings.peer());
+        let (dir, mark, me) =
+            (data::catalog_dir(&settings), folder.catalog_mark(), settings.peer());
         let server =
-            catalog::start(&dir, me, seeds.clone(), endpoint.clone(), &router, stop.clone())
+            catalog::start(&dir, mark, me, seeds.clone(), endpoint.clone(), &router, stop.clone())
                 .await?;
         vital.spawn(
             async move { server.stopped().await.context("this node's catalog has stopped") },
         );
     }
-    let catalog = Catalog::connect(endpoint.clone(), seeds);
+    let catalog = Catalog::connect(endpoint.clone(), seeds).also_asking(folder.spares()?);
     remember::start(&folder, &catalog, &settings.name);
     let site = Site::connect(catalog.clone(), endpoint.clone());
     let mut node = Node { settings, site, router, stop, vital };
 
     let presented = Arc::new(Presented::new(&identity)?);
     let mut endpoints = vec![endpoint];
-    let disks = node.settings.has(Role::Storage).then(|| node.start_storage()).transpose()?;
+    let storage = node.settings.has(Role::Storage).then(|| node.start_storage());
+    let (disks, journals) = storage.transpose()?.unzip();
+    let me = node.settings.name.clone();
+    tokio::spawn(remember::recall(folder.clone(), catalog.clone(), me, journals));
     // Only for tests: see `Tuning::TIGHT`.
     let is_tight = std::env::var_os("FLOCKSHIFT_TIGHT").is_some();
     let link =
@@ -121,7 +126,7 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
 }
 
 impl Node {
-    fn start_storage(&self) -> anyhow::Result<fitness::Disks> {
+    fn start_storage(&self) -> anyhow::Result<(fitness::Disks, disk::journal::Journals)> {
         let Self { settings, site, router, stop, .. } = self;
         let (dir, me) = (&settings.data_dir, &settings.name);
         let options =
@@ -130,12 +135,13 @@ impl Node {
             Store::open_across(&data::store_dirs(settings), options)
         })?;
         let journals = dir.join("journal");
-        disk::journal::serve(&journals, me.clone(), site.clone(), router, stop.clone())
-            .with_context(|| format!("cannot open the journals in {}", journals.display()))?;
+        let journals =
+            disk::journal::serve(&journals, me.clone(), site.clone(), router, stop.clone())
+                .with_context(|| format!("cannot open the journals in {}", journals.display()))?;
         let storage = site::serve(site, me.clone(), store.clone(), dir, router, stop.clone())?;
         collect::start(site, storage, router, collect::Options::default(), stop.clone());
         let folders = settings.data_folders().into_iter().map(|folder| folder.data_dir).collect();
-        Ok(fitness::Disks { store, folders })
+        Ok((fitness::Disks { store, folders }, journals))
     }
 
     async fn start_link(

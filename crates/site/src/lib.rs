@@ -13,6 +13,7 @@ mod loss;
 mod metrics;
 mod plan;
 mod records;
+mod restored;
 mod spare;
 mod storage;
 #[cfg(feature = "testing")]
@@ -28,6 +29,7 @@ pub use layout::{COPIES, Layout, Member, PARTITIONS, Partition};
 pub use loss::{Damage, Loss};
 pub use plan::Settings;
 pub use records::{Generation, Hold, HoldError, HoldRecord, Pin};
+pub use restored::{Reprieve, after_restore};
 pub use storage::{CAUGHT_UP_FILE, Standing, Storage, serve, serve_with};
 pub use wire::Holder;
 

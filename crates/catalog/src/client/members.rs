@@ -3,14 +3,16 @@
 use std::sync::Arc;
 
 use format::Name;
-use rpc::Connection;
+use rpc::{Connection, Peer};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::mirror;
 use super::route::{PATIENCE, Route};
+use super::{detour, mirror};
 use crate::protocol::{HEARTBEAT_PERIOD, Heartbeat, Leader, Presence, PresenceDelta};
 use crate::{Members, Node, Role};
+
+const SEEK_PERIOD: std::time::Duration = std::time::Duration::from_secs(5);
 
 pub fn follow(route: Arc<Route>) -> watch::Receiver<Arc<Members>> {
     let (sender, receiver) = watch::channel(Arc::default());
@@ -19,6 +21,8 @@ pub fn follow(route: Arc<Route>) -> watch::Receiver<Arc<Members>> {
             biased;
             () = sender.closed() => {}
             () = keep_fresh(&route, &sender) => {}
+            () = route.seek_direct_way() => {}
+            () = seek_restored(&route, &sender) => {}
         }
     });
     receiver
@@ -69,15 +73,33 @@ async fn keep_fresh(route: &Arc<Route>, members: &watch::Sender<Arc<Members>>) {
     }
 }
 
+/// A catalog node that is down here may be leading a restored catalog, which overrules this one. It
+/// calls nobody, and nobody looks for another leader while this catalog answers.
+async fn seek_restored(route: &Route, members: &watch::Sender<Arc<Members>>) {
+    for turn in 0.. {
+        sleep(SEEK_PERIOD).await;
+        let now = members.borrow().clone();
+        let down = Vec::from_iter(now.with_role(Role::Catalog).filter(|n| !now.is_up(&n.name)));
+        if let Some(node) = down.get(turn % down.len().max(1)) {
+            route.ask_who_leads(&node.peer()).await;
+        }
+    }
+}
+
 pub async fn beat(route: Arc<Route>, name: Name) {
     let mut last = None;
     loop {
         let leader = route.current().await;
         tracing::debug!(%name, leader = %leader.peer.name, leader.ballot.term, "sending heartbeats");
+        let via = route.detour.via(&leader);
         tokio::select! {
             biased;
             () = route.changed_from(Some(&leader)) => {}
-            _ = beat_to(&route, &leader, &name, &mut last) => route.doubt(&leader).await,
+            () = route.detour.changed_from(&leader, via.as_ref()) => {}
+            _ = beat_to(&route, &leader, via.as_ref(), &name, &mut last) => {
+                via.iter().for_each(|via| route.detour.failed(via));
+                route.doubt(&leader).await
+            }
         }
     }
 }
@@ -90,13 +112,16 @@ pub async fn beat(route: Arc<Route>, name: Name) {
 async fn beat_to(
     route: &Route,
     leader: &Leader,
+    via: Option<&Peer>,
     name: &Name,
     last: &mut Option<Connection>,
 ) -> Option<()> {
-    let connection = answered(route, leader, route.endpoint.connect(&leader.peer)).await?.ok()?;
+    let connecting = route.endpoint.connect(via.unwrap_or(&leader.peer));
+    let connection = answered(route, leader, connecting).await?.ok()?;
     let mut beat = Heartbeat { name: name.clone(), voters_revision: 0 };
     loop {
-        if let Some(voters) = answered(route, leader, connection.call(&beat)).await?.ok()?.ok()? {
+        let reply = detour::call_over(&connection, via.is_some(), leader, &beat);
+        if let Some(voters) = answered(route, leader, reply).await?.ok()?.ok()? {
             beat.voters_revision = voters.revision;
             if *route.voter_peers.borrow() != voters.peers {
                 route.voter_peers.send_replace(voters.peers.clone());

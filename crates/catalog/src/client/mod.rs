@@ -1,5 +1,6 @@
 //! The handle through which any node reads and changes the catalog.
 
+mod detour;
 mod members;
 mod mirror;
 mod route;
@@ -40,6 +41,13 @@ impl Catalog {
     /// Does no I/O. `seeds` are some catalog nodes, from which the rest are learnt.
     pub fn connect(endpoint: Endpoint, seeds: Vec<Peer>) -> Self {
         Self { route: Arc::new(Route::new(endpoint, seeds)), members: Arc::default() }
+    }
+
+    /// Also looks for the leader on these catalog nodes, until the catalog has listed its own. A
+    /// catalog may have been restored on one that had no vote.
+    pub fn also_asking(self, spares: Vec<Peer>) -> Self {
+        *self.route.candidates.lock() = spares;
+        self
     }
 
     #[cfg(test)]

@@ -11,8 +11,9 @@ use rpc::{Endpoint, Method, Peer, RpcError};
 use tokio::sync::{Mutex, watch};
 use tokio::time::{Instant, sleep, timeout_at};
 
+use super::detour::{self, Detour};
 use crate::CatalogError;
-use crate::protocol::{FIND_WAIT, Find, LONG_POLL, Leader, NotLeader, Voters};
+use crate::protocol::{FIND_WAIT, Find, LONG_POLL, Leader, NotLeader, Sighting, Voters};
 
 /// How long a request rides out elections and restarts before it fails.
 pub const DEADLINE: Duration = Duration::from_secs(20);
@@ -33,6 +34,7 @@ pub struct Route {
     pub voter_peers: watch::Sender<Vec<Peer>>,
     /// Every node with the catalog role. This is news sooner than `voters`, and includes spares.
     pub candidates: parking_lot::Mutex<Vec<Peer>>,
+    pub detour: Detour,
     searching: Mutex<()>,
     rounds: AtomicU64,
     /// The highest revision that this client has heard of.
@@ -50,6 +52,7 @@ impl Route {
             leader: watch::Sender::new(None),
             voters: watch::Sender::new(Voters::default()),
             candidates: parking_lot::Mutex::default(),
+            detour: Detour::default(),
             searching: Mutex::new(()),
             rounds: AtomicU64::new(0),
             revision: AtomicU64::new(0),
@@ -118,9 +121,11 @@ impl Route {
                 let before = std::mem::replace(unanswered, true);
                 // A connection can die silently while its leader lives, so an attempt has its own limit.
                 let limit = patience + DEADLINE / 4;
+                let via = self.detour.via(&leader);
                 let result = tokio::select! {
                     biased;
-                    result = self.endpoint.call(&leader.peer, request, limit) => result,
+                    result = self.attempt(&leader, via.as_ref(), request, limit) => result,
+                    () = self.detour.changed_from(&leader, via.as_ref()) => continue,
                     () = self.replaced(&leader, patience) => continue,
                 };
                 match result {
@@ -135,6 +140,40 @@ impl Route {
             }
         };
         timeout_at(deadline, attempts).await.map_err(|_| CatalogError::Unavailable)
+    }
+
+    /// Sends one copy of a request to the leader.
+    pub async fn attempt<M: Method>(
+        &self,
+        leader: &Leader,
+        via: Option<&Peer>,
+        request: &M,
+        limit: Duration,
+    ) -> Result<M::Reply, RpcError> {
+        let Some(via) = via else {
+            let reply = self.endpoint.call(&leader.peer, request, limit).await;
+            return reply.inspect(|_| self.detour.end());
+        };
+        let reply = self.endpoint.call(via, &detour::wrap(leader, request), limit).await;
+        reply.and_then(detour::unwrap::<M>).inspect_err(|_| self.detour.failed(via))
+    }
+
+    /// Ends each detour once the leader can be reached again.
+    pub async fn seek_direct_way(&self) {
+        loop {
+            self.detour.taken().await;
+            let leader = self.current().await;
+            let _ = self.attempt(&leader, None, &Find { known: None }, FIND_TIMEOUT).await;
+            sleep(FIND_TIMEOUT).await;
+        }
+    }
+
+    pub async fn ask_who_leads(&self, peer: &Peer) {
+        let sighting = self.endpoint.call(peer, &Find { known: None }, FIND_TIMEOUT).await;
+        if let Ok(Sighting { leader: Some(leader), voters }) = sighting {
+            self.saw_voters(voters);
+            self.saw_leader(leader);
+        }
     }
 
     /// The last known leader, searching for as long as there has never been one.
@@ -181,8 +220,12 @@ impl Route {
     async fn ask_around(&self, known: Option<&Leader>) {
         let started = Instant::now();
         let mut peers = self.voters.borrow().peers.clone();
-        let candidates =
-            self.candidates.lock().iter().take(CANDIDATES_MAX).cloned().collect::<Vec<_>>();
+        let round = self.rounds.load(Ordering::Relaxed) as usize;
+        let candidates = {
+            let all = self.candidates.lock();
+            let asked_before = round * CANDIDATES_MAX % all.len().max(1);
+            Vec::from_iter(all.iter().cycle().skip(asked_before).take(CANDIDATES_MAX).cloned())
+        };
         for peer in self.seeds.iter().chain(&candidates).chain(known.map(|leader| &leader.peer)) {
             if !peers.contains(peer) {
                 peers.push(peer.clone());
@@ -192,19 +235,26 @@ impl Route {
         let ask = async |peer| (peer, self.endpoint.call(peer, &find, FIND_TIMEOUT).await);
         let mut replies: FuturesUnordered<_> = peers.iter().map(ask).collect();
         // Silent nodes are waited for only while nobody has answered: one of them may be the old leader.
-        let mut until = started + FIND_TIMEOUT;
+        let (mut until, mut followers) = (started + FIND_TIMEOUT, Vec::new());
         while let Ok(Some((peer, reply))) = timeout_at(until, replies.next()).await {
             let Ok(sighting) = reply else { continue };
             until = until.min(Instant::now() + FIND_WAIT / 4).max(started + FIND_WAIT);
             self.saw_voters(sighting.voters);
             let Some(seen) = sighting.leader else { continue };
-            let confirmed = known == Some(&seen) && seen.peer.name == peer.name;
+            let is_known = known == Some(&seen);
+            let confirmed = is_known && seen.peer.name == peer.name;
             if self.saw_leader(seen) {
-                return;
+                return self.detour.end();
             }
             if confirmed {
+                self.detour.end();
                 return sleep(RETRY_PAUSE).await;
             }
+            followers
+                .extend((is_known && peer.name != *self.endpoint.name()).then(|| peer.clone()));
+        }
+        if let Some(leader) = known {
+            self.detour.missed(leader, &followers, round);
         }
         // When every node refuses connections at once, this keeps the search from spinning.
         tokio::time::sleep_until(started + FIND_WAIT / 4).await;

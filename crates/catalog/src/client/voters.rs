@@ -12,7 +12,8 @@ impl Catalog {
     /// The voters as the leader gives them now. [`Self::voters`] may be as old as this node's folder.
     pub async fn ask_voters(&self) -> Result<Vec<Peer>, CatalogError> {
         let leader = self.route.current().await;
-        let find = self.endpoint().call(&leader.peer, &Find { known: None }, 2 * CATCH_UP_WAIT);
+        let (via, find) = (self.route.detour.via(&leader), &Find { known: None });
+        let find = self.route.attempt(&leader, via.as_ref(), find, 2 * CATCH_UP_WAIT);
         let sighting = find.await.map_err(|_| CatalogError::Unavailable)?;
         self.route.saw_voters(sighting.voters.clone());
         Ok(sighting.voters.peers)

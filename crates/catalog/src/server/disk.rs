@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
+use super::mark::Mark;
 use super::metrics::METRICS;
 use super::records::{Fates, Key, Stored};
 use super::types::{Entry, LogId, Membership, Vote};
@@ -264,6 +265,7 @@ impl Writer {
     pub async fn run(
         self,
         simulated_sync: Option<Duration>,
+        mut mark: Option<Mark>,
         stop: CancellationToken,
     ) -> io::Result<()> {
         let Self { mut database, mut queue } = self;
@@ -276,9 +278,12 @@ impl Writer {
                 tokio::time::sleep(time).await;
             }
             let result;
-            (result, database) = blocking(inline, move || {
+            (result, database, mark) = blocking(inline, move || {
                 let started = std::time::Instant::now();
-                let result = write(&database, updates);
+                let due = mark.as_mut().and_then(|mark| mark.due_after(&updates));
+                let result = write(&database, updates).map_err(io::Error::other).and_then(|()| {
+                    mark.as_ref().zip(due).map_or(Ok(()), |(mark, due)| mark.write(due))
+                });
                 let took = started.elapsed();
                 METRICS.sync_seconds.observe(took.as_secs_f64());
                 if took > SLOW_SYNC {
@@ -287,11 +292,11 @@ impl Writer {
                         "the catalog's disk is slow, which delays commits and elections"
                     );
                 }
-                (result, database)
+                (result, database, mark)
             })
             .await?;
             // On failure the callbacks are dropped, so nothing is confirmed.
-            result.map_err(io::Error::other)?;
+            result?;
             waiting.into_iter().for_each(|done| done(Ok(())));
         }
         blocking(inline, move || drop(database)).await

@@ -149,6 +149,13 @@ impl Voter {
             }
             if Instant::now() > warn_at {
                 warn_at += WARN_PERIOD;
+                if self.standing().await.is_some_and(|(own, _)| own.log < self.marked) {
+                    tracing::error!(
+                        revision = self.marked.index,
+                        "this node's catalog lacks changes that it confirmed as the only voter; \
+                         mount its latest disk, or restore the catalog from a backup"
+                    );
+                }
                 let asked: Vec<Peer> = self.known.lock().values().cloned().collect();
                 tracing::warn!(
                     ?asked,
@@ -170,7 +177,11 @@ impl Voter {
         let (mut asked, mut reports) = (BTreeSet::new(), BTreeMap::new());
         let mut replies = FuturesUnordered::new();
         loop {
-            let verdict = self.gate.lock().judge(self.id, &own, &seeds, &absent, &reports);
+            let logs = reports.values().map(|report: &Report| report.standing.log);
+            let verdict = match logs.fold(own.log, Ord::max) < self.marked {
+                true => Verdict::Wait,
+                false => self.gate.lock().judge(self.id, &own, &seeds, &absent, &reports),
+            };
             if verdict == Verdict::Open {
                 return verdict;
             }

@@ -176,8 +176,8 @@ impl Voter {
             .copied()
             .filter(|id| *id == self.id || caught_up(id) == Some(true))
             .collect();
-        let roster =
-            Roster { voters: membership.voter_ids().collect(), members, caught_up, candidates };
+        let voters = membership.voter_ids().collect();
+        let roster = Roster { leader: self.id, voters, members, caught_up, candidates };
         Ok((roster, membership.get_joint_config().get(1).cloned()))
     }
 

@@ -9,6 +9,7 @@ mod lead;
 mod listings;
 mod log;
 mod machine;
+mod mark;
 mod metrics;
 pub mod packed;
 mod peers;
@@ -25,7 +26,7 @@ mod upkeep;
 use std::collections::BTreeMap;
 use std::io;
 use std::ops::Range;
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -43,9 +44,10 @@ use self::folder::storage_error;
 pub use self::folder::{StartError, bootstrap, restore};
 use self::log::Log;
 use self::machine::Machine;
+use self::mark::Mark;
 use self::peers::Network;
 use self::presence::Attendance;
-use self::recovery::Gate;
+use self::recovery::{Gate, Position};
 use self::types::{Id, Raft, id_of};
 use crate::protocol::{Leader, Presence};
 
@@ -64,6 +66,8 @@ pub struct Options {
     pub checkpoint_entries: u64,
     /// See [`disk::Writer::run`].
     pub simulated_sync: Option<Duration>,
+    /// The file of the [`Mark`].
+    pub mark: Option<PathBuf>,
 }
 
 impl Default for Options {
@@ -74,6 +78,7 @@ impl Default for Options {
             election_ms: 500..800,
             checkpoint_entries: 2000,
             simulated_sync: None,
+            mark: None,
         }
     }
 }
@@ -111,16 +116,19 @@ impl Server {
 /// Runs the catalog role on whatever `data_dir` holds, even nothing. Never creates a catalog.
 ///
 /// `seeds` must be the last [`crate::Catalog::voters`] that this node saved, outside `data_dir`.
-/// A site's first node starts with only itself.
+/// A site's first node starts with only itself. `mark` is a file outside `data_dir` too, by which a
+/// lone voter knows an old disk.
 pub async fn start(
     data_dir: &Path,
+    mark: PathBuf,
     me: Peer,
     seeds: Vec<Peer>,
     endpoint: Endpoint,
     router: &Router,
     stop: CancellationToken,
 ) -> Result<Server, StartError> {
-    start_with(Options::default(), data_dir, me, seeds, endpoint, router, stop).await
+    let options = Options { mark: Some(mark), ..Options::default() };
+    start_with(options, data_dir, me, seeds, endpoint, router, stop).await
 }
 
 /// [`start`] with other [`Options`].
@@ -165,6 +173,8 @@ struct Voter {
     presence: watch::Sender<Presence>,
     gate: Arc<Mutex<Gate>>,
     seeds: Vec<Peer>,
+    /// How far this node's log had come when it last voted alone.
+    marked: Position,
     /// Other catalog nodes heard of during recovery.
     known: Mutex<BTreeMap<Id, Peer>>,
     /// A snapshot's checksum, and as much of it as has arrived.
@@ -182,7 +192,9 @@ async fn run(
 ) -> io::Result<Server> {
     let (disk, writer) = Disk::new(database);
     let close_disk = CancellationToken::new();
-    let writing = tokio::spawn(writer.run(options.simulated_sync, close_disk.clone()));
+    let mark = options.mark.as_ref().map(|path| Mark::open(path, id_of(&me.name), &contents));
+    let (mark, marked) = mark.transpose()?.unzip();
+    let writing = tokio::spawn(writer.run(options.simulated_sync, mark, close_disk.clone()));
     let log = Log::new(disk.clone(), contents.vote, contents.purged, contents.log);
     let machine = Machine::new(disk, contents.image);
     let (id, gate) = (id_of(&me.name), Arc::new(Mutex::new(Gate::default())));
@@ -203,6 +215,7 @@ async fn run(
         presence: watch::Sender::default(),
         gate,
         seeds,
+        marked: marked.unwrap_or_default(),
         known: Mutex::default(),
         incoming: Mutex::default(),
     });

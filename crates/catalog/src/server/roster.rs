@@ -29,6 +29,7 @@ pub enum Health {
 
 #[derive(Clone, Debug, Default)]
 pub struct Roster {
+    pub leader: Id,
     pub voters: BTreeSet<Id>,
     /// Voters and learners.
     pub members: BTreeMap<Id, Peer>,
@@ -80,23 +81,43 @@ impl Roster {
     }
 
     /// The voters that may stay, then spares: first learners, then those in the emptiest racks.
+    /// Seats that are all taken and unevenly spread change hands one at a time.
     fn wanted(&self) -> BTreeSet<Id> {
         let stays = |id: &&Id| matches!(self.health(id), Some(Health::Up | Health::Away));
         let mut wanted: BTreeSet<Id> = self.voters.iter().filter(stays).copied().collect();
+        if wanted.len() == VOTERS_MAX
+            && let Some((leaving, coming)) = self.trade(&wanted)
+        {
+            wanted.remove(&leaving);
+            wanted.insert(coming);
+        }
         while wanted.len() < VOTERS_MAX {
-            let in_rack =
-                |rack: &str| wanted.iter().filter(|id| self.candidates[id].rack == rack).count();
-            let spares = self
-                .candidates
-                .iter()
-                .filter(|(id, spare)| spare.health == Health::Up && !wanted.contains(id));
-            match spares
-                .min_by_key(|(id, spare)| (!self.members.contains_key(id), in_rack(&spare.rack)))
-            {
-                Some((&id, _)) => wanted.insert(id),
+            let order = |id: &Id| (!self.members.contains_key(id), self.in_rack_of(id, &wanted));
+            match self.spares(&wanted).min_by_key(order) {
+                Some(id) => wanted.insert(id),
                 None => break,
             };
         }
         wanted
+    }
+
+    /// A voter that should give its seat to a spare in an emptier rack, and that spare.
+    fn trade(&self, seated: &BTreeSet<Id>) -> Option<(Id, Id)> {
+        let crowd = |id: &Id| self.in_rack_of(id, seated);
+        // One that is away keeps its seat. Of equals the leader goes last, to spare an election.
+        let present = seated.iter().filter(|id| self.health(id) == Some(Health::Up));
+        let leaving = *present.max_by_key(|&id| (crowd(id), *id != self.leader))?;
+        let better = self.spares(seated).filter(|spare| crowd(spare) + 1 < crowd(&leaving));
+        Some((leaving, better.min_by_key(|id| (!self.members.contains_key(id), crowd(id)))?))
+    }
+
+    fn spares<'a>(&'a self, seated: &'a BTreeSet<Id>) -> impl Iterator<Item = Id> + 'a {
+        let up = self.candidates.iter().filter(|(_, spare)| spare.health == Health::Up);
+        up.map(|(&id, _)| id).filter(|id| !seated.contains(id))
+    }
+
+    fn in_rack_of(&self, id: &Id, seated: &BTreeSet<Id>) -> usize {
+        let rack = &self.candidates[id].rack;
+        seated.iter().filter(|other| self.candidates[other].rack == *rack).count()
     }
 }

@@ -3,9 +3,10 @@
 use std::sync::Arc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use openraft::ReadPolicy;
 use openraft::async_runtime::watch::WatchReceiver;
-use rpc::{Call, Router};
+use rpc::{Call, Router, RpcError};
 use tokio::time::{sleep, timeout};
 
 use super::Voter;
@@ -14,7 +15,7 @@ use super::presence::Attendance;
 use super::types::{ballot_of, position_of, voters_of};
 use crate::protocol::{
     Ballot, CATCH_UP_WAIT, CaughtUp, Commit, Delta, Expired, FIND_WAIT, Find, Heartbeat, LONG_POLL,
-    NotLeader, Outcome, Page, Presence, PresenceDelta, Read, Sighting, Voters, Watch,
+    NotLeader, Outcome, Page, Presence, PresenceDelta, Read, Relay, Sighting, Voters, Watch,
 };
 
 /// News for more polls than this is held for [`COALESCE`], so that a burst costs each one reply.
@@ -22,6 +23,7 @@ const CROWD: usize = 32;
 const COALESCE: Duration = Duration::from_millis(50);
 /// A leader that cannot commit for this long gives up on the answer, and frees the request's slot.
 const COMMIT_TIMEOUT: Duration = Duration::from_secs(10);
+const RELAY_LANE: u8 = 33;
 
 pub fn serve(voter: &Arc<Voter>, router: &Router) {
     router.handle_with(voter, |voter, _, request| async move { voter.find(request).await });
@@ -32,6 +34,7 @@ pub fn serve(voter: &Arc<Voter>, router: &Router) {
         voter,
         |voter, call, request| async move { voter.watch(&call, request).await },
     );
+    router.handle_with(voter, |voter, _, request| async move { voter.relay(request).await });
     router.handle_with(voter, |voter, call, request| async move { voter.heartbeat(call, request) });
     router.handle_with(voter, |voter, call, request| async move {
         voter.presence(&call, request).await
@@ -81,6 +84,16 @@ impl Voter {
         drop(timeout(FIND_WAIT, news).await);
         let voters = voters_of(&self.raft.server_metrics().borrow_watched().membership_config);
         Sighting { leader: leader.borrow().clone(), voters }
+    }
+
+    async fn relay(&self, Relay { leader, method, request }: Relay) -> Result<Bytes, RpcError> {
+        let connection = self.endpoint.pooled(RELAY_LANE, &leader).await?;
+        let reply = timeout(2 * LONG_POLL, connection.call_raw(&method, &request)).await;
+        let silent = |_| {
+            connection.close();
+            RpcError::TimedOut(leader.name.clone())
+        };
+        Ok(reply.map_err(silent)??.into())
     }
 
     async fn caught_up(&self, CaughtUp(revision): CaughtUp) -> bool {

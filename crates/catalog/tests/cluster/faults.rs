@@ -164,3 +164,27 @@ async fn a_full_disk_still_takes_deletions_and_recovers() {
     cluster.restart(0).await;
     assert_eq!(catalog.list::<crate::Text>("").await.unwrap().len(), 1);
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lone_voter_with_an_old_disk_answers_nothing_until_it_has_the_latest() {
+    let mut cluster = Cluster::start(1).await;
+    let (catalog, file) = (cluster.catalog(), cluster.data_dir(0).join("catalog.redb"));
+    let mut disks = Vec::new();
+    for _ in 0..2 {
+        increment(&catalog, "a").await.unwrap();
+        cluster.stop(0).await;
+        disks.push(std::fs::read(&file).unwrap());
+        cluster.restart(0).await;
+    }
+    catalog.tick().await.unwrap();
+    cluster.stop(0).await;
+    let latest = std::fs::read(&file).unwrap();
+    std::fs::write(&file, &disks[0]).unwrap();
+    cluster.restart(0).await;
+    assert_eq!(catalog.get::<Count>("a").await, Err(catalog::CatalogError::Unavailable));
+
+    cluster.stop(0).await;
+    std::fs::write(&file, latest).unwrap();
+    cluster.restart(0).await;
+    assert_eq!(catalog.get("a").await, Ok(Some(Count(2))));
+}

@@ -229,7 +229,10 @@ async fn a_catalog_from_the_past_collects_only_once_it_is_known_to_be_restored()
     unpin(site, "lost").await;
     catalog.put(Generation::KEY, &Generation::FIRST).await.unwrap();
     let revived = site.open_hold("job", Hold::TRANSFER).await.unwrap();
-    assert!(matches!(collect::run_cycle(site).await, Err(Error::CatalogBehind { .. })));
+    // More often than it would take to count up to the nodes' stamps.
+    for _ in 0..8 {
+        assert!(matches!(collect::run_cycle(site).await, Err(Error::CatalogBehind { .. })));
+    }
 
     catalog.put(Restored::KEY, &Restored { number_floor: 1 << 51 }).await.unwrap();
     assert_eq!(site.sealed(&[swept.top()], revived.floor).await.unwrap(), [false]);
@@ -256,4 +259,21 @@ async fn a_node_that_keeps_failing_the_walk_is_left_out() {
     let report = cycles(site, 2).await;
     assert!(report.bytes_freed > 0 && report.warnings[0].starts_with("node3 took no part"));
     disk.assert_whole(site).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn after_a_restore_nodes_copy_back_what_they_had_swept() {
+    let mut cluster = cluster(3).await;
+    let site = &cluster.site();
+    let ids = Disk::import(site, "disk", 1).await.ids(site).await;
+    cluster.settled().await;
+    unpin(site, "disk").await;
+    cluster.stop(2).await;
+    cycles(site, 2).await;
+    cluster.restart(2).await;
+    cluster.settled().await;
+    assert_eq!(copies(&cluster), ids.len() as u64);
+
+    site.catalog().put(Restored::KEY, &Restored { number_floor: 1 << 51 }).await.unwrap();
+    eventually("three copies", async || copies(&cluster) == 3 * ids.len() as u64).await;
 }

@@ -63,9 +63,11 @@ impl Chain {
         self.segments.iter().any(|segment| segment.id == id)
     }
 
-    /// The segments of this chain that its successor no longer lists.
+    /// The segments of this chain that its successor no longer lists, and that may be deleted. Those
+    /// of a backup may be in a newer backup too, so they are left to their nodes.
     pub fn dropped_from(self, after: &Self) -> impl Iterator<Item = Segment> {
-        self.segments.into_iter().filter(|segment| !after.lists(segment.id))
+        let is_spared = self.from_backup;
+        self.segments.into_iter().filter(move |segment| !is_spared && !after.lists(segment.id))
     }
 
     /// Whether a segment made under `ticket` is unlisted and always will be.

@@ -198,8 +198,12 @@ impl SegmentFile {
         self.tail.lock().appended_at.elapsed()
     }
 
-    pub fn delete(&self) -> io::Result<()> {
+    pub fn fence(&self) {
         self.close(&mut self.tail.lock());
+    }
+
+    pub fn delete(&self) -> io::Result<()> {
+        self.fence();
         fs::remove_file(&self.path)
     }
 

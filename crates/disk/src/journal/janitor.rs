@@ -7,9 +7,9 @@ use std::collections::HashMap;
 use std::sync::Arc;
 use std::time::{Duration, Instant};
 
-use catalog::NodeState;
+use catalog::{NodeState, Txn};
 use format::Name;
-use site::Site;
+use site::{Reprieve, Site};
 
 use super::chain::{Chain, Segment};
 use super::file::{Label, SegmentFile};
@@ -74,8 +74,12 @@ async fn tend(
     file: &SegmentFile,
 ) -> Result<Option<Segment>, DiskError> {
     let Label { disk, ticket, .. } = &file.label;
-    let record = nodes.catalog().get::<DiskRecord>(disk).await?;
+    let read = |tx: Txn| async move { tokio::try_join!(tx.get(disk), Reprieve::holds(&tx)) };
+    let (record, is_reprieved): (Option<DiskRecord>, _) = nodes.catalog().transact(read).await?;
     let Some(record) = record.filter(|record| !record.journal.disowns(id, *ticket)) else {
+        if is_reprieved {
+            return Ok(None);
+        }
         let shelf = shelf.clone();
         if let Ok(Err(error)) = rpc::spawn_blocking(move || shelf.delete(id)).await {
             tracing::warn!(disk, %error, "cannot delete an orphaned journal segment");

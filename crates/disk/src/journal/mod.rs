@@ -14,6 +14,8 @@ mod janitor;
 mod model;
 mod nodes;
 mod recover;
+#[cfg(test)]
+mod restore_model;
 mod service;
 #[cfg(test)]
 mod tests;
@@ -25,5 +27,5 @@ pub(crate) use copies::Unreadable;
 pub use copies::{health, ok_to_forget, ok_to_stop};
 pub(crate) use nodes::Nodes;
 pub(crate) use recover::recover;
-pub use service::serve;
+pub use service::{Journals, serve};
 pub(crate) use writer::{Durability, Writer};

@@ -25,6 +25,18 @@ pub(super) struct Shelf {
     segments: Mutex<HashMap<u64, Arc<SegmentFile>>>,
 }
 
+/// A running journal service.
+#[derive(Clone)]
+pub struct Journals(Arc<Shelf>);
+
+impl Journals {
+    /// Has every segment here take no more entries. A writer that still holds its disk starts
+    /// another, and any other finds that it is fenced. May block.
+    pub fn close_all(&self) {
+        self.0.list().values().for_each(|file| file.fence());
+    }
+}
+
 /// Starts the journal service of the storage node `me`. It owns the folder `dir`.
 pub fn serve(
     dir: &Path,
@@ -32,7 +44,7 @@ pub fn serve(
     site: Site,
     router: &Router,
     stop: CancellationToken,
-) -> io::Result<()> {
+) -> io::Result<Journals> {
     let shelf = Arc::new(Shelf::open(dir)?);
     route(router, &shelf, |shelf, request: Create| shelf.create(request));
     let appends = shelf.clone();
@@ -52,8 +64,8 @@ pub fn serve(
     route(router, &shelf, |shelf, SyncedTo { segment }| shelf.get(segment)?.synced_to());
     route(router, &shelf, |shelf, Probe { segment }| Ok(shelf.get(segment)?.is_vouched()));
     route(router, &shelf, |shelf, Delete { segment }| Ok(shelf.delete(segment)?));
-    tokio::spawn(stop.run_until_cancelled_owned(janitor::run(shelf, me, site)));
-    Ok(())
+    tokio::spawn(stop.run_until_cancelled_owned(janitor::run(shelf.clone(), me, site)));
+    Ok(Journals(shelf))
 }
 
 /// Answers `M` on a thread that may block.

@@ -110,7 +110,8 @@ impl Plan {
         endpoint.listen("0.0.0.0:1", router.clone()).await?;
         if node.has(Role::Catalog) {
             let (dir, seeds, endpoint) = (dir.join("catalog"), seeds.clone(), endpoint.clone());
-            catalog::start(&dir, node.peer(), seeds, endpoint, router, stop.clone()).await?;
+            let mark = self.data_dir(me).with_extension("mark");
+            catalog::start(&dir, mark, node.peer(), seeds, endpoint, router, stop.clone()).await?;
         }
         let catalog = Catalog::connect(endpoint.clone(), seeds);
         let site = Site::connect(catalog.clone(), endpoint);

@@ -183,7 +183,7 @@ impl Service {
             .filter(|&(_, here)| !here)
             .map(|(entry, _)| entry)
             .collect();
-        let doomed = self.store.doomed(&missing)?;
+        let doomed = self.doomed(&missing)?;
         Ok(missing
             .into_iter()
             .zip(doomed)

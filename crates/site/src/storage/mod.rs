@@ -58,6 +58,8 @@ struct Service {
     version: Mutex<Version>,
     /// The tick that this run of the node took.
     epoch: std::sync::OnceLock<u64>,
+    /// The [`catalog::Restored::number_floor`] of the last restore, or 0.
+    restored_at: std::sync::atomic::AtomicU64,
     /// Writers share it, and deleting a partition takes it alone.
     deleting: RwLock<()>,
     chores: Mutex<Chores>,
@@ -107,6 +109,7 @@ pub fn serve_with(
         stop,
         version: Mutex::default(),
         epoch: std::sync::OnceLock::new(),
+        restored_at: 0.into(),
         deleting: RwLock::new(()),
         chores_added: Notify::new(),
         chores_done: watch::Sender::new(()),
@@ -132,6 +135,7 @@ pub fn serve_with(
     router.handle_with(&service, Service::take_offer);
     router.handle_with(&service, Service::take_invitation);
     service.spawn(upkeep::report_emptiness(Arc::clone(&service), blank));
+    service.spawn(upkeep::follow_restores(Arc::clone(&service)));
     service.spawn(upkeep::run(Arc::clone(&service)));
     service.spawn(planner::run(site.clone(), me, settings));
     Ok(Storage(service))

@@ -2,9 +2,10 @@
 
 use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use catalog::Members;
+use catalog::{Members, Restored};
 use format::{Fingerprint, Name};
 use rpc::Backoff;
 use store::Entry;
@@ -57,6 +58,22 @@ pub(super) async fn report_emptiness(service: Arc<Service>, is_empty: bool) {
         sleep(TICK).await;
     }
     report(false).await;
+}
+
+/// A restored catalog may pin chunks that this node has swept and others have not.
+pub(super) async fn follow_restores(service: Arc<Service>) {
+    let mut restores = service.site.catalog().mirror::<Restored>("").await;
+    loop {
+        let floor = restores.borrow_and_update().get(Restored::KEY).map(|last| last.number_floor);
+        service.restored_at.store(floor.unwrap_or(0), Relaxed);
+        if service.has_void_marks() {
+            service.chores.lock().note_damage(Vec::new(), true);
+            service.chores_added.notify_one();
+        }
+        if restores.changed().await.is_err() {
+            return;
+        }
+    }
 }
 
 pub(super) async fn run(service: Arc<Service>) {
@@ -138,6 +155,20 @@ pub(super) async fn run(service: Arc<Service>) {
 }
 
 impl Service {
+    /// Whether the last sweep here went by a catalog that has since been lost.
+    fn has_void_marks(&self) -> bool {
+        (1..self.restored_at.load(Relaxed).saturating_sub(1)).contains(&self.store.swept_below())
+    }
+
+    /// Which of the entries are garbage, as far as this node knows.
+    pub(super) fn doomed(&self, entries: &[Entry]) -> store::Result<Vec<bool>> {
+        if self.has_void_marks() {
+            Ok(vec![false; entries.len()])
+        } else {
+            self.store.doomed(entries)
+        }
+    }
+
     fn take_up(&self, layout: &Arc<Layout>) {
         // Raised first: every catch-up that the layout starts must carry its version.
         self.raise(Version { layout: layout.version, epoch: 0 });
@@ -225,9 +256,7 @@ impl Service {
             return;
         }
         self.on_disk(move |service| {
-            for (entry, doomed) in
-                losses.iter().zip(service.store.doomed(&losses).unwrap_or_default())
-            {
+            for (entry, doomed) in losses.iter().zip(service.doomed(&losses).unwrap_or_default()) {
                 if doomed {
                     service.chores.lock().lost.remove(&entry.id);
                 }

@@ -34,7 +34,8 @@ async fn a_voters_file_is_opened_and_its_log_replayed() {
         Endpoint::new(Authority::generate(&name).unwrap().identity(&name, &[]).unwrap()).unwrap();
     let (router, stop) = (Router::new(), CancellationToken::new());
     let me = Peer { name, address: endpoint.listen("127.0.0.1:0", router.clone()).await.unwrap() };
-    crate::start(dir.path(), me.clone(), vec![me.clone()], endpoint.clone(), &router, stop)
+    let mark = dir.path().join("mark");
+    crate::start(dir.path(), mark, me.clone(), vec![me.clone()], endpoint.clone(), &router, stop)
         .await
         .unwrap();
 

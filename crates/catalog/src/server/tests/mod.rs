@@ -1,3 +1,4 @@
+mod firewall;
 mod fixtures;
 mod history;
 mod model;

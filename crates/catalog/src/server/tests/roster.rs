@@ -12,6 +12,7 @@ fn peer(id: u64) -> Peer {
 fn roster(voters: u64, nodes: &[Option<Health>]) -> Roster {
     let candidate = |id, health| (id, Candidate { peer: peer(id), rack: String::new(), health });
     Roster {
+        leader: 0,
         voters: (0..voters).collect(),
         members: (0..voters).map(|id| (id, peer(id))).collect(),
         caught_up: (0..voters)
@@ -60,4 +61,24 @@ fn a_spare_in_an_unused_rack_comes_first() {
     let mut roster = roster(4, &[Some(Up); 6]);
     roster.candidates.get_mut(&5).unwrap().rack = "other".into();
     assert_eq!(roster.next_step(), Some(Step::SetNode(5, peer(5))));
+}
+
+#[test]
+fn seats_change_hands_until_they_are_spread_over_the_racks() {
+    let mut roster = roster(5, &[Some(Up); 9]);
+    roster.candidates.iter_mut().for_each(|(id, node)| node.rack = format!("r{}", id / 3));
+    for _ in 0..10 {
+        match roster.next_step() {
+            Some(Step::SetNode(id, peer)) => {
+                roster.members.insert(id, peer);
+                assert_eq!(roster.next_step(), None, "nobody leaves before it has caught up");
+                roster.caught_up.insert(id);
+            }
+            Some(Step::SetVoters(voters)) => roster.voters = voters,
+            Some(Step::DropLearner(id)) => drop(roster.members.remove(&id)),
+            None => break,
+        }
+    }
+    assert_eq!(roster.next_step(), None);
+    assert_eq!(Vec::from_iter(roster.voters), [0, 1, 3, 4, 6]);
 }

@@ -17,6 +17,7 @@ use rpc::{Authority, Endpoint, Peer, Router};
 use tokio_util::sync::CancellationToken;
 use turmoil::Sim;
 
+use super::firewall::{Firewall, Rules};
 use super::history::{self, History};
 use crate::server::records::Fates;
 use crate::server::{Options, Storage, disk, folder, run};
@@ -86,9 +87,13 @@ fn peer(node: usize) -> Peer {
     Peer { name: Name::new(host(node)).unwrap(), address: format!("n{node}:1") }
 }
 
-fn endpoint(authority: &Authority, name: &str) -> Endpoint {
+fn endpoint(authority: &Authority, name: &str, rules: Option<&Rules>) -> Endpoint {
     let identity = authority.identity(&Name::new(name).unwrap(), &[]).unwrap();
-    Endpoint::on(Arc::new(rpc::sim::Simulated), identity).unwrap()
+    let network: Arc<dyn rpc::Network> = match rules {
+        Some(rules) => Arc::new(Firewall { host: name.into(), rules: rules.clone() }),
+        None => Arc::new(rpc::sim::Simulated),
+    };
+    Endpoint::on(network, identity).unwrap()
 }
 
 async fn run_node(
@@ -128,6 +133,10 @@ struct World {
 
 impl World {
     fn new(seed: u64) -> Self {
+        Self::behind(None, seed)
+    }
+
+    fn behind(rules: Option<&Rules>, seed: u64) -> Self {
         let mut rng = StdRng::seed_from_u64(seed);
         let nodes = [3, 5, 6, 4][seed as usize % 4];
         let mut builder = turmoil::Builder::new();
@@ -156,9 +165,10 @@ impl World {
                 simulated_sync: Some(Duration::from_millis(rng.random_range(1..20))),
                 ..Options::default()
             };
-            let authority = authority.clone();
+            let (authority, rules) = (authority.clone(), rules.cloned());
             sim.host(host(node), move || {
-                run_node(node, endpoint(&authority, &host(node)), machine.clone(), options.clone())
+                let endpoint = endpoint(&authority, &host(node), rules.as_ref());
+                run_node(node, endpoint, machine.clone(), options.clone())
             });
         }
 
@@ -167,8 +177,8 @@ impl World {
         let mut clients = Vec::new();
         for client in 0..CLIENTS {
             let name = format!("c{client}");
-            let catalog =
-                Catalog::connect(endpoint(&authority, &name), vec![peer(0)]).seeded(rng.random());
+            let catalog = Catalog::connect(endpoint(&authority, &name, rules), vec![peer(0)])
+                .seeded(rng.random());
             let (history, rng) = (history.clone(), StdRng::from_rng(&mut rng));
             hosts.push(name.clone());
             clients.push(catalog.clone());
@@ -339,7 +349,7 @@ fn writes_resume_within_two_seconds_of_losing_the_leader() {
         }
         let (lost_at, written) = (world.sim.elapsed(), Rc::new(Cell::new(false)));
         let catalog = Catalog::connect(
-            endpoint(&world.authority, "probe"),
+            endpoint(&world.authority, "probe", None),
             world.clients[0].voters().borrow().clone(),
         );
         let done = written.clone();
@@ -359,5 +369,29 @@ fn writes_resume_within_two_seconds_of_losing_the_leader() {
             );
         }
         println!("seed {seed}, crash {crash}: {:?}", world.sim.elapsed() - lost_at);
+    }
+}
+
+#[test]
+fn clients_go_on_when_they_cannot_connect_to_the_leader() {
+    for (seed, voters_too) in [(0, false), (1, false), (0, true), (1, true)] {
+        let rules = Rules::default();
+        let mut world = World::behind(Some(&rules), seed);
+        world.settle();
+        let leader = world.clients[0].leader().unwrap();
+        let is_cut =
+            |host: &&String| **host != *leader.name && (voters_too || host.starts_with('c'));
+        let cut = world.hosts.iter().filter(is_cut);
+        rules.send_replace(cut.map(|host| (host.clone(), leader.address.clone())).collect());
+        world.pass(Duration::from_secs(if voters_too { 25 } else { 5 }));
+        let written = world.history.borrow().writes.len();
+        world.pass(Duration::from_secs(6));
+        assert!(world.history.borrow().mirrored > written + 5, "seed {seed}, {voters_too}");
+        assert_eq!(world.clients[0].leader() != Some(leader), voters_too);
+        assert!(world.clients[0].members().borrow().is_up(&Name::new("c1").unwrap()));
+        // Calls that are passed on must be applied once through every other fault too.
+        world.misbehave();
+        rules.send_replace(Default::default());
+        world.settle();
     }
 }

@@ -1,0 +1,35 @@
+//! A site's stored data under a catalog that has been restored from a backup.
+//!
+//! What the backup pins may have been collected since, and what it does not pin may belong to a
+//! newer backup. So nothing is trusted, and nothing is deleted until the operator says so.
+
+use catalog::{CatalogError, Dump, Record, Txn};
+use serde::{Deserialize, Serialize};
+
+use crate::loss::Loss;
+
+/// Present from a restore until the operator's first `gc`. Nothing that is newer than the backup
+/// may be deleted meanwhile.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reprieve {}
+
+impl Record for Reprieve {
+    const TABLE: &str = "reprieve";
+}
+
+impl Reprieve {
+    pub const KEY: &str = "site";
+
+    pub async fn holds(tx: &Txn) -> Result<bool, CatalogError> {
+        Ok(tx.get::<Self>(Self::KEY).await?.is_some())
+    }
+}
+
+/// Edits a backup whose counters will go on from `number_floor`.
+pub fn after_restore(dump: &mut Dump, number_floor: u64) -> Result<(), CatalogError> {
+    let known = dump.get::<Loss>(Loss::KEY)?.unwrap_or_default();
+    // The floor of the first holds that the restored catalog opens.
+    dump.put(Loss::KEY, &Loss { floor: number_floor - 1, ..known });
+    dump.put(Reprieve::KEY, &Reprieve {});
+    Ok(())
+}
