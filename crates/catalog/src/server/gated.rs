@@ -150,11 +150,7 @@ impl Voter {
             if Instant::now() > warn_at {
                 warn_at += WARN_PERIOD;
                 if self.standing().await.is_some_and(|(own, _)| own.log < self.marked) {
-                    tracing::error!(
-                        revision = self.marked.index,
-                        "this node's catalog lacks changes that it confirmed as the only voter; \
-                         mount its latest disk, or restore the catalog from a backup"
-                    );
+                    tracing::error!("{}", super::mark::BEHIND_THE_MARK);
                 }
                 let asked: Vec<Peer> = self.known.lock().values().cloned().collect();
                 tracing::warn!(

@@ -1,8 +1,8 @@
 //! How far a lone voter's log has come, kept outside its data folder.
 //!
 //! Other voters tell one that returns with an old disk what it has forgotten. A lone voter has
-//! nobody to ask, so it writes this mark before it confirms anything, and abstains while every log
-//! that it knows of is behind the mark.
+//! nobody to ask, so it writes this mark before it confirms anything, and does not serve while every
+//! log that it knows of is behind the mark.
 
 use std::fs::File;
 use std::io;
@@ -18,6 +18,9 @@ use super::types::{Entry, Id, position_of};
 
 /// The file is a [`Position`] (postcard) padded to this length, and an XXH3 of that.
 const POSITION_BYTES: usize = 32;
+
+pub const BEHIND_THE_MARK: &str = "this node's catalog lacks changes that it confirmed as the only \
+    voter; mount its latest disk, or restore the catalog from a backup";
 
 pub struct Mark {
     file: File,

@@ -44,11 +44,11 @@ use self::folder::storage_error;
 pub use self::folder::{StartError, bootstrap, restore};
 use self::log::Log;
 use self::machine::Machine;
-use self::mark::Mark;
+use self::mark::{BEHIND_THE_MARK, Mark};
 use self::peers::Network;
 use self::presence::Attendance;
 use self::recovery::{Gate, Position};
-use self::types::{Id, Raft, id_of};
+use self::types::{Id, Raft, id_of, position_of};
 use crate::protocol::{Leader, Presence};
 
 const HEARTBEAT_MS: u64 = 100;
@@ -194,6 +194,14 @@ async fn run(
     let close_disk = CancellationToken::new();
     let mark = options.mark.as_ref().map(|path| Mark::open(path, id_of(&me.name), &contents));
     let (mark, marked) = mark.transpose()?.unzip();
+    let last = contents.log.last().map(|entry| entry.log_id).max(contents.image.head.applied);
+    // With others to ask, it abstains until one of them has what it lacks.
+    if last.is_some()
+        && Some(position_of(last.as_ref())) < marked
+        && seeds.iter().all(|seed| seed.name == me.name)
+    {
+        return Err(io::Error::other(BEHIND_THE_MARK));
+    }
     let writing = tokio::spawn(writer.run(options.simulated_sync, mark, close_disk.clone()));
     let log = Log::new(disk.clone(), contents.vote, contents.purged, contents.log);
     let machine = Machine::new(disk, contents.image);

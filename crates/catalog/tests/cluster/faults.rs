@@ -166,25 +166,23 @@ async fn a_full_disk_still_takes_deletions_and_recovers() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
-async fn a_lone_voter_with_an_old_disk_answers_nothing_until_it_has_the_latest() {
+async fn a_lone_voter_starts_only_on_its_latest_disk() {
     let mut cluster = Cluster::start(1).await;
-    let (catalog, file) = (cluster.catalog(), cluster.data_dir(0).join("catalog.redb"));
+    let (catalog, dir) = (cluster.catalog(), cluster.data_dir(0));
     let mut disks = Vec::new();
     for _ in 0..2 {
+        cluster.restart(0).await;
         increment(&catalog, "a").await.unwrap();
         cluster.stop(0).await;
-        disks.push(std::fs::read(&file).unwrap());
-        cluster.restart(0).await;
+        disks.push(fs::read(database(&cluster, 0)).unwrap());
     }
-    catalog.tick().await.unwrap();
-    cluster.stop(0).await;
-    let latest = std::fs::read(&file).unwrap();
-    std::fs::write(&file, &disks[0]).unwrap();
-    cluster.restart(0).await;
-    assert_eq!(catalog.get::<Count>("a").await, Err(catalog::CatalogError::Unavailable));
+    fs::write(database(&cluster, 0), &disks[0]).unwrap();
+    let (endpoint, router, _) = cluster.listen("catalog0").await;
+    let (mark, me, stop) = (dir.with_extension("mark"), cluster.peer(0), Default::default());
+    let started = catalog::start(&dir, mark, me, cluster.seeds(), endpoint, &router, stop).await;
+    assert!(started.is_err_and(|error| error.to_string().contains("lacks changes")));
 
-    cluster.stop(0).await;
-    std::fs::write(&file, latest).unwrap();
+    fs::write(database(&cluster, 0), &disks[1]).unwrap();
     cluster.restart(0).await;
     assert_eq!(catalog.get("a").await, Ok(Some(Count(2))));
 }
