@@ -16,7 +16,7 @@ pub trait Exports: Sync {
 /// One disk. Ranges arrive checked: never empty, never past the end, at any alignment.
 ///
 /// Each call is first polled on the connection's own task, so one that needs no waiting costs no
-/// task switch. `read` and `block_status` are dropped if the client leaves; the rest always finish.
+/// task switch. Any is dropped if the client hangs up, but for changes sent before a disconnect request.
 ///
 /// The defaults suit a disk that takes no writes. One that does must also implement `flush`.
 pub trait Export: Send + Sync + 'static {
@@ -26,6 +26,15 @@ pub trait Export: Send + Sync + 'static {
     fn read_only(&self) -> bool {
         false
     }
+
+    /// The client is about to be told that it may send requests. Others only ask about the export.
+    /// An error closes the connection.
+    fn connected(&mut self) -> std::io::Result<()> {
+        Ok(())
+    }
+
+    /// The client has asked to disconnect, so it is not one that has merely lost its connection.
+    fn disconnected(&self) {}
 
     /// Pieces that add up to `len`.
     fn read(&self, offset: u64, len: u32)

@@ -181,7 +181,11 @@ impl<X: Exports> Talk<'_, X> {
         self.exports.open(str::from_utf8(name).map_err(|_| "the export name is not UTF-8")?)
     }
 
-    fn transmit(&self, name: &[u8], export: X::Export) -> Next<X::Export> {
+    fn transmit(&mut self, name: &[u8], mut export: X::Export) -> Next<X::Export> {
+        if export.connected().is_err() {
+            self.out.clear();
+            return Next::Close;
+        }
         let block_status = self.allocation_of.as_deref() == Some(name);
         Next::Transmit(Agreed { export, structured: self.structured, block_status })
     }

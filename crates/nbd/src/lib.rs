@@ -1,6 +1,7 @@
 //! The Network Block Device protocol: a server over the [`Export`] trait, and a [`Client`].
 
 mod client;
+mod clients;
 mod export;
 mod handshake;
 mod outbox;
@@ -10,6 +11,7 @@ mod uri;
 mod wire;
 
 pub use client::{Client, ClientError};
+pub use clients::Clients;
 pub use export::{Errno, Export, Exports, Extent, Piece};
 pub use server::serve;
 pub use socket::Socket;

@@ -3,16 +3,22 @@
 //! A single task reads requests, answers those that need no waiting on the spot, and sends all
 //! ready replies in one `writev`. Only a request that must wait gets a task of its own. When too
 //! much is in flight the socket is left unread, so memory stays bounded whatever the client does.
+//!
+//! A client that hangs up is owed nothing, and its requests are dropped. If it asked to disconnect
+//! first, the protocol demands that its changes are made, even those that are still in the socket.
 
 use std::io;
 use std::sync::Arc;
 use std::time::Duration;
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
-use futures::FutureExt;
+use futures::future::OptionFuture;
+use futures::{FutureExt, StreamExt, stream};
 use tokio::io::{AsyncRead, AsyncReadExt, AsyncWrite, AsyncWriteExt};
 use tokio::task::JoinSet;
+use tokio_util::sync::CancellationToken;
 
+use crate::clients::Seat;
 use crate::outbox::Outbox;
 use crate::wire::{self, Request, command, part};
 use crate::{Errno, Export, Exports, Extent, Piece, handshake};
@@ -28,11 +34,19 @@ const EXTENTS_MAX: usize = 16 << 10;
 
 /// Serves one connection until the client leaves or breaks the protocol.
 ///
-/// Returns only once the client's writes have finished. If the future is dropped instead, they
-/// finish in the background, unacknowledged.
+/// Returns only once none of the client's requests is under way. Connections that share a disk
+/// which takes writes belong in [`Clients`](crate::Clients).
 pub async fn serve<X: Exports>(
+    stream: impl AsyncRead + AsyncWrite + Unpin,
+    exports: &X,
+) -> io::Result<()> {
+    serve_in_turn(stream, exports, None).await
+}
+
+pub(crate) async fn serve_in_turn<X: Exports>(
     mut stream: impl AsyncRead + AsyncWrite + Unpin,
     exports: &X,
+    seat: Option<&Seat>,
 ) -> io::Result<()> {
     let handshake = handshake::accept(&mut stream, exports);
     let Some(agreed) = tokio::time::timeout(HANDSHAKE_TIMEOUT, handshake).await?? else {
@@ -45,14 +59,20 @@ pub async fn serve<X: Exports>(
         input: BytesMut::with_capacity(INPUT_BYTES),
         receiving: None,
         closing: false,
+        seat,
+        ahead: Vec::new(),
         queries: JoinSet::new(),
         changes: JoinSet::new(),
         working_bytes: 0,
         outbox: Outbox::default(),
     };
-    let result = connection.run(stream).await;
-    connection.queries.abort_all();
-    while connection.changes.join_next().await.is_some() {}
+    let result = async {
+        connection.run(&mut stream).await?;
+        connection.wind_up(&mut stream).await
+    };
+    let result = result.await;
+    // Before the socket closes, since the client may then dial again.
+    connection.changes.shutdown().await;
     result
 }
 
@@ -64,7 +84,7 @@ enum Done {
 
 type Finished = (Request, Result<Done, Errno>);
 
-struct Connection<E> {
+struct Connection<'a, E> {
     export: Arc<E>,
     structured: bool,
     block_status: bool,
@@ -73,21 +93,20 @@ struct Connection<E> {
     receiving: Option<(Request, Vec<u8>)>,
     /// No more requests will be read.
     closing: bool,
+    seat: Option<&'a Seat>,
+    /// The clients that must finish before any more requests start.
+    ahead: Vec<CancellationToken>,
     queries: JoinSet<Finished>,
     changes: JoinSet<Finished>,
     working_bytes: usize,
     outbox: Outbox,
 }
 
-impl<E> Drop for Connection<E> {
-    fn drop(&mut self) {
-        self.changes.detach_all();
-    }
-}
-
-impl<E: Export> Connection<E> {
+impl<E: Export> Connection<'_, E> {
+    /// Returns when all is answered after the last request, or when the client takes no more answers.
     async fn run(&mut self, stream: impl AsyncRead + AsyncWrite) -> io::Result<()> {
         let (mut reader, mut writer) = tokio::io::split(stream);
+        let mut hung_up = std::pin::pin!(OptionFuture::from(self.seat.map(Seat::hung_up)));
         loop {
             while let Some(task) =
                 self.queries.try_join_next().or_else(|| self.changes.try_join_next())
@@ -115,8 +134,8 @@ impl<E: Export> Connection<E> {
             tokio::select! {
                 biased;
                 sent = writer.write_buf(&mut self.outbox), if sending => {
-                    if sent? == 0 {
-                        return Err(io::ErrorKind::WriteZero.into());
+                    if !matches!(sent, Ok(1..)) {
+                        return Ok(());
                     }
                 }
                 Some(task) = self.queries.join_next() => self.finish(task?),
@@ -125,7 +144,12 @@ impl<E: Export> Connection<E> {
                     if received? == 0 {
                         return Ok(());
                     }
+                    self.look_ahead()?;
                 }
+                Some(()) = OptionFuture::from(self.ahead.last().map(CancellationToken::cancelled)) => {
+                    self.ahead.pop();
+                }
+                Some(left) = &mut hung_up, if !starved && !backlog => return left,
                 // A batch is ready and the socket is full. A client may send all its requests
                 // before it reads any reply, so go on taking them.
                 () = std::future::ready(()), if backlog => {}
@@ -133,8 +157,66 @@ impl<E: Export> Connection<E> {
         }
     }
 
+    fn look_ahead(&mut self) -> io::Result<()> {
+        self.ahead = self.seat.map_or(Ok(Vec::new()), Seat::ahead)?;
+        Ok(())
+    }
+
+    /// Makes the changes of a client that takes no more answers, if it asked to disconnect.
+    async fn wind_up(&mut self, reader: impl AsyncRead + Unpin) -> io::Result<()> {
+        self.queries.abort_all();
+        let mut unread = Vec::new();
+        if !self.closing {
+            // Far more than a closed socket holds. A reset comes only after all that it holds.
+            let mut rest = reader.take(IN_FLIGHT_BYTES_MAX as u64);
+            while let Ok(1..) = rest.read_buf(&mut self.input).await {}
+            let Some(changes) = self.changes_before_disconnect()? else { return Ok(()) };
+            unread = changes;
+            self.export.disconnected();
+            self.look_ahead()?;
+        }
+        for client in &self.ahead {
+            client.cancelled().await;
+        }
+        while self.changes.join_next().await.is_some() {}
+        let export = &*self.export;
+        let change = |(request, data)| perform(export, request, data).map(drop);
+        stream::iter(unread).for_each_concurrent(IN_FLIGHT_REQUESTS_MAX, change).await;
+        Ok(())
+    }
+
+    /// `None` unless the input has a request to disconnect.
+    fn changes_before_disconnect(&mut self) -> io::Result<Option<Vec<(Request, Bytes)>>> {
+        let mut changes = Vec::new();
+        loop {
+            let (request, mut data) = match self.receiving.take() {
+                Some(begun) => begun,
+                None => match Request::decode(&mut self.input)? {
+                    Some(request) => (request, Vec::new()),
+                    None => return Ok(None),
+                },
+            };
+            match request.command {
+                command::DISCONNECT => return Ok(Some(changes)),
+                command::READ | command::BLOCK_STATUS => continue,
+                command::WRITE => {
+                    let missing = request.len as usize - data.len();
+                    let Some(rest) = self.input.get(..missing) else { return Ok(None) };
+                    data.reserve_exact(missing);
+                    data.extend_from_slice(rest);
+                    self.input.advance(missing);
+                }
+                _ => {}
+            }
+            if check(&request, &*self.export, self.block_status).is_ok() {
+                changes.push((request, data.into()));
+            }
+        }
+    }
+
     fn has_room(&self) -> bool {
         !self.closing
+            && self.ahead.is_empty()
             && self.queries.len() + self.changes.len() < IN_FLIGHT_REQUESTS_MAX
             && self.working_bytes + self.outbox.remaining() < IN_FLIGHT_BYTES_MAX
     }
@@ -153,7 +235,10 @@ impl<E: Export> Connection<E> {
             }
             let Some(request) = Request::decode(&mut self.input)? else { return Ok(true) };
             match request.command {
-                command::DISCONNECT => self.closing = true,
+                command::DISCONNECT => {
+                    self.export.disconnected();
+                    self.closing = true;
+                }
                 // Its data would have to be read to find the next request.
                 command::WRITE if request.len > wire::PAYLOAD_BYTES_MAX => {
                     self.reply(request, Err(Errno::OVERFLOW));

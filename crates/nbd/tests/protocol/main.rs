@@ -1,5 +1,6 @@
 //! The server against our client, other people's clients, and garbage.
 
+mod departures;
 mod hostile;
 mod memory;
 mod peers;

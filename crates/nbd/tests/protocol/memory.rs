@@ -80,6 +80,9 @@ impl Export for Memory {
 
     async fn write(&self, offset: u64, data: Bytes, _fua: bool) -> Result<(), Errno> {
         tokio::task::yield_now().await;
+        if offset == 0 {
+            drop(self.gate.read().await);
+        }
         self.bytes.lock()[offset as usize..][..data.len()].copy_from_slice(&data);
         Ok(())
     }
