@@ -126,7 +126,7 @@ impl LaunchDir {
 
     /// When the launch was first served since the host booted, in the unit of a process's start.
     pub fn first_served(&self) -> io::Result<u64> {
-        let path = self.0.join(format!("served-{}", hash(&BOOT_ID)));
+        let path = self.0.join(format!("served-{}", boot()));
         if let Some(ticks) = std::fs::read_to_string(&path).ok().and_then(|text| text.parse().ok())
         {
             return Ok(ticks);
@@ -135,6 +135,11 @@ impl LaunchDir {
         let rate = rustix::param::clock_ticks_per_second();
         let ticks = now.tv_sec as u64 * rate + now.tv_nsec as u64 * rate / 1_000_000_000;
         std::fs::write(path, ticks.to_string()).map(|()| ticks)
+    }
+
+    /// Where the gate keeps its tickets. They name processes, so each boot has its own.
+    pub fn tickets(&self) -> PathBuf {
+        self.0.join(format!("tickets-{}", boot()))
     }
 
     pub fn has(&self, mark: Mark) -> bool {
@@ -203,6 +208,11 @@ pub fn console(consoles: &Path, id: &VmId) -> PathBuf {
 
 pub fn uri(socket: PathBuf, disk: &Name) -> String {
     nbd::Uri { address: nbd::Address::Unix(socket), export: disk.to_string() }.to_string()
+}
+
+/// Differs from one boot of the machine to the next.
+pub fn boot() -> String {
+    hash(&BOOT_ID)
 }
 
 pub fn hash(bytes: &[u8]) -> String {

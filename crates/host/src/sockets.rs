@@ -2,14 +2,19 @@
 //!
 //! A client that dials again looks exactly like one that dials for the first time, so a socket that
 //! a client of an ended launch may still dial must never lead to another launch. A host therefore
-//! records a VM's socket as in use before it lets a writer in, and as free once it has seen them
-//! all hang up. A launch that finds it in use gets a new one. A host that says nothing, for
+//! records a VM's socket as in use before it lets a writer in, and as free once it knows that
+//! none will be back. A launch that finds it in use gets a new one. A host that says nothing, for
 //! whatever reason, leaves it in use.
+//!
+//! Those records are lost on a machine that joins under another name, or joins another site. So
+//! each new host has socket names of its own.
 
 use catalog::{CatalogError, Dump, Record, Txn};
+use format::Name;
 use serde::{Deserialize, Serialize};
 
-use crate::Assignment;
+use crate::record::HostFacts;
+use crate::{Assignment, paths};
 
 /// Beyond this, the oldest retired socket but the first no longer listens at all.
 const SUCCESSORS_MAX: usize = 32;
@@ -48,6 +53,9 @@ struct Use {
     by: Option<String>,
     /// The site's [`Restores`] when the present socket began.
     restores: u64,
+    /// The machine's boot in which writers were last let in.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    boot: Option<String>,
 }
 
 impl Record for Use {
@@ -62,6 +70,24 @@ impl Record for Restores {
     const TABLE: &str = "host_restores";
 }
 
+/// Takes the place of a launch in the name of each VM's first socket on a host. Keyed by the host,
+/// and absent for those that had joined by release 0.6.0, whose URIs stay.
+#[derive(Serialize, Deserialize)]
+struct Salt(String);
+
+impl Record for Salt {
+    const TABLE: &str = "host_salt";
+}
+
+/// Records a host's facts, and gives it a [`Salt`] if they are its first.
+pub(crate) async fn introduce(tx: Txn, host: &Name, facts: &HostFacts) -> Result<(), CatalogError> {
+    if tx.get::<HostFacts>(host).await?.is_none() {
+        tx.put(host, &Salt(format!("{:016x}", rand::random::<u64>())));
+    }
+    tx.put(host, facts);
+    Ok(())
+}
+
 const SITE: &str = "site";
 
 pub(crate) fn after_restore(dump: &mut Dump) -> Result<(), CatalogError> {
@@ -73,17 +99,21 @@ pub(crate) fn after_restore(dump: &mut Dump) -> Result<(), CatalogError> {
 /// The sockets for a launch that is being assigned.
 pub(crate) async fn choose(tx: &Txn, vm: &Assignment) -> Result<Sockets, CatalogError> {
     let key = vm.load_key();
-    let (found, restores) = tokio::try_join!(tx.get::<Use>(&key), tx.get::<Restores>(SITE))?;
+    let (found, restores, salt) =
+        tokio::try_join!(tx.get::<Use>(&key), tx.get::<Restores>(SITE), tx.get::<Salt>(&vm.host))?;
     let (mut found, Restores(restores)) = (found.unwrap_or_default(), restores.unwrap_or_default());
+    if found.sockets.is_first() {
+        found.sockets.0.extend(salt.map(|salt| salt.0));
+    }
     if found.by.is_some() || found.restores != restores {
         found.sockets.retire(&vm.launch);
-        tx.put(&key, &Use { sockets: found.sockets.clone(), by: None, restores });
+        tx.put(&key, &Use { sockets: found.sockets.clone(), by: None, restores, boot: None });
     }
     Ok(found.sockets)
 }
 
-/// Records that writers may dial this launch, and says whether that was recorded already. Returns
-/// `None` if the launch has been withdrawn.
+/// Records that writers may dial this launch, and says whether an earlier agent has let any in that
+/// may still run. Returns `None` if the launch has been withdrawn.
 pub(crate) async fn occupy(tx: Txn, vm: &Assignment) -> Result<Option<bool>, CatalogError> {
     let key = vm.load_key();
     let (stands, found) = tokio::try_join!(vm.stands(&tx), tx.get::<Use>(&key))?;
@@ -91,24 +121,20 @@ pub(crate) async fn occupy(tx: Txn, vm: &Assignment) -> Result<Option<bool>, Cat
         return Ok(None);
     }
     let mut found = found.unwrap_or_default();
-    let before = found.by.replace(vm.launch.clone());
+    let (before, boot) = (found.by.replace(vm.launch.clone()), found.boot.replace(paths::boot()));
     // Even if nothing changed, so that a `vacate` that was given up on cannot commit later.
     tx.put(&key, &found);
-    Ok(Some(before.is_some()))
+    Ok(Some(before.is_some() && boot.is_none_or(|boot| boot == paths::boot())))
 }
 
 /// Records that no writer of this launch is left, and that none can get in.
 ///
-/// A writer that hung up after the launch was withdrawn may only be trying again. So this does
-/// nothing for such a launch, unless they are known to have `left_in_time`.
-pub(crate) async fn vacate(
-    tx: Txn,
-    vm: &Assignment,
-    left_in_time: bool,
-) -> Result<(), CatalogError> {
+/// A launch that has been withdrawn already was ended by force, with nobody asked whether its
+/// hypervisor is off. This does nothing for such a launch, unless it `was_unused`.
+pub(crate) async fn vacate(tx: Txn, vm: &Assignment, was_unused: bool) -> Result<(), CatalogError> {
     let key = vm.load_key();
     let (stands, found) = tokio::try_join!(vm.stands(&tx), tx.get::<Use>(&key))?;
-    match found.filter(|found| (stands || left_in_time) && found.by.as_ref() == Some(&vm.launch)) {
+    match found.filter(|found| (stands || was_unused) && found.by.as_ref() == Some(&vm.launch)) {
         Some(found) if found.sockets.is_first() => tx.delete::<Use>(&key),
         Some(found) => tx.put(&key, &Use { by: None, ..found }),
         None => {}

@@ -1,5 +1,7 @@
 //! A VM's disks behind its sockets.
 
+mod gate;
+
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -9,115 +11,20 @@ use memory::Served;
 use nbd::{Errno, Extent, Piece};
 use parking_lot::Mutex;
 use tokio::net::{UnixListener, UnixStream};
-use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
-use super::process::qemu_since;
+pub use self::gate::Gate;
+use self::gate::{Pass, STOPPING};
+use super::process::Process;
 use super::throttle::{Throttle, Throttles};
 use super::vm::Disks;
-use crate::paths::{LaunchDir, Mark};
 use crate::record::VmId;
 
 /// Further connections to one socket are closed at once.
 const CONNECTIONS_MAX: usize = 256;
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
-const STOPPING: &str = "this VM is being stopped";
 const RETIRED: &str =
     "this socket belongs to a launch that has ended; `show` gives the present URI";
-
-/// Counts the connections of someone else's hypervisor, and can keep new ones out.
-pub struct Gate {
-    state: watch::Sender<GateState>,
-    dir: LaunchDir,
-}
-
-#[derive(Default)]
-struct GateState {
-    shut: bool,
-    connections: usize,
-    /// Connections so far, and how many of those are known to have ended while the launch stood.
-    entries: u64,
-    left_in_time: u64,
-}
-
-impl Gate {
-    pub fn new(dir: LaunchDir) -> Self {
-        let state = GateState { shut: dir.has(Mark::Off), ..Default::default() };
-        Self { state: watch::Sender::new(state), dir }
-    }
-
-    pub fn open(&self) {
-        self.state.send_modify(|state| state.shut = false);
-    }
-
-    pub async fn vacant(&self) {
-        drop(self.state.subscribe().wait_for(|state| state.connections == 0).await);
-    }
-
-    pub fn is_shut(&self) -> bool {
-        self.state.borrow().shut
-    }
-
-    /// Waits until all who came have left, and notes it if the launch `stands` after that.
-    pub async fn witness_departure(&self, stands: impl Future<Output = bool>) -> bool {
-        let have_left =
-            |state: &GateState| state.connections == 0 && state.entries > state.left_in_time;
-        let entries =
-            self.state.subscribe().wait_for(have_left).await.map_or(0, |state| state.entries);
-        let in_time = stands.await;
-        if in_time {
-            self.state.send_modify(|state| state.left_in_time = entries);
-        }
-        in_time
-    }
-
-    /// Shuts the gate, and says whether all who came were seen to leave while the launch stood.
-    pub fn shut_for_good(&self) -> bool {
-        self.state.send_modify(|state| state.shut = true);
-        let state = self.state.borrow();
-        state.entries == state.left_in_time
-    }
-
-    /// Shuts the gate at a moment when nobody is inside.
-    pub async fn shut_when_vacant(&self) {
-        let shut = |state: &mut GateState| {
-            state.shut |= state.connections == 0;
-            state.shut
-        };
-        while !self.state.send_if_modified(shut) {
-            self.vacant().await;
-        }
-    }
-
-    fn enter(self: &Arc<Self>, stop: &CancellationToken) -> Option<Pass> {
-        let entered = self.state.send_if_modified(|state| {
-            if !state.shut {
-                state.connections += 1;
-                state.entries += 1;
-                self.dir.set(Mark::Connected, true);
-            }
-            !state.shut
-        });
-        entered.then(|| Pass { gate: self.clone(), stop: stop.clone() })
-    }
-}
-
-struct Pass {
-    gate: Arc<Gate>,
-    stop: CancellationToken,
-}
-
-impl Drop for Pass {
-    fn drop(&mut self) {
-        self.gate.state.send_modify(|state| {
-            state.connections -= 1;
-            // A client that the agent hangs up on will be back.
-            if state.connections == 0 && !self.stop.is_cancelled() {
-                self.gate.dir.set(Mark::Connected, false);
-            }
-        });
-    }
-}
 
 /// Who comes in by a socket.
 #[derive(Clone)]
@@ -157,7 +64,7 @@ impl Door {
     pub async fn serve(self, listener: UnixListener) {
         let (ended, stop, door) = (self.ended.clone(), self.stop.clone(), Arc::new(self));
         let caller =
-            move |stream: &_| Caller { door: door.clone(), qemu_since: qemu_since(stream) };
+            move |stream: &_| Caller { door: door.clone(), process: Process::behind(stream) };
         accept(listener, ended, stop, caller).await;
     }
 }
@@ -169,14 +76,18 @@ pub async fn accept<C: nbd::Exports + Send + 'static>(
     stop: CancellationToken,
     caller: impl Fn(&UnixStream) -> C,
 ) {
-    let stop = Arc::new(stop);
+    let (stop, mut clients) = (Arc::new(stop), None);
     while let Some(accepted) = ended.run_until_cancelled(listener.accept()).await {
+        let accepted = accepted.and_then(|(stream, _)| {
+            let known = clients.take().map_or_else(nbd::Clients::new, Ok)?;
+            Ok((stream, clients.insert(known).clone()))
+        });
         match accepted {
             Ok(_) if Arc::strong_count(&stop) > CONNECTIONS_MAX => {}
-            Ok((stream, _)) => {
+            Ok((stream, clients)) => {
                 let (caller, stop) = (caller(&stream), stop.clone());
+                let serve = clients.serve(stream, caller);
                 tokio::spawn(async move {
-                    let serve = async { nbd::serve(nbd::Socket::new(stream)?, &caller).await };
                     if let Some(Err(error)) = stop.run_until_cancelled(serve).await {
                         tracing::debug!(%error, "an NBD connection broke");
                     }
@@ -193,12 +104,12 @@ pub async fn accept<C: nbd::Exports + Send + 'static>(
 /// One connection to a door.
 struct Caller {
     door: Arc<Door>,
-    qemu_since: Option<u64>,
+    process: Option<Process>,
 }
 
 impl Caller {
     fn is_stale(&self) -> Result<bool, String> {
-        match (&self.door.guard, self.qemu_since) {
+        match (&self.door.guard, self.process.and_then(Process::qemu_since)) {
             (Guard::Unneeded, _) => Ok(false),
             (Guard::Retired { served_since }, Some(started)) if started < *served_since => Ok(true),
             (Guard::Retired { .. }, _) => Err(RETIRED.into()),
@@ -228,7 +139,7 @@ impl nbd::Exports for Caller {
         }
         let is_stale = self.is_stale()?;
         // A client of an earlier launch must not pass for the one that this launch expects back.
-        let pass = gate.filter(|_| !is_stale).map(|gate| gate.enter(stop).ok_or(STOPPING));
+        let pass = gate.filter(|_| !is_stale).map(|gate| gate.enter(self.process, disk_name, stop));
         if is_stale {
             tracing::warn!(vm = %vm.vm, "a client of an earlier launch came back, and gets only errors");
         }
@@ -239,7 +150,7 @@ impl nbd::Exports for Caller {
             read_only: matches!(access, Access::ReadOnly) && !is_stale,
             served: None,
             throttle: self.door.throttles.of(disk_name),
-            _pass: pass.transpose()?,
+            pass: pass.transpose()?,
         })
     }
 }
@@ -252,7 +163,7 @@ pub struct Export {
     /// With the disk's number, for a guest whose memory may move.
     served: Option<(Arc<Served>, u8)>,
     throttle: Throttle,
-    _pass: Option<Pass>,
+    pass: Option<Pass>,
 }
 
 impl Export {
@@ -263,7 +174,7 @@ impl Export {
         throttle: Throttle,
     ) -> Self {
         let (size, served) = (disk.size(), Some((served, number)));
-        Self { size, disk: Some(disk), read_only: false, served, throttle, _pass: None }
+        Self { size, disk: Some(disk), read_only: false, served, throttle, pass: None }
     }
 
     fn note(&self, mut offset: u64, parts: &[Bytes]) {
@@ -292,6 +203,15 @@ impl nbd::Export for Export {
 
     fn read_only(&self) -> bool {
         self.read_only
+    }
+
+    fn connected(&mut self) -> std::io::Result<()> {
+        let taken = self.pass.iter_mut().try_for_each(Pass::take_ticket);
+        taken.inspect_err(|error| tracing::warn!(%error, "cannot record an NBD connection"))
+    }
+
+    fn disconnected(&self) {
+        self.pass.iter().for_each(Pass::hand_in);
     }
 
     async fn read(&self, offset: u64, len: u32) -> Result<Vec<Piece>, Errno> {

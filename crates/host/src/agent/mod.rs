@@ -41,7 +41,7 @@ use self::throttle::Limiter;
 use self::vm::Vm;
 use crate::paths::{self, RunDir};
 use crate::record::{HostFacts, Load, VmId};
-use crate::{Assignment, Config, HostError, qemu};
+use crate::{Assignment, Config, HostError, qemu, sockets};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const SWEEP_CONSOLES_EVERY: Duration = Duration::from_secs(300);
@@ -169,19 +169,14 @@ impl Agent {
         let catalog = host.site.catalog();
         let memory = rustix::system::sysinfo();
         let memory_bytes = memory.totalram * u64::from(memory.mem_unit);
-        catalog
-            .put(
-                &host.me,
-                &HostFacts {
-                    memory_bytes,
-                    run_dir: host.run_dir.clone(),
-                    consoles: host.consoles.clone(),
-                    retires_sockets: true,
-                    stops_guests: host.config.stop_hook.is_some()
-                        || host.config.qemu_hook.is_some(),
-                },
-            )
-            .await?;
+        let facts = &HostFacts {
+            memory_bytes,
+            run_dir: host.run_dir.clone(),
+            consoles: host.consoles.clone(),
+            retires_sockets: true,
+            stops_guests: host.config.stop_hook.is_some() || host.config.qemu_hook.is_some(),
+        };
+        catalog.transact(|tx| sockets::introduce(tx, &host.me, facts)).await?;
         // Before the assignments, and again after, since a QEMU may pass either way meanwhile.
         self.recover_berths().await?;
         let loads = catalog.mirror::<Load>(&format!("{}/", host.me)).await;
@@ -343,7 +338,6 @@ impl Agent {
         let console = paths::console(&self.host.consoles, &vm.assignment.id());
         tokio::select! {
             () = console::keep_small(&console) => {}
-            () = vm.witness_departures() => {}
             () = self.follow_revisions(&vm, loads.clone()) => {}
             () = vm.freezer.tend() => {}
             () = vm.ended.cancelled() => {}

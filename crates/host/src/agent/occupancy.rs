@@ -15,7 +15,7 @@ enum Recorded {
     Unknown,
     /// By this agent, which has therefore seen every writer.
     InUse,
-    /// By an earlier agent too. A writer that it hung up on may be anywhere.
+    /// By an earlier agent too, since the machine booted. A writer that it hung up on may be anywhere.
     Inherited,
 }
 
@@ -36,10 +36,10 @@ impl Occupancy {
         &self,
         catalog: &Catalog,
         vm: &Assignment,
-        left_in_time: bool,
+        was_unused: bool,
     ) -> Result<(), HostError> {
         *self.0.lock() = Recorded::Unknown;
-        Ok(catalog.transact(|tx| sockets::vacate(tx, vm, left_in_time)).await?)
+        Ok(catalog.transact(|tx| sockets::vacate(tx, vm, was_unused)).await?)
     }
 
     pub fn has_seen_every_writer(&self) -> bool {

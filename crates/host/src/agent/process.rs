@@ -1,14 +1,46 @@
 //! Which program is at the other end of a socket.
 
+use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
 
-/// When the peer started, in clock ticks since boot, if it is a QEMU that dials for itself alone.
-/// Those that serve disks may have been started for a client that is much older.
-pub fn qemu_since(stream: &UnixStream) -> Option<u64> {
-    let stat = std::fs::read(format!("/proc/{}/stat", stream.peer_cred().ok()?.pid()?)).ok()?;
-    // The second field is the program's name, which may hold anything. The 22nd is the start.
-    let stat = String::from_utf8_lossy(&stat);
-    let (name, rest) = stat.split_once(" (")?.1.rsplit_once(") ")?;
-    let is_server = name.starts_with("qemu-nbd") || name.starts_with("qemu-storage");
-    (name.starts_with("qemu") && !is_server).then_some(rest.split(' ').nth(19)?.parse().ok()?)
+/// Names one process among all since the machine booted.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Process {
+    pid: i32,
+    /// In clock ticks since boot.
+    started: u64,
+    /// It is a QEMU that dials for itself alone. Those that serve disks may have been started for a
+    /// client that is much older, and that outlives them.
+    is_qemu: bool,
+}
+
+impl Process {
+    pub fn behind(stream: &UnixStream) -> Option<Self> {
+        Self::find(stream.peer_cred().ok()?.pid()?).ok()
+    }
+
+    fn find(pid: i32) -> procfs::ProcResult<Self> {
+        let stat = procfs::process::Process::new(pid)?.stat()?;
+        let is_server = stat.comm.starts_with("qemu-nbd") || stat.comm.starts_with("qemu-storage");
+        match stat.state {
+            'Z' | 'X' => Err(procfs::ProcError::NotFound(None)),
+            _ => {
+                let is_qemu = stat.comm.starts_with("qemu") && !is_server;
+                Ok(Self { pid, started: stat.starttime, is_qemu })
+            }
+        }
+    }
+
+    pub fn qemu_since(self) -> Option<u64> {
+        self.is_qemu.then_some(self.started)
+    }
+
+    /// Whether it was a QEMU and has ended. Any other program may have been a relay.
+    pub fn is_off(self) -> bool {
+        self.is_qemu
+            && match Self::find(self.pid) {
+                Ok(now) => now.started != self.started,
+                Err(error) => matches!(error, procfs::ProcError::NotFound(_)),
+            }
+    }
 }

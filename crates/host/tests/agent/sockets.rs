@@ -1,7 +1,11 @@
 //! When a VM keeps its socket, and who gets in by one that is retired.
 
+use std::process::Stdio;
+
 use host::Config;
 use nbd::Client;
+use tokio::io::{AsyncReadExt, AsyncWriteExt};
+use tokio::net::UnixStream;
 
 use super::foreign::{SIZE, blank, connect};
 use super::*;
@@ -151,4 +155,86 @@ async fn a_restored_catalog_retires_every_socket_once() {
     assert_retired(&old).await;
     force(&cluster, &new).await;
     assert_eq!(uri(&next(&cluster).await.status), uri(&new.status));
+}
+
+/// Stops the launch without force, and says whether the next one has its socket.
+async fn stays(cluster: &Cluster, launch: &mut Launch) -> bool {
+    cluster.hosts().shut_down(&launch.vm, DEADLINE).await.unwrap();
+    force(cluster, launch).await;
+    let old = std::mem::replace(launch, next(cluster).await);
+    let stays = uri(&old.status) == uri(&launch.status);
+    if !stays {
+        assert_retired(&old).await;
+    }
+    stays
+}
+
+/// A connection on which nothing asks to disconnect.
+async fn dial(launch: &Launch) -> UnixStream {
+    let socket = uri(&launch.status).split_once("socket=").unwrap().1;
+    let mut stream = UnixStream::connect(socket).await.unwrap();
+    stream.write_all(b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x04root").await.unwrap();
+    stream.read_exact(&mut [0; 18 + 10]).await.unwrap();
+    stream
+}
+
+/// A QEMU that has the disk open and is idle.
+async fn idle_qemu(launch: &Launch) -> tokio::process::Child {
+    let mut qemu = tokio::process::Command::new("qemu-io");
+    qemu.args(["-f", "raw", uri(&launch.status)]).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut qemu = qemu.kill_on_drop(true).spawn().unwrap();
+    qemu.stdout.as_mut().unwrap().read_u8().await.expect("its prompt");
+    qemu
+}
+
+#[tokio::test]
+async fn force_retires_a_socket_whose_clients_have_all_gone() {
+    let cluster = Cluster::start(3, Config::default()).await;
+    let old = first(&cluster).await;
+    drop(connect(&old.status).await);
+    cluster.hosts().check_shut_down(&old.vm).await.unwrap();
+    tokio::time::sleep(Duration::from_millis(300)).await;
+    force(&cluster, &old).await;
+    next(&cluster).await;
+    assert_retired(&old).await;
+}
+
+#[tokio::test]
+async fn a_stop_retires_the_socket_of_a_client_that_may_only_have_lost_its_connection() {
+    let cluster = Cluster::start(3, Config::default()).await;
+    let launch = &mut first(&cluster).await;
+    idle_qemu(launch).await.kill().await.unwrap();
+    assert!(stays(&cluster, launch).await, "a QEMU that has ended cannot come back");
+    drop(dial(launch).await);
+    drop(connect(&launch.status).await);
+    assert!(!stays(&cluster, launch).await);
+    assert!(stays(&cluster, launch).await);
+}
+
+#[tokio::test]
+async fn only_the_client_that_an_agent_hung_up_on_counts_as_having_come_back() {
+    let mut cluster = Cluster::start(4, Config::default()).await;
+    let launch = &mut first(&cluster).await;
+    for is_absent in [false, true] {
+        let (_own, mut qemu) = (dial(launch).await, idle_qemu(launch).await);
+        cluster.stop(0).await;
+        cluster.restart(0).await;
+        if !is_absent {
+            qemu.kill().await.unwrap();
+        }
+        drop(connect(&launch.status).await);
+        assert_eq!(stays(&cluster, launch).await, !is_absent);
+    }
+}
+
+#[tokio::test]
+async fn a_machine_that_joins_afresh_gives_a_vm_none_of_its_former_sockets() {
+    let cluster = Cluster::start(3, Config::default()).await;
+    let mut names = std::collections::BTreeSet::new();
+    for node in 0..3 {
+        let launch = serve(&cluster, blank(&cluster, node, spec("vm", SIZE)).await).await;
+        names.insert(uri(&launch.status).rsplit_once('/').unwrap().1.to_owned());
+        force(&cluster, &launch).await;
+    }
+    assert_eq!(names.len(), 3, "hosts that share a run folder would share a socket");
 }

@@ -2,12 +2,10 @@
 
 use std::time::Duration;
 
-use catalog::Txn;
 use futures::FutureExt;
 use tokio::time::{Instant, timeout};
 
 use super::Vm;
-use crate::agent::RETRY_PAUSE;
 use crate::paths::Mark;
 use crate::{HostError, hook};
 
@@ -82,25 +80,16 @@ impl Vm {
     }
 
     pub(super) async fn occupy(&self) -> Result<(), HostError> {
-        self.occupancy.occupy(self.host.site.catalog(), &self.assignment).await
+        self.occupancy.occupy(self.host.site.catalog(), &self.assignment).await?;
+        let knows_all = self.occupancy.has_seen_every_writer();
+        self.gate.keep_tickets(knows_all).map_err(|error| self.did_not_start(error))
     }
 
     /// Leaves the socket to the next launch, unless a writer may yet dial it. The gate is shut.
-    pub(super) async fn vacate(&self, left_in_time: bool) -> Result<(), HostError> {
-        if self.dir.has(Mark::Connected) {
+    pub(super) async fn vacate(&self, was_unused: bool) -> Result<(), HostError> {
+        if self.gate.may_be_dialled() {
             return Ok(());
         }
-        self.occupancy.vacate(self.host.site.catalog(), &self.assignment, left_in_time).await
-    }
-
-    /// Lets a launch that nobody was using keep its socket through `--force`. Never returns.
-    pub async fn witness_departures(&self) {
-        let stands = |tx: Txn| async move { self.assignment.stands(&tx).await };
-        loop {
-            let stands = async { self.host.site.catalog().transact(stands).await.unwrap_or(false) };
-            if !self.gate.witness_departure(stands).await {
-                tokio::time::sleep(RETRY_PAUSE).await;
-            }
-        }
+        self.occupancy.vacate(self.host.site.catalog(), &self.assignment, was_unused).await
     }
 }

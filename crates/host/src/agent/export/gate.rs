@@ -1,0 +1,178 @@
+//! Who has been let in to write a launch's disks, and who of them may come back.
+//!
+//! Each connection has a ticket, a file that outlives the agent. It is handed in by asking to
+//! disconnect, and is void once its QEMU has ended. A client that merely hangs up may have lost its
+//! connection and be about to dial again, so its ticket keeps the socket from the next launch.
+
+use std::io;
+use std::path::PathBuf;
+use std::sync::Arc;
+
+use format::Name;
+use parking_lot::Mutex;
+use tokio::sync::watch;
+use tokio_util::sync::CancellationToken;
+
+use crate::agent::process::Process;
+use crate::paths::{self, LaunchDir, Mark};
+
+pub const STOPPING: &str = "this VM is being stopped";
+/// For clients that cannot be told apart, and so are never known to be off.
+const STRANGERS: &str = "strangers";
+
+/// What a ticket says.
+type Holder = (Process, Name);
+
+/// Counts the connections of someone else's hypervisor, and can keep new ones out.
+pub struct Gate {
+    state: watch::Sender<GateState>,
+    /// The tickets of an earlier agent's connections, until their holders dial again.
+    expected: Mutex<Vec<(PathBuf, Option<Holder>)>>,
+    dir: LaunchDir,
+}
+
+#[derive(Default)]
+struct GateState {
+    shut: bool,
+    connections: usize,
+    was_used: bool,
+}
+
+impl Gate {
+    pub fn new(dir: LaunchDir) -> Self {
+        let state = GateState { shut: dir.has(Mark::Off), ..Default::default() };
+        let expected = live_tickets(&dir).unwrap_or_default().into();
+        Self { state: watch::Sender::new(state), expected, dir }
+    }
+
+    /// Must succeed before anyone enters. Unless the agent `knows_all` who came before, only an
+    /// earlier agent's tickets can tell, and it may have kept none.
+    pub fn keep_tickets(&self, knows_all: bool) -> io::Result<()> {
+        let folder = self.dir.tickets();
+        if folder.exists() {
+            return Ok(());
+        }
+        let draft = folder.with_extension("new");
+        paths::create_private(&draft)?;
+        if !knows_all {
+            std::fs::write(draft.join(STRANGERS), "")?;
+        }
+        std::fs::rename(draft, folder)
+    }
+
+    /// Whether a client that has been in may dial again.
+    pub fn may_be_dialled(&self) -> bool {
+        !live_tickets(&self.dir).is_ok_and(|tickets| tickets.is_empty())
+    }
+
+    pub fn open(&self) {
+        self.state.send_modify(|state| state.shut = false);
+    }
+
+    pub async fn vacant(&self) {
+        drop(self.state.subscribe().wait_for(|state| state.connections == 0).await);
+    }
+
+    pub fn is_shut(&self) -> bool {
+        self.state.borrow().shut
+    }
+
+    /// Shuts the gate, and says whether it has never let anyone in.
+    pub fn shut_for_good(&self) -> bool {
+        self.state.send_modify(|state| state.shut = true);
+        !self.state.borrow().was_used
+    }
+
+    /// Shuts the gate at a moment when nobody is inside.
+    pub async fn shut_when_vacant(&self) {
+        let shut = |state: &mut GateState| {
+            state.shut |= state.connections == 0;
+            state.shut
+        };
+        while !self.state.send_if_modified(shut) {
+            self.vacant().await;
+        }
+    }
+
+    pub(super) fn enter(
+        self: &Arc<Self>,
+        process: Option<Process>,
+        disk: &Name,
+        stop: &CancellationToken,
+    ) -> Result<Pass, String> {
+        let entered = self.state.send_if_modified(|state| {
+            if !state.shut {
+                state.connections += 1;
+                state.was_used = true;
+                self.dir.set(Mark::Connected, true);
+            }
+            !state.shut
+        });
+        let holder = process.map(|process| (process, disk.clone()));
+        let pass = || Pass { gate: self.clone(), ticket: None, holder, stop: stop.clone() };
+        entered.then(pass).ok_or_else(|| STOPPING.into())
+    }
+}
+
+/// Removes those that are void.
+fn live_tickets(dir: &LaunchDir) -> io::Result<Vec<(PathBuf, Option<Holder>)>> {
+    let mut live = Vec::new();
+    for entry in dir.tickets().read_dir()? {
+        let path = entry?.path();
+        let holder = std::fs::read(&path).ok().and_then(|text| serde_json::from_slice(&text).ok());
+        match holder {
+            Some::<Holder>((process, _)) if process.is_off() => std::fs::remove_file(path)?,
+            holder => live.push((path, holder)),
+        }
+    }
+    Ok(live)
+}
+
+/// One connection's stay.
+pub(super) struct Pass {
+    gate: Arc<Gate>,
+    ticket: Option<PathBuf>,
+    holder: Option<Holder>,
+    stop: CancellationToken,
+}
+
+impl Pass {
+    /// Must succeed before the client may send requests.
+    pub fn take_ticket(&mut self) -> io::Result<()> {
+        let mut expected = self.gate.expected.lock();
+        let former =
+            expected.iter().position(|(_, known)| known.is_some() && *known == self.holder);
+        if let Some(index) = former {
+            self.ticket = Some(expected.swap_remove(index).0);
+            return Ok(());
+        }
+        let path = self.gate.dir.tickets().join(format!("{:016x}", rand::random::<u64>()));
+        std::fs::write(self.ticket.insert(path), serde_json::json!(self.holder).to_string())
+    }
+
+    pub fn hand_in(&self) {
+        let _or_the_socket_is_retired = self.ticket.as_ref().map(std::fs::remove_file);
+    }
+}
+
+impl Drop for Pass {
+    fn drop(&mut self) {
+        // A client that the agent hangs up on will be back.
+        let has_left = !self.stop.is_cancelled();
+        if has_left && self.holder.as_ref().and_then(|holder| holder.0.qemu_since()).is_none() {
+            // Nothing can void it, so one file does for all such, and it names nobody.
+            let is_held = self.ticket.as_ref().is_some_and(|ticket| ticket.exists());
+            if is_held && std::fs::write(self.gate.dir.tickets().join(STRANGERS), "").is_ok() {
+                self.hand_in();
+            }
+        }
+        self.gate.state.send_modify(|state| {
+            state.connections -= 1;
+            let mut expected = self.gate.expected.lock();
+            expected.retain(|(_, holder)| holder.as_ref().is_some_and(|it| !it.0.is_off()));
+            if state.connections == 0 && has_left && expected.is_empty() {
+                self.gate.dir.set(Mark::Connected, false);
+            }
+        });
+    }
+}
