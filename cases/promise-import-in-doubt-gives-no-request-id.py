@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """An import whose commit may have acted ends with an error that gives the request id to repeat it with."""
 
 import contextlib

@@ -58,6 +58,8 @@ pub enum Begun {
 pub struct Import {
     client: Client,
     id: String,
+    /// That of the request which began it.
+    request_id: Option<String>,
     progress: Arc<Progress>,
     vouchers: Arc<Vouchers>,
     /// A span that equals one of these needs no request.
@@ -90,8 +92,10 @@ impl Import {
         flock: &Name,
         request: &ImportRequest,
     ) -> Result<Begun, Error> {
-        Ok(match client.change(&format!("/v1/flocks/{flock}/import"), request).await? {
-            ImportBegun::Open(id) => Begun::Open(Self::join(client, id)),
+        let request_id = Some(request.request_id.clone().unwrap_or_else(|| client.request_id()));
+        let request = ImportRequest { request_id: request_id.clone(), ..request.clone() };
+        Ok(match client.change(&format!("/v1/flocks/{flock}/import"), &request).await? {
+            ImportBegun::Open(id) => Begun::Open(Self { request_id, ..Self::join(client, id) }),
             ImportBegun::Done(committed) => Begun::Done(committed),
         })
     }
@@ -101,6 +105,7 @@ impl Import {
         Self {
             client: client.clone(),
             id,
+            request_id: None,
             progress: Arc::default(),
             vouchers: Arc::new(Cache::new(VOUCHERS_MAX)),
             receipts: Arc::new(Cache::new(RECEIPTS_MAX)),
@@ -197,10 +202,8 @@ impl Import {
         addition: Option<flock::Addition>,
     ) -> Result<Committed, Error> {
         let receipts = uploaded.iter().filter_map(|uploaded| uploaded.top).collect();
-        Ok(self
-            .client
-            .post(&self.path("commit"), &Commit { description, receipts, addition })
-            .await?)
+        let commit = &Commit { description, receipts, addition };
+        Ok(self.client.post_for(self.request_id.clone(), &self.path("commit"), commit).await?)
     }
 
     pub async fn abort(&self) -> Result<(), Error> {

@@ -63,7 +63,10 @@ pub async fn import(
         Ok(committed) => Ok(committed),
         Err(error) => {
             // The site drops an import that nobody aborts, so this may fail or be skipped.
-            if !matches!(error, Error::Site(ClientError::Unreachable { .. })) {
+            if !matches!(
+                error,
+                Error::Site(ClientError::Unreachable { .. } | ClientError::Unknown { .. })
+            ) {
                 let _ = import.abort().await;
             }
             Err(error)

@@ -203,8 +203,18 @@ impl Client {
         path: &str,
         body: &impl Serialize,
     ) -> Result<R, ClientError> {
+        self.post_for(None, path, body).await
+    }
+
+    /// As [`Self::post`], for a step of the change with this id, which an error gives if in doubt.
+    pub async fn post_for<R: DeserializeOwned>(
+        &self,
+        id: Option<String>,
+        path: &str,
+        body: &impl Serialize,
+    ) -> Result<R, ClientError> {
         let body = serde_json::to_vec(body).expect("requests have string keys").into();
-        self.parse(&self.send(Request { body, ..Request::new(Method::POST, path) }).await?)
+        self.parse(&self.send(Request { body, id, ..Request::new(Method::POST, path) }).await?)
     }
 
     /// Sends a request with its `request_id` filled in, so that it takes effect once.
@@ -216,12 +226,11 @@ impl Client {
         let mut body = serde_json::to_value(body).expect("requests have string keys");
         let id = body["request_id"].as_str().map_or_else(|| self.request_id(), str::to_owned);
         body["request_id"] = id.as_str().into();
-        let (body, id) = (body.to_string().into(), Some(id));
-        self.parse(&self.send(Request { body, id, ..Request::new(Method::POST, path) }).await?)
+        self.post_for(Some(id), path, &body).await
     }
 
     /// The id for the next change.
-    fn request_id(&self) -> String {
+    pub fn request_id(&self) -> String {
         self.request_id.clone().unwrap_or_else(|| hex::encode(rand::random::<[u8; 12]>()))
     }
 
