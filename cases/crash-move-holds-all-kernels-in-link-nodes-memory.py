@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A link node's memory stays bounded while a flock with many large initrds moves in, so it neither dies nor stalls under a limit that suffices for the same bytes as disks."""
 
 import os

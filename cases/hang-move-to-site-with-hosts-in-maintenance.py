@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A move to a site whose hosts are all in maintenance or draining is refused, or waits, while the flock runs on at its source."""
 
 import os

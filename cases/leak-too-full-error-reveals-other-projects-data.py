@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A project's credential must get the same refusal from a full destination, whether or not another project holds some of its bytes there."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """Soon after `job cancel` of a move, nothing more crosses the link for it and the destination stores nothing more."""
 
 import random

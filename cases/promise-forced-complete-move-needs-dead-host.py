@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """`move --force` goes on without a dead source host, also with --when complete.
 
 --control leaves out --when complete."""

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A move that is refused for lack of room leaves the destination's room, and its other flocks, as they were."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A move whose link was cut well before its guests were off starts them again at the source, also if its link node pauses meanwhile.
 
 --control pauses no link node."""

@@ -56,6 +56,7 @@ pub async fn supervise(flocks: Flocks) {
                     limits: limits.clone(),
                     noted: tokio::sync::Mutex::default(),
                     stalled_since: Mutex::default(),
+                    heard: Mutex::default(),
                 };
                 let task = match run.runner == flocks.me {
                     true => tokio::spawn(runner.run()),
@@ -93,6 +94,8 @@ pub struct Runner {
     /// The job's progress as stored, once it has been read.
     noted: tokio::sync::Mutex<Option<Progress>>,
     stalled_since: Mutex<Option<Instant>>,
+    /// When a move's destination last told this runner that it expects the flock.
+    pub heard: Mutex<Option<Instant>>,
 }
 
 impl Runner {

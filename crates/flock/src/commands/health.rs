@@ -6,6 +6,7 @@ use futures::future::{join_all, try_join_all};
 use site::{Damage, Health, Loss, State};
 
 use crate::records::{Flock, Job, Progress, Reached, Run, Task};
+use crate::transfer::dependents;
 use crate::{Flocks, Result};
 
 impl Flocks {
@@ -82,17 +83,8 @@ impl Flocks {
     async fn has_vms_waiting(&self, job: &Job) -> Result<bool> {
         match &job.task {
             Task::Receive(task) if task.reached != Reached::Committed => {
-                // A flock that was promoted meanwhile runs on other disks.
-                for name in &task.dependents {
-                    let flock =
-                        self.catalog().get::<Flock>(&job.flock.sibling(name).path()).await?;
-                    if flock.is_some_and(|flock| {
-                        flock.arriving().is_some_and(|transfer| transfer.id == job.id)
-                    }) {
-                        return Ok(true);
-                    }
-                }
-                Ok(false)
+                let Some(job) = &job.narrow() else { return Ok(false) };
+                self.transact(|tx| async move { dependents::have_disks(&tx, job).await }).await
             }
             Task::Send(task) if job.outcome.is_none() => Ok(task
                 .moving

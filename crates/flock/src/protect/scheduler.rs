@@ -18,9 +18,12 @@ use tokio_util::task::AbortOnDropHandle;
 
 use super::notice;
 use crate::flocks::heir;
-use crate::records::{Flock, Job, Label, Outcome, Plan, Rule, SCHEDULED, Schedule, Task};
+use crate::records::{
+    Flock, Job, Label, Outcome, Outgoing, Plan, Progress, Rule, SCHEDULED, Schedule, Task,
+};
+use crate::runner::interrupt;
 use crate::transfer::outgoing;
-use crate::{Flocks, Result, Usage};
+use crate::{Error, Flocks, Result, Usage, mend};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
@@ -67,7 +70,7 @@ async fn follow(flocks: Flocks, path: String) {
 }
 
 /// What a turn leaves, and so what is worth another.
-struct Rest {
+pub(super) struct Rest {
     flock: Flock,
     /// The copy that is under way.
     copy: Option<String>,
@@ -91,7 +94,12 @@ async fn take_turn(flocks: &Flocks, path: &str) -> Result<bool> {
     Ok(true)
 }
 
-async fn act(flocks: &Flocks, tx: &Txn, path: &str, now: Timestamp) -> Result<Option<Rest>> {
+pub(super) async fn act(
+    flocks: &Flocks,
+    tx: &Txn,
+    path: &str,
+    now: Timestamp,
+) -> Result<Option<Rest>> {
     let (flock, schedule) = tokio::try_join!(tx.get::<Flock>(path), tx.get::<Schedule>(path))?;
     let Some(before) = flock.zip(schedule) else { return Ok(None) };
     let (mut flock, mut schedule) = before.clone();
@@ -99,9 +107,11 @@ async fn act(flocks: &Flocks, tx: &Txn, path: &str, now: Timestamp) -> Result<Op
     let mut rest = (None, None);
     if let Some(rule) = before.1.rule_at(&before.0, &flocks.name) {
         prune(tx, &mut flock, &schedule, rule, &flocks.name);
-        // A move sends the flock anyway, and a cut could only delay it.
-        if flock.live().is_ok() && flock.moving.is_none() && flock.arriving().is_none() {
-            let (slot, left) = slot(&flock, rule.every, now);
+        let (slot, left) = slot(&flock, rule.every, now);
+        let is_here = flock.live().is_ok() && flock.arriving().is_none();
+        if is_here && is_leaving(tx, &flock).await? {
+            rest = (None, Some(left));
+        } else if is_here {
             let is_due =
                 |(last, _): &(Timestamp, _)| self::slot(&flock, rule.every, *last).0 != slot;
             if schedule.cut.as_ref().is_none_or(is_due) && flock.busy.is_none() {
@@ -117,6 +127,15 @@ async fn act(flocks: &Flocks, tx: &Txn, path: &str, now: Timestamp) -> Result<Op
         tx.put(path, &schedule);
     }
     Ok(Some(Rest { flock, copy: rest.0, next_cut: rest.1 }))
+}
+
+/// Whether a move is sending the flock anyway, so that a cut could only delay it. One that is queued
+/// or stalled may send nothing for hours.
+async fn is_leaving(tx: &Txn, flock: &Flock) -> Result<bool> {
+    let Some(id) = &flock.moving else { return Ok(false) };
+    let (job, progress) = tokio::join!(Job::<Outgoing>::find(tx, id), tx.get::<Progress>(id));
+    let Progress { waiting, stalled, .. } = progress?.unwrap_or_default();
+    Ok(job?.is_some_and(|job| job.task.round_heard > 0) && waiting.or(stalled).is_none())
 }
 
 /// The number of the interval that `time` falls in, and how much of that interval is left. Each
@@ -163,10 +182,14 @@ async fn copy(
     schedule: &mut Schedule,
     rule: &Rule,
 ) -> Result<Option<String>> {
-    if let Some((_, id)) = &schedule.copy
+    if let Some((snapshot, id)) = &schedule.copy
         && tx.get::<Job>(id).await?.is_some_and(|job| job.outcome.is_none())
     {
-        return Ok(Some(id.clone()));
+        let Some(cause) = dead_end(tx, flock, snapshot, id).await? else {
+            return Ok(Some(id.clone()));
+        };
+        outgoing::abandon(tx, id, Outcome::Failed(cause)).await?;
+        interrupt(tx, id).await?;
     }
     let to = rule.standby(flock);
     let mut unsent = flock.history().rev().take_while(|entry| !entry.shared.contains(to));
@@ -175,13 +198,37 @@ async fn copy(
     let Some(entry) = newest.filter(|entry| !was_tried(&entry.label.id)) else { return Ok(None) };
     let mut job = flocks.outgoing(flock, to, true, None).scheduled();
     schedule.copy = Some((entry.label.id.clone(), job.id.clone()));
-    if let Some(refusal) = flocks.lack_of_room(tx, &flock.key.project, Usage::JOB).await? {
+    let refusal = match damage(tx, flock, Some(&entry.label.name)).await? {
+        // A new cut is not listed as damaged until the next survey.
+        None => damage(tx, flock, None).await?,
+        damaged => damaged,
+    };
+    let lack_of_room = flocks.lack_of_room(tx, &flock.key.project, Usage::JOB).await?;
+    if let Some(refusal) = refusal.or(lack_of_room) {
         job.finish(tx, None, Outcome::Failed(refusal));
         return Ok(None);
     }
     let description = flock.contents(tx, entry).await?;
     outgoing::load(tx, &mut job, flock, Some(entry.label.clone()), description).await?;
     Ok(Some(flocks.enqueue(tx, &job, None)))
+}
+
+/// Why the copy of `snapshot` that job `id` is making may never end, and must not hold up the next.
+async fn dead_end(tx: &Txn, flock: &Flock, snapshot: &str, id: &str) -> Result<Option<Error>> {
+    if let Some(entry) = flock.entry_by_id(snapshot) {
+        return damage(tx, flock, Some(&entry.label.name)).await;
+    }
+    // Nothing records the damage of a deleted snapshot.
+    let stalled = tx.get::<Progress>(id).await?.and_then(|progress| progress.stalled);
+    Ok(stalled
+        .map(|cause| Error::Failed(format!("its snapshot was deleted while it waited: {cause}"))))
+}
+
+async fn damage(tx: &Txn, flock: &Flock, snapshot: Option<&Name>) -> Result<Option<Error>> {
+    match mend::require_undamaged(tx, &flock.key, snapshot).await {
+        Err(error) if error.is_transient() => Err(error),
+        checked => Ok(checked.err()),
+    }
 }
 
 #[cfg(test)]

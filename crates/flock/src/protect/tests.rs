@@ -9,7 +9,7 @@ use super::*;
 use crate::handover::Standing;
 use crate::records::{Label, Rescue, SCHEDULED};
 use crate::samples::{West, cargo, flock, name, time};
-use crate::{CopyRequest, PruneRequest};
+use crate::{CopyRequest, MoveRequest, PruneRequest};
 
 fn term(promotions: u64, home: &str) -> Term {
     Term { promotions, moves: 0, home: name(home) }
@@ -59,6 +59,18 @@ impl West {
     async fn hear_plan(&self, under: &Term, plan: &Plan) {
         let shop = flock("shop");
         self.flocks.adopt(&shop.key, &shop.lineage, under, plan).await.unwrap();
+    }
+
+    /// Protects the flock, and returns how to take its schedule's turn some hours from now.
+    async fn protect_hourly(&self) -> impl AsyncFn(i64) {
+        let (to, every_s) = (Some("east".into()), Some(3600.));
+        let request = ProtectRequest { to, every_s, ..Default::default() };
+        self.flocks.protect(&name("acme"), &name("shop"), request).await.unwrap();
+        async move |hours| {
+            let now = time() + SignedDuration::from_hours(hours);
+            let act = |tx| async move { scheduler::act(&self.flocks, &tx, "acme/shop", now).await };
+            self.flocks.transact(act).await.unwrap();
+        }
     }
 
     async fn protection(&self) -> Option<Protection> {
@@ -138,4 +150,39 @@ async fn a_promoted_site_takes_neither_plan_nor_protection_from_the_fenced_one()
         let shown = west.protection().await.map(|it| (it.keep.last, it.snapshot));
         assert_eq!(shown, known.map(|_| (100, None)));
     }
+}
+
+#[tokio::test]
+async fn a_schedule_goes_on_while_a_move_is_queued() {
+    let west = West::start().await;
+    west.put(&home(term(0, "west")), &[], |_| {}).await;
+    let take_turn = west.protect_hourly().await;
+    let request = MoveRequest { to: "east".into(), ..Default::default() };
+    west.flocks.move_to(&name("acme"), &name("shop"), request).await.unwrap();
+    take_turn(0).await;
+    take_turn(1).await;
+    assert_eq!(west.shop().await.snapshots.len(), 2);
+}
+
+#[tokio::test]
+async fn a_schedule_gives_up_a_damaged_snapshot_and_copies_the_next_whole_one() {
+    let west = West::start().await;
+    west.put(&home(term(0, "west")), &[], |_| {}).await;
+    let take_turn = west.protect_hourly().await;
+    let being_copied = async || {
+        let jobs = west.flocks.jobs(None).await.unwrap().jobs.into_iter();
+        Vec::from_iter(jobs.filter(|job| !job.state.has_ended()).filter_map(|job| job.snapshot))
+    };
+    take_turn(0).await;
+    let snapshots = Vec::from_iter(being_copied().await.iter().map(|it| name(it)));
+    let mut damage = site::Damage { snapshots, present_state: true };
+    west.flocks.catalog().put("acme/shop", &damage).await.unwrap();
+    take_turn(1).await;
+    assert_eq!(being_copied().await, [""; 0]);
+    assert!(west.protection().await.unwrap().error.unwrap().contains("damaged"));
+
+    damage.present_state = false;
+    west.flocks.catalog().put("acme/shop", &damage).await.unwrap();
+    take_turn(2).await;
+    assert_eq!(being_copied().await, [west.shop().await.snapshots[2].label.name.to_string()]);
 }

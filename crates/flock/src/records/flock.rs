@@ -67,6 +67,9 @@ pub struct Flock {
     pub origin: Option<SnapshotRef>,
     /// A clone that nobody has asked to connect to the network.
     pub isolated: bool,
+    /// It was last launched at this site with `--disks-only`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub was_disks_only: bool,
     /// Where each VM last ran at this site, or is about to.
     pub hosts: BTreeMap<Name, Name>,
     /// The job that is starting, cutting or stopping the VMs. It checks this in every transaction.
@@ -138,6 +141,10 @@ pub struct Entry {
 }
 
 impl Entry {
+    pub fn waits_for(&self, job: &str) -> bool {
+        self.arriving.as_ref().is_some_and(|transfer| transfer.id == job)
+    }
+
     /// Whether it is whole, and no job or schedule will delete it.
     pub fn is_lasting(&self) -> bool {
         self.arriving.is_none() && self.interim_of.is_none() && !self.label.is_scheduled()
@@ -247,6 +254,7 @@ impl Flock {
             deleted_order: None,
             origin: None,
             isolated: false,
+            was_disks_only: false,
             hosts: BTreeMap::new(),
             busy: None,
             moving: None,
@@ -312,7 +320,13 @@ impl Flock {
         self.disks.as_ref()?.mode
     }
 
+    /// Whether another hypervisor runs the guests, or did until they were stopped.
+    pub fn is_disks_only(&self) -> bool {
+        self.mode().map_or(self.was_disks_only, |mode| mode == Mode::DisksOnly)
+    }
+
     pub fn set_mode(&mut self, mode: Option<Mode>) {
+        self.was_disks_only = mode.map_or(self.is_disks_only(), |mode| mode == Mode::DisksOnly);
         if let Some(disks) = &mut self.disks {
             disks.mode = mode;
             disks.off.retain(|_| mode.is_some());

@@ -195,8 +195,12 @@ pub struct Incoming {
     pub reached: Reached,
     /// The id of the snapshot that this round brings, unless someone has deleted it meanwhile.
     pub target: Option<String>,
-    /// Flocks that have made disks from this round's data before it was whole.
+    /// Flocks that have made disks from this round's data before it was whole, and have no record of
+    /// their own that says so: the one that a move has brought, and any of an earlier release's job.
     pub dependents: BTreeSet<Name>,
+    /// False if an earlier release opened the job, since its nodes know of no such records.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_dependent_records: bool,
     /// When the source began to stop the guests, by this site's clock.
     pub stopped: Option<Timestamp>,
     pub launched: Option<Result<()>>,
@@ -284,6 +288,9 @@ pub struct Progress {
     pub bytes_remaining: Option<u64>,
     #[serde(skip_serializing_if = "std::ops::Not::not")]
     pub boot_set_here: bool,
+    /// Some flock at the destination has disks that need the rest.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub is_depended_on: bool,
     pub stats: link::Stats,
 }
 

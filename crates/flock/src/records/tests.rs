@@ -95,6 +95,7 @@ fn the_first_releases_records_and_letters_open() {
         reached: Reached::Staged,
         target: Some("s1".into()),
         dependents: [name("shop")].into(),
+        has_dependent_records: false,
         stopped: Some(time()),
         launched: Some(Ok(())),
         parted: false,

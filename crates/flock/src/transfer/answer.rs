@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use catalog::Txn;
+use catalog::{NodeState, Role, Txn};
 use jiff::Timestamp;
 use link::Transfer;
 use site::{Hold, Pin};
@@ -230,6 +230,7 @@ async fn open(
         reached: Reached::Recorded,
         target: None,
         dependents: Default::default(),
+        has_dependent_records: true,
         stopped: None,
         launched: None,
         parted: false,
@@ -326,6 +327,14 @@ fn lack_of_hosts(flocks: &Flocks) -> Result<Option<Error>> {
             flocks.name
         )
     };
+    let members = flocks.members();
+    let mut up = members.up_with_role(Role::Host).peekable();
+    if up.peek().is_some() && up.all(|host| host.state != NodeState::Active) {
+        return Ok(Some(Error::Conflict(format!(
+            "every host that is up at site {} is in maintenance or draining; make one active there",
+            flocks.name
+        ))));
+    }
     match *flocks.hostless.lock() {
         None => Ok(None),
         Some(since) if since.elapsed() < HOSTLESS_PATIENCE => Err(Error::Unavailable(text())),

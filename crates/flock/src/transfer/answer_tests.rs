@@ -45,12 +45,29 @@ impl West {
 
     /// Does what the job's runner does once all of the round has arrived.
     async fn commit(&self, id: &str) {
+        assert!(self.commit_some(id, true).await);
+    }
+
+    async fn commit_some(&self, id: &str, is_first: bool) -> bool {
         let commit = |tx| async move {
             let job = Job::<Incoming>::load(&tx, id).await?;
             let cargo = job.cargo(&tx).await?;
-            incoming::commit(&tx, job, &cargo).await
+            incoming::commit(&tx, job, &cargo, is_first).await
         };
-        self.flocks.transact(commit).await.unwrap();
+        self.flocks.transact(commit).await.unwrap()
+    }
+
+    async fn add_clone(&self, clone: &str) {
+        let add = |tx| async move {
+            let (mut clone, shop) = (flock(clone), Flock::load(&tx, &flock("shop").key).await?);
+            let (arriving, description) = (&shop.snapshots[0].arriving, cargo(0, None).description);
+            incoming::depend(&tx, arriving.as_ref(), &clone.key).await?;
+            clone.set_disks(&tx, &description, arriving.clone()).await?;
+            clone.put_snapshot(&tx, &label("own"), &description, arriving.clone());
+            clone.save(&tx);
+            Ok(())
+        };
+        self.flocks.transact(add).await.unwrap();
     }
 
     async fn tell_with(
@@ -225,6 +242,31 @@ async fn a_promotion_ends_the_move_and_the_fence_whose_disks_it_sets_aside() {
         let job = flocks.job_wait(None, &id, crate::Until::Ended, patience).await.unwrap();
         assert!(job.state.has_ended(), "{job:?}");
     }
+}
+
+#[tokio::test]
+async fn clones_share_no_record_and_are_released_a_few_at_a_time_before_the_hold_closes() {
+    let west = West::start().await;
+    let catalog = west.flocks.catalog();
+    west.offer("east-1", false).await;
+    let before = catalog.get::<Job>("east-1").await.unwrap();
+    for number in 0..40 {
+        west.add_clone(&format!("clone{number}")).await;
+    }
+    assert_eq!(catalog.get::<Job>("east-1").await.unwrap(), before);
+    west.flocks.job_cancel(None, "east-1").await.unwrap_err();
+
+    let waiting = async || {
+        let flocks = catalog.list::<Flock>("").await.unwrap();
+        let waits = |flock: &Flock| flock.arriving().is_some() || flock.whole(None).is_err();
+        flocks.iter().filter(|(_, flock)| waits(flock)).count()
+    };
+    assert!(!west.commit_some("east-1", true).await);
+    west.shop().await.whole(None).unwrap();
+    assert!((1..40).contains(&waiting().await));
+    assert_eq!(west.count::<HoldRecord>().await, 1);
+    while !west.commit_some("east-1", false).await {}
+    assert_eq!([waiting().await, west.count::<HoldRecord>().await], [0; 2]);
 }
 
 #[tokio::test]

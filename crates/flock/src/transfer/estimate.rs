@@ -1,7 +1,6 @@
 //! Dry runs of `copy` and `move`. Neither site records anything.
 
 use format::Name;
-use host::Mode;
 
 use super::answer::{obstacle, other_lineage};
 use super::room;
@@ -41,7 +40,7 @@ impl Flocks {
             let label = entry.map(|entry| entry.label);
             let (cargo, _) = Cargo::pack(&tx, &flock, to, 0, label, description).await?;
             let letter = |body| Letter::new(self, key, &flock.lineage, &flock.standing.term, body);
-            let disks_only = disks_only || flock.mode() == Some(Mode::DisksOnly);
+            let disks_only = disks_only || flock.is_disks_only();
             let trial = is_move.then_some(TrialMove { disks_only });
             Ok((letter(Body::Notice), Letter { trial, ..letter(Body::Estimate(Box::new(cargo))) }))
         };

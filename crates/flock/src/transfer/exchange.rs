@@ -1,13 +1,13 @@
 //! The source's letters about a job, and what it makes of the reports that come back.
 
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use catalog::Txn;
 use format::Name;
 use jiff::Timestamp;
 use site::Pin;
 
-use super::outgoing::{give, since, time_left, want, wind_up};
+use super::outgoing::{give, is_hand_over_due, since, time_left, want, wind_up};
 use super::rounds::{self, Next};
 use super::wire::{self, Body, JobLetter, Letter, Report, Want};
 use crate::handover::{Arrival, Ask, Departure};
@@ -64,13 +64,20 @@ pub async fn send(flocks: &Flocks, letter: &Letter, to: &Name) -> Result<Report>
     report.ok_or_else(|| Error::Unavailable(format!("site {to} answered with no report")))
 }
 
+/// As [`send`], noting when the destination last expected the flock.
+async fn send_for(runner: &Runner, letter: &Letter, to: &Name) -> Result<Report> {
+    let report = send(&runner.flocks, letter, to).await?;
+    *runner.heard.lock() = (report.arrival == Some(Arrival::Expected)).then(Instant::now);
+    Ok(report)
+}
+
 /// One letter and its report, with nothing recorded.
 pub async fn ask(runner: &Runner, until: Want) -> Result<Report> {
     let write = |tx: Txn, job: Sent| async move {
         Ok((letter(&runner.flocks, &tx, &job, None, until).await?, job.task.to))
     };
     let (letter, to) = runner.update(write).await?;
-    send(&runner.flocks, &letter, &to).await
+    send_for(runner, &letter, &to).await
 }
 
 /// One letter, and whatever follows from its report.
@@ -85,7 +92,7 @@ pub async fn talk(runner: &Runner) -> Result<()> {
         Ok((letter(flocks, &tx, &job, None, want(&job, mode)).await?, job.task.to))
     };
     let (letter, to) = runner.update(write).await?;
-    let report = &match send(flocks, &letter, &to).await {
+    let report = &match send_for(runner, &letter, &to).await {
         Err(error) if error == wire::not_paired(&to) => return unpaired(runner, error).await,
         sent => sent?,
     };
@@ -140,7 +147,7 @@ async fn hear(
     if let Some(arrival) = report.arrival {
         hear_arrival(tx, me, job, flock.as_mut(), arrival, report).await?;
     }
-    let is_late = time_left(job).is_some_and(|left| left.hand_over.is_zero());
+    let is_late = is_hand_over_due(job);
     match (job.task.step, flock.as_mut()) {
         (Step::Sending, Some(flock)) if !flock.standing.live => drop(flock.live()?),
         (Step::Sending, Some(flock)) => advance(tx, job, flock, reached).await?,

@@ -13,10 +13,11 @@ use site::Pin;
 use tokio::sync::watch;
 use tokio_util::sync::CancellationToken;
 
+pub use super::dependents::depend;
 use super::prepare::{prepare, prewarm};
-use super::{blur, hold, releases, room};
+use super::{blur, dependents, hold, releases, room};
 use crate::handover::{Arrival, Ask};
-use crate::records::{Cargo, Entry, Flock, Incoming, Job, Key, Outcome, Placed, Progress, Reached};
+use crate::records::{Cargo, Entry, Flock, Incoming, Job, Outcome, Placed, Progress, Reached};
 use crate::runner::Runner;
 use crate::{Error, Result, mend, vms};
 
@@ -44,9 +45,9 @@ pub async fn step(runner: &Runner) -> Result<()> {
             false => Ok(()),
         }
     };
-    let is_depended_on =
-        job.task.arrival == Some(Arrival::Taken) || !job.task.dependents.is_empty();
     let fetching = runner.persist(|| async {
+        let is_depended_on = job.task.arrival == Some(Arrival::Taken)
+            || runner.update(|tx, job| async move { dependents::exist(&tx, &job).await }).await?;
         if !is_depended_on {
             // A link node of 0.5.0 may have let the offer in.
             releases::require_upgraded(&runner.flocks)?;
@@ -157,7 +158,10 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
             let now = pulled.borrow().clone();
             let left =
                 (now.logical_bytes > 0).then_some(now.bytes_remaining.min(job.logical_bytes));
+            let read = |tx, job| async move { dependents::have_disks(&tx, &job).await };
+            let is_depended_on = runner.update(read).await;
             report(runner, job, |progress| {
+                progress.is_depended_on = is_depended_on.unwrap_or(progress.is_depended_on);
                 progress.stalled = now.stalled;
                 progress.boot_set_here = staged.is_cancelled();
                 // Both are upper bounds. A zero is the round before's.
@@ -177,16 +181,24 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
         prewarm(runner, job, transfer, cargo).await;
     }
     blur::wait(job, cargo, began).await;
-    report(runner, job, |progress| (progress.stalled, progress.bytes_remaining) = (None, Some(0)))
-        .await;
-    let record = |tx: Txn, job| async move {
-        let is_intact = hold::is_intact(&tx, transfer).await?;
-        if is_intact {
-            commit(&tx, job, cargo).await?;
+    report(runner, job, |progress| {
+        (progress.stalled, progress.bytes_remaining) = (None, Some(0));
+        progress.is_depended_on = false;
+    })
+    .await;
+    let mut is_first = true;
+    loop {
+        let record = |tx: Txn, job| async move {
+            match hold::is_intact(&tx, transfer).await? {
+                true => Ok(commit(&tx, job, cargo, is_first).await?.then_some(true)),
+                false => Ok(Some(false)),
+            }
+        };
+        if let Some(is_committed) = runner.update(record).await? {
+            return Ok(is_committed);
         }
-        Ok(is_intact)
-    };
-    runner.update(record).await
+        is_first = false;
+    }
 }
 
 /// Notes what the job has cost so far, along with `change`.
@@ -209,8 +221,8 @@ pub async fn report(runner: &Runner, job: &Received, change: impl FnOnce(&mut Pr
     runner.note(note).await;
 }
 
-/// Records that the round's snapshot, and everything that was made from it early, is whole.
-pub(super) async fn commit(tx: &Txn, mut job: Received, cargo: &Cargo) -> Result<()> {
+/// Commits the round's snapshot. Returns false if that has been deleted, and the job has ended for it.
+async fn list_whole(tx: &Txn, job: &mut Received, cargo: &Cargo) -> Result<bool> {
     let label = cargo.snapshot.as_ref().filter(|_| job.task.target.is_some());
     if let Some(label) = label {
         let flock = Flock::find(tx, &job.flock).await?;
@@ -231,37 +243,42 @@ pub(super) async fn commit(tx: &Txn, mut job: Received, cargo: &Cargo) -> Result
                 job.task.target = None;
                 job.save(tx);
                 abandon(tx, &job.id, Outcome::Failed(Error::Conflict(text))).await?;
-                job = Received::load(tx, &job.id).await?;
-                if job.task.transfer.is_none() {
-                    return Ok(());
-                }
+                *job = Received::load(tx, &job.id).await?;
+                return Ok(job.task.transfer.is_some());
             }
         }
     }
-    for name in std::mem::take(&mut job.task.dependents) {
-        let Some(mut flock) = Flock::find(tx, &job.flock.sibling(&name)).await? else { continue };
-        if let Some(disks) = &mut flock.disks {
-            disks.arriving.take_if(|arriving| arriving.id == job.id);
+    Ok(true)
+}
+
+/// One step in recording that the round's snapshot, and then everything that was made from it early,
+/// is whole. Returns true if it was the last.
+pub(super) async fn commit(
+    tx: &Txn,
+    mut job: Received,
+    cargo: &Cargo,
+    is_first: bool,
+) -> Result<bool> {
+    if is_first && !list_whole(tx, &mut job, cargo).await? {
+        return Ok(true);
+    }
+    let listed = job.task.dependents.len();
+    if !dependents::release_some(tx, &mut job).await? {
+        // Every launch of a clone reads the job.
+        if job.task.dependents.len() != listed {
+            job.save(tx);
         }
-        for entry in flock.snapshots.clone().iter().filter(|entry| waits_for(entry, &job.id)) {
-            let description = flock.contents(tx, entry).await?;
-            flock.put_snapshot(tx, &entry.label, &description, None);
-        }
-        flock.save(tx);
+        return Ok(false);
     }
     job.task.reached = Reached::Committed;
     job.set_lane(tx, None).await?;
     hold::give_way(tx, &job, cargo).await?;
-    save_or_close(tx, &mut job).await
+    save_or_close(tx, &mut job).await.map(|()| true)
 }
 
 async fn save_or_close(tx: &Txn, job: &mut Received) -> Result<()> {
     job.save(tx);
     if is_settled(&job.task) { close(tx, job, Outcome::Done).await } else { Ok(()) }
-}
-
-fn waits_for(entry: &Entry, id: &str) -> bool {
-    entry.arriving.as_ref().is_some_and(|transfer| transfer.id == id)
 }
 
 /// Leaves the job's snapshot, if it is still arriving, to another job that brings it. Its pin moves
@@ -271,7 +288,7 @@ async fn pass_on(tx: &Txn, job: &Received, flock: &mut Flock) -> Result<()> {
         return Ok(());
     };
     entry.also_in.remove(&job.id);
-    while waits_for(entry, &job.id)
+    while entry.waits_for(&job.id)
         && let Some(id) = entry.also_in.pop_first()
     {
         if let Some(heir) = Received::find(tx, &id).await?
@@ -295,9 +312,10 @@ pub async fn close(tx: &Txn, job: &mut Received, outcome: Outcome) -> Result<()>
         let is_spent = |entry: &Entry| {
             job.outcome == Some(Outcome::Done) && entry.interim_of.as_ref() == Some(&job.id)
         };
-        flock.remove_snapshots(tx, |entry| waits_for(entry, &job.id) || is_spent(entry));
+        flock.remove_snapshots(tx, |entry| entry.waits_for(&job.id) || is_spent(entry));
     }
     if let Some(transfer) = job.task.transfer.take() {
+        dependents::forget(tx, job).await?;
         hold::close(tx, &transfer);
     }
     host::give_up_berths(tx, &job.id).await?;
@@ -325,44 +343,20 @@ pub async fn abandon(tx: &Txn, id: &str, outcome: Outcome) -> Result<bool> {
         job.conclude(outcome.clone());
         job.save(tx);
     }
-    if is_launching(&job.task) || has_dependents(tx, &job).await? {
+    if is_launching(&job.task) || dependents::exist(tx, &job).await? {
         return Ok(is_expected);
     }
     close(tx, &mut job, outcome).await?;
     Ok(true)
 }
 
-/// Whether any disk, or any snapshot but the one that it brings, needs the rest of the job's data.
-async fn has_dependents(tx: &Txn, job: &Received) -> Result<bool> {
-    for name in &job.task.dependents {
-        let Some(flock) = Flock::find(tx, &job.flock.sibling(name)).await? else { continue };
-        let is_other = |entry: &Entry| {
-            waits_for(entry, &job.id) && job.task.target.as_ref() != Some(&entry.label.id)
-        };
-        if flock.arriving().is_some_and(|transfer| transfer.id == job.id)
-            || flock.snapshots.iter().any(is_other)
-        {
-            return Ok(true);
-        }
-    }
-    Ok(false)
-}
-
-/// Records that `flock` is getting disks from data that is still `arriving`. The transfer can then
-/// not be cancelled, and waits in no queue.
-pub async fn depend(tx: &Txn, arriving: Option<&Transfer>, flock: &Key) -> Result<()> {
-    let Some(transfer) = arriving else { return Ok(()) };
-    let mut job = Received::load(tx, &transfer.id).await?;
-    job.task.dependents.insert(flock.name.clone());
-    job.save(tx);
-    job.set_lane(tx, None).await
-}
-
 /// Cancels a job if, now that the snapshots `removed` are gone, nobody wants what it brings.
 pub async fn end_if_unwanted(tx: &Txn, id: &str, removed: &[Entry]) -> Result<()> {
     let Some(mut job) = Received::find(tx, id).await? else { return Ok(()) };
-    job.task.target.take_if(|target| removed.iter().any(|entry| entry.label.id == *target));
-    job.save(tx);
+    let is_removed = |target: &mut String| removed.iter().any(|entry| entry.label.id == *target);
+    if job.task.target.take_if(is_removed).is_some() {
+        job.save(tx);
+    }
     if job.task.target.is_none() {
         abandon(tx, id, Outcome::Cancelled).await?;
     }

@@ -12,6 +12,7 @@ mod answer;
 mod answer_tests;
 mod blur;
 mod cargo;
+pub mod dependents;
 mod estimate;
 mod exchange;
 mod hold;
@@ -31,7 +32,6 @@ use std::time::Duration;
 
 use catalog::Txn;
 use format::Name;
-use host::Mode;
 use jiff::Timestamp;
 use link::PairedSite;
 
@@ -136,7 +136,7 @@ impl Flocks {
             if plan.live.is_some() {
                 live::require_running(&flock)?;
             }
-            let disks_only = plan.disks_only || flock.mode() == Some(Mode::DisksOnly);
+            let disks_only = plan.disks_only || flock.is_disks_only();
             let shutdown = outgoing::shutdown_time(&tx, key, plan).await?;
             let moving = Move { disks_only, shutdown, ..plan.clone() };
             let job = self.outgoing(&flock, to, detach, Some(moving));

@@ -7,7 +7,7 @@
 //!                    └─────── Restarting ◀────┴────────────┘
 //! ```
 
-use std::time::{Duration, Instant};
+use std::time::Duration;
 
 use catalog::Txn;
 use futures::future::OptionFuture;
@@ -15,7 +15,7 @@ use host::Mode;
 use jiff::Timestamp;
 use site::Pin;
 
-use super::rounds::{Deadlines, SLOWED_TIME_MAX};
+use super::rounds::{self, Deadlines, SLOWED_TIME_MAX};
 use super::wire::Want;
 use super::{exchange, live};
 use crate::commands::snapshot;
@@ -28,7 +28,8 @@ use crate::{Description, Error, Result, When, memory, vms};
 
 /// How long a cut is tried again for a snapshot that the job cannot do without.
 const CUT_PATIENCE: Duration = Duration::from_secs(20);
-/// How long stopped guests wait for stalled last changes before they are started again.
+/// How long stopped guests wait for stalled last changes before they are started again, and for any
+/// that their move can hand over without.
 const FINISH_PATIENCE: Duration = Duration::from_secs(10);
 /// How long a job that someone is waiting for tries to reach its destination for the first time.
 const OFFER_PATIENCE: Duration = Duration::from_secs(25);
@@ -108,7 +109,10 @@ async fn begin(runner: &Runner, moving: Option<&Move>) -> Result<()> {
         runner.update(|tx, job: Sent| async move { job.set_lane(&tx, lane).await }).await?;
         runner.take_turn().await;
     }
-    runner.lock().await?;
+    let flock = runner.lock().await?;
+    let is_forced = moving.is_some_and(|moving| !matches!(moving.halt, Halt::Ask(_)));
+    // No cut can be made without every host, so a forced move sends what has been folded.
+    let is_preview = is_preview || (is_forced && has_host_down(runner, &flock.key).await?);
     // A cut also gets the latest boot profiles, and folds now what would be folded in the downtime.
     let cutting = vms::cut(runner, if is_preview { Duration::ZERO } else { CUT_PATIENCE });
     let is_memory_next = is_preview && moving.is_some_and(|moving| moving.live.is_some());
@@ -117,6 +121,10 @@ async fn begin(runner: &Runner, moving: Option<&Move>) -> Result<()> {
     let cut = &match cut {
         Ok(cut) => Some(cut),
         Err(_) if is_preview => None,
+        Err(error) if is_forced && has_host_down(runner, &flock.key).await? => {
+            // The host has died during the cut, and the next try does without it.
+            return Err(Error::Unavailable(error.to_string()));
+        }
         Err(error) => return Err(error),
     };
     let record = |tx: Txn, mut job: Sent| async move {
@@ -144,6 +152,12 @@ async fn begin(runner: &Runner, moving: Option<&Move>) -> Result<()> {
     runner.update(record).await
 }
 
+async fn has_host_down(runner: &Runner, flock: &Key) -> Result<bool> {
+    let read = |tx| async move { Ok(host::assignments(&tx, &flock.path()).await?) };
+    let (assigned, members) = (runner.flocks.transact(read).await?, runner.flocks.members());
+    Ok(assigned.iter().any(|vm| !members.is_up(&vm.host)))
+}
+
 /// Cuts a flock that is still arriving now, and sends that once it is whole.
 async fn copy_arriving(runner: &Runner) -> Result<()> {
     let name = &snapshot::take(runner, None, "copy").await?;
@@ -167,8 +181,8 @@ pub async fn load(
     description: Description,
 ) -> Result<()> {
     job.task.round += 1;
-    let head_start =
-        label.is_none() && job.task.moving.as_ref().is_some_and(|moving| moving.within.is_some());
+    let has_rounds = |moving: &Move| moving.within.is_some() || moving.when == When::Complete;
+    let head_start = label.is_none() && job.task.moving.as_ref().is_some_and(has_rounds);
     job.snapshot = label.as_ref().map(|label| label.name.clone());
     job.logical_bytes = description.logical_bytes();
     let (cargo, roots) =
@@ -215,13 +229,10 @@ async fn stop(runner: &Runner, moving: &Move) -> Result<()> {
     };
     // Guests may take minutes. Asking meanwhile costs no downtime, and a link that was lost
     // meanwhile is found out while the flock can still be started here again.
-    let mut heard = Instant::now();
     let keep_in_touch = async {
         loop {
             tokio::time::sleep(HEARD_AGE_MAX / 2).await;
-            if is_expected().await {
-                heard = Instant::now();
-            }
+            is_expected().await;
         }
     };
     let halt = async {
@@ -234,7 +245,8 @@ async fn stop(runner: &Runner, moving: &Move) -> Result<()> {
         halted = halt => halted?,
         never = keep_in_touch => never,
     };
-    if heard.elapsed() > HEARD_AGE_MAX && !is_expected().await {
+    let heard = *runner.heard.lock();
+    if heard.is_none_or(|at| at.elapsed() > HEARD_AGE_MAX) && !is_expected().await {
         return go_to(runner, Step::Restarting).await;
     }
     let record = |tx: Txn, mut job: Sent| async move {
@@ -251,7 +263,8 @@ async fn stop(runner: &Runner, moving: &Move) -> Result<()> {
         } else {
             load_present(&tx, &mut job, &mut flock, description, Timestamp::now()).await?;
             // Only a move whose rounds had caught up waits for the last changes.
-            let has_caught_up = !moving.rounds.is_empty() && moving.round_began.is_none();
+            let has_caught_up =
+                rounds::have_caught_up(&moving.rounds) && moving.round_began.is_none();
             if moving.when == When::Complete || (has_caught_up && live.is_none()) {
                 job.task.step = Step::Finishing;
             } else {
@@ -277,7 +290,7 @@ pub async fn give(tx: &Txn, job: &mut Sent, flock: &mut Flock) -> Result<()> {
         )));
     }
     moving.was = flock.mode();
-    moving.disks_only |= moving.was == Some(Mode::DisksOnly);
+    moving.disks_only |= flock.is_disks_only();
     *step = Step::Following;
     sent.iter().for_each(|id| flock.retain(id));
     flock.remove_disks(tx).await?;
@@ -307,6 +320,12 @@ pub fn time_left(job: &Sent) -> Option<Deadlines> {
     Some(Deadlines { stop: stop.saturating_sub(age), hand_over: hand_over.saturating_sub(age) })
 }
 
+/// Whether a move with a deadline should wait no longer for its last changes.
+pub fn is_hand_over_due(job: &Sent) -> bool {
+    let waited = job.task.moving.as_ref().and_then(|moving| moving.round_began).map(since);
+    time_left(job).is_some_and(|left| left.hand_over.is_zero() || waited > Some(FINISH_PATIENCE))
+}
+
 pub fn since(time: Timestamp) -> Duration {
     Timestamp::now().duration_since(time).try_into().unwrap_or_default()
 }
@@ -328,6 +347,8 @@ pub fn want(job: &Sent, mode: Option<Mode>) -> Want {
                 _ if !moving.rounds.is_empty() => Reached::Recorded,
                 // A stopped flock has no downtime to save, so its launch overlaps its boot set.
                 None => Reached::Checked,
+                // The deadline has come, and the boot set can follow.
+                Some(_) if moving.within.is_some() => Reached::Checked,
                 Some(_) => Reached::Staged,
             })
         }
@@ -426,4 +447,44 @@ pub async fn wind_up(
     job.set_lane(tx, None).await?;
     job.task.step = if job.task.round == 0 { Step::Parting } else { Step::Following };
     Ok(true)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::MoveRequest;
+    use crate::handover::Standing;
+    use crate::samples::{West, cargo, flock, name};
+
+    /// Queues a move of a flock that has been in these modes.
+    async fn queued(modes: &[Option<Mode>], within_s: Option<f64>) -> Sent {
+        let flocks = &West::start().await.flocks;
+        let launch = |tx: Txn| async move {
+            let mut shop = Flock { standing: Standing::founded(&name("west")), ..flock("shop") };
+            shop.set_disks(&tx, &cargo(0, None).description, None).await?;
+            modes.iter().for_each(|mode| shop.set_mode(*mode));
+            shop.save(&tx);
+            Ok(())
+        };
+        flocks.transact(launch).await.unwrap();
+        let request = MoveRequest { to: "east".into(), within_s, ..Default::default() };
+        let id = &flocks.move_to(&name("acme"), &name("shop"), request).await.unwrap().job;
+        flocks.transact(|tx| async move { Sent::load(&tx, id).await }).await.unwrap()
+    }
+
+    #[tokio::test]
+    async fn a_stopped_flock_moves_as_it_was_last_launched() {
+        let (served, booted) = (Some(Mode::DisksOnly), Some(Mode::Qemu { network: true }));
+        assert!(queued(&[booted, None, served, None], None).await.task.moving.unwrap().disks_only);
+        assert!(!queued(&[served, None, booted, None], None).await.task.moving.unwrap().disks_only);
+    }
+
+    #[tokio::test]
+    async fn a_move_whose_deadline_has_come_does_not_wait_for_its_boot_set() {
+        for (within_s, enough) in [(None, Reached::Staged), (Some(0.), Reached::Checked)] {
+            let mut job = queued(&[Some(Mode::DisksOnly)], within_s).await;
+            job.task.step = Step::Sending;
+            assert_eq!(want(&job, Some(Mode::DisksOnly)), Want::Reached(enough));
+        }
+    }
 }

@@ -1,18 +1,20 @@
 //! What the destination of a move does while the guests still run at the source.
 
+use std::collections::HashSet;
 use std::time::Duration;
 
 use catalog::Txn;
-use futures::future::try_join_all;
+use format::Root;
+use futures::{StreamExt, TryStreamExt, stream};
 use host::Warm;
-use link::{Class, Transfer};
+use link::{Class, LinkSource, Transfer};
 use tokio_util::sync::CancellationToken;
 
 use super::incoming::{REPORT_PERIOD, report};
 use super::room;
+use crate::Result;
 use crate::records::{Cargo, Incoming, Job, Reached};
 use crate::runner::Runner;
-use crate::{Error, Result};
 
 /// The guests are stopped when about this much of the boot set's time remains. Their shutdown, the
 /// hand-over and the first of their boots then overlap it.
@@ -21,15 +23,21 @@ const STOP_LEAD: Duration = Duration::from_millis(1500);
 const STOP_LEAD_PER_RANGE: Duration = Duration::from_millis(6);
 const STOP_LEAD_MAX: Duration = Duration::from_secs(4);
 
+/// Kernels are asked for in parts, since a flock may have thousands, of up to 1 GiB each.
+const KERNEL_PART_BYTES: u64 = 32 << 20;
+const KERNEL_PARTS_AT_ONCE: usize = 8;
+
 type Received = Job<Incoming>;
 
-/// Brings the kernels, and then brings the boot set while it warms the hosts. Reserves room meanwhile.
+/// Reserves room, brings the kernels, and then brings the boot set while it warms the hosts.
 pub async fn prepare(
     runner: &Runner,
     job: &Received,
     transfer: &Transfer,
     cargo: &Cargo,
 ) -> Result<()> {
+    Box::pin(room::admit(runner, transfer, cargo)).await?;
+    tracing::debug!(job = job.id, "there is room");
     let link = &runner.flocks.link;
     let reach = |reached| {
         runner.update(move |tx, mut job: Received| async move {
@@ -45,13 +53,8 @@ pub async fn prepare(
     blobs.sort_unstable_by_key(|root| root.top.map(|top| top.page));
     blobs.dedup();
     let source = &link.source(transfer, Class::Boot);
-    let kernels = try_join_all(blobs.into_iter().map(|root| async move {
-        tree::read_blob(source, root).await.map(drop).map_err(Error::from)
-    }));
     let nearly_staged = &CancellationToken::new();
     let checked = async {
-        Box::pin(room::admit(runner, transfer, cargo)).await?;
-        tracing::debug!(job = job.id, "there is room");
         // A repeat move lacks little of its boot set, so waiting for it would mostly add round trips.
         let is_repeat =
             cargo.wanted.iter().all(|wanted| wanted.profile.is_none() || wanted.basis.is_some())
@@ -71,7 +74,7 @@ pub async fn prepare(
     // No guest can start without its kernel, so a late one holds up the stop, whereas a late boot set
     // crosses during the shutdown. Beside boot sets, a kernel would get one link node's share of the link.
     let brought = async {
-        kernels.await?;
+        summon_whole(source, &blobs).await?;
         tokio::try_join!(staged, warmed)
     };
     let mapping = async {
@@ -94,6 +97,22 @@ pub async fn prepare(
         never = reporting => never,
     };
     Ok(())
+}
+
+/// Brings files to this site, and reads none of their data.
+async fn summon_whole(source: &LinkSource, files: &[Root]) -> Result<()> {
+    let mut parts = Vec::new();
+    for root in files {
+        let starts = (0..root.size).step_by(KERNEL_PART_BYTES as usize);
+        parts.extend(starts.map(|start| (*root, start..root.size.min(start + KERNEL_PART_BYTES))));
+    }
+    let summon = |(root, range)| async move {
+        let extents = tree::extents(source, root, &[range]).await?;
+        let mut seen = HashSet::new();
+        let ids = extents.iter().map(|extent| extent.chunk).filter(|id| seen.insert(*id));
+        Ok(source.summon(ids.collect()).await?)
+    };
+    stream::iter(parts).map(Ok).try_for_each_concurrent(KERNEL_PARTS_AT_ONCE, summon).await
 }
 
 fn stop_lead(boot_ranges: usize) -> Duration {

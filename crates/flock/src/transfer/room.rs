@@ -149,17 +149,13 @@ async fn missing_bytes(flocks: &Flocks, id: &str) -> Result<u64> {
     }
 }
 
+/// The figures go only to the log. Any project may see the error, and they depend on what others have stored.
 fn too_full(flocks: &Flocks, needed: u64, room: u64, reserved: u64) -> Error {
-    let mut facts = vec![format!("there is room for {}", ByteSize(room))];
-    if reserved > 0 {
-        facts.push(format!("flocks that are arriving have reserved {}", ByteSize(reserved)));
-    }
-    if needed > 0 {
-        facts.push(format!("this one needs about {}", ByteSize(needed)));
-    }
+    let [needed, room, reserved] = [needed, room, reserved].map(ByteSize);
+    tracing::info!(%needed, %room, %reserved, "a transfer does not fit, as measured so far");
     Error::Full(format!(
-        "site {} is too full: {}; delete snapshots there and run `gc` twice, or add storage nodes",
-        flocks.name,
-        facts.join(", ")
+        "site {} is too full for this, beside any room that arriving flocks have reserved; delete \
+         snapshots there and run `gc` twice, or add storage nodes",
+        flocks.name
     ))
 }

@@ -39,6 +39,11 @@ pub fn next(rounds: &[Duration], max_pause: Option<Duration>) -> Next {
     }
 }
 
+/// Whether the last changes are few enough for stopped guests to wait for, when they need not.
+pub fn have_caught_up(rounds: &[Duration]) -> bool {
+    rounds.last().is_some_and(|last| *last <= 2 * PAUSE_USUAL)
+}
+
 /// Whether the latest round was over the bound and made no headway. Waiting for more such rounds
 /// would let a backlog grow that no minute of slowing could clear.
 pub fn outrun(rounds: &[Duration], max_pause: Duration) -> bool {
@@ -127,6 +132,13 @@ mod tests {
         assert_eq!(play(1.0, 0.5, None).1, 1);
         assert_eq!(play(100.0, 0.1, None).1, 3);
         assert!(matches!(play(100.0, 1.5, None), (Next::Stop, 2, _)));
+    }
+
+    #[test]
+    fn rounds_that_stop_helping_have_not_caught_up() {
+        let [outrun, quiet] = [[20, 24], [20, 1]].map(|rounds| rounds.map(Duration::from_secs));
+        assert_eq!([next(&outrun, None), next(&quiet, None)], [Next::Stop, Next::Stop]);
+        assert!(have_caught_up(&quiet) && !have_caught_up(&outrun) && !have_caught_up(&[]));
     }
 
     #[test]

@@ -5,6 +5,7 @@ use std::path::PathBuf;
 use std::sync::Arc;
 
 use format::Root;
+use futures::{StreamExt, TryStreamExt, stream};
 use quick_cache::sync::Cache;
 use tempfile::TempPath;
 use tree::ChunkSource;
@@ -12,6 +13,9 @@ use tree::ChunkSource;
 use crate::HostError;
 
 const FILES_MAX: usize = 64;
+/// A file may have 1 GiB, so only this much of it is in memory at a time.
+const PART_BYTES: u64 = 8 << 20;
+const PARTS_AT_ONCE: usize = 3;
 
 pub struct BootFiles {
     dir: PathBuf,
@@ -35,12 +39,15 @@ impl BootFiles {
         blob: Root,
     ) -> Result<Arc<TempPath>, HostError> {
         let fetch = async {
-            let bytes = tree::read_blob(source, blob).await.map_err(io::Error::other)?;
             let mut file = tempfile::NamedTempFile::new_in(&self.dir)?;
-            tokio::task::spawn_blocking(move || {
-                file.write_all(&bytes).map(|()| file.into_temp_path().into())
-            })
-            .await?
+            let read = |start| tree::read(source, blob, start..blob.size.min(start + PART_BYTES));
+            let starts = (0..blob.size).step_by(PART_BYTES as usize);
+            let mut parts = stream::iter(starts).map(read).buffered(PARTS_AT_ONCE).boxed();
+            while let Some(bytes) = parts.try_next().await.map_err(io::Error::other)? {
+                let write = move || file.write_all(&bytes).map(|()| file);
+                file = tokio::task::spawn_blocking(write).await??;
+            }
+            Ok(file.into_temp_path().into())
         };
         let explain = |error: io::Error| {
             HostError::Unavailable(format!("cannot load a kernel or initrd: {error}"))

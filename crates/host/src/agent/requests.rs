@@ -6,8 +6,9 @@ use std::time::Duration;
 use disk::{DiskId, Held};
 use format::Name;
 use futures::future::join_all;
+use futures::{FutureExt, StreamExt, stream};
 use rpc::Router;
-use site::Hold;
+use site::{Hold, HoldRecord};
 
 use super::vm::Vm;
 use super::{Agent, ability};
@@ -17,6 +18,9 @@ use crate::freeze::{Freeze, Thaw};
 use crate::record::VmId;
 use crate::wire::{self, Report};
 use crate::{CutDisk, HostError, VmState};
+
+/// Each file that is being fetched has some of its bytes in memory.
+const WARMED_FILES_AT_ONCE: usize = 4;
 
 /// How long a status request waits for a new agent to find its guests.
 const RECOVERY_WAIT: Duration = Duration::from_secs(1);
@@ -69,9 +73,16 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
                 }),
             );
         }
-        call.closed
-            .run_until_cancelled(futures::future::join(join_all(files), join_all(disks)))
-            .await;
+        let files = stream::iter(files).buffer_unordered(WARMED_FILES_AT_ONCE).count();
+        let ended = async {
+            let hold = &arriving?.hold.id;
+            host.site.catalog().wait::<HoldRecord>(hold, |hold| hold.is_none()).await.ok()
+        };
+        tokio::select! {
+            _ = futures::future::join(files.boxed(), join_all(disks)) => {}
+            Some(_) = ended => {}
+            () = call.closed.cancelled() => {}
+        }
     });
     super::moving::requests::register(router, agent);
     router.handle_with(agent, |agent, _, Freeze { vms, id }| async move {

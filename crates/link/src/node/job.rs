@@ -11,7 +11,7 @@ use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 use site::HoldRecord;
 use tokio::sync::Semaphore;
-use tokio_util::sync::DropGuard;
+use tokio_util::sync::{CancellationToken, DropGuard};
 
 use super::miss::GUESSES_MAX;
 use super::{LinkNode, Pairing};
@@ -51,6 +51,8 @@ pub struct Job {
     /// The latest reads of lost guests by root and cell, newest first. Dropping one ends the fetch around it.
     pub strays: Mutex<VecDeque<(Root, u64, DropGuard)>>,
     pub guesses: Arc<Semaphore>,
+    /// Cancelled once data has crossed for the transfer and its hold is found closed.
+    pub ended: CancellationToken,
 }
 
 impl Job {
@@ -121,6 +123,7 @@ impl LinkNode {
             plan: Mutex::default(),
             strays: Mutex::default(),
             guesses: Arc::new(Semaphore::new(GUESSES_MAX)),
+            ended: CancellationToken::new(),
         });
         jobs.insert(transfer.id.clone(), job.clone());
         Ok(job)
@@ -137,7 +140,7 @@ impl LinkNode {
                 let (recorded, at) =
                     *seen.entry(job.number).or_insert((Stats::default(), Instant::now()));
                 if stats != recorded {
-                    changed.push((job.transfer.clone(), StatsRecord { count: job.number, stats }));
+                    changed.push((job.clone(), StatsRecord { count: job.number, stats }));
                 }
                 let keep = at.elapsed() < IDLE_JOB_LIFE || Arc::strong_count(job) > 1;
                 if !keep {
@@ -156,17 +159,18 @@ impl LinkNode {
         }
     }
 
-    /// Skips transfers whose holds have ended, since nobody would delete those records.
-    async fn write_stats(&self, counts: &[(Transfer, StatsRecord)]) -> Result<(), CatalogError> {
-        let holds: &Vec<_> = &counts.iter().map(|(transfer, _)| transfer.hold.id.clone()).collect();
+    /// Ends the jobs whose holds have ended, and skips them, since nobody would delete those records.
+    async fn write_stats(&self, counts: &[(Arc<Job>, StatsRecord)]) -> Result<(), CatalogError> {
+        let holds: &Vec<_> = &counts.iter().map(|(job, _)| job.transfer.hold.id.clone()).collect();
         self.site
             .catalog()
             .transact(|tx| async move {
-                for ((transfer, record), hold) in
+                for ((job, record), hold) in
                     counts.iter().zip(tx.get_many::<HoldRecord>(holds).await?)
                 {
-                    if hold.is_some() {
-                        tx.put(&format!("{}/{}", transfer.id, record.count), record);
+                    match hold {
+                        Some(_) => tx.put(&format!("{}/{}", job.transfer.id, record.count), record),
+                        None => job.ended.cancel(),
                     }
                 }
                 Ok(())

@@ -31,13 +31,21 @@ impl LinkNode {
         let by_id =
             Errand { job: job.clone(), class, tier: Tier::Ahead, disk: None, completes_bytes: 0 };
         let errand = |tier, disk: Disk| Errand { tier, disk: Some(disk), ..by_id.clone() };
+        // A walk's tasks end with its connection. Those of a reader, which has no way to call them
+        // off, end with the transfer.
+        let ended = || LinkError::Unavailable(format!("job {} has ended", transfer.id));
         match part {
             Part::Chunks(ids) => {
-                self.bring(&by_id, ids.into_iter().map(Want::by_id).collect()).await?
+                let wants = ids.into_iter().map(Want::by_id).collect();
+                job.ended
+                    .run_until_cancelled(self.bring(&by_id, wants))
+                    .await
+                    .ok_or_else(ended)??
             }
             Part::Ahead(ids, due) => {
                 let wants = ids.into_iter().map(|id| Want { due, ..Want::by_id(id) });
-                self.follow_staging(&by_id, wants.collect()).await?;
+                let following = self.follow_staging(&by_id, wants.collect());
+                job.ended.run_until_cancelled(following).await.ok_or_else(ended)??;
             }
             Part::Pages(disk, level, pages) => {
                 self.store_pages(&errand(Tier::Pages, disk), Tier::Pages, level, &pages).await?;
