@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A snapshot that is acknowledged after the nodes were restarted for a failed fsync is on their disks, not just in the page cache.
 
 Needs root and loop devices. Three ext4 disks share a thin pool (a tmpfs), which fills once and is then grown.

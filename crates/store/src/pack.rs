@@ -11,7 +11,7 @@ use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 use bytes::Bytes;
 use format::Fingerprint;
 use parking_lot::RwLock;
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
@@ -129,9 +129,14 @@ impl Packs {
         Ok(file.map(|file| (file, pack)))
     }
 
-    pub fn sync(&self, number: u32) -> Result<()> {
-        let file = unless_unreadable(self.file(number))?.flatten();
-        Ok(file.map_or(Ok(()), |(file, _)| file.sync_data())?)
+    /// Makes what is read from the pack from now on what the disk holds. After a failed write the
+    /// kernel keeps the pages and calls them clean, so a later sync succeeds without writing them.
+    pub fn settle(&self, number: u32) -> Result<()> {
+        let Some((file, _)) = unless_unreadable(self.file(number))?.flatten() else {
+            return Ok(());
+        };
+        file.sync_data()?;
+        Ok(fadvise(&*file, 0, None, Advice::DontNeed).map_err(io::Error::from)?)
     }
 
     /// Gives a stretch of a pack back to the file system. It reads as damage from then on.

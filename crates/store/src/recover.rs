@@ -130,7 +130,7 @@ fn replay(node: &Node) -> Result<()> {
     let from = ledger.replay_from;
     for pack in node.packs.numbers().into_iter().filter(|&pack| pack >= from.pack) {
         // After a mere crash the records may be in the page cache only, and they are about to count.
-        node.packs.sync(pack)?;
+        node.packs.settle(pack)?;
         let start = Position { pack, offset: 0 }.max(from);
         node.packs.scan(start, |records| {
             let mut slots = look_up(&node.index, records)?;

@@ -129,12 +129,12 @@ impl Scrubber {
     }
 }
 
-/// A pack is rewritten once a quarter of it is dead, or a sixteenth if the disk is full.
-fn worth_compacting(bytes: u32, live_bytes: u32, newest: bool, full: bool) -> bool {
+/// A pack is rewritten once a quarter of it is dead, or a sixteenth if room is short.
+fn worth_compacting(bytes: u32, live_bytes: u32, newest: bool, is_short: bool) -> bool {
     let dead = bytes.saturating_sub(live_bytes);
     // Rewriting the newest pack starts another, which must not qualify at once.
     let enough = dead >= 4096 || (live_bytes == 0 && !newest);
-    enough && dead >= bytes / if full { 16 } else { 4 }
+    enough && dead >= bytes / if is_short { 16 } else { 4 }
 }
 
 impl Node {
@@ -142,7 +142,10 @@ impl Node {
     ///
     /// A stream of raises keeps the newest pack mostly dead, so that one is left out unless asked for.
     pub fn compact_packs(&self, newest_too: bool) -> Result<()> {
-        let (newest, full) = (self.log.end().pack, self.usage().full);
+        let (newest, usage) = (self.log.end().pack, self.usage());
+        // Large writes and reservations are refused long before the disk is full.
+        let dead_bytes = usage.disk_bytes.saturating_sub(usage.index_bytes + usage.live_bytes);
+        let is_short = usage.full || dead_bytes > usage.free_bytes / 4;
         let mut chosen: Vec<_> = {
             let ledger = self.ledger.lock();
             self.packs.numbers().into_iter().map(|pack| (ledger.live_bytes(pack), pack)).collect()
@@ -151,7 +154,7 @@ impl Node {
         chosen.retain(|&(live, pack)| {
             (newest_too || pack < newest)
                 && !waiting_for_repair.contains(&pack)
-                && worth_compacting(self.packs.bytes(pack), live, pack >= newest, full)
+                && worth_compacting(self.packs.bytes(pack), live, pack >= newest, is_short)
         });
         // Emptiest first: on a full disk those make room for the rest.
         chosen.sort_unstable();

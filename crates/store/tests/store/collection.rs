@@ -184,3 +184,17 @@ fn a_file_system_that_something_else_filled_still_serves_and_collects() {
     store.put(&chunks(8000..9000), 0).unwrap();
     (0..8000).step_by(2).for_each(|number| assert_holds(&store, number..number + 1));
 }
+
+#[test]
+fn a_store_that_is_short_of_room_gives_back_a_sixth_of_each_pack() {
+    let dir = tempfile::tempdir().unwrap();
+    let store = open_small(&dir);
+    store.put(&chunks(0..1500), 0).unwrap();
+    let before = store.usage();
+    assert!(!before.full && before.free_bytes < 2 << 20, "{before:?}");
+    let live = (0..1500).filter(|number| number % 6 != 0).map(|number| chunk(number).0);
+    mark(&store, 1, &Vec::from_iter(live), ALL);
+    let freed = store.sweep(1, &[1]).unwrap().bytes;
+    let gained = store.usage().free_bytes.saturating_sub(before.free_bytes);
+    assert!(gained > freed * 2 / 3, "{gained} of {freed} bytes came back");
+}
