@@ -292,6 +292,15 @@ pub async fn note(tx: &Txn, key: &Key, snapshot: Option<&Name>, is_whole: bool) 
     save(tx, &key.path(), &damage).await
 }
 
+/// Makes a new clone as damaged as what it was made from.
+pub async fn inherit(tx: &Txn, from: &Key, snapshot: Option<&Name>, clone: &Key) -> Result<()> {
+    let known = tx.get::<Damage>(&from.path()).await?.unwrap_or_default();
+    if snapshot.map_or(known.present_state, |name| known.snapshots.contains(name)) {
+        tx.put(&clone.path(), &Damage { snapshots: Vec::new(), present_state: true });
+    }
+    Ok(())
+}
+
 /// Refuses to send a snapshot, or else the present state, that is known to lack chunks. The job would
 /// never end, and a moved flock would depend on its source for ever.
 pub async fn require_undamaged(tx: &Txn, key: &Key, snapshot: Option<&Name>) -> Result<()> {

@@ -111,9 +111,7 @@ pub async fn connect(tx: &Txn, project: &Name, mut vms: Vec<VmSpec>) -> Result<V
     }
     let networks = Networks::read(tx).await?;
     for vm in &mut vms {
-        if project.as_str() != DEFAULT_PROJECT {
-            networks.require_granted(project, vm)?;
-        }
+        networks.require_granted(project, vm)?;
         for nic in &mut vm.nics {
             if let Some(network) = networks.0.get(&nic.bridge) {
                 nic.bridge.clone_from(&network.bridge);
@@ -121,6 +119,10 @@ pub async fn connect(tx: &Txn, project: &Name, mut vms: Vec<VmSpec>) -> Result<V
         }
     }
     Ok(vms)
+}
+
+fn needs_grants(project: &Name) -> bool {
+    project.as_str() != DEFAULT_PROJECT
 }
 
 impl Networks {
@@ -134,7 +136,7 @@ impl Networks {
         if let Some(project) = project {
             networks.retain_mut(|network| {
                 network.projects.retain(|other, _| other == project.as_str());
-                !network.projects.is_empty()
+                !network.projects.is_empty() || !needs_grants(project)
             });
         }
         networks
@@ -142,7 +144,7 @@ impl Networks {
 
     /// The answer does not tell whether a network that is not the project's exists.
     pub fn require_granted(&self, project: &Name, vm: &VmSpec) -> Result<()> {
-        for nic @ Nic { mac, bridge: name } in &vm.nics {
+        for nic @ Nic { mac, bridge: name } in vm.nics.iter().filter(|_| needs_grants(project)) {
             let prefix = self.0.get(name).and_then(|network| network.projects.get(&**project));
             let fault = match prefix {
                 Some(prefix) if nic.has_prefix(prefix) => continue,

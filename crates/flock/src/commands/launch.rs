@@ -140,6 +140,9 @@ async fn make_clone(
         entry.as_ref().map_or(original.arriving(), |entry| entry.arriving.as_ref()).cloned();
     incoming::depend(tx, arriving.as_ref(), key).await?;
 
+    let from = entry.as_ref().map(|entry| &entry.label.name);
+    crate::mend::inherit(tx, &original.key, from, key).await?;
+
     let mut clone = Flock::new(key.clone(), random_id(), Standing::founded(site));
     clone.isolated = true;
     let origin = entry.as_ref().or(original.snapshots.last());

@@ -213,3 +213,16 @@ async fn a_command_whose_job_fails_prints_a_code_and_an_error() -> Result<()> {
     says(&printed["error"].to_string(), &["shop"]);
     Ok(())
 }
+
+#[tokio::test]
+async fn the_default_projects_own_credential_may_use_every_network() -> Result<()> {
+    let lab = small_lab().await?;
+    lab.json(&["network", "set", "east", "public", "--bridge", "br0"]).await?;
+    let (own, _) = credential(&lab, "own", &["--role", "operator", "--project", "default"]).await?;
+    let file = lab.dir().join("shop.toml");
+    let vm = r#"{ name = "db", disks = [{ name = "d", size = "1MiB" }], nics = [{ mac = "52:54:00:0a:00:01", network = "public" }] }"#;
+    std::fs::write(&file, format!("name = 'shop'\nvm = [{vm}]\n"))?;
+    own.json(&["import", lab::harness::text(&file), "east"]).await?;
+    says(&own.json(&["network", "ls", "east"]).await?.to_string(), &["public"]);
+    Ok(())
+}
