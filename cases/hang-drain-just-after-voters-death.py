@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A drained voter keeps its seat while the voters that would remain have no live majority, so the catalog goes on."""
 
 import time

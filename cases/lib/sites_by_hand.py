@@ -131,7 +131,7 @@ class Sites:
             "--dir",
             str(self.home / name / "node"),
         ]
-        with open(self.home / name / "log", "ab") as log:
+        with self.open_log(name) as log:
             self.nodes[name]["process"] = subprocess.Popen(
                 command,
                 stdin=subprocess.DEVNULL,
@@ -153,6 +153,9 @@ class Sites:
 
     def exit_status(self, name: str) -> int | None:
         return self.nodes[name]["process"].poll()
+
+    def open_log(self, name: str):
+        return open(self.home / name / "log", "ab")
 
     def log(self, name: str) -> str:
         return (self.home / name / "log").read_text(errors="replace")

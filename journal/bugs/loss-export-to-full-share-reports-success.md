@@ -10,4 +10,4 @@ Found by the tester "assumptions", a model. On sshfs that ran out of room, `expo
 
 **Not chosen.** Syncing after every span, which would wait for the device once for each 4 MiB.
 
-**Cost.** Each group of 32 files waits for its syncs before the next starts, and a conversion to qcow2 syncs as it writes. Not measured.
+**Cost.** Each group of 32 files waits for its syncs before the next starts, and a conversion to qcow2 syncs as it writes. On a loaded machine, a tester's qcow2 export of 2,000 scattered blocks took 5.3 and 5.6 s, against 1.1 and 1.3 s on 0.6.0.

@@ -168,6 +168,16 @@ async fn a_vmdk_is_read_as_its_descriptor_says_or_refused() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn a_vmdk_that_is_its_own_extent_may_be_marked_read_only() {
+    let bench = Bench::new(
+        r#"to vmdk subformat=streamOptimized stream.vmdk
+        LC_ALL=C sed 's/^RW 6144 SPARSE "stream.vmdk"/RDONLY 6144 SPARSE "gn.vmdk"/' stream.vmdk >d.vmdk
+        grep -aq RDONLY d.vmdk"#,
+    );
+    bench.is_exact("d.vmdk").await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_vmdk_whose_parent_has_no_file_name_is_refused() {
     let bench = Bench::new(
         r#"to vmdk subformat=monolithicSparse base.vmdk

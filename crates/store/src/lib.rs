@@ -237,6 +237,12 @@ impl Store {
         Ok(())
     }
 
+    /// Whether a copy is here, and gave no I/O error when it was last read.
+    pub fn holds(&self, id: Fingerprint) -> Result<bool> {
+        let node = self.disks.of(id.prefix());
+        Ok(node.index.get(id)?.is_some() && !node.unreadable.lock().contains_key(&id))
+    }
+
     /// Takes the copies that were found damaged since the last call, for repair.
     pub fn take_lost(&self) -> Lost {
         let mut all = Lost::default();

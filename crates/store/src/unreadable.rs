@@ -6,11 +6,14 @@
 use std::collections::BTreeSet;
 
 use format::Fingerprint;
+use rand::seq::SliceRandom;
 
 use crate::edit::Edit;
 use crate::node::{LOST_IDS_MAX, Node};
 use crate::pack::Place;
 use crate::{Error, Result};
+
+const RETRY_FAILURES_MAX: usize = 3;
 
 impl Node {
     /// Past a bound, further copies give errors until repair has replaced some.
@@ -50,6 +53,20 @@ impl Node {
                 }
             }
             self.unreadable.lock().remove(&id);
+        }
+        Ok(())
+    }
+
+    /// Reads the copies again, in random order. A bad sector can take seconds, so a few failures end it.
+    pub fn retry_unreadable(&self) -> Result<()> {
+        let mut ids = Vec::from_iter(self.unreadable.lock().keys().copied());
+        ids.shuffle(&mut rand::rng());
+        let mut failures = 0;
+        while let Some(id) = ids.pop().filter(|_| failures < RETRY_FAILURES_MAX) {
+            match self.read(id)? {
+                Some(_) => _ = self.unreadable.lock().remove(&id),
+                None => failures += 1,
+            }
         }
         Ok(())
     }

@@ -91,6 +91,7 @@ fn run(node: &Node) {
 }
 
 fn tidy(node: &Node, quiet: bool) -> Result<()> {
+    node.retry_unreadable()?;
     // An idle node gives the memory of its unsaved entries back.
     node.checkpoint_if(|ledger| quiet && ledger.unsaved.0 > 0)?;
     while !node.wake.stopping() && node.index.compact()? {}

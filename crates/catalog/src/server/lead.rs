@@ -6,13 +6,13 @@ use std::time::Duration;
 
 use format::Name;
 use openraft::async_runtime::watch::WatchReceiver;
-use openraft::{ChangeMembers, Instant as _};
+use openraft::{ChangeMembers, Instant as _, RaftMetrics};
 use tokio::time::{sleep, timeout};
 
 use super::Voter;
 use super::presence::TICK;
 use super::roster::{Candidate, Health, Roster, Step};
-use super::types::id_of;
+use super::types::{Types, id_of};
 use crate::protocol::{HEARTBEAT_PERIOD, NotLeader};
 use crate::record::{decode, path};
 use crate::{Node, NodeState, Role, reach};
@@ -105,10 +105,11 @@ impl Voter {
             let (roster, unfinished) = self.roster(&nodes)?;
             let mut pause =
                 if roster.members.len() > roster.voters.len() { STEP_PAUSE } else { TICK };
-            if let Some(step) = unfinished
-                .map(Step::SetVoters)
-                .or_else(|| roster.next_step().filter(|_| nodes.complete))
-            {
+            let next = match roster.next_step().filter(|_| nodes.complete && unfinished.is_none()) {
+                Some(Step::SetVoters(voters)) if !self.answers_now(&voters).await => None,
+                next => next,
+            };
+            if let Some(step) = unfinished.map(Step::SetVoters).or(next) {
                 pause = if self.take(step).await { Duration::ZERO } else { TICK };
             } else if self.is_out_of_space()
                 && let Some(&heir) =
@@ -179,6 +180,21 @@ impl Voter {
         let voters = membership.voter_ids().collect();
         let roster = Roster { leader: self.id, voters, members, caught_up, candidates };
         Ok((roster, membership.get_joint_config().get(1).cloned()))
+    }
+
+    /// Whether a majority of these answers from now on. One that answered a moment ago may have died
+    /// since, and a change of voters that its successors cannot commit stops the catalog.
+    async fn answers_now(&self, voters: &BTreeSet<u64>) -> bool {
+        let (asked, mut metrics) = (tokio::time::Instant::now(), self.raft.metrics());
+        let _ = self.raft.trigger().heartbeat().await;
+        let has_answered = |metrics: &RaftMetrics<Types>, id: &u64| {
+            let sent = metrics.heartbeat.as_ref().and_then(|beats| beats.get(id)?.as_ref());
+            *id == self.id || sent.is_some_and(|sent| sent.elapsed() <= asked.elapsed())
+        };
+        let majority = metrics.wait_until(|metrics: &RaftMetrics<Types>| {
+            voters.iter().filter(|id| has_answered(metrics, id)).count() > voters.len() / 2
+        });
+        matches!(timeout(LAG_TIME_MAX, majority).await, Ok(Ok(_)))
     }
 
     async fn take(&self, step: Step) -> bool {

@@ -56,7 +56,12 @@ impl Folder {
         }
         // A crash from here to the last rename leaves images, but nothing that imports them.
         images.into_iter().zip(&self.images).try_for_each(|(whole, to)| self.rename(whole, to))?;
-        self.changed.iter().try_for_each(|it| File::open(it)?.sync_all()).map_err(failed())?;
+        let sync = |changed: &PathBuf| match File::open(changed) {
+            // A folder that may be written but not listed cannot be synced.
+            Err(error) if error.kind() == io::ErrorKind::PermissionDenied => Ok(()),
+            opened => opened?.sync_all(),
+        };
+        self.changed.iter().try_for_each(sync).map_err(failed())?;
         self.rename(flock_file, &self.flock_file)?;
         folder.sync_all().map_err(failed())
     }

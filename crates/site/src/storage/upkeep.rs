@@ -245,8 +245,18 @@ impl Service {
         Ok(())
     }
 
-    /// Stops reporting a lost chunk once a later sweep has found that nothing refers to it.
+    /// Stops reporting a lost chunk once a later sweep has found that nothing refers to it, or once
+    /// the copy here reads again.
     pub(super) async fn forget_collected_losses(self: &Arc<Self>) {
+        let lost = Vec::from_iter(self.chores.lock().lost.keys().copied());
+        if !lost.is_empty() {
+            self.on_disk(move |service| {
+                for id in lost.into_iter().filter(|id| service.store.holds(*id) == Ok(true)) {
+                    service.chores.lock().lost.remove(&id);
+                }
+            })
+            .await;
+        }
         let swept_below = self.store.swept_below();
         let earlier = |(&id, &then): (&Fingerprint, &u64)| {
             (then < swept_below).then_some(Entry { id, stamp: 0, seal: None })

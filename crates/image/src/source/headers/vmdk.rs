@@ -6,6 +6,7 @@ use crate::source::{SECTOR_BYTES, Source};
 
 /// As much as QEMU reads.
 const DESCRIPTOR_BYTES_MAX: u64 = 1 << 20;
+const USUAL_GRAIN_BYTES: u64 = 64 << 10;
 const HOSTED_MAGIC: &[u8] = b"KDMV";
 const ESX_MAGIC: &[u8] = b"COWD";
 const ACCESSES: [&str; 3] = ["RW", "RDONLY", "NOACCESS"];
@@ -16,6 +17,7 @@ const CONVERT: &str = "convert it to a single file with the program that made it
 #[derive(Default)]
 pub struct Descriptor {
     extents: Vec<Extent>,
+    is_own_extent: bool,
     pub has_parent: bool,
 }
 
@@ -30,6 +32,8 @@ impl Descriptor {
     pub fn read(file: &Raw) -> Result<Self, Flaw> {
         let head = read(file, 0, file.size().min(DESCRIPTOR_BYTES_MAX))?;
         let is_embedded = head.starts_with(HOSTED_MAGIC);
+        // Such a file is its own extent, and QEMU reads it whatever its descriptor's line says.
+        let is_own_extent = is_embedded && head.get(12..20).is_some_and(|size| size != [0; 8]);
         let text = match head.get(28..44).filter(|_| is_embedded) {
             Some(place) => {
                 let (start, length) = (sectors(&place[..8]), sectors(&place[8..]));
@@ -39,21 +43,22 @@ impl Descriptor {
         };
         let text = String::from_utf8_lossy(text.split(|byte| *byte == 0).next().unwrap_or(&[]));
 
-        let (mut descriptor, mut follows_gap) = (Self::default(), false);
+        let (mut descriptor, mut follows_gap) = (Self { is_own_extent, ..Self::default() }, false);
         for (line, number) in text.lines().map(str::trim).zip(1..) {
             let first = line.split_whitespace().next().unwrap_or_default();
             if ACCESSES.iter().any(|access| access.eq_ignore_ascii_case(first)) {
                 let misread = |why| Flaw::Misread(format!("has {line:?} on line {number}, {why}"));
-                if follows_gap && !is_embedded {
+                if follows_gap && !is_own_extent {
                     let why = "which QEMU would read twice; delete the empty line before it";
                     return Err(misread(why.into()));
                 }
                 let why = format!("but only flat and sparse extents marked RW are read; {CONVERT}");
-                descriptor.extents.push(Extent::parse(line).ok_or_else(|| misread(why))?);
+                let extent = Extent::parse(line).filter(|_| first == "RW" || is_own_extent);
+                descriptor.extents.push(extent.ok_or_else(|| misread(why))?);
             } else if let Some((key, value)) = line.split_once('=') {
                 let value = value.trim().trim_matches('"');
                 descriptor.has_parent |= match key.trim() {
-                    "parentCID" => !value.eq_ignore_ascii_case("ffffffff"),
+                    "parentCID" => !matches!(u32::from_str_radix(value, 16), Ok(0 | u32::MAX)),
                     "ddb.uuid.parent" => {
                         value.contains(|c: char| c.is_ascii_hexdigit() && c != '0')
                     }
@@ -69,14 +74,19 @@ impl Descriptor {
     pub fn check(&self, found: &[(u64, &Raw)]) -> Result<(), Flaw> {
         let listed = Vec::from_iter(self.extents.iter().map(|extent| extent.bytes));
         let lengths = Vec::from_iter(found.iter().map(|(bytes, _)| *bytes));
-        if listed != lengths {
+        // Some makers round the size in the header up to a whole grain.
+        let unit = if self.is_own_extent { USUAL_GRAIN_BYTES } else { 1 };
+        let rounded = |sizes: &[u64]| Vec::from_iter(sizes.iter().map(|size| size.div_ceil(unit)));
+        if rounded(&listed) != rounded(&lengths) {
             return Err(Flaw::Misread(format!(
                 "lists extents of {listed:?} bytes, but its files hold extents of {lengths:?}; {CONVERT}"
             )));
         }
-        self.extents.iter().zip(found).try_for_each(|(extent, (_, file))| match extent.start {
-            Some(start) => within(file, start, extent.bytes).map(drop),
-            None => check_sparse(file, extent.bytes),
+        self.extents.iter().zip(found).try_for_each(|(extent, &(length, file))| {
+            match extent.start {
+                Some(start) => within(file, start, length).map(drop),
+                None => check_sparse(file, length),
+            }
         })
     }
 }
@@ -86,7 +96,7 @@ impl Extent {
     fn parse(line: &str) -> Option<Self> {
         let bytes = |sectors: &str| sectors.parse::<u64>().ok()?.checked_mul(SECTOR_BYTES);
         let (before, quoted) = line.split_once('"')?;
-        let ["RW", length, kind] = Vec::from_iter(before.split_whitespace())[..] else {
+        let [_access, length, kind] = Vec::from_iter(before.split_whitespace())[..] else {
             return None;
         };
         let start = if FLAT_KINDS.contains(&kind) {
