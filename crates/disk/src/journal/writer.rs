@@ -222,7 +222,16 @@ impl Writer {
         // The nodes first and the catalog second: listing the segment cuts the last one short.
         let (segment, nodes) = self.nodes.make(label, &backlog).await?;
         let made_under = *ticket;
-        let chain = self.change(|chain| _ = chain.extend(segment.clone(), made_under)).await?;
+        // It may have been listed, so it cannot be discarded, and each further one would take room.
+        let mut backoff = Backoff::default();
+        let chain = loop {
+            match self.change(|chain| _ = chain.extend(segment.clone(), made_under)).await {
+                Err(error @ DiskError::Unavailable(_)) => {
+                    backoff.after(&self.lease.disk, "listing a segment", &error).await;
+                }
+                chain => break chain?,
+            }
+        };
         *ticket = chain.ticket;
         if !chain.lists(segment.id) {
             self.nodes.discard([segment]);

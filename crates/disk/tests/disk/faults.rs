@@ -313,3 +313,18 @@ async fn a_prompt_third_node_outweighs_two_old_disks() {
     }
     expect(&cluster, 60).await;
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_writer_that_cannot_list_its_segment_makes_no_others() {
+    let (mut cluster, disk) = attached(1).await;
+    cluster.catalog_mut().stop(0).await;
+    let outage = async {
+        // Longer than a transaction keeps trying.
+        tokio::time::sleep(std::time::Duration::from_secs(25)).await;
+        assert!(segments(&cluster, 0).len() <= 1);
+        cluster.catalog_mut().restart(0).await;
+    };
+    tokio::join!(write(&disk, 0..1), outage);
+    drop(disk);
+    expect(&cluster, 1).await;
+}
