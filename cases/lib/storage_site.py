@@ -76,14 +76,23 @@ class StorageSites(Sites):
                 raise SetUpFailed(f"{command[0]} failed; this needs root and loop devices")
         self.mounts.append(data)
 
-    def fail_disk(self, name: str) -> None:
+    def fail_disk(self, name: str, flush_log: bool = True) -> None:
         """Shuts down the file system from mount_disk, as the kernel does when its disk dies. I/O then gives EIO."""
         assert self.data(name) in self.mounts and os.path.ismount(self.data(name))
         folder = os.open(self.data(name), os.O_RDONLY)
-        fcntl.ioctl(
-            folder, 0x8004587D, struct.pack("I", 1)
-        )  # EXT4_IOC_SHUTDOWN, after flushing its log
+        ext4_ioc_shutdown = 0x8004587D
+        fcntl.ioctl(folder, ext4_ioc_shutdown, struct.pack("I", 1 if flush_log else 2))
         os.close(folder)
+
+    def cut_power(self, *names: str) -> None:
+        """Kills nodes from mount_disk, whose disks lose all that was not synced."""
+        for name in names:
+            self.fail_disk(name, flush_log=False)
+        self.stop(*names)
+        for name in names:
+            subprocess.run(["umount", self.data(name)], check=True)
+            image = self.home / f"{name}.img"
+            subprocess.run(["mount", "-o", "loop", image, self.data(name)], check=True)
 
     def close(self) -> None:
         for mount in self.mounts:

@@ -4,8 +4,8 @@
 //! (8 bytes), the mark, and then the journal's bytes from the label's start onward. `FSJ1` has no mark.
 //!
 //! The mark is a position (8 bytes) and its XXH3 (8 bytes). All before that position has been synced,
-//! so a bad entry there is damage and not a torn tail. It is written after each sync and made durable
-//! by the next, so after a power cut it may be one sync behind.
+//! so a bad entry there is damage and not a torn tail. It is written after each sync, since a tear
+//! would otherwise pass for damage, and is then synced too, or damage would pass for a tear.
 //!
 //! Only the process that made a file appends to it. One that finds a file cannot tell whether its
 //! disk was rolled back, so it serves the bytes and does not vouch for their length. That is also
@@ -145,6 +145,10 @@ impl SegmentFile {
             Some(_) => self.file.sync_data(),
             None => self.file.sync_all().and_then(|()| sync_parent(&self.path)),
         };
+        let outcome = outcome.and_then(|()| {
+            self.file.write_all_at(&mark(end), self.header_bytes - MARK_BYTES as u64)?;
+            self.file.sync_data()
+        });
         if outcome.is_err() {
             // The kernel may have dropped the pages, and a second fsync would not say so.
             let mut tail = self.tail.lock();
@@ -152,7 +156,6 @@ impl SegmentFile {
             self.close(&mut tail);
         }
         outcome?;
-        self.file.write_all_at(&mark(end), self.header_bytes - MARK_BYTES as u64)?;
         *synced = Some(end);
         Ok(())
     }
