@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """Two `job limits` commands that set different limits at once both take effect."""
 
 from client_tools import SMALL, finish, start

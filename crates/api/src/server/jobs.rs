@@ -119,11 +119,6 @@ async fn set_limits(
     Json(LimitsRequest { moves, copies, request_id }): Json<LimitsRequest>,
 ) -> Reply<Empty> {
     caller.whole_site(Role::Admin)?;
-    let set = async {
-        let old = api.flocks.limits().await?;
-        let new =
-            Limits { moves: moves.unwrap_or(old.moves), copies: copies.unwrap_or(old.copies) };
-        Ok(api.flocks.set_limits(new).await.map(drop)?)
-    };
+    let set = async { Ok(api.flocks.set_limits(moves, copies).await?) };
     once(&api, request_id.as_deref(), ("limits", moves, copies), set).await
 }

@@ -139,9 +139,14 @@ impl Flocks {
     }
 
     /// Takes effect on queued jobs at once. A limit of zero holds its queue.
-    pub async fn set_limits(&self, limits: Limits) -> Result<Limits> {
-        self.catalog().put(LIMITS_KEY, &limits).await?;
-        Ok(limits)
+    pub async fn set_limits(&self, moves: Option<u32>, copies: Option<u32>) -> Result<()> {
+        self.transact(|tx| async move {
+            let old = tx.get::<Limits>(LIMITS_KEY).await?.unwrap_or_default();
+            let (moves, copies) = (moves.unwrap_or(old.moves), copies.unwrap_or(old.copies));
+            tx.put(LIMITS_KEY, &Limits { moves, copies });
+            Ok(())
+        })
+        .await
     }
 
     fn view(&self, job: &Job, progress: Progress, run: Option<&Run>) -> JobView {
