@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """After a catalog restore, a flock that was running at the backup can be set back to its intact snapshot and launched."""
 
 import os

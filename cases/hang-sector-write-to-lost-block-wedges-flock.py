@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A flock whose guest has written part of a block that the site has lost can still be stopped, if
 need be by force, and restored to an undamaged snapshot."""
 

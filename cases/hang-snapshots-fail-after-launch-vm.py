@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A flock that was stopped while arriving, and then launched with --vm, can be snapshotted once it has arrived,
 even if the link node that ran the stop restarted meanwhile.
 

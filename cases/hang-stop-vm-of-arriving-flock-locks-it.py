@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """With the link cut, `stop --vm` on an arriving flock returns or is refused, as `stop` does, and the VM can be launched again."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """While a snapshot of an arriving flock waits for a cut link, `stop` still returns and `launch` still works."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """Writes that were flushed before the backup, and whose journal is intact, stay with a restored flock when it is moved."""
 
 import os

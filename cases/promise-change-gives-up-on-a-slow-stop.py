@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A change to one VM waits for a `stop` of another that is under way, however long that stop is allowed to take."""
 
 import time

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A `freeze = true` guest is thawed once its cut is made, and does not stay frozen while the snapshot of its arriving flock waits for a cut link."""
 
 import threading

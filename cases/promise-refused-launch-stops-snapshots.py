@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A `launch --vm` that is refused leaves the flock as it was, so its snapshots and its schedule go on."""
 
 import time

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """`restore --vm` sets a VM back to a snapshot, also if a VM that it then started after has been removed since."""
 
 from client_tools import SMALL, attempt

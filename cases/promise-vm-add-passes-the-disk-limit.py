@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """`vm add` refuses to grow a flock past the limit on disks, beyond which it can neither move nor be imported again."""
 
 from pathlib import Path

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """`launch FLOCK@SNAP` gives the snapshot's bytes or is refused, also if the later writes are only in a dead host's journal."""
 
 import time

@@ -229,6 +229,12 @@ pub async fn state(tx: &Txn, id: &str) -> Result<Option<DiskState>, CatalogError
     Ok(DiskRecord::load(tx, id).await?.map(|record| record.state()))
 }
 
+/// Whether the disk may have acknowledged a write that its root lacks. Once it has, that lasts for a
+/// minute after the fold.
+pub async fn has_journal(tx: &Txn, id: &str) -> Result<bool, CatalogError> {
+    Ok(tx.get::<DiskRecord>(id).await?.is_some_and(|record| !record.journal.segments.is_empty()))
+}
+
 /// Lets the first boot of `clone`, which was made from a snapshot of `parent`, update the parent's
 /// profile. Call it after [`create`].
 pub async fn feed(tx: &Txn, clone: &str, parent: &str) -> Result<(), CatalogError> {

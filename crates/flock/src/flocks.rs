@@ -94,6 +94,19 @@ impl Once {
         self
     }
 
+    /// For the snapshot that the command takes on its way.
+    pub fn for_cut(&self) -> Self {
+        Self {
+            key: self.key.as_ref().map(|key| format!("{key}\ncut")),
+            request: self.request.clone(),
+        }
+    }
+
+    /// Lets a repeat take a fresh snapshot, because this attempt has come to nothing.
+    pub fn forget_cut(&self, tx: &Txn) {
+        self.for_cut().key.iter().for_each(|key| tx.delete::<Receipt>(key));
+    }
+
     /// The answer that the request got before.
     pub async fn earlier<T: DeserializeOwned>(&self, tx: &Txn) -> Result<Option<T>> {
         let Some(key) = &self.key else { return Ok(None) };
@@ -169,6 +182,24 @@ impl Flocks {
                 tx.put(key, &receipt);
             }
             Ok(reply)
+        })
+        .await
+    }
+
+    /// Fails as [`Self::once`] would now, and changes nothing. Returns whether the request is new.
+    pub(crate) async fn rehearse<T, F>(&self, once: &Once, body: impl Fn(Txn) -> F) -> Result<bool>
+    where
+        F: Future<Output = Result<T>>,
+    {
+        let body = &body;
+        self.transact(|tx| async move {
+            if once.earlier::<serde_json::Value>(&tx).await?.is_some() {
+                return Ok(false);
+            }
+            Box::pin(body(tx.clone())).await?;
+            Box::pin(self.enforce_quota(&tx)).await?;
+            tx.discard_writes();
+            Ok(true)
         })
         .await
     }

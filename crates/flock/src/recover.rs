@@ -167,21 +167,23 @@ pub fn after_restore(dump: &mut Dump, ever_paired: &[Name]) -> Result<(), Catalo
 
 pub async fn confirm(runner: &Runner, job: &Job) -> Result<()> {
     if job.locked {
-        // A journal that the backup names may be gone. The flock can then still be restored.
-        match vms::halt(runner, Halt::Force).await {
+        // The site may be full, or a root of the backup's collected. The flock then keeps its mode, so
+        // that nothing takes its roots for all of it, until a `stop` works or it is restored.
+        let is_folded = match vms::halt(runner, Halt::Force).await {
             Err(error) if error.is_transient() => return Err(error),
             Err(error) => {
-                tracing::warn!(flock = %job.flock, %error, "could not recover a flock's last writes")
+                tracing::warn!(flock = %job.flock, %error, "could not fold a flock's last writes");
+                false
             }
-            Ok(()) => {}
-        }
+            Ok(()) => true,
+        };
         let unlock = |tx: Txn, mut job: Job| async move {
             let mut flock =
                 job.find_flock(&tx).await?.filter(|flock| flock.busy.as_ref() == Some(&job.id));
             job.unlock(&tx, flock.as_mut());
             job.save(&tx);
             if let Some(mut flock) = flock {
-                flock.set_mode(None);
+                flock.set_mode(flock.mode().filter(|_| !is_folded));
                 flock.save(&tx);
             }
             Ok(())

@@ -8,8 +8,9 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use catalog::Txn;
+use disk::DiskId;
 use format::Name;
-use futures::future::try_join_all;
+use futures::future::{join_all, try_join_all};
 use host::{Assignment, HostError, Mode, VmSpec, VmState, VmStatus};
 use jiff::Timestamp;
 use site::Hold;
@@ -335,17 +336,26 @@ pub async fn take_away(runner: &Runner, vms: &[Assignment]) -> Result<()> {
         withdraw(runner, vms).await?;
     }
     // An earlier runner may have died between withdrawing the assignments and fencing the disks.
+    settle(runner, &unsettled(runner).await?).await
+}
+
+/// The disks of VMs that have no host, whose roots may lack writes. Each has its attachment.
+async fn unsettled(runner: &Runner) -> Result<Vec<(DiskId, u64)>> {
     let unassigned = |tx: Txn, job: Job| async move {
         let (_, disks, assigned) = read(&tx, &job).await?;
         disks.only(|name| assigned.iter().all(|vm| vm.spec.name != *name)).states(&tx).await
     };
-    let states = runner.update(unassigned).await?;
+    let open = runner.update(unassigned).await?.into_iter().filter(|(_, state)| state.journal_open);
+    Ok(open.map(|(id, state)| (id, state.attachment)).collect())
+}
+
+/// A disk that cannot be settled keeps no other from it, and fails this only once they are.
+async fn settle(runner: &Runner, disks: &[(DiskId, u64)]) -> Result<()> {
     let (site, link) = (&runner.flocks.site, &runner.flocks.link);
-    let unsettled = states.iter().filter(|(_, state)| state.journal_open || state.holder.is_some());
-    let fences: Vec<_> =
-        unsettled.map(|(id, state)| disk::fence(site, link, id, Some(state.attachment))).collect();
-    try_join_all(fences).await?;
-    Ok(())
+    let fences =
+        disks.iter().map(|(id, attachment)| disk::fence(site, link, id, Some(*attachment)));
+    let errors = join_all(Vec::from_iter(fences)).await.into_iter().filter_map(Result::err);
+    errors.map(Error::from).max_by_key(Error::is_transient).map_or(Ok(()), Err)
 }
 
 async fn shut_down(runner: &Runner, vms: &[Assignment], timeout: Duration) -> Result<()> {
@@ -379,19 +389,22 @@ pub struct Cut {
     pub hold: Option<Hold>,
 }
 
-/// Works whether the flock runs or not. A cut that a host spoils is tried again for as long as
-/// `patience`.
+/// Works whether the flock runs or not, and takes each VM that has no host for stopped. A cut that a
+/// host spoils is tried again for as long as `patience`.
 pub async fn cut(runner: &Runner, patience: Duration) -> Result<Cut> {
+    cut_as(runner, patience, false).await
+}
+
+/// As [`cut`], with the guests that ask for it frozen.
+pub async fn cut_frozen(runner: &Runner) -> Result<Cut> {
+    cut_as(runner, Duration::ZERO, true).await
+}
+
+async fn cut_as(runner: &Runner, patience: Duration, freeze: bool) -> Result<Cut> {
     let prepare = |tx: Txn, job: Job| async move {
-        let (flock, disks, assigned) = read(&tx, &job).await?;
+        let (_, disks, assigned) = read(&tx, &job).await?;
         if disks.mode.is_none() {
             return Ok(Err(disks.describe(&tx).await?));
-        }
-        if assigned.len() < disks.launched().count() {
-            let key = flock.key;
-            return Err(Error::Conflict(format!(
-                "{key} is only partly launched; `launch` or `stop` it first"
-            )));
         }
         Ok(Ok((disks, assigned, Hold::open(&tx, &job.cut_hold(), "snapshot").await?)))
     };
@@ -402,7 +415,7 @@ pub async fn cut(runner: &Runner, patience: Duration) -> Result<Cut> {
     let deadline = Instant::now() + patience;
     loop {
         let began = Timestamp::now();
-        match cut_once(runner, &disks, &assigned, &hold).await {
+        match cut_once(runner, &disks, &assigned, &hold, freeze).await {
             Ok(description) => return Ok(Cut { description, began, hold: Some(hold) }),
             Err(error) if error.is_transient() && Instant::now() < deadline => {
                 tokio::time::sleep(HOST_RETRY_PAUSE).await;
@@ -417,14 +430,32 @@ async fn cut_once(
     disks: &Disks,
     assigned: &[Assignment],
     hold: &Hold,
+    freeze: bool,
 ) -> Result<Description> {
-    let mut cut = runner.flocks.hosts.cut(assigned, hold).await?;
+    let Flocks { hosts, site, link, .. } = &runner.flocks;
+    let stopped = disks.only(|name| assigned.iter().all(|vm| vm.spec.name != *name));
+    let open = &if stopped.vms.is_empty() { Vec::new() } else { unsettled(runner).await? };
+    let settle_open = async || match disks.arriving {
+        Some(_) => runner.persist(|| settle(runner, open)).await,
+        None => settle(runner, open).await,
+    };
+    // Their folds may wait for the link, so they come after the cut if nothing can write any more.
+    for (id, _) in open {
+        if !disk::is_silenced(site, link, id).await? {
+            settle_open().await?;
+            break;
+        }
+    }
+    let mut cut = match freeze {
+        true => hosts.cut_frozen(assigned, hold).await.map_err(Error::Failed)??,
+        false => hosts.cut(assigned, hold).await?,
+    };
+    settle_open().await?;
     // Not part of the commit, where every fold would conflict: what matters is that no disk had
     // another writer at the instant of the cut, and attachment numbers never go back.
     let states = runner.flocks.transact(|tx| async move { disks.states(&tx).await }).await?;
-    let stopped = disks.vms.iter().filter(|vm| disks.off.contains(&vm.name));
     // The job's lock keeps a stopped VM's disks as they are, and so pinned.
-    for id in stopped.flat_map(|vm| disks.ids(vm)) {
+    for id in stopped.vms.iter().flat_map(|vm| disks.ids(vm)) {
         let disk::DiskState { root, profile, attachment, journal_open, .. } = states[&id];
         cut.extend((!journal_open).then_some((id, host::CutDisk { root, profile, attachment })));
     }

@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use site::{Hold, Site};
 use tokio::sync::OnceCell;
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use crate::placement::{Candidate, place};
 use crate::record::{HostFacts, Load, Speed, VmId};
@@ -306,11 +307,20 @@ impl Hosts {
         vms: &[Assignment],
         hold: &Hold,
     ) -> Result<BTreeMap<DiskId, CutDisk>, HostError> {
+        self.cut_noting(vms, hold, CancellationToken::new()).await
+    }
+
+    pub(crate) async fn cut_noting(
+        &self,
+        vms: &[Assignment],
+        hold: &Hold,
+        noted: CancellationToken,
+    ) -> Result<BTreeMap<DiskId, CutDisk>, HostError> {
         let mut shares = Vec::new();
         for (host, vms) in by_host(vms, |vm| vm.host.clone()) {
             shares.push((self.peer(&host).await?, vms.iter().map(|vm| vm.id()).collect()));
         }
-        crate::cut::coordinate(self.site.endpoint(), shares, hold).await
+        crate::cut::coordinate(self.site.endpoint(), shares, hold, noted).await
     }
 
     /// Waits for every host before it reports a failure, so that nothing is still under way when

@@ -1,9 +1,14 @@
 //! Cuts for which some guests' file systems are frozen.
 
+use std::collections::BTreeMap;
+
+use disk::DiskId;
 use serde::{Deserialize, Serialize};
+use site::Hold;
+use tokio_util::sync::CancellationToken;
 
 use crate::record::VmId;
-use crate::{Assignment, HostError, Hosts, Mode, wire};
+use crate::{Assignment, CutDisk, HostError, Hosts, Mode, wire};
 
 /// Answers, for each guest, why it is not frozen. Each thaws by itself at a deadline.
 #[derive(Serialize, Deserialize)]
@@ -24,17 +29,18 @@ pub struct Thaw {
 rpc::method!(Thaw, "host.thaw.v1" -> Result<Vec<bool>, HostError>);
 
 impl Hosts {
-    /// Does `work` while the guests that ask for it are frozen. Fails, with the cause and the next
-    /// step, unless they all were throughout.
-    pub async fn frozen<T>(
+    /// As [`cut`](Self::cut), with the guests that ask for it frozen at the cut's instant, and not
+    /// while it is stored. The outer error says why one was not, and the next step.
+    pub async fn cut_frozen(
         &self,
         vms: &[Assignment],
-        work: impl Future<Output = T>,
-    ) -> Result<T, String> {
-        let vms =
-            Vec::from_iter(vms.iter().filter(|vm| vm.spec.freeze && vm.mode != Mode::DisksOnly));
+        hold: &Hold,
+    ) -> Result<Result<BTreeMap<DiskId, CutDisk>, HostError>, String> {
+        let guests =
+            &Vec::from_iter(vms.iter().filter(|vm| vm.spec.freeze && vm.mode != Mode::DisksOnly));
         let id = rand::random();
-        let frozen = self.each(&vms, |vms| Freeze { vms, id }, wire::PATIENCE).await;
+        let thaw = || self.each(guests, |vms| Thaw { vms, id }, wire::PATIENCE);
+        let frozen = self.each(guests, |vms| Freeze { vms, id }, wire::PATIENCE).await;
         let refusal = frozen.into_iter().find_map(|(VmId { vm, .. }, answer)| match answer {
             Ok(cause) => Some(format!(
                 "VM {vm} has `freeze` set, but {}; check that qemu-guest-agent runs in it",
@@ -42,17 +48,24 @@ impl Hosts {
             )),
             Err(error) => Some(error.to_string()),
         });
-        let done = match refusal {
-            None => Ok(work.await),
-            Some(cause) => Err(cause),
-        };
-        let thawed = self.each(&vms, |vms| Thaw { vms, id }, wire::PATIENCE).await;
-        let early = thawed.into_iter().find(|(_, lasted)| !matches!(lasted, Ok(true)));
-        match (done?, early) {
-            (done, None) => Ok(done),
-            (_, Some((VmId { vm, .. }, _))) => Err(format!(
-                "VM {vm} may have been thawed before the cut was through, so nothing was saved; try again"
-            )),
+        if let Some(cause) = refusal {
+            thaw().await;
+            return Err(cause);
         }
+        let noted = &CancellationToken::new();
+        let cut = async {
+            let _also_if_it_fails = noted.clone().drop_guard();
+            Ok(self.cut_noting(vms, hold, noted.clone()).await)
+        };
+        let thawed = async {
+            noted.cancelled().await;
+            match thaw().await.into_iter().find(|(_, lasted)| !matches!(lasted, Ok(true))) {
+                None => Ok(()),
+                Some((VmId { vm, .. }, _)) => Err(format!(
+                    "VM {vm} may have been thawed before the cut was through, so nothing was saved; try again"
+                )),
+            }
+        };
+        Ok(tokio::try_join!(cut, thawed)?.0)
     }
 }

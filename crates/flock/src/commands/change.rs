@@ -70,6 +70,14 @@ impl Flocks {
         let (key, change) = (&Key::new(project, flock), &request.change);
         let once = &Once::new("change", key, &request, request.request_id.as_ref())?;
         releases::require_changeable(self)?;
+        let changed = self.between_jobs(key, || self.try_change(key, change, once)).await;
+        if let (Ok(_), Change::ResizeDisk { vm, .. }) = (&changed, change) {
+            self.refit(key, &[Name::new(vm)?]).await?;
+        }
+        changed
+    }
+
+    async fn try_change(&self, key: &Key, change: &Change, once: &Once) -> Result<Changed> {
         let cut = match change {
             Change::RestoreVms { snapshot, vms } => {
                 self.cut_first(key, once, snapshot, vms).await?
@@ -80,11 +88,16 @@ impl Flocks {
         // For the few pages that a resize changes. Like a fold, it inherits the rest from a pinned root.
         let hold = &self.site.open_hold(&format!("change/{}", random_id()), Hold::FOLD).await?;
         let changed = self.once(once, |tx| self.apply(tx, key, change, cut.as_ref(), hold)).await;
-        // Collection closes it if this fails.
-        _ = self.site.close_hold(hold).await;
-        if let (Ok(_), Change::ResizeDisk { vm, .. }) = (&changed, change) {
-            self.refit(key, &[Name::new(vm)?]).await?;
-        }
+        let is_cut_stale = changed.is_err() && cut.is_some();
+        let tidy = |tx: Txn| async move {
+            hold.close(&tx);
+            if is_cut_stale {
+                once.forget_cut(&tx);
+            }
+            Ok(())
+        };
+        // Collection closes the hold if this fails.
+        _ = self.transact(tidy).await;
         changed
     }
 
@@ -153,21 +166,15 @@ impl Flocks {
         snapshot: &str,
         vms: &[String],
     ) -> Result<Option<Name>> {
-        let is_due = |tx: Txn| async move {
-            if once.earlier::<Changed>(&tx).await?.is_some() {
-                return Ok(false);
-            }
-            let flock = Flock::load(&tx, key).await?;
-            let then = flock.contents(&tx, flock.whole(Some(&Name::new(snapshot)?))?).await?;
-            let edit = Edit::new(&tx, flock)?;
-            vms.iter().try_for_each(|vm| edit.require_stopped(&then.vm(vm)?.spec.name))?;
-            Ok(true)
+        let restore = |tx: Txn| async move {
+            let mut edit = Edit::new(&tx, Flock::load(&tx, key).await?)?;
+            put_back(&tx, &mut edit, snapshot, &names(vms)?).await?;
+            edit.save().await
         };
-        if self.transact(is_due).await? {
-            self.save_if_running(key, Some(Rescue::BeforeRestore), Awaited::Commit).await
-        } else {
-            Ok(None)
+        if !self.rehearse(once, restore).await? {
+            return Ok(None);
         }
+        self.snapshot_if_running(key, once, Some(Rescue::BeforeRestore), Awaited::Commit).await
     }
 
     /// Returns once those of these VMs that run have their disks as the catalog has them.
@@ -198,14 +205,14 @@ async fn restore(
     cut: Option<&Name>,
 ) -> Result<Option<Name>> {
     let flock = &mut edit.flock;
-    let present = flock.live()?.only(|name| vms.contains(name)).describe(tx).await?;
-    let mut then = flock.contents(tx, flock.whole(Some(&Name::new(snapshot)?))?).await?;
-    then.take_profiles(&present);
+    let replaced = flock.live()?.only(|name| vms.contains(name));
+    let present = replaced.describe(tx).await?;
+    let is_folded = replaced.states(tx).await?.values().all(|disk| !disk.journal_open);
     let mut saved_as = cut.cloned();
     if let Some(cut) = cut {
         let mut saved = flock.contents(tx, flock.whole(Some(cut))?).await?;
         saved.vms.retain(|vm| vms.contains(&vm.spec.name));
-        saved_as.take_if(|_| !saved.same_content(&present));
+        saved_as.take_if(|_| !is_folded || !saved.same_content(&present));
     }
     if saved_as.is_none() {
         if flock.mode().is_some() {
@@ -213,10 +220,19 @@ async fn restore(
         }
         saved_as = flock.save_disks(tx, Rescue::BeforeRestore).await?;
     }
+    put_back(tx, edit, snapshot, vms).await.map(|()| saved_as)
+}
+
+/// Replaces the VMs with those of a snapshot.
+async fn put_back(tx: &Txn, edit: &mut Edit, snapshot: &str, vms: &[Name]) -> Result<()> {
+    let flock = &edit.flock;
+    let mut then = flock.contents(tx, flock.whole(Some(&Name::new(snapshot)?))?).await?;
+    then.take_profiles(&flock.live()?.only(|name| vms.contains(name)).describe(tx).await?);
     for name in vms {
         edit.replace_vm(then.vm(name)?).await?;
     }
-    Ok(saved_as)
+    edit.forget_absent_vms();
+    Ok(())
 }
 
 impl Addition {

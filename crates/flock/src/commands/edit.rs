@@ -5,6 +5,7 @@
 //! restart, and still catch up in one step.
 
 use std::collections::BTreeSet;
+use std::time::Duration;
 
 use catalog::Txn;
 use format::Name;
@@ -12,8 +13,11 @@ use host::VmSpec;
 use site::{Hold, Site};
 
 use crate::description::no_such_vm;
-use crate::records::{Disks, Flock, random_id};
-use crate::{Description, Error, Image, Result, Vm};
+use crate::records::{Disks, Flock, Key, random_id};
+use crate::{Description, Error, Flocks, Image, Result, Vm};
+
+/// Stands for whichever site the flock may leave.
+const LONG_SITE_NAME: &str = "a-long-site-name";
 
 pub struct Edit {
     tx: Txn,
@@ -22,6 +26,34 @@ pub struct Edit {
     disks: Disks,
     /// The VMs that have gained anything, and so must be checked and told.
     grown: BTreeSet<Name>,
+    has_new_disks: bool,
+}
+
+impl Flocks {
+    /// Runs `edit`, and again after each job that has kept it from the flock.
+    pub(super) async fn between_jobs<T, F: Future<Output = Result<T>>>(
+        &self,
+        key: &Key,
+        edit: impl Fn() -> F,
+    ) -> Result<T> {
+        let mut was_free = false;
+        loop {
+            let error = match Box::pin(edit()).await {
+                Err(error) if error.is_transient() => error,
+                done => return done,
+            };
+            let job = self.catalog().get::<Flock>(&key.path()).await?.and_then(|flock| flock.busy);
+            // The job may have ended just now.
+            if std::mem::replace(&mut was_free, job.is_none()) && job.is_none() {
+                return Err(error);
+            }
+            let Some(job) = job else { continue };
+            match self.progressed(&job, |job| !job.locked).await {
+                Err(stalled) if stalled.is_transient() => return Err(stalled),
+                _ended_somehow => tokio::time::sleep(Duration::from_millis(20)).await,
+            }
+        }
+    }
 }
 
 impl Edit {
@@ -33,12 +65,17 @@ impl Edit {
             let key = &flock.key;
             return Err(Error::Unavailable(format!("job {job} is working on {key}; wait for it")));
         }
-        Ok(Self { tx: tx.clone(), flock, disks, grown: BTreeSet::new() })
+        Ok(Self { tx: tx.clone(), flock, disks, grown: BTreeSet::new(), has_new_disks: false })
     }
 
     pub async fn save(mut self) -> Result<()> {
         let Self { tx, disks, grown, .. } = &self;
-        Description::blank(&disks.vms).check()?;
+        let whole = Description::blank(&disks.vms);
+        whole.check()?;
+        // One that is too large already may still be changed in other ways.
+        if self.has_new_disks {
+            whole.check_size(LONG_SITE_NAME)?;
+        }
         Description::blank(&disks.only(|vm| grown.contains(vm)).vms).check_runnable()?;
         for mut vm in host::assignments(tx, &self.flock.key.path()).await? {
             if grown.contains(&vm.spec.name) {
@@ -75,6 +112,7 @@ impl Edit {
     pub async fn add_vm(&mut self, vm: &Vm) -> Result<()> {
         let name = &vm.spec.name;
         self.disks.vms.push(vm.spec.clone());
+        self.has_new_disks = true;
         self.disks.off.extend(self.disks.mode.map(|_| name.clone()));
         self.grown.insert(name.clone());
         self.create_disks(vm).await
@@ -87,6 +125,7 @@ impl Edit {
         spec.added_disks.extend(new.spec.disks.iter().map(|disk| disk.name.clone()));
         spec.large_sectors.extend(new.spec.large_sectors.iter().cloned());
         self.grown.insert(new.spec.name.clone());
+        self.has_new_disks = true;
         self.create_disks(new).await
     }
 
@@ -97,6 +136,7 @@ impl Edit {
             return self.add_vm(vm).await;
         }
         self.delete_disks(name, |_| true).await?;
+        self.has_new_disks |= vm.spec.disks.len() > self.disks.vm(name)?.disks.len();
         *self.spec(name)? = vm.spec.clone();
         self.create_disks(vm).await
     }
@@ -109,10 +149,16 @@ impl Edit {
         }
         self.delete_disks(name, |_| true).await?;
         self.disks.vms.retain(|vm| vm.name != *name);
-        self.disks.vms.iter_mut().for_each(|vm| vm.after.retain(|earlier| earlier != name));
+        self.forget_absent_vms();
         self.disks.off.remove(name);
         self.flock.hosts.remove(name);
         Ok(())
+    }
+
+    /// Lets no VM start after one that the flock does not have.
+    pub fn forget_absent_vms(&mut self) {
+        let present = BTreeSet::from_iter(self.disks.vms.iter().map(|vm| vm.name.clone()));
+        self.disks.vms.iter_mut().for_each(|vm| vm.after.retain(|name| present.contains(name)));
     }
 
     pub async fn remove_disk(&mut self, vm: &Name, disk: &Name) -> Result<()> {

@@ -4,6 +4,7 @@ use format::Name;
 
 use super::lease::{Lease, Purpose, ended};
 use crate::commands::snapshot::Awaited;
+use crate::flocks::Once;
 use crate::records::{Flock, Key, random_id};
 use crate::{Description, Error, Flocks, Result};
 
@@ -25,10 +26,22 @@ impl Flocks {
         flock: &Name,
         snapshot: Option<&Name>,
     ) -> Result<Export> {
+        self.export_begin_once(project, flock, snapshot, None).await
+    }
+
+    /// As [`Self::export_begin`]. Requests with the same id share their snapshot.
+    pub async fn export_begin_once(
+        &self,
+        project: &Name,
+        flock: &Name,
+        snapshot: Option<&Name>,
+        request_id: Option<&String>,
+    ) -> Result<Export> {
         let key = &Key::new(project, flock);
+        let once = &Once::new("export", key, &(), request_id)?;
         let snapshot = match snapshot {
             Some(name) => Some(name.clone()),
-            None => self.snapshot_if_running(key, Awaited::Commit).await?,
+            None => self.snapshot_if_running(key, once, None, Awaited::Commit).await?,
         };
         self.pin_state(key, snapshot.as_ref(), true).await
     }

@@ -94,7 +94,7 @@ impl Flocks {
         let ImportRequest { update, discard, add, .. } = request;
         let target = Target { key, snapshot: snapshot.as_ref(), update, add, discard };
         if let Some(plan) = &plan {
-            self.try_plan(once, target, plan).await?;
+            self.between_jobs(key, || self.try_plan(once, target, plan)).await?;
         }
         let begin = |tx: Txn| async move {
             let flock = self.import_target(&tx, target).await?;
@@ -122,15 +122,11 @@ impl Flocks {
 
     /// Fails as the commit would, if it came now. It changes nothing and keeps no room.
     async fn try_plan(&self, once: &Once, target: Target<'_>, plan: &ImportPlan) -> Result<()> {
-        self.transact(|tx| async move {
-            if once.earlier::<String>(&tx).await?.is_none() {
-                let flock = self.import_target(&tx, target).await?;
-                self.put_images(&tx, flock, target, &plan.description, plan.addition).await?;
-                tx.discard_writes();
-            }
-            Ok(())
-        })
-        .await
+        let commit = |tx: Txn| async move {
+            let flock = self.import_target(&tx, target).await?;
+            self.put_images(&tx, flock, target, &plan.description, plan.addition).await
+        };
+        self.rehearse(once, commit).await.map(drop)
     }
 
     /// An open import. One that nobody asks for in an hour is aborted.
@@ -157,11 +153,16 @@ impl Flocks {
         let committed = match self.begun(project, id).await? {
             Begun::Done(committed) => committed,
             Begun::Open(import) => {
-                let committed = self.commit(project, &import, description, addition).await;
-                if committed.is_err() {
-                    crate::tally::end_grace(self, &import.hold).await;
-                }
-                committed?
+                let (import, description) = (&import, &description);
+                let commit = || async move {
+                    let committed =
+                        self.commit(project, import, description.clone(), addition).await;
+                    if committed.is_err() {
+                        crate::tally::end_grace(self, &import.hold).await;
+                    }
+                    committed
+                };
+                self.between_jobs(&self.touch(project, id).await?.flock, commit).await?
             }
         };
         if addition == Some(Addition::Disks) {

@@ -6,7 +6,7 @@ use futures::future::try_join_all;
 use host::Mode;
 
 use crate::commands::snapshot::Awaited;
-use crate::commands::stop;
+use crate::commands::unfolded;
 use crate::flocks::{Once, names, optional_name};
 use crate::handover::Standing;
 use crate::records::{Entry, Flock, Job, Key, Outcome, Placed, SnapshotRef, Task, random_id};
@@ -33,16 +33,16 @@ impl Flocks {
             crate::transfer::releases::require_changeable(self)?;
         }
         let mut snapshot = optional_name(request.snapshot.as_ref())?;
-        if let (None, Some(clone)) = (&snapshot, clone) {
-            // A name in use is either refused below or this request's own earlier work.
-            if self.catalog().get::<Flock>(&clone.path()).await?.is_none() {
-                snapshot = self.snapshot_to_clone(key).await?;
-            }
-        }
-        let (snapshot, LaunchRequest { disks_only, network, .. }) = (snapshot.as_ref(), request);
-        let begin = |tx: Txn| async move {
-            let original = Flock::load(&tx, key).await?;
+        let LaunchRequest { disks_only, network, .. } = request;
+        let begin = |tx: Txn, snapshot: Option<Name>, is_rehearsal: bool| async move {
+            let (original, snapshot) = (Flock::load(&tx, key).await?, snapshot.as_ref());
             let mut flock = match clone {
+                // A running flock's roots are not of one cut.
+                Some(_) if snapshot.is_none() && is_running(&original) && !is_rehearsal => {
+                    return Err(Error::Unavailable(format!(
+                        "{key} was launched just now; try again"
+                    )));
+                }
                 Some(clone) => make_clone(&tx, &self.name, &original, snapshot, clone).await?,
                 None => require_present(&tx, original, snapshot).await?,
             };
@@ -54,23 +54,25 @@ impl Flocks {
                 disks_only || (!vms.is_empty() && flock.mode() == Some(Mode::DisksOnly));
             let task = Task::Launch { disks_only, network, vms: vms.clone() };
             let mut job = Job::new(&self.name, &flock, task);
-            // An attachment reads the journal back, so a launch need not wait for the link.
-            if stop::is_folding(&tx, &flock).await? {
-                job.seize(&mut flock);
-                flock.set_mode(None);
-            }
-            if job.try_lock(&mut flock) {
-                let was_stopped = flock.mode().is_none();
-                flock.disks.iter_mut().try_for_each(|disks| disks.turn_on(vms))?;
-                choose_mode(&mut flock, disks_only, network)?;
-                if let Some(mode) = flock.mode().filter(|_| was_stopped) {
-                    vms::as_run(&tx, &flock, mode, flock.live()?.launched()).await?;
-                }
+            if job.try_lock(&mut flock) || unfolded::overtake(&tx, &mut job, &mut flock).await? {
+                turn_on(&tx, &mut flock, vms, disks_only, network).await?;
                 flock.save(&tx);
             }
             Ok(self.enqueue(&tx, &job, None))
         };
-        let job = &self.completed(&self.once(once, begin).await?).await?;
+        if snapshot.is_none() && clone.is_some() {
+            let flock = self.catalog().get::<Flock>(&key.path()).await?;
+            // A snapshot is taken only for a clone that will be made.
+            let needs_cut = flock.as_ref().is_some_and(is_running);
+            let check = |tx| async move {
+                if needs_cut { begin(tx, None, true).await.map(drop) } else { Ok(()) }
+            };
+            if self.rehearse(once, check).await? {
+                snapshot = self.snapshot_to_clone(key, once).await?;
+            }
+        }
+        let id = self.once(once, |tx| begin(tx, snapshot.clone(), false)).await?;
+        let job = &self.completed(&id).await?;
         self.transact(|tx| async move {
             let (placed, flock) = tokio::join!(tx.get::<Placed>(&job.id), job.find_flock(&tx));
             let vms = placed?.map(|placed| placed.0).unwrap_or_default();
@@ -81,10 +83,10 @@ impl Flocks {
     }
 
     /// What a clone starts from if no snapshot is named. `None` leaves it to [`Flock::state`].
-    async fn snapshot_to_clone(&self, key: &Key) -> Result<Option<Name>> {
+    async fn snapshot_to_clone(&self, key: &Key, once: &Once) -> Result<Option<Name>> {
         let flock = self.flock(key).await?;
         if flock.standing.live {
-            return self.snapshot_if_running(key, Awaited::Cut).await;
+            return self.snapshot_if_running(key, once, None, Awaited::Cut).await;
         }
         let newest = flock.snapshots.iter().rfind(|entry| !entry.label.saves_writes());
         let Some(Entry { label, arriving: Some(transfer), .. }) = newest else { return Ok(None) };
@@ -103,16 +105,30 @@ impl Flocks {
     }
 }
 
+fn is_running(flock: &Flock) -> bool {
+    flock.standing.live && flock.mode().is_some()
+}
+
 /// Refuses to launch a flock in place from anything but its present state.
 async fn require_present(tx: &Txn, flock: Flock, snapshot: Option<&Name>) -> Result<Flock> {
     let disks = flock.live()?;
-    if let Some(name) = snapshot
-        && !flock.contents(tx, flock.entry(name)?).await?.same_content(&disks.describe(tx).await?)
-    {
-        return Err(Error::Conflict(format!(
-            "{} has changed since snapshot {name}; start a clone of it with --as, or `restore` it first",
+    let Some(name) = snapshot else { return Ok(flock) };
+    let changed = |has| {
+        Err(Error::Conflict(format!(
+            "{} {has} changed since snapshot {name}; start a clone of it with --as, or `restore` it first",
             flock.key
-        )));
+        )))
+    };
+    if !flock.contents(tx, flock.entry(name)?).await?.same_content(&disks.describe(tx).await?) {
+        return changed("has");
+    }
+    if disks.mode.is_some() {
+        let ids = Vec::from_iter(disks.vms.iter().flat_map(|vm| disks.ids(vm)));
+        let journals = try_join_all(Vec::from_iter(ids.iter().map(|id| disk::has_journal(tx, id))));
+        // Guests can write while this launch waits for another job.
+        if flock.busy.is_some() || journals.await?.contains(&true) {
+            return changed("is running, and probably has");
+        }
     }
     Ok(flock)
 }
@@ -130,12 +146,6 @@ async fn make_clone(
         )));
     }
     let (description, entry) = original.state(tx, snapshot).await?;
-    if entry.is_none() && original.mode().is_some() {
-        return Err(Error::Unavailable(format!(
-            "{} was launched just now; try again",
-            original.key
-        )));
-    }
     let arriving =
         entry.as_ref().map_or(original.arriving(), |entry| entry.arriving.as_ref()).cloned();
     incoming::depend(tx, arriving.as_ref(), key).await?;
@@ -159,6 +169,26 @@ async fn make_clone(
     Ok(clone)
 }
 
+/// Counts these VMs, or with none named all, as launched. Fails if one that was not could not be.
+async fn turn_on(
+    tx: &Txn,
+    flock: &mut Flock,
+    vms: &[Name],
+    disks_only: bool,
+    network: bool,
+) -> Result<()> {
+    let before = Vec::from_iter(flock.live()?.launched().map(|vm| vm.name.clone()));
+    if before.is_empty() {
+        flock.set_mode(None);
+    }
+    flock.disks.iter_mut().try_for_each(|disks| disks.turn_on(vms))?;
+    let mode = choose_mode(flock, disks_only, network).map(|()| flock.mode())?;
+    let new = flock.live()?.launched().filter(|vm| !before.contains(&vm.name));
+    vms::as_run(tx, flock, mode.expect("it was just chosen"), Vec::from_iter(new).into_iter())
+        .await
+        .map(drop)
+}
+
 /// Sets how the flock's VMs are launched, unless they already are in another way.
 pub fn choose_mode(flock: &mut Flock, disks_only: bool, network: bool) -> Result<()> {
     flock.isolated &= !network;
@@ -174,12 +204,11 @@ pub fn choose_mode(flock: &mut Flock, disks_only: bool, network: bool) -> Result
 }
 
 pub async fn run(runner: &Runner, disks_only: bool, network: bool, vms: &[Name]) -> Result<()> {
-    runner.lock().await?;
+    unfolded::lock(runner).await?;
     let choose = |tx: Txn, job: Job| async move {
         let before = job.locked_flock(&tx).await?;
         let mut flock = before.clone();
-        flock.disks.iter_mut().try_for_each(|disks| disks.turn_on(vms))?;
-        choose_mode(&mut flock, disks_only, network)?;
+        turn_on(&tx, &mut flock, vms, disks_only, network).await?;
         if flock != before {
             flock.save(&tx);
         }

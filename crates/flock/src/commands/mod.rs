@@ -15,4 +15,5 @@ mod remove;
 mod show;
 pub mod snapshot;
 pub mod stop;
+pub mod unfolded;
 pub mod verify;

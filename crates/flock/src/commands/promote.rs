@@ -6,6 +6,7 @@ use futures::future::join_all;
 use link::PairedSite;
 use site::Damage;
 
+use super::unfolded::Unfoldable;
 use crate::flocks::{Once, optional_name};
 use crate::handover::{Standing, Term};
 use crate::records::{
@@ -31,6 +32,12 @@ impl Flocks {
         }
         let (key, name) = (&Key::new(project, flock), &optional_name(request.snapshot.as_ref())?);
         let once = Once::new("promote", key, &request, request.request_id.as_ref())?;
+        let unfoldable = &match self.catalog().get::<Flock>(&key.path()).await? {
+            Some(flock) if flock.live().is_err() && flock.arriving().is_none() => {
+                self.fold_stranded(key).await?
+            }
+            _ => Unfoldable::default(),
+        };
         self.once(&once, |tx| async move {
             let flock = Flock::load(&tx, key).await?;
             // A flock that was still arriving when its source was lost has no other way forward.
@@ -56,11 +63,10 @@ impl Flocks {
             flock.moving = None;
             flock.retain(&id);
             let set_aside_as = self.set_aside(&tx, &mut flock).await?.map(|name| name.to_string());
+            let is_salvage = unfoldable.give_up(&tx, &mut flock).await?;
             flock.require_idle()?;
-            let saved_as = flock
-                .save_later_writes(&tx, Rescue::BeforePromote)
-                .await?
-                .map(|name| name.to_string());
+            let why = if is_salvage { Rescue::Salvaged } else { Rescue::BeforePromote };
+            let saved_as = flock.save_later_writes(&tx, why).await?.map(|name| name.to_string());
             flock.set_disks(&tx, &description, None).await?;
             self.raise_term(&tx, &mut flock, Some(name));
             // The plan in a backup may be older than the one that the standby prunes by.

@@ -47,7 +47,7 @@ impl Flocks {
     ) -> Result<T> {
         let once =
             Once::new("", &Key::new(attempt.project, attempt.flock), &(), attempt.request_id)?;
-        let Some(key) = once.key else {
+        let Some(key) = &once.key else {
             return Box::pin(command()).await;
         };
         loop {
@@ -55,7 +55,11 @@ impl Flocks {
                 Err(error) if !error.is_transient() => error,
                 done => return done,
             };
-            match self.transact(|tx| refuse(tx, &key, &error, attempt.asked)).await? {
+            let refusing = |tx: Txn| {
+                once.forget_cut(&tx);
+                refuse(tx, key, &error, attempt.asked)
+            };
+            match self.transact(refusing).await? {
                 Verdict::Refused(error) => return Err(error),
                 // A repeat does nothing, and gives the answer of the copy that acted.
                 Verdict::Acted => return Box::pin(command()).await,

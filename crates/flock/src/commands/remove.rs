@@ -7,9 +7,10 @@ use catalog::Txn;
 use format::Name;
 
 use crate::commands::lease::Lease;
+use crate::commands::unfolded::is_stranded;
 use crate::flocks::{Once, optional_name};
 use crate::protect::notice;
-use crate::records::{Entry, Flock, Job, Key, Schedule, Task};
+use crate::records::{Entry, Flock, Key, Schedule};
 use crate::retention::Keep;
 use crate::transfer::incoming;
 use crate::{Error, Flocks, PruneRequest, RemoveRequest, Removed, Result};
@@ -46,6 +47,7 @@ impl Flocks {
             if let Some(name) = name {
                 flock.entry(name)?;
             } else {
+                // Its last writes may never be folded, and deleting it must not wait for that.
                 if !is_stranded(&tx, &flock).await? {
                     flock.require_idle()?;
                 }
@@ -110,18 +112,6 @@ impl Flocks {
         };
         self.once(&once, body).await
     }
-}
-
-/// Whether the VMs are gone but their last writes may never be folded: the source that holds the
-/// disks' maps is lost, or the site is full. Deleting the flock must not wait for that.
-async fn is_stranded(tx: &Txn, flock: &Flock) -> Result<bool> {
-    let is_left_alone = match &flock.busy {
-        Some(id) => matches!(Job::<Task>::load(tx, id).await?.task, Task::Stop(_)),
-        None => true,
-    };
-    Ok(is_left_alone
-        && flock.moving.is_none()
-        && host::assignments(tx, &flock.key.path()).await?.is_empty())
 }
 
 fn report(flock: &Flock, removed: &[Entry]) -> Removed {

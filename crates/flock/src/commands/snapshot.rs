@@ -1,19 +1,13 @@
 //! `snapshot` and `restore`.
 
-use std::collections::BTreeMap;
-use std::time::Duration;
-
 use catalog::Txn;
-use disk::{DiskError, DiskId};
 use format::Name;
 
 use crate::flocks::{Once, optional_name};
-use crate::records::{Disks, Flock, Job, Key, Outcome, Rescue, SCHEDULED, Task, is_scheduled};
+use crate::records::{Flock, Job, Key, Outcome, Rescue, SCHEDULED, Task, is_scheduled};
 use crate::runner::Runner;
 use crate::transfer::incoming;
-use crate::{
-    Committed, Error, Flocks, RestoreRequest, Restored, Result, SnapshotRequest, Usage, vms,
-};
+use crate::{Committed, Flocks, RestoreRequest, Restored, Result, SnapshotRequest, Usage, vms};
 
 /// How far a command waits for its snapshot. The two differ only for a flock that is still arriving.
 #[derive(Clone, Copy)]
@@ -48,16 +42,11 @@ impl Flocks {
     ) -> Result<Restored> {
         let (key, name) = (&Key::new(project, flock), &Name::new(&request.snapshot)?);
         let once = Once::new("restore", key, &request, request.request_id.as_ref())?;
-        let lost = &self.lost_journals(key).await?;
+        let unfoldable = &self.fold_stranded(key).await?;
         self.once(&once, |tx| async move {
             let mut flock = Flock::load(&tx, key).await?;
-            let disks = flock.live()?;
-            let is_salvage = !lost.is_empty()
-                && host::assignments(&tx, &key.path()).await?.is_empty()
-                && unsettled(&tx, disks).await? == *lost;
-            if is_salvage {
-                flock.set_mode(None);
-            }
+            flock.live()?;
+            let is_salvage = unfoldable.give_up(&tx, &mut flock).await?;
             flock.require_idle()?;
             let entry = flock.entry(name)?.clone();
             let description = flock.contents_to_boot(&tx, &entry).await?;
@@ -77,52 +66,25 @@ impl Flocks {
         .await
     }
 
-    /// The disks, with their attachments, that kept a `stop` from finishing because their journals
-    /// are gone. Each is tried once more, and the flock's other disks are folded.
-    async fn lost_journals(&self, key: &Key) -> Result<BTreeMap<DiskId, u64>> {
-        let read = |tx: Txn| async move {
-            let flock = Flock::load(&tx, key).await?;
-            let is_left = flock.mode().is_some() && flock.busy.is_none() && flock.moving.is_none();
-            match &flock.disks {
-                Some(disks) if is_left && host::assignments(&tx, &key.path()).await?.is_empty() => {
-                    unsettled(&tx, disks).await
-                }
-                _ => Ok(BTreeMap::new()),
-            }
-        };
-        let mut lost = BTreeMap::new();
-        for (id, attachment) in self.transact(read).await? {
-            match disk::fence(&self.site, &self.link, &id, Some(attachment)).await {
-                Err(DiskError::Damaged(_)) => _ = lost.insert(id, attachment),
-                settled => _ = settled?,
-            }
-        }
-        Ok(lost)
-    }
-
-    /// A snapshot of the flock's present state if it is running, for a command that needs one cut.
+    /// A snapshot of the flock's present state if it is running, for a command that needs one cut. A
+    /// repeat of that command gets the same one. With `rescue`, only `rm` deletes it.
     pub(crate) async fn snapshot_if_running(
         &self,
         key: &Key,
-        awaited: Awaited,
-    ) -> Result<Option<Name>> {
-        self.save_if_running(key, None, awaited).await
-    }
-
-    /// As [`Self::snapshot_if_running`]. With `rescue`, it is a snapshot that only `rm` deletes.
-    pub(crate) async fn save_if_running(
-        &self,
-        key: &Key,
+        command: &Once,
         rescue: Option<Rescue>,
         awaited: Awaited,
     ) -> Result<Option<Name>> {
-        let flock = self.flock(key).await?;
-        if !flock.standing.live || flock.mode().is_none() {
+        let once = &command.for_cut();
+        let is_due = |tx: Txn| async move {
+            let (earlier, flock) =
+                tokio::try_join!(once.earlier::<String>(&tx), Flock::load(&tx, key))?;
+            Ok(earlier.is_some() || (flock.standing.live && flock.mode().is_some()))
+        };
+        if !self.transact(is_due).await? {
             return Ok(None);
         }
-        self.take_snapshot(key, None, rescue, &Once::new("snapshot", key, &(), None)?, awaited)
-            .await
-            .map(Some)
+        self.take_snapshot(key, None, rescue, once, awaited).await.map(Some)
     }
 
     async fn take_snapshot(
@@ -153,12 +115,6 @@ impl Flocks {
         };
         Ok(job.snapshot.expect("a job that has made its cut names its snapshot"))
     }
-}
-
-/// The disks whose roots may lack writes, with their attachments.
-async fn unsettled(tx: &Txn, disks: &Disks) -> Result<BTreeMap<DiskId, u64>> {
-    let open = disks.states(tx).await?.into_iter().filter(|(_, state)| state.journal_open);
-    Ok(open.map(|(id, state)| (id, state.attachment)).collect())
 }
 
 pub async fn run(runner: &Runner, name: Option<&Name>, rescue: Option<Rescue>) -> Result<()> {
@@ -195,16 +151,8 @@ pub async fn take(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result
 
 /// Lists a cut of the present state as a snapshot. Returns its name, and whether it is committed.
 async fn cut(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result<(Name, bool)> {
-    let flock = &runner.lock().await?;
-    let guests = match flock.disks.iter().flat_map(|disks| &disks.vms).any(|vm| vm.freeze) {
-        true => {
-            let read = |tx| async move { Ok(host::assignments(&tx, &flock.key.path()).await?) };
-            runner.flocks.transact(read).await?
-        }
-        false => Vec::new(),
-    };
-    let cut = runner.flocks.hosts.frozen(&guests, vms::cut(runner, Duration::ZERO));
-    let vms::Cut { description, began, hold } = &cut.await.map_err(Error::Failed)??;
+    runner.lock().await?;
+    let vms::Cut { description, began, hold } = &vms::cut_frozen(runner).await?;
     let record = |tx: Txn, mut job: Job| async move {
         let mut flock = job.locked_flock(&tx).await?;
         if let Some(hold) = hold {

@@ -5,6 +5,7 @@ use std::time::Duration;
 use catalog::Txn;
 use format::Name;
 
+use super::unfolded;
 use crate::flocks::{Once, names};
 use crate::records::{Flock, Halt, Job, Key, Outcome, Task};
 use crate::runner::Runner;
@@ -41,6 +42,8 @@ impl Flocks {
             let mut job = Job::new(&self.name, &flock, task);
             if overrides || flock.busy.is_none() {
                 job.seize(&mut flock);
+            }
+            if job.locked || unfolded::overtake(&tx, &mut job, &mut flock).await? {
                 flock.save(&tx);
             }
             Ok(self.enqueue(&tx, &job, None))
@@ -59,8 +62,9 @@ impl Flocks {
         let check = async || {
             let read = |tx: Txn| async move {
                 let flock = Flock::load(&tx, key).await?;
-                let is_due = flock.busy.as_deref() == Some(id) && is_folding(&tx, &flock).await?;
-                Ok(flock.disks.filter(|_| is_due))
+                let is_due = flock.busy.as_deref() == Some(id) && flock.arriving().is_some();
+                let stopped = unfolded::stopped_vms(&tx, &flock).await?.filter(|_| is_due);
+                Ok(flock.disks.zip(stopped).map(|(disks, vms)| disks.only(|vm| vms.contains(vm))))
             };
             let Some(disks) = self.transact(read).await? else { return Ok(false) };
             for id in disks.vms.iter().flat_map(|vm| disks.ids(vm)) {
@@ -70,26 +74,15 @@ impl Flocks {
             }
             Ok::<_, Error>(true)
         };
-        loop {
-            tokio::time::sleep(FOLD_PATIENCE).await;
-            if let Ok(true) = check().await {
-                return;
-            }
+        tokio::time::sleep(FOLD_PATIENCE).await;
+        while !matches!(check().await, Ok(true)) {
+            tokio::time::sleep(FOLD_PATIENCE / 5).await;
         }
     }
 }
 
-/// Whether a `stop` has the arriving flock, has taken its VMs away, and has only disks left to fold.
-pub async fn is_folding(tx: &Txn, flock: &Flock) -> Result<bool> {
-    let (Some(id), Some(_), Some(_)) = (&flock.busy, flock.arriving(), flock.mode()) else {
-        return Ok(false);
-    };
-    Ok(matches!(Job::<Task>::load(tx, id).await?.task, Task::Stop(_))
-        && host::assignments(tx, &flock.key.path()).await?.is_empty())
-}
-
 pub async fn run(runner: &Runner, halt: Halt) -> Result<()> {
-    runner.lock().await?;
+    unfolded::lock(runner).await?;
     vms::halt(runner, halt).await?;
     let finish = |tx: Txn, mut job: Job| async move {
         let mut flock = job.locked_flock(&tx).await?;
@@ -101,7 +94,7 @@ pub async fn run(runner: &Runner, halt: Halt) -> Result<()> {
 }
 
 pub async fn run_for(runner: &Runner, halt: Halt, vms: &[Name]) -> Result<()> {
-    runner.lock().await?;
+    unfolded::lock(runner).await?;
     vms::halt_only(runner, halt, vms).await?;
     let finish = |tx: Txn, mut job: Job| async move {
         let mut flock = job.locked_flock(&tx).await?;

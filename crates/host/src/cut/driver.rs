@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use site::Hold;
 use tokio::sync::{mpsc, oneshot};
 use tokio::time::Instant;
+use tokio_util::sync::CancellationToken;
 
 use super::machine::{Action, Coordinator, Event, Participant, Ticket};
 use crate::record::VmId;
@@ -116,17 +117,19 @@ pub fn participate<W: Writers>(router: &Router, writers: Arc<W>, first_ticket: T
 }
 
 /// Runs one cut. Once writes may be held it carries on even if this future is dropped, so that
-/// hosts are released promptly.
+/// hosts are released promptly. Cancels `noted` once every disk's position is, which fixes the cut.
 pub async fn coordinate(
     endpoint: &Endpoint,
     hosts: Vec<(Peer, Vec<VmId>)>,
     hold: &Hold,
+    noted: CancellationToken,
 ) -> Result<BTreeMap<DiskId, CutDisk>, HostError> {
     let checks: Vec<_> = hosts.iter().map(|(peer, vms)| ready(endpoint, peer, vms)).collect();
     try_join_all(checks).await?;
     let (outcomes, mut outcome) = mpsc::unbounded_channel();
     tokio::spawn(
-        Arc::new(Cut { endpoint: endpoint.clone(), hosts, hold: hold.clone() }).run(outcomes),
+        Arc::new(Cut { endpoint: endpoint.clone(), hosts, hold: hold.clone(), noted })
+            .run(outcomes),
     );
     outcome
         .recv()
@@ -142,6 +145,7 @@ struct Cut {
     endpoint: Endpoint,
     hosts: Vec<(Peer, Vec<VmId>)>,
     hold: Hold,
+    noted: CancellationToken,
 }
 
 impl Cut {
@@ -192,6 +196,7 @@ impl Cut {
                 ))
             }
             Action::Release(host, ticket) => {
+                self.noted.cancel();
                 let request = Release(ticket, self.hold.clone());
                 Some((
                     host,

@@ -98,7 +98,7 @@ fn simulate(seed: u64, tally: &Arc<Tally>) {
         let endpoint = Endpoint::on(Arc::new(rpc::sim::Simulated), identity)?;
         let hold = Hold { id: "hold".into(), floor: 0 };
         for _ in 0..CUTS {
-            match coordinate(&endpoint, hosts.clone(), &hold).await {
+            match coordinate(&endpoint, hosts.clone(), &hold, Default::default()).await {
                 Ok(cut) => {
                     let counts: Vec<_> = cut.values().map(|disk| disk.root.size).collect();
                     let is_prefix =

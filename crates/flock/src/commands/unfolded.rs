@@ -1,0 +1,156 @@
+//! Flocks whose VMs are gone, but whose last writes are not folded into their roots.
+//!
+//! A fold may need a cut link, a lost chunk, or room on a full site. The writes are safe in their
+//! journals meanwhile, and a launch reads them back. So such a fold keeps no guest from starting or
+//! stopping, and no operator from giving the writes up.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use catalog::Txn;
+use disk::{DiskError, DiskId};
+use format::Name;
+
+use crate::records::{Flock, Job, Key, Outcome, Progress, Task};
+use crate::runner::Runner;
+use crate::{Error, Flocks, Result};
+
+/// How long a stop or a launch waits for a snapshot that may be waiting for the link.
+const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(5);
+
+/// The VMs that the flock's present job stops, once it has only their folds left to do.
+pub async fn stopped_vms(tx: &Txn, flock: &Flock) -> Result<Option<Vec<Name>>> {
+    let (Some(id), Some(disks)) = (&flock.busy, &flock.disks) else { return Ok(None) };
+    let vms = match Job::<Task>::load(tx, id).await?.task {
+        Task::Stop(_) | Task::Fence | Task::Confirm => {
+            disks.vms.iter().map(|vm| vm.name.clone()).collect()
+        }
+        Task::StopVms(_, vms) => vms,
+        _ => return Ok(None),
+    };
+    let assigned = host::assignments(tx, &flock.key.path()).await?;
+    Ok(assigned.iter().all(|vm| !vms.contains(&vm.spec.name)).then_some(vms))
+}
+
+/// Whether no VM has a host, and no job is about to do more than fold.
+pub async fn is_stranded(tx: &Txn, flock: &Flock) -> Result<bool> {
+    Ok(flock.moving.is_none()
+        && (flock.busy.is_none() || stopped_vms(tx, flock).await?.is_some())
+        && host::assignments(tx, &flock.key.path()).await?.is_empty())
+}
+
+/// Takes the lock of a live flock from a stop whose folds may wait for long. Its VMs then count as
+/// [off](crate::records::Disks::off). The caller saves both records.
+pub async fn overtake(tx: &Txn, job: &mut Job, flock: &mut Flock) -> Result<bool> {
+    let (Some(holder), Some(_), Ok(_)) = (&flock.busy, flock.mode(), flock.live()) else {
+        return Ok(false);
+    };
+    let is_stalled = |progress: Progress| progress.stalled.is_some();
+    if flock.arriving().is_none() && !tx.get(holder).await?.is_some_and(is_stalled) {
+        return Ok(false);
+    }
+    let Some(mut stopped) = stopped_vms(tx, flock).await? else { return Ok(false) };
+    stopped.retain(|vm| flock.live().is_ok_and(|disks| disks.vm(vm).is_ok()));
+    flock.set_off(flock.off().into_iter().chain(stopped).collect());
+    job.seize(flock);
+    Ok(true)
+}
+
+/// As [`Runner::lock`], for a stop or a launch. It waits for no job that waits for the link.
+pub async fn lock(runner: &Runner) -> Result<()> {
+    let try_to_pass = async |last_seen: &Option<String>| {
+        let pass = |tx: Txn, mut job: Job| async move {
+            let mut flock = job.load_flock(&tx).await?;
+            if !job.locked
+                && (overtake(&tx, &mut job, &mut flock).await?
+                    || (flock.busy == *last_seen && end_cut(&tx, &mut job, &mut flock).await?))
+            {
+                job.save(&tx);
+                flock.save(&tx);
+            }
+            Ok(flock.busy)
+        };
+        runner.update(pass).await
+    };
+    let pass = async {
+        let (mut last_seen, mut pause) = (None, SNAPSHOT_PATIENCE / 5);
+        loop {
+            tokio::time::sleep(std::mem::replace(&mut pause, SNAPSHOT_PATIENCE)).await;
+            last_seen = try_to_pass(&last_seen).await?;
+        }
+    };
+    tokio::select! {
+        locked = runner.lock() => locked.map(drop),
+        failed = pass => failed,
+    }
+}
+
+/// Takes the lock from a snapshot of an arriving flock. That fails, since a later cut would not be
+/// the one that was asked for.
+async fn end_cut(tx: &Txn, job: &mut Job, flock: &mut Flock) -> Result<bool> {
+    let (Some(id), Some(_), Ok(_)) = (&flock.busy, flock.arriving(), flock.live()) else {
+        return Ok(false);
+    };
+    let mut holder = Job::<Task>::load(tx, id).await?;
+    if !matches!(holder.task, Task::Snapshot { .. }) {
+        return Ok(false);
+    }
+    let cause = format!(
+        "the snapshot was waiting for data from the other site, and gave way to job {}; nothing was \
+         saved, so take another",
+        job.id
+    );
+    holder.finish(tx, None, Outcome::Failed(Error::Conflict(cause)));
+    job.seize(flock);
+    Ok(true)
+}
+
+/// The disks of a stranded flock that can never be folded, with their attachments. The rest have been.
+#[derive(Default)]
+pub struct Unfoldable(Option<BTreeMap<DiskId, u64>>);
+
+impl Flocks {
+    /// Tries each fold of a stranded flock once more, for a command that replaces its disks.
+    pub(super) async fn fold_stranded(&self, key: &Key) -> Result<Unfoldable> {
+        let read = |tx: Txn| async move {
+            let Some(flock) = Flock::find(&tx, key).await? else { return Ok(None) };
+            let waits_for_link = flock.arriving().is_some() && flock.busy.is_some();
+            match flock.mode().is_some() && !waits_for_link && is_stranded(&tx, &flock).await? {
+                true => unsettled(&tx, &flock).await.map(Some),
+                false => Ok(None),
+            }
+        };
+        let Some(open) = self.transact(read).await? else { return Ok(Unfoldable(None)) };
+        let mut lost = BTreeMap::new();
+        for (id, attachment) in open {
+            match disk::fence(&self.site, &self.link, &id, Some(attachment)).await {
+                Err(DiskError::Damaged(_)) => _ = lost.insert(id, attachment),
+                settled => _ = settled?,
+            }
+        }
+        Ok(Unfoldable(Some(lost)))
+    }
+}
+
+impl Unfoldable {
+    /// Counts the flock as stopped if nothing has changed since, and says whether that gives any
+    /// writes up. The same transaction must replace its disks.
+    pub async fn give_up(&self, tx: &Txn, flock: &mut Flock) -> Result<bool> {
+        // A job that can finish is left to.
+        let lost = self.0.as_ref().filter(|lost| !lost.is_empty() || flock.busy.is_none());
+        let Some(lost) = lost else { return Ok(false) };
+        if !is_stranded(tx, flock).await? || unsettled(tx, flock).await? != *lost {
+            return Ok(false);
+        }
+        flock.busy = None;
+        flock.set_mode(None);
+        Ok(!lost.is_empty())
+    }
+}
+
+/// The disks whose roots may lack writes, with their attachments.
+async fn unsettled(tx: &Txn, flock: &Flock) -> Result<BTreeMap<DiskId, u64>> {
+    let Some(disks) = &flock.disks else { return Ok(BTreeMap::new()) };
+    let open = disks.states(tx).await?.into_iter().filter(|(_, state)| state.journal_open);
+    Ok(open.map(|(id, state)| (id, state.attachment)).collect())
+}
