@@ -10,7 +10,8 @@
 //! node, cycles die or miss a node, sweeps run arbitrarily late, a disk is wiped or rolled back, and
 //! every copy of a chunk is lost. A node that catches up may be full for any length of time, and then
 //! copies stamps but only some chunks. A fold's page may be wrongly called absent.
-//! The bounds and the choice of marks come from `collect::rules`.
+//! The catalog may be restored from a backup of the first state. The bounds and the choice of marks
+//! come from `collect::rules`.
 
 mod cycle;
 mod state;
@@ -44,6 +45,8 @@ enum Break {
     CommitDespiteALoss,
     LetKnownDamageExplainALoss,
     TakeAFoldForUnsent,
+    KeepTheBackupsGeneration,
+    RepairByMarksFromBeforeARestore,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -60,6 +63,7 @@ struct Limits {
     losses: u8,
     /// Whether a fold adds data, and the nodes with its page can be out of reach.
     hides: bool,
+    restores: bool,
     kinds: &'static [Kind],
     broken: Option<Break>,
 }
@@ -72,11 +76,13 @@ const PLAIN: Limits = Limits {
     overtakings: 0,
     losses: 0,
     hides: false,
+    restores: false,
     kinds: &[Kind::Transfer, Kind::Fold],
     broken: None,
 };
 const FULL: Limits = Limits { cycles: 2, faults: 1, fills: true, ..PLAIN };
 const OVERTAKEN: Limits = Limits { cycles: 2, writers: 2, overtakings: 1, ..PLAIN };
+const RESTORING: Limits = Limits { restores: true, ..PLAIN };
 const HIDING: Limits = Limits { hides: true, ..OVERTAKEN };
 const IMPORTING: Limits = Limits { cycles: 3, writers: 1, kinds: &[Kind::Import], ..OVERTAKEN };
 const IMPORTING_AND_SENDING: Limits =
@@ -88,6 +94,29 @@ const LOSING_TWICE: Limits =
 impl Limits {
     fn breaks(&self, guard: Break) -> bool {
         self.broken == Some(guard)
+    }
+
+    /// The restored layout has a new version, so no node acts on an earlier cycle. The nodes compare
+    /// their chunks again, and a survey names those that are gone.
+    fn restore(&self, state: &mut State) {
+        let last = state.clone();
+        (state.is_restored, state.pin, state.cycle, state.reseal) =
+            (true, Some((ROOT, false)), None, None);
+        state.writers.clear();
+        state.history.finished.clear();
+        state.generation =
+            if self.breaks(Break::KeepTheBackupsGeneration) { 2 } else { last.generation + 2 };
+        state.loss_floor = state.generation - 1;
+        state.nodes.iter_mut().for_each(|node| node.sweep = None);
+        for chunk in members(reach(ROOT)) {
+            state.excused |= u8::from(last.copies(chunk).count() == 0) << chunk;
+            for node in &mut state.nodes {
+                let copies = last.copies(chunk);
+                let copies = copies.filter(|_| !self.breaks(Break::RepairByMarksFromBeforeARestore));
+                copies.for_each(|copy| node.put(chunk, copy));
+            }
+        }
+        state.is_damage_known = state.excused != 0;
     }
 
     /// A read, a scrub or a cycle has found a chunk missing.
@@ -133,6 +162,7 @@ enum Action {
     LoseChunk(usize),
     NoticeLoss,
     HideOrShowFold,
+    Restore,
 }
 
 impl Model for Limits {
@@ -163,6 +193,7 @@ impl Model for Limits {
         actions.extend([Action::Unpin, Action::Claim(None), Action::List, Action::SaveAndFinish]);
         actions.extend([Action::Reseal, Action::NoticeLoss]);
         actions.extend(self.hides.then_some(Action::HideOrShowFold));
+        actions.extend((self.restores && !state.is_restored).then_some(Action::Restore));
         actions.extend([DATA, LEAF].map(Action::LoseChunk));
         for node in NODES {
             actions.extend([Action::Claim(Some(node)), Action::Sweep(node), Action::CatchUp(node)]);
@@ -251,6 +282,7 @@ impl Model for Limits {
             Action::HideOrShowFold => {
                 last.has_written.then(|| state.is_fold_hidden = !last.is_fold_hidden)?
             }
+            Action::Restore => self.restore(&mut state),
             Action::NoticeLoss => last.is_loss_hidden.then(|| self.notice_loss(&mut state))?,
         }
         let within = state.history.cycle <= self.cycles
@@ -338,6 +370,11 @@ fn a_fold_of_an_arriving_disk_is_out_of_reach() {
 }
 
 #[test]
+fn the_catalog_is_restored_after_later_cycles() {
+    assert_safe(RESTORING);
+}
+
+#[test]
 fn an_overtaken_import() {
     assert_safe(IMPORTING);
 }
@@ -385,6 +422,8 @@ fn each_guard_is_needed() {
         (Break::CommitDespiteALoss, LOSING),
         (Break::LetKnownDamageExplainALoss, LOSING_TWICE),
         (Break::TakeAFoldForUnsent, HIDING),
+        (Break::KeepTheBackupsGeneration, Limits { writers: 2, ..RESTORING }),
+        (Break::RepairByMarksFromBeforeARestore, RESTORING),
     ] {
         let checker = check(Limits { broken: Some(guard), ..limits });
         unnoticed.extend(checker.discovery(SAFE).is_none().then_some(guard));

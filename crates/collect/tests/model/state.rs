@@ -98,6 +98,7 @@ pub struct State {
     /// The nodes with `FOLDED` are out of reach or behind, so that the others call it absent.
     pub is_fold_hidden: bool,
     pub has_written: bool,
+    pub is_restored: bool,
 }
 
 impl State {
