@@ -93,7 +93,12 @@ pub async fn start(
     let (host, tending) = (agent.host.clone(), agent.clone());
     tokio::spawn(stop.clone().run_until_cancelled_owned(async move {
         let limiting = async { host.limiter.follow(host.site.catalog().mirror("").await).await };
-        tokio::join!(limiting, speed::report(&host), tending.tend_heirs());
+        tokio::join!(
+            limiting,
+            speed::report(&host),
+            tending.tend_heirs(),
+            host.repeat_facts_after_restores()
+        );
     }));
     let recovering = agent.clone();
     tokio::spawn(stop.run_until_cancelled_owned(async move {
@@ -163,20 +168,39 @@ struct Agent {
     loads: SetOnce<Mirror<Load>>,
 }
 
+impl Host {
+    fn facts(&self) -> HostFacts {
+        let memory = rustix::system::sysinfo();
+        let memory_bytes = memory.totalram * u64::from(memory.mem_unit);
+        HostFacts {
+            memory_bytes,
+            run_dir: self.run_dir.clone(),
+            consoles: self.consoles.clone(),
+            retires_sockets: true,
+            stops_guests: self.config.stop_hook.is_some() || self.config.qemu_hook.is_some(),
+        }
+    }
+
+    /// A restored catalog has a host's facts as of its backup, or none.
+    async fn repeat_facts_after_restores(&self) {
+        let catalog = self.site.catalog();
+        let mut restores = catalog.mirror::<catalog::Restored>("").await;
+        loop {
+            let is_restored = !restores.borrow_and_update().is_empty();
+            if is_restored && catalog.put(&self.me, &self.facts()).await.is_err() {
+                tokio::time::sleep(RETRY_PAUSE).await;
+            } else if restores.changed().await.is_err() {
+                return;
+            }
+        }
+    }
+}
+
 impl Agent {
     async fn recover(self: &Arc<Self>) -> Result<(), HostError> {
         let host = &self.host;
         let catalog = host.site.catalog();
-        let memory = rustix::system::sysinfo();
-        let memory_bytes = memory.totalram * u64::from(memory.mem_unit);
-        let facts = &HostFacts {
-            memory_bytes,
-            run_dir: host.run_dir.clone(),
-            consoles: host.consoles.clone(),
-            retires_sockets: true,
-            stops_guests: host.config.stop_hook.is_some() || host.config.qemu_hook.is_some(),
-        };
-        catalog.transact(|tx| sockets::introduce(tx, &host.me, facts)).await?;
+        catalog.put(&host.me, &host.facts()).await?;
         // Before the assignments, and again after, since a QEMU may pass either way meanwhile.
         self.recover_berths().await?;
         let loads = catalog.mirror::<Load>(&format!("{}/", host.me)).await;
