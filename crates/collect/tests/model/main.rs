@@ -112,7 +112,8 @@ impl Limits {
             state.excused |= u8::from(last.copies(chunk).count() == 0) << chunk;
             for node in &mut state.nodes {
                 let copies = last.copies(chunk);
-                let copies = copies.filter(|_| !self.breaks(Break::RepairByMarksFromBeforeARestore));
+                let copies =
+                    copies.filter(|_| !self.breaks(Break::RepairByMarksFromBeforeARestore));
                 copies.for_each(|copy| node.put(chunk, copy));
             }
         }
