@@ -169,16 +169,17 @@ struct Agent {
 }
 
 impl Host {
-    fn facts(&self) -> HostFacts {
+    async fn introduce(&self) -> Result<(), catalog::CatalogError> {
         let memory = rustix::system::sysinfo();
         let memory_bytes = memory.totalram * u64::from(memory.mem_unit);
-        HostFacts {
+        let facts = &HostFacts {
             memory_bytes,
             run_dir: self.run_dir.clone(),
             consoles: self.consoles.clone(),
             retires_sockets: true,
             stops_guests: self.config.stop_hook.is_some() || self.config.qemu_hook.is_some(),
-        }
+        };
+        self.site.catalog().transact(|tx| sockets::introduce(tx, &self.me, facts)).await
     }
 
     /// A restored catalog has a host's facts as of its backup, or none.
@@ -187,7 +188,7 @@ impl Host {
         let mut restores = catalog.mirror::<catalog::Restored>("").await;
         loop {
             let is_restored = !restores.borrow_and_update().is_empty();
-            if is_restored && catalog.put(&self.me, &self.facts()).await.is_err() {
+            if is_restored && self.introduce().await.is_err() {
                 tokio::time::sleep(RETRY_PAUSE).await;
             } else if restores.changed().await.is_err() {
                 return;
@@ -200,7 +201,7 @@ impl Agent {
     async fn recover(self: &Arc<Self>) -> Result<(), HostError> {
         let host = &self.host;
         let catalog = host.site.catalog();
-        catalog.put(&host.me, &host.facts()).await?;
+        host.introduce().await?;
         // Before the assignments, and again after, since a QEMU may pass either way meanwhile.
         self.recover_berths().await?;
         let loads = catalog.mirror::<Load>(&format!("{}/", host.me)).await;
