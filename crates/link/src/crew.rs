@@ -16,6 +16,7 @@ use site::Site;
 
 use crate::calls::GetRate;
 use crate::pulse::{Pulse, hedged};
+use crate::stranded::Stranded;
 use crate::{Class, LANE, LinkError, Tuning};
 
 const PING_EVERY: Duration = Duration::from_millis(500);
@@ -36,11 +37,13 @@ pub struct Crew {
     pub tuning: &'static Tuning,
     failed_at: Arc<Mutex<HashMap<Name, Instant>>>,
     pulses: Arc<Mutex<HashMap<Name, Pulse>>>,
+    pub stranded: Stranded,
 }
 
 impl Crew {
     pub fn new(site: Site, tuning: &'static Tuning) -> Crew {
-        Crew { site, tuning, failed_at: Arc::default(), pulses: Arc::default() }
+        let (failed_at, pulses, stranded) = Default::default();
+        Crew { site, tuning, failed_at, pulses, stranded }
     }
 
     /// The link nodes worth calling, in order of name; or all of them, if none seems so.
@@ -74,30 +77,34 @@ impl Crew {
 
     /// Calls the node that `key` picks, and then up to two others if that one fails. A guest's
     /// call also goes to another as soon as that one falls silent, and the first reply counts.
-    pub async fn call_any<M: Method>(
+    pub async fn call_any<T, M: Method<Reply = Result<T, LinkError>>>(
         &self,
+        towards: &Name,
         class: Class,
         key: u64,
         request: &M,
-    ) -> Result<M::Reply, LinkError> {
+    ) -> Result<T, LinkError> {
+        let call = async |node: &Peer| {
+            self.call(node, request).await.inspect(|reply| self.note(node, towards, reply))
+        };
         let mut tries = 0;
         loop {
-            let mut nodes = self.nodes().await?;
+            let mut nodes = self.nodes_towards(towards).await?;
             let first = (key % nodes.len() as u64) as usize + tries;
             let count = nodes.len();
             nodes.rotate_left(first % count);
             let other = async {
                 let other = nodes[1..].iter().find(|node| !self.pulse(node).is_silent())?;
-                self.call(other, request).await.ok()
+                call(other).await.ok()
             };
-            let call = self.call(&nodes[0], request);
+            let call = call(&nodes[0]);
             let reply = match class {
                 Class::Demand => hedged(call, self.falls_silent(&nodes[0]), other).await,
                 Class::Boot | Class::Bulk => call.await,
             };
             match reply {
                 Err(_) if tries < 2 => tries += 1,
-                reply => return Ok(reply?),
+                reply => return reply?,
             }
         }
     }

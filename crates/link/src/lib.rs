@@ -29,6 +29,7 @@ mod remote;
 mod room;
 mod schedule;
 mod source;
+mod stranded;
 #[cfg(feature = "testing")]
 pub mod testing;
 mod tuning;

@@ -70,7 +70,7 @@ impl LinkSource {
             _ => Part::Chunks(ids),
         };
         let task = Task { transfer: self.transfer.clone(), class: self.class, part };
-        self.crew.call_any(self.class, key, &task).await.flatten().map(drop)
+        self.crew.call_any(&self.transfer.from, self.class, key, &task).await.map(drop)
     }
 
     /// A site that cannot answer is no reason not to ask the source.
@@ -93,7 +93,7 @@ impl LinkSource {
         };
         let key = stray.as_ref().map_or(ids[0].prefix(), span);
         let miss = Miss { transfer: self.transfer.clone(), ids: ids.to_vec(), stray };
-        let brought = self.crew.call_any(Class::Demand, key, &miss).await??;
+        let brought = self.crew.call_any(&self.transfer.from, Class::Demand, key, &miss).await?;
         let mut chunks =
             Vec::from_iter(brought.iter().filter_map(|(id, packed)| packed.open(*id).ok()));
         if !chunks.iter().map(Chunk::id).take(ids.len()).eq(ids.iter().copied()) {

@@ -119,10 +119,12 @@ impl Connection {
         let frame = encode(call, frame::method_tag(method))
             .ok_or_else(|| refused("the request is too large"))?;
         let (tag, payload) = match quic.stream().await {
-            Some(stream) => stream
-                .exchange(frame.to_vec(), meter)
-                .await
-                .map_err(|_| RpcError::Lost(peer.clone()))?,
+            Some(stream) => tokio::select! {
+                biased;
+                reply = stream.exchange(frame.to_vec(), meter) => reply.ok(),
+                () = Box::pin(self.watch_quic()) => None,
+            }
+            .ok_or_else(|| RpcError::Lost(peer.clone()))?,
             None => self.exchange_on_tcp(call, frame).await?,
         };
         match tag {
@@ -138,6 +140,23 @@ impl Connection {
             frame::TOO_LARGE => Err(refused("the reply is too large")),
             _ => Err(RpcError::Lost(peer.clone())),
         }
+    }
+
+    /// Returns once later calls take TCP.
+    async fn watch_quic(&self) {
+        let Inner { next_call, quic, meter, .. } = &*self.0;
+        let ping = || async {
+            let call = next_call.fetch_add(1, Relaxed);
+            // No node has this method, and every release says so.
+            let Some(frame) = frame::raw(call, frame::method_tag("rpc.ping"), &[]) else {
+                return false;
+            };
+            if let Some(stream) = quic.stream().await {
+                _ = stream.send(frame.to_vec(), meter).await;
+            }
+            self.exchange_on_tcp(call, frame).await.is_ok()
+        };
+        quic.leave_if_silent(ping).await;
     }
 
     async fn exchange_on_tcp(

@@ -183,6 +183,42 @@ async fn prompt_calls_take_tcp_where_udp_does_not_get_through() {
 }
 
 #[tokio::test]
+async fn calls_leave_quic_when_udp_stops_getting_through() {
+    let site = Authority::generate(&name("east")).unwrap();
+    let (_server, _, peer) = serve_between_sites(&site).await;
+    let (tcp, udp) = loop {
+        let tcp = tokio::net::TcpListener::bind("127.0.0.1:0").await.unwrap();
+        if let Ok(udp) = tokio::net::UdpSocket::bind(tcp.local_addr().unwrap()).await {
+            break (tcp, std::sync::Arc::new(udp));
+        }
+    };
+    let front = Peer { address: tcp.local_addr().unwrap().to_string(), ..peer.clone() };
+    let server: std::net::SocketAddr = peer.address.parse().unwrap();
+    tokio::spawn(async move {
+        let (mut near, mut far) =
+            (tcp.accept().await?.0, tokio::net::TcpStream::connect(server).await?);
+        tokio::io::copy_bidirectional(&mut near, &mut far).await
+    });
+    let relayed = udp.clone();
+    let udp_relay = tokio::spawn(async move {
+        let (mut packet, mut client) = ([0; 65536], server);
+        while let Ok((length, from)) = relayed.recv_from(&mut packet).await {
+            client = if from == server { client } else { from };
+            let to = if from == server { client } else { server };
+            _ = relayed.send_to(&packet[..length], to).await;
+        }
+    });
+    let connection = over_quic(&between_sites(&site, "client"), &front).await;
+
+    udp_relay.abort();
+    let echo = Echo("on".into());
+    // QUIC by itself gives up after 30 s.
+    let lost = tokio::time::timeout(Duration::from_secs(20), connection.call(&echo)).await;
+    assert_eq!(lost, Ok(Err(RpcError::Lost(name("server")))));
+    assert_eq!(connection.call(&echo).await.unwrap().1, "on");
+}
+
+#[tokio::test]
 async fn a_call_on_quic_ends_with_its_tcp_connection() {
     let site = Authority::generate(&name("east")).unwrap();
     let (_server, router, peer) = serve_between_sites(&site).await;

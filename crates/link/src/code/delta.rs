@@ -13,8 +13,8 @@ use xxhash_rust::xxh3::xxh3_64;
 const COPY_BYTES_MIN: usize = 128;
 /// In a page each entry is a hash that zstd can do nothing with, so one entry is worth copying.
 const PAGE_COPY_BYTES_MIN: usize = 32;
-/// A false match comes about once in 50,000 chunks. The chunk then fails its check and is sent whole.
-const HASH_BYTES: usize = 3;
+/// A false match comes about once in 10^12 chunks. The chunk then fails its check and is sent whole.
+const HASH_BYTES: usize = 6;
 const KEY_BYTES: usize = 16;
 const TABLE_BITS: u32 = 13;
 
@@ -94,9 +94,10 @@ pub fn encode(target: &[u8], basis: &[u8], is_page: bool) -> Option<Vec<u8>> {
     (out.len() < target.len() * 7 / 8).then_some(out)
 }
 
+/// Neither half is the three lowest bytes, which earlier releases use, so those find no match.
 fn block_hash(block: &[u8]) -> [u8; HASH_BYTES] {
-    let [a, b, c, ..] = xxh3_64(block).to_le_bytes();
-    [a, b, c]
+    let [_, _, hash @ ..] = xxh3_64(block).to_le_bytes();
+    hash
 }
 
 pub fn block_hashes(bytes: &[u8]) -> Vec<u8> {

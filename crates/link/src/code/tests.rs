@@ -98,7 +98,13 @@ fn the_format_of_this_release_is_read() {
 
 #[test]
 fn the_block_hashes_of_this_release_are_kept() {
-    assert_eq!(block_hashes(&[[1; 4096], [2; 4096]].concat()), [216, 252, 77, 142, 241, 135]);
+    assert_eq!(block_hashes(&[[1; 4096], [2; 4096]].concat()), [0; 12]);
+}
+
+#[test]
+fn a_block_is_not_taken_for_one_of_many_others() {
+    let hashes = (0..30_000).map(|seed: u32| block_hashes(&seed.to_le_bytes().repeat(1024)));
+    assert_eq!(std::collections::HashSet::<_>::from_iter(hashes).len(), 30_000);
 }
 
 proptest! {

@@ -119,7 +119,7 @@ impl Link {
         is_urgent: bool,
     ) -> Result<Bytes, LinkError> {
         let post = Post { site: site.clone(), host: host.clone(), is_urgent, bytes };
-        self.crew.call_any(Class::Bulk, rand::random(), &post).await?
+        self.crew.call_any(site, Class::Bulk, rand::random(), &post).await
     }
 }
 

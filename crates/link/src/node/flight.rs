@@ -25,6 +25,7 @@ use crate::{Class, LinkError, site_for};
 
 /// A site that is slower than this to say what it lacks is asked for the bytes instead.
 const GLANCE_PATIENCE: Duration = Duration::from_secs(1);
+const HEDGE_PAUSE: Duration = Duration::from_millis(100);
 
 /// Dropping it ends the trip.
 pub struct Flight {
@@ -120,11 +121,27 @@ impl Flight {
             let reply = timed(Class::Demand, "ask", remote.call(&ask)).await?;
             Ok((remote, reply))
         };
-        let first = pairing.remotes.pick_heard().map_or_else(|| pairing.remote(), Ok)?;
-        let second = async { ask(pairing.remotes.pick_heard()?).await.ok() };
+        let pick = || pairing.remotes.pick_heard().map_or_else(|| pairing.remote(), Ok);
+        let bytes = self.wants.iter().map(|want| want.bytes as u64).sum();
+        let pass = pairing.window.enter(bytes, pick()?.least_round_trip(), pairing.known_rate());
+        let (pass, first) = (pass.await, pick()?);
+        let second = async {
+            loop {
+                let other = pairing.remotes.pick_heard()?;
+                // Behind a queue on the link, the earlier ping is answered before this one.
+                if !pairing.window.is_crowded()
+                    || (other.sound().await.is_some() && first.is_silent())
+                {
+                    return ask(other).await.ok();
+                }
+                first.falls_silent().await;
+                tokio::time::sleep(HEDGE_PAUSE).await;
+            }
+        };
         let reply = hedged(ask(first.clone()), first.falls_silent(), second).await;
         let (remote, piece) = reply.map_err(|error| pairing.unreachable(error))?;
-        let piece = piece?;
+        pass.land();
+        let piece = piece.inspect_err(|_| remote.doubt())?;
         self.tell(|schedule, now, trip| schedule.on_reply(now, trip, piece.len() as u64));
         self.count_bytes(piece.len() as u64 + CALL_OVERHEAD_BYTES, asked + CALL_OVERHEAD_BYTES);
         self.arrive(&remote, None, Decoder::default(), piece, drop).await

@@ -38,8 +38,10 @@ enum Stage {
     Boarding(HashSet<Fingerprint>),
     /// With the tries to overtake it.
     Asked(Arc<Request>, HashMap<Fingerprint, Shared<BoxFuture<'static, Option<Chunk>>>>),
-    /// It is a guest's own, or its piece is here.
+    /// Its piece is here.
     Unstoppable,
+    /// It is a guest's own, so no other trip would be quicker, and it sees to a silent source itself.
+    Hurried,
 }
 
 #[derive(Clone)]
@@ -61,11 +63,8 @@ pub struct Listing {
 
 impl Flights {
     pub fn list(&self, number: u64, class: Class) -> Listing {
-        let stage = if class == Class::Demand {
-            Stage::Unstoppable
-        } else {
-            Stage::Boarding(HashSet::new())
-        };
+        let stage =
+            if class == Class::Demand { Stage::Hurried } else { Stage::Boarding(HashSet::new()) };
         let (stage, (arrived, receiver)) =
             (SharedStage(Arc::new(Mutex::new(stage))), watch::channel(None));
         self.0.lock().insert(number, (stage.clone(), receiver));
@@ -80,6 +79,7 @@ impl Flights {
             while arrived.changed().await.is_ok() {}
             return Some(Vec::new());
         }
+        let is_hurried = matches!(*stage.0.lock(), Stage::Hurried);
         let asked = match &mut *stage.0.lock() {
             Stage::Boarding(given_up) => {
                 given_up.extend(&urgent);
@@ -95,7 +95,7 @@ impl Flights {
                     .map(|id| tries.entry(*id).or_insert_with(|| first_try(*id)).clone());
                 Some((request.remote.clone(), join_all(Vec::from_iter(tries))))
             }
-            Stage::Unstoppable => None,
+            Stage::Unstoppable | Stage::Hurried => None,
         };
         let early = async {
             let Some((remote, tries)) = asked else { return std::future::pending().await };
@@ -107,7 +107,8 @@ impl Flights {
         };
         tokio::select! {
             biased;
-            _ = tokio::time::timeout(STALL_MAX, arrived.wait_for(Option::is_some)) => {}
+            _ = arrived.wait_for(Option::is_some) => {}
+            () = tokio::time::sleep(STALL_MAX), if !is_hurried => {}
             early = early => return Some(early.iter().map(|chunk| (chunk.id(), chunk.pack())).collect()),
         }
         let chunks = arrived.borrow().clone().unwrap_or_default();

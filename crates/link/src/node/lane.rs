@@ -115,6 +115,7 @@ impl Lane {
             // Other jobs' pieces share the stream.
             Err(refusal @ Refusal::Unreadable(_)) => {
                 breaks_stream.disarm();
+                remote.doubt();
                 return Err(refusal.into());
             }
             piece => piece?,

@@ -15,6 +15,7 @@ mod roster;
 mod survey;
 mod task;
 mod unpack;
+mod window;
 
 use std::collections::{BTreeMap, HashMap};
 use std::sync::Arc;
@@ -40,6 +41,7 @@ use crate::maps::Pages;
 use crate::metrics::{CALL_OVERHEAD_BYTES, METRICS, Traffic};
 use crate::room::Room;
 use crate::source::Source;
+use crate::stranded::Reaches;
 use crate::wire::GateId;
 use crate::{Class, Link, LinkError, Tuning, handle};
 
@@ -104,6 +106,7 @@ pub fn start(
     });
     serve(router, &node);
     roster::serve(wan_router, &node);
+    crate::remote::absence::serve(wan_router, &Arc::new(node.site.clone()));
     Courier::serve(site_name.clone(), node.clone(), source.gates.clone(), router, wan_router);
     node.spawn(source.gates.clone().run());
     node.spawn(node.clone().follow_pairings());
@@ -149,6 +152,10 @@ fn serve(router: &Router, node: &Arc<LinkNode>) {
         job.map_or(Standing { unasked_bytes: Some(0), ..Standing::default() }, |job| job.poll(poll))
     });
     handle(router, node, |node, _, relay| async move { node.relay(relay).await });
+    handle(router, node, |node, _, Reaches(site)| async move {
+        let Ok(pairing) = node.pairing(&site).await else { return false };
+        pairing.remotes.is_any_heard().await
+    });
     handle(router, node, |node, call, Renew { from, report }| async move {
         let (nodes, pairing) =
             (node.crew.nodes().await.ok()?.len(), node.pairing(&from).await.ok()?);

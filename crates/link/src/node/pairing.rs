@@ -12,6 +12,7 @@ use tokio_util::sync::CancellationToken;
 use super::LinkNode;
 use super::dispatch::Dispatcher;
 use super::lane::Lane;
+use super::window::Window;
 use crate::remote::{Remote, Remotes};
 use crate::schedule::{LANES, Parts};
 use crate::{Class, LinkError, PairedSite, room};
@@ -23,6 +24,7 @@ pub struct Pairing {
     pub from: Name,
     pub remotes: Remotes,
     pub dispatcher: Dispatcher,
+    pub window: Window,
     /// In use at the site's first link node.
     pub parts: Mutex<Parts>,
     /// The link's rate as this node last heard it, and when it asked.
@@ -42,6 +44,11 @@ impl Pairing {
         let seen = Some(self.parts.lock().peak()).filter(|rate| *rate > 0.0);
         let cap = self.dispatcher.change(|schedule, _| schedule.credits.cap_bytes_per_s);
         seen.into_iter().chain(cap).reduce(f64::min)
+    }
+
+    /// As [`LinkNode::rate`], without asking.
+    pub fn known_rate(&self) -> f64 {
+        self.rate.lock().map_or(0.0, |(_, rate)| rate)
     }
 
     pub fn remote(&self) -> Result<Arc<Remote>, LinkError> {
@@ -123,6 +130,7 @@ impl LinkNode {
             from,
             remotes: Remotes::default(),
             dispatcher: Dispatcher::new(self.tuning),
+            window: Window::default(),
             parts: Mutex::default(),
             rate: Mutex::default(),
             lanes: Default::default(),

@@ -3,16 +3,20 @@
 //! No call over the link has a time limit of its own. It ends when its peer has been silent on
 //! every connection, probes included, which a slow link never is and a cut or a pause always is.
 
+pub mod absence;
 mod paths;
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
 use rpc::{Connection, Endpoint, Method, Peer, RpcError};
 use tokio_util::sync::CancellationToken;
 
+use self::absence::Absence;
 pub use self::paths::Path;
 use self::paths::Paths;
 use crate::LANE;
@@ -33,6 +37,7 @@ const PROBE_TIME_MAX: Duration = Duration::from_secs(3);
 struct Health {
     heard: Instant,
     round_trip: Option<Duration>,
+    least_round_trip: Option<Duration>,
     down: bool,
     clock: Option<u16>,
     /// Cancelled when the peer goes down or has restarted, which retires every path made before that.
@@ -48,6 +53,7 @@ pub struct Remote {
     paths: Mutex<Paths>,
     probing: AtomicBool,
     pulse: Pulse,
+    absence: Absence,
 }
 
 impl Drop for Remote {
@@ -61,6 +67,7 @@ impl Remote {
         let health = Health {
             heard: Instant::now(),
             round_trip: None,
+            least_round_trip: None,
             down: false,
             clock: None,
             era: CancellationToken::new(),
@@ -73,15 +80,25 @@ impl Remote {
             paths: Mutex::default(),
             probing: AtomicBool::new(false),
             pulse: Pulse::default(),
+            absence: Absence::default(),
         })
     }
 
     pub fn is_down(&self) -> bool {
-        self.health.lock().down
+        self.health.lock().down || self.is_absent()
     }
 
     pub fn round_trip(&self) -> Option<Duration> {
         self.health.lock().round_trip
+    }
+
+    /// Zero until one is known.
+    pub fn least_round_trip(&self) -> Duration {
+        self.health.lock().least_round_trip.unwrap_or_default()
+    }
+
+    pub fn is_silent(&self) -> bool {
+        self.pulse.is_silent()
     }
 
     pub fn mark_down(&self, why: &dyn std::fmt::Display) {
@@ -160,6 +177,8 @@ impl Remote {
         let mut health = self.health.lock();
         (health.heard, health.round_trip, health.down) =
             (Instant::now(), Some(sent.elapsed()), false);
+        health.least_round_trip =
+            health.least_round_trip.into_iter().chain(health.round_trip).min();
         Some((reply, sent.elapsed()))
     }
 
@@ -193,6 +212,10 @@ impl Remote {
             while silent < SILENT_TICKS_MAX && lone_silent < LONE_SILENT_TICKS_MAX {
                 let tick = Instant::now();
                 tokio::time::sleep(TICK).await;
+                if self.is_absent() {
+                    return Err(RpcError::TimedOut(self.peer.name.clone()));
+                }
+                self.doubt();
                 if connection.is_some_and(|connection| connection.idle_for() < TICK) {
                     (self.health.lock().heard, silent, lone_silent) = (Instant::now(), 0, 0);
                     continue;
@@ -247,8 +270,20 @@ impl Remotes {
 
     /// The partner, or the next that is neither down nor silent.
     pub fn pick_heard(&self) -> Option<Arc<Remote>> {
-        let is_heard = |remote: &&Arc<Remote>| !remote.is_down() && !remote.pulse.is_silent();
+        let is_heard = |remote: &&Arc<Remote>| !remote.is_down() && !remote.is_silent();
         self.list.lock().iter().find(is_heard).cloned()
+    }
+
+    /// Whether any answers a probe now.
+    pub async fn is_any_heard(&self) -> bool {
+        let list = self.list.lock().clone();
+        let probe = async |remote: Arc<Remote>| remote.probe().await.is_some();
+        if let Some(partner) = self.pick().filter(|partner| !partner.is_down())
+            && probe(partner).await
+        {
+            return true;
+        }
+        FuturesUnordered::from_iter(list.into_iter().map(probe)).any(std::future::ready).await
     }
 
     pub fn len(&self) -> usize {
@@ -260,5 +295,6 @@ impl Remotes {
         let list = self.list.lock();
         list.iter().take_while(|remote| remote.is_down()).for_each(Remote::probe_soon);
         list.iter().for_each(|remote| remote.close_idle_paths());
+        list.iter().for_each(|remote| remote.settle_doubt(&list));
     }
 }

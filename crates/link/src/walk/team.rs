@@ -65,9 +65,13 @@ impl Team {
         self.transfer.hold.floor
     }
 
+    async fn nodes(&self) -> Result<Vec<Peer>, LinkError> {
+        self.crew.nodes_towards(&self.transfer.from).await
+    }
+
     /// How many link nodes share the tasks.
     pub async fn size(&self) -> Result<usize, LinkError> {
-        Ok(self.persist(|| self.crew.nodes()).await?.len())
+        Ok(self.persist(|| self.nodes()).await?.len())
     }
 
     /// Reads pages as quickly as a guest would get them.
@@ -99,17 +103,15 @@ impl Team {
     }
 
     async fn attempt(&self, home: Option<u64>, task: &Task) -> Result<Done, LinkError> {
-        self.persist(|| async {
-            self.call(&self.assign(home, self.crew.nodes().await?), task).await
-        })
-        .await
+        self.persist(|| async { self.call(&self.assign(home, self.nodes().await?), task).await })
+            .await
     }
 
     /// Returns after a while, once some node of a large crew has few tasks and another has many more.
     async fn has_stragglers(&self) {
         tokio::time::sleep(self.crew.tuning.relief_after).await;
         loop {
-            let nodes = self.crew.nodes().await.unwrap_or_default();
+            let nodes = self.nodes().await.unwrap_or_default();
             let is_uneven = {
                 let members = self.members.lock();
                 let tasks = |node: &Peer| members.get(&node.name).map_or(0, |member| member.tasks);
@@ -180,6 +182,8 @@ impl Team {
                 None => kept.insert(self.crew.open(&assigned.1).await?).clone(),
             }
         };
-        self.crew.call_over(&assigned.1, &connection, task).await?
+        let done = self.crew.call_over(&assigned.1, &connection, task).await?;
+        self.crew.note(&assigned.1, &self.transfer.from, &done);
+        done
     }
 }

@@ -32,6 +32,7 @@ use crate::{Call, Peer, Release, Router, certificate};
 const CALLS_MAX: u32 = 4096;
 /// The kernel grants at most `net.core.rmem_max`.
 const SOCKET_BUFFER_BYTES: usize = 4 << 20;
+const QUIET_TIME_MAX: Duration = Duration::from_secs(1);
 const REDIAL_AFTER: Duration = Duration::from_secs(20);
 /// More frequent probes of the packet size would be most of what an idle link carries.
 const REDISCOVER_AFTER: Duration = Duration::from_secs(24 * 3600);
@@ -77,6 +78,26 @@ impl Path {
         let (send, receive) = self.0.load_full()?.open_bi().await.ok()?;
         Some(Stream { send, receive })
     }
+
+    /// Closes the path if it brings nothing although the peer answers beside it, as when a firewall
+    /// begins to drop UDP. `ping` sends a request both ways, and says whether TCP brought a reply.
+    pub async fn leave_if_silent<F: Future<Output = bool>>(&self, ping: impl Fn() -> F) {
+        let Some(connection) = self.0.load_full() else { return };
+        let counts = || {
+            let stats = connection.stats();
+            (stats.udp_rx.datagrams, stats.udp_tx.datagrams)
+        };
+        loop {
+            let (received, sent) = counts();
+            sleep(QUIET_TIME_MAX).await;
+            if counts().0 == received && counts().1 > sent && ping().await {
+                sleep(QUIET_TIME_MAX + 3 * connection.rtt()).await;
+                if counts().0 == received {
+                    return connection.close(0u32.into(), b"");
+                }
+            }
+        }
+    }
 }
 
 pub(crate) struct Stream {
@@ -85,12 +106,17 @@ pub(crate) struct Stream {
 }
 
 impl Stream {
-    /// The reply's tag and payload. Dropping the future stops a reply that is on its way.
-    pub async fn exchange(self, frame: Vec<u8>, meter: &Meter) -> io::Result<(u32, Vec<u8>)> {
-        let Self { mut send, mut receive } = self;
+    /// Returns where the reply comes.
+    pub async fn send(self, frame: Vec<u8>, meter: &Meter) -> io::Result<RecvStream> {
+        let Self { mut send, receive } = self;
         meter.count_sent(frame.len());
         send.write_chunk(frame.into()).await?;
-        drop(send);
+        Ok(receive)
+    }
+
+    /// The reply's tag and payload. Dropping the future stops a reply that is on its way.
+    pub async fn exchange(self, frame: Vec<u8>, meter: &Meter) -> io::Result<(u32, Vec<u8>)> {
+        let mut receive = self.send(frame, meter).await?;
         let header = Header::read(&mut receive).await?;
         meter.count_received(HEADER_BYTES);
         let payload = header.payload(&mut receive).await?;

@@ -1,0 +1,128 @@
+//! Bounds what guests have asked for and not yet got.
+//!
+//! Their replies wait at no gate. Without a bound they queue on the link for many seconds, where
+//! they cannot be told from lost ones, and are asked for again. So the surplus waits here instead.
+
+use std::collections::VecDeque;
+use std::time::Duration;
+
+use parking_lot::Mutex;
+use tokio::sync::Notify;
+use tokio::time::Instant;
+
+/// This much may always be on its way.
+pub const BYTES_MIN: u64 = 256 << 10;
+/// So may what the link carries in a round trip and this time.
+const QUEUE_TIME: Duration = Duration::from_millis(250);
+/// After a failure nobody waits for this long, or a cut link would fail its reads one after another.
+const OPEN_TIME: Duration = Duration::from_millis(100);
+
+#[derive(Default)]
+pub struct Window {
+    /// Keeps those who wait in order.
+    turn: tokio::sync::Mutex<()>,
+    state: Mutex<State>,
+    freed: Notify,
+}
+
+#[derive(Default)]
+struct State {
+    flying_bytes: u64,
+    /// The latest replies, and their sum.
+    landed: VecDeque<(Instant, u64)>,
+    landed_bytes: u64,
+    failed: Option<Instant>,
+}
+
+/// Dropping it counts as a failure, unless it has [landed](Self::land).
+pub struct Pass<'a> {
+    window: &'a Window,
+    bytes: u64,
+    has_landed: bool,
+}
+
+impl Window {
+    /// `bytes_per_s` is the link's rate, or zero if that is not known.
+    pub async fn enter(&self, bytes: u64, round_trip: Duration, bytes_per_s: f64) -> Pass<'_> {
+        let _turn = self.turn.lock().await;
+        loop {
+            let freed = self.freed.notified();
+            if self.state.lock().admit(bytes, round_trip + QUEUE_TIME, bytes_per_s) {
+                return Pass { window: self, bytes, has_landed: false };
+            }
+            freed.await;
+        }
+    }
+
+    /// Whether enough is on its way to hold up a ping.
+    pub fn is_crowded(&self) -> bool {
+        self.state.lock().flying_bytes > BYTES_MIN
+    }
+}
+
+impl State {
+    fn admit(&mut self, bytes: u64, span: Duration, bytes_per_s: f64) -> bool {
+        while let Some((_, bytes)) = self.landed.pop_front_if(|(at, _)| at.elapsed() > span) {
+            self.landed_bytes -= bytes;
+        }
+        let carried = (2 * self.landed_bytes).max((bytes_per_s * span.as_secs_f64()) as u64);
+        let is_open = self.failed.is_some_and(|at| at.elapsed() < OPEN_TIME);
+        let has_room = is_open || self.flying_bytes < BYTES_MIN + carried;
+        self.flying_bytes += if has_room { bytes } else { 0 };
+        has_room
+    }
+}
+
+impl Pass<'_> {
+    pub fn land(mut self) {
+        self.has_landed = true;
+    }
+}
+
+impl Drop for Pass<'_> {
+    fn drop(&mut self) {
+        let mut state = self.window.state.lock();
+        state.flying_bytes -= self.bytes;
+        if self.has_landed {
+            state.landed.push_back((Instant::now(), self.bytes));
+            state.landed_bytes += self.bytes;
+        } else {
+            state.failed = Some(Instant::now());
+        }
+        self.window.freed.notify_waiters();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use futures::future::join_all;
+
+    use super::*;
+
+    /// The longest that a reply is on a link of this rate, and when the last has come.
+    async fn flood(bytes_per_s: f64) -> (Duration, Duration) {
+        const READ_BYTES: u64 = 128 << 10;
+        let (window, link, began) =
+            (Window::default(), tokio::sync::Mutex::new(()), Instant::now());
+        let round_trip = Duration::from_millis(80);
+        let read = async |_| {
+            let pass = window.enter(READ_BYTES, round_trip, 0.0).await;
+            let (asked, turn) = (Instant::now(), link.lock().await);
+            tokio::time::sleep(Duration::from_secs_f64(READ_BYTES as f64 / bytes_per_s)).await;
+            drop(turn);
+            tokio::time::sleep(round_trip).await;
+            pass.land();
+            asked.elapsed()
+        };
+        (join_all((0..500).map(read)).await.into_iter().max().unwrap(), began.elapsed())
+    }
+
+    #[tokio::test(start_paused = true)]
+    async fn a_flood_of_reads_fills_the_link_and_builds_no_long_queue() {
+        for bytes_per_s in [6e5, 2.5e6, 3e7] {
+            let (longest, all) = flood(bytes_per_s).await;
+            assert!(longest < Duration::from_secs(2), "{longest:?}");
+            assert!(all.as_secs_f64() < 1.1 * 65.6e6 / bytes_per_s + 0.5, "{all:?}");
+        }
+    }
+}

@@ -1,0 +1,85 @@
+//! Finds this site's link nodes that cannot reach a site which others can.
+//!
+//! Such a node answers its own site, so only its failures give it away. While no node reaches the
+//! other site, none is passed over.
+
+use std::collections::HashMap;
+use std::collections::hash_map::Entry;
+use std::sync::Arc;
+use std::time::Duration;
+
+use format::Name;
+use parking_lot::Mutex;
+use rpc::Peer;
+use serde::{Deserialize, Serialize};
+
+use crate::crew::Crew;
+use crate::{LANE, LinkError};
+
+const ASK_EVERY: Duration = Duration::from_secs(2);
+const ANSWER_TIME_MAX: Duration = Duration::from_secs(8);
+
+/// Asks a link node whether a link node of that site answers its probe now.
+#[derive(Serialize, Deserialize)]
+pub struct Reaches(pub Name);
+
+rpc::method!(Reaches, "link.reaches.v1" -> bool);
+
+/// For each site and node that is being looked into, whether the node is passed over.
+pub type Stranded = Arc<Mutex<HashMap<(Name, Name), bool>>>;
+
+impl Crew {
+    /// As [`Self::nodes`], for work that needs the link to `site`.
+    pub async fn nodes_towards(&self, site: &Name) -> Result<Vec<Peer>, LinkError> {
+        let all = self.nodes().await?;
+        let stranded = self.stranded.lock();
+        let is_able =
+            |node: &&Peer| stranded.get(&(site.clone(), node.name.clone())) != Some(&true);
+        let able = Vec::from_iter(all.iter().filter(is_able).cloned());
+        Ok(if able.is_empty() { all } else { able })
+    }
+
+    /// Takes note of a node's reply to work that needed the link.
+    pub fn note<T>(&self, node: &Peer, site: &Name, reply: &Result<T, LinkError>) {
+        if let Err(LinkError::Unavailable(_)) = reply {
+            self.doubt(node, site);
+        }
+    }
+
+    /// Has the node passed over for as long as it does not reach `site` and another does.
+    pub fn doubt(&self, node: &Peer, site: &Name) {
+        let key = (site.clone(), node.name.clone());
+        if let Entry::Vacant(unknown) = self.stranded.lock().entry(key.clone()) {
+            unknown.insert(false);
+            let (crew, node) = (self.clone(), node.clone());
+            tokio::spawn(async move {
+                loop {
+                    let is_stranded = crew.is_stranded(&node, &key.0).await;
+                    crew.stranded.lock().insert(key.clone(), is_stranded);
+                    tokio::time::sleep(ASK_EVERY).await;
+                    if !is_stranded {
+                        break;
+                    }
+                }
+                crew.stranded.lock().remove(&key);
+            });
+        }
+    }
+
+    async fn is_stranded(&self, node: &Peer, site: &Name) -> bool {
+        let reaches = async |node: &Peer| {
+            let (endpoint, ask) = (self.site.endpoint(), Reaches(site.clone()));
+            endpoint.call_on(LANE, node, &ask, ANSWER_TIME_MAX).await.ok()
+        };
+        if reaches(node).await != Some(false) {
+            return false;
+        }
+        for other in self.nodes().await.unwrap_or_default().iter().filter(|other| *other != node) {
+            // The link may just have come back, so the node is asked again.
+            if reaches(other).await == Some(true) {
+                return reaches(node).await == Some(false);
+            }
+        }
+        false
+    }
+}
