@@ -67,7 +67,7 @@ impl Flight {
             job: job.clone(),
             class,
             claims: None,
-            listing: node.flights.list(trip, class),
+            listing: node.flights.list(trip, class, job.pairing.window.clone()),
             again: HashSet::new(),
             wants,
             later: Vec::new(),

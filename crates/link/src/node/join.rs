@@ -14,15 +14,19 @@ use futures::future::{BoxFuture, Shared, join_all};
 use parking_lot::Mutex;
 use tokio::sync::watch;
 
+use super::window::Window;
 use crate::Class;
 use crate::calls::Join;
 use crate::code::Decoder;
 use crate::metrics::METRICS;
 use crate::remote::Remote;
+use crate::schedule::Want;
 use crate::wire::{Overtake, Turn};
 
 /// A guest waits this long for a slower class to bring a chunk, and then has it sent again.
 const STALL_MAX: Duration = Duration::from_millis(2500);
+/// Or this long while guests' reads fill the link, where a second copy would only queue behind the first.
+const CROWDED_STALL_MAX: Duration = Duration::from_secs(10);
 
 pub type Arrived = Arc<Vec<(Fingerprint, Packed)>>;
 
@@ -47,7 +51,7 @@ enum Stage {
 #[derive(Clone)]
 pub struct SharedStage(Arc<Mutex<Stage>>);
 
-type Listed = (SharedStage, watch::Receiver<Option<Arrived>>);
+type Listed = (SharedStage, watch::Receiver<Option<Arrived>>, Arc<Window>);
 
 /// This node's trips, by number.
 #[derive(Clone, Default)]
@@ -62,17 +66,17 @@ pub struct Listing {
 }
 
 impl Flights {
-    pub fn list(&self, number: u64, class: Class) -> Listing {
+    pub fn list(&self, number: u64, class: Class, window: Arc<Window>) -> Listing {
         let stage =
             if class == Class::Demand { Stage::Hurried } else { Stage::Boarding(HashSet::new()) };
         let (stage, (arrived, receiver)) =
             (SharedStage(Arc::new(Mutex::new(stage))), watch::channel(None));
-        self.0.lock().insert(number, (stage.clone(), receiver));
+        self.0.lock().insert(number, (stage.clone(), receiver, window));
         Listing { flights: self.clone(), number, stage, arrived }
     }
 
     pub async fn join(&self, Join { flight, urgent }: Join) -> Option<Vec<(Fingerprint, Packed)>> {
-        let Some((stage, mut arrived)) = self.0.lock().get(&flight).cloned() else {
+        let Some((stage, mut arrived, window)) = self.0.lock().get(&flight).cloned() else {
             return Some(Vec::new());
         };
         if urgent.is_empty() {
@@ -89,7 +93,7 @@ impl Flights {
                 return None;
             }
             Stage::Asked(request, tries) => {
-                let first_try = |id| overtake(request.clone(), id).boxed().shared();
+                let first_try = |id| overtake(request.clone(), window.clone(), id).boxed().shared();
                 let tries = urgent
                     .iter()
                     .map(|id| tries.entry(*id).or_insert_with(|| first_try(*id)).clone());
@@ -102,13 +106,20 @@ impl Flights {
             let tries = tries.map(|tries| tries.into_iter().collect::<Option<Vec<_>>>());
             tokio::select! {
                 Some(chunks) = tries => chunks,
-                () = remote.falls_silent() => Vec::new(),
+                false = remote.falls_silent().map(|()| window.is_crowded()) => Vec::new(),
+                else => std::future::pending().await,
+            }
+        };
+        let stall = async {
+            tokio::time::sleep(STALL_MAX).await;
+            if window.is_crowded() {
+                tokio::time::sleep(CROWDED_STALL_MAX - STALL_MAX).await;
             }
         };
         tokio::select! {
             biased;
             _ = arrived.wait_for(Option::is_some) => {}
-            () = tokio::time::sleep(STALL_MAX), if !is_hurried => {}
+            () = stall, if !is_hurried => {}
             early = early => return Some(early.iter().map(|chunk| (chunk.id(), chunk.pack())).collect()),
         }
         let chunks = arrived.borrow().clone().unwrap_or_default();
@@ -141,11 +152,14 @@ impl Drop for Listing {
     }
 }
 
-async fn overtake(request: Arc<Request>, id: Fingerprint) -> Option<Chunk> {
+async fn overtake(request: Arc<Request>, window: Arc<Window>, id: Fingerprint) -> Option<Chunk> {
     let Request { remote, turn, ids } = &*request;
     let position = ids.iter().position(|other| *other == id)? as u16;
     let overtake = Overtake { gate: remote.gate, turn: *turn, position, id };
-    let piece = remote.call(&overtake).await.ok()??;
+    let pass = window.push_in(Want::by_id(id).bytes as u64);
+    let piece = remote.call(&overtake).await.ok()?;
+    pass.land();
+    let piece = piece?;
     let entry = Decoder::default().piece(&piece.bytes, 1).and_then(|mut entries| entries.pop());
     let chunk = entry.and_then(|entry| entry.open(id, None));
     if chunk.is_some() { &METRICS.chunks_early } else { &METRICS.bad_pieces }.inc();

@@ -24,7 +24,7 @@ pub struct Pairing {
     pub from: Name,
     pub remotes: Remotes,
     pub dispatcher: Dispatcher,
-    pub window: Window,
+    pub window: Arc<Window>,
     /// In use at the site's first link node.
     pub parts: Mutex<Parts>,
     /// The link's rate as this node last heard it, and when it asked.
@@ -130,7 +130,7 @@ impl LinkNode {
             from,
             remotes: Remotes::default(),
             dispatcher: Dispatcher::new(self.tuning),
-            window: Window::default(),
+            window: Arc::default(),
             parts: Mutex::default(),
             rate: Mutex::default(),
             lanes: Default::default(),

@@ -11,11 +11,12 @@ use tokio::sync::Notify;
 use tokio::time::Instant;
 
 /// This much may always be on its way.
-pub const BYTES_MIN: u64 = 256 << 10;
+const BYTES_MIN: u64 = 256 << 10;
 /// So may what the link carries in a round trip and this time.
 const QUEUE_TIME: Duration = Duration::from_millis(250);
 /// After a failure nobody waits for this long, or a cut link would fail its reads one after another.
 const OPEN_TIME: Duration = Duration::from_millis(100);
+const CROWD_MEMORY: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct Window {
@@ -32,6 +33,7 @@ struct State {
     landed: VecDeque<(Instant, u64)>,
     landed_bytes: u64,
     failed: Option<Instant>,
+    crowded: Option<Instant>,
 }
 
 /// Dropping it counts as a failure, unless it has [landed](Self::land).
@@ -54,9 +56,16 @@ impl Window {
         }
     }
 
-    /// Whether enough is on its way to hold up a ping.
+    /// For a request that cannot wait, but that others should wait for.
+    pub fn push_in(&self, bytes: u64) -> Pass<'_> {
+        self.state.lock().flying_bytes += bytes;
+        Pass { window: self, bytes, has_landed: false }
+    }
+
+    /// Whether enough is on its way, or lately was, to hold up a ping or a piece.
     pub fn is_crowded(&self) -> bool {
-        self.state.lock().flying_bytes > BYTES_MIN
+        let state = self.state.lock();
+        state.flying_bytes > BYTES_MIN || state.crowded.is_some_and(|at| at.elapsed() < CROWD_MEMORY)
     }
 }
 
@@ -82,6 +91,9 @@ impl Pass<'_> {
 impl Drop for Pass<'_> {
     fn drop(&mut self) {
         let mut state = self.window.state.lock();
+        if state.flying_bytes > BYTES_MIN {
+            state.crowded = Some(Instant::now());
+        }
         state.flying_bytes -= self.bytes;
         if self.has_landed {
             state.landed.push_back((Instant::now(), self.bytes));
