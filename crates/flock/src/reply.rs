@@ -128,6 +128,9 @@ pub struct FlockView {
     /// The disks whose sectors have 4,096 bytes and not 512, as `VM/DISK`.
     #[serde(default)]
     pub large_sectors: Vec<String>,
+    /// The disks that hold UEFI variables, as `VM/DISK`. Releases before 0.7.0 leave it out.
+    #[serde(default)]
+    pub firmware_vars: Option<Vec<String>>,
     /// Committed snapshots, oldest first.
     pub snapshots: Vec<SnapshotView>,
     /// Snapshots that are still arriving. They can be launched.

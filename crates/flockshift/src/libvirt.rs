@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, ensure};
 use flock::{FlockView, VmView};
-use format::Name;
+use format::{Fingerprint, Name};
 use nbd::{Address, Uri};
 use serde_json::json;
 
@@ -30,6 +30,9 @@ pub struct Libvirt {
     /// Those of --disks whose sectors have 4,096 bytes, by name. A hook is given them in the variable
     #[arg(long, value_name = "DISKS", value_delimiter = ',', env = "FLOCKSHIFT_LARGE_SECTORS")]
     large_sectors: Vec<String>,
+    /// The one of --disks that holds UEFI variables, if any. A hook is given it in the variable
+    #[arg(long, value_name = "DISK", env = "FLOCKSHIFT_FIRMWARE_VARS", default_value = image::FIRMWARE_VARS)]
+    firmware_vars: String,
     /// Leave out `<reconnect>`, which libvirt before 9.2 rejects. A restart of the host agent then
     /// pauses the guest for good
     #[arg(long)]
@@ -40,11 +43,12 @@ impl Libvirt {
     pub async fn run(self, session: &Session) -> anyhow::Result<()> {
         let Some(target) = &self.target else {
             let is_large = |disk: &str| self.large_sectors.iter().any(|large| large == disk);
-            let xml =
-                elements(self.disks.iter().map(String::as_str), is_large, !self.no_reconnect)?;
+            let (uris, is_flash) =
+                (self.disks.iter().map(String::as_str), |disk: &str| disk == self.firmware_vars);
+            let xml = elements(uris, is_large, is_flash, !self.no_reconnect)?;
             return session.print(&json!({ "xml": xml }), xml);
         };
-        let FlockView { mut vms, large_sectors, .. } = session.view(target).await?;
+        let FlockView { mut vms, large_sectors, firmware_vars, .. } = session.view(target).await?;
         vms.retain(|vm| self.vm.as_ref().is_none_or(|name| vm.name == **name));
         ensure!(!vms.is_empty(), "{target} has no VM of that name; `show {target}` lists them");
         let mut xml = BTreeMap::new();
@@ -53,7 +57,8 @@ impl Libvirt {
                 || format!("the disks are not served; run `launch {target} --disks-only`");
             xml.insert(
                 &vm.name,
-                disks(vm, &large_sectors, !self.no_reconnect).with_context(unserved)?,
+                disks(vm, &large_sectors, firmware_vars.as_deref(), !self.no_reconnect)
+                    .with_context(unserved)?,
             );
         }
         let text: String = xml.values().map(String::as_str).collect();
@@ -61,19 +66,30 @@ impl Libvirt {
     }
 }
 
-fn disks(vm: &VmView, large_sectors: &[String], reconnect: bool) -> Option<String> {
+fn disks(
+    vm: &VmView,
+    large_sectors: &[String],
+    firmware_vars: Option<&[String]>,
+    reconnect: bool,
+) -> Option<String> {
     // A comment cannot hold two dashes in a row.
     let title = format!("{} on host {}", vm.name, vm.host.as_ref()?)
         .replace("--", "- -")
         .replace("--", "- -");
     let uris: Option<Vec<_>> = vm.disks.iter().map(|disk| disk.nbd_uri.as_deref()).collect();
     let is_large = |disk: &str| large_sectors.contains(&format!("{}/{disk}", vm.name));
-    Some(format!("<!-- {title} -->\n{}", elements(uris?.into_iter(), is_large, reconnect).ok()?))
+    let is_flash = |disk: &str| match firmware_vars {
+        Some(all) => all.contains(&format!("{}/{disk}", vm.name)),
+        None => disk == image::FIRMWARE_VARS,
+    };
+    let elements = elements(uris?.into_iter(), is_large, is_flash, reconnect).ok()?;
+    Some(format!("<!-- {title} -->\n{elements}"))
 }
 
 fn elements<'a>(
     uris: impl Iterator<Item = &'a str>,
     is_large: impl Fn(&str) -> bool,
+    is_flash: impl Fn(&str) -> bool,
     reconnect: bool,
 ) -> anyhow::Result<String> {
     let mut xml = String::new();
@@ -81,7 +97,7 @@ fn elements<'a>(
     let reconnect = if reconnect { element.as_str() } else { "" };
     let parse = |uri: &str| uri.parse().ok().with_context(|| format!("{uri:?} is not an NBD URI"));
     let uris: Vec<Uri> = uris.map(parse).collect::<anyhow::Result<_>>()?;
-    let guest_disks = uris.iter().filter(|uri| uri.export != image::FIRMWARE_VARS);
+    let guest_disks = uris.iter().filter(|uri| !is_flash(&uri.export));
     for (uri, letter) in guest_disks.zip('a'..='z') {
         let host = match &uri.address {
             Address::Unix(path) => {
@@ -93,7 +109,7 @@ fn elements<'a>(
             }
         };
         let export = escape(&uri.export);
-        let serial = escape(&String::from_iter(uri.export.chars().take(SERIAL_CHARS)));
+        let serial = serial(&uri.export);
         let sectors = if is_large(&uri.export) { LARGE_SECTORS } else { "" };
         xml += &format!(
             "\
@@ -111,6 +127,33 @@ fn elements<'a>(
     Ok(xml)
 }
 
+/// libvirt takes only some ASCII here. A name with more keeps what it can, and a hash tells it apart.
+fn serial(disk: &str) -> String {
+    let is_taken = |c: &char| c.is_ascii_alphanumeric() || "_.-".contains(*c);
+    if disk.chars().take(SERIAL_CHARS).all(|c| is_taken(&c)) {
+        return disk.chars().take(SERIAL_CHARS).collect();
+    }
+    let hash = format!("{:08x}", Fingerprint::of_data(disk.as_bytes()).prefix() as u32);
+    String::from_iter(disk.chars().filter(is_taken).take(SERIAL_CHARS - hash.len())) + &hash
+}
+
 fn escape(text: &str) -> String {
     text.replace('&', "&amp;").replace('<', "&lt;").replace('\'', "&apos;")
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn every_disk_but_the_flash_gets_a_serial_of_its_own_that_libvirt_takes() {
+        let uris = ["root", "donn%C3%A9es", "donn%C3%A8es", "firmware-vars", "flash"]
+            .map(|disk| format!("nbd+unix:///{disk}?socket=/s"));
+        let uris = uris.iter().map(String::as_str);
+        let xml = elements(uris, |_| false, |disk| disk == "flash", true).unwrap();
+        let serials = xml.split("<serial>").skip(1).filter_map(|rest| rest.split('<').next());
+        let serials = std::collections::BTreeSet::from_iter(serials);
+        assert!(serials.len() == 4 && serials.iter().all(|serial| serial.is_ascii()), "{xml}");
+        assert!(serials.contains("root") && serials.contains("firmware-vars"), "{xml}");
+    }
 }

@@ -26,6 +26,7 @@ impl Hook {
         self.0.args(vm.disks.iter().map(|disk| uri(&disk.name)));
         let large_sectors = Vec::from_iter(vm.large_sectors.iter().map(|disk| disk.as_str()));
         self.with("FLOCKSHIFT_LARGE_SECTORS", large_sectors.join(","))
+            .with("FLOCKSHIFT_FIRMWARE_VARS", vm.firmware_vars.as_deref().unwrap_or_default())
     }
 
     pub fn with(mut self, variable: &str, value: impl AsRef<std::ffi::OsStr>) -> Self {

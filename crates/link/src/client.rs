@@ -212,13 +212,18 @@ impl Crew {
         let relay = Relay { site: site.clone(), method: M::NAME.into(), request };
         let mut tries = 0;
         loop {
-            let nodes =
-                self.nodes().await.map_err(|error| RpcError::Unreachable(error.to_string()))?;
+            let nodes = self
+                .nodes_towards(site)
+                .await
+                .map_err(|why| RpcError::Unreachable(why.to_string()))?;
             let me = nodes.iter().find(|node| node.name == *self.site.endpoint().name());
-            match self.call(me.unwrap_or(&nodes[rand::random_range(0..nodes.len())]), &relay).await
-            {
+            let node = me.unwrap_or(&nodes[rand::random_range(0..nodes.len())]);
+            match self.call(node, &relay).await {
                 Err(RpcError::Unreachable(_)) if tries < 2 => tries += 1,
-                reply => return postcard::from_bytes(&reply??).map_err(garbled),
+                reply => {
+                    let reply = reply?.inspect_err(|_| self.doubt(node, site))?;
+                    return postcard::from_bytes(&reply).map_err(garbled);
+                }
             }
         }
     }

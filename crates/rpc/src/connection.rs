@@ -112,19 +112,14 @@ impl Connection {
         method: &str,
         encode: impl FnOnce(u32, u32) -> Option<Frame<W>>,
     ) -> Result<Vec<u8>, RpcError> {
-        let Inner { peer, next_call, quic, meter, .. } = &*self.0;
+        let Inner { peer, next_call, quic, .. } = &*self.0;
         let refused = |why| self.refused(method, why);
 
         let call = next_call.fetch_add(1, Relaxed);
         let frame = encode(call, frame::method_tag(method))
             .ok_or_else(|| refused("the request is too large"))?;
         let (tag, payload) = match quic.stream().await {
-            Some(stream) => tokio::select! {
-                biased;
-                reply = stream.exchange(frame.to_vec(), meter) => reply.ok(),
-                () = Box::pin(self.watch_quic()) => None,
-            }
-            .ok_or_else(|| RpcError::Lost(peer.clone()))?,
+            Some(stream) => Box::pin(self.exchange_on_quic(stream, frame.to_vec())).await?,
             None => self.exchange_on_tcp(call, frame).await?,
         };
         match tag {
@@ -140,6 +135,19 @@ impl Connection {
             frame::TOO_LARGE => Err(refused("the reply is too large")),
             _ => Err(RpcError::Lost(peer.clone())),
         }
+    }
+
+    async fn exchange_on_quic(
+        &self,
+        stream: quic::Stream,
+        frame: Vec<u8>,
+    ) -> Result<(u32, Vec<u8>), RpcError> {
+        let reply = tokio::select! {
+            biased;
+            reply = stream.exchange(frame, &self.0.meter) => reply.ok(),
+            () = self.watch_quic() => None,
+        };
+        reply.ok_or_else(|| RpcError::Lost(self.0.peer.clone()))
     }
 
     /// Returns once later calls take TCP.

@@ -76,6 +76,11 @@ impl Flocks {
                 .map_or(flock.arriving().is_some(), |entry| entry.arriving.is_some()),
             job: flock.moving.clone().or(flock.arriving().map(|transfer| transfer.id.clone())),
             vms: specs.iter().map(vm).collect(),
+            firmware_vars: Some(Vec::from_iter(
+                specs
+                    .iter()
+                    .filter_map(|vm| Some(format!("{}/{}", vm.name, vm.firmware_vars.as_ref()?))),
+            )),
             large_sectors: specs
                 .iter()
                 .flat_map(|vm| vm.large_sectors.iter().map(|disk| format!("{}/{disk}", vm.name)))

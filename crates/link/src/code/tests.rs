@@ -98,7 +98,10 @@ fn the_format_of_this_release_is_read() {
 
 #[test]
 fn the_block_hashes_of_this_release_are_kept() {
-    assert_eq!(block_hashes(&[[1; 4096], [2; 4096]].concat()), [77, 49, 169, 216, 212, 64, 135, 80, 227, 244, 50, 175]);
+    assert_eq!(
+        block_hashes(&[[1; 4096], [2; 4096]].concat()),
+        [77, 49, 169, 216, 212, 64, 135, 80, 227, 244, 50, 175]
+    );
 }
 
 #[test]

@@ -65,7 +65,8 @@ impl Window {
     /// Whether enough is on its way, or lately was, to hold up a ping or a piece.
     pub fn is_crowded(&self) -> bool {
         let state = self.state.lock();
-        state.flying_bytes > BYTES_MIN || state.crowded.is_some_and(|at| at.elapsed() < CROWD_MEMORY)
+        state.flying_bytes > BYTES_MIN
+            || state.crowded.is_some_and(|at| at.elapsed() < CROWD_MEMORY)
     }
 }
 
