@@ -90,7 +90,7 @@ impl Freezer {
     async fn undo(&self) -> io::Result<()> {
         if self.dir.has(Mark::Frozen) {
             if let Some(mut agent) = self.connect().await? {
-                timeout(ANSWER_TIME_MAX, agent.execute("guest-fsfreeze-thaw")).await??;
+                timeout(ANSWER_TIME_MAX, agent.thaw()).await??;
             }
             self.dir.set(Mark::Frozen, false);
         }

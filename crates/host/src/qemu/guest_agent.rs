@@ -35,13 +35,29 @@ impl GuestAgent {
         self.call(command, json!({})).await.map(drop)
     }
 
+    /// Fails only if a later try might still thaw the guest. An agent may have the commands blocked,
+    /// or a hook that fails once all is thawed.
+    pub async fn thaw(&mut self) -> io::Result<()> {
+        let Err(error) = self.execute("guest-fsfreeze-thaw").await else { return Ok(()) };
+        if error.kind() == io::ErrorKind::Unsupported
+            || self.call("guest-fsfreeze-status", json!({})).await? == "thawed"
+        {
+            return Ok(());
+        }
+        Err(error)
+    }
+
     pub async fn call(&mut self, command: &str, arguments: Value) -> io::Result<Value> {
         let request = json!({"execute": command, "arguments": arguments});
         self.send(format!("{request}\n").as_bytes()).await?;
         let mut answer = self.answer().await?;
         match answer.get_mut("return") {
             Some(result) => Ok(result.take()),
-            None => Err(io::Error::other(format!("its agent said {}", answer["error"]["desc"]))),
+            None => {
+                let is_unknown = answer["error"]["class"] == "CommandNotFound";
+                let kind = if is_unknown { io::ErrorKind::Unsupported } else { io::ErrorKind::Other };
+                Err(io::Error::new(kind, format!("its agent said {}", answer["error"]["desc"])))
+            }
         }
     }
 

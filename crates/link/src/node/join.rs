@@ -25,8 +25,6 @@ use crate::wire::{Overtake, Turn};
 
 /// A guest waits this long for a slower class to bring a chunk, and then has it sent again.
 const STALL_MAX: Duration = Duration::from_millis(2500);
-/// Or this long while guests' reads fill the link, where a second copy would only queue behind the first.
-const CROWDED_STALL_MAX: Duration = Duration::from_secs(10);
 
 pub type Arrived = Arc<Vec<(Fingerprint, Packed)>>;
 
@@ -112,9 +110,11 @@ impl Flights {
         };
         let stall = async {
             tokio::time::sleep(STALL_MAX).await;
-            if window.is_crowded() {
-                tokio::time::sleep(CROWDED_STALL_MAX - STALL_MAX).await;
+            // A second copy would only queue behind the first. A trip whose source is lost ends by itself.
+            while window.is_crowded() {
+                tokio::time::sleep(STALL_MAX).await;
             }
+            tracing::debug!(flight, "a guest gives up waiting for a trip");
         };
         tokio::select! {
             biased;
