@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """Moves go on when one of three link nodes at the destination is cut off from its own site but still hears the other site."""
 
 import time

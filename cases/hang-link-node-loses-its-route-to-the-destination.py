@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """Moves go on when one of the source's three link nodes cannot reach the other site."""
 
 import time

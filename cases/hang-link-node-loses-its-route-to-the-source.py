@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """Guests' reads and new moves go on when one of the destination's three link nodes cannot reach the other site."""
 
 import random

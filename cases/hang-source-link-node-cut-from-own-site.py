@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A moved flock's reads and data keep coming when one of three link nodes at the source is cut off from its own site."""
 
 import time

@@ -19,7 +19,7 @@ from verdict import (
     until,
 )
 
-enter_namespace()
+enter_namespace(own_network=False)
 
 # The first boot sets a non-volatile variable every second, and writes to no other disk.
 SCRIPT = """

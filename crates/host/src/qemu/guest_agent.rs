@@ -55,7 +55,8 @@ impl GuestAgent {
             Some(result) => Ok(result.take()),
             None => {
                 let is_unknown = answer["error"]["class"] == "CommandNotFound";
-                let kind = if is_unknown { io::ErrorKind::Unsupported } else { io::ErrorKind::Other };
+                let kind =
+                    if is_unknown { io::ErrorKind::Unsupported } else { io::ErrorKind::Other };
                 Err(io::Error::new(kind, format!("its agent said {}", answer["error"]["desc"])))
             }
         }

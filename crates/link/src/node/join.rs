@@ -99,19 +99,22 @@ impl Flights {
             }
             Stage::Unstoppable | Stage::Hurried => None,
         };
+        let remote = asked.as_ref().map(|(remote, _)| remote.clone());
+        let is_crowded =
+            || window.is_crowded() || remote.as_ref().is_some_and(|it| it.is_behind_queue());
         let early = async {
             let Some((remote, tries)) = asked else { return std::future::pending().await };
             let tries = tries.map(|tries| tries.into_iter().collect::<Option<Vec<_>>>());
             tokio::select! {
                 Some(chunks) = tries => chunks,
-                false = remote.falls_silent().map(|()| window.is_crowded()) => Vec::new(),
+                false = remote.falls_silent().map(|()| is_crowded()) => Vec::new(),
                 else => std::future::pending().await,
             }
         };
         let stall = async {
             tokio::time::sleep(STALL_MAX).await;
             // A second copy would only queue behind the first. A trip whose source is lost ends by itself.
-            while window.is_crowded() {
+            while is_crowded() {
                 tokio::time::sleep(STALL_MAX).await;
             }
             tracing::debug!(flight, "a guest gives up waiting for a trip");

@@ -32,6 +32,7 @@ const LONE_SILENT_TICKS_MAX: u32 = 60;
 /// The pacer's probes have a connection to themselves. Behind a reply that TCP is slow to send,
 /// they would report a queue that the link does not have.
 const STEER_LANE: u8 = LANE + 1;
+const QUEUE_TIME_MIN: Duration = Duration::from_millis(100);
 const PROBE_TIME_MAX: Duration = Duration::from_secs(3);
 
 struct Health {
@@ -95,6 +96,12 @@ impl Remote {
     /// Zero until one is known.
     pub fn least_round_trip(&self) -> Duration {
         self.health.lock().least_round_trip.unwrap_or_default()
+    }
+
+    /// Whether the latest probe met a queue, whoever built it.
+    pub fn is_behind_queue(&self) -> bool {
+        let Health { round_trip, least_round_trip, .. } = *self.health.lock();
+        round_trip.zip(least_round_trip).is_some_and(|(now, least)| now > least + QUEUE_TIME_MIN)
     }
 
     pub fn is_silent(&self) -> bool {
