@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A guest whose agent refused to freeze, and which runs and writes, can still be moved live and drained."""
 
 import time
