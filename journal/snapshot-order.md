@@ -5,7 +5,7 @@ snapshots that the site still had. It gave the wrong answer after a clock step, 
 
 A label now has the term in which it was made, and snapshots sort by that first. Within a term only one site makes them, and it keeps the
 order rising against every snapshot that it has listed, deleted or not. The order is still stored as a time, so earlier labels need no migration.
-They have no term and sort first. A snapshot of fenced writes takes the last term before the one that fenced it.
+They have no term, and are compared by order alone. A snapshot of fenced writes takes the last term before the one that fenced it.
 
 | Option | Why it lost |
 |---|---|

@@ -6,7 +6,7 @@ Found by the `newcomer` tester, a model.
 
 **Cause.** The list of sites to tell was part of the schedule, which is deleted with the flock.
 
-**Fix.** `rm` at the home ends the schedule, and what is to be told is a record of its own, which outlives the flock. `protect --off` uses it too.
+**Fix.** `rm` at the home suspends the schedule, and what is to be told is a record of its own, which outlives the flock. `protect --off` uses it too.
 
 **Test.** `each_site_hears_of_a_deletion_at_the_other` in `crates/flockshift/tests/cluster/protect.rs`.
 

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::flocks::Once;
-use crate::handover::Term;
+use crate::handover::{Standing, Term};
 use crate::records::{
     Flock, Job, Key, Outcome, Plan, Progress, Rule, SNAPSHOTS_MAX, Schedule, Task,
 };
@@ -143,14 +143,21 @@ impl Flocks {
         term: &Term,
         plan: &Plan,
     ) -> Result<()> {
-        let may_yield = |flock: Flock| !flock.standing.live || flock.standing.term <= *term;
+        let may_yield = |flock: &Flock| !flock.standing.live || flock.standing.term <= *term;
         self.transact(|tx| async move {
             let known = tx.get::<Schedule>(&key.path()).await?;
             if known.as_ref().is_none_or(|known| known.plan.version < plan.version)
-                && Flock::find_of(&tx, key, lineage).await?.is_some_and(may_yield)
+                && let Some(flock) = Flock::find_of(&tx, key, lineage).await?.filter(may_yield)
             {
+                let mut plan = plan.clone();
+                if let Some(known) = &known
+                    && flock.unconfirmed
+                    && flock.standing == (Standing { term: term.clone(), live: true })
+                {
+                    widen(&mut plan, &known.plan);
+                }
                 let untold = known.map(|known| known.untold).unwrap_or_default();
-                tx.put(&key.path(), &Schedule { untold, ..Schedule::new(plan.clone()) });
+                tx.put(&key.path(), &Schedule { untold, ..Schedule::new(plan) });
             }
             Ok(())
         })
@@ -183,6 +190,19 @@ impl Flocks {
         }
         Ok(Some(Rule { from: self.name.clone(), to, every, keep, since: Timestamp::now() }))
     }
+}
+
+/// Makes a plan that a restored home has got back keep all that its backup's does. The operator may
+/// have meant either, and a snapshot that is pruned cannot be had again.
+fn widen(later: &mut Plan, backed_up: &Plan) {
+    let (Some(rule), Some(Rule { keep, .. })) = (&mut later.rule, &backed_up.rule) else { return };
+    let both = Keep {
+        last: rule.keep.last.max(keep.last),
+        daily: rule.keep.daily.max(keep.daily),
+        weekly: rule.keep.weekly.max(keep.weekly),
+    };
+    later.version.1 += u64::from(both != rule.keep);
+    rule.keep = both;
 }
 
 fn view(schedule: &Schedule, flock: &Flock, me: &Name) -> Option<Protection> {

@@ -83,7 +83,10 @@ pub async fn post_deletion(
     }
     sites.remove(me);
     let plan = schedule.as_ref().map(|schedule| match ends_schedule {
-        true => Plan::after(Some(&schedule.plan), flock, None),
+        true => Plan {
+            is_homeless: true,
+            ..Plan::after(Some(&schedule.plan), flock, schedule.plan.rule.clone())
+        },
         false => schedule.plan.clone(),
     });
     post(tx, flock, plan.as_ref(), sites);

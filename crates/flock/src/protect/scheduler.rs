@@ -22,7 +22,7 @@ use crate::records::{
     Flock, Job, Label, Outcome, Outgoing, Plan, Progress, Rule, SCHEDULED, Schedule, Task,
 };
 use crate::runner::interrupt;
-use crate::transfer::outgoing;
+use crate::transfer::{outgoing, releases};
 use crate::{Error, Flocks, Result, Usage, mend};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
@@ -197,6 +197,8 @@ async fn copy(
     let was_tried = |id: &String| schedule.copy.as_ref().is_some_and(|(tried, _)| tried == id);
     let Some(entry) = newest.filter(|entry| !was_tried(&entry.label.id)) else { return Ok(None) };
     let mut job = flocks.outgoing(flock, to, true, None).scheduled();
+    // A runner of an earlier release would offer it regardless.
+    job.task.is_unoffered = releases::require_upgraded(flocks).is_ok();
     schedule.copy = Some((entry.label.id.clone(), job.id.clone()));
     let refusal = match damage(tx, flock, Some(&entry.label.name)).await? {
         // A new cut is not listed as damaged until the next survey.

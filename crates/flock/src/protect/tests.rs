@@ -23,7 +23,7 @@ fn home(term: Term) -> Flock {
 fn plan(changes: u64, last: u32) -> Plan {
     let (every, keep) = (Duration::from_secs(60), Keep { last, daily: 0, weekly: 0 });
     let rule = Rule { from: name("east"), to: name("west"), every, keep, since: time() };
-    Plan { version: (term(0, "east"), changes), rule: Some(rule) }
+    Plan { version: (term(0, "east"), changes), rule: Some(rule), is_homeless: false }
 }
 
 impl West {
@@ -130,7 +130,7 @@ async fn a_snapshot_comes_after_a_deleted_one_whose_clock_was_ahead() {
     west.put(&shop, std::slice::from_ref(&first), |_| {}).await;
     let request = crate::RemoveRequest { snapshot: Some(first.name.to_string()), request_id: None };
     west.flocks.remove(&name("acme"), &name("shop"), request).await.unwrap();
-    assert!(west.shop().await.label(None, "second").place() > first.place());
+    assert!(first.precedes(&west.shop().await.label(None, "second")));
 }
 
 #[tokio::test]
@@ -185,4 +185,53 @@ async fn a_schedule_gives_up_a_damaged_snapshot_and_copies_the_next_whole_one() 
     west.flocks.catalog().put("acme/shop", &damage).await.unwrap();
     take_turn(2).await;
     assert_eq!(being_copied().await, [west.shop().await.snapshots[2].label.name.to_string()]);
+}
+
+#[tokio::test]
+async fn a_later_snapshot_whose_term_an_earlier_release_dropped_is_still_the_later() {
+    let (west, east) = (West::start().await, home(term(0, "east")));
+    let older = east.label_at(time(), None, "older");
+    let newer =
+        Label { term: None, ..east.label_at(time() + Duration::from_secs(9), None, "newer") };
+    west.put_copy(term(0, "east"), &[older, newer.clone()]).await;
+    assert_eq!(west.promote().await, newer.name.to_string());
+}
+
+#[tokio::test]
+async fn a_copy_of_the_present_state_reuses_no_snapshot_that_the_other_site_may_have_a_later_of() {
+    let west = West::start().await;
+    west.put_copy(term(0, "east"), &[home(term(0, "east")).label_at(time(), None, "good")]).await;
+    west.promote().await;
+    assert!(west.copy(None).await.starts_with("copy-"));
+
+    let (west, shop) = (West::start().await, home(term(0, "west")));
+    let deleted = |flock: &mut Flock| flock.deleted_order = Some(time() + Duration::from_secs(9));
+    west.put(&shop, &[shop.label_at(time(), None, "good")], deleted).await;
+    assert!(west.copy(None).await.starts_with("copy-"));
+}
+
+#[tokio::test]
+async fn a_restored_home_keeps_what_its_backups_rule_or_a_later_one_keeps() {
+    for (backed_up, later) in [(100, 2), (2, 100)] {
+        let (west, own) = (West::start().await, term(0, "west"));
+        west.put(&home(own.clone()), &[], |flock| flock.unconfirmed = true).await;
+        west.hear_plan(&own, &plan(1, backed_up)).await;
+        west.hear_plan(&own, &plan(2, later)).await;
+        let now =
+            west.flocks.plan(&flock("shop").key, &flock("shop").lineage).await.unwrap().unwrap();
+        assert_eq!(now.rule.unwrap().keep.last, 100);
+        assert!(now.version > plan(2, later).version || later == 100, "the standby must take it");
+    }
+}
+
+#[tokio::test]
+async fn a_scheduled_copy_to_a_site_that_never_answered_keeps_nothing_once_cancelled() {
+    let west = West::start().await;
+    west.put(&home(term(0, "west")), &[], |_| {}).await;
+    west.protect_hourly().await(0).await;
+    let job = &west.flocks.jobs(None).await.unwrap().jobs[0].job;
+    let pins = async || west.flocks.catalog().list::<site::Pin>("job/").await.unwrap().len();
+    assert_eq!(pins().await, 1);
+    west.flocks.job_cancel(None, job).await.unwrap();
+    assert_eq!(pins().await, 0);
 }

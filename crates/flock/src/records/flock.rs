@@ -58,7 +58,7 @@ pub struct Flock {
     pub standing: Standing,
     /// Present while the standing is live, and afterwards until the last writes are saved.
     pub disks: Option<Disks>,
-    /// Oldest first, by [`Label::place`].
+    /// Oldest first, by [`Label::precedes`].
     pub snapshots: Vec<Entry>,
     /// The highest [`Label::order`] of any deleted snapshot, which another site may still hold.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -492,6 +492,17 @@ impl Flock {
         Ok(self.contents(tx, entry).await?.same_content(description).then_some(&entry.label))
     }
 
+    /// Whether another site that is sent this site's newest snapshot is sure to promote that one. It
+    /// may hold later ones of a fenced home, or that were deleted here.
+    pub fn is_last_anywhere(&self, newest: &Label) -> bool {
+        let now = &self.standing.term;
+        // A move sends the last snapshot of the term that it ends.
+        let is_unforked = newest.term.as_ref().map_or(now.promotions == 0, |term| {
+            term == now || (term.promotions == now.promotions && term.moves < now.moves)
+        });
+        is_unforked && !newest.saves_writes() && self.deleted_order < Some(newest.order())
+    }
+
     /// The named snapshot. With no name, the disks as last folded, or a copy's
     /// [latest](Self::latest) snapshot.
     pub async fn state(
@@ -557,8 +568,8 @@ impl Flock {
             .iter()
             .position(|entry| entry.label.id == label.id)
             .unwrap_or_else(|| {
-                let index =
-                    self.snapshots.partition_point(|entry| entry.label.place() <= label.place());
+                let before = self.snapshots.iter().rposition(|entry| entry.label.precedes(label));
+                let index = before.map_or(0, |before| before + 1);
                 let entry = Entry {
                     label: label.clone(),
                     vm_count: description.vms.len(),

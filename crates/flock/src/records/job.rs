@@ -107,6 +107,9 @@ pub struct Outgoing {
     /// The round of the job's [`Cargo`], and the latest that the destination has recorded.
     pub round: u32,
     pub round_heard: u32,
+    /// No offer has left, and none may until this is cleared. So the destination needs none of the data.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_unoffered: bool,
     /// How the job will end once the flock is running here again.
     pub ending: Option<Outcome>,
 }

@@ -55,10 +55,14 @@ impl Label {
         self.sorts_at.unwrap_or(self.created)
     }
 
-    /// What snapshots are sorted by. A home that has yet to hear of a promotion goes on making
-    /// them, and those come before all of the new home's.
-    pub fn place(&self) -> (Option<&Term>, Timestamp) {
-        (self.term.as_ref(), self.order())
+    /// A home that has yet to hear of a promotion goes on making snapshots, and those come before all
+    /// of the new home's. One with no term need not be the older: during an upgrade, nodes of an
+    /// earlier release make such labels, and drop the terms of any that they rewrite.
+    pub fn precedes(&self, other: &Self) -> bool {
+        match (&self.term, &other.term) {
+            (Some(term), Some(others)) if term != others => term < others,
+            _ => self.order() <= other.order(),
+        }
     }
 
     /// Whether a command made it to keep writes that it was about to replace.

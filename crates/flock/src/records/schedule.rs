@@ -42,6 +42,9 @@ pub struct Plan {
     pub version: (Term, u64),
     /// `None` once protection has been turned off.
     pub rule: Option<Rule>,
+    /// The flock has been deleted at its home. The rule is kept for any site that is promoted.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_homeless: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -57,7 +60,7 @@ impl Plan {
     /// The plan with which the flock's home replaces `known`.
     pub fn after(known: Option<&Self>, flock: &Flock, rule: Option<Rule>) -> Self {
         let changes = known.map_or(0, |known| known.version.1) + 1;
-        Self { version: (flock.standing.term.clone(), changes), rule }
+        Self { version: (flock.standing.term.clone(), changes), rule, is_homeless: false }
     }
 
     /// Whether a snapshot says how much work is at risk under this plan. One of an earlier term may
@@ -112,7 +115,7 @@ impl Schedule {
     /// The rule in force, if site `me` is the flock's home or its standby.
     pub fn rule_at(&self, flock: &Flock, me: &Name) -> Option<&Rule> {
         let has_part = |rule: &&Rule| flock.standing.term.home == *me || rule.standby(flock) == me;
-        self.plan.rule.as_ref().filter(has_part)
+        self.plan.rule.as_ref().filter(|_| !self.plan.is_homeless).filter(has_part)
     }
 
     /// The ids of the snapshots that no pruning may delete: the one that a promotion would use, the

@@ -83,6 +83,7 @@ fn the_first_releases_records_and_letters_open() {
         step: Step::Following,
         round: 2,
         round_heard: 1,
+        is_unoffered: false,
         ending: Some(failure.clone()),
     };
     let incoming = Incoming {

@@ -89,9 +89,12 @@ pub async fn talk(runner: &Runner) -> Result<()> {
             job.save(&tx);
         }
         let mode = job.find_flock(&tx).await?.and_then(|flock| flock.mode());
-        Ok((letter(flocks, &tx, &job, None, want(&job, mode)).await?, job.task.to))
+        Ok((letter(flocks, &tx, &job, None, want(&job, mode)).await?, job.task))
     };
-    let (letter, to) = runner.update(write).await?;
+    let (letter, Outgoing { to, is_unoffered, ending, .. }) = runner.update(write).await?;
+    if is_unoffered && ending.is_none() {
+        return knock(runner, letter, &to).await;
+    }
     let report = &match send_for(runner, &letter, &to).await {
         Err(error) if error == wire::not_paired(&to) => return unpaired(runner, error).await,
         sent => sent?,
@@ -124,6 +127,21 @@ pub async fn require_offered(flocks: &Flocks, id: &str) -> Result<()> {
         }
     };
     flocks.transact(check).await
+}
+
+/// Lets the job make its offer once the destination has answered a letter that offers nothing. An
+/// offer that gets no answer may still have arrived, and would pin its data until that site returns.
+async fn knock(runner: &Runner, offer: Letter, to: &Name) -> Result<()> {
+    match (Letter { body: Body::Notice, ..offer }).send(&runner.flocks, to).await {
+        Err(error) if error == wire::not_paired(to) => return unpaired(runner, error).await,
+        answered => answered?,
+    };
+    let allow = |tx: Txn, mut job: Sent| async move {
+        job.task.is_unoffered = false;
+        job.save(&tx);
+        Ok(())
+    };
+    runner.update(allow).await
 }
 
 async fn hear(

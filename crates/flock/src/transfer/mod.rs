@@ -163,6 +163,7 @@ impl Flocks {
             step: Step::Begin,
             round: 0,
             round_heard: 0,
+            is_unoffered: false,
             ending: None,
         };
         Job::new(&self.name, flock, task)

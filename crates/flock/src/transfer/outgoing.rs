@@ -207,8 +207,7 @@ pub async fn load_present(
     let is_move = job.task.moving.is_some();
     // A move's snapshot always has a name of its own, which the destination cannot have in use.
     let held = if is_move { None } else { flock.holding(tx, &description).await? };
-    // `promote` passes over one that saved replaced writes, so that is no copy of the present state.
-    let label = if let Some(label) = held.filter(|label| !label.saves_writes()) {
+    let label = if let Some(label) = held.filter(|label| flock.is_last_anywhere(label)) {
         label.clone()
     } else {
         let label = flock.label_at(as_of, None, if is_move { "move" } else { "copy" });
@@ -443,6 +442,9 @@ pub async fn wind_up(
         flock.moving.take_if(|mover| *mover == job.id);
     }
     host::give_up_berths(tx, &job.id).await?;
+    if job.task.is_unoffered {
+        tx.delete::<Pin>(&job.pin_key());
+    }
     job.conclude(outcome);
     job.set_lane(tx, None).await?;
     job.task.step = if job.task.round == 0 { Step::Parting } else { Step::Following };

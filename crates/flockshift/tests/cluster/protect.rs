@@ -187,7 +187,9 @@ async fn each_site_hears_of_a_deletion_at_the_other() -> Result<()> {
     run(lab, "rm east:flock2 --yes").await?;
     lab.heal().await?;
     shows("east:flock1", |it| it["site"] == "west" && it["snapshot"].is_null()).await?;
-    shows("west:flock2", Value::is_null).await
+    shows("west:flock2", Value::is_null).await?;
+    run(lab, "promote west:flock2 --force").await?;
+    shows("west:flock2", |it| it["site"] == "east" && it["snapshot"].is_string()).await
 }
 
 /// The age of a copy is counted from its date, so no write from before that may be missing.
