@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """Flushed writes are there after a start of the storage nodes at which two reads of each journal file failed and the rest worked.
 
 WHEN=1 fails only the first read instead, which keeps the files but has the writes reported as gone."""

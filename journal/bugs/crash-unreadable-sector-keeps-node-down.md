@@ -5,11 +5,14 @@ exited at every start.
 
 **Cause.** Both took damage to mean wrong bytes. A bad sector gives EIO, as does any flipped bit on btrfs.
 
-**Fix.** The catalog counts EIO, and a spoilt version byte, as damage. A segment reads as zeros where it is unreadable,
-so its other entries still count. One whose header cannot be read is passed over but kept, since the fault may pass.
+**Fix.** The catalog sets aside a file that it cannot read, or whose version byte is spoilt. A segment is opened by its
+header alone, and one that cannot be read is kept and reported as a fault.
 
-**Test.** `cases/crash-unreadable-sector-keeps-node-down.py`, `an_unreadable_sector_and_a_spoilt_version_are_damage` and
-`an_unreadable_sector_costs_only_its_own_bytes`.
+**Test.** `cases/crash-unreadable-sector-keeps-node-down.py`, and
+`a_spoilt_version_is_damage_and_an_unreadable_sector_may_not_be`.
 
-**Cost.** A segment with an unreadable header keeps its space until it is deleted by hand. The log names it at each
-start.
+**Not taken.** The first fix took EIO for damage, and read such sectors as zeros. That lost data to errors that pass:
+see the two `loss-passing-read-error-…` entries on the catalog and on journal segments.
+
+**Cost.** A segment with an unreadable header keeps its space until it is deleted by hand. A copy with a bad sector is
+of no use in piecing a journal together.

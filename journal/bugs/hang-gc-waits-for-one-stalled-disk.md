@@ -4,7 +4,7 @@ Found by the storage tester, a model. With one node's file system frozen, `gc` n
 
 **Cause.** A cycle waits for a node as long as it is up and answers pings, and it does both from memory.
 
-**Fix.** `node/src/fitness.rs` sends heartbeats only while the node can work. A trial write that takes over 20 s makes
+**Fix.** `node/src/fitness.rs` has a node count as down while it cannot store. A trial write that takes over 20 s makes
 it count as down, and the cycle goes on without it and names it.
 
 **Test.** `cases/hang-gc-waits-for-one-stalled-disk.py`. `gc` ended after 21 s.

@@ -5,7 +5,7 @@ said healthy, and `ok-to-stop` let a second node go, which stopped writes.
 
 **Cause.** Heartbeats and reports come from memory, so nothing that the site went by had touched the disk.
 
-**Fix.** `node/src/fitness.rs` sends heartbeats only while the node can work. It syncs one block on each data disk every
+**Fix.** `node/src/fitness.rs` has a node count as down while it cannot store. It syncs one block on each data disk every
 2 s, and asks the store about failed syncs and a damaged index. Status, `ok-to-stop`, journals and replacement then
 treat it as any dead node.
 
@@ -14,5 +14,4 @@ treat it as any dead node.
 **Not taken.** A field for the fault in the storage node's report. Every reader of the list of live nodes would have
 needed to consult it too.
 
-**Cost.** One 4 KiB synced write for each disk every 2 s; the effect on speed was not measured. The node's other roles
-count as down with it.
+**Cost.** One 4 KiB synced write for each disk every 2 s; the effect on speed was not measured. 

@@ -49,6 +49,9 @@ pub struct Node {
     /// The [`Release::number`] that the node last ran. Zeros for 0.5.0, which records none.
     #[serde(default)]
     pub release: [u16; 2],
+    /// The node says that it cannot store chunks or journals, though its other roles may work.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub store_has_failed: bool,
 }
 
 impl Record for Node {
@@ -68,6 +71,7 @@ impl Node {
             weight: 1,
             state: NodeState::Active,
             release: Release::CURRENT.number(),
+            store_has_failed: false,
         }
     }
 
@@ -112,7 +116,13 @@ impl Members {
         self.nodes.get(name.as_str())
     }
 
+    /// Whether all of the node's roles work.
     pub fn is_up(&self, name: &Name) -> bool {
+        self.is_running(name) && !self.get(name).is_some_and(|node| node.store_has_failed)
+    }
+
+    /// Whether its roles other than storage do.
+    pub fn is_running(&self, name: &Name) -> bool {
         self.up.contains(name)
     }
 
@@ -121,6 +131,7 @@ impl Members {
     }
 
     pub fn up_with_role(&self, role: Role) -> impl Iterator<Item = &Node> {
-        self.with_role(role).filter(|node| self.is_up(&node.name))
+        let works = move |node: &&Node| role != Role::Storage || !node.store_has_failed;
+        self.with_role(role).filter(|node| self.is_running(&node.name)).filter(works)
     }
 }

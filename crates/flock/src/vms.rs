@@ -230,7 +230,7 @@ async fn start(
 /// The VMs whose hosts are up, and the rest.
 fn by_liveness(runner: &Runner, assigned: &[Assignment]) -> (Vec<Assignment>, Vec<Assignment>) {
     let members = runner.flocks.members();
-    assigned.iter().cloned().partition(|vm| members.is_up(&vm.host))
+    assigned.iter().cloned().partition(|vm| members.is_running(&vm.host))
 }
 
 /// Gives a host to each VM that has none. One that the job has in a berth goes on from there, and the

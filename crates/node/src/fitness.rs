@@ -1,7 +1,8 @@
-//! A node that cannot work counts as down, so it sends heartbeats only while it can.
+//! A node that cannot work counts as down.
 //!
 //! Its process may outlive its disk, or its port. The site then does what it does for a dead node:
-//! it says so, goes on without it, and in time copies its data elsewhere.
+//! it says so, goes on without it, and in time copies its data elsewhere. A shut port ends the
+//! heartbeats. A failed disk goes in the node's record, since its guests and its link still work.
 
 use std::fs::File;
 use std::io::{self, ErrorKind};
@@ -9,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use catalog::{Catalog, Node};
+use catalog::{Catalog, CatalogError, Node, Txn};
 use rpc::Peer;
 use store::Store;
 use tokio::sync::watch;
@@ -31,47 +32,56 @@ pub(crate) struct Disks {
     pub folders: Vec<PathBuf>,
 }
 
-/// Sends heartbeats whenever the node can work.
+/// Sends heartbeats whenever the node can be reached, and says whether it can store.
 pub(crate) async fn run(catalog: Catalog, me: Peer, disks: Option<Disks>) {
     let (disk, port) = (Fault::default(), Fault::default());
     let watch_disks = async {
         if let Some(disks) = disks {
-            watch_disks(disks, &disk).await;
+            tokio::join!(watch_disks(disks, &disk), publish(&catalog, &me, disk.subscribe()));
         }
     };
     tokio::join!(
-        beat(&catalog, &me, disk.subscribe(), port.subscribe()),
+        beat(&catalog, &me, port.subscribe()),
         watch_disks,
         watch_port(&catalog, &me, &port)
     );
 }
 
-async fn beat(
-    catalog: &Catalog,
-    me: &Peer,
-    mut disk: watch::Receiver<Option<String>>,
-    mut port: watch::Receiver<Option<String>>,
-) {
-    let mut beating = None;
+async fn beat(catalog: &Catalog, me: &Peer, mut port: watch::Receiver<Option<String>>) {
+    while port.wait_for(Option::is_none).await.is_ok() {
+        let stop = CancellationToken::new();
+        catalog.heartbeat(me.name.clone(), stop.clone());
+        let _beating = stop.drop_guard();
+        let _ = port.wait_for(Option::is_some).await;
+    }
+}
+
+/// Keeps watch on the record, since a join, a restore or an earlier release may rewrite it.
+async fn publish(catalog: &Catalog, me: &Peer, mut disk: watch::Receiver<Option<String>>) {
+    let mut members = catalog.members_loaded().await;
     loop {
-        let fault = disk.borrow_and_update().clone().or(port.borrow_and_update().clone());
-        if let Some(fault) = fault {
-            tracing::error!("this node counts as down, because {fault}");
-            beating = None;
-        } else if beating.is_none() {
-            let stop = CancellationToken::new();
-            catalog.heartbeat(me.name.clone(), stop.clone());
-            beating = Some(stop.drop_guard());
-        }
-        tokio::select! {
-            _ = disk.changed() => {}
-            _ = port.changed() => {}
+        let store_has_failed = disk.borrow_and_update().is_some();
+        let differs = move |node: &Node| node.store_has_failed != store_has_failed;
+        let record = |tx: Txn| async move {
+            if let Some(node) = tx.get::<Node>(&me.name).await?.filter(differs) {
+                tx.put(&me.name, &Node { store_has_failed, ..node });
+            }
+            Ok::<_, CatalogError>(())
+        };
+        let is_due = members.borrow_and_update().get(&me.name).is_some_and(differs);
+        if !is_due || catalog.transact(record).await.is_ok() {
+            tokio::select! {
+                _ = disk.changed() => {}
+                Ok(()) = members.changed() => {}
+            }
         }
     }
 }
 
 fn report(fault: &Fault, found: Option<String>) {
-    fault.send_if_modified(|known| std::mem::replace(known, found.clone()) != found);
+    if fault.send_if_modified(|known| std::mem::replace(known, found.clone()) != found) {
+        found.inspect(|fault| tracing::error!("this node counts as down, because {fault}"));
+    }
 }
 
 async fn watch_disks(Disks { store, folders }: Disks, fault: &Fault) {
@@ -180,5 +190,6 @@ mod tests {
         let disks = Disks { store, folders: vec![dir.path().to_owned()] };
         let damage = || std::fs::write(dir.path().join("index/damaged"), "").unwrap();
         falls(&cluster, me, Some(disks), damage).await;
+        assert!(cluster.catalog().members().borrow().is_running(&"store".parse().unwrap()));
     }
 }

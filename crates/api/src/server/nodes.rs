@@ -88,7 +88,7 @@ async fn ok_to_stop(
     const RESTART: &str = "add --restart if only its Flockshift service will restart";
     caller.whole_site(Role::ReadOnly)?;
     let members = api.site.catalog().members().borrow().clone();
-    if !restart && members.is_up(&node) {
+    if !restart && members.is_running(&node) {
         require_no_vms(&api, &node, RESTART).await?;
         if members.up_with_role(catalog::Role::Link).all(|link| link.name == node) {
             return Err(Code::Conflict.because(format!(

@@ -47,8 +47,8 @@ async fn keep_fresh(route: &Arc<Route>, members: &watch::Sender<Arc<Members>>) {
             let PresenceDelta { next, changes } = route.poll(&cursor).await;
             cursor = next;
             members.send_if_modified(|members| {
-                let news =
-                    !members.loaded || changes.iter().any(|(name, up)| members.is_up(name) != *up);
+                let news = !members.loaded
+                    || changes.iter().any(|(name, up)| members.is_running(name) != *up);
                 if news {
                     let members = Arc::make_mut(members);
                     members.loaded = true;

@@ -54,6 +54,12 @@ pub struct Contents {
     pub image: Image,
 }
 
+impl Contents {
+    pub fn is_empty(&self) -> bool {
+        self.image.head.applied.is_none() && self.log.is_empty()
+    }
+}
+
 pub enum Update {
     Vote(Vote),
     Append(Vec<Entry>),
@@ -77,13 +83,18 @@ pub enum DiskError {
 }
 
 impl DiskError {
+    /// A bad sector gives this, and so does a flipped bit on a file system with checksums. So does a
+    /// fault that passes.
+    pub fn is_unreadable(&self) -> bool {
+        let is_eio = |error| Errno::from_io_error(error) == Some(Errno::IO);
+        matches!(self, Self::Database(redb::Error::Io(error)) if is_eio(error))
+    }
+
     /// Whether the bytes are bad, rather than out of reach or from another release.
     pub fn is_damage(&self) -> bool {
         match self {
-            // A bad sector gives EIO, and so does a flipped bit on a file system with checksums.
             Self::Database(redb::Error::Io(error)) => {
                 matches!(error.kind(), io::ErrorKind::InvalidData | io::ErrorKind::UnexpectedEof)
-                    || Errno::from_io_error(error) == Some(Errno::IO)
             }
             // redb reads its version before any checksum, and no release wrote an older one.
             Self::Database(error) => {
@@ -350,7 +361,7 @@ mod tests {
     }
 
     #[test]
-    fn an_unreadable_sector_and_a_spoilt_version_are_damage() {
+    fn a_spoilt_version_is_damage_and_an_unreadable_sector_may_not_be() {
         let open_with = |bad, damage| {
             let file = std::sync::Arc::new(InMemoryBackend::new());
             let (database, _) =
@@ -359,8 +370,9 @@ mod tests {
             drop(database);
             open(Damaged { file, bad, damage }).map(drop).unwrap_err()
         };
-        assert!(open_with(9, |_| Err(Errno::IO.into())).is_damage());
-        assert!(!open_with(9, |_| Err(Errno::NOMEM.into())).is_damage());
+        let unreadable = open_with(9, |_| Err(Errno::IO.into()));
+        assert!(unreadable.is_unreadable() && !unreadable.is_damage());
+        assert!(!open_with(9, |_| Err(Errno::NOMEM.into())).is_unreadable());
         let flip: fn(&mut u8) -> _ = |byte| {
             *byte ^= 1;
             Ok(())

@@ -17,6 +17,8 @@ use super::types::{LogId, Membership, Vote, id_of};
 use crate::{CatalogError, Dump, Restored};
 
 const DATABASE: &str = "catalog.redb";
+const READ_RETRIES: usize = 3;
+const READ_RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How long to wait for a process that is still exiting.
 const LOCK_WAIT: Duration = Duration::from_secs(10);
 
@@ -90,13 +92,14 @@ fn create(dir: &Path, updates: Vec<Update>) -> Result<(), StartError> {
     let stop = CancellationToken::new();
     stop.cancel();
     let (database, contents, _) = open(dir, 0, stop)?;
-    if contents.image.head.applied.is_some() || !contents.log.is_empty() {
+    if !contents.is_empty() {
         return Err(StartError::Exists(dir.to_owned()));
     }
     disk::write(&database, updates).map_err(|error| storage_error(dir, error))
 }
 
-/// A damaged file is set aside and the node starts empty, which the recovery rule makes safe.
+/// A damaged or unreadable file is set aside and the node starts empty, which the recovery rule makes
+/// safe. A node that is still empty at a later start takes back one that has become readable.
 pub fn open(
     dir: &Path,
     reserve_bytes: u64,
@@ -106,24 +109,45 @@ pub fn open(
     fs::create_dir_all(dir).map_err(io)?;
     let reserve = Arc::new(Reserve::open(&dir.join("reserve"), reserve_bytes, stop).map_err(io)?);
     let path = dir.join(DATABASE);
-    let attempt = || -> Result<Result<_, DiskError>, StartError> {
-        let file = file::open(&path).map_err(io)?;
+    let sync = || -> io::Result<()> {
+        let dir = dir.canonicalize()?;
+        dir.ancestors().take(2).try_for_each(|folder| File::open(folder)?.sync_all())
+    };
+    let attempt = |path: &Path| -> Result<Result<_, DiskError>, StartError> {
+        let file = file::open(path).map_err(io)?;
         lock(dir, &file)?;
-        for folder in dir.canonicalize().map_err(io)?.ancestors().take(2) {
-            File::open(folder).and_then(|folder| folder.sync_all()).map_err(io)?;
-        }
+        sync().map_err(io)?;
         Ok(disk::open(DatabaseFile { file, reserve: reserve.clone() }))
     };
-    let opened = match attempt()? {
-        Err(error) if error.is_damage() => {
-            let aside = path.with_extension("damaged");
-            tracing::error!(%error, ?aside, "the catalog's file is damaged; setting it aside to copy from the others");
-            fs::rename(&path, aside).map_err(io)?;
-            attempt()?
+    let unreadable = |number: usize| path.with_extension(format!("unreadable-{number}"));
+    let asides = (1..).take_while(|&number| unreadable(number).exists()).count();
+    let mut opened = attempt(&path)?;
+    for _ in 0..READ_RETRIES {
+        if opened.as_ref().is_err_and(DiskError::is_unreadable) {
+            std::thread::sleep(READ_RETRY_PAUSE);
+            opened = attempt(&path)?;
         }
-        opened => opened,
-    };
-    let (database, contents) = opened.map_err(|error| storage_error(dir, error))?;
+    }
+    if let Err(error) = &opened
+        && (error.is_damage() || error.is_unreadable())
+    {
+        let aside =
+            if error.is_damage() { path.with_extension("damaged") } else { unreadable(asides + 1) };
+        tracing::error!(%error, ?aside, "setting the catalog's file aside to copy from the others; if none has it, check the disk and restart this node");
+        fs::rename(&path, aside).map_err(io)?;
+        opened = attempt(&path)?;
+    }
+    let (mut database, mut contents) = opened.map_err(|error| storage_error(dir, error))?;
+    // The fault may have passed, and may have struck every voter. To the recovery rule this is an old disk.
+    for aside in (1..=asides).rev().map(unreadable) {
+        if contents.is_empty()
+            && let Ok(earlier) = attempt(&aside)?
+            && !earlier.1.is_empty()
+        {
+            fs::rename(&aside, &path).and_then(|()| sync()).map_err(io)?;
+            (database, contents) = earlier;
+        }
+    }
     Ok((database, contents, reserve))
 }
 

@@ -29,7 +29,7 @@ use crate::DiskId;
 const MAGIC: &[u8; 4] = b"FSJ2";
 const MAGIC_WITHOUT_MARK: &[u8; 4] = b"FSJ1";
 const MARK_BYTES: usize = 16;
-const SECTOR_BYTES: u64 = 4096;
+const SECTOR_BYTES: usize = 4096;
 const LABEL_BYTES_MAX: usize = 64 << 10;
 /// An earlier append that takes longer than this was lost with its connection.
 const TURN_WAIT_MAX: Duration = Duration::from_secs(10);
@@ -81,11 +81,15 @@ impl SegmentFile {
     pub fn open(path: PathBuf) -> io::Result<Option<Self>> {
         let file = File::open(&path)?;
         let length = file.metadata()?.len();
-        let mut head = vec![0; length.min(LABEL_BYTES_MAX as u64) as usize];
-        // Without its first sector a file says nothing, but it is not known to be torn.
-        let first = head.len().min(SECTOR_BYTES as usize);
-        file.read_exact_at(&mut head[..first], 0)?;
-        read_around_damage(&file, &mut head, 0)?;
+        // No more than the header needs, since a bad sector further on is no reason to refuse the file.
+        let read = |bytes: usize| {
+            let mut head = vec![0; length.min(bytes as u64) as usize];
+            file.read_exact_at(&mut head, 0).map(|()| head)
+        };
+        let mut head = read(SECTOR_BYTES)?;
+        if parse_header(&head).is_none() {
+            head = read(LABEL_BYTES_MAX)?;
+        }
         if head.starts_with(&MAGIC[..3]) && head.get(3).is_some_and(|v| (b'3'..=b'9').contains(v)) {
             let message = format!("{} is from a later release; run that release", path.display());
             return Err(io::Error::new(io::ErrorKind::Unsupported, message));
@@ -182,7 +186,7 @@ impl SegmentFile {
             return Err(Refusal::Unknown);
         }
         let mut bytes = vec![0; end.saturating_sub(position).min(SLICE_BYTES as u64) as usize];
-        match read_around_damage(&self.file, &mut bytes, self.offset_of(position.min(end))) {
+        match self.file.read_exact_at(&mut bytes, self.offset_of(position.min(end))) {
             Ok(()) => Ok(Slice { bytes: bytes.into(), end, vouched }),
             // Cut short behind our back: a damaged copy is one that ends early.
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
@@ -218,31 +222,6 @@ impl SegmentFile {
 /// A bad sector gives this, and so does a flipped bit on a file system with checksums.
 pub(super) fn is_unreadable(error: &io::Error) -> bool {
     Errno::from_io_error(error) == Some(Errno::IO)
-}
-
-/// Gives zeros for unreadable sectors. The entries there then fail their checksums like any
-/// damaged ones, and the rest of the copy still counts. Fails if no sector can be read.
-pub(super) fn read_around_damage(
-    file: &impl FileExt,
-    bytes: &mut [u8],
-    offset: u64,
-) -> io::Result<()> {
-    let mut outcome = file.read_exact_at(bytes, offset);
-    if !outcome.as_ref().is_err_and(is_unreadable) {
-        return outcome;
-    }
-    let mut done = 0;
-    while done < bytes.len() {
-        let at = offset + done as u64;
-        let end = bytes.len().min(done + (SECTOR_BYTES - at % SECTOR_BYTES) as usize);
-        match file.read_exact_at(&mut bytes[done..end], at) {
-            Ok(()) => outcome = Ok(()),
-            Err(error) if is_unreadable(&error) => bytes[done..end].fill(0),
-            Err(error) => return Err(error),
-        }
-        done = end;
-    }
-    outcome
 }
 
 fn mark(position: u64) -> [u8; MARK_BYTES] {

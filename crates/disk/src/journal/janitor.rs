@@ -89,7 +89,7 @@ async fn tend(
     let mut listed = record.journal.segments.iter();
     let listed = listed.find(|listed| listed.id == id && listed.nodes.contains(me)).cloned();
     let members = nodes.members().await;
-    let has_writer = record.holder.is_some_and(|host| members.is_up(&host));
+    let has_writer = record.holder.is_some_and(|host| members.is_running(&host));
     if let Some(segment) = &listed
         && (!has_writer || file.idle_for() >= PERIOD)
         && is_short(nodes, segment).await

@@ -1,6 +1,6 @@
 //! The journal service of a storage node: its segment files, and the requests that reach them.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
@@ -23,6 +23,9 @@ const INLINE_BYTES_MAX: usize = 128 << 10;
 pub(super) struct Shelf {
     dir: PathBuf,
     segments: Mutex<HashMap<u64, Arc<SegmentFile>>>,
+    /// Files whose headers gave an I/O error. That may pass, so each is tried again whenever it is
+    /// asked for, and never called absent.
+    unread: Mutex<HashSet<u64>>,
 }
 
 /// A running journal service.
@@ -88,27 +91,37 @@ impl Shelf {
     fn open(dir: &Path) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
         sync_parent(&std::path::absolute(dir)?)?;
-        let mut segments = HashMap::new();
+        let shelf = Self { dir: dir.to_owned(), segments: <_>::default(), unread: <_>::default() };
         for found in fs::read_dir(dir)? {
             let path = found?.path();
             let name = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".segment"));
             let Some(id) = name.and_then(|name| u64::from_str_radix(name, 16).ok()) else {
                 continue;
             };
-            match SegmentFile::open(path.clone()) {
-                Ok(Some(file)) => _ = segments.insert(id, Arc::new(file)),
-                Ok(None) => {
-                    tracing::warn!(?path, "deleting a journal segment with a torn header");
-                    fs::remove_file(path)?;
-                }
-                // It stays, since the fault may pass and this may be the last copy.
+            match shelf.take_up(id) {
                 Err(error) if is_unreadable(&error) => {
-                    tracing::error!(?path, %error, "doing without an unreadable journal segment");
+                    tracing::error!(?path, %error, "cannot read a journal segment");
+                    shelf.unread.lock().insert(id);
                 }
-                Err(error) => return Err(error),
+                taken => taken?,
             }
         }
-        Ok(Self { dir: dir.to_owned(), segments: Mutex::new(segments) })
+        Ok(shelf)
+    }
+
+    /// Opens a file that an earlier process made.
+    fn take_up(&self, id: u64) -> io::Result<()> {
+        let path = self.path(id);
+        let Some(file) = SegmentFile::open(path.clone())? else {
+            tracing::warn!(?path, "deleting a journal segment with a torn header");
+            return fs::remove_file(path);
+        };
+        self.segments.lock().insert(id, Arc::new(file));
+        Ok(())
+    }
+
+    fn path(&self, id: u64) -> PathBuf {
+        self.dir.join(format!("{id:016x}.segment"))
     }
 
     fn create(&self, Create { segment, label }: Create) -> Result<(), Refusal> {
@@ -116,12 +129,22 @@ impl Shelf {
         if space.f_bavail.saturating_mul(space.f_frsize) < FREE_BYTES_MIN {
             return Err(Refusal::Full);
         }
-        let file = SegmentFile::create(self.dir.join(format!("{segment:016x}.segment")), label)?;
+        let file = SegmentFile::create(self.path(segment), label)?;
         self.segments.lock().insert(segment, Arc::new(file));
         Ok(())
     }
 
     fn get(&self, id: u64) -> Result<Arc<SegmentFile>, Refusal> {
+        if self.unread.lock().contains(&id) {
+            let path = self.path(id);
+            if let Err(error) = self.take_up(id)
+                && error.kind() != io::ErrorKind::NotFound
+            {
+                let advice = "delete it if it will never read again";
+                return Err(Refusal::Failed(format!("{}: {error}; {advice}", path.display())));
+            }
+            self.unread.lock().remove(&id);
+        }
         self.segments.lock().get(&id).cloned().ok_or(Refusal::Unknown)
     }
 
@@ -130,6 +153,9 @@ impl Shelf {
     }
 
     pub fn delete(&self, id: u64) -> io::Result<()> {
+        if self.unread.lock().remove(&id) {
+            return fs::remove_file(self.path(id));
+        }
         let removed = self.segments.lock().remove(&id);
         removed.map_or(Ok(()), |file| file.delete())
     }

@@ -116,28 +116,3 @@ async fn a_drain_that_begins_while_a_segment_is_made_is_noticed() {
     let cause = tokio::time::timeout(Duration::from_secs(60), loss).await.unwrap();
     assert!(cause.contains(leaving.as_str()), "{cause}");
 }
-
-#[test]
-fn an_unreadable_sector_costs_only_its_own_bytes() {
-    /// Ones, of which this range cannot be read.
-    struct Scratched(std::ops::Range<u64>);
-
-    impl std::os::unix::fs::FileExt for Scratched {
-        fn read_at(&self, bytes: &mut [u8], at: u64) -> std::io::Result<usize> {
-            if at < self.0.end && self.0.start < at + bytes.len() as u64 {
-                return Err(rustix::io::Errno::IO.into());
-            }
-            bytes.fill(1);
-            Ok(bytes.len())
-        }
-
-        fn write_at(&self, _: &[u8], _: u64) -> std::io::Result<usize> {
-            unreachable!("it is only read")
-        }
-    }
-
-    let mut bytes = vec![7; 10_000];
-    super::file::read_around_damage(&Scratched(4096..8192), &mut bytes, 96).unwrap();
-    assert_eq!(bytes, [vec![1; 4000], vec![0; 4096], vec![1; 1904]].concat());
-    assert!(super::file::read_around_damage(&Scratched(0..1 << 20), &mut bytes, 96).is_err());
-}
