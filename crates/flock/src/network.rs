@@ -7,14 +7,14 @@ use std::collections::BTreeMap;
 
 use catalog::{Record, Txn};
 use format::Name;
-use host::{Nic, VmSpec};
+use host::{Mode, Nic, VmSpec};
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 
 use crate::handover::Arrival;
-use crate::records::{Incoming, Job, Run};
+use crate::records::{Cargo, Flock, Incoming, Job, Run};
 use crate::runner::interrupt;
-use crate::{Error, Flocks, Result};
+use crate::{Error, Flocks, Result, vms};
 
 pub use host::DEFAULT_PROJECT;
 
@@ -123,6 +123,32 @@ pub async fn connect(tx: &Txn, project: &Name, mut vms: Vec<VmSpec>) -> Result<V
 
 fn needs_grants(project: &Name) -> bool {
     project.as_str() != DEFAULT_PROJECT
+}
+
+/// Why a flock that is about to be taken over could not start here, since its networks have changed.
+pub async fn lack_of_networks(
+    flocks: &Flocks,
+    tx: &Txn,
+    job: &Job<Incoming>,
+    flock: &Flock,
+    cargo: &Cargo,
+) -> Result<Option<Error>> {
+    let here = |cause| Some(Error::Conflict(format!("at site {}, {cause}", flocks.name)));
+    let mode = Mode::Qemu { network: !cargo.isolated && !job.task.disks_only };
+    let launched = cargo.description.specs().filter(|vm| !cargo.off.contains(&vm.name));
+    let specs = match vms::as_run(tx, flock, mode, Vec::from_iter(launched).into_iter()).await {
+        Err(Error::Conflict(cause)) => return Ok(here(cause)),
+        specs => specs?,
+    };
+    if specs.iter().all(|vm| vm.nics.is_empty()) {
+        return Ok(None);
+    }
+    let berths = host::berths(tx, &job.id).await?;
+    let is_stale = |vm: &&VmSpec| {
+        berths.iter().any(|berth| berth.spec.name == vm.name && berth.spec.nics != vm.nics)
+    };
+    let stale = specs.iter().find(is_stale);
+    Ok(stale.and_then(|vm| here(format!("a network of VM {} has changed; try again", vm.name))))
 }
 
 impl Networks {

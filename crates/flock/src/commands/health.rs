@@ -26,12 +26,28 @@ impl Flocks {
 
         self.name_disks(&mut health.problems).await?;
 
-        let held_up = self.jobs_held_up().await?;
+        let held_up = [self.vms_without_hosts().await?, self.jobs_held_up().await?].concat();
         if !held_up.is_empty() && health.state == State::Ok {
             health.state = State::Degraded;
         }
         health.problems.extend(held_up);
         Ok(())
+    }
+
+    async fn vms_without_hosts(&self) -> Result<Vec<String>> {
+        let members = self.catalog().members_loaded().await.borrow().clone();
+        let is_removed = |host: &_| members.get(host).is_none();
+        if !host::vm_counts(self.catalog()).await?.keys().any(is_removed) {
+            return Ok(Vec::new());
+        }
+        let all = self.catalog().list::<host::Assignment>("").await?.into_iter();
+        let left = all.map(|(_, vm)| (vm.flock, vm.host)).filter(|(_, host)| is_removed(host));
+        let describe = |(flock, host)| {
+            format!(
+                "VMs of {flock} were on host {host}, which has been removed; `launch` the flock"
+            )
+        };
+        Ok(BTreeSet::from_iter(left).into_iter().map(describe).collect())
     }
 
     async fn jobs_held_up(&self) -> Result<Vec<String>> {

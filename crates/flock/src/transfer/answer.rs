@@ -18,7 +18,7 @@ use crate::records::{
 };
 use crate::runner::interrupt;
 use crate::tidy::horizon_key;
-use crate::{Error, Flocks, Result, Usage};
+use crate::{Error, Flocks, Result, Usage, network};
 
 /// How long a move waits for a site none of whose hosts is up, as after a restart.
 const HOSTLESS_PATIENCE: Duration = Duration::from_secs(15);
@@ -164,7 +164,10 @@ async fn apply(
             job.task.stopped =
                 asked.down_for.and_then(|time| Timestamp::now().checked_sub(time).ok());
             job.save(tx);
-            let refusal = lack_of_hosts(flocks)?;
+            let cargo = job.cargo(tx).await?;
+            let networks =
+                network::lack_of_networks(flocks, tx, &job, &flock, next.unwrap_or(&cargo));
+            let refusal = lack_of_hosts(flocks)?.or(networks.await?);
             let able = refusal.is_none() && flock.disks.is_none() && !is_foreign;
             if Arrival::answer(job.task.arrival, &asked.ask, &mut flock.standing, able)
                 == Arrival::Taken
