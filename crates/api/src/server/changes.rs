@@ -2,7 +2,6 @@
 
 use axum::Extension;
 use axum::extract::State;
-use axum::http::HeaderMap;
 use flock::{Change, ChangeRequest, Changed};
 use format::Name;
 use utoipa_axum::router::OpenApiRouter;
@@ -26,14 +25,13 @@ async fn change(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     Path(flock): Path<Name>,
-    headers: HeaderMap,
     Json(request): Json<ChangeRequest>,
 ) -> Reply<Changed> {
     let project = caller.project(Role::Operator)?;
     if matches!(request.change, Change::ResizeDisk { size, .. } if size > flock::DISK_BYTES_MAX) {
         return Err(Code::Invalid.because("a disk holds at most 64 TiB; add another"));
     }
-    let attempt = attempt(&project, &flock, request.request_id.as_ref(), &headers);
+    let attempt = attempt(&project, &flock, request.request_id.as_ref());
     let change = || api.flocks.change(&project, &flock, request.clone());
     reply(api.flocks.conclusively(attempt, change).await)
 }

@@ -2,7 +2,6 @@
 
 use axum::Extension;
 use axum::extract::State;
-use axum::http::HeaderMap;
 use flock::{
     Committed, CopyRequest, EstimateRequest, Estimated, FlockSummary, FlockView, JobView,
     LaunchRequest, Launched, MoveRequest, PromoteRequest, ProtectRequest, Protected, PruneRequest,
@@ -89,11 +88,10 @@ macro_rules! action {
             State(api): State<Api>,
             Extension(caller): Extension<Caller>,
             Path(flock): Path<Name>,
-            headers: HeaderMap,
             Json(request): Json<$request>,
         ) -> Reply<$reply> {
             let project = &caller.project(Role::Operator)?;
-            let attempt = attempt(project, &flock, request.id(), &headers);
+            let attempt = attempt(project, &flock, request.id());
             let command = || api.flocks.$method(project, &flock, request.clone());
             let done = api.flocks.conclusively(attempt, command).await;
             reply(done$(.map(|done| $filter(&caller, done)))?)

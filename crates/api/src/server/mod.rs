@@ -148,6 +148,7 @@ fn router(api: Api) -> axum::Router {
     let control = axum::Router::from(control_routes())
         .fallback(unknown)
         .method_not_allowed_fallback(unknown)
+        .layer(from_fn(once::note_time))
         .layer(from_fn_with_state(api.clone(), audit::record))
         .layer(from_fn_with_state(api.clone(), auth::fresh))
         .layer(from_fn_with_state(api.clone(), turns::if_large))

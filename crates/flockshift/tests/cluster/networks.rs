@@ -3,6 +3,7 @@
 use anyhow::Result;
 use lab::harness::Lab;
 
+use crate::flock_support::{refused, run};
 use crate::user::{credential, flock_of, says, small_lab};
 
 fn with_card(lab: &Lab, mac: &str, network: &str) -> Result<String> {
@@ -59,4 +60,20 @@ async fn a_project_gets_only_the_networks_and_addresses_that_it_was_granted() ->
     acme.json(&["launch", "east:f", "--as", "clone"]).await?;
     lab.json(&["move", "east:f", "west", "--disks-only", "--project", "acme"]).await?;
     lab.json(&["show", "west:f", "--project", "acme"]).await.map(drop)
+}
+
+#[tokio::test]
+async fn a_late_copy_of_a_refused_change_to_the_site_does_not_act() -> Result<()> {
+    let lab = &crate::user::small_lab().await?;
+    let east = api::Config::load(Some(&lab.dir().join("config.toml")))?.client("east")?;
+    let remove = flock::NetworkRequest {
+        change: flock::NetworkChange::Remove,
+        request_id: Some("a".into()),
+    };
+    let copy = || east.post::<api::Empty>("/v1/networks/lan", &remove);
+    assert!(copy().await.is_err());
+    refused(lab, "network rm east lan --request-id b", "no network").await?;
+    run(lab, "network set east lan --bridge br0").await?;
+    assert!(copy().await.is_err());
+    run(lab, "network rm east lan --request-id b").await.map(drop)
 }
