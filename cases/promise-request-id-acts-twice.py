@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """`rm --imports`, `export` and `launch --as`, repeated with the same `--request-id`, do not act again."""
 
 from client_tools import SMALL, attempt, call

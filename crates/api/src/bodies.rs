@@ -24,6 +24,18 @@ pub struct Which {
     pub snapshot: Option<Name>,
 }
 
+/// Which state of a flock to export.
+#[derive(Clone, Debug, Default, Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct ExportRequest {
+    /// By default, the flock's present state.
+    #[schema(value_type = Option<String>)]
+    pub snapshot: Option<Name>,
+    /// A repeat exports the snapshot that the first request took of a running flock.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub request_id: Option<String>,
+}
+
 /// Where a site's API is served.
 #[derive(Clone, Debug, Serialize, Deserialize, ToSchema)]
 pub struct Urls {

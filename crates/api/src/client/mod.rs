@@ -229,6 +229,11 @@ impl Client {
         self.post_for(Some(id), path, &body).await
     }
 
+    /// The id under which the user may repeat this command.
+    pub fn given_request_id(&self) -> Option<String> {
+        self.request_id.clone()
+    }
+
     /// The id for the next change.
     pub fn request_id(&self) -> String {
         self.request_id.clone().unwrap_or_else(|| hex::encode(rand::random::<[u8; 12]>()))

@@ -13,7 +13,7 @@ use super::auth::{Caller, Scope};
 use super::extract::{Bulk, Json, NoOptions, Path, Reply, at_most, postcard_reply, reply};
 use super::signer::Signer;
 use crate::wire::{self, ExportBegun, Grant, Granted};
-use crate::{Empty, Problem, Role, Which};
+use crate::{Empty, ExportRequest, Problem, Role};
 
 pub fn routes() -> OpenApiRouter<Api> {
     OpenApiRouter::new().routes(routes!(export)).routes(routes!(end_export))
@@ -29,17 +29,19 @@ async fn signer(api: &Api, project: &Name, id: &str) -> Result<Signer, Problem> 
 
 /// Starts an export, which keeps the snapshot readable even if it is deleted meanwhile.
 #[utoipa::path(post, path = "/v1/flocks/{flock}/export", tag = "exports",
-    params(("flock" = String, Path), Scope), request_body = Which,
+    params(("flock" = String, Path), Scope), request_body = ExportRequest,
     responses((status = OK, body = ExportBegun)))]
 async fn export(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     Path(flock): Path<Name>,
-    Json(which): Json<Which>,
+    Json(ExportRequest { snapshot, request_id }): Json<ExportRequest>,
 ) -> Reply<ExportBegun> {
     let project = caller.project(Role::Operator)?;
-    let flock::Export { id, snapshot, description } =
-        api.flocks.export_begin(&project, &flock, which.snapshot.as_ref()).await?;
+    let flock::Export { id, snapshot, description } = api
+        .flocks
+        .export_begin_once(&project, &flock, snapshot.as_ref(), request_id.as_ref())
+        .await?;
     let signer = signer(&api, &project, &id).await?;
     let tops = wire::roots(&description).filter_map(|root| root.top);
     let grants = tops.map(|top| signer.grant(top.page)).collect();

@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use api::wire::ExportBegun;
-use api::{Client, Empty, Which};
+use api::{Client, Empty, ExportRequest};
 use flock::Description;
 use format::Name;
 use serde::Serialize;
@@ -59,7 +59,8 @@ pub async fn export(
     interrupted: impl Future<Output = ()>,
 ) -> Result<Exported, Error> {
     let client = &client.clone().with_all_nodes().await?;
-    let which = Which { snapshot: options.snapshot.clone() };
+    let which =
+        ExportRequest { snapshot: options.snapshot.clone(), request_id: client.given_request_id() };
     let begun: ExportBegun = client.post(&format!("/v1/flocks/{flock}/export"), &which).await?;
     let mut description = begun.description.clone();
     description.retain_vms(|name| options.vms.is_empty() || options.vms.contains(name));
