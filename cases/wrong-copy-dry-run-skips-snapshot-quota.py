@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """`copy --dry-run` must refuse what the copy itself would: here, a snapshot past the source's quota."""
 
 import subprocess

@@ -122,13 +122,9 @@ async fn require_present(tx: &Txn, flock: Flock, snapshot: Option<&Name>) -> Res
     if !flock.contents(tx, flock.entry(name)?).await?.same_content(&disks.describe(tx).await?) {
         return changed("has");
     }
-    if disks.mode.is_some() {
-        let ids = Vec::from_iter(disks.vms.iter().flat_map(|vm| disks.ids(vm)));
-        let journals = try_join_all(Vec::from_iter(ids.iter().map(|id| disk::has_journal(tx, id))));
-        // Guests can write while this launch waits for another job.
-        if flock.busy.is_some() || journals.await?.contains(&true) {
-            return changed("is running, and probably has");
-        }
+    // Guests can write while this launch waits for another job.
+    if disks.mode.is_some() && (flock.busy.is_some() || disks.has_journals(tx).await?) {
+        return changed("is running, and probably has");
     }
     Ok(flock)
 }

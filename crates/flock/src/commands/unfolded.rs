@@ -10,13 +10,23 @@ use std::time::Duration;
 use catalog::Txn;
 use disk::{DiskError, DiskId};
 use format::Name;
+use futures::future::try_join_all;
 
-use crate::records::{Flock, Job, Key, Outcome, Progress, Task};
+use crate::records::{Disks, Flock, Job, Key, Outcome, Progress, Task};
 use crate::runner::Runner;
 use crate::{Error, Flocks, Result};
 
 /// How long a stop or a launch waits for a snapshot that may be waiting for the link.
 const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(5);
+
+impl Disks {
+    /// Whether any disk may have acknowledged a write that its root lacks.
+    pub async fn has_journals(&self, tx: &Txn) -> Result<bool> {
+        let ids = Vec::from_iter(self.vms.iter().flat_map(|vm| self.ids(vm)));
+        let journals = try_join_all(Vec::from_iter(ids.iter().map(|id| disk::has_journal(tx, id))));
+        Ok(journals.await?.contains(&true))
+    }
+}
 
 /// The VMs that the flock's present job stops, once it has only their folds left to do.
 pub async fn stopped_vms(tx: &Txn, flock: &Flock) -> Result<Option<Vec<Name>>> {
@@ -40,7 +50,7 @@ pub async fn is_stranded(tx: &Txn, flock: &Flock) -> Result<bool> {
 }
 
 /// Takes the lock of a live flock from a stop whose folds may wait for long. Its VMs then count as
-/// [off](crate::records::Disks::off). The caller saves both records.
+/// [off](Disks::off). The caller saves both records.
 pub async fn overtake(tx: &Txn, job: &mut Job, flock: &mut Flock) -> Result<bool> {
     let (Some(holder), Some(_), Ok(_)) = (&flock.busy, flock.mode(), flock.live()) else {
         return Ok(false);

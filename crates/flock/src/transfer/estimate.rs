@@ -1,10 +1,13 @@
 //! Dry runs of `copy` and `move`. Neither site records anything.
 
+use catalog::Txn;
 use format::Name;
+use jiff::Timestamp;
+use link::Wanted;
 
 use super::answer::{obstacle, other_lineage};
-use super::room;
 use super::wire::{Body, Letter, TrialMove};
+use super::{outgoing, room};
 use crate::flocks::optional_name;
 use crate::handover::Standing;
 use crate::records::{Cargo, Flock, Key};
@@ -37,8 +40,10 @@ impl Flocks {
                 Some(entry) => drop(flock.whole(Some(&entry.label.name))?),
                 None => flock.require_whole()?,
             }
-            let label = entry.map(|entry| entry.label);
-            let (cargo, _) = Cargo::pack(&tx, &flock, to, 0, label, description).await?;
+            let cargo = match entry.map(|entry| entry.label) {
+                None if !is_move => self.rehearse_copy(&tx, flock.clone(), to).await?.0,
+                label => Cargo::pack(&tx, &flock, to, 0, label, description).await?.0,
+            };
             let letter = |body| Letter::new(self, key, &flock.lineage, &flock.standing.term, body);
             let disks_only = disks_only || flock.is_disks_only();
             let trial = is_move.then_some(TrialMove { disks_only });
@@ -52,9 +57,27 @@ impl Flocks {
         let (_, answer) = tokio::try_join!(notice.send(self, to), question.send(self, to))?;
         answer.estimate.ok_or_else(|| Error::Failed(format!("site {to} gave no estimate")))
     }
+
+    /// What a copy of the present state would send, and whether it would take a snapshot. Fails if
+    /// that would pass the quota. The transaction is left with no writes.
+    async fn rehearse_copy(&self, tx: &Txn, mut flock: Flock, to: &Name) -> Result<(Cargo, bool)> {
+        let (disks, listed) = (flock.live()?.clone(), flock.snapshots.len());
+        let is_written = disks.has_journals(tx).await?;
+        if is_written {
+            self.require_room(tx, &flock.key.project, Usage::SNAPSHOT).await?;
+        }
+        let (mut job, now) = (self.outgoing(&flock, to, true, None), Timestamp::now());
+        outgoing::load_present(tx, &mut job, &mut flock, disks.describe(tx).await?, now).await?;
+        flock.save(tx);
+        self.enforce_quota(tx).await?;
+        let cargo = Cargo { round: 0, ..job.cargo(tx).await? };
+        tx.discard_writes();
+        Ok((cargo, is_written || flock.snapshots.len() > listed))
+    }
 }
 
-pub async fn answer(flocks: &Flocks, letter: &Letter, cargo: &Cargo) -> Result<Estimated> {
+/// Fails as an offer of `cargo` would, but for lack of room.
+pub async fn admit(flocks: &Flocks, letter: &Letter, cargo: &Cargo) -> Result<Vec<Wanted>> {
     let unpack = |tx| async move {
         let standing = Standing::heard_of(letter.term.clone());
         let unknown = || Flock::new(letter.flock.clone(), letter.lineage.clone(), standing);
@@ -71,7 +94,11 @@ pub async fn answer(flocks: &Flocks, letter: &Letter, cargo: &Cargo) -> Result<E
         }
         cargo.unpack(&tx, &letter.flock, None).await
     };
-    let estimate = flocks.link.estimate(&letter.from, &flocks.transact(unpack).await?).await?;
+    flocks.transact(unpack).await
+}
+
+pub async fn answer(flocks: &Flocks, letter: &Letter, cargo: &Cargo) -> Result<Estimated> {
+    let estimate = flocks.link.estimate(&letter.from, &admit(flocks, letter, cargo).await?).await?;
     room::require(flocks, estimate.stored_bytes).await?;
     Ok(Estimated {
         flock: letter.flock.to_string(),
