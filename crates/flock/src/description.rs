@@ -210,9 +210,12 @@ impl Vm {
         if let Some(name) = repeated(spec.disks.iter().map(|disk| &disk.name)) {
             return Err(format!("two disks are named {name}; rename one"));
         }
-        let sizes = self.disks.iter().map(|image| image.root.size);
+        // A guest that writes the last sector of a disk of an odd length lengthens its image.
+        let fits = |(disk, image): (&host::DiskSpec, &Image)| {
+            [disk.size, disk::whole_sectors(disk.size)].contains(&image.root.size)
+        };
         require(
-            spec.disks.iter().map(|disk| disk.size).eq(sizes),
+            spec.disks.len() == self.disks.len() && spec.disks.iter().zip(&self.disks).all(fits),
             "its images do not match its disks' sizes",
         )?;
         require(

@@ -114,7 +114,10 @@ impl Flocks {
         match change {
             Change::ResizeDisk { vm, disk, size, shrink } => {
                 let (vm, disk) = (&Name::new(vm)?, &Name::new(disk)?);
-                let had = edit.size(vm, disk)?;
+                // A guest may have lengthened it to whole sectors.
+                let listed = edit.size(vm, disk)?;
+                let state = disk::state(&tx, &edit.flock.live()?.id_of(vm, disk)).await?;
+                let had = state.map_or(listed, |state| state.root.size);
                 if *size < had && !shrink {
                     return Err(Error::Conflict(format!(
                         "disk {disk} has {had} bytes, and this would drop its end; add --yes to do so"

@@ -6,6 +6,8 @@ use rand::Rng;
 use serde_json::Value;
 use tokio::process::Command;
 
+use crate::user::{first_disk, flock_of, noise, small_lab};
+
 const MIB: usize = 1 << 20;
 
 async fn run(program: &str, args: &[&str]) -> anyhow::Result<Vec<u8>> {
@@ -63,5 +65,21 @@ async fn other_peoples_clients_read_and_write_served_disks() -> anyhow::Result<(
     let copy = lab.dir().join("copy.raw");
     run("nbdcopy", &[&nbd_uris(&moved)?[0], text(&copy)]).await?;
     assert!(std::fs::read(copy)? == std::fs::read(second)?);
+    Ok(())
+}
+
+#[tokio::test]
+async fn qemu_writes_the_last_sector_of_a_disk_of_an_odd_length() -> anyhow::Result<()> {
+    let (lab, mut disk) = (&small_lab().await?, noise(1, 1_000_000));
+    lab.json(&["import", &flock_of(lab.dir(), "odd", &disk)?, "east"]).await?;
+    let uri = &nbd_uris(&lab.json(&["launch", "east:odd", "--disks-only"]).await?)?[0];
+    assert_eq!(nbd::Client::connect(uri).await?.size(), 1_000_000);
+    let commands = ["-c", "write -P 7 999936 512", "-c", "read -P 7 999936 512"];
+    run("qemu-io", &[&["-f", "raw", uri], &commands[..]].concat()).await?;
+    disk.splice(999_936.., [7; 512]);
+
+    let moved = lab.json(&["move", "east:odd", "west", "--when", "complete"]).await?;
+    assert!(nbd::Client::connect(&nbd_uris(&moved)?[0]).await?.read(0, disk.len()).await? == disk);
+    assert!(first_disk(lab, lab.dir(), "west:odd").await? == disk);
     Ok(())
 }

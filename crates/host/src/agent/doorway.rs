@@ -68,10 +68,10 @@ impl Caller {
     fn sizes(&self) -> Vec<(String, u64)> {
         match &*self.behind.borrow() {
             Behind::Blanks(disks) => {
-                disks.iter().map(|it| (it.name.to_string(), it.size)).collect()
+                disks.iter().map(|it| (it.name.to_string(), disk::whole_sectors(it.size))).collect()
             }
             Behind::Disks(disks, ..) => {
-                disks.iter().map(|(name, disk)| (name.to_string(), disk.size())).collect()
+                disks.iter().map(|(name, disk)| (name.to_string(), disk.capacity())).collect()
             }
             Behind::Nothing => Vec::new(),
         }

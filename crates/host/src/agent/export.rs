@@ -144,7 +144,11 @@ impl nbd::Exports for Caller {
             tracing::warn!(vm = %vm.vm, "a client of an earlier launch came back, and gets only errors");
         }
         Ok(Export {
-            size: disk.size(),
+            // QEMU rounds the length up, and its guest may then write what it thinks is there.
+            size: match self.process.is_some_and(|process| process.counts_sectors) {
+                true => disk.capacity(),
+                false => disk.size(),
+            },
             disk: (!is_stale).then(|| disk.clone()),
             // A hypervisor that found its disk read-only would hang up, and dial again.
             read_only: matches!(access, Access::ReadOnly) && !is_stale,
@@ -173,7 +177,7 @@ impl Export {
         number: u8,
         throttle: Throttle,
     ) -> Self {
-        let (size, served) = (disk.size(), Some((served, number)));
+        let (size, served) = (disk.capacity(), Some((served, number)));
         Self { size, disk: Some(disk), read_only: false, served, throttle, pass: None }
     }
 

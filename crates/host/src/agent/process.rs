@@ -12,6 +12,9 @@ pub struct Process {
     /// It is a QEMU that dials for itself alone. Those that serve disks may have been started for a
     /// client that is much older, and that outlives them.
     is_qemu: bool,
+    /// It is any of QEMU's programs, all of which take a disk for whole sectors.
+    #[serde(default)]
+    pub counts_sectors: bool,
 }
 
 impl Process {
@@ -21,14 +24,13 @@ impl Process {
 
     fn find(pid: i32) -> procfs::ProcResult<Self> {
         let stat = procfs::process::Process::new(pid)?.stat()?;
-        let is_server = stat.comm.starts_with("qemu-nbd") || stat.comm.starts_with("qemu-storage");
-        match stat.state {
-            'Z' | 'X' => Err(procfs::ProcError::NotFound(None)),
-            _ => {
-                let is_qemu = stat.comm.starts_with("qemu") && !is_server;
-                Ok(Self { pid, started: stat.starttime, is_qemu })
-            }
+        if matches!(stat.state, 'Z' | 'X') {
+            return Err(procfs::ProcError::NotFound(None));
         }
+        let counts_sectors = stat.comm.starts_with("qemu");
+        let is_server = stat.comm.starts_with("qemu-nbd") || stat.comm.starts_with("qemu-storage");
+        let is_qemu = counts_sectors && !is_server;
+        Ok(Self { pid, started: stat.starttime, is_qemu, counts_sectors })
     }
 
     pub fn qemu_since(self) -> Option<u64> {
