@@ -38,6 +38,9 @@ impl Enrolment {
 struct Request {
     node: Node,
     public_pem: String,
+    /// The node records its own addresses and roles when it starts, as those before 0.7.0 do not.
+    #[serde(default)]
+    publishes: bool,
 }
 
 #[derive(Serialize, Deserialize)]
@@ -63,7 +66,11 @@ pub async fn join(access: &Access, options: Options) -> anyhow::Result<Joined> {
     data::check(&settings, &access.ca_pem)?;
     let client = access.client()?;
     let request = |key: NodeKey| {
-        serde_json::to_value(Request { node: node.clone(), public_pem: key.public_pem })
+        serde_json::to_value(Request {
+            node: node.clone(),
+            public_pem: key.public_pem,
+            publishes: true,
+        })
     };
     let welcome: Welcome = match client.enrol(&request(folder.key()?)?).await {
         Err(error) if error.to_string().contains(KEY_REVOKED) => {
@@ -80,13 +87,22 @@ pub async fn join(access: &Access, options: Options) -> anyhow::Result<Joined> {
 
 /// The site's side of [`join`].
 pub(crate) async fn admit(catalog: Catalog, request: Value) -> Result<Value, Problem> {
-    let Request { node, public_pem } = serde_json::from_value(request)
+    let Request { mut node, public_pem, publishes } = serde_json::from_value(request)
         .map_err(|error| Code::Invalid.because(error.to_string()))?;
     let unavailable = |error: anyhow::Error| Code::Unavailable.because(format!("{error:#}"));
     let authority = SiteAuthority::load(&catalog).await.map_err(unavailable)?;
     let invalid = |error: rpc::CertificateError| Code::Invalid.because(error.to_string());
     let cert_pem = authority.issue(&node, &public_pem).map_err(invalid)?;
     let key = KeyId::of_pem(&public_pem).map_err(invalid)?;
+    // The node may be running as it was, so new addresses and roles wait for its next start. One
+    // of fewer than three voters is the exception: without it, there may be no catalog to tell.
+    let voters = catalog.voters().borrow().clone();
+    let is_needed = voters.len() < 3 && voters.iter().any(|voter| voter.name == node.name);
+    if let Some(known) = catalog.get::<Node>(&node.name).await?.filter(|_| publishes) {
+        node.roles.retain(|role| known.has(*role));
+        (node.wan_address, node.api_address) = (known.wan_address, known.api_address);
+        node.address = if is_needed { node.address } else { known.address };
+    }
     let changed = catalog.transact(|tx| record(tx, node.clone(), &public_pem, &key)).await?;
     let mut seeds = catalog.voters().borrow().to_vec();
     seeds.extend(catalog.members().borrow().with_role(Role::Catalog).map(Node::peer));

@@ -83,7 +83,7 @@ fn with_site(path: &Path, settings: &Settings, token: String) -> anyhow::Result<
     let entry = SiteConfig { urls, ca: ca_file(settings).into(), token };
     let added = Config { sites: [(site, entry)].into(), ..Config::default() }.to_toml()?;
     let text = folder::read(path)?.map(|text| text + "\n").unwrap_or_default() + &added;
-    toml::from_str::<Config>(&text)
+    Config::parse(&text, path.into())
         .with_context(|| format!("cannot add a site to {}; name another file", path.display()))?;
     Ok(text)
 }

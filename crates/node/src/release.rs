@@ -1,4 +1,4 @@
-//! Keeps this node's release in its catalog record, where it can be read while the node is down.
+//! Keeps what this node really runs in its catalog record: its release, its roles and its addresses.
 
 use std::time::Duration;
 
@@ -6,7 +6,32 @@ use catalog::{Catalog, CatalogError, Node, Txn};
 use format::Name;
 use rpc::Release;
 
+use crate::Settings;
+
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+
+/// Applies what a repeated `node join` has left for this start.
+pub async fn publish_settings(catalog: Catalog, settings: Settings) {
+    let settings = &settings;
+    let record = |tx: Txn| async move {
+        if let Some(known) = tx.get::<Node>(&settings.name).await? {
+            let running = Node {
+                address: settings.address.clone(),
+                wan_address: settings.wan_address.clone(),
+                api_address: settings.api_address.clone(),
+                roles: &known.roles | &settings.roles,
+                ..known.clone()
+            };
+            if running != known {
+                tx.put(&settings.name, &running);
+            }
+        }
+        Ok::<_, CatalogError>(())
+    };
+    while catalog.transact(record).await.is_err() {
+        tokio::time::sleep(RETRY_PAUSE).await;
+    }
+}
 
 /// It keeps watch, since a node of 0.5.0 drops the field from any record that it changes.
 pub async fn publish(catalog: Catalog, me: Name) {

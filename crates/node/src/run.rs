@@ -70,6 +70,16 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
     let _stopping = stop.clone().drop_guard();
     let mut vital = JoinSet::new();
     listen(&endpoint, bind_address(&settings.address)?, &router).await?;
+    // The catalog may need this node's vote before it can record the new address.
+    let is_moved =
+        |seed: &&rpc::Peer| seed.name == settings.name && seed.address != settings.address;
+    for old in seeds.iter().filter(is_moved) {
+        if let Err(error) =
+            async { listen(&endpoint, bind_address(&old.address)?, &router).await }.await
+        {
+            tracing::info!("not answering at this node's former address: {error:#}");
+        }
+    }
     catalog::reach::serve(&endpoint, &router);
 
     // First, because the other roles wait for a catalog that may need this node's vote.
@@ -113,6 +123,7 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
     // Last, so that nobody is sent here before every role answers.
     let beating = fitness::run(catalog.clone(), node.settings.peer(), disks);
     tokio::spawn(node.stop.clone().run_until_cancelled_owned(beating));
+    tokio::spawn(release::publish_settings(catalog.clone(), node.settings.clone()));
     tokio::spawn(release::publish(catalog.clone(), node.settings.name.clone()));
     tokio::spawn(revoke::follow(folder.clone(), catalog.clone(), endpoints.get(1).cloned()));
     tokio::spawn(Renewal { folder, catalog, endpoints, presented }.run());

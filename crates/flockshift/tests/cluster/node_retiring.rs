@@ -1,8 +1,9 @@
 //! No drain or removal takes a node that the site still needs.
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
 use lab::emulator::Side;
-use lab::harness::Lab;
+use lab::harness::{Lab, PATIENCE};
+use lab::wait::until;
 
 use crate::flock_support::run;
 use crate::user::{BINARY, says};
@@ -31,4 +32,36 @@ async fn maintenance_does_not_call_a_drain_off() -> Result<()> {
     says(&lab.fails(&["node", "maintenance", "east", "east-4", "on"]).await?, &["is draining"]);
     run(&lab, "node maintenance east east-4 off").await?;
     run(&lab, "node maintenance east east-4 on").await.map(drop)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn most_voters_get_new_addresses_at_their_next_start_and_no_sooner() -> Result<()> {
+    let lab = crate::user::small_lab().await?;
+    lab.healthy(Side::East).await?;
+    let token = crate::flock_support::field(&run(&lab, "node token east").await?, "token");
+    let east = api::Config::load(Some(&lab.dir().join("config.toml")))?.client("east")?;
+    let is_recorded = async |address: &str| {
+        anyhow::Ok(String::from_utf8_lossy(&east.get_bytes("/v1/backup").await?).contains(address))
+    };
+    let (moving, mut addresses) = (["east-2", "east-3"], Vec::new());
+    for (member, port) in
+        lab.plan().members().iter().filter(|m| moving.contains(&&*m.name)).zip(9100..)
+    {
+        let old = lab.plan().options(member);
+        let address = format!("{}:{port}", lab.plan().control.address.ip());
+        let moved = node::Options { address: address.clone(), ..old };
+        assert!(node::join(&token.parse()?, moved).await?.changed);
+        assert!(!is_recorded(&address).await?);
+        addresses.push(address);
+    }
+    moving.iter().try_for_each(|name| lab.kill(name))?;
+    futures::future::try_join_all(moving.map(|name| lab.start(name))).await?;
+    until("the new addresses", PATIENCE, async || {
+        for address in &addresses {
+            ensure!(is_recorded(address).await?);
+        }
+        Ok(())
+    })
+    .await?;
+    lab.healthy(Side::East).await
 }
