@@ -118,14 +118,21 @@ impl Cycle {
         self.walk(&plan, &sent, Reach::Arriving).await?;
         self.walk(&plan, &folded, Reach::Folded).await?;
         let saved = self.ask_all(&Save { cycle: self.number, plan: plan.clone() }).await;
-        let unfound = plan.unfound(&self.warn_of_faults(saved, "could not keep its marks"));
+        let missing = self.warn_of_faults(saved, "could not keep its marks");
+        let (mut unfound, layout) = (plan.unfound(&missing), site.fresh_layout().await?);
+        let confirmed = unfound.is_empty();
+        unfound.retain(|&at| layout.iter().all(|layout| plan.all_looked(layout, at, &missing)));
         let (count, sum) = (unfound.len(), unfound.into_iter().fold(0, u64::wrapping_add));
-        let confirmed = count == 0;
 
         let finished = Finished { cycle: self.number, generation };
         self.sweep = catalog.transact(|tx| finish(tx, finished, bounds)).await?;
-        note_holes(&site, (!confirmed).then_some(Holes::Chunks { count, sum })).await?;
-        if !confirmed {
+        if confirmed {
+            note_holes(&site, None).await?;
+        } else if count == 0 {
+            let warning = "not every node could say what it has, so no map was resealed";
+            self.report.warnings.push(warning.into());
+        } else {
+            note_holes(&site, Some(Holes::Chunks { count, sum })).await?;
             let warning = "some pinned chunks were found on no node, so no map was resealed; \
                            `status` names the damaged snapshots";
             self.report.warnings.push(warning.into());

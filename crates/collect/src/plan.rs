@@ -61,6 +61,16 @@ impl Plan {
         ranges
     }
 
+    /// Whether every node that `layout` gives this chunk to has said what it lacks. Only then is an
+    /// unfound chunk known to be missing.
+    pub fn all_looked(&self, layout: &Layout, prefix: u64, missing: &[Option<Missing>]) -> bool {
+        let has_looked = |holder: &Name| {
+            let mut keepers = self.keepers(prefix).iter();
+            keepers.any(|&node| self.nodes[node].name == *holder && missing[node].is_some())
+        };
+        layout.holders(Partition::of_prefix(prefix)).all(has_looked)
+    }
+
     /// The marked chunks that were found on no node, ascending. `None` is a node that could not say.
     pub fn unfound(&self, missing: &[Option<Missing>]) -> BTreeSet<u64> {
         let is_unfound = |&prefix: &u64| {

@@ -30,6 +30,14 @@ pub struct Sweep {
     pub cycles: Vec<u64>,
 }
 
+impl Sweep {
+    /// Whether a node that started in this generation may sweep without its peers' stamps. Any that
+    /// it forgot are under the bound, so it deletes just what it would have deleted with them.
+    pub fn outdates(&self, started_in: u64) -> bool {
+        self.below > started_in
+    }
+}
+
 /// What an open hold that has not been overtaken asks of a cycle.
 #[derive(Clone, Copy, Debug)]
 pub struct Floor {

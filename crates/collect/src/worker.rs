@@ -178,7 +178,8 @@ impl Worker {
         }
         drop(current);
         let Some(sweep) = sweep else { return Ok(Freed::default()) };
-        if part.standing.is_none() || part.standing != self.storage.standing() {
+        let has_stamps = part.standing.is_some() && part.standing == self.storage.standing();
+        if !has_stamps && !self.storage.started_in().is_some_and(|start| sweep.outdates(start)) {
             return Err(Fault::CatchingUp);
         }
         Ok(self.storage.store().sweep(sweep.below, &sweep.cycles)?)

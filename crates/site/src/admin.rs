@@ -98,7 +98,7 @@ impl Site {
                     "{name} still votes in the catalog; drain it and wait for that to finish, or use --force if it is lost for good"
                 )));
             }
-            crate::loss::set_emptied(&tx, name, true).await?;
+            crate::loss::note_emptied(&tx, name).await?;
             tx.delete::<Node>(name);
             Ok(())
         };

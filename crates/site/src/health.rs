@@ -8,9 +8,9 @@ use catalog::{CatalogError, Node, NodeState, Role};
 use format::Name;
 use serde::{Deserialize, Serialize};
 
-use crate::Site;
 use crate::layout::{COPIES, Layout, PARTITIONS, Partition, QUORUM};
 use crate::wire::{Inspect, Report};
+use crate::{Loss, Site};
 
 /// Longer than a node waits for its peers before it reports.
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(4);
@@ -199,7 +199,10 @@ impl Site {
             self.catalog().unready_voters()
         );
         let is_up = |name: &Name| members.is_up(name);
-        let mut health = assess(layout.as_ref(), &nodes, is_up, &reports, &unready?);
+        // After the reports, since a node records a loss before it counts a chunk as lost.
+        let has_lost = reports.values().any(|report| report.work.lost_chunks > 0)
+            && self.catalog().get::<Loss>(Loss::KEY).await?.is_some_and(|l| l.surveyed < l.floor);
+        let mut health = assess(layout.as_ref(), &nodes, is_up, &reports, &unready?, has_lost);
         // As the leader has just given them.
         health.count_seats(&self.catalog().voters().borrow());
         Ok((layout, health))
@@ -227,12 +230,14 @@ impl Site {
     }
 }
 
+/// Lost chunks count only if `has_lost`: once surveyed, they are named as damage or nothing needs them.
 fn assess(
     layout: Option<&Layout>,
     nodes: &[Node],
     is_up: impl Fn(&Name) -> bool,
     reports: &BTreeMap<Name, Report>,
     unready_voters: &[Name],
+    has_lost: bool,
 ) -> Health {
     let layout_version = layout.map_or(0, Layout::version);
     let mut owned = BTreeMap::<&Name, u64>::new();
@@ -264,10 +269,13 @@ fn assess(
     let mut problems = Vec::new();
     problems.extend(naming(|node| !node.up, "down; start the node, or remove it if it is lost"));
     problems.extend(naming(|node| node.catching_up, "catching up; wait"));
-    problems.extend(naming(
-        |node| node.lost_chunks > 0,
-        "no good copy of some chunks is left; snapshots that need them are named here",
-    ));
+    problems.extend(
+        naming(
+            |node| node.lost_chunks > 0,
+            "no good copy of some chunks is left; snapshots that need them are named here",
+        )
+        .filter(|_| has_lost),
+    );
     let (repair_chunks, repair_partitions) =
         (sum(|node| node.repair_chunks), sum(|node| node.repair_partitions));
     if layout.is_none() {
@@ -282,7 +290,7 @@ fn assess(
     problems.extend(full.map(|names| tree::WriteError::Full(names).to_string()));
 
     let state = match () {
-        () if fewest < copies.clamp(1, QUORUM) || sum(|node| node.lost_chunks) > 0 => State::AtRisk,
+        () if fewest < copies.clamp(1, QUORUM) || has_lost => State::AtRisk,
         () if !problems.is_empty() => State::Degraded,
         () => State::Ok,
     };

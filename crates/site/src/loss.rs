@@ -4,12 +4,15 @@
 //! loss voids them all, by moving the generation past the highest. Writers then look for each chunk
 //! again, until a collection cycle has found all of them and resealed the maps.
 
+use std::collections::BTreeSet;
+use std::ops::ControlFlow;
+
 use catalog::{CatalogError, Mirror, Record, Txn};
 use format::{Fingerprint, Name};
 use serde::{Deserialize, Serialize};
 
 use crate::Site;
-use crate::layout::{Layout, Partition};
+use crate::layout::{Layout, Partition, QUORUM};
 use crate::records::{Generation, HoldRecord, Pin};
 
 /// The latest loss that the site has found or must assume.
@@ -77,37 +80,108 @@ impl Record for Emptied {
     const TABLE: &str = "emptied";
 }
 
-/// Records whether a node has lost its copies, and a [`Loss`] if that leaves some partition with
-/// as many emptied owners as confirm a write.
-pub(crate) async fn set_emptied(tx: &Txn, node: &Name, emptied: bool) -> Result<(), CatalogError> {
-    if tx.get::<Emptied>(node).await?.is_some() && !emptied {
-        tx.delete::<Emptied>(node);
-    }
-    if !emptied {
-        return Ok(());
-    }
-    let layout = tx.get::<Layout>(Layout::KEY).await?;
-    let Some(layout) = layout.filter(|layout| layout.position(node).is_some()) else {
-        return Ok(());
-    };
-    // Nodes of a new site all start empty, and have nothing to lose.
-    if tx.list::<HoldRecord>("").await?.is_empty() && tx.list::<Pin>("").await?.is_empty() {
-        return Ok(());
-    }
+/// A storage node that has not caught up since it started, and so may have an older disk. Keyed by
+/// its name.
+#[derive(Clone, Serialize, Deserialize)]
+struct Restarted {}
+
+impl Record for Restarted {
+    const TABLE: &str = "restarted";
+}
+
+/// Records that a node has lost its copies, and a [`Loss`] if some may have been the last.
+pub(crate) async fn note_emptied(tx: &Txn, node: &Name) -> Result<(), CatalogError> {
+    let Some(layout) = layout_at_stake(tx, node).await? else { return Ok(()) };
     let others = tx.list::<Emptied>("").await?;
     tx.put(node, &Emptied {});
-    let is_emptied = |owner: &usize| {
-        let name = &layout.members[*owner].name;
-        name == node || others.iter().any(|(other, _)| other == name.as_str())
-    };
-    let is_bare = |partition: Partition| {
-        let owners = layout.owners(partition);
-        owners.iter().filter(is_emptied).count() >= owners.quorum()
-    };
-    if layout.held_by(node).into_iter().any(is_bare) {
+    if leaves_bare(&layout, node, |name| others.iter().any(|(other, _)| other == name.as_str())) {
         Loss::record(tx).await?;
     }
     Ok(())
+}
+
+/// Returns the floor of the latest loss, for [`doubt_restarts`].
+pub(crate) async fn note_restart(tx: &Txn, node: &Name) -> Result<u64, CatalogError> {
+    if layout_at_stake(tx, node).await?.is_some() {
+        tx.put(node, &Restarted {});
+    }
+    Ok(Loss::read(tx).await?.floor)
+}
+
+/// Voids every seal if owners that could have confirmed a chunk have restarted together, unless
+/// that was done after `node` started. Nobody could tell if they all went back to older disks.
+///
+/// That is seldom so, so no flock is surveyed. It is apart from [`note_restart`] so that the nodes
+/// of a whole site that starts do not all conflict with each other.
+pub(crate) async fn doubt_restarts(tx: &Txn, node: &Name, floor: u64) -> Result<(), CatalogError> {
+    let known = Loss::read(tx).await?;
+    let Some(layout) = layout_at_stake(tx, node).await?.filter(|_| known.floor == floor) else {
+        return Ok(());
+    };
+    let (restarted, emptied) =
+        futures::try_join!(tx.list::<Restarted>(""), tx.list::<Emptied>(""))?;
+    let behind = restarted.into_iter().map(|(name, _)| name);
+    let behind = BTreeSet::from_iter(behind.chain(emptied.into_iter().map(|(name, _)| name)));
+    if leaves_bare(&layout, node, |name| behind.contains(name.as_str())) {
+        Loss::record(tx).await?;
+        if known.surveyed >= known.floor {
+            let floor = Loss::read(tx).await?.floor;
+            tx.put(Loss::KEY, &Loss { floor, surveyed: floor });
+        }
+    }
+    Ok(())
+}
+
+pub(crate) async fn note_caught_up(tx: &Txn, node: &Name) -> Result<(), CatalogError> {
+    let (emptied, restarted) =
+        futures::try_join!(tx.get::<Emptied>(node), tx.get::<Restarted>(node))?;
+    emptied.inspect(|_| tx.delete::<Emptied>(node));
+    restarted.inspect(|_| tx.delete::<Restarted>(node));
+    Ok(())
+}
+
+/// Records a [`Loss`] if a new layout gives up on all but one of a partition's owners.
+pub(crate) async fn note_layout(tx: &Txn, old: &Layout, new: &Layout) -> Result<(), CatalogError> {
+    let is_stripped = |partition| {
+        let kept = new.owners(partition).len();
+        kept < QUORUM && kept < old.owners(partition).len()
+    };
+    if Partition::all().any(is_stripped) && holds_data(tx).await? {
+        Loss::record(tx).await?;
+    }
+    Ok(())
+}
+
+/// None if the node has nothing to lose, as in a new site, whose nodes all start empty.
+async fn layout_at_stake(tx: &Txn, node: &Name) -> Result<Option<Layout>, CatalogError> {
+    let layout = tx.get::<Layout>(Layout::KEY).await?;
+    let layout = layout.filter(|layout| layout.position(node).is_some());
+    Ok(if layout.is_some() && holds_data(tx).await? { layout } else { None })
+}
+
+async fn holds_data(tx: &Txn) -> Result<bool, CatalogError> {
+    Ok(has_any::<HoldRecord>(tx).await? || has_any::<Pin>(tx).await?)
+}
+
+async fn has_any<R: Record>(tx: &Txn) -> Result<bool, CatalogError> {
+    let mut is_found = false;
+    let stop = |_, _: R| {
+        is_found = true;
+        ControlFlow::Break(())
+    };
+    tx.scan("", stop).await?;
+    Ok(is_found)
+}
+
+/// Whether a chunk may have been confirmed only by `node`, by others that are `behind`, and by
+/// owners that have been dropped and not yet replaced.
+fn leaves_bare(layout: &Layout, node: &Name, behind: impl Fn(&Name) -> bool) -> bool {
+    let is_sound = |owner: &usize| {
+        let name = &layout.members[*owner].name;
+        name != node && !behind(name)
+    };
+    let is_bare = |partition| layout.owners(partition).iter().filter(is_sound).count() < QUORUM;
+    layout.held_by(node).into_iter().any(is_bare)
 }
 
 impl Site {

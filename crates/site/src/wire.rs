@@ -169,6 +169,13 @@ pub(crate) struct Offer {
 
 rpc::method!(Offer, "site.offer.v1" -> Result<Version, String>);
 
+/// As [`Offer`], for a peer that may have no room: it takes the stamps, fetches nothing, and names
+/// the chunks that it wants and lacks.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct OfferStamps(pub Offer);
+
+rpc::method!(OfferStamps, "site.offer-stamps.v1" -> Result<(Version, Vec<Fingerprint>), String>);
+
 /// Tells a peer that the caller has lost track of what to offer, so the peer must compare these partitions.
 #[derive(Serialize, Deserialize)]
 pub(crate) struct Invite {

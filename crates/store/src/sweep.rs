@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use crate::edit::Edit;
 use crate::marks::{Cursor, MarkFile};
 use crate::node::Node;
-use crate::{Entry, Result};
+use crate::{Entry, Result, Store};
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Freed {
@@ -29,6 +29,19 @@ impl std::iter::Sum for Freed {
         let mut sum = Self::default();
         parts.for_each(|part| sum += part);
         sum
+    }
+}
+
+impl Store {
+    /// Deletes those of the chunks whose stamps are still no higher than these.
+    pub fn drop_entries(&self, entries: &[Entry]) -> Result<()> {
+        let drop_own = |node: &Node, own: &[Entry]| {
+            let edits = own.iter().map(|entry| Edit::DropBelow(entry.id, entry.stamp + 1));
+            node.making_room(|| node.commit(edits.clone()).map(drop))?;
+            node.wake.signal();
+            Ok(vec![(); own.len()])
+        };
+        self.disks.spread(entries, |entry| entry.id.prefix(), drop_own).map(drop)
     }
 }
 

@@ -110,6 +110,10 @@ async fn nodes_that_restart_while_full_sweep_and_then_catch_up() {
     unpin(site, "deleted").await;
     let bound = cycles(site, 1).await.generation;
 
+    // A restart moves the generation on, so a writer at this floor keeps the next sweep's bound there.
+    site.catalog().transact(|tx| async move { site::Generation::raise(&tx).await }).await.unwrap();
+    assert_eq!(site.open_hold("writer", site::Hold::FOLD).await.unwrap().floor, bound);
+
     // Only a stamp keeps these chunks from the next sweep, and node0 misses it.
     let ids = relied_on.ids(site).await;
     for node in [1, 2] {

@@ -7,6 +7,43 @@ use site::HoldRecord;
 use super::*;
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_restarts_while_another_is_down_gives_space_back() {
+    let mut cluster = cluster(3).await;
+    let site = &cluster.site();
+    let kept = Disk::import(site, "kept", 0).await;
+    let deleted = Disk::import(site, "deleted", 5).await.ids(site).await;
+    cluster.settled().await;
+    cluster.stop(2).await;
+    cluster.stop(0).await;
+    cluster.restart(0).await;
+    let storage = &cluster.node(0).storage;
+    eventually("it knows when it started", async || storage.started_in().is_some()).await;
+    unpin(site, "deleted").await;
+    cycles(site, 3).await;
+    assert!(storage.store().entries(&deleted).unwrap().iter().all(Option::is_none));
+    kept.assert_whole(site).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn chunks_that_only_absent_nodes_have_are_not_called_lost() {
+    let mut cluster = cluster(3).await;
+    let site = &cluster.site();
+    let mut data = Disk::import(site, "kept", 0).await.ids(site).await;
+    data.retain(|id| !id.is_page());
+    cluster.settled().await;
+    cluster.stop(1).await;
+    cluster.stop(2).await;
+    let prefix = data[0].prefix();
+    cluster.node(0).storage.store().drop_range(prefix..=prefix).unwrap();
+    let warnings = cycles(site, 1).await.warnings.join("\n");
+    assert!(
+        warnings.contains("no map was resealed") && !warnings.contains("no node"),
+        "{warnings}"
+    );
+    assert_eq!(site.catalog().get::<site::Loss>(site::Loss::KEY).await.unwrap(), None);
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn the_space_comes_back() {
     let cluster = cluster(5).await;
     let site = &cluster.site();

@@ -80,7 +80,10 @@ impl Limits {
         for node in state.nodes_but(absent) {
             node.marks.retain(|cycle, _| sweep.cycles.contains(cycle));
             node.marks.insert(finished.cycle, whole | arriving);
-            let may_sweep = node.has_every_stamp() || self.breaks(Break::SweepOnOldStamps);
+            let early = 2 * u64::from(self.breaks(Break::OutdateStampsTooSoon));
+            let may_sweep = node.has_every_stamp()
+                || node.behind.is_some_and(|behind| sweep.outdates(behind.started_in - early))
+                || self.breaks(Break::SweepOnOldStamps);
             node.sweep = may_sweep.then(|| sweep.clone());
         }
         Some(())

@@ -31,6 +31,7 @@ enum Break {
     UseOnlyTheNewestMarks,
     SweepDespiteMissedMarks,
     SweepOnOldStamps,
+    OutdateStampsTooSoon,
     MarkOnlyBelowSeals,
     FoldAnUnpinnedParent,
     CommitWithoutTheHold,
@@ -250,7 +251,12 @@ impl Model for Limits {
                 (!std::mem::replace(&mut state.disk_lost, true)).then(|| state.faults += 1)?;
                 let disk = if empty { Node::default() } else { Node::imported() };
                 let lacked = if empty { !0 } else { 1 << FOLDED };
-                let behind = Some(Behind { lacked, has_stamps: false, has_fetched: false });
+                let behind = Some(Behind {
+                    lacked,
+                    has_stamps: false,
+                    has_fetched: false,
+                    started_in: state.generation,
+                });
                 state.nodes[node] = Node { behind, ..disk };
             }
             Action::TakeStamps(node) => {
@@ -319,6 +325,9 @@ impl Model for Limits {
                         && node.copies[FOLDED].is_none()
                         && has_swept(node)
                 })
+        });
+        sometimes(self.fills, "a node sweeps without its peers' stamps", |_, state| {
+            state.nodes.iter().any(|node| !node.has_every_stamp() && node.sweep.is_some())
         });
         sometimes(self.overtakings > 0, "garbage goes past an older hold", |_, state| {
             state.writers.iter().any(|writer| writer.floor == 1 && writer.kind != Kind::Fold)
@@ -408,6 +417,7 @@ fn each_guard_is_needed() {
         (Break::UseOnlyTheNewestMarks, PLAIN),
         (Break::SweepDespiteMissedMarks, Limits { faults: 2, ..PLAIN }),
         (Break::SweepOnOldStamps, FULL),
+        (Break::OutdateStampsTooSoon, FULL),
         (Break::MarkOnlyBelowSeals, PLAIN),
         (Break::FoldAnUnpinnedParent, PLAIN),
         (Break::CommitWithoutTheHold, PLAIN),

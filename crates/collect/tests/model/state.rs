@@ -41,6 +41,8 @@ pub struct Behind {
     pub has_stamps: bool,
     /// It has found room for one chunk since it took the stamps.
     pub has_fetched: bool,
+    /// The generation when it came back.
+    pub started_in: u64,
 }
 
 impl Node {

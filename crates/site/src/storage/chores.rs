@@ -218,19 +218,10 @@ impl Chores {
         }
     }
 
-    /// Ends a search for damaged copies. Returns those that are still missing though every holder answered.
-    pub fn give_up(
-        &mut self,
-        sought: &[Fingerprint],
-        unanswered: &[Fingerprint],
-        swept_below: u64,
-    ) -> Vec<Fingerprint> {
-        let unanswered: HashSet<_> = unanswered.iter().collect();
-        let mut lost: Vec<Fingerprint> =
-            sought.iter().copied().filter(|id| !unanswered.contains(id)).collect();
-        lost.retain(|id| self.damaged.remove(id));
-        self.lost.extend(lost.iter().map(|&id| (id, swept_below)));
-        lost
+    /// Ends the search for damaged copies that no holder could supply.
+    pub fn give_up(&mut self, sought: &[Fingerprint], swept_below: u64) {
+        let lost = sought.iter().filter(|id| self.damaged.remove(id));
+        self.lost.extend(lost.map(|&id| (id, swept_below)));
     }
 
     /// Makes the next [`Chores::adopt`] compare everything, as after a restart.

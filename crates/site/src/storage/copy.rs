@@ -17,7 +17,8 @@ use super::chores::Lag;
 use crate::layout::Partition;
 use crate::metrics::METRICS;
 use crate::wire::{
-    Ask, Compare, ENTRIES_MAX, Fetch, Invite, List, Listing, Offer, Question, READS_MAX, Version,
+    Ask, Compare, ENTRIES_MAX, Fetch, Invite, List, Listing, Offer, OfferStamps, Question,
+    READS_MAX, Version,
 };
 
 const FETCH_CHUNKS: usize = 64;
@@ -308,6 +309,16 @@ impl Service {
         self.raise(offer.version);
         self.absorb(&call.caller, offer.entries).await?;
         Ok(self.version())
+    }
+
+    pub(super) async fn take_stamps(
+        self: Arc<Self>,
+        _: Call,
+        OfferStamps(offer): OfferStamps,
+    ) -> Result<(Version, Vec<Fingerprint>), String> {
+        self.raise(offer.version);
+        let missing = self.on_disk(|service| service.merge(offer.entries)).await.map_err(text)?;
+        Ok((self.version(), missing.iter().map(|entry| entry.id).collect()))
     }
 
     pub(super) async fn take_invitation(self: Arc<Self>, call: Call, invite: Invite) -> bool {

@@ -4,22 +4,39 @@
 //! Nothing is deleted here until every present owner has acknowledged it: a stand-in has one of two
 //! copies, and a node that was given up for lost may come back with the last one.
 
-use std::collections::HashMap;
+use std::collections::{HashMap, HashSet};
 use std::sync::Arc;
 
 use format::Name;
-use store::Digest;
+use futures::future::try_join_all;
+use store::{Digest, Entry};
 
 use super::Service;
 use super::copy::text;
 use crate::layout::{Layout, Partition};
-use crate::wire::List;
+use crate::wire::{List, Offer, OfferStamps};
 
 /// Partitions whose entries share offers.
 const PARTITIONS_AT_ONCE: usize = 128;
 
 /// For each stray partition that cannot be deleted yet, what was last offered and to whom.
 pub(super) type Offered = HashMap<Partition, (Digest, Vec<Name>)>;
+
+fn list_of(digests: &[(Partition, Digest)]) -> List {
+    List { partitions: digests.iter().map(|(partition, _)| *partition).collect(), after: None }
+}
+
+fn by_holder<'a>(
+    layout: &'a Layout,
+    entries: &[Entry],
+) -> impl Iterator<Item = (&'a Name, Vec<Entry>)> + use<'a> {
+    let mut lists = vec![Vec::new(); layout.members.len()];
+    for entry in entries {
+        layout.holder_positions(Partition::of(entry.id)).for_each(|at| lists[at].push(*entry));
+    }
+    let holders = layout.members.iter().map(|member| &member.name);
+    holders.zip(lists).filter(|(_, entries)| !entries.is_empty())
+}
 
 impl Service {
     pub(super) async fn hand_over_strays(
@@ -57,9 +74,16 @@ impl Service {
             digests.into_iter().partition(|&(partition, _)| {
                 !layout.is_moving() && layout.holders(partition).all(is_up)
             });
+        let mut outcome = Ok(());
         for part in ready.chunks(PARTITIONS_AT_ONCE) {
-            self.offer_strays(layout, part, is_up).await?;
-            self.delete_strays(layout, part.to_vec()).await?;
+            match self.offer_strays(layout, part, is_up).await {
+                Ok(()) => self.delete_strays(layout, part.to_vec()).await?,
+                Err(error) => {
+                    outcome = Err(error);
+                    // Its failure has the same cause, and must not hold up the other partitions.
+                    _ = self.delete_acknowledged(layout, part).await;
+                }
+            }
         }
 
         // An owner that is back gets its copies now, however long another stays away.
@@ -75,7 +99,7 @@ impl Service {
             self.offered.lock().extend(part.iter().map(offer));
         }
         *self.offered.lock() = offers;
-        Ok(())
+        outcome
     }
 
     /// Returns once each holder that `is_up` has all that is here of these partitions.
@@ -85,29 +109,55 @@ impl Service {
         digests: &[(Partition, Digest)],
         is_up: impl Fn(&Name) -> bool,
     ) -> Result<(), String> {
-        let mut list = List {
-            partitions: digests.iter().map(|(partition, _)| *partition).collect(),
-            after: None,
-        };
-        while !list.partitions.is_empty() {
-            let request = list.clone();
-            let listing =
-                self.on_disk(move |service| service.listing(&request)).await.map_err(text)?;
-            list.advance(&listing);
-            let mut offers = vec![Vec::new(); layout.members.len()];
-            for entry in listing.entries {
-                layout
-                    .holder_positions(Partition::of(entry.id))
-                    .for_each(|owner| offers[owner].push(entry));
-            }
-            let offers = (layout.members.iter().zip(offers))
-                .filter(|(owner, entries)| !entries.is_empty() && is_up(&owner.name));
-            futures::future::try_join_all(
-                offers.map(|(owner, entries)| self.offer(&owner.name, entries)),
-            )
-            .await?;
+        let mut list = list_of(digests);
+        while let Some(entries) = self.next_entries(&mut list).await? {
+            let offers = by_holder(layout, &entries).filter(|(holder, _)| is_up(holder));
+            try_join_all(offers.map(|(holder, entries)| self.offer(holder, entries))).await?;
         }
         Ok(())
+    }
+
+    /// Deletes each chunk that all its holders have already. Full nodes lack a few of each other's
+    /// chunks, so if they waited to hand over whole partitions, none would ever have room.
+    async fn delete_acknowledged(
+        self: &Arc<Self>,
+        layout: &Layout,
+        digests: &[(Partition, Digest)],
+    ) -> Result<(), String> {
+        let mut list = list_of(digests);
+        while let Some(mut entries) = self.next_entries(&mut list).await? {
+            let ask = async |(holder, entries)| {
+                let offer = OfferStamps(Offer { version: self.version(), entries });
+                let (version, lacking) = self.call(holder, &offer).await??;
+                self.raise(version);
+                Ok::<_, String>(lacking)
+            };
+            let asks = Vec::from_iter(by_holder(layout, &entries).map(ask));
+            let lacking: HashSet<_> = try_join_all(asks).await?.into_iter().flatten().collect();
+            let is_held = |id| layout.holders(Partition::of(id)).any(|holder| *holder == self.me);
+            entries.retain(|entry| !lacking.contains(&entry.id) && !is_held(entry.id));
+            let version = layout.version;
+            let delete = move |service: &Self| {
+                // As for whole partitions. A stamp that has risen since keeps its chunk here.
+                let _alone = service.deleting.write();
+                match service.version().layout == version {
+                    true => service.store.drop_entries(&entries),
+                    false => Ok(()),
+                }
+            };
+            self.on_disk(delete).await.map_err(text)?;
+        }
+        Ok(())
+    }
+
+    async fn next_entries(self: &Arc<Self>, list: &mut List) -> Result<Option<Vec<Entry>>, String> {
+        if list.partitions.is_empty() {
+            return Ok(None);
+        }
+        let request = list.clone();
+        let listing = self.on_disk(move |service| service.listing(&request)).await.map_err(text)?;
+        list.advance(&listing);
+        Ok(Some(listing.entries))
     }
 
     /// Deletes those of the partitions that are still as they were when every holder acknowledged them.

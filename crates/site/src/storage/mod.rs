@@ -58,6 +58,8 @@ struct Service {
     version: Mutex<Version>,
     /// The tick that this run of the node took.
     epoch: std::sync::OnceLock<u64>,
+    /// The first layout that the node took up, and the generation just after that.
+    started_in: std::sync::OnceLock<(u64, u64)>,
     /// The [`catalog::Restored::number_floor`] of the last restore, or 0.
     restored_at: std::sync::atomic::AtomicU64,
     /// Writers share it, and deleting a partition takes it alone.
@@ -109,6 +111,7 @@ pub fn serve_with(
         stop,
         version: Mutex::default(),
         epoch: std::sync::OnceLock::new(),
+        started_in: std::sync::OnceLock::new(),
         restored_at: 0.into(),
         deleting: RwLock::new(()),
         chores_added: Notify::new(),
@@ -133,6 +136,7 @@ pub fn serve_with(
     router.handle_with(&service, Service::list);
     router.handle_with(&service, Service::lend);
     router.handle_with(&service, Service::take_offer);
+    router.handle_with(&service, Service::take_stamps);
     router.handle_with(&service, Service::take_invitation);
     service.spawn(upkeep::report_emptiness(Arc::clone(&service), blank));
     service.spawn(upkeep::follow_restores(Arc::clone(&service)));
@@ -156,6 +160,13 @@ impl Storage {
         let chores = self.0.chores.lock();
         let layout = chores.layout().filter(|_| chores.lag() < Lag::ChunksAndStamps)?.version;
         Some(Standing { epoch: *self.0.epoch.get()?, layout })
+    }
+
+    /// The generation in which the node started, for as long as the layout is the same as then. No
+    /// stamp that an older disk has made it forget is above this.
+    pub fn started_in(&self) -> Option<u64> {
+        let &(layout, generation) = self.0.started_in.get()?;
+        (self.0.chores.lock().layout()?.version == layout).then_some(generation)
     }
 
     /// The prefixes that the node owns or is receiving, by the last layout that it took up.

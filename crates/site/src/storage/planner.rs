@@ -153,8 +153,12 @@ impl Planner {
 
     async fn publish(&self, replaces: Option<u64>, layout: &Layout) -> Result<(), CatalogError> {
         let swap = |tx: catalog::Txn| async move {
-            if tx.get::<Layout>(Layout::KEY).await?.map(|current| current.version) != replaces {
+            let current = tx.get::<Layout>(Layout::KEY).await?;
+            if current.as_ref().map(Layout::version) != replaces {
                 return Ok::<_, CatalogError>(None);
+            }
+            if let Some(current) = &current {
+                crate::loss::note_layout(&tx, current, layout).await?;
             }
             let version = tx.next_number(replaces.unwrap_or(0)).await?;
             tx.put(Layout::KEY, &Layout { version, ..layout.clone() });

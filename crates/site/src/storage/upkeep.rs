@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use catalog::{Members, Restored};
+use catalog::{Catalog, CatalogError, Members, Restored, Txn};
 use format::{Fingerprint, Name};
 use rpc::Backoff;
 use store::Entry;
@@ -18,6 +18,7 @@ use super::copy::Pulled;
 use crate::layout::{Layout, Partition};
 use crate::loss::{self, Loss};
 use crate::metrics::METRICS;
+use crate::records::Generation;
 use crate::wire::{READS_MAX, Version, Work};
 
 /// How often a node with work to do takes stock.
@@ -41,23 +42,42 @@ struct Attempts {
     backoff: Option<Backoff>,
 }
 
-/// Keeps the catalog's record of whether this node has lost its copies.
+/// Keeps the catalog's record of whether this node may have lost copies.
 pub(super) async fn report_emptiness(service: Arc<Service>, is_empty: bool) {
     let (catalog, me) = (service.site.catalog(), &service.me);
-    let report = async |emptied| {
-        let set = |tx| async move { loss::set_emptied(&tx, me, emptied).await };
-        while catalog.transact(set).await.is_err() {
-            sleep(RETRY_MIN).await;
-        }
-    };
     if is_empty {
-        report(true).await;
+        persist(catalog, |tx| async move { loss::note_emptied(&tx, me).await }).await;
     }
+    let floor = persist(catalog, |tx| async move { loss::note_restart(&tx, me).await }).await;
+    persist(catalog, |tx| async move { loss::doubt_restarts(&tx, me, floor).await }).await;
     service.confessed.cancel();
+
+    // In this order, so that the generation covers all that the layout lets it have missed.
+    let layout = loop {
+        if let Some(layout) = service.chores.lock().layout() {
+            break layout.version;
+        }
+        sleep(RETRY_MIN).await;
+    };
+    let Generation { g } = persist(catalog, |tx| async move { Generation::read(&tx).await }).await;
+    service.started_in.get_or_init(|| (layout, g));
+
     while !service.chores.lock().is_caught_up() {
-        sleep(TICK).await;
+        sleep(TICK / 4).await;
     }
-    report(false).await;
+    persist(catalog, |tx| async move { loss::note_caught_up(&tx, me).await }).await;
+}
+
+async fn persist<T, F>(catalog: &Catalog, work: impl Fn(Txn) -> F) -> T
+where
+    F: Future<Output = Result<T, CatalogError>>,
+{
+    loop {
+        match catalog.transact(&work).await {
+            Ok(done) => return done,
+            Err(_) => sleep(RETRY_MIN).await,
+        }
+    }
 }
 
 /// A restored catalog may pin chunks that this node has swept and others have not.
@@ -283,7 +303,7 @@ impl Service {
         for &id in &damaged {
             layout.holder_positions(Partition::of(id)).for_each(|holder| asks[holder].push(id));
         }
-        let (mut unanswered, mut last_error) = (Vec::<Fingerprint>::new(), Ok(()));
+        let (mut unanswered, mut last_error) = (HashSet::<Fingerprint>::new(), Ok(()));
         for (holder, ids) in
             layout.members.iter().zip(asks).filter(|(holder, _)| holder.name != self.me)
         {
@@ -299,14 +319,15 @@ impl Service {
                 }
             }
         }
-        let lost = self.chores.lock().give_up(&damaged, &unanswered, self.store.swept_below());
+        let mut lost = damaged;
+        lost.retain(|id| !unanswered.contains(id) && self.chores.lock().damaged.contains(id));
         if let Some(first) = lost.first() {
-            tracing::error!(chunks = lost.len(), %first, "no node has a good copy; `status` will name the snapshots that need them");
+            tracing::error!(chunks = lost.len(), %first, "no node has a good copy; `status` will name any snapshots that need them");
+            // First, since `status` leaves lost chunks to the survey that this starts.
             let record = |tx| async move { Loss::record(&tx).await };
-            while self.site.catalog().transact(record).await.is_err() && !self.stop.is_cancelled() {
-                sleep(RETRY_MAX).await;
-            }
+            self.stop.run_until_cancelled(persist(self.site.catalog(), record)).await;
         }
+        self.chores.lock().give_up(&lost, self.store.swept_below());
         last_error
     }
 }

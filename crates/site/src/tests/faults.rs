@@ -315,3 +315,81 @@ async fn wrong_bytes_from_a_peer_reach_neither_readers_nor_other_nodes() {
     let copies = cluster.node(1).storage.store().get(&ids(&stored)).unwrap();
     assert!(stored.iter().zip(copies).all(|(chunk, copy)| copy.unwrap().open(chunk.id()).is_ok()));
 }
+
+async fn loss(site: &crate::Site) -> crate::Loss {
+    site.catalog().get(crate::Loss::KEY).await.unwrap().unwrap_or_default()
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn owners_that_restart_together_void_every_seal_and_one_alone_does_not() {
+    let mut cluster = Cluster::start(4).await;
+    let site = cluster.site();
+    let hold = site.open_hold("import", "import").await.unwrap();
+    site.put(chunks(1, 100), hold.floor).await.unwrap();
+    cluster.settled().await;
+    cluster.stop(0).await;
+    cluster.restart(0).await;
+    cluster.settled().await;
+    assert_eq!(loss(&site).await.floor, 0);
+
+    for node in 0..3 {
+        cluster.stop(node).await;
+    }
+    for node in 0..3 {
+        cluster.restart(node).await;
+    }
+    cluster.settled().await;
+    let voided = loss(&site).await;
+    assert!(voided.floor > hold.floor && voided.surveyed == voided.floor, "{voided:?}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_owners_that_are_removed_one_after_the_other_are_a_loss() {
+    let mut cluster = Cluster::start(5).await;
+    let site = cluster.site();
+    let hold = site.open_hold("import", "import").await.unwrap();
+    cluster.stop(3).await;
+    cluster.stop(4).await;
+    site.remove(&cluster.name(3), true, &[]).await.unwrap();
+    eventually("the layout has dropped it", async || {
+        site.fresh_layout().await.unwrap().unwrap().position(&cluster.name(3)).is_none()
+    })
+    .await;
+    assert_eq!(loss(&site).await.floor, 0);
+    site.remove(&cluster.name(4), true, &[]).await.unwrap();
+    assert!(loss(&site).await.floor > hold.floor);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_lost_chunk_that_nothing_needs_leaves_the_site_healthy() {
+    let cluster = Cluster::start(1).await;
+    let (site, stored) = (cluster.site(), chunks(1, 5));
+    site.put(stored.clone(), 1).await.unwrap();
+    cluster.node(0).storage.store().discard(&ids(&stored[..1])).unwrap();
+    eventually("the loss", async || site.health().await.unwrap().state == State::AtRisk).await;
+    let floor = loss(&site).await.floor;
+    site.catalog().put(crate::Loss::KEY, &crate::Loss { floor, surveyed: floor }).await.unwrap();
+    assert_eq!(site.health().await.unwrap().state, State::Ok);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stray_goes_once_its_owners_have_it_although_they_have_no_room_for_others() {
+    let cluster = Cluster::start(4).await;
+    let (site, stored) = (cluster.site(), chunks(1, 800));
+    let layout = site.layout().await.unwrap();
+    let is_stray = |chunk: &Chunk| {
+        layout.holders(Partition::of(chunk.id())).all(|owner| *owner != cluster.name(3))
+    };
+    let strays = Vec::from_iter(stored.into_iter().filter(is_stray));
+    let (held, lacked) = strays.split_at(strays.len() / 2);
+    site.put(held.to_vec(), 1).await.unwrap();
+    cluster.settled().await;
+    cluster.node(0).router.handle(|_, _: crate::wire::Offer| async { Err("full".to_owned()) });
+
+    let questions = strays.iter().map(|chunk| (chunk.id(), Question::Put(1, chunk.pack())));
+    let ask = Ask { version: Default::default(), urgent: false, questions: questions.collect() };
+    site.endpoint().call(&cluster.peer(3), &ask, Duration::from_secs(60)).await.unwrap();
+    let here = |chunks| cluster.node(3).storage.store().entries(&ids(chunks)).unwrap();
+    eventually("its room is back", async || here(held).iter().all(Option::is_none)).await;
+    assert!(here(lacked).iter().all(Option::is_some));
+}
