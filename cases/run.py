@@ -17,6 +17,7 @@ from pathlib import Path
 from lib.verdict import RIGHT, SKIPPED, WRONG
 
 HERE = Path(__file__).resolve().parent
+ROOT = HERE.parent
 TIME_LIMIT_S = 1000
 
 
@@ -40,6 +41,15 @@ class Case:
         return "passed" if status == RIGHT else "failed"
 
 
+def prepare(cases: list[Case]) -> None:
+    """A case in a network of its own can download nothing, and a build would disturb the others."""
+    subprocess.run(["scripts/tiny-guest.sh"], cwd=ROOT, check=True, stdout=subprocess.DEVNULL)
+    texts = "".join(case.path.read_text() for case in cases)
+    for commit in set(re.findall(r'old_release\("(\w+)"\)', texts)):
+        if subprocess.call(["git", "cat-file", "-e", commit], cwd=ROOT) == 0:
+            subprocess.run(["scripts/old-release.sh", commit], cwd=ROOT, check=True)
+
+
 def run(case: Case, binary: Path, control: bool) -> str:
     scratch = Path(tempfile.mkdtemp(prefix="c"))
     scratch.chmod(0o755)
@@ -57,7 +67,7 @@ def run(case: Case, binary: Path, control: bool) -> str:
     with tempfile.TemporaryFile("w+", errors="replace") as log:
         status = subprocess.call(
             command + ["--control"] * control,
-            cwd=HERE.parent,
+            cwd=ROOT,
             env=env,
             stdin=subprocess.DEVNULL,
             stdout=log,
@@ -83,8 +93,7 @@ def main() -> int:
     binary = options.binary.resolve(strict=True)
     paths = [HERE / f"{name}.py" for name in options.names] or sorted(HERE.glob("*-*.py"))
     cases = sorted(map(Case.read, paths), key=lambda case: -case.seconds) * options.repeat
-    # A case in a network of its own could not download the guest's kernel.
-    subprocess.run([HERE.parent / "scripts/tiny-guest.sh"], check=True, stdout=subprocess.DEVNULL)
+    prepare(cases)
     with ThreadPoolExecutor(options.jobs) as pool:
         counts = Counter(pool.map(lambda case: run(case, binary, options.control), cases))
     still_open = sum(count for outcome, count in counts.items() if outcome.startswith("open"))

@@ -15,6 +15,8 @@ from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
+from verdict import skip
+
 Vms = dict[str, dict[str, Path]]  # VM -> disk -> image
 
 
@@ -23,8 +25,11 @@ def binary() -> Path:
 
 
 def old_release(commit: str) -> Path:
-    built = subprocess.check_output(["scripts/old-release.sh", commit], text=True)
-    return Path(built.strip())
+    """The binary that `run.py` has built of an earlier commit."""
+    built = Path(".cache/releases", commit, "flockshift").resolve()
+    if not built.exists():
+        skip(f"this case needs commit {commit}, which this checkout lacks")
+    return built
 
 
 def same_image(one: Path, other: Path) -> bool:

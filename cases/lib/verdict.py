@@ -45,10 +45,14 @@ def wait_for(what: str, holds: Callable[[], Any], seconds: float = 60, pause: fl
     return need(holds, seconds, what, pause)
 
 
+def skip(why: str) -> NoReturn:
+    print(why)
+    sys.exit(SKIPPED)
+
+
 def require_root() -> None:
     if os.geteuid():
-        print("this case needs root")
-        sys.exit(SKIPPED)
+        skip("this case needs root")
 
 
 def enter_namespace(own_network: bool = True) -> None:
