@@ -13,6 +13,7 @@ Found by the tester "page", a model, in Chromium. The tests are in `crates/api/w
 | W8 | `certutil` failed in a new home folder | The manual left out the folder, and advised a profile where the store is the account's | Both are corrected | No |
 | W9 | "0 B", no match for `east:shop`, ages by the browser's clock, names cut alike | | An unsized job shows its flock's size or `unknown`. The search has both sites' names. Ages go by the `Date` header. Names wrap | The search and the clock |
 
-The new tests were not run against the old page.
+At first a silent site had a line of its own, which came before the job was marked stalled and did not say that VMs were
+waiting. An older test caught that under load, so silence now counts as a stall. The new tests were not run against the old page.
 
 **Cost.** While a job waits for another site, `status` makes one call across the link, and waits up to 2 s for it.

@@ -2,6 +2,7 @@
 
 use std::collections::{BTreeSet, HashMap};
 
+use format::Name;
 use futures::future::{join_all, try_join_all};
 use site::{Damage, Health, Loss, State};
 
@@ -54,30 +55,36 @@ impl Flocks {
         let (runs, progress) = self.catalog().snapshot2::<Run, Progress>().await?;
         let mut progress: HashMap<_, _> = progress.into_iter().collect();
         let jobs = try_join_all(runs.iter().map(|(id, _)| self.catalog().get::<Job>(id))).await?;
-        let (mut problems, mut causes, mut partners) = (Vec::new(), Vec::new(), BTreeSet::new());
-        for job in jobs.into_iter().flatten() {
-            let (id, flock) = (&job.id, job.flock.path());
-            match (progress.remove(id).and_then(|progress| progress.stalled), &job.task) {
-                (Some(cause), _) if self.has_vms_waiting(&job).await? => problems.push(format!(
+        let jobs = Vec::from_iter(
+            jobs.into_iter()
+                .flatten()
+                .map(|job| (progress.remove(&job.id).and_then(|progress| progress.stalled), job)),
+        );
+        // A job that waits for its turn, or for the other site's next step, tries nothing that could fail.
+        let waiting = jobs.iter().filter(|(stalled, _)| stalled.is_none());
+        let mut silent = BTreeSet::from_iter(waiting.filter_map(|(_, job)| partner(job)));
+        let mut answers =
+            join_all(silent.iter().map(|site| self.queued_at(site))).await.into_iter();
+        silent.retain(|_| answers.next().flatten().is_none());
+
+        let (mut problems, mut causes) = (Vec::new(), Vec::new());
+        for (stalled, job) in &jobs {
+            let silence = partner(job).filter(|site| silent.contains(site));
+            let silence =
+                silence.map(|site| format!("site {site} does not answer; check the link"));
+            let Some(cause) = stalled.clone().or(silence) else { continue };
+            if self.has_vms_waiting(job).await? {
+                let (id, flock) = (&job.id, job.flock.path());
+                problems.push(format!(
                     "VMs of {flock} wait for data of job {id}, which is stalled: {cause}"
-                )),
-                _ if job.outcome.is_some() => {}
-                (Some(cause), _) => causes.push(cause),
-                (None, Task::Send(task)) => _ = partners.insert(task.to.clone()),
-                (None, Task::Receive(task)) => _ = partners.insert(task.from.clone()),
-                (None, _) => {}
+                ));
+            } else if job.outcome.is_none() {
+                causes.push((&job.id, cause));
             }
         }
-        problems.extend(causes.first().map(|cause| {
-            let count = causes.len();
-            format!("`job ls` lists {count} stalled in all, and one is stalled: {cause}")
+        problems.extend(causes.first().map(|(id, cause)| {
+            format!("{} of the jobs cannot go on; job {id} is stalled: {cause}", causes.len())
         }));
-        // A job that waits for its turn, or for the other site's next step, tries nothing that could fail.
-        let answers = join_all(partners.iter().map(|site| self.queued_at(site))).await;
-        for (site, _) in partners.iter().zip(answers).filter(|(_, answer)| answer.is_none()) {
-            problems
-                .push(format!("jobs wait for site {site}, which does not answer; check the link"));
-        }
         Ok(problems)
     }
 
@@ -108,6 +115,15 @@ impl Flocks {
                 .is_some_and(|moving| moving.was.is_some() || moving.launched)),
             _ => Ok(false),
         }
+    }
+}
+
+/// The other site of a transfer that has not ended.
+fn partner(job: &Job) -> Option<&Name> {
+    match &job.task {
+        Task::Send(task) if job.outcome.is_none() => Some(&task.to),
+        Task::Receive(task) if job.outcome.is_none() => Some(&task.from),
+        _ => None,
     }
 }
 
