@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A `disk add` that follows a cancelled live move reaches the running guest, with no reboot."""
 
 import random

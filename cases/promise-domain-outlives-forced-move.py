@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A hooked guest that has left a host is destroyed there once libvirt answers, also if libvirt was restarting at that moment."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """When `stop` fails at its --timeout, the guests that did shut down are booted again, also if a node restarted meanwhile."""
 
 import os

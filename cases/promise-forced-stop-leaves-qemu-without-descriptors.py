@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A guest that `stop --force` ends is killed, at the latest once its agent has file descriptors again."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """Under start and stop hooks, a guest that shuts down just after a move's --timeout is started again, by itself or by `launch`."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A `disk add` that succeeds is seen by the running guest, also if its host was paused while a live move was given up."""
 
 import os

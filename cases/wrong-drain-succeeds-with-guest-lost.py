@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """If the host that a drain takes a guest to is lost before the guest goes on, the guest runs on or boots elsewhere, or the drain fails and says so.
 
 The catalog's disk is made slow with strace, only to widen the moment."""

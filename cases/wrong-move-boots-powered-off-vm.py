@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A VM that its customer has powered off stays off through a `move`, as it does through a failed `stop` or a drain."""
 
 from cluster import cluster

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """After a lost host is removed as `status` advises, `status` does not say ok while VMs are left on it and snapshots fail."""
 
 import os

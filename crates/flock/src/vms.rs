@@ -374,6 +374,7 @@ async fn shut_down(runner: &Runner, vms: &[Assignment], timeout: Duration) -> Re
         };
         let deadline = *deadline.get_or_insert(Instant::now() + HOST_PATIENCE.min(timeout));
         if !error.is_transient() || Instant::now() >= deadline {
+            hosts.undo_shut_down(&by_liveness(runner, vms).0).await;
             return Err(Error::from(error).given_up());
         }
         tokio::time::sleep(HOST_RETRY_PAUSE).await;

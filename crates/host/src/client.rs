@@ -20,7 +20,7 @@ use tokio_util::sync::CancellationToken;
 
 use crate::placement::{Candidate, place};
 use crate::record::{HostFacts, Load, Speed, VmId};
-use crate::wire::{self, PATIENCE, Report};
+use crate::wire::{self, PATIENCE, Power, Report};
 use crate::{
     Assignment, Berth, CutDisk, DiskStatus, HostError, Mode, VmSpec, VmState, VmStatus, paths,
     unassign, waves,
@@ -229,8 +229,7 @@ impl Hosts {
             else {
                 continue;
             };
-            let was_on = vms.iter().filter(|vm| before[&vm.id()].state != VmState::Off);
-            self.restart(&was_on.cloned().collect::<Vec<_>>()).await;
+            self.restart_asked(vms, |vm| before[&vm.id()].state != VmState::Off).await;
             return Err(match error {
                 HostError::StillRunning { vm, .. } => HostError::StillRunning { vm, timeout },
                 other => other,
@@ -250,6 +249,26 @@ impl Hosts {
                 tracing::info!(%error, "a guest will be stopped by force");
             }
         }
+    }
+
+    /// Starts the guests again that any attempt at a shut-down has asked to go.
+    pub async fn undo_shut_down(&self, vms: &[Assignment]) {
+        self.restart_asked(vms, |_| false).await;
+    }
+
+    /// `guess` says whether a VM was asked, if its host does not.
+    async fn restart_asked(&self, vms: &[Assignment], guess: impl Fn(&Assignment) -> bool) {
+        let powers = self.each(&Vec::from_iter(vms), wire::GetPower, PATIENCE).await;
+        let was_asked = |vm: &&Assignment| {
+            powers[&vm.id()].as_ref().map_or_else(|_| guess(vm), |power| *power == Power::Asked)
+        };
+        self.restart(&Vec::from_iter(vms.iter().filter(was_asked).cloned())).await;
+    }
+
+    /// Those whose guests are known to be off though nobody asked them to be.
+    pub async fn powered_off(&self, vms: &[Assignment]) -> Vec<Assignment> {
+        let powers = self.each(&Vec::from_iter(vms), wire::GetPower, SHORT_PATIENCE).await;
+        vms.iter().filter(|vm| powers[&vm.id()] == Ok(Power::Off)).cloned().collect()
     }
 
     /// As `start`, but one host's failure holds up no other VM.
@@ -380,7 +399,8 @@ impl Hosts {
         let peer = members.borrow().get(host).map(|node| node.peer());
         peer.ok_or_else(|| HostError::Unreachable {
             host: host.clone(),
-            cause: "it is no longer in the site".into(),
+            cause: "it is no longer in the site, so `launch` the flock to start its VMs elsewhere"
+                .into(),
         })
     }
 

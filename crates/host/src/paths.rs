@@ -9,6 +9,7 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
+use std::time::Duration;
 
 use format::Name;
 use serde::{Deserialize, Serialize};
@@ -33,6 +34,8 @@ pub struct LaunchDir(pub PathBuf);
 
 impl RunDir {
     pub fn create(config: &Config, data_dir: &Path) -> io::Result<Self> {
+        // Now, while there are descriptors to spare.
+        LazyLock::force(&BOOT_ID);
         let dir = match &config.run_dir {
             Some(dir) => std::path::absolute(dir)?,
             None => user_dir()?
@@ -143,19 +146,36 @@ impl LaunchDir {
     }
 
     pub fn has(&self, mark: Mark) -> bool {
-        let Ok(boot) = std::fs::read(self.0.join(mark.file_name())) else { return false };
+        let path = self.0.join(mark.file_name());
+        // Looking needs no descriptor, as reading does.
+        let Ok(boot) = std::fs::read(&path) else { return path.exists() };
         // An agent that died while writing a mark left it empty.
-        matches!(mark, Mark::Off) || boot.is_empty() || boot == *BOOT_ID
+        matches!(mark, Mark::Off | Mark::Asked) || boot.is_empty() || boot == *BOOT_ID
     }
 
-    pub fn set(&self, mark: Mark, present: bool) {
+    /// `None` if the mark is not set.
+    pub fn age(&self, mark: Mark) -> Option<Duration> {
+        let set = self.0.join(mark.file_name()).metadata().ok()?.modified().ok()?;
+        self.has(mark).then(|| set.elapsed().unwrap_or_default())
+    }
+
+    pub fn try_set(&self, mark: Mark, present: bool) -> io::Result<()> {
         let path = self.0.join(mark.file_name());
         let result =
             if present { std::fs::write(&path, &*BOOT_ID) } else { std::fs::remove_file(&path) };
-        if let Err(error) = result
-            && error.kind() != io::ErrorKind::NotFound
-        {
-            tracing::warn!(path = %path.display(), %error, "cannot change a mark");
+        match result {
+            // With the folder gone, so is the launch.
+            Err(error) if error.kind() != io::ErrorKind::NotFound => {
+                Err(io::Error::other(format!("cannot change {}: {error}", path.display())))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// For what has happened already, and cannot be refused.
+    pub fn set(&self, mark: Mark, present: bool) {
+        if let Err(error) = self.try_set(mark, present) {
+            tracing::warn!(%error, "a mark is out of date");
         }
     }
 }
@@ -178,6 +198,12 @@ pub enum Mark {
     Rebooted,
     /// The guest has been asked to freeze its file systems, and has not confirmed a thaw.
     Frozen,
+    /// The guest was on when a shut-down asked it to go, so it must run again if that fails.
+    Asked,
+    /// A shut-down has failed, and the guest may yet obey it.
+    Late,
+    /// Someone else's hypervisor has hung up since it was last told to start the guest.
+    Left,
 }
 
 impl Mark {
@@ -190,6 +216,9 @@ impl Mark {
             Self::Arrived => "arrived",
             Self::Rebooted => "rebooted",
             Self::Frozen => "frozen",
+            Self::Asked => "asked",
+            Self::Late => "late",
+            Self::Left => "left",
         }
     }
 }

@@ -84,6 +84,21 @@ pub struct ShutDown {
 
 rpc::method!(ShutDown, "host.shut_down.v1" -> Result<Vec<()>, HostError>);
 
+#[derive(Serialize, Deserialize)]
+pub struct GetPower(pub Vec<VmId>);
+
+rpc::method!(GetPower, "host.power.v1" -> Result<Vec<Power>, HostError>);
+
+/// Whether a guest is meant to run.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Power {
+    On,
+    /// It was on until a shut-down asked it to go, and may have gone.
+    Asked,
+    /// It powered off by itself, or died.
+    Off,
+}
+
 /// Ends launches whose assignments are gone. Answers, for each, whether its disks were detached.
 #[derive(Serialize, Deserialize)]
 pub struct End(pub Vec<VmId>);

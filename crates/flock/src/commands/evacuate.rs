@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use catalog::Txn;
 use format::Name;
-use host::{Assignment, Berth, Landing, Mode, Route, VmState};
+use host::{Assignment, Berth, Landing, Mode, Route, VmState, VmStatus};
 
 use crate::records::{Evacuation, Flock, Job, Outcome};
 use crate::runner::Runner;
@@ -63,6 +63,10 @@ pub async fn run(runner: &Runner, task: &Evacuation) -> Result<()> {
         return runner.update(decide).await;
     };
     vms::resume_paused(runner).await?;
+    let verdict = &match verdict {
+        Ok(()) => boot_lost(runner).await?,
+        failed => failed.clone(),
+    };
     let finish = |tx: Txn, mut job: Evacuating| async move {
         host::give_up_berths(&tx, &job.id).await?;
         let flock = job.locked_flock(&tx).await?;
@@ -74,6 +78,34 @@ pub async fn run(runner: &Runner, task: &Evacuation) -> Result<()> {
         Ok(())
     };
     runner.update(finish).await
+}
+
+/// Boots the guests that were lost with their new host, and names one of them in the inner error.
+async fn boot_lost(runner: &Runner) -> Result<Result<()>> {
+    let read = |tx: Txn, job: Evacuating| async move {
+        Ok(host::assignments(&tx, &job.flock.path()).await?)
+    };
+    let assigned = runner.update(read).await?;
+    let statuses = runner.flocks.hosts.status(&assigned).await;
+    let has_arrived = |vm: &Assignment| vm.guest.as_ref() == Some(&runner.id);
+    let is_in_doubt = |(vm, status): &(&Assignment, VmStatus)| match status.state {
+        // An earlier attempt may have got as far as giving it another host.
+        VmState::Starting => true,
+        VmState::Unknown => has_arrived(vm),
+        _ => has_arrived(vm) && status.error.as_deref() == Some(host::MEMORY_LOST),
+    };
+    let in_doubt = Vec::from_iter(assigned.iter().zip(statuses).filter(is_in_doubt));
+    if in_doubt.is_empty() {
+        return Ok(Ok(()));
+    }
+    let names = Vec::from_iter(in_doubt.iter().map(|(vm, _)| vm.spec.name.clone()));
+    let launched = vms::launch(runner, &names).await??;
+    let rebooted = launched.iter().filter(|vm| vm.error.as_deref() == Some(host::MEMORY_LOST));
+    let booted = in_doubt.iter().filter(|(vm, _)| !has_arrived(vm));
+    let mut lost = rebooted.map(|vm| &*vm.name).chain(booted.map(|(vm, _)| &*vm.spec.name));
+    Ok(lost
+        .next()
+        .map_or(Ok(()), |vm| Err(Error::Failed(format!("VM {vm}: {}", host::MEMORY_LOST)))))
 }
 
 /// Returns once the other hosts have the guests, paused.

@@ -110,6 +110,9 @@ async fn begin(runner: &Runner, moving: Option<&Move>) -> Result<()> {
         runner.take_turn().await;
     }
     let flock = runner.lock().await?;
+    if moving.is_some_and(|moving| moving.live.is_some() && moving.rounds.is_empty()) {
+        stop_powered_off(runner).await?;
+    }
     let is_forced = moving.is_some_and(|moving| !matches!(moving.halt, Halt::Ask(_)));
     // No cut can be made without every host, so a forced move sends what has been folded.
     let is_preview = is_preview || (is_forced && has_host_down(runner, &flock.key).await?);
@@ -236,6 +239,7 @@ async fn stop(runner: &Runner, moving: &Move) -> Result<()> {
     };
     let halt = async {
         let Some(live) = &moving.live else {
+            stop_powered_off(runner).await?;
             return vms::halt(runner, moving.halt).await.map(|()| None);
         };
         Ok(Some(Live { memory_bytes: live::pause(runner, live).await?, ..live.clone() }))
@@ -275,6 +279,29 @@ async fn stop(runner: &Runner, moving: &Move) -> Result<()> {
         Ok(())
     };
     runner.update(record).await
+}
+
+/// Records the VMs whose guests have powered off as stopped, so that the move leaves them so. If all
+/// have, the flock is launched at its destination, as a stopped one is.
+async fn stop_powered_off(runner: &Runner) -> Result<()> {
+    let read =
+        |tx: Txn, job: Sent| async move { Ok(host::assignments(&tx, &job.flock.path()).await?) };
+    let (assigned, members) = (runner.update(read).await?, runner.flocks.members());
+    let reachable = Vec::from_iter(assigned.iter().filter(|vm| members.is_up(&vm.host)).cloned());
+    let off = &runner.flocks.hosts.powered_off(&reachable).await;
+    if off.is_empty() || off.len() == assigned.len() {
+        return Ok(());
+    }
+    let record = |tx: Txn, job: Sent| async move {
+        let mut flock = job.locked_flock(&tx).await?;
+        off.iter().for_each(|vm| host::unassign(&tx, vm));
+        let names = Vec::from_iter(off.iter().map(|vm| vm.spec.name.clone()));
+        flock.disks.iter_mut().for_each(|disks| disks.turn_off(&names));
+        flock.save(&tx);
+        Ok(())
+    };
+    runner.update(record).await?;
+    vms::take_away(runner, off).await
 }
 
 /// The hand-over. The job holds the lock, and its cargo is the halted flock's state. The caller

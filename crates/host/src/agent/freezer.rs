@@ -40,7 +40,8 @@ impl Freezer {
         let agent = self.connect().await?;
         self.wanted.send_replace(Some((id, deadline)));
         let Some(mut agent) = agent else { return Ok(()) };
-        self.dir.set(Mark::Frozen, true);
+        let marked = self.dir.try_set(Mark::Frozen, true);
+        marked.inspect_err(|_| _ = self.wanted.send_replace(None))?;
         let frozen = timeout_at(deadline, agent.execute("guest-fsfreeze-freeze")).await;
         let frozen = frozen.unwrap_or_else(|_| Err(io::Error::other("its agent took too long")));
         frozen.inspect_err(|_| _ = self.wanted.send_replace(None))
@@ -138,6 +139,15 @@ mod tests {
             }
         });
         is_frozen
+    }
+
+    #[tokio::test]
+    async fn a_guest_is_not_frozen_unless_its_thaw_is_on_record() {
+        let folder = tempfile::tempdir().unwrap();
+        let dir = LaunchDir(folder.path().into());
+        let is_frozen = guest(&dir);
+        std::os::unix::fs::symlink("frozen", dir.0.join("frozen")).unwrap();
+        assert!(Freezer::new(dir).freeze(1).await.is_err() && !*is_frozen.borrow());
     }
 
     #[tokio::test]

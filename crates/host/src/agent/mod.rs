@@ -120,9 +120,19 @@ pub async fn start(
 /// Pulls the plug on every guest of a host whose agent has stopped, and removes its sockets.
 /// The next agent boots them again if they are still assigned.
 pub async fn kill_guests(config: &Config, data_dir: &Path) -> io::Result<()> {
+    end_guests(config, data_dir).await?;
+    RunDir::create(config, data_dir)?.remove()
+}
+
+/// As [`kill_guests`], but leaves the run folder, which may be the operator's.
+pub async fn end_guests(config: &Config, data_dir: &Path) -> io::Result<()> {
     let run_dir = RunDir::create(config, data_dir)?;
-    join_all(run_dir.launches()?.iter().map(qemu::kill)).await;
-    run_dir.remove()
+    let launches = run_dir.launches()?;
+    let are_gone = join_all(launches.iter().map(qemu::kill)).await;
+    if let Some((dir, _)) = launches.iter().zip(are_gone).find(|(_, is_gone)| !is_gone) {
+        return Err(io::Error::other(format!("cannot kill the QEMU of {}", dir.0.display())));
+    }
+    Ok(())
 }
 
 /// What all of a host's VMs share.
@@ -214,8 +224,7 @@ impl Agent {
         let found =
             host.run_dir.launches().map_err(|error| HostError::Unavailable(error.to_string()))?;
         for dir in found.iter().filter(|dir| !kept.contains(dir)) {
-            qemu::kill(dir).await;
-            let _swept_next_time = std::fs::remove_dir_all(&dir.0);
+            qemu::clear_away(dir, qemu::kill(dir).await, &host.stop);
         }
         let mut flocks = BTreeMap::<_, Vec<_>>::new();
         for assignment in assigned {
@@ -323,13 +332,13 @@ impl Agent {
         Ok(vms)
     }
 
-    async fn refit(self: &Arc<Self>, vm: &Vm) -> Result<(), HostError> {
+    async fn refit(self: &Arc<Self>, vm: &Arc<Vm>) -> Result<(), HostError> {
         self.open_revised(&[vm.assignment.id()]).await?;
         vm.refit().await
     }
 
     /// Catches up with each revision, since the request to do so may never come. Never returns.
-    async fn follow_revisions(self: &Arc<Self>, vm: &Vm, mut loads: Mirror<Load>) {
+    async fn follow_revisions(self: &Arc<Self>, vm: &Arc<Vm>, mut loads: Mirror<Load>) {
         let (key, mut seen) = (vm.assignment.load_key(), 0);
         let revision = |loads: &BTreeMap<String, Load>| {
             let load = loads.get(&key).filter(|load| load.id.launch == vm.assignment.launch);
@@ -365,6 +374,7 @@ impl Agent {
             () = console::keep_small(&console) => {}
             () = self.follow_revisions(&vm, loads.clone()) => {}
             () = vm.freezer.tend() => {}
+            () = vm.revive_if_late() => {}
             () = vm.ended.cancelled() => {}
             () = vm.fenced() => tracing::warn!(vm = %vm.name(), "a disk was fenced, so its guest is ended"),
             () = self.withdrawn(&vm.assignment, loads.clone()) => {}

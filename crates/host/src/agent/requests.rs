@@ -47,6 +47,9 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
         let vms = agent.open(&vms).await?.into_iter();
         all(vms.map(|vm| async move { vm.shut_down(timeout).await })).await
     });
+    router.handle_with(agent, |agent, _, wire::GetPower(ids)| async move {
+        Ok(agent.open(&ids).await?.iter().map(|vm| vm.power()).collect())
+    });
     router.handle_with(agent, |agent, _, wire::End(ids)| async move {
         let ending = async {
             agent.loads.wait().await;

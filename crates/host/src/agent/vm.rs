@@ -1,6 +1,7 @@
 //! One launch of one VM on this host, from attaching its disks to letting them go.
 
 mod foreign;
+mod reprieve;
 mod steered;
 
 use std::path::Path;
@@ -16,7 +17,7 @@ use futures::stream::FuturesUnordered;
 use futures::{FutureExt, StreamExt};
 use memory::Served;
 use parking_lot::Mutex;
-use tokio::sync::watch;
+use tokio::sync::{Notify, watch};
 use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
@@ -28,7 +29,7 @@ use super::throttle::Throttles;
 use super::{Host, moving};
 use crate::hook::Hook;
 use crate::paths::{self, LaunchDir, Mark};
-use crate::qemu::{self, Guest, Phase};
+use crate::qemu::{self, Guest, Phase, Wish};
 use crate::wire::Report;
 use crate::{Assignment, HostError, Mode, VmState, bind_for_group};
 
@@ -64,6 +65,7 @@ pub struct Vm {
     earlier: Vec<watch::Receiver<Option<bool>>>,
     /// Until when a client of the previous agent may still be on its way back.
     expected_back: OnceLock<Instant>,
+    reprieved: Notify,
     pub ended: CancellationToken,
     pub throttles: Arc<Throttles>,
     /// Set once everything is let go, to whether the disks were detached cleanly.
@@ -104,6 +106,7 @@ impl Vm {
             busy: tokio::sync::Mutex::default(),
             earlier,
             expected_back: OnceLock::new(),
+            reprieved: Notify::new(),
             ended,
             done: watch::Sender::new(None),
             host,
@@ -139,13 +142,18 @@ impl Vm {
     }
 
     /// Serves the disks as revised, and shows them to the guest.
-    pub async fn refit(&self) -> Result<(), HostError> {
+    pub async fn refit(self: &Arc<Self>) -> Result<(), HostError> {
         let revised = self.revised();
         if self.fitted.load(Relaxed) >= revised.revision {
             return Ok(());
         }
         let refit = async {
             self.attach().boxed().await?;
+            // A guest that lies paused for this launch does not boot, so it must be given them too.
+            let is_running = self.guest().is_some_and(|guest| *guest.wish.borrow() == Wish::Run);
+            if self.assignment.guest.is_some() && !is_running && !self.dir.has(Mark::Off) {
+                self.start_now(true).boxed().await?;
+            }
             if let Some(guest) = self.guest() {
                 let fitted = guest.fit(&revised.spec, &self.dir).await;
                 // One that has gone meanwhile boots with them.
@@ -175,7 +183,14 @@ impl Vm {
 
     /// Serves the disks and readies the guest. With `run`, the guest also begins.
     pub async fn start(self: &Arc<Self>, run: bool) -> Result<(), HostError> {
-        self.exclusively(self.start_now(run)).await
+        let start = async {
+            // Its guest may have powered off, and a start hook does nothing to one that runs.
+            if run && self.dir.has(Mark::Left) && !self.is_on() {
+                self.dir.set(Mark::Started, false);
+            }
+            self.start_now(run).await
+        };
+        self.exclusively(start).await
     }
 
     /// Brings back what an earlier agent left, but for a guest that was meant to stay off.
@@ -289,10 +304,14 @@ impl Vm {
     }
 
     async fn start_now(self: &Arc<Self>, run: bool) -> Result<(), HostError> {
+        let was_on = self.is_on();
         let started = match self.is_steered {
             true => self.start_qemu(run).await,
             false => self.start_foreign(run).await,
         };
+        if run && !started.as_ref().is_err_and(HostError::is_transient) {
+            self.reprieve(was_on);
+        }
         let lost = self.dir.has(Mark::Rebooted).then(|| crate::MEMORY_LOST.into());
         *self.error.lock() = started.as_ref().err().map(ToString::to_string).or(lost);
         started
@@ -321,16 +340,19 @@ impl Vm {
 
     pub async fn shut_down(self: &Arc<Self>, limit: Duration) -> Result<(), HostError> {
         let shut_down = async {
-            match self.is_steered {
-                true => self.shut_down_qemu(limit).await?,
-                false => {
-                    self.shut_down_foreign(limit).await?;
-                    self.vacate(false).await?;
-                }
-            }
             // There is no folder yet if the host has just rebooted and is about to boot the guest.
-            paths::create_private(&self.dir.0)
-                .map_err(|error| HostError::Unavailable(error.to_string()))?;
+            let noted = paths::create_private(&self.dir.0).and_then(|()| self.note_asked());
+            noted.map_err(|error| HostError::Unavailable(error.to_string()))?;
+            let may_obey =
+                self.is_on() && (self.is_steered || self.host.config.stop_hook.is_some());
+            let gone = match self.is_steered {
+                true => self.shut_down_qemu(limit).await,
+                false => self.shut_down_foreign(limit).await,
+            };
+            gone.inspect_err(|_| self.reprieve(may_obey))?;
+            if !self.is_steered {
+                self.vacate(false).await?;
+            }
             self.dir.set(Mark::Off, true);
             Ok(())
         };
@@ -356,16 +378,17 @@ impl Vm {
         let _turn = self.busy.lock().await;
         let (guest, doorway) = (self.guest.lock().take(), self.doorway.lock().take());
         let berths = self.host.berths.keeping(&self.assignment.guest_id());
+        let mut is_gone = false;
         match guest.filter(|_| !berths.is_empty()) {
             Some(guest) => moving::park(guest, doorway, &berths).await,
-            None if berths.is_empty() => qemu::kill(&self.dir).await,
+            None if berths.is_empty() => is_gone = qemu::kill(&self.dir).await,
             None => {}
         }
         if self.gate.shut_for_good() && self.occupancy.has_seen_every_writer() {
             let _or_the_socket_is_retired = self.vacate(true).await;
         }
         if berths.is_empty() {
-            let _never_made = std::fs::remove_dir_all(&self.dir.0);
+            qemu::clear_away(&self.dir, is_gone, &self.host.stop);
         }
         let Some(disks) = self.disks() else { return false };
         let (run_dir, vm) = (&self.host.run_dir, &self.assignment);

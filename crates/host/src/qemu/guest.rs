@@ -9,7 +9,7 @@ use std::os::fd::OwnedFd;
 use std::time::Duration;
 
 use command_fds::{CommandFdExt, FdMapping};
-use rustix::process::{Flock, FlockType, Signal, fcntl_getlk, kill_process};
+use rustix::io::Errno;
 use serde_json::Value;
 use tokio::net::UnixStream;
 use tokio::sync::{OnceCell, mpsc, oneshot, watch};
@@ -17,14 +17,13 @@ use tokio::time::{Instant, sleep};
 use tokio_util::task::AbortOnDropHandle;
 
 use super::qmp::Qmp;
-use super::{Machine, hooked, latch, open_tap};
+use super::{Machine, kill, latch, open_tap};
 use crate::Config;
 use crate::paths::{LaunchDir, Mark};
 
 /// A guest that is still booting misses the power button, and a disk error may last.
 const REPEAT_EVERY: Duration = Duration::from_secs(1);
 const POLL: Duration = Duration::from_millis(2);
-const KILL_TIME_MAX: Duration = Duration::from_secs(30);
 const HOOKED_REFUSAL: &str = "its QEMU gave up; the hypervisor's log of the VM says why";
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -95,7 +94,15 @@ impl Guest {
 
     /// The guest that an earlier agent started, if it is still there.
     pub async fn adopt(dir: &LaunchDir) -> Option<Self> {
-        Some(Self::watch(UnixStream::connect(dir.qmp_socket()).await.ok()?, dir))
+        let says_nothing = [Errno::MFILE, Errno::NFILE, Errno::NOMEM, Errno::NOBUFS].map(Some);
+        loop {
+            match UnixStream::connect(dir.qmp_socket()).await {
+                Err(error) if says_nothing.contains(&Errno::from_io_error(&error)) => {
+                    sleep(REPEAT_EVERY).await;
+                }
+                connected => return Some(Self::watch(connected.ok()?, dir)),
+            }
+        }
     }
 
     fn watch(stream: UnixStream, dir: &LaunchDir) -> Self {
@@ -239,25 +246,4 @@ fn last_words(dir: &LaunchDir) -> String {
     let log = std::fs::read_to_string(dir.qemu_log()).unwrap_or_default();
     let mut errors = log.lines().filter(|line| !line.contains("warning:"));
     errors.next_back().unwrap_or("QEMU died").to_owned()
-}
-
-/// Pulls the plug on the launch's QEMU, if there is one, and waits until it is gone.
-pub async fn kill(dir: &LaunchDir) {
-    if dir.is_hooked() {
-        return hooked::kill(dir).await;
-    }
-    let holder = || {
-        fcntl_getlk(File::open(dir.pid_file()).ok()?, &Flock::from(FlockType::WriteLock)).ok()??.pid
-    };
-    let deadline = Instant::now() + KILL_TIME_MAX;
-    while Instant::now() < deadline {
-        if let Some(pid) = holder() {
-            let _already_gone = kill_process(pid, Signal::KILL);
-        } else if UnixStream::connect(dir.qmp_socket()).await.is_err() {
-            // A QEMU that has only just started holds the socket but not yet the lock.
-            return;
-        }
-        sleep(POLL).await;
-    }
-    tracing::error!(dir = %dir.0.display(), "QEMU will not die");
 }

@@ -11,8 +11,8 @@ use std::time::Duration;
 
 use format::Name;
 use serde::{Deserialize, Serialize};
-use tokio::net::UnixStream;
 
+use super::kill::has_no_monitor;
 use super::{Guest, Hardware};
 use crate::VmSpec;
 use crate::hook::{self, Hook};
@@ -74,16 +74,15 @@ fn open_to_group(dir: &LaunchDir) -> io::Result<()> {
 }
 
 /// Has the hook destroy the guest, unless its QEMU has gone.
-pub async fn kill(dir: &LaunchDir) {
-    if UnixStream::connect(dir.qmp_socket()).await.is_err_and(|e| super::is_nobody_there(&e)) {
-        return;
+pub async fn kill(dir: &LaunchDir) -> io::Result<()> {
+    if has_no_monitor(dir).await.unwrap_or(false) {
+        return Ok(());
     }
-    let destroy = async {
-        let origin = std::fs::read(dir.hook_file()).map_err(|error| error.to_string())?;
-        let origin: Origin = serde_json::from_slice(&origin).map_err(|error| error.to_string())?;
-        origin.hook("kill", dir).run_within(KILL_TIME_MAX, dir).await
-    };
-    if let Err(cause) = destroy.await {
-        tracing::error!(cause, dir = %dir.0.display(), "cannot destroy a guest, which has no disks");
+    let origin: Origin = serde_json::from_slice(&std::fs::read(dir.hook_file())?)?;
+    origin.hook("kill", dir).run_within(KILL_TIME_MAX, dir).await.map_err(io::Error::other)?;
+    // A monitor that this user may not open leaves only the hook's word.
+    match has_no_monitor(dir).await {
+        Ok(false) => Err(io::Error::other("the QEMU hook has left it running")),
+        _ => Ok(()),
     }
 }

@@ -2,6 +2,7 @@
 //! that an agent's death cut short is finished by the next.
 
 use std::io;
+use std::time::Duration;
 
 use serde_json::{Value, json};
 
@@ -10,12 +11,17 @@ use super::command::{disk_device, nbd_node};
 use crate::VmSpec;
 use crate::paths::LaunchDir;
 
+/// The agent lets go of a cancelled move's stream once it has heard from the catalog.
+const MOVE_END_WAIT: Duration = Duration::from_secs(60);
+
 impl Guest {
     /// The disks must be served already.
     pub async fn fit(&self, spec: &VmSpec, dir: &LaunchDir) -> io::Result<()> {
         if self.is_hooked {
             return Err(io::Error::other("the QEMU hook built its machine"));
         }
+        // QEMU takes no device while it is sending the guest.
+        let _or_qemu_refuses = tokio::time::timeout(MOVE_END_WAIT, self.earlier_move_ended()).await;
         let drives = self.execute("query-block", json!({})).await?;
         for (i, disk) in spec.disks.iter().enumerate() {
             let (first, node) = (format!("disk{i}"), &format!("disk{i}-{}", disk.size));

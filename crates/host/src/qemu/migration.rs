@@ -134,8 +134,11 @@ impl Guest {
         Ok(stream)
     }
 
-    async fn earlier_move_ended(&self) -> io::Result<()> {
-        while ["setup", "active"].map(Value::from).contains(&self.migration_status().await?) {
+    pub(super) async fn earlier_move_ended(&self) -> io::Result<()> {
+        while ["setup", "active", "cancelling"]
+            .map(Value::from)
+            .contains(&self.migration_status().await?)
+        {
             sleep(EARLIER_MOVE_WAIT / 100).await;
         }
         Ok(())

@@ -5,6 +5,7 @@ mod guest;
 mod guest_agent;
 mod hooked;
 mod hotplug;
+mod kill;
 mod kvm;
 mod latch;
 mod migration;
@@ -15,8 +16,9 @@ mod tap;
 mod tests;
 
 pub use command::Machine;
-pub use guest::{Guest, Phase, Wish, kill};
+pub use guest::{Guest, Phase, Wish};
 pub use guest_agent::GuestAgent;
+pub use kill::{clear_away, kill};
 pub use kvm::kvm_works;
 pub use migration::Hardware;
 pub use outflow::Outflow;

@@ -112,6 +112,22 @@ async fn a_deaf_guest_fails_a_shut_down_and_the_others_run_again() {
 }
 
 #[tokio::test]
+async fn a_failed_shut_down_boots_what_an_earlier_attempt_shut_down() {
+    let mut cluster = Cluster::start(4, Config::default()).await;
+    let hosts = cluster.hosts();
+    let vms = [tiny(&cluster, "deaf", "flock=deaf").await, tiny(&cluster, "polite", "").await];
+    let started = hosts.start(&vms).await.unwrap();
+    prints(&started[1], "FLOCK-READY").await;
+    hosts.shut_down(&vms[1..], DEADLINE).await.unwrap();
+    cluster.restart(0).await;
+    reach(&cluster, &vms[0], VmState::Running).await;
+
+    assert!(hosts.powered_off(&vms).await.is_empty());
+    hosts.shut_down(&vms, Duration::from_secs(1)).await.unwrap_err();
+    prints(&started[1], "FLOCK-READY boot 2").await;
+}
+
+#[tokio::test]
 async fn a_qemu_that_cannot_start_says_why() {
     let cluster = Cluster::start(3, Config::default()).await;
     let root = store(&cluster, vec![1; 4096]).await;

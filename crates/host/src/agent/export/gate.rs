@@ -171,6 +171,7 @@ impl Drop for Pass {
             let mut expected = self.gate.expected.lock();
             expected.retain(|(_, holder)| holder.as_ref().is_some_and(|it| !it.0.is_off()));
             if state.connections == 0 && has_left && expected.is_empty() {
+                self.gate.dir.set(Mark::Left, true);
                 self.gate.dir.set(Mark::Connected, false);
             }
         });

@@ -257,8 +257,7 @@ impl Agent {
         // A QEMU that was being started is in the way of this by now, or will never be.
         _ = held.arrival.get_or_try_init(|| async { Err(()) }).await;
         held.guest.lock().take();
-        qemu::kill(&held.dir).await;
-        let _never_made = std::fs::remove_dir_all(&held.dir.0);
+        qemu::clear_away(&held.dir, qemu::kill(&held.dir).await, &self.host.stop);
         berths.held.lock().remove(key);
     }
 }

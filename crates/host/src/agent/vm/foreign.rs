@@ -20,6 +20,7 @@ impl Vm {
         self.gate.open();
         if run && !self.dir.has(Mark::Started) {
             self.begin_boot();
+            self.dir.set(Mark::Left, false);
             if let Some(program) = &self.host.config.start_hook {
                 let ran = self.hook(program).run_within(hook::START_TIME_MAX, &self.dir).await;
                 ran.map_err(|cause| self.did_not_start(cause))?;

@@ -16,10 +16,6 @@ use crate::paths::{self, Mark};
 use crate::qemu::{Guest, Machine, Phase, Wish};
 use crate::{Assignment, HostError, Mode, grant, hook};
 
-/// After a shut-down that timed out, a guest that powers off within this time is taken to be
-/// obeying it late, and is booted again.
-const LATE_POWER_OFF: Duration = Duration::from_secs(600);
-
 impl Vm {
     /// A guest that waits in a berth is connected already.
     pub(super) fn let_guest_in(&self, disks: &Disks) -> std::io::Result<()> {
@@ -109,12 +105,9 @@ impl Vm {
                 self.guest.lock().insert(guest).clone()
             }
         };
-        match run.then(|| guest.wish.send_replace(Wish::Run)) {
-            Some(Wish::PowerOff) => self.revive_if_late(guest.clone()),
-            Some(Wish::Pause | Wish::Wait) if self.assignment.guest.is_some() => {
-                tokio::spawn(self.clone().welcome(guest.clone()));
-            }
-            _ => {}
+        let earlier = run.then(|| guest.wish.send_replace(Wish::Run));
+        if matches!(earlier, Some(Wish::Pause | Wish::Wait)) && self.assignment.guest.is_some() {
+            tokio::spawn(self.clone().welcome(guest.clone()));
         }
         let is_ready = |phase: &_| *phase != Phase::Loading && !(run && *phase == Phase::Waiting);
         let flash = self.served_flash()?;
@@ -180,28 +173,13 @@ impl Vm {
         self.assignment.disks.first().map_or("", String::as_str)
     }
 
-    fn revive_if_late(self: &Arc<Self>, guest: Arc<Guest>) {
-        let vm = self.clone();
-        tokio::spawn(self.ended.clone().run_until_cancelled_owned(async move {
-            if timeout(LATE_POWER_OFF, guest.reach(|_| false)).await != Ok(Phase::Gone(None)) {
-                return Ok(());
-            }
-            // A later shut-down may have asked for this after all.
-            let revive = async {
-                if *guest.wish.borrow() == Wish::Run { vm.start_now(true).await } else { Ok(()) }
-            };
-            vm.exclusively(revive).await
-        }));
-    }
-
-    pub(super) async fn shut_down_qemu(self: &Arc<Self>, limit: Duration) -> Result<(), HostError> {
+    pub(super) async fn shut_down_qemu(&self, limit: Duration) -> Result<(), HostError> {
         let Some(guest) = self.guest.lock().clone() else { return Ok(()) };
         guest.wish.send_replace(Wish::PowerOff);
         if timeout(limit, guest.reach(|_| false)).await.is_ok() {
             return Ok(());
         }
         guest.wish.send_replace(Wish::Run);
-        self.revive_if_late(guest);
         Err(HostError::StillRunning { vm: self.name(), timeout: limit })
     }
 }

@@ -1,0 +1,24 @@
+# Guests' reads crossed the link twice
+
+Found by the tester "link", a model. Four clones read an arriving disk faster than a link of 20 Mbit/s carried it, and
+twice the disk crossed. **It is much reduced, and still open.**
+
+**Cause.** Nothing bounded the reads on their way, so their replies queued for many seconds. Whoever waited for the same
+chunk gave up after 2.5 s and asked again, and delayed pings made healthy nodes look silent.
+
+**What was tried.** Each row adds to the one before. All ran on a loaded machine.
+
+| Change | Times the disk crossed | Chunks sent again, of about 1,550 |
+|---|--:|--:|
+| None (the tester's runs) | 1.9 to 2.1 | |
+| A window for reads (`node/window.rs`), no time limit on joining a guest's trip, and no hedge unless a second node answers a later ping | 1.27 | 341 |
+| Wait 10 s for a slower trip while the window is crowded | 1.18, 1.30, 1.18 | 200 to 482 |
+| Wait for as long as it is crowded | 1.08, 1.15, 1.10 | 53 to 196 |
+| Also while probes show a queue | LAST |
+
+In the last run but one that was logged, guests gave up 116 times on a boot or bulk trip.
+
+**Test.** `node::window::tests`. `cases/promise-guest-reads-cross-twice.py` stays marked as expected to fail.
+
+**Cost.** On a link whose rate is not yet known, a burst of misses starts with 256 KiB for each link node and grows with each
+round trip. While the link is crowded, going round a silent source takes one more round trip. Neither was measured.
