@@ -31,10 +31,14 @@ def trial(is_control):
             ),
             40,
         )
+        was_sending = "memory" in job()["step"]
         if not is_control:
             c.run("network", "revoke", "west", "public", "acme")
-        if "memory" not in job()["step"]:
-            raise RuntimeError(f"the move was not sending memory: {job()}")
+        now = job()
+        # The revoke may have failed it already.
+        is_refused = now["state"] == "failed" and (now["error"] or "").startswith("at site west")
+        if not was_sending or not ("memory" in now["step"] or is_refused):
+            raise RuntimeError(f"the move was not sending memory: {now}")
         c.dev("link", "set", "--rtt", "10ms", "--link", "1gbit")
         until(lambda: job()["ended"], 60)
 

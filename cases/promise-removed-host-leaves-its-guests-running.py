@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A host that returns after `node remove --force` ends its old guests, which run elsewhere now, before it exits."""
 
 import os

@@ -14,9 +14,9 @@ chunk gave up after 2.5 s and asked again, and delayed pings made healthy nodes 
 | A window for reads (`node/window.rs`), no time limit on joining a guest's trip, and no hedge unless a second node answers a later ping | 1.27 | 341 |
 | Wait 10 s for a slower trip while the window is crowded | 1.18, 1.30, 1.18 | 200 to 482 |
 | Wait for as long as it is crowded | 1.08, 1.15, 1.10 | 53 to 196 |
-| Also while probes show a queue | LAST |
+| Also while probes show a queue | 1.13 | 170 |
 
-In the last run but one that was logged, guests gave up 116 times on a boot or bulk trip.
+In a logged run of the fourth row, guests gave up 116 times on a boot or bulk trip.
 
 **Test.** `node::window::tests`. `cases/promise-guest-reads-cross-twice.py` stays marked as expected to fail.
 

@@ -34,6 +34,7 @@ pub use commands::refusal::Attempt;
 pub use description::{DISK_BYTES_MAX, DISKS_PER_VM_MAX, Description, Image, VMS_MAX, Vm};
 pub use error::{Error, Result};
 pub use flocks::{Flocks, start};
+pub use host::MEMORY_LOST;
 pub use network::{DEFAULT_PROJECT, Network, NetworkChange, NetworkList, NetworkRequest, Networks};
 pub use project::{Project, ProjectList, Quota, QuotaRequest, Usage};
 pub use protect::{ProtectRequest, Protected, Protection};

@@ -117,9 +117,13 @@ impl OneNode {
     }
 
     async fn drained(&self, client: &Client) -> anyhow::Result<()> {
+        let mut earlier = None;
         loop {
             let mut drains = client.get::<flock::JobList>("/v1/jobs").await?.jobs;
             drains.retain(|job| job.kind == "drain");
+            let ended = drains.iter().filter(|job| job.state.has_ended());
+            let earlier =
+                earlier.get_or_insert_with(|| Vec::from_iter(ended.map(|job| job.job.clone())));
             let health = status(client).await?.health;
             let Some(node) = health.nodes.iter().find(|node| node.name == self.node) else {
                 return Ok(());
@@ -145,6 +149,17 @@ impl OneNode {
                     "{} still keeps the catalog, since no other catalog node is staying; join one",
                     self.node
                 );
+                for job in drains.iter().filter(|job| !earlier.contains(&job.job)) {
+                    if let Some(loss) =
+                        job.error.as_ref().filter(|it| it.contains(flock::MEMORY_LOST))
+                    {
+                        anyhow::bail!(
+                            "{} is drained, but job {} failed: {loss}",
+                            self.node,
+                            job.job
+                        );
+                    }
+                }
                 return Ok(());
             }
             tokio::time::sleep(Duration::from_millis(500)).await;

@@ -46,9 +46,22 @@ pub(crate) async fn run(folder: Folder) -> anyhow::Result<()> {
     tokio::select! {
         _ = terminate.recv() => Ok(()),
         interrupt = tokio::signal::ctrl_c() => Ok(interrupt?),
-        () = endpoint.revoked() => Err(Removed.into()),
-        failed = serve(folder, settings, endpoint.clone()) => failed,
+        () = endpoint.revoked() => Err(leave(&settings).await.into()),
+        failed = serve(folder, settings.clone(), endpoint.clone()) => failed,
     }
+}
+
+/// A removed host's guests may run elsewhere by now, and nobody else could end them.
+async fn leave(settings: &Settings) -> Removed {
+    const TRIES: usize = 300;
+    for _ in (0..TRIES).filter(|_| settings.roles.contains(&Role::Host)) {
+        let Err(error) = host::end_guests(&settings.host, &data::host_dir(settings)).await else {
+            break;
+        };
+        tracing::error!(%error, "this host was removed, and a guest of it still runs");
+        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+    }
+    Removed
 }
 
 /// What every role is started with.
