@@ -11,3 +11,5 @@ job fails and names it.
 **Test.** `cases/wrong-drain-succeeds-with-guest-lost.py`.
 
 **Cost.** One more call to the flock's hosts, after the pause.
+
+`node drain --wait` then exits with an error too.
