@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """After its source's catalog is restored, a move that the backup does not know ends at the destination, so the flock can move again."""
 
 import os

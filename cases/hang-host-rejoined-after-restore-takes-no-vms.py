@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A host that is joined again after a catalog restore, as the manual's step 4 says, takes VMs."""
 
 import os

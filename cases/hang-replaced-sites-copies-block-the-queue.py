@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """After `site pair --replace`, the lost site's unfinished copies end, so the new site's copies run."""
 
 import os

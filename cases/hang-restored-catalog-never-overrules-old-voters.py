@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """After `site restore`, the other voters take the restored catalog, also if its node is out of reach for over a minute when they start."""
 
 import os

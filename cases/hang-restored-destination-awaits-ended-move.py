@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A site restored from a backup made while a move to it was under way ends that job, and accepts the flock again."""
 
 import os

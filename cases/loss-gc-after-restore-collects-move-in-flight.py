@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """The `gc` that ends a catalog restore keeps, or refuses to delete, what a flock running at the other site has yet to fetch."""
 
 import os

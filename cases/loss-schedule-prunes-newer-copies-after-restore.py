@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """After a catalog restore, a schedule does not replace the standby's copies of work that the restore lost with copies of the older state."""
 
 import time

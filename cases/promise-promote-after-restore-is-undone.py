@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A `promote --force` at a restored site holds: the other site is fenced when it returns, not the promoted one."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """After a second catalog restore, a flock that never left the site launches once the paired site has been asked."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """After a catalog restore a flock's disks are of one instant, or the operator is told that they are not."""
 
 from cluster import uris

@@ -258,6 +258,11 @@ impl DiskState {
     }
 }
 
+/// Whether the disk's root in a backup may lack writes that had been acknowledged by then.
+pub fn had_journal(dump: &Dump, id: &str) -> Result<bool, CatalogError> {
+    Ok(dump.get::<DiskRecord>(id)?.is_some_and(|record| !record.journal.segments.is_empty()))
+}
+
 /// Prepares a backup of the catalog for being restored.
 ///
 /// Every disk loses its writer. One whose journal has since been folded and deleted goes back to

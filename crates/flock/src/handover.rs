@@ -65,8 +65,20 @@ impl Standing {
 
     /// Takes the flock on an operator's word. The new term must then be told to every other site.
     pub fn promote(&mut self, me: &Name) {
-        self.term = Term { promotions: self.term.promotions + 1, moves: 0, home: me.clone() };
-        self.live = true;
+        self.promote_above(me, 0);
+    }
+
+    /// As [`Self::promote`], at a site that may have forgotten any count of promotions under `floor`.
+    pub fn promote_above(&mut self, me: &Name, floor: u64) {
+        let promotions = floor.max(self.term.promotions + 1);
+        (self.term, self.live) = (Term { promotions, moves: 0, home: me.clone() }, true);
+    }
+
+    /// Whether a standing from a backup need not [learn](Self::learn) this term, because it is one of
+    /// this site's own that the backup lacks. The site must still not write while another may
+    /// take the flock back, as after a hand-over to here that has had no answer.
+    pub fn is_own_past(&self, term: &Term) -> bool {
+        self.live && term.home == self.term.home
     }
 }
 
@@ -160,6 +172,20 @@ pub enum Arrival {
 }
 
 impl Arrival {
+    /// Whether site `me`, which has no record of a move, must report it as taken and not refuse it.
+    /// Only a source that was restored from a backup asks about a move that it has settled. `term`
+    /// is the letter's, and `is_pruned` says that the record may have been pruned.
+    pub fn may_have_been_taken(
+        ask: &Ask,
+        term: &Term,
+        standing: &Standing,
+        me: &Name,
+        is_pruned: bool,
+    ) -> bool {
+        let is_given = matches!(ask, Ask::Take(_) | Ask::Withdraw) && term.home == *me;
+        is_given && (is_pruned || (standing.live && standing.term == *term))
+    }
+
     /// The record to store, and only then report, in answer to `ask`.
     ///
     /// `able` is false if anything else at the destination rules the move out. A move that is first

@@ -4,18 +4,24 @@
 //! site its writer. Each flock that lived here is stopped, and stays unusable until every paired
 //! site has said that it knows of no later term, or an operator promotes it.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use catalog::{Catalog, CatalogError, Dump, Node, Record, Role, Txn};
 use format::Name;
+use futures::future::try_join_all;
+use jiff::Timestamp;
 use link::PairedSite;
 use serde::{Deserialize, Serialize};
+use site::{Hold, HoldRecord};
 
 use crate::commands::promote::tell_all;
 use crate::handover::{Standing, Term};
-use crate::records::{Flock, Halt, Job, Outcome, Run, Task, random_id};
+use crate::records::{
+    Flock, Halt, Job, Key, Outcome, Reached, Rescue, Run, Schedule, Task, random_id,
+};
 use crate::runner::Runner;
-use crate::{Error, Result, vms};
+use crate::transfer::wire::{Body, Letter};
+use crate::{Error, Flocks, Result, vms};
 
 /// A site that this one has been paired with, though the backup does not say so. Keyed by its name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -44,10 +50,31 @@ struct Confirmed {
     /// As in the backup.
     before: Term,
     after: Term,
+    schedule: Option<Schedule>,
 }
 
 impl Record for Confirmed {
     const TABLE: &str = "restore_confirmed";
+}
+
+/// Keyed by the path of a flock whose disks a restore left [mixed](crate::records::Disks::is_mixed),
+/// so that `status` need not read every flock. They may have been replaced since.
+#[derive(Serialize, Deserialize)]
+struct Mixed {}
+
+impl Record for Mixed {
+    const TABLE: &str = "restore_mixed";
+}
+
+pub async fn mixed(catalog: &Catalog) -> Result<Vec<Flock>> {
+    let read = |tx: Txn| async move {
+        let paths = tx.list::<Mixed>("").await?;
+        let flocks =
+            try_join_all(Vec::from_iter(paths.iter().map(|(path, _)| tx.get(path)))).await?;
+        let is_mixed = |flock: &Flock| flock.disks.as_ref().is_some_and(|disks| disks.is_mixed);
+        Ok(flocks.into_iter().flatten().filter(is_mixed).collect())
+    };
+    catalog.transact(read).await
 }
 
 impl ForgottenSite {
@@ -56,8 +83,13 @@ impl ForgottenSite {
         Ok(catalog.get::<Witness>(me).await?.is_some_and(|witness| witness.heard))
     }
 
-    /// Records those of the sites that the node `me` has seen paired and the catalog has not.
-    pub async fn report(catalog: &Catalog, me: &Name, seen: &[Name]) -> Result<(), CatalogError> {
+    /// Records those of the sites that the node `me` of site `home` has seen paired, and the catalog has not.
+    pub async fn report(
+        catalog: &Catalog,
+        home: &Name,
+        me: &Name,
+        seen: &[Name],
+    ) -> Result<(), CatalogError> {
         let report = |tx: Txn| async move {
             let mut is_news = false;
             for site in seen {
@@ -65,6 +97,10 @@ impl ForgottenSite {
                     tokio::try_join!(tx.get::<PairedSite>(site), tx.get::<Self>(site))?
                 {
                     tx.put(site, &Self {});
+                    let (job, hold) = sparing(home, site, restored_at(&tx).await?);
+                    tx.put(&job.cut_hold(), &hold);
+                    tx.put(&job.id, &job);
+                    tx.put(&job.id, &unassigned());
                     is_news = true;
                 }
             }
@@ -88,6 +124,10 @@ async fn doubt_again(tx: &Txn) -> Result<(), CatalogError> {
             |flock: &Flock| flock.lineage == confirmed.lineage && flock.standing == standing;
         if let Some(mut flock) = tx.get::<Flock>(&path).await?.filter(is_same) {
             flock.standing.term = confirmed.before;
+            match &confirmed.schedule {
+                Some(schedule) => tx.put(&path, schedule),
+                None => tx.delete::<Schedule>(&path),
+            }
             let job = doubt(&mut flock);
             tx.put(&path, &flock);
             tx.put(&job.id, &job);
@@ -143,10 +183,17 @@ fn awaited<'a>(witnesses: impl Iterator<Item = (&'a Node, bool)>) -> Vec<&'a Nod
 /// assignments, so that no VM starts by itself.
 ///
 /// `ever_paired` must come from outside the backup, which may be older than a pairing.
-pub fn after_restore(dump: &mut Dump, ever_paired: &[Name]) -> Result<(), CatalogError> {
+pub fn after_restore(dump: &mut Dump, me: &Name, ever_paired: &[Name]) -> Result<(), CatalogError> {
     let known = dump.list::<PairedSite>()?;
     for site in ever_paired.iter().filter(|site| known.iter().all(|known| known.1.name != **site)) {
         dump.put(site, &ForgottenSite {});
+    }
+    let known = known.iter().map(|(_, site)| &site.name);
+    for site in BTreeSet::from_iter(known.chain(ever_paired)) {
+        let (job, hold) = sparing(me, site, Timestamp::now());
+        dump.put(&job.cut_hold(), &hold);
+        dump.put(&job.id, &job);
+        dump.put(&job.id, &unassigned());
     }
     // These are of an earlier restore.
     dump.list::<Witness>()?.iter().for_each(|(node, _)| dump.delete::<Witness>(node));
@@ -158,6 +205,17 @@ pub fn after_restore(dump: &mut Dump, ever_paired: &[Name]) -> Result<(), Catalo
         dump.list::<Flock>()?.into_iter().filter(|(_, flock)| flock.standing.live)
     {
         let job = doubt(&mut flock);
+        if let Some(disks) = &mut flock.disks {
+            // A journal is replayed to its end if it survives, and not at all if it does not. Which
+            // writes the other disks had by then is recorded nowhere.
+            let ids = Vec::from_iter(disks.vms.iter().flat_map(|vm| disks.ids(vm)));
+            for id in ids.iter().filter(|_| ids.len() > 1) {
+                disks.is_mixed |= disk::had_journal(dump, id)?;
+            }
+            if disks.is_mixed {
+                dump.put(&path, &Mixed {});
+            }
+        }
         dump.put(&path, &flock);
         dump.put(&job.id, &job);
         dump.put(&job.id, &unassigned());
@@ -195,7 +253,10 @@ pub async fn confirm(runner: &Runner, job: &Job) -> Result<()> {
     };
     if let Some(flock) = runner.update(doubtful).await? {
         require_witnesses(runner.flocks.catalog()).await?;
-        tell_all(runner, job, &flock.standing.term).await?;
+        let moves = tell_all(runner, job, &flock.standing.term).await?;
+        if let Some(id) = moves.iter().find(|id| flock.moving.as_ref() != Some(id)) {
+            return Err(Error::Unavailable(format!("a paired site has yet to settle move {id}")));
+        }
     }
     let finish = |tx: Txn, mut job: Job| async move {
         let mut flock = doubtful(tx.clone(), job.clone()).await?;
@@ -206,13 +267,63 @@ pub async fn confirm(runner: &Runner, job: &Job) -> Result<()> {
                 }
             }
             // A new term outranks any hand-over that the lost catalog had begun.
-            let before = flock.standing.term.clone();
-            runner.flocks.raise_term(&tx, flock, None);
+            let (before, schedule) =
+                (flock.standing.term.clone(), Schedule::find(&tx, flock).await?);
+            runner.flocks.raise_term(&tx, flock, None).await?;
             let (lineage, after) = (flock.lineage.clone(), flock.standing.term.clone());
-            tx.put(&flock.key.path(), &Confirmed { lineage, before, after });
+            tx.put(&flock.key.path(), &Confirmed { lineage, before, after, schedule });
+            if flock.disks.as_ref().is_some_and(|disks| disks.is_mixed && disks.mode.is_none()) {
+                job.snapshot = flock.save_later_writes(&tx, Rescue::Salvaged).await?;
+                // Disks that equal a snapshot are of its instant.
+                flock.disks.iter_mut().for_each(|disks| disks.is_mixed = job.snapshot.is_some());
+            }
         }
         job.finish(&tx, flock, Outcome::Done);
         Ok(())
     };
     runner.update(finish).await
+}
+
+async fn restored_at(tx: &Txn) -> Result<Timestamp, CatalogError> {
+    let floor = tx.next_number(0).await?;
+    Ok(Timestamp::from_microsecond(floor as i64).unwrap_or(Timestamp::MAX))
+}
+
+/// A job, and a hold under which nothing is swept. The pins of transfers that began after the
+/// backup are lost, and a flock may be running at `site` on what it has yet to fetch.
+fn sparing(me: &Name, site: &Name, restored_at: Timestamp) -> (Job, HoldRecord) {
+    let project = Name::new("default").expect("a valid name");
+    let no_flock = Flock::new(Key::new(&project, site), String::new(), Standing::founded(me));
+    let job = Job { created: restored_at, ..Job::new(me, &no_flock, Task::Spare) };
+    (job, HoldRecord::new(0, Hold::TRANSFER))
+}
+
+/// However the job ends, that closes its hold.
+pub async fn spare(runner: &Runner, job: &Job) -> Result<()> {
+    let (flocks, body) = (&runner.flocks, Body::Fetching { before: job.created });
+    let term = Standing::founded(&flocks.name).term;
+    Letter::new(flocks, &job.flock, &job.lineage, &term, body)
+        .send(flocks, &job.flock.name)
+        .await?;
+    let finish = |tx: Txn, mut job: Job| async move {
+        job.finish(&tx, None, Outcome::Done);
+        Ok(())
+    };
+    runner.update(finish).await
+}
+
+/// Answers [`Body::Fetching`].
+pub async fn require_fetched(flocks: &Flocks, from: &Name, before: Timestamp) -> Result<()> {
+    for (id, _) in flocks.catalog().list::<Run>("").await? {
+        if let Some(Job { task: Task::Receive(task), created, flock, .. }) =
+            flocks.catalog().get::<Job>(&id).await?
+            && (task.from == *from && created <= before)
+            && (task.transfer.is_some() && task.reached != Reached::Committed)
+        {
+            let text =
+                format!("site {} has yet to fetch some of {flock}, in job {id}", flocks.name);
+            return Err(Error::Unavailable(text));
+        }
+    }
+    Ok(())
 }

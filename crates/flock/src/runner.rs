@@ -39,7 +39,10 @@ pub async fn supervise(flocks: Flocks) {
 
         let falls_to_me = |id: &str| heir(&up, id).is_some_and(|node| node.name == flocks.me);
         // A runner of an earlier release would not hold a move while the releases differ.
-        let is_fit = |name: &Name| up.is_up(name) && !up.get(name).is_some_and(Node::is_behind);
+        let is_fit = |name: &Name| {
+            let can_run = |node: &Node| node.has(Role::Link) && !node.is_behind();
+            up.is_running(name) && up.get(name).is_none_or(can_run)
+        };
         let mine = |id: &str, run: &Run| {
             run.runner == flocks.me || (!is_fit(&run.runner) && falls_to_me(id))
         };
@@ -143,6 +146,7 @@ impl Runner {
             Task::Fence => promote::fence(self).boxed(),
             Task::Announce(term) => promote::announce(self, &job, term).boxed(),
             Task::Confirm => recover::confirm(self, &job).boxed(),
+            Task::Spare => recover::spare(self, &job).boxed(),
             Task::Evacuate(task) => evacuate::run(self, task).boxed(),
             Task::Send(outgoing) => outgoing::step(self, outgoing).boxed(),
             Task::Receive(task) => {
@@ -160,7 +164,7 @@ impl Runner {
             let outcome = Outcome::Failed(error.clone());
             let ended = match &job.task {
                 Task::Fence => promote::end_needless_fence(&tx, &mut job).await?,
-                Task::Announce(_) | Task::Confirm => false,
+                Task::Announce(_) | Task::Confirm | Task::Spare => false,
                 Task::Send(_) => outgoing::abandon(&tx, &job.id, outcome).await?,
                 Task::Receive(_) => incoming::abandon(&tx, &job.id, outcome).await?,
                 Task::Snapshot { .. }

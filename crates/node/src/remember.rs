@@ -94,8 +94,8 @@ pub(crate) async fn recall(folder: Folder, catalog: Catalog, me: Name, journals:
         let (refused, credentials) = (folder.refused()?, folder.revoked_credentials()?);
         let own = Enrolment { public_pem: folder.key()?.public_pem };
         catalog.transact(|tx| revoke_again(tx, &refused, &credentials, &me, &own)).await?;
-        Ok(flock::ForgottenSite::report(&catalog, &me, &Vec::from_iter(folder.ever_paired()?))
-            .await?)
+        let (home, seen) = (folder.required_settings()?.site, folder.ever_paired()?);
+        Ok(flock::ForgottenSite::report(&catalog, &home, &me, &Vec::from_iter(seen)).await?)
     };
     loop {
         let is_restored = !restores.borrow_and_update().is_empty();

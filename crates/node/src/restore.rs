@@ -44,7 +44,7 @@ pub fn restore(folder: &Folder, backup: &Path) -> anyhow::Result<Restoration> {
     let (credentials, token) = revoke_again(folder, &mut dump)?;
     catalog::restore(&data::catalog_dir(&settings), settings.peer(), dump, |dump, floor| {
         site::after_restore(dump, floor)?;
-        flock::after_restore(dump, &ever_paired)?;
+        flock::after_restore(dump, &settings.site, &ever_paired)?;
         disk::after_restore(dump)?;
         host::after_restore(dump)
     })?;

@@ -20,6 +20,10 @@ impl Flocks {
         if losses.iter().any(|(_, loss)| loss.surveyed < loss.floor) {
             lost.push("chunks may have been lost; wait while the snapshots are checked".into());
         }
+        for flock in crate::recover::mixed(self.catalog()).await? {
+            health.damaged.push(flock.key.path());
+            lost.push(flock.why_mixed());
+        }
         if !lost.is_empty() {
             (health.healthy, health.state) = (false, State::AtRisk);
             health.problems.splice(0..0, lost);

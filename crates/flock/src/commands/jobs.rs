@@ -263,6 +263,11 @@ fn summarise(task: &Task) -> Summary {
         Task::Confirm => {
             local("confirm", "asking the paired sites whether the flock still lives here")
         }
+        Task::Spare => local(
+            "confirm",
+            "keeping all data until the site of this name has fetched what it needs; cancel this if \
+             that site is lost",
+        ),
         Task::Send(outgoing) => {
             let moving = outgoing.moving.as_ref();
             let launched = moving.is_some_and(|moving| moving.launched);

@@ -41,12 +41,11 @@ impl Flocks {
         self.once(&once, |tx| async move {
             let flock = Flock::load(&tx, key).await?;
             // A flock that was still arriving when its source was lost has no other way forward.
-            if flock.live().is_ok() && flock.arriving().is_none() {
+            if flock.own_disks().is_ok() && flock.arriving().is_none() {
                 return Err(Error::Conflict(format!(
                     "{key} already lives at this site; `restore` it instead"
                 )));
             }
-            let was_restored = flock.unconfirmed;
             let name = &match name {
                 Some(name) => name.clone(),
                 None => newest_complete(&tx, &flock).await?,
@@ -68,11 +67,7 @@ impl Flocks {
             let why = if is_salvage { Rescue::Salvaged } else { Rescue::BeforePromote };
             let saved_as = flock.save_later_writes(&tx, why).await?.map(|name| name.to_string());
             flock.set_disks(&tx, &description, None).await?;
-            self.raise_term(&tx, &mut flock, Some(name));
-            // The plan in a backup may be older than the one that the standby prunes by.
-            if !was_restored {
-                Schedule::take_over(&tx, &flock).await?;
-            }
+            self.raise_term(&tx, &mut flock, Some(name)).await?;
             flock.save(&tx);
             Ok(Restored {
                 flock: key.to_string(),
@@ -116,11 +111,17 @@ impl Flocks {
     }
 
     /// Makes this site the flock's home, with a job to tell the others. The caller saves the flock.
-    pub(crate) fn raise_term(&self, tx: &Txn, flock: &mut Flock, snapshot: Option<&Name>) {
-        flock.standing.promote(&self.name);
+    pub(crate) async fn raise_term(
+        &self,
+        tx: &Txn,
+        flock: &mut Flock,
+        snapshot: Option<&Name>,
+    ) -> Result<()> {
+        flock.standing.promote_above(&self.name, tx.next_number(0).await?);
         flock.unconfirmed = false;
         let job = Job::new(&self.name, flock, Task::Announce(flock.standing.term.clone()));
         self.enqueue(tx, &Job { snapshot: snapshot.cloned(), ..job }, None);
+        Schedule::take_over(tx, flock).await
     }
 
     /// Takes in a term from another site, and returns the flock if this site has it. If the term
@@ -133,7 +134,11 @@ impl Flocks {
     ) -> Result<Option<Flock>> {
         self.transact(|tx| async move {
             let mut flock = Flock::find_of(&tx, key, lineage).await?;
-            if let Some(flock) = flock.as_mut().filter(|flock| flock.standing.term < *term) {
+            let is_news = |flock: &&mut Flock| {
+                flock.standing.term < *term
+                    && !(flock.unconfirmed && flock.standing.is_own_past(term))
+            };
+            if let Some(flock) = flock.as_mut().filter(is_news) {
                 if flock.standing.learn(term) {
                     let mut job = Job::new(&self.name, flock, Task::Fence);
                     job.seize(flock);
@@ -174,8 +179,9 @@ async fn newest_complete(tx: &Txn, flock: &Flock) -> Result<Name> {
     })
 }
 
-/// Trades terms with every paired site. Succeeds once none is writing under an earlier one.
-pub async fn tell_all(runner: &Runner, job: &Job, term: &Term) -> Result<()> {
+/// Trades terms with every paired site. Succeeds once none is writing under an earlier one, and
+/// returns the moves of the flock that they have yet to settle.
+pub async fn tell_all(runner: &Runner, job: &Job, term: &Term) -> Result<Vec<String>> {
     let flocks = &runner.flocks;
     let plan = flocks.plan(&job.flock, &job.lineage).await?;
     let letter =
@@ -186,15 +192,15 @@ pub async fn tell_all(runner: &Runner, job: &Job, term: &Term) -> Result<()> {
             true => {
                 Err(Error::Unavailable(format!("site {site} is still saving its later writes")))
             }
-            false => Ok(()),
+            false => Ok(answer.moving),
         }
     };
     let (paired, forgotten) = flocks.catalog().snapshot2::<PairedSite, ForgottenSite>().await?;
     let told =
         join_all(Vec::from_iter(paired.iter().map(|(_, site)| tell(site.name.clone())))).await;
-    told.into_iter().collect::<Result<()>>()?;
+    let moves = told.into_iter().collect::<Result<Vec<_>>>()?;
     match forgotten.iter().find(|(name, _)| paired.iter().all(|(other, _)| other != name)) {
-        None => Ok(()),
+        None => Ok(moves.into_iter().flatten().collect()),
         Some((site, _)) => Err(Error::Unavailable(format!(
             "this site was paired with {site}, which the restored backup does not know and which may \
              have the flock; `site pair` them again, or `promote` the flock if {site} is gone"

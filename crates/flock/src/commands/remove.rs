@@ -43,7 +43,7 @@ impl Flocks {
             }
             let mut flock = Flock::load(&tx, key).await?;
             let mut transfers = BTreeSet::new();
-            let ends_schedule = name.is_none() && flock.live().is_ok();
+            let ends_schedule = name.is_none() && flock.own_disks().is_ok();
             if let Some(name) = name {
                 flock.entry(name)?;
             } else {

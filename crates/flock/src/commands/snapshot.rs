@@ -45,7 +45,7 @@ impl Flocks {
         let unfoldable = &self.fold_stranded(key).await?;
         self.once(&once, |tx| async move {
             let mut flock = Flock::load(&tx, key).await?;
-            flock.live()?;
+            flock.own_disks()?;
             let is_salvage = unfoldable.give_up(&tx, &mut flock).await?;
             flock.require_idle()?;
             let entry = flock.entry(name)?.clone();

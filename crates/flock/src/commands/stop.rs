@@ -32,7 +32,7 @@ impl Flocks {
         }
         let begin = |tx: Txn| async move {
             let mut flock = Flock::load(&tx, key).await?;
-            let disks = flock.live()?;
+            let disks = flock.own_disks()?;
             for name in vms {
                 disks.vm(name).and(flock.require_staying())?;
             }

@@ -13,6 +13,7 @@ use std::time::Duration;
 use catalog::Txn;
 use format::Name;
 use jiff::Timestamp;
+use site::Reprieve;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -105,6 +106,10 @@ pub(super) async fn act(
     let (mut flock, mut schedule) = before.clone();
     notice::post(tx, &flock, Some(&before.1.plan), &std::mem::take(&mut schedule.untold));
     let mut rest = (None, None);
+    if schedule.plan.spares_earlier_terms && flock.live().is_ok() && !Reprieve::holds(tx).await? {
+        let plan = Plan::after(Some(&schedule.plan), &flock, schedule.plan.rule.clone());
+        schedule.plan = Plan { spares_earlier_terms: false, ..plan };
+    }
     if let Some(rule) = before.1.rule_at(&before.0, &flocks.name) {
         prune(tx, &mut flock, &schedule, rule, &flocks.name);
         let (slot, left) = slot(&flock, rule.every, now);
@@ -151,7 +156,9 @@ fn prune(tx: &Txn, flock: &mut Flock, schedule: &Schedule, rule: &Rule, me: &Nam
     let own: Vec<&Label> =
         flock.committed().map(|entry| &entry.label).filter(|label| label.is_scheduled()).collect();
     let doomed: BTreeSet<_> = rule.keep.doomed(&own, &schedule.vital(flock, me));
-    flock.remove_snapshots(tx, |entry| doomed.contains(&entry.label.id));
+    flock.remove_snapshots(tx, |entry| {
+        doomed.contains(&entry.label.id) && !schedule.plan.spares(&entry.label)
+    });
 }
 
 /// Snapshots a stopped flock here and now, so that no command finds it busy. A running one takes

@@ -23,7 +23,12 @@ fn home(term: Term) -> Flock {
 fn plan(changes: u64, last: u32) -> Plan {
     let (every, keep) = (Duration::from_secs(60), Keep { last, daily: 0, weekly: 0 });
     let rule = Rule { from: name("east"), to: name("west"), every, keep, since: time() };
-    Plan { version: (term(0, "east"), changes), rule: Some(rule), is_homeless: false }
+    Plan {
+        version: (term(0, "east"), changes),
+        rule: Some(rule),
+        is_homeless: false,
+        spares_earlier_terms: false,
+    }
 }
 
 impl West {

@@ -99,6 +99,10 @@ impl Record for Remnant {
 /// A flock's present state.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Disks {
+    /// They are from a backup that was taken while some were being written. Each has gone on or
+    /// back by itself, so together they may be a state that never was.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_mixed: bool,
     /// Starts each disk's id. It is never reused, so a late fence cannot reach newer disks. It
     /// starts with the project, which is how an import finds the disks that it may borrow from.
     pub id: String,
@@ -295,8 +299,22 @@ impl Flock {
         }
     }
 
-    /// The writable disks, if the flock lives at this site.
+    /// The writable disks, if the flock lives at this site and they are of one instant.
     pub fn live(&self) -> Result<&Disks> {
+        let disks = self.own_disks()?;
+        if disks.is_mixed { Err(Error::Conflict(self.why_mixed())) } else { Ok(disks) }
+    }
+
+    pub fn why_mixed(&self) -> String {
+        format!(
+            "{} was being written when the catalog's backup was taken, so its disks may not be of one \
+             instant; `restore` it to a snapshot, or to the one named `salvaged-…` to use them as they are",
+            self.key.path()
+        )
+    }
+
+    /// As [`Self::live`], for a command that does not use what the disks hold.
+    pub fn own_disks(&self) -> Result<&Disks> {
         if self.unconfirmed && self.standing.live {
             return Err(Error::Conflict(format!(
                 "this site's catalog was restored from a backup, and {} may have moved away since; \
@@ -382,6 +400,7 @@ impl Flock {
     ) -> Result<()> {
         self.remove_disks(tx).await?;
         let disks = Disks {
+            is_mixed: false,
             id: format!("{}/{}", self.key.project, random_id()),
             vms: description.specs().cloned().collect(),
             mode: None,
@@ -594,7 +613,7 @@ impl Flock {
     /// Saves the present state of a stopped flock as a snapshot, and returns its name.
     pub async fn save_disks(&mut self, tx: &Txn, why: Rescue) -> Result<Option<Name>> {
         let Some(disks) = self.disks.clone() else { return Ok(None) };
-        let label = self.label(None, why.purpose());
+        let label = self.label(None, if disks.is_mixed { Rescue::Salvaged } else { why }.purpose());
         self.put_snapshot(tx, &label, &disks.describe(tx).await?, disks.arriving);
         Ok(Some(label.name))
     }

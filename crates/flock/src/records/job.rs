@@ -70,6 +70,9 @@ pub enum Task {
     Announce(Term),
     /// Asks every paired site whether a flock in a restored catalog still lives here.
     Confirm,
+    /// Keeps a restored site from collecting while the paired site that the job's flock is named
+    /// for has yet to fetch from it.
+    Spare,
     Evacuate(Evacuation),
     Send(Outgoing),
     Receive(Incoming),

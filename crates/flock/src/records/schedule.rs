@@ -45,6 +45,10 @@ pub struct Plan {
     /// The flock has been deleted at its home. The rule is kept for any site that is promoted.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_homeless: bool,
+    /// The home's catalog has been restored, and its operator has yet to run `gc`. Snapshots of
+    /// earlier terms may hold work that the restore lost, so none of them is pruned.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub spares_earlier_terms: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -60,7 +64,17 @@ impl Plan {
     /// The plan with which the flock's home replaces `known`.
     pub fn after(known: Option<&Self>, flock: &Flock, rule: Option<Rule>) -> Self {
         let changes = known.map_or(0, |known| known.version.1) + 1;
-        Self { version: (flock.standing.term.clone(), changes), rule, is_homeless: false }
+        let spares_earlier_terms = known.is_some_and(|known| known.spares_earlier_terms);
+        Self {
+            version: (flock.standing.term.clone(), changes),
+            rule,
+            is_homeless: false,
+            spares_earlier_terms,
+        }
+    }
+
+    pub fn spares(&self, label: &Label) -> bool {
+        self.spares_earlier_terms && label.term.as_ref() < Some(&self.version.0)
     }
 
     /// Whether a snapshot says how much work is at risk under this plan. One of an earlier term may
@@ -107,7 +121,8 @@ impl Schedule {
             tx.put(&flock.key.path(), &Self::new(Plan::after(None, flock, None)));
             return Ok(());
         };
-        let plan = Plan::after(Some(&known.plan), flock, known.plan.rule.clone());
+        let mut plan = Plan::after(Some(&known.plan), flock, known.plan.rule.clone());
+        plan.spares_earlier_terms |= site::Reprieve::holds(tx).await?;
         tx.put(&flock.key.path(), &Self { untold: known.untold, ..Self::new(plan) });
         Ok(())
     }

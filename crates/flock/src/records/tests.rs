@@ -36,6 +36,7 @@ fn the_first_releases_records_and_letters_open() {
     let mut shop = flock("shop");
     let (mode, arriving) = (Some(Mode::Qemu { network: true }), Some(transfer));
     shop.disks = Some(Disks {
+        is_mixed: false,
         id: "d1".into(),
         vms: vec![vm("db").spec],
         mode,

@@ -14,7 +14,6 @@ use crate::commands::launch::choose_mode;
 use crate::handover::{Arrival, Ask, Standing};
 use crate::records::{
     Cargo, Flock, Horizon, Incoming, Job, Key, Label, Lane, Outcome, Placed, Reached, Remnant,
-    is_scheduled,
 };
 use crate::runner::interrupt;
 use crate::tidy::horizon_key;
@@ -25,14 +24,22 @@ const HOSTLESS_PATIENCE: Duration = Duration::from_secs(15);
 
 type Received = Job<Incoming>;
 
+/// An offer may have been held up while its job was cancelled and the flock deleted here. It would
+/// bring the flock back, unless the source is asked after the flock is seen gone.
 pub async fn job(flocks: &Flocks, letter: &Letter, asked: &JobLetter) -> Result<Report> {
+    answer(flocks, letter, asked, asked.ask != Ask::Offer).await
+}
+
+pub(super) async fn answer(
+    flocks: &Flocks,
+    letter: &Letter,
+    asked: &JobLetter,
+    mut may_found: bool,
+) -> Result<Report> {
     let id = &asked.id;
     if matches!(asked.ask, Ask::Take(_)) && asked.memory_bytes.is_some() {
         Box::pin(live::refuse_if_lost(flocks, letter, id)).await?;
     }
-    // A schedule's offer may have been held up while the schedule was ended and the flock deleted
-    // here. It would bring the flock back, unless the source is asked after the flock is seen gone.
-    let mut may_found = asked.ask != Ask::Offer || !is_scheduled(id);
     let job = loop {
         let apply = |tx| async move { apply(flocks, &tx, letter, asked, may_found).await };
         if let Some(job) = flocks.transact(apply).await? {
@@ -212,7 +219,13 @@ async fn open(
     is_foreign: bool,
 ) -> Result<Received> {
     let cargo = asked.cargo.as_ref().filter(|_| asked.ask == Ask::Offer);
+    let was_taken = asked.is_move && cargo.is_none() && {
+        let is_pruned = pruned(flocks, tx, letter, asked).await?.is_some();
+        let (term, me) = (&letter.term, &flocks.name);
+        Arrival::may_have_been_taken(&asked.ask, term, &flock.standing, me, is_pruned)
+    };
     let refusal = match cargo {
+        None if was_taken => Some(Outcome::Done),
         None => Some(withdrawn(asked)),
         Some(_) if is_foreign => Some(Outcome::Failed(other_lineage(flocks, &letter.flock))),
         Some(cargo) => match pruned(flocks, tx, letter, asked).await? {
@@ -221,9 +234,10 @@ async fn open(
         }
         .map(Outcome::Failed),
     };
-    let arrival = asked
-        .is_move
-        .then(|| Arrival::answer(None, &asked.ask, &mut flock.standing, refusal.is_none()));
+    let arrival = asked.is_move.then(|| match was_taken {
+        true => Arrival::Taken,
+        false => Arrival::answer(None, &asked.ask, &mut flock.standing, refusal.is_none()),
+    });
     let task = Incoming {
         from: letter.from.clone(),
         arrival,

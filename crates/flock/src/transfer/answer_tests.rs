@@ -91,7 +91,11 @@ impl West {
             ending: None,
             until: Want::Nothing,
         };
-        answer::job(&self.flocks, &self.letter(term), &asked).await
+        // East never answers, so most tests take it that it has said that the job is still offered.
+        match id.starts_with("unchecked") {
+            true => answer::job(&self.flocks, &self.letter(term), &asked).await,
+            false => answer::answer(&self.flocks, &self.letter(term), &asked, true).await,
+        }
     }
 
     async fn count<R: catalog::Record>(&self) -> usize {
@@ -150,13 +154,13 @@ async fn a_promotion_overrules_a_late_hand_over_even_with_no_flock_here() {
 }
 
 #[tokio::test]
-async fn a_schedules_offer_alone_brings_no_flock_to_a_site_that_has_none() {
+async fn an_offer_alone_brings_no_flock_to_a_site_that_has_none() {
     let west = West::start().await;
-    west.tell_of("east-auto1", false, Ask::Offer).await.unwrap_err();
+    west.tell_of("unchecked-1", false, Ask::Offer).await.unwrap_err();
     assert_eq!([west.count::<Flock>().await, west.count::<Job>().await], [0; 2]);
 
     west.tell_of("east-2", false, Ask::Offer).await.unwrap();
-    let report = west.tell_of("east-auto1", false, Ask::Offer).await.unwrap();
+    let report = west.tell_of("unchecked-1", false, Ask::Offer).await.unwrap();
     assert_eq!((report.round, report.outcome), (1, None), "with the flock here, nobody is asked");
 }
 
@@ -290,4 +294,13 @@ async fn an_idle_import_is_aborted_and_its_request_id_freed() {
     let late = west.flocks.import_commit(project, &first, cargo(0, None).description, None).await;
     assert!(matches!(late, Err(Error::NotFound(_))), "{late:?}");
     assert_ne!(begin().await, first);
+}
+
+#[tokio::test]
+async fn a_move_that_was_taken_is_not_refused_once_its_record_is_pruned() {
+    let west = West::start().await;
+    west.tell(Ask::Offer).await;
+    assert_eq!(west.tell(take()).await, Arrival::Taken);
+    west.flocks.catalog().delete::<Job>("east-1").await.unwrap();
+    assert_eq!(west.tell(take()).await, Arrival::Taken);
 }

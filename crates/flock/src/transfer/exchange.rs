@@ -118,17 +118,6 @@ pub async fn talk(runner: &Runner) -> Result<()> {
     Ok(())
 }
 
-/// Answers [`Body::Recheck`].
-pub async fn require_offered(flocks: &Flocks, id: &str) -> Result<()> {
-    let check = |tx: Txn| async move {
-        match Sent::find(&tx, id).await? {
-            Some(job) if job.outcome.is_none() && !job.is_orphaned(&tx).await? => Ok(()),
-            _ => Err(Error::Unavailable(format!("job {id} is being withdrawn"))),
-        }
-    };
-    flocks.transact(check).await
-}
-
 /// Lets the job make its offer once the destination has answered a letter that offers nothing. An
 /// offer that gets no answer may still have arrived, and would pin its data until that site returns.
 async fn knock(runner: &Runner, offer: Letter, to: &Name) -> Result<()> {

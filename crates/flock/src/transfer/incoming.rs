@@ -34,6 +34,14 @@ const WALK_LEAD: Duration = Duration::from_millis(300);
 type Received = Job<Incoming>;
 
 pub async fn step(runner: &Runner) -> Result<()> {
+    tokio::select! {
+        biased;
+        received = Box::pin(receive(runner)) => received,
+        never = Box::pin(super::recheck::watch(runner)) => never,
+    }
+}
+
+async fn receive(runner: &Runner) -> Result<()> {
     let (cargo, job) =
         &runner.update(|tx, job: Received| async move { Ok((job.cargo(&tx).await?, job)) }).await?;
     let transfer =

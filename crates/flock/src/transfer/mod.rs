@@ -20,6 +20,7 @@ pub mod incoming;
 mod live;
 pub mod outgoing;
 mod prepare;
+mod recheck;
 pub mod releases;
 pub mod room;
 pub mod rounds;

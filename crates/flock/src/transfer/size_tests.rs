@@ -60,7 +60,7 @@ async fn hand_over(vms: usize, disks: usize, name_bytes: usize) -> Arrival {
         .unwrap();
         let letter = Letter::new(&west, &shop.key, &shop.lineage, term, Body::Notice);
         let letter = Letter { from: name(EAST), ..letter };
-        answer::job(&west, &letter, &asked).await.unwrap().arrival.unwrap()
+        answer::answer(&west, &letter, &asked, true).await.unwrap().arrival.unwrap()
     };
     if tell(Ask::Offer, &term, cargo(1, None)).await == Arrival::Refused {
         return Arrival::Refused;

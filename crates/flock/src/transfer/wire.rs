@@ -17,11 +17,11 @@ use rpc::{Call, Method, Router, RpcError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{answer, estimate, exchange, live, releases, room};
+use super::{answer, estimate, live, recheck, releases, room};
 use crate::handover::{Arrival, Ask, Term};
 use crate::protect::notice;
 use crate::records::{Cargo, Key, Outcome, Plan, Progress, Reached};
-use crate::{Error, Estimated, Flocks, Result, VmView};
+use crate::{Error, Estimated, Flocks, Result, VmView, recover};
 
 const JSON_BYTES_MAX: u64 = 32 << 20;
 
@@ -77,7 +77,13 @@ pub enum Body {
     Part {
         id: String,
     },
-    /// From the destination: is this job, whose offer may be old, still offered?
+    /// From a restored site, about no flock: fails while a job that it began before this time has
+    /// yet to fetch something from it.
+    Fetching {
+        before: Timestamp,
+    },
+    /// From the destination: is this job, whose offer may be old, still offered? `NotFound` says
+    /// that the source will never speak of it again.
     Recheck {
         id: String,
     },
@@ -139,6 +145,9 @@ pub struct Answer {
     pub term: Option<Term>,
     /// The site is no longer home, but has not finished fencing its disks.
     pub fencing: bool,
+    /// The flock's move whose hand-over the site has yet to settle.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub moving: Option<String>,
     pub error: Option<Error>,
     pub report: Option<Report>,
     pub estimate: Option<Estimated>,
@@ -196,9 +205,11 @@ impl Letter {
             Body::Job(job) => job.until.patience(),
             Body::Estimate(_) => ESTIMATE_TIMEOUT,
             Body::Berths { .. } => BERTHS_TIMEOUT,
-            Body::Notice | Body::Part { .. } | Body::Recheck { .. } | Body::Measure(_) => {
-                Duration::ZERO
-            }
+            Body::Notice
+            | Body::Fetching { .. }
+            | Body::Part { .. }
+            | Body::Recheck { .. }
+            | Body::Measure(_) => Duration::ZERO,
         };
         let timeout =
             CALL_TIMEOUT + waiting + Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_S_MIN);
@@ -278,7 +289,8 @@ async fn receive(flocks: &Flocks, letter: &Letter, call: &Call) -> Result<Answer
             .await
             .map(|hosts| answer.hosts = hosts),
         Body::Part { id } => answer::part(flocks, letter, id).await,
-        Body::Recheck { id } => exchange::require_offered(flocks, id).await,
+        Body::Recheck { id } => recheck::answer(flocks, id).await,
+        Body::Fetching { before } => recover::require_fetched(flocks, &letter.from, *before).await,
         Body::Measure(wanted) => Box::pin(room::added_bytes(flocks, wanted))
             .await
             .map(|bytes| answer.added_bytes = Some(bytes)),
@@ -293,7 +305,7 @@ async fn receive(flocks: &Flocks, letter: &Letter, call: &Call) -> Result<Answer
     // Last, so that the term is no older than the report. A hand-over has stored its own by now.
     if let Some(flock) = flocks.learn(&letter.flock, &letter.lineage, &letter.term).await? {
         answer.fencing = flock.disks.is_some() && !flock.standing.live;
-        answer.term = Some(flock.standing.term);
+        (answer.term, answer.moving) = (Some(flock.standing.term), flock.moving);
     }
     Ok(answer)
 }

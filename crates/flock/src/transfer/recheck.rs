@@ -1,0 +1,76 @@
+//! The destination's question whether a job is still offered.
+//!
+//! Otherwise it only answers letters, and would wait for good for a source that has forgotten the
+//! job, or has ended it since the backup that the destination was restored from.
+
+use std::time::Duration;
+
+use catalog::Txn;
+
+use super::incoming;
+use super::wire::{Body, Letter};
+use crate::handover::Arrival;
+use crate::records::{Incoming, Job, Outcome, Outgoing, Progress, Run};
+use crate::runner::Runner;
+use crate::{Error, Flocks, Result};
+
+const PERIOD: Duration = Duration::from_secs(5);
+
+/// Answers [`Body::Recheck`].
+pub async fn answer(flocks: &Flocks, id: &str) -> Result<()> {
+    let check = |tx: Txn| async move {
+        let (job, run) = (Job::<Outgoing>::find(&tx, id).await?, tx.get::<Run>(id).await?);
+        match job.filter(|_| run.is_some()) {
+            Some(job) if job.outcome.is_none() && !job.is_orphaned(&tx).await? => Ok(()),
+            Some(_) => Err(Error::Unavailable(format!("job {id} is being withdrawn"))),
+            None => Err(Error::NotFound(format!(
+                "site {} has ended job {id}, or has lost its record of it",
+                flocks.name
+            ))),
+        }
+    };
+    flocks.transact(check).await
+}
+
+/// Ends an incoming job once its source has none to match it. Never returns.
+pub async fn watch(runner: &Runner) -> Result<()> {
+    loop {
+        tokio::time::sleep(PERIOD).await;
+        if let Err(error) = look(runner).await {
+            tracing::debug!(job = runner.id, %error, "cannot tell whether the job is still offered");
+        }
+    }
+}
+
+async fn look(runner: &Runner) -> Result<()> {
+    let (flocks, id) = (&runner.flocks, &runner.id);
+    let write = |tx: Txn, job: Job<Incoming>| async move {
+        let is_in_doubt = match job.task.arrival {
+            Some(arrival) => arrival == Arrival::Expected,
+            // A copy that can finish may bring work that its source has lost.
+            None => tx.get::<Progress>(id).await?.is_some_and(|now| now.stalled.is_some()),
+        };
+        let Some(flock) = job.find_flock(&tx).await?.filter(|_| is_in_doubt) else {
+            return Ok(None);
+        };
+        let (term, body) = (&flock.standing.term, Body::Recheck { id: id.clone() });
+        Ok(Some((Letter::new(flocks, &job.flock, &job.lineage, term, body), job.task.from)))
+    };
+    let Some((letter, source)) = runner.update(write).await? else {
+        return Ok(());
+    };
+    let gone = &match letter.send(flocks, &source).await {
+        Err(gone @ Error::NotFound(_)) => Outcome::Failed(gone),
+        sent => return sent.map(drop),
+    };
+    let end = |tx: Txn, mut job: Job<Incoming>| async move {
+        // The letter crossed the hand-over.
+        if job.task.arrival != Some(Arrival::Taken) {
+            job.task.parted = true;
+            job.save(&tx);
+            incoming::abandon(&tx, id, gone.clone()).await?;
+        }
+        Ok(())
+    };
+    runner.update(end).await
+}

@@ -1,0 +1,234 @@
+//! An exhaustive search of the hand-over when east's catalog is restored from a backup.
+//!
+//! The backup is taken at any moment and restored at any later one, once or twice. A letter or its
+//! answer may be lost. Late letters are left to `handover_model.rs`, since none outlasts a restore.
+
+use flock::handover::{Arrival, Departure, Standing, Term};
+use format::Name;
+use stateright::{Checker, Model, Property};
+
+const EAST: usize = 0;
+const WEST: usize = 1;
+const MOVES_MAX: usize = 3;
+const ONE_WRITER: &str = "one writer";
+const COMES_BACK: &str = "a flock that was at east in the backup and at its loss runs there again";
+
+/// A guard to leave out, to show that the search notices.
+#[derive(Clone, Copy, PartialEq)]
+enum Break {
+    Nothing,
+    /// A destination refuses a move that it took and has pruned.
+    RefusePruned,
+    /// East is confirmed while west still waits to hear who has the flock.
+    IgnoreUnsettledMoves,
+    /// East is fenced by its own later terms.
+    HeedOwnTerms,
+}
+
+/// One site's records. A move's departure is at one site and its arrival at the other.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Records {
+    standing: Standing,
+    is_unconfirmed: bool,
+    departures: [Option<Departure>; MOVES_MAX],
+    arrivals: [Option<Arrival>; MOVES_MAX],
+    pruned: [bool; MOVES_MAX],
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct State {
+    sites: [Records; 2],
+    moves: usize,
+    backup: Option<Records>,
+    restores: u64,
+    /// The flock was at east in the backup, and with no move under way when the catalog was lost.
+    is_owed: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    Begin(usize),
+    Give(usize, usize),
+    Refuse(usize, usize),
+    Talk { from: usize, id: usize, is_answered: bool },
+    Prune(usize, usize),
+    BackUp,
+    Restore,
+    Confirm,
+    Notice,
+}
+
+fn name(site: usize) -> Name {
+    thread_local!(static NAMES: [Name; 2] = ["east", "west"].map(|name| Name::new(name).unwrap()));
+    NAMES.with(|names| names[site].clone())
+}
+
+impl Records {
+    fn new(standing: Standing) -> Self {
+        let (departures, arrivals, pruned) = Default::default();
+        Self { standing, is_unconfirmed: false, departures, arrivals, pruned }
+    }
+
+    fn writes(&self) -> bool {
+        self.standing.live && !self.is_unconfirmed
+    }
+
+    fn is_giving(&self) -> bool {
+        self.departures.iter().any(|one| matches!(one, Some(Departure::Given(_))))
+    }
+}
+
+impl Break {
+    fn learn(self, state: &mut State, site: usize, term: &Term) {
+        let records = &mut state.sites[site];
+        let is_doubtful = records.is_unconfirmed && self != Self::HeedOwnTerms;
+        if !(is_doubtful && records.standing.is_own_past(term)) && records.standing.learn(term) {
+            records.is_unconfirmed = false;
+        }
+    }
+
+    fn trade_terms(self, state: &mut State, from: usize) {
+        let terms = state.sites.clone().map(|records| records.standing.term);
+        self.learn(state, 1 - from, &terms[from]);
+        self.learn(state, from, &terms[1 - from]);
+    }
+
+    fn talk(self, state: &mut State, from: usize, id: usize, is_answered: bool) -> Option<()> {
+        let source = state.sites[from].clone();
+        let (ask, term) =
+            (source.departures[id].as_ref()?.ask(Some(&source.standing)), &source.standing.term);
+        let to = &mut state.sites[1 - from];
+        let was_taken = to.arrivals[id].is_none()
+            && self != Self::RefusePruned
+            && Arrival::may_have_been_taken(
+                &ask,
+                term,
+                &to.standing,
+                &name(1 - from),
+                to.pruned[id],
+            );
+        let arrival = match was_taken {
+            true => Arrival::Taken,
+            false => Arrival::answer(to.arrivals[id], &ask, &mut to.standing, !to.pruned[id]),
+        };
+        to.arrivals[id] = Some(arrival);
+        self.learn(state, 1 - from, term);
+        if is_answered {
+            self.trade_terms(state, from);
+            let Records { standing, departures, .. } = &mut state.sites[from];
+            let _ = departures[id].as_mut()?.hear(arrival, Some(standing), &name(from));
+        }
+        Some(())
+    }
+}
+
+impl Model for Break {
+    type State = State;
+    type Action = Action;
+
+    fn init_states(&self) -> Vec<State> {
+        let founded = Standing::founded(&name(EAST));
+        let sites = [founded.clone(), Standing::heard_of(founded.term)].map(Records::new);
+        vec![State { sites, moves: 0, backup: None, restores: 0, is_owed: false }]
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        actions.extend([Action::BackUp, Action::Restore, Action::Confirm, Action::Notice]);
+        for site in [EAST, WEST] {
+            actions.push(Action::Begin(site));
+            for id in 0..state.moves {
+                actions
+                    .extend([Action::Give, Action::Refuse, Action::Prune].map(|to| to(site, id)));
+                let talk = |is_answered| Action::Talk { from: site, id, is_answered };
+                actions.extend([true, false].map(talk));
+            }
+        }
+    }
+
+    fn next_state(&self, before: &State, action: Action) -> Option<State> {
+        let mut state = before.clone();
+        let is_open =
+            |one: &Option<Departure>| matches!(one, Some(Departure::Holding | Departure::Given(_)));
+        match action {
+            Action::Begin(site) => {
+                let records = &mut state.sites[site];
+                let is_free = records.writes() && !records.departures.iter().any(is_open);
+                (is_free && before.restores == 0).then_some(())?;
+                *records.departures.get_mut(state.moves)? = Some(Departure::Holding);
+                state.moves += 1;
+            }
+            Action::Give(site, id) => {
+                let is_expected = before.sites[1 - site].arrivals[id] == Some(Arrival::Expected);
+                (is_expected && before.sites[site].writes()).then_some(())?;
+                let Records { standing, departures, .. } = &mut state.sites[site];
+                departures[id].as_mut()?.give(standing, &name(1 - site)).then_some(())?;
+                state.is_owed = false;
+            }
+            Action::Refuse(site, id) => {
+                let arrival = state.sites[site].arrivals[id].as_mut();
+                *arrival.filter(|arrival| **arrival == Arrival::Expected)? = Arrival::Refused;
+            }
+            Action::Talk { from, id, is_answered } => {
+                is_open(&before.sites[from].departures[id]).then_some(())?;
+                self.talk(&mut state, from, id, is_answered)?;
+            }
+            Action::Prune(site, id) => {
+                let has_parted = before.sites[1 - site].departures[id].is_some()
+                    && !is_open(&before.sites[1 - site].departures[id]);
+                state.sites[site].arrivals[id].take_if(|_| has_parted)?;
+                state.sites[site].pruned[id] = true;
+            }
+            Action::BackUp => drop(state.backup.get_or_insert(before.sites[EAST].clone())),
+            Action::Restore => {
+                let backup = state.backup.clone().filter(|_| before.restores < 2)?;
+                let is_home = before.sites[EAST].standing.live && !before.sites[WEST].is_giving();
+                (state.restores, state.is_owed) =
+                    (state.restores + 1, is_home && backup.standing.live);
+                state.sites[EAST] = Records { is_unconfirmed: backup.standing.live, ..backup };
+            }
+            Action::Confirm => {
+                self.trade_terms(&mut state, EAST);
+                let may = !state.sites[WEST].is_giving() || *self == Self::IgnoreUnsettledMoves;
+                let east = &mut state.sites[EAST];
+                if may && std::mem::take(&mut east.is_unconfirmed) {
+                    east.standing.promote_above(&name(EAST), 100 * before.restores);
+                }
+            }
+            Action::Notice => self.trade_terms(&mut state, EAST),
+        }
+        (state != *before).then_some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(ONE_WRITER, |_, state: &State| {
+                !state.sites.iter().all(Records::writes)
+            }),
+            Property::always(COMES_BACK, |_, state: &State| {
+                !state.is_owed || state.sites[EAST].standing.live
+            }),
+            Property::sometimes("a flock that had been away is confirmed", |_, state: &State| {
+                let was_taken = state.sites[WEST].departures.contains(&Some(Departure::Taken));
+                was_taken && state.restores == 2 && state.sites[EAST].writes()
+            }),
+        ]
+    }
+}
+
+#[test]
+fn a_restore_leaves_one_writer() {
+    let checker = Break::Nothing.checker().spawn_bfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[test]
+fn each_guard_is_needed() {
+    for (broken, property) in [
+        (Break::RefusePruned, ONE_WRITER),
+        (Break::IgnoreUnsettledMoves, ONE_WRITER),
+        (Break::HeedOwnTerms, COMES_BACK),
+    ] {
+        broken.checker().spawn_bfs().join().assert_any_discovery(property);
+    }
+}
