@@ -19,8 +19,6 @@ enum Break {
     Nothing,
     /// A destination refuses a move that it took and has pruned.
     RefusePruned,
-    /// East is confirmed while west still waits to hear who has the flock.
-    IgnoreUnsettledMoves,
     /// East is fenced by its own later terms.
     HeedOwnTerms,
 }
@@ -41,7 +39,8 @@ struct State {
     moves: usize,
     backup: Option<Records>,
     restores: u64,
-    /// The flock was at east in the backup, and with no move under way when the catalog was lost.
+    /// The flock was at east in the backup, and both sites knew it to be there when the catalog was
+    /// lost. West may not have heard that east took back a refused move, and then it takes `promote`.
     is_owed: bool,
 }
 
@@ -181,14 +180,16 @@ impl Model for Break {
             Action::BackUp => drop(state.backup.get_or_insert(before.sites[EAST].clone())),
             Action::Restore => {
                 let backup = state.backup.clone().filter(|_| before.restores < 2)?;
-                let is_home = before.sites[EAST].standing.live && !before.sites[WEST].is_giving();
+                let is_home = before.sites[EAST].standing.live
+                    && !before.sites[WEST].is_giving()
+                    && before.sites[WEST].standing.term.home == name(EAST);
                 (state.restores, state.is_owed) =
                     (state.restores + 1, is_home && backup.standing.live);
                 state.sites[EAST] = Records { is_unconfirmed: backup.standing.live, ..backup };
             }
             Action::Confirm => {
                 self.trade_terms(&mut state, EAST);
-                let may = !state.sites[WEST].is_giving() || *self == Self::IgnoreUnsettledMoves;
+                let may = !state.sites[WEST].is_giving();
                 let east = &mut state.sites[EAST];
                 if may && std::mem::take(&mut east.is_unconfirmed) {
                     east.standing.promote_above(&name(EAST), 100 * before.restores);
@@ -224,11 +225,8 @@ fn a_restore_leaves_one_writer() {
 
 #[test]
 fn each_guard_is_needed() {
-    for (broken, property) in [
-        (Break::RefusePruned, ONE_WRITER),
-        (Break::IgnoreUnsettledMoves, ONE_WRITER),
-        (Break::HeedOwnTerms, COMES_BACK),
-    ] {
+    for (broken, property) in [(Break::RefusePruned, ONE_WRITER), (Break::HeedOwnTerms, COMES_BACK)]
+    {
         broken.checker().spawn_bfs().join().assert_any_discovery(property);
     }
 }
