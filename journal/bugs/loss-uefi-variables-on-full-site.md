@@ -11,3 +11,5 @@ move that then fails, since the write goes to the next launch's disk.
 **Test.** `agent::flash::tests`, and `cases/loss-uefi-variables-on-full-site.py`.
 
 **Cost.** QEMU's monitor does not answer meanwhile, so only `stop --force` stops such a guest.
+
+Under `--disks-only` with no QEMU hook, a write to that disk waits for room too. No case covers that path.

@@ -61,7 +61,7 @@ impl Crew {
         let doubt = |peer: &Peer| {
             (
                 failed_at.get(&peer.name).is_some_and(|at| at.elapsed() < SUSPECT_FOR),
-                !members.is_up(&peer.name),
+                !members.is_running(&peer.name),
             )
         };
         let least = all.iter().map(doubt).min();

@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use self::gate::Gate;
 use self::gate::{Pass, STOPPING};
+use super::flash::Flash;
 use super::process::Process;
 use super::throttle::{Throttle, Throttles};
 use super::vm::Disks;
@@ -49,6 +50,7 @@ pub enum Guard {
 pub struct Door {
     pub vm: VmId,
     pub disks: Arc<Mutex<Disks>>,
+    pub flash: Arc<Flash>,
     pub access: Access,
     pub guard: Guard,
     pub throttles: Arc<Throttles>,
@@ -153,6 +155,7 @@ impl nbd::Exports for Caller {
             // A hypervisor that found its disk read-only would hang up, and dial again.
             read_only: matches!(access, Access::ReadOnly) && !is_stale,
             served: None,
+            flash: Some(self.door.flash.clone()).filter(|it| it.disk.as_ref() == Some(disk_name)),
             throttle: self.door.throttles.of(disk_name),
             pass: pass.transpose()?,
         })
@@ -166,6 +169,8 @@ pub struct Export {
     read_only: bool,
     /// With the disk's number, for a guest whose memory may move.
     served: Option<(Arc<Served>, u8)>,
+    /// For UEFI variables that someone else's hypervisor writes.
+    flash: Option<Arc<Flash>>,
     throttle: Throttle,
     pass: Option<Pass>,
 }
@@ -178,7 +183,7 @@ impl Export {
         throttle: Throttle,
     ) -> Self {
         let (size, served) = (disk.capacity(), Some((served, number)));
-        Self { size, disk: Some(disk), read_only: false, served, throttle, pass: None }
+        Self { size, disk: Some(disk), read_only: false, served, flash: None, throttle, pass: None }
     }
 
     fn note(&self, mut offset: u64, parts: &[Bytes]) {
@@ -228,7 +233,12 @@ impl nbd::Export for Export {
     async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), Errno> {
         self.throttle.brake().pass().await;
         self.note(offset, std::slice::from_ref(&data));
-        self.admitted(data.len() as u64).await?.write(offset, data, fua).await.map_err(errno)
+        let disk = self.admitted(data.len() as u64).await?;
+        let Some(flash) = &self.flash else {
+            return disk.write(offset, data, fua).await.map_err(errno);
+        };
+        let write = || async { disk.write(offset, data.clone(), fua).await.map_err(errno) };
+        Box::pin(flash.persist(write, |error| error == Errno::NO_SPACE)).await
     }
 
     async fn zero(&self, offset: u64, len: u32, fua: bool) -> Result<(), Errno> {

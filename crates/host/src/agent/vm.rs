@@ -23,6 +23,7 @@ use tokio_util::sync::CancellationToken;
 
 use super::doorway::Doorway;
 use super::export::{Access, Door, Gate, Guard};
+use super::flash::Flash;
 use super::freezer::Freezer;
 use super::occupancy::Occupancy;
 use super::throttle::Throttles;
@@ -292,6 +293,7 @@ impl Vm {
             let door = Door {
                 vm: self.assignment.id(),
                 disks: self.exported.clone(),
+                flash: Arc::new(Flash::new(self.assignment.spec.firmware_vars.clone())),
                 access,
                 guard,
                 throttles: self.throttles.clone(),

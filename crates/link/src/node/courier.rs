@@ -61,7 +61,7 @@ impl Parcel {
             answer = site.endpoint().call_on(HOST_LANE, &peer, self, HOST_TIME_MAX) => {
                 answer.map_err(|error| LinkError::Unavailable(error.to_string()))
             }
-            true = async { members.wait_for(|now| !now.is_up(host)).await.is_ok() } => Err(down()),
+            true = async { members.wait_for(|now| !now.is_running(host)).await.is_ok() } => Err(down()),
         }
     }
 }
