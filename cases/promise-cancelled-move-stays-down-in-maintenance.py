@@ -11,6 +11,8 @@ ALL = "catalog,link,storage,host"
 
 
 HOOK = f"""#!{sys.executable}
+import os, sys
+from nbd import Disk
 disk = Disk(sys.argv[3])  # The guest writes 12 MiB as it shuts down.
 disk.write(0, os.urandom(12 << 20))
 disk.flush()

@@ -12,3 +12,5 @@ one for background work, get threads as the node starts and keep them.
 **Test.** `work_that_gets_no_thread_is_done_by_the_caller` in `crates/store/src/disks.rs`. The two pools have no test.
 
 **Cost.** Idle background threads stay.
+
+A second reader found that the quick test covers only part of the cause, so `cases/crash-node-with-several-disks-aborts-at-task-limit.py` stays too.

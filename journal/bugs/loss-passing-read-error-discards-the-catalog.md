@@ -11,3 +11,5 @@ a later start takes it back if it reads.
 **Test.** `a_file_that_was_unreadable_is_taken_back_by_a_voter_with_nothing_better`.
 
 **Cost.** After a longer fault on most voters, they need one more restart.
+
+A second reader found that the quick test covers only part of the cause, so `cases/loss-passing-read-error-discards-the-catalog.py` stays too.

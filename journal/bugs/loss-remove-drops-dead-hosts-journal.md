@@ -12,3 +12,5 @@ Found by the tester "leads", a model.
 of the project covers its call from the route.
 
 **Cost.** A removal lists the disks.
+
+A second reader found that the quick test covers only part of the cause, so `cases/loss-remove-drops-dead-hosts-journal.py` stays too.

@@ -11,3 +11,5 @@ Found by the `operator` tester, a model.
 **Test.** `a_restored_home_keeps_what_its_backups_rule_or_a_later_one_keeps` in `crates/flock/src/protect/tests.rs`.
 
 **Cost.** The rule may keep more than was last asked for, until `protect` is run again.
+
+A second reader found that the quick test covers only part of the cause, so `cases/loss-standby-prunes-by-lost-rule-after-restore.py` stays too.

@@ -11,3 +11,5 @@ Found by the `moves` tester, a model.
 **Test.** `rounds_that_stop_helping_have_not_caught_up` in `crates/flock/src/transfer/rounds.rs`.
 
 **Cost.** Such a flock lands incomplete, as the manual says.
+
+A second reader found that the quick test covers only part of the cause, so `cases/promise-within-keeps-guests-down-for-a-whole-round.py` stays too.

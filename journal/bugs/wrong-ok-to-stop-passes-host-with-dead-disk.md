@@ -11,3 +11,5 @@ its jobs.
 **Test.** `a_node_whose_index_is_damaged_goes_down`, which also requires it to be running.
 
 **Cost.** An optional field in a node's record, which nodes of 0.6.0 ignore.
+
+A second reader found that the quick test covers only part of the cause, so `cases/wrong-ok-to-stop-passes-host-with-dead-disk.py` stays too.
