@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A move that is cancelled after the stop starts the flock again at its source, also if the only host there is in maintenance."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 #!/usr/bin/env python3.11
 """`move --when complete --force --max-pause 1s` keeps its bound, or fails with the guests running, when one of the flock's hosts is down."""
 

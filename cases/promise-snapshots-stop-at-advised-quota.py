@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """With the room that projects.md advises, a schedule's snapshots go on while its standby is unreachable."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A job's `bytes_remaining` is never below what the destination still lacks by more than a tenth of the flock."""
 
 import time

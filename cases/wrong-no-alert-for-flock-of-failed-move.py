@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """While a moved flock runs on data that has not arrived, `/metrics` says so, also if its first launch had failed."""
 
 import contextlib

@@ -217,8 +217,11 @@ pub struct JobView {
     pub launched: bool,
     /// The moved flock's VMs at the destination, once launched.
     pub vms: Vec<VmView>,
-    /// The moved flock still reads some of its data from the source.
+    /// The moved flock, or a clone, still reads some of its data from the source. The job may have failed.
     pub depends_on_source: bool,
+    /// It is making no headway. Unlike `state`, this also tells of a failed job that VMs depend on.
+    #[serde(default)]
+    pub stalled: bool,
     /// The non-zero bytes of the snapshot's disks.
     pub logical_bytes: u64,
     /// This and the next three are hidden from a credential that is limited to a project.

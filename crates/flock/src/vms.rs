@@ -16,7 +16,7 @@ use jiff::Timestamp;
 use site::Hold;
 
 use crate::handover::Arrival;
-use crate::records::{Cargo, Disks, Flock, Halt, Incoming, Job, random_id};
+use crate::records::{Cargo, Disks, Flock, Halt, Incoming, Job, Task, random_id};
 use crate::runner::Runner;
 use crate::{Description, DiskView, Error, Flocks, Image, Result, VmView, memory, network};
 
@@ -257,7 +257,12 @@ async fn assign(runner: &Runner) -> Result<(Vec<Assignment>, bool)> {
             false => homeless.into_iter().filter_map(as_paused).collect(),
         };
         flock.hosts.extend(match berths.is_empty() {
-            true => runner.flocks.hosts.choose(&homeless, &flock.hosts).await?,
+            true => match runner.flocks.hosts.choose(&homeless, &flock.hosts).await {
+                Err(HostError::NoHosts) if may_return(runner, &job, &flock, &homeless) => {
+                    BTreeMap::new()
+                }
+                chosen => chosen?,
+            },
             false => memory::hosts(&berths),
         });
         let launch = random_id();
@@ -284,6 +289,14 @@ async fn assign(runner: &Runner) -> Result<(Vec<Assignment>, bool)> {
         Ok((read(&tx, &job).await?.2, !berths.is_empty()))
     };
     runner.update(body).await
+}
+
+/// Whether a move that has come to nothing can put these VMs back on the hosts that they have just
+/// left. Those take no new VM in maintenance or while draining, but would still be running these.
+fn may_return(runner: &Runner, job: &Job, flock: &Flock, vms: &[VmSpec]) -> bool {
+    let members = runner.flocks.members();
+    let has_host = |vm: &VmSpec| flock.hosts.get(&vm.name).is_some_and(|host| members.is_up(host));
+    matches!(job.task, Task::Send(_)) && vms.iter().all(has_host)
 }
 
 /// Takes VMs from their hosts, keeping every write that was acknowledged.

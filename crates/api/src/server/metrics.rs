@@ -106,23 +106,22 @@ impl Gauges {
 
     fn jobs(&mut self, jobs: &[JobView]) {
         let open = |value: fn(&JobView) -> u64| {
-            jobs.iter().filter(|job| !job.state.has_ended()).map(move |job| {
-                let labels = [("id", &job.job), ("project", &job.project), ("flock", &job.flock)];
-                (labels.map(|(label, text)| (label, text.clone())).into(), value(job))
-            })
+            jobs.iter().filter(|job| !job.state.has_ended() || job.depends_on_source).map(
+                move |job| {
+                    let labels =
+                        [("id", &job.job), ("project", &job.project), ("flock", &job.flock)];
+                    (labels.map(|(label, text)| (label, text.clone())).into(), value(job))
+                },
+            )
         };
         self.each(
             "job_queued",
             "The job waits its turn",
             open(|j| (j.state == JobState::Queued).into()),
         );
-        self.each(
-            "job_stalled",
-            "The job is stalled",
-            open(|j| (j.state == JobState::Stalled).into()),
-        );
+        self.each("job_stalled", "The job is stalled", open(|j| j.stalled.into()));
         let depends = open(|job| job.depends_on_source.into());
-        self.each("job_depends_on_source", "The moved flock still reads from its source", depends);
+        self.each("job_depends_on_source", "A flock still reads from the job's source", depends);
         let remaining = open(|job| job.bytes_remaining.unwrap_or(0));
         self.each("job_remaining_bytes", "Logical bytes that have yet to arrive", remaining);
         let failed = jobs.iter().filter(|job| job.state == JobState::Failed).count();

@@ -10,7 +10,7 @@ use site::Hold;
 use crate::handover::{Arrival, Departure};
 use crate::records::{
     Incoming, Job, LIMITS_KEY, Outcome, Outgoing, Placed, Progress, Reached, Run, Step, Task,
-    no_such_job,
+    is_scheduled, no_such_job,
 };
 use crate::transfer::{self, incoming};
 use crate::{Description, Error, Flocks, JobList, JobState, JobView, Limits, Result, Until, When};
@@ -32,8 +32,12 @@ impl Flocks {
                 Task::Snapshot { .. } | Task::Launch { .. } | Task::Stop(_) | Task::StopVms(..)
             )
         };
-        let is_listed =
-            |job: &Job| belongs(job, project) && (job.outcome.is_none() || !is_routine(job));
+        // Nobody waits for a schedule's job, so nothing else would tell of its failure.
+        let is_news = |job: &Job| match job.outcome {
+            Some(Outcome::Failed(_)) => is_scheduled(&job.id),
+            _ => job.outcome.is_none(),
+        };
+        let is_listed = |job: &Job| belongs(job, project) && (is_news(job) || !is_routine(job));
         let listed = jobs.into_iter().filter(|(_, job)| is_listed(job));
         let mut jobs: Vec<_> = listed
             .map(|(id, job)| {
@@ -152,6 +156,14 @@ impl Flocks {
     fn view(&self, job: &Job, progress: Progress, run: Option<&Run>) -> JobView {
         let Summary { kind, step, offered, launched, whole } = summarise(&job.task);
         let has_begun = !matches!(&job.task, Task::Send(outgoing) if outgoing.round == 0);
+        // Data goes on crossing for a move whose VMs did not start, though that has failed.
+        let is_crossing = match &job.task {
+            Task::Send(outgoing) => outgoing.step == Step::Following,
+            Task::Receive(incoming) => incoming.transfer.is_some(),
+            _ => false,
+        };
+        let is_depended_on = is_crossing && progress.is_depended_on;
+        let stalled = progress.stalled.is_some() && (job.outcome.is_none() || is_depended_on);
         let (state, step, error) = match (shown_outcome(job), progress.stalled, progress.waiting) {
             (Some(Outcome::Done), ..) => (JobState::Done, "done".into(), None),
             (Some(Outcome::Cancelled), ..) => (JobState::Cancelled, "cancelled".into(), None),
@@ -206,7 +218,9 @@ impl Flocks {
             offered,
             launched,
             vms: Vec::new(),
-            depends_on_source: launched && !whole && state != JobState::Cancelled,
+            depends_on_source: !whole
+                && (is_depended_on || (launched && state != JobState::Cancelled)),
+            stalled,
             logical_bytes: job.logical_bytes,
             link_bytes: Some(progress.stats.link_bytes),
             bytes_remaining: Some(if whole {
@@ -326,4 +340,26 @@ fn belongs(job: &Job, project: Option<&Name>) -> bool {
 
 async fn load(tx: &Txn, project: Option<&Name>, id: &str) -> Result<Job> {
     Job::find(tx, id).await?.filter(|job| belongs(job, project)).ok_or_else(|| no_such_job(id))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::samples::{West, flock, name};
+
+    #[tokio::test]
+    async fn a_failed_snapshot_is_listed_only_if_a_schedule_took_it() {
+        let flocks = &West::start().await.flocks;
+        let task = Task::Snapshot { name: None, rescue: None };
+        let new = || Job::new(&name("west"), &flock("shop"), task.clone());
+        let failed = Outcome::Failed(Error::Failed("why".into()));
+        let jobs =
+            [(new().scheduled(), &failed), (new().scheduled(), &Outcome::Done), (new(), &failed)];
+        for (job, outcome) in &jobs {
+            let job = Job { outcome: Some((*outcome).clone()), ..job.clone() };
+            flocks.catalog().put(&job.id, &job).await.unwrap();
+        }
+        let listed = flocks.jobs(None).await.unwrap().jobs;
+        assert_eq!(Vec::from_iter(listed.iter().map(|job| &job.job)), [&jobs[0].0.id]);
+    }
 }

@@ -4,6 +4,7 @@ use catalog::Txn;
 use format::Name;
 
 use crate::flocks::{Once, optional_name};
+use crate::protect::scheduler;
 use crate::records::{Flock, Job, Key, Outcome, Rescue, SCHEDULED, Task, is_scheduled};
 use crate::runner::Runner;
 use crate::transfer::incoming;
@@ -163,6 +164,9 @@ async fn cut(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result<(Nam
         let is_whole = arriving.is_none();
         job.logical_bytes = flock.put_snapshot(&tx, &label, description, arriving).logical_bytes;
         job.snapshot = Some(label.name.clone());
+        if label.is_scheduled() {
+            scheduler::displace(&tx, &mut flock, &runner.flocks.name).await?;
+        }
         if is_whole && matches!(job.task, Task::Snapshot { .. }) {
             job.finish(&tx, Some(flock), Outcome::Done);
         } else {

@@ -161,6 +161,17 @@ fn prune(tx: &Txn, flock: &mut Flock, schedule: &Schedule, rule: &Rule, me: &Nam
     });
 }
 
+/// Prunes in the transaction that lists a scheduled snapshot, so that a quota need have no room for
+/// both it and the one that it displaces. The caller saves the flock.
+pub async fn displace(tx: &Txn, flock: &mut Flock, me: &Name) -> Result<()> {
+    if let Some(schedule) = &Schedule::find(tx, flock).await?
+        && let Some(rule) = schedule.rule_at(flock, me)
+    {
+        prune(tx, flock, schedule, rule, me);
+    }
+    Ok(())
+}
+
 /// Snapshots a stopped flock here and now, so that no command finds it busy. A running one takes
 /// a job, whose id is returned.
 async fn cut(flocks: &Flocks, tx: &Txn, flock: &mut Flock) -> Result<Option<String>> {

@@ -201,12 +201,10 @@ pub struct Incoming {
     pub reached: Reached,
     /// The id of the snapshot that this round brings, unless someone has deleted it meanwhile.
     pub target: Option<String>,
-    /// Flocks that have made disks from this round's data before it was whole, and have no record of
-    /// their own that says so: the one that a move has brought, and any of an earlier release's job.
-    pub dependents: BTreeSet<Name>,
-    /// False if an earlier release opened the job, since its nodes know of no such records.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub has_dependent_records: bool,
+    /// Flocks that have made disks from this round's data before it was whole, if an earlier release
+    /// opened the job. `None` while each has a record of its own instead. A node of such a release
+    /// would miss those, and this keeps it from reading the job at all.
+    pub dependents: Option<BTreeSet<Name>>,
     /// When the source began to stop the guests, by this site's clock.
     pub stopped: Option<Timestamp>,
     pub launched: Option<Result<()>>,

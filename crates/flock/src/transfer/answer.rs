@@ -246,8 +246,7 @@ async fn open(
         round: 0,
         reached: Reached::Recorded,
         target: None,
-        dependents: Default::default(),
-        has_dependent_records: true,
+        dependents: Some(Default::default()),
         stopped: None,
         launched: None,
         parted: false,
@@ -264,6 +263,7 @@ async fn open(
         return Ok(job);
     };
     let hold = Hold::open(tx, &job.id, Hold::TRANSFER).await?;
+    job.task.dependents = None;
     job.task.transfer = Some(Transfer { id: job.id.clone(), from: letter.from.clone(), hold });
     if asked.is_move {
         flock.moving = Some(job.id.clone());
@@ -414,7 +414,9 @@ async fn take(tx: &Txn, job: &mut Received, flock: &mut Flock, round: u32) -> Re
     };
     let arriving = job.task.transfer.clone().filter(|_| job.task.reached != Reached::Committed);
     job.task.arrival = Some(Arrival::Taken);
-    job.task.dependents.extend(arriving.as_ref().map(|_| flock.key.name.clone()));
+    if arriving.is_some() {
+        super::dependents::add(tx, job, &flock.key.name);
+    }
     flock.retain(&label.id);
     flock.set_disks(tx, &cargo.description, arriving).await?;
     flock.set_off(cargo.off);

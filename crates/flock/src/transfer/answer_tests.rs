@@ -259,6 +259,9 @@ async fn clones_share_no_record_and_are_released_a_few_at_a_time_before_the_hold
     }
     assert_eq!(catalog.get::<Job>("east-1").await.unwrap(), before);
     west.flocks.job_cancel(None, "east-1").await.unwrap_err();
+    let stored = serde_json::json!(before);
+    let listed = stored.pointer("/task/receive/dependents").unwrap();
+    assert!(listed.is_null(), "release 0.6.0 would take {listed} for all of them");
 
     let waiting = async || {
         let flocks = catalog.list::<Flock>("").await.unwrap();

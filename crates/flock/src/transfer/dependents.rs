@@ -39,18 +39,23 @@ fn key(job: &Received, name: &str) -> String {
 pub async fn depend(tx: &Txn, arriving: Option<&Transfer>, flock: &Key) -> Result<()> {
     let Some(transfer) = arriving else { return Ok(()) };
     let mut job = Received::load(tx, &transfer.id).await?;
-    if job.task.has_dependent_records {
-        tx.put(&key(&job, &flock.name), &Dependent(flock.name.clone()));
-    } else {
-        job.task.dependents.insert(flock.name.clone());
-        job.save(tx);
-    }
+    add(tx, &mut job, &flock.name);
     job.set_lane(tx, None).await
+}
+
+pub fn add(tx: &Txn, job: &mut Received, flock: &Name) {
+    if let Some(listed) = &mut job.task.dependents {
+        listed.insert(flock.clone());
+        job.save(tx);
+    } else {
+        tx.put(&key(job, flock), &Dependent(flock.clone()));
+    }
 }
 
 /// The first few. Later additions do not conflict with the transaction.
 async fn some(tx: &Txn, job: &Received) -> Result<Vec<Name>> {
-    let mut names = Vec::from_iter(job.task.dependents.iter().take(FLOCKS_AT_ONCE).cloned());
+    let mut names =
+        Vec::from_iter(job.task.dependents.iter().flatten().take(FLOCKS_AT_ONCE).cloned());
     let each = |_, Dependent(name)| {
         names.push(name);
         if names.len() < FLOCKS_AT_ONCE {
@@ -65,7 +70,7 @@ async fn some(tx: &Txn, job: &Received) -> Result<Vec<Name>> {
 
 async fn all(tx: &Txn, job: &Received) -> Result<Vec<Name>> {
     let records = tx.list(&key(job, "")).await?.into_iter().map(|(_, Dependent(name))| name);
-    Ok(job.task.dependents.iter().cloned().chain(records).collect())
+    Ok(job.task.dependents.iter().flatten().cloned().chain(records).collect())
 }
 
 async fn read(tx: &Txn, job: &Received, names: &[Name]) -> Result<Vec<Option<Flock>>> {
@@ -125,7 +130,7 @@ pub async fn release_some(tx: &Txn, job: &mut Received) -> Result<bool> {
             }
             flock.save(tx);
         }
-        job.task.dependents.remove(name);
+        job.task.dependents.as_mut().map(|listed| listed.remove(name));
         tx.delete::<Dependent>(&key(job, name));
         if rewritten > REWRITTEN_BYTES_MAX {
             return Ok(false);
@@ -134,9 +139,10 @@ pub async fn release_some(tx: &Txn, job: &mut Received) -> Result<bool> {
     Ok(names.len() < FLOCKS_AT_ONCE && all(tx, job).await?.is_empty())
 }
 
-/// Deletes the records of flocks that have ceased to depend on a job which is ending.
-pub async fn forget(tx: &Txn, job: &Received) -> Result<()> {
+/// Deletes the records of flocks that have ceased to depend on a job which is ending. The caller saves it.
+pub async fn forget(tx: &Txn, job: &mut Received) -> Result<()> {
     all(tx, job).await?.iter().for_each(|name| tx.delete::<Dependent>(&key(job, name)));
+    job.task.dependents = Some(Default::default());
     Ok(())
 }
 

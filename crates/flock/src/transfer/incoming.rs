@@ -57,7 +57,7 @@ async fn receive(runner: &Runner) -> Result<()> {
         let is_depended_on = job.task.arrival == Some(Arrival::Taken)
             || runner.update(|tx, job| async move { dependents::exist(&tx, &job).await }).await?;
         if !is_depended_on {
-            // A link node of 0.5.0 may have let the offer in.
+            // A link node of an earlier release may have let the offer in.
             releases::require_upgraded(&runner.flocks)?;
         }
         if cargo.snapshot.is_none() && job.task.reached < Reached::Staged {
@@ -270,10 +270,9 @@ pub(super) async fn commit(
     if is_first && !list_whole(tx, &mut job, cargo).await? {
         return Ok(true);
     }
-    let listed = job.task.dependents.len();
     if !dependents::release_some(tx, &mut job).await? {
         // Every launch of a clone reads the job.
-        if job.task.dependents.len() != listed {
+        if job.task.dependents.is_some() {
             job.save(tx);
         }
         return Ok(false);

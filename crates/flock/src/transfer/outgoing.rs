@@ -113,8 +113,10 @@ async fn begin(runner: &Runner, moving: Option<&Move>) -> Result<()> {
     if moving.is_some_and(|moving| moving.live.is_some() && moving.rounds.is_empty()) {
         stop_powered_off(runner).await?;
     }
-    let is_forced = moving.is_some_and(|moving| !matches!(moving.halt, Halt::Ask(_)));
-    // No cut can be made without every host, so a forced move sends what has been folded.
+    // No cut can be made without every host, so a forced move sends what has been folded. Such rounds
+    // forecast nothing of the last changes, which rules them out if the pause has a bound.
+    let is_forced =
+        moving.is_some_and(|it| !matches!(it.halt, Halt::Ask(_)) && it.max_pause.is_none());
     let is_preview = is_preview || (is_forced && has_host_down(runner, &flock.key).await?);
     // A cut also gets the latest boot profiles, and folds now what would be folded in the downtime.
     let cutting = vms::cut(runner, if is_preview { Duration::ZERO } else { CUT_PATIENCE });

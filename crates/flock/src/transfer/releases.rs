@@ -1,7 +1,7 @@
 //! Holds transfers while a link node or host of either site runs an earlier release.
 //!
-//! Such a node cannot read a map that has patches, so a flock could be handed to a site that cannot
-//! run it. Each site checks itself at every offer, and guests stop only after an offer is answered.
+//! Such a node cannot read all that this release records and stores, so a flock could be handed to a
+//! site that cannot run it. Each site checks itself at every offer, and guests stop only after an offer is answered.
 //! The letters of a hand-over, a withdrawal or a fence are never held.
 
 use catalog::Role;
@@ -35,7 +35,7 @@ fn straggler(flocks: &Flocks) -> Option<String> {
     Some(format!("node {} of site {} {state}", node.name, flocks.name))
 }
 
-/// For an offer from the site `from`, whose link node checked nothing if it is of 0.5.0.
+/// For an offer from the site `from`, whose link node cannot know of this release if it runs an earlier one.
 pub fn require_both_upgraded(flocks: &Flocks, from: &Name, call: &Call) -> Result<()> {
     if call.release < Release::CURRENT {
         return Err(behind(format!("node {} of site {from} runs", call.caller)));

@@ -38,11 +38,17 @@ struct Post(Bytes);
 
 rpc::method!(Post, "flock.post.v1" -> Result<Bytes>);
 
-/// Carries the letters that offer data. A link node of 0.5.0 refuses it: see [`releases`].
+/// Carries the letters that offer data. A link node of an earlier release refuses it: see [`releases`].
 #[derive(Serialize, Deserialize)]
 struct PostOffer(Bytes);
 
-rpc::method!(PostOffer, "flock.offer.v1" -> Result<Bytes>);
+rpc::method!(PostOffer, "flock.offer.v2" -> Result<Bytes>);
+
+/// An offer from release 0.6.0, which is answered only with why it must wait.
+#[derive(Serialize, Deserialize)]
+struct EarlierOffer(Bytes);
+
+rpc::method!(EarlierOffer, "flock.offer.v1" -> Result<Bytes>);
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Letter {
@@ -254,6 +260,7 @@ pub fn not_paired(site: &Name) -> Error {
 pub fn serve(flocks: &Flocks, wan: &Router) {
     wan.handle_with(flocks, |flocks, call, Post(bytes)| open(flocks, call, bytes));
     wan.handle_with(flocks, |flocks, call, PostOffer(bytes)| open(flocks, call, bytes));
+    wan.handle_with(flocks, |flocks, call, EarlierOffer(bytes)| open(flocks, call, bytes));
 }
 
 async fn open(flocks: Flocks, call: Call, bytes: Bytes) -> Result<Bytes> {

@@ -41,7 +41,7 @@ pub struct Flight {
     /// What must be tried again: chunks that others have claimed, or that came in an unusable form.
     pub later: Vec<Want>,
     pub arrived: Arrived,
-    /// The length of the data among them.
+    /// The length of the data among them that no other trip can have brought.
     data_bytes: u64,
     outcome: Outcome,
 }
@@ -263,7 +263,9 @@ impl Flight {
                 Some((packed, length)) => {
                     arrived.push((want.id, packed));
                     raw_bytes += length;
-                    self.data_bytes += if want.id.is_page() { 0 } else { length as u64 };
+                    // A guest's trip, or a second try, may bring what another trip is counted for.
+                    let is_new = self.class != Class::Demand && !self.again.contains(&want.id);
+                    self.data_bytes += if is_new && !want.id.is_page() { length as u64 } else { 0 };
                 }
                 // The piece has a filler for a chunk that was to come early, even if it never did.
                 None if is_vouched_for && !early.contains_key(&want.id) => return None,
