@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A catalog restore keeps the boot profiles, also if storage nodes joined after the backup."""
 
 import os

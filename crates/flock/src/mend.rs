@@ -11,7 +11,7 @@ use catalog::Txn;
 use format::{Fingerprint, Name, Root};
 use futures::{StreamExt, stream};
 use link::{PairedSite, Transfer, Wanted};
-use site::{Damage, Generation, Hold, Loss};
+use site::{Damage, Generation, Hold, Loss, Reprieve};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -26,6 +26,8 @@ const REST_MAX: Duration = Duration::from_secs(600);
 /// A transfer waits for ever for a chunk that its source lacks too.
 const STALL_MAX: Duration = Duration::from_secs(3);
 const FETCHES_AT_ONCE: usize = 4;
+/// Keeps the record of a flock with thousands of damaged snapshots small.
+const RECORDED_ROOTS_MAX: usize = 1024;
 
 pub async fn run(flocks: Flocks) {
     tokio::join!(settle_doubts(&flocks), mend(&flocks));
@@ -210,6 +212,7 @@ async fn examine(flocks: &Flocks, path: &str) -> Result<(Damage, Vec<Root>)> {
         needed.extend(left);
     }
     broken.retain(|root| needed.contains(root));
+    damage.roots = broken.iter().copied().take(RECORDED_ROOTS_MAX).collect();
     Ok((damage, broken))
 }
 
@@ -228,6 +231,10 @@ async fn drop_profiles(
         (None, Some(disks)) if name.is_none() => disks.describe(tx).await?,
         _ => return Ok(Vec::new()),
     };
+    // After a restore, chunks may be on nodes that have yet to join again.
+    if tx.get::<Reprieve>(Reprieve::KEY).await?.is_some() {
+        return Ok(known.roots());
+    }
     let mut kept = known.clone();
     for vm in &mut kept.vms {
         for (disk, image) in vm.spec.disks.iter().zip(&mut vm.disks) {
@@ -286,6 +293,10 @@ pub async fn note(tx: &Txn, key: &Key, snapshot: Option<&Name>, is_whole: bool) 
     let known = tx.get::<Damage>(&key.path()).await?.unwrap_or_default();
     let mut damage = known.clone();
     mark(&mut damage, snapshot, is_whole);
+    if is_whole && damage != known {
+        // Any of them may be what has been mended.
+        damage.roots.clear();
+    }
     if !is_whole && damage != known {
         Loss::record(tx).await?;
     }
@@ -296,7 +307,7 @@ pub async fn note(tx: &Txn, key: &Key, snapshot: Option<&Name>, is_whole: bool) 
 pub async fn inherit(tx: &Txn, from: &Key, snapshot: Option<&Name>, clone: &Key) -> Result<()> {
     let known = tx.get::<Damage>(&from.path()).await?.unwrap_or_default();
     if snapshot.map_or(known.present_state, |name| known.snapshots.contains(name)) {
-        tx.put(&clone.path(), &Damage { snapshots: Vec::new(), present_state: true });
+        tx.put(&clone.path(), &Damage { snapshots: Vec::new(), present_state: true, ..known });
     }
     Ok(())
 }
@@ -305,9 +316,14 @@ pub async fn inherit(tx: &Txn, from: &Key, snapshot: Option<&Name>, clone: &Key)
 /// never end, and a moved flock would depend on its source for ever.
 pub async fn require_undamaged(tx: &Txn, key: &Key, snapshot: Option<&Name>) -> Result<()> {
     let damage = tx.get::<Damage>(&key.path()).await?.unwrap_or_default();
+    let mut is_derived = false;
+    if !damage.roots.is_empty() {
+        let (description, _) = Flock::load(tx, key).await?.state(tx, snapshot).await?;
+        is_derived = description.roots().iter().any(|root| damage.roots.contains(root));
+    }
     let what = match snapshot {
-        None if damage.present_state => key.to_string(),
-        Some(name) if damage.snapshots.contains(name) => format!("{key}@{name}"),
+        None if is_derived || damage.present_state => key.to_string(),
+        Some(name) if is_derived || damage.snapshots.contains(name) => format!("{key}@{name}"),
         _ => return Ok(()),
     };
     Err(Error::Conflict(format!(

@@ -8,7 +8,7 @@ use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
 use catalog::{CatalogError, Mirror, Record, Txn};
-use format::{Fingerprint, Name};
+use format::{Fingerprint, Name, Root};
 use serde::{Deserialize, Serialize};
 
 use crate::Site;
@@ -56,6 +56,9 @@ impl Loss {
 pub struct Damage {
     pub snapshots: Vec<Name>,
     pub present_state: bool,
+    /// Maps that the last survey found at fault. A state made from one since is damaged too.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub roots: Vec<Root>,
 }
 
 impl Record for Damage {

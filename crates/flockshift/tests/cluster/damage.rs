@@ -275,3 +275,24 @@ async fn a_clone_of_damage_is_named_and_a_fresh_import_mends_an_update() -> Resu
     assert!(first_disk(lab, lab.dir(), "east:twin").await? == disk);
     Ok(())
 }
+
+#[tokio::test]
+async fn what_is_made_from_a_damaged_snapshot_cannot_be_sent() -> Result<()> {
+    let (lab, disk) = (&small_lab().await?, noise(1, 9 * MIB));
+    lab.json(&["import", &flock_of(lab.dir(), "f", &disk)?, "east", "--snapshot", "bad"]).await?;
+    lab.json(&["import", &flock_of(lab.dir(), "f", &noise(2, 9 * MIB))?, "east", "--update"])
+        .await?;
+    rot_every_copy(lab, Side::East, &disk[5 * MIB..][..64]).await?;
+    assert!(!is_whole(lab, "east:f@bad").await?);
+    until("the survey's end", PATIENCE, async || {
+        ensure!(!status_when(lab, "east", "f@bad").await?.to_string().contains("are checked"));
+        Ok(())
+    })
+    .await?;
+    run(lab, "restore east:f@bad").await?;
+    run(lab, "snapshot east:f@later").await?;
+    for command in ["move east:f west --disks-only --detach", "copy east:f@later west --detach"] {
+        refused(lab, command, "is damaged").await?;
+    }
+    Ok(())
+}
