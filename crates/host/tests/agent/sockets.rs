@@ -238,3 +238,17 @@ async fn a_machine_that_joins_afresh_gives_a_vm_none_of_its_former_sockets() {
     }
     assert_eq!(names.len(), 3, "hosts that share a run folder would share a socket");
 }
+
+#[tokio::test]
+async fn a_client_that_cannot_be_recorded_is_served_and_its_socket_is_retired() {
+    let cluster = Cluster::start(3, Config::default()).await;
+    let launch = &mut first(&cluster).await;
+    let inside = |dir: std::path::PathBuf| dir.read_dir().unwrap().map(|it| it.unwrap().path());
+    let files = inside(cluster.dir(0).with_extension("run").join("launches")).flat_map(inside);
+    files.filter(|path| path.is_dir()).for_each(|tickets| std::fs::remove_dir(tickets).unwrap());
+    let client = Client::connect(uri(&launch.status)).await.unwrap();
+    client.write(0, "served".into(), true).await.unwrap();
+    drop(client);
+    cluster.hosts().start(&launch.vm).await.unwrap();
+    assert!(!stays(&cluster, launch).await);
+}

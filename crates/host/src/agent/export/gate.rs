@@ -54,7 +54,7 @@ impl Gate {
         }
         let draft = folder.with_extension("new");
         paths::create_private(&draft)?;
-        if !knows_all {
+        if !knows_all || self.state.borrow().was_used {
             std::fs::write(draft.join(STRANGERS), "")?;
         }
         std::fs::rename(draft, folder)
@@ -147,7 +147,14 @@ impl Pass {
             return Ok(());
         }
         let path = self.gate.dir.tickets().join(format!("{:016x}", rand::random::<u64>()));
-        std::fs::write(self.ticket.insert(path), serde_json::json!(self.holder).to_string())
+        let holder = serde_json::json!(self.holder).to_string();
+        // With no folder nobody is known to be off, so a full file system costs only the socket.
+        std::fs::write(self.ticket.insert(path), holder).or_else(|_| match std::fs::remove_dir_all(
+            self.gate.dir.tickets(),
+        ) {
+            Err(error) if error.kind() != io::ErrorKind::NotFound => Err(error),
+            _ => Ok(()),
+        })
     }
 
     pub fn hand_in(&self) {
