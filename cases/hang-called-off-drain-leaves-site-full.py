@@ -1,0 +1,52 @@
+"""A drain that the other nodes have no room for is refused, or else calling it off gives the site its room back."""
+
+import os
+import time
+
+from sites_by_hand import main
+from verdict import (
+    until,
+)
+
+ALL = "catalog,link,storage,host"
+
+MIB = 1 << 20
+
+
+def describe(status):
+    nodes = {
+        node["name"]: node["free_bytes"] >> 20 for node in status["nodes"] if node["partitions"]
+    }
+    return f"{status['state']}, rebalancing {status['rebalancing']}, MiB free {nodes}"
+
+
+def trial(sites, control):
+    sites.found("east", "e1", "catalog,link")
+    for number in range(1, 6):
+        sites.join("east", f"s{number}", "storage", more=["--capacity", "96MiB"])
+    sites.settle("east")
+    sites.load("east", "shop", {"a": os.urandom(120 * MIB)})
+    print("before:", describe(sites.settle("east")))
+    if not control:
+        accepted, reply = sites.attempt("node", "drain", "east", "s5")
+        if not accepted:
+            return True, f"the drain was refused: {reply}"
+        time.sleep(8)
+        time.sleep(2)
+        print("draining:", describe(sites.status("east")))
+    sites.run("node", "maintenance", "east", "s5", "off")  # "off also calls off a drain."
+    until(lambda: not sites.status("east")["rebalancing"], 40)
+    for _ in range(3):
+        sites.run("gc", "east")
+    status = sites.status("east")
+    try:
+        sites.load("east", "small", {"a": os.urandom(2 * MIB)}, timeout=40)
+    except RuntimeError as error:
+        return (
+            False,
+            f"40 s and three cycles after the drain was called off: {describe(status)}; an import of 2 MiB: {error}",
+        )
+    return not status["rebalancing"], f"an import works: {describe(status)}"
+
+
+main(trial)
