@@ -8,6 +8,6 @@ Found by the `writers` tester, a model.
 
 **Fix.** While a job keeps such records its list is `null`, which release 0.6.0 cannot read, so that node can neither end nor run the job.
 
-**Test.** `clones_share_no_record_and_are_released_a_few_at_a_time_before_the_hold_closes` in `crates/flock/src/transfer/answer_tests.rs`.
+**Test.** `cases/loss-old-link-node-cancels-copy-under-clones.py`, and `clones_share_no_record_and_are_released_a_few_at_a_time_before_the_hold_closes` in `crates/flock/src/transfer/answer_tests.rs`.
 
 **Cost.** While a transfer is arriving, such a node cannot list jobs, and one that falls to it waits until it is upgraded or stopped.
