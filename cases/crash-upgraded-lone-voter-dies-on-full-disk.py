@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A lone voter whose disk is full starts after its upgrade from 0.6.0, and takes deletions."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """With one host cut off from the node that leads the catalog and has the link role, a launch goes to the other host, as in 0.6.0."""
 
 import os

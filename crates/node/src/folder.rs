@@ -5,6 +5,7 @@ use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::DirBuilderExt;
 use std::path::{Path, PathBuf};
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use format::Name;
@@ -15,6 +16,7 @@ use serde::de::DeserializeOwned;
 use crate::Settings;
 use crate::revoke::Refused;
 
+const LOCK_WAIT: Duration = Duration::from_secs(3);
 const SETTINGS: &str = "node.toml";
 const KEY: &str = "key.pem";
 const CERTIFICATE: &str = "cert.pem";
@@ -164,6 +166,11 @@ impl Folder {
     /// Held for as long as the node runs.
     pub(crate) fn lock(&self) -> anyhow::Result<File> {
         let folder = File::open(&self.0)?;
+        // A process that is seen to have ended keeps its files until its last thread leaves a sync.
+        let began = Instant::now();
+        while folder.try_lock().is_err() && began.elapsed() < LOCK_WAIT {
+            std::thread::sleep(LOCK_WAIT / 100);
+        }
         folder.try_lock().with_context(|| {
             format!("the node in {} is running already; stop it first", self.0.display())
         })?;

@@ -4,7 +4,7 @@
 
 use std::time::Duration;
 
-use rpc::{Connection, Method, Peer, RpcError};
+use rpc::{Method, Peer, RpcError};
 use tokio::sync::watch;
 use tokio::time::Instant;
 
@@ -77,17 +77,4 @@ pub fn wrap<M: Method>(leader: &Leader, request: &M) -> Relay {
 
 pub fn unwrap<M: Method>(reply: <Relay as Method>::Reply) -> Result<M::Reply, RpcError> {
     postcard::from_bytes(&reply?).map_err(|error| RpcError::Refused(error.to_string()))
-}
-
-/// Calls the leader over a connection to it, or to a voter that passes the call on.
-pub async fn call_over<M: Method>(
-    connection: &Connection,
-    is_relayed: bool,
-    leader: &Leader,
-    request: &M,
-) -> Result<M::Reply, RpcError> {
-    match is_relayed {
-        true => unwrap::<M>(connection.call(&wrap(leader, request)).await?),
-        false => connection.call(request).await,
-    }
 }

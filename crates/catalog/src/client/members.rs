@@ -3,12 +3,12 @@
 use std::sync::Arc;
 
 use format::Name;
-use rpc::{Connection, Peer};
+use rpc::Connection;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
+use super::mirror;
 use super::route::{PATIENCE, Route};
-use super::{detour, mirror};
 use crate::protocol::{HEARTBEAT_PERIOD, Heartbeat, Leader, Presence, PresenceDelta};
 use crate::{Members, Node, Role};
 
@@ -86,20 +86,16 @@ async fn seek_restored(route: &Route, members: &watch::Sender<Arc<Members>>) {
     }
 }
 
+/// Heartbeats take no detour. A node that the leader's machine cannot reach is no place for new work.
 pub async fn beat(route: Arc<Route>, name: Name) {
     let mut last = None;
     loop {
         let leader = route.current().await;
         tracing::debug!(%name, leader = %leader.peer.name, leader.ballot.term, "sending heartbeats");
-        let via = route.detour.via(&leader);
         tokio::select! {
             biased;
             () = route.changed_from(Some(&leader)) => {}
-            () = route.detour.changed_from(&leader, via.as_ref()) => {}
-            _ = beat_to(&route, &leader, via.as_ref(), &name, &mut last) => {
-                via.iter().for_each(|via| route.detour.failed(via));
-                route.doubt(&leader).await
-            }
+            _ = beat_to(&route, &leader, &name, &mut last) => route.doubt(&leader).await,
         }
     }
 }
@@ -112,16 +108,13 @@ pub async fn beat(route: Arc<Route>, name: Name) {
 async fn beat_to(
     route: &Route,
     leader: &Leader,
-    via: Option<&Peer>,
     name: &Name,
     last: &mut Option<Connection>,
 ) -> Option<()> {
-    let connecting = route.endpoint.connect(via.unwrap_or(&leader.peer));
-    let connection = answered(route, leader, connecting).await?.ok()?;
+    let connection = answered(route, leader, route.endpoint.connect(&leader.peer)).await?.ok()?;
     let mut beat = Heartbeat { name: name.clone(), voters_revision: 0 };
     loop {
-        let reply = detour::call_over(&connection, via.is_some(), leader, &beat);
-        if let Some(voters) = answered(route, leader, reply).await?.ok()?.ok()? {
+        if let Some(voters) = answered(route, leader, connection.call(&beat)).await?.ok()?.ok()? {
             beat.voters_revision = voters.revision;
             if *route.voter_peers.borrow() != voters.peers {
                 route.voter_peers.send_replace(voters.peers.clone());

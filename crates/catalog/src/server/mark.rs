@@ -74,7 +74,25 @@ impl Mark {
     pub fn write(&self, position: Position) -> io::Result<()> {
         let mut bytes = [0; POSITION_BYTES];
         postcard::to_slice(&position, &mut bytes).map_err(io::Error::other)?;
-        self.file.write_all_at(&[&bytes[..], &xxh3_64(&bytes).to_le_bytes()].concat(), 0)?;
-        self.file.sync_data()
+        let bytes = [&bytes[..], &xxh3_64(&bytes).to_le_bytes()].concat();
+        match self.file.write_all_at(&bytes, 0).and_then(|()| self.file.sync_data()) {
+            // Making room takes the catalog. An earlier mark is still true.
+            Err(error) if super::file::is_full(&error) => {
+                tracing::warn!("the node's own folder is full, so an old disk could go unnoticed");
+                Ok(())
+            }
+            written => written,
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_mark_that_finds_no_room_does_not_stop_the_catalog() {
+        let file = File::options().write(true).open("/dev/full").unwrap();
+        Mark { file, me: 1, is_alone: true }.write(Position::default()).unwrap();
     }
 }

@@ -121,7 +121,7 @@ async fn a_removed_voter_is_refused_at_both_sites_until_it_joins_again() -> Resu
     .await?;
     let again =
         lab.command(&["node", "run", "--dir", text(&options("east-2").dir)]).output().await?;
-    assert_eq!(again.status.code(), Some(3));
+    assert_eq!(again.status.code(), Some(3), "{}", String::from_utf8_lossy(&again.stderr));
     assert!(String::from_utf8(again.stderr)?.contains("run `node join`"));
 
     // With no catalog to ask, a node knows from its own folder.

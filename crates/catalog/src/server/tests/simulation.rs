@@ -388,7 +388,8 @@ fn clients_go_on_when_they_cannot_connect_to_the_leader() {
         world.pass(Duration::from_secs(6));
         assert!(world.history.borrow().mirrored > written + 5, "seed {seed}, {voters_too}");
         assert_eq!(world.clients[0].leader() != Some(leader), voters_too);
-        assert!(world.clients[0].members().borrow().is_up(&Name::new("c1").unwrap()));
+        let is_up = world.clients[0].members().borrow().is_up(&Name::new("c1").unwrap());
+        assert_eq!(is_up, voters_too, "only a node that reaches the leader is up");
         // Calls that are passed on must be applied once through every other fault too.
         world.misbehave();
         rules.send_replace(Default::default());
