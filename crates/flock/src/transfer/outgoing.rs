@@ -160,7 +160,7 @@ async fn begin(runner: &Runner, moving: Option<&Move>) -> Result<()> {
 async fn has_host_down(runner: &Runner, flock: &Key) -> Result<bool> {
     let read = |tx| async move { Ok(host::assignments(&tx, &flock.path()).await?) };
     let (assigned, members) = (runner.flocks.transact(read).await?, runner.flocks.members());
-    Ok(assigned.iter().any(|vm| !members.is_up(&vm.host)))
+    Ok(assigned.iter().any(|vm| !members.is_running(&vm.host)))
 }
 
 /// Cuts a flock that is still arriving now, and sends that once it is whole.
@@ -289,7 +289,8 @@ async fn stop_powered_off(runner: &Runner) -> Result<()> {
     let read =
         |tx: Txn, job: Sent| async move { Ok(host::assignments(&tx, &job.flock.path()).await?) };
     let (assigned, members) = (runner.update(read).await?, runner.flocks.members());
-    let reachable = Vec::from_iter(assigned.iter().filter(|vm| members.is_up(&vm.host)).cloned());
+    let reachable =
+        Vec::from_iter(assigned.iter().filter(|vm| members.is_running(&vm.host)).cloned());
     let off = &runner.flocks.hosts.powered_off(&reachable).await;
     if off.is_empty() || off.len() == assigned.len() {
         return Ok(());
