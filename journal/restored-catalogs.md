@@ -20,3 +20,20 @@ Nodes that have been removed do not count. The test deletes the restoring node's
 
 This is not a proof. It fails if most of the backup's nodes missed the pairing, or have been removed by force, as when a site
 was replaced almost whole since the backup. A node that reports later then stops the flocks again. Release 0.5.0 keeps no list, but a node writes one as soon as it is upgraded.
+
+## What else a backup cannot vouch for
+
+The same reasoning now covers all of a restore: the backup is a guess, and whoever outlived the catalog knows better.
+
+| What may have changed | Who knows | The option that lost |
+|---|---|---|
+| Pinned chunks were collected | A survey of the storage nodes | Leaving it to the operator's `verify`, which skips present states |
+| A host writes to an unlisted segment | Storage nodes, which close all of theirs | Fencing by disk from the link node, which cannot name nodes that joined later |
+| Keys and tokens were revoked | Every node's own folder | Only listing the credentials that come back |
+| A paired site still fetches from this one | That site | Pinning the roots that it names |
+| Disks were at different points of their journals | Nobody, so the flock is marked | Marking only flocks of which a journal is gone |
+
+Three models have restores: `crates/flock/tests/restore_model.rs`, `crates/disk/src/journal/restore_model.rs` and
+collection's. They were written after the fixes, and only the first found anything. The promise checker has no restore,
+since its history assumes that nothing confirmed goes back. `cases/restore-of-a-busy-site.py` restores a backup from a
+random moment under load instead.
