@@ -11,3 +11,5 @@ its file is there.
 **Test.** `freezer::tests::a_guest_is_not_frozen_unless_its_thaw_is_on_record`.
 
 **Cost.** Such a snapshot fails. Marks of what has happened already, such as a power-off, can still be lost.
+
+`cases/hang-guest-stays-frozen-when-mark-is-not-written.py` runs the whole path.

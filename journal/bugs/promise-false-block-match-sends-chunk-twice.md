@@ -11,3 +11,5 @@ Found by the tester "link", a model. Of 32 chunks with a block whose hash equall
 **Cost.** Requests carry 3 more bytes for each block that is offered as a basis. `link.wan.ask.v2` keeps its name, since
 guests' reads use it during an upgrade. Between a node of 0.6.0 and a later one no hash matches, so such chunks cross
 whole, once.
+
+`cases/promise-false-block-match-sends-chunk-twice.py` runs the whole path.

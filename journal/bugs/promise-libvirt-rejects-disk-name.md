@@ -11,3 +11,5 @@ which disk holds UEFI variables.
 **Test.** `libvirt::tests` in `crates/flockshift`.
 
 **Cost.** A field in `show`, a variable for hooks, and an option of `libvirt` that reads it.
+
+`cases/promise-libvirt-rejects-disk-name.py` runs the whole path.

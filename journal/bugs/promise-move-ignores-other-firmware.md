@@ -10,3 +10,5 @@ the guest never booted.
 **Test.** `ability::tests::names_what_is_missing_and_only_if_the_vm_needs_it`.
 
 **Cost.** None.
+
+`cases/promise-move-ignores-other-firmware.py` runs the whole path.

@@ -12,3 +12,5 @@ QUIC is closed, the call fails, and its retry takes TCP. A cut or a queue delays
 read took 2.4 s in one run.
 
 **Cost.** A timer and an allocation for each call on QUIC. Not measured.
+
+`cases/promise-reads-stall-when-udp-stops.py` runs the whole path.

@@ -1,0 +1,71 @@
+"""A move to hosts whose UEFI code does not fit a VM's variables is refused while the guest runs on,
+or else the guest boots there with its variables."""
+
+from client_tools import attempt
+from cluster import cluster
+from real_guests import console, kernel_module, load, shown, vm
+from verdict import CONTROL, conclude, need, until
+
+SCRIPT = """
+mount -t sysfs sys /sys; insmod /efivarfs.ko; mount -t efivarfs none /sys/firmware/efi/efivars
+cd /sys/firmware/efi/efivars
+echo "HAS $(ls | grep -c ^Probe)."
+printf '\\007\\000\\000\\000a-value' > /value
+dd if=/value of=Probe-12345678-1234-1234-1234-123456789abc 2> /dev/null && echo SET
+echo ALL-DONE
+"""
+
+
+def check():
+    with cluster("--nodes", 3, "--hosts", 1, "--rtt", "20ms", "--cache", "64MiB") as c:
+        host = c.nodes("west", "host")[0]
+        settings = c.home / host["name"] / "node/node.toml"
+        if not CONTROL:
+            # The older, 2 MB build of the same firmware, which some distributions ship.
+            settings.write_text(settings.read_text().replace("OVMF_CODE_4M.fd", "OVMF_CODE.fd"))
+        c.kill(host)
+        c.dev("start", host["name"])
+        files = {"efivarfs.ko": kernel_module(c.scratch, "efivarfs")}
+        load(
+            c,
+            "east",
+            "f",
+            vm(
+                c.scratch,
+                "a",
+                script=SCRIPT,
+                files=files,
+                memory="256MiB",
+                more='firmware_vars = "/usr/share/OVMF/OVMF_VARS_4M.fd"',
+            ),
+        )
+        c.run("launch", "east:f")
+        east = console(c, "east:f", "a")
+        need(lambda: "SET" in east() and "FLOCK-READY" in east(), 60, "the guest")
+        rehearsed = attempt(c, "move", "east:f", "west", "--dry-run")[0]
+        status, reply = attempt(c, "move", "east:f", "west")
+        if status:
+            if CONTROL:
+                raise RuntimeError(reply["error"])
+            runs_on = shown(c, "east:f", "a")["state"] == "running" and "FLOCK-OFF" not in east()
+            return (
+                runs_on,
+                f"the move was refused, and the guest {'ran on' if runs_on else 'was stopped'}",
+            )
+        west = console(c, "west:f", "a")
+        has_booted = until(lambda: "ALL-DONE" in west(), 60)
+        seen = (
+            "has its variable"
+            if "HAS 1." in west()
+            else "booted without its variable"
+            if has_booted
+            else "never booted"
+        )
+        state = shown(c, "west:f", "a")["state"]
+        return (
+            "HAS 1." in west(),
+            f"--dry-run ended with {rehearsed} and the move with 0; the guest is {state} and {seen}",
+        )
+
+
+conclude(check)
