@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """`move --dry-run` refuses the options that the real `move` refuses."""
 
 from client_tools import SMALL, attempt

@@ -89,8 +89,18 @@ impl Move {
             timeout_s: self.shutdown.timeout_s(),
             request_id: None,
         };
-        let Self { disks_only, live, .. } = self;
-        let trial = EstimateRequest { is_move: true, disks_only, live, ..Default::default() };
+        let MoveRequest { disks_only, live, max_pause_s, within_s, force, timeout_s, .. } = request;
+        let trial = EstimateRequest {
+            is_move: true,
+            disks_only,
+            live,
+            when: Some(self.when).filter(|when| *when != When::default()),
+            max_pause_s,
+            within_s,
+            force,
+            timeout_s,
+            ..Default::default()
+        };
         self.sending.send(session, &self.target, "move", &request, Until::Launched, trial).await
     }
 }

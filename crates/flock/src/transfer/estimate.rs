@@ -11,7 +11,7 @@ use super::{outgoing, room};
 use crate::flocks::optional_name;
 use crate::handover::Standing;
 use crate::records::{Cargo, Flock, Key};
-use crate::{Error, EstimateRequest, Estimated, Flocks, Result, Usage, vms};
+use crate::{Error, EstimateRequest, Estimated, Flocks, MoveRequest, Result, Usage, vms};
 
 impl Flocks {
     /// What sending a snapshot would cost. A running flock's disks are taken as last folded.
@@ -23,7 +23,11 @@ impl Flocks {
     ) -> Result<Estimated> {
         let (key, to) = (&Key::new(project, flock), &Name::new(&request.to)?);
         let snapshot = &optional_name(request.snapshot.as_ref())?;
-        let EstimateRequest { is_move, disks_only, live, .. } = request;
+        let EstimateRequest { is_move, disks_only, live, force, .. } = request;
+        let EstimateRequest { max_pause_s, within_s, timeout_s, .. } = request;
+        let when = request.when.unwrap_or_default();
+        let options = MoveRequest { when, live, disks_only, force, ..MoveRequest::default() };
+        super::plan(&MoveRequest { max_pause_s, within_s, timeout_s, ..options })?;
         let write = |tx| async move {
             let flock = Flock::load(&tx, key).await?;
             self.require_destination(&tx, to).await?;

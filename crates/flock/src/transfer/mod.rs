@@ -95,37 +95,7 @@ impl Flocks {
     ) -> Result<JobView> {
         let (key, to, detach) =
             (&Key::new(project, flock), &Name::new(&request.to)?, request.detach);
-        let max_pause =
-            request.max_pause_s.map(|time| duration("--max-pause", time)).transpose()?;
-        // The disks' last changes cross after the last pages, and each gets half of the pause.
-        let crossings = if request.when == When::Complete { 2 } else { 1 };
-        let live = request.live.then(|| Live {
-            max_pause: max_pause.unwrap_or(LIVE_PAUSE_DEFAULT * crossings),
-            ..Live::default()
-        });
-        let plan = &Move {
-            departure: Departure::Holding,
-            when: request.when,
-            max_pause: match &live {
-                Some(live) => {
-                    (request.when == When::Complete).then_some(live.max_pause / crossings)
-                }
-                None => max_pause,
-            },
-            within: request.within_s.map(|time| duration("--within", time)).transpose()?,
-            halt: Halt::new(request.force, request.timeout_s)?,
-            disks_only: request.disks_only,
-            was: None,
-            round_began: None,
-            shutdown: Duration::ZERO,
-            slowed: None,
-            rounds: Vec::new(),
-            stopped: None,
-            launched: false,
-            whole: false,
-            live,
-        };
-        require_coherent(plan)?;
+        let plan = &plan(&request)?;
         let once = Once::new("move", key, &request, request.request_id.as_ref())?;
         let begin = |tx: Txn| async move {
             let (mut flock, (), ()) = tokio::try_join!(
@@ -193,6 +163,38 @@ impl Flocks {
         }
         tx.get::<PairedSite>(to).await?.map(drop).ok_or_else(|| wire::not_paired(to))
     }
+}
+
+/// A move with these options, unless they do not go together.
+fn plan(request: &MoveRequest) -> Result<Move> {
+    let max_pause = request.max_pause_s.map(|time| duration("--max-pause", time)).transpose()?;
+    // The disks' last changes cross after the last pages, and each gets half of the pause.
+    let crossings = if request.when == When::Complete { 2 } else { 1 };
+    let live = request.live.then(|| Live {
+        max_pause: max_pause.unwrap_or(LIVE_PAUSE_DEFAULT * crossings),
+        ..Live::default()
+    });
+    let plan = Move {
+        departure: Departure::Holding,
+        when: request.when,
+        max_pause: match &live {
+            Some(live) => (request.when == When::Complete).then_some(live.max_pause / crossings),
+            None => max_pause,
+        },
+        within: request.within_s.map(|time| duration("--within", time)).transpose()?,
+        halt: Halt::new(request.force, request.timeout_s)?,
+        disks_only: request.disks_only,
+        was: None,
+        round_began: None,
+        shutdown: Duration::ZERO,
+        slowed: None,
+        rounds: Vec::new(),
+        stopped: None,
+        launched: false,
+        whole: false,
+        live,
+    };
+    require_coherent(&plan).map(|()| plan)
 }
 
 fn duration(flag: &str, seconds: f64) -> Result<Duration> {
