@@ -1,48 +1,15 @@
 # Expected to fail: see the known issues in the README.
 """A `credential create` that may have acted gives the request id to repeat it with, so that its token can still be had."""
 
-import contextlib
 import re
-import socket
-import threading
 
 from client_tools import SMALL, attempt, call
-from cluster import Cluster, cluster
+from cluster import cluster
+from dying_proxy import front
 from verdict import (
     CONTROL,
     conclude,
 )
-
-
-def front(c: Cluster, host: str, port: int, is_done) -> int:
-    """A TCP proxy to one link node. It dies, as that node might, between the change and its reply."""
-    listener = socket.create_server((host, 0))
-    sockets = [listener]
-
-    def pump(source: socket.socket, sink: socket.socket, is_reply: bool) -> None:
-        try:
-            while data := source.recv(65536):
-                if is_reply and is_done():
-                    for one in sockets:
-                        with contextlib.suppress(OSError):
-                            one.shutdown(socket.SHUT_RDWR)
-                    return
-                sink.sendall(data)
-        except OSError:
-            pass
-
-    def serve() -> None:
-        try:
-            while True:
-                client, server = listener.accept()[0], socket.create_connection((host, port))
-                sockets.extend([client, server])
-                for ends in ((client, server, False), (server, client, True)):
-                    threading.Thread(target=pump, args=ends, daemon=True).start()
-        except OSError:
-            pass
-
-    threading.Thread(target=serve, daemon=True).start()
-    return int(listener.getsockname()[1])
 
 
 def check() -> tuple[bool, str]:

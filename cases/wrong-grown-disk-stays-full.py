@@ -5,6 +5,7 @@ import subprocess
 import time
 
 from sites_by_hand import main
+from small_disks import own_disk, unmounting
 from verdict import (
     SetUpFailed,
     enter_namespace,
@@ -13,25 +14,6 @@ from verdict import (
 ALL = "catalog,link,storage,host"
 
 enter_namespace()
-
-
-def own_disk(sites, name, mib):
-    data = sites.home / name / "data"
-    data.mkdir(parents=True)
-    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={mib}m", "tmpfs", data], check=True)
-    return data
-
-
-def unmounting(trial):
-    def wrapped(sites, control):
-        try:
-            return trial(sites, control)
-        finally:
-            sites.stop(*sites.nodes)
-            for data in sites.home.glob("*/data"):
-                subprocess.run(["umount", data], capture_output=True)
-
-    return wrapped
 
 
 def trial(sites, control):

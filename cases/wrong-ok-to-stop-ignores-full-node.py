@@ -7,6 +7,7 @@ import time
 from cluster import uris
 from nbd import Disk, NbdError
 from sites_by_hand import main
+from small_disks import own_disk, unmounting
 from verdict import (
     enter_namespace,
 )
@@ -14,25 +15,6 @@ from verdict import (
 ALL = "catalog,link,storage,host"
 
 enter_namespace()
-
-
-def own_disk(sites, name, mib):
-    data = sites.home / name / "data"
-    data.mkdir(parents=True)
-    subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={mib}m", "tmpfs", data], check=True)
-    return data
-
-
-def unmounting(trial):
-    def wrapped(sites, control):
-        try:
-            return trial(sites, control)
-        finally:
-            sites.stop(*sites.nodes)
-            for data in sites.home.glob("*/data"):
-                subprocess.run(["umount", data], capture_output=True)
-
-    return wrapped
 
 
 def trial(sites, control):
