@@ -1,8 +1,10 @@
 #!/bin/bash
-# Lints the cases, and type-checks what runs them.
+# Lints the cases, and type-checks what runs them. The README must list exactly the open ones.
 set -euo pipefail
 cd "$(dirname "$0")"
 tools=$(../scripts/python-tools.sh)
 "$tools/ruff" format --check .
 "$tools/ruff" check .
 "$tools/mypy" --strict --cache-dir ../.cache/mypy --explicit-package-bases run.py
+diff <(grep -l '^# Expected to fail' ./*-*.py | cut -c3- | sort) \
+  <(grep -oP '\]\(cases/\K[^)]+\.py' ../README.md | sort)

@@ -4,6 +4,17 @@ Each entry records one design decision: the problem, the options with their numb
 An entry describes the product as it was when written, and [the manual](../docs) describes it today.
 [The glossary](../docs/glossary.md) explains the words. A folder beside an entry holds its scripts and the patches that lost.
 
+## Bugs, and the designs that they changed
+
+| Entry | Outcome |
+|---|---|
+| [Every bug](bugs/README.md) | One file each, with its cause, its fix and its test |
+| [Who may dial again](who-may-dial-again.md) | A socket is kept only if every client of the last launch is known to be off |
+| [Writes that cannot be folded](unfolded-writes.md) | A root stands for its disk only once its journal is closed |
+| [The order of snapshots](snapshot-order.md) | Term and sequence decide which is newest, and no clock does |
+| [Link paths that fail](link-paths.md) | A link node that has lost one of its networks is passed over |
+| [Image headers](image-headers.md) | The import reads each format's tables itself, and QEMU reads only the data |
+
 ## Chunks and maps
 
 | Entry | Outcome |

@@ -1,0 +1,217 @@
+# Bugs
+
+Each entry says who found a bug, how it showed, its cause, its fix, its test and what the fix cost. The testers were models.
+Those that are open are among [the known issues](../../README.md#known-issues).
+
+- [A move held all its kernels in a link node's memory](crash-move-holds-all-kernels-in-link-nodes-memory.md)
+- [A node with several disks aborted when no thread could start](crash-node-with-several-disks-aborts-at-task-limit.md)
+- [One unreadable sector kept a node from starting](crash-unreadable-sector-keeps-node-down.md)
+- [A lone voter with a full `--dir` stopped](crash-upgraded-lone-voter-dies-on-full-disk.md)
+- [Adding nodes did not relieve a full site](hang-adding-nodes-does-not-relieve-full-site.md)
+- [An arriving disk stalled after its agent restarted](hang-arriving-disk-stalls-after-agent-restart.md)
+- [A drain that was called off left the site full](hang-called-off-drain-leaves-site-full.md)
+- [An outage of the catalog filled the site with journals](hang-catalog-outage-fills-site-with-journals.md)
+- [A copy did not commit while its clones were being replaced](hang-copy-never-commits-while-clones-come-and-go.md)
+- [A drain just after a voter's death stopped the catalog](hang-drain-just-after-voters-death.md)
+- [Disks refused writes for ever after the site had been full](hang-enospc-outlasts-a-full-disk.md)
+- [A fence never ended after a later promotion](hang-fence-job-never-ends-after-promote.md)
+- [A guest that was slow to freeze stayed frozen after a live move](hang-frozen-after-live-move.md)
+- [A node that restarted while a peer was down never swept](hang-full-site-with-a-node-down-stays-full.md)
+- [A node that could not dial out failed every cycle](hang-gc-fails-while-a-node-cannot-dial-out.md)
+- [A cut between two storage nodes failed every cycle](hang-gc-fails-while-two-nodes-are-cut-apart.md)
+- [One stalled disk stopped all collection](hang-gc-waits-for-one-stalled-disk.md)
+- [A move that its source had forgotten never ended](hang-ghost-move-after-restore.md)
+- [A guest stayed frozen when its mark could not be written](hang-guest-stays-frozen-when-mark-is-not-written.md)
+- [A guest that refused to freeze could never move live](hang-guest-that-refused-freeze-never-moves-live.md)
+- [A guest stalled on the last sector of a disk of an odd length](hang-guest-writes-last-sector-of-odd-disk.md)
+- [A host that could not reach the catalog's leader stalled its guests](hang-host-cut-from-catalog-leader.md)
+- [A host that joined after the backup was given no VMs](hang-host-rejoined-after-restore-takes-no-vms.md)
+- [An import that read only zeros was ended as idle](hang-import-of-long-zero-run-is-ended-as-idle.md)
+- [An import hung with one node full and one dead](hang-import-with-one-full-and-one-dead-node.md)
+- [The last link node could be removed](hang-last-link-node-removed.md)
+- [VMs were placed on a host that the link node could not reach](hang-launch-goes-to-host-cut-from-leader.md)
+- [A leader behind a shut port stopped the site](hang-leader-that-accepts-no-connections.md)
+- [A link node that was cut off from its own site stalled moves to it](hang-link-node-cut-from-own-site.md)
+- [A link node without a route stalled the jobs that it ran](hang-link-node-loses-its-route-to-the-destination.md)
+- [A link node without a route stalled a third of guests' reads](hang-link-node-loses-its-route-to-the-source.md)
+- [A lost boot profile kept a flock from moving](hang-lost-boot-profile-blocks-moves-for-good.md)
+- [A queued move outlived a promotion](hang-move-outlives-promote-unguarded.md)
+- [A move left its flock at neither site](hang-move-strands-flock-at-neither-site.md)
+- [A move to a site whose hosts were in maintenance left the flock down](hang-move-to-site-with-hosts-in-maintenance.md)
+- [One project's bad maps took every copy slot](hang-one-projects-bad-map-blocks-all-copies.md)
+- [A site lost track of its pair's link nodes](hang-paired-site-loses-replaced-link-node.md)
+- [Repeating `node join` marked an old node as upgraded](hang-rejoin-marks-old-node-upgraded.md)
+- [A lost site's copies kept their places in the queue](hang-replaced-sites-copies-block-the-queue.md)
+- [Nobody found a catalog that was restored on a spare](hang-restore-on-spare-is-never-found.md)
+- [A node named as its site kept every restored flock waiting](hang-restore-with-node-named-as-site.md)
+- [The old voters never met the restored catalog](hang-restored-catalog-never-overrules-old-voters.md)
+- [A restored destination waited for a move that had ended](hang-restored-destination-awaits-ended-move.md)
+- [A restored flock whose root had been collected was stuck for good](hang-restored-flock-stuck-for-good.md)
+- [A schedule was stuck on the copy of a damaged snapshot](hang-schedule-stuck-on-damaged-snapshot.md)
+- [A write to part of a lost block wedged its flock](hang-sector-write-to-lost-block-wedges-flock.md)
+- [A guest that slept through a live move never woke](hang-sleeping-guest-never-wakes-after-live-move.md)
+- [Snapshots failed for good after `launch --vm` overtook a stop](hang-snapshots-fail-after-launch-vm.md)
+- [A source's link node that was cut off from its own site stalled guests' reads](hang-source-link-node-cut-from-own-site.md)
+- [A standby chose a snapshot that could never arrive](hang-standby-prefers-copy-that-will-never-arrive.md)
+- [`stop` of an arriving flock waited for a cut link](hang-stop-of-arriving-flock-waits-for-cut-link.md)
+- [`stop --vm` of an arriving flock kept its lock until the link was back](hang-stop-vm-of-arriving-flock-locks-it.md)
+- [A copy with 1,000 clones could not commit](hang-thousand-clones-block-the-copys-commit.md)
+- [A snapshot that waited for the link blocked `stop` and `launch`](hang-waiting-snapshot-blocks-stop-and-launch.md)
+- [Audit entries were filed under the wrong project](leak-audit-files-entries-under-wrong-project.md)
+- [The audit log missed refusals, and names sent in arrays](leak-audit-misses-requests.md)
+- [An error in the client configuration printed the token](leak-config-error-prints-token.md)
+- [A guest that was off booted on a revoked network](leak-launch-reconnects-revoked-network.md)
+- [Removing a node revoked the key that the backup knew](leak-removed-node-serves-on-after-restore.md)
+- [A replaced site went on reading](leak-replaced-site-keeps-reading.md)
+- [A restore let a removed node back in](leak-restore-readmits-removed-node.md)
+- [A restore revived a revoked token](leak-restore-revives-revoked-token.md)
+- [A revoked token could work out its successor](leak-revoked-token-derives-its-successor.md)
+- [A revoked token finished a request that it had begun](leak-revoked-token-finishes-held-request.md)
+- [The error for a full site revealed other projects' data](leak-too-full-error-reveals-other-projects-data.md)
+- [Damage to a journal's last entry passed for a tear](loss-damaged-journal-tail-drops-flushed-write.md)
+- [A dead client's write landed on a later client's flushed one](loss-dead-clients-write-overwrites-flushed-write.md)
+- [A drain killed a guest whose network had been revoked](loss-drain-after-network-change.md)
+- [An export replaced files without `--force`](loss-export-replaces-files-without-force.md)
+- [An export to a full share reported success](loss-export-to-full-share-reports-success.md)
+- [A fenced home changed the new home's schedule](loss-fenced-home-changes-new-homes-schedule.md)
+- [A host from before a restore went on acknowledging writes](loss-fenced-host-writes-on-after-restore.md)
+- [The first `gc` deleted what a moved flock had yet to fetch](loss-gc-after-restore-collects-move-in-flight.md)
+- [Collection deleted an arriving flock's writes](loss-gc-collects-writes-of-arriving-flock.md)
+- [Refused cycles counted their way past the guard](loss-gc-guard-wears-off-under-new-catalog.md)
+- [Two forced removals in a row recorded no loss](loss-import-after-two-forced-removals-is-unreadable.md)
+- [An import trusted seals over stores that had gone back](loss-import-trusts-seals-of-rolled-back-stores.md)
+- [A move deleted the snapshot that a copy had confirmed](loss-move-deletes-snapshot-that-copy-confirmed.md)
+- [An old backup took back a flock that had moved](loss-old-backup-takes-back-a-moved-flock.md)
+- [An earlier site's catalog overruled the new one](loss-old-catalog-overrules-new-site.md)
+- [A link node of 0.6.0 cancelled a copy under its clones](loss-old-link-node-cancels-copy-under-clones.md)
+- [Restoring one backup deleted a newer one's journal](loss-older-restore-deletes-newer-backups-journal.md)
+- [A passing read error deleted every copy](loss-passing-read-error-deletes-every-copy.md)
+- [A passing read error deleted sound journal segments](loss-passing-read-error-deletes-journal-segments.md)
+- [One passing read error set the only catalog aside](loss-passing-read-error-discards-the-catalog.md)
+- [A probe passed for the hypervisor that the agent had hung up on](loss-probe-lets-old-hypervisor-into-next-launch.md)
+- [A misspelt rule pruned what it was meant to keep](loss-protect-ignores-unknown-keep-key.md)
+- [`prune` deleted the writes that `restore --vm` had saved](loss-prune-deletes-writes-saved-by-restore-vm.md)
+- [`prune` deleted what the schedule kept](loss-prune-for-the-others-deletes-schedules-history.md)
+- [A refused `rm` deleted the flock later](loss-refused-rm-acts-later.md)
+- [Removing drained nodes dropped a dead host's journals](loss-remove-drops-dead-hosts-journal.md)
+- [A drained and removed node still had its vote](loss-removed-voter-still-needed.md)
+- [A machine that joined under a new name gave out a retired socket](loss-renamed-host-admits-old-hypervisor.md)
+- [A restart after a failed sync trusted the page cache](loss-restart-after-failed-sync-trusts-page-cache.md)
+- [After a restore of the catalog, a disk that had grown could never be folded](loss-restore-after-resize-drops-new-writes.md)
+- [A restore of the catalog on a full site dropped flushed writes](loss-restore-on-full-site-drops-journal.md)
+- [A restored snapshot stayed at one copy](loss-restored-snapshot-keeps-one-copy.md)
+- [A schedule pruned the standby's copies of work that a restore had lost](loss-schedule-prunes-newer-copies-after-restore.md)
+- [A lone voter came back with an old disk unnoticed](loss-single-voter-rolled-back.md)
+- [After a restore, the standby pruned by a rule that the home had lost](loss-standby-prunes-by-lost-rule-after-restore.md)
+- [A live move lost the UEFI variables that were set meanwhile](loss-uefi-variables-in-live-move.md)
+- [UEFI variables of another size were silently not kept](loss-uefi-variables-of-another-size.md)
+- [A full site left a hole in the UEFI variables](loss-uefi-variables-on-full-site.md)
+- [A VHD lost the end of its disk](loss-vhd-import-drops-end-of-disk.md)
+- [A block that had arrived waited on somebody else's read](promise-arrived-block-waits-on-anothers-read.md)
+- [A copy stayed `cancelled` at its source and `done` at its destination](promise-cancel-under-clone-with-link-cut.md)
+- [A late offer brought back a deleted flock](promise-cancelled-copy-revives-deleted-flock.md)
+- [A cancelled move went on crossing](promise-cancelled-move-goes-on-crossing.md)
+- [A cancelled move left its flock down while hosts were in maintenance](promise-cancelled-move-stays-down-in-maintenance.md)
+- [A change gave up on a slow stop](promise-change-gives-up-on-a-slow-stop.md)
+- [A copy failed because an earlier one was cancelled](promise-copy-retried-across-cut-link-fails.md)
+- [A disk could not be added just after a cancelled live move](promise-disk-add-after-cancelled-live-move.md)
+- [A domain outlived its move when libvirt was restarting](promise-domain-outlives-forced-move.md)
+- [A drain left one copy of every chunk](promise-drain-leaves-too-few-copies.md)
+- [`move --dry-run` passed options that the move refused](promise-dry-run-passes-a-refused-move.md)
+- [Some exports did not import again](promise-export-does-not-import-again.md)
+- [An export failed under a folder that cannot be listed](promise-export-fails-in-write-only-folder.md)
+- [A failed job printed no `code`](promise-failed-job-json-has-no-code.md)
+- [A failed stop left guests off after a node had restarted](promise-failed-stop-leaves-guests-off.md)
+- [A false match of a block's hash sent a chunk twice](promise-false-block-match-sends-chunk-twice.md)
+- [`move --force --when complete` needed a dead host](promise-forced-complete-move-needs-dead-host.md)
+- [A forced stop left QEMU running when the agent had no descriptors](promise-forced-stop-leaves-qemu-without-descriptors.md)
+- [A frozen guest waited for a cut link](promise-frozen-guest-waits-for-cut-link.md)
+- [A nearly full site kept deleted space](promise-full-site-keeps-deleted-space.md)
+- [A full run folder kept hypervisors out](promise-full-socket-folder-refuses-hypervisors.md)
+- [Giving up a move ended the flock's schedule](promise-giving-up-a-move-ends-the-schedule.md)
+- [Guests' reads crossed the link twice](promise-guest-reads-cross-twice.md)
+- [An import that was in doubt gave no request id](promise-import-in-doubt-gives-no-request-id.md)
+- [A killed import stopped all collection](promise-killed-import-stops-all-collection.md)
+- [A guest under hooks that shut down late was never started again](promise-late-shutdown-under-hooks.md)
+- [libvirt rejected a disk whose name was not ASCII](promise-libvirt-rejects-disk-name.md)
+- [A live move landed on a host that had been called empty](promise-live-move-lands-on-drained-host.md)
+- [A live move resumed a suspended domain](promise-live-move-resumes-suspended-domain.md)
+- [A lost chunk was not fetched from a pair's older snapshot](promise-lost-chunk-not-fetched-from-older-copy.md)
+- [A lost site kept space and jobs for ever](promise-lost-site-keeps-space-and-jobs-for-ever.md)
+- [`maintenance on` undid a drain](promise-maintenance-on-undoes-a-drain.md)
+- [`--max-pause` was ignored with a host down](promise-max-pause-ignored-with-host-down.md)
+- [A move went to hosts whose firmware did not fit](promise-move-ignores-other-firmware.md)
+- [A network revoked during a move left the guest at neither site](promise-move-loses-guest-to-network-revoked-meanwhile.md)
+- [Names in some scripts were refused](promise-names-in-some-scripts-are-refused.md)
+- [Writes sent before `NBD_CMD_DISC` were dropped](promise-nbd-disconnect-drops-outstanding-writes.md)
+- [Padded chunks passed the disk quota](promise-padded-chunks-pass-disk-quota.md)
+- [A promotion at a restored site lost to an earlier one](promise-promote-after-restore-is-undone.md)
+- [A queued move stopped its flock's schedule](promise-queued-move-stops-the-schedule.md)
+- [A command that a quota refuses leaves a snapshot](promise-quota-refusal-leaves-snapshots.md)
+- [Reads waited half a minute when UDP stopped](promise-reads-stall-when-udp-stops.md)
+- [A refused launch of one VM stopped all snapshots](promise-refused-launch-stops-snapshots.md)
+- [A refused move filled its destination](promise-refused-move-fills-the-destination.md)
+- [Importing again did not mend an update](promise-reimport-does-not-mend-an-update.md)
+- [A new address took effect before the node listened there](promise-rejoin-address-acts-at-once.md)
+- [A removed host left its guests running](promise-removed-host-leaves-its-guests-running.md)
+- [A repeated request id took a second snapshot](promise-request-id-acts-twice.md)
+- [A restore dropped boot profiles that were whole](promise-restore-drops-intact-boot-profiles.md)
+- [Nodes that joined after a backup were never asked about pairings](promise-restore-older-than-pairing-gives-two-writers.md)
+- [A second restore fenced flocks with their own term](promise-restore-twice-strands-flocks.md)
+- [`restore --vm` was refused after a VM that it started after was removed](promise-restore-vm-refused-after-vm-rm.md)
+- [A hypervisor with no connection at the stop wrote into the next launch](promise-returning-hypervisor-is-second-writer.md)
+- [Scheduled snapshots stopped at the advised quota](promise-snapshots-stop-at-advised-quota.md)
+- [Sound downloads were called damaged](promise-sound-downloads-are-called-damaged.md)
+- [A stopped `--disks-only` flock was booted after a move](promise-stopped-disks-only-flock-boots-after-move.md)
+- [A storm of launches fought over one record](promise-storm-of-launches-fights-over-one-record.md)
+- [A move handed over across a cut link after a takeover](promise-takeover-hands-over-across-cut-link.md)
+- [Nodes sent no TLS alerts after the handshake](promise-tls-records-send-no-alerts.md)
+- [A node behind a shut port was never replaced](promise-unreachable-node-is-never-replaced.md)
+- [A `--disks-only` VM that runs through the upgrade gets a new URI](promise-upgrade-changes-every-disk-uri.md)
+- [`vm add` grew a flock past the size that can move](promise-vm-add-passes-the-disk-limit.md)
+- [VMware's OVAs were refused](promise-vmware-ova-is-refused.md)
+- [Voters stayed in the racks that joined first](promise-voters-stay-in-one-rack.md)
+- [`--within` kept guests down for a whole round](promise-within-keeps-guests-down-for-a-whole-round.md)
+- [`--within` waited for the boot set past its deadline](promise-within-waits-for-boot-set.md)
+- [The web page's faults, W2 to W9](web-page.md)
+- [The site stayed at risk after a passing read error](wrong-at-risk-for-good-after-passing-read-error.md)
+- [A site stayed `at_risk` over chunks that it had collected](wrong-at-risk-over-collected-chunks.md)
+- [`bytes_remaining` fell to nothing while data was missing](wrong-bytes-remaining-falls-to-nothing.md)
+- [A restore left disks of different instants, and said nothing](wrong-catalog-restore-mixes-cuts.md)
+- [A clone of a damaged snapshot was not listed](wrong-clone-of-damaged-snapshot-not-listed.md)
+- [`copy --dry-run` passed a copy that the snapshot quota refused](wrong-copy-dry-run-skips-snapshot-quota.md)
+- [A cut-short image imported as whole](wrong-cut-short-image-imports-as-whole.md)
+- [A credential of project `default` was refused networks](wrong-default-projects-credential-refused-networks.md)
+- [An added disk never reached a guest that was being resumed](wrong-disk-add-never-reaches-resumed-guest.md)
+- [A drain reported success after losing its guest](wrong-drain-succeeds-with-guest-lost.md)
+- [A failed scheduled snapshot raised no alert](wrong-failed-scheduled-snapshot-raises-no-alert.md)
+- [`gc` reported a loss when nodes could not answer](wrong-gc-reports-loss-on-full-disks.md)
+- [A grown disk stayed full](wrong-grown-disk-stays-full.md)
+- [An import committed a map that could not be read](wrong-import-commits-unreadable-map.md)
+- [An interrupted `export --force` mixed two snapshots](wrong-interrupted-export-force-mixes-cuts.md)
+- [Two `job limits` commands undid each other](wrong-job-limits-lose-a-change.md)
+- [`launch FLOCK@SNAPSHOT` served writes made after the snapshot](wrong-launch-of-snapshot-serves-later-writes.md)
+- [A move booted a VM that had powered itself off](wrong-move-boots-powered-off-vm.md)
+- [No alert fired for the flock of a failed move](wrong-no-alert-for-flock-of-failed-move.md)
+- [`ok-to-stop` ignored a full node](wrong-ok-to-stop-ignores-full-node.md)
+- [A host with a dead data disk counted as down](wrong-ok-to-stop-passes-host-with-dead-disk.md)
+- [After a clock step, `promote` took an older snapshot](wrong-promote-after-clock-step-takes-older-snapshot.md)
+- [After a copy back, `promote` took the fenced history](wrong-promote-after-copy-takes-fenced-history.md)
+- [`promote` passed over a copy of the present state](wrong-promote-skips-copy-of-present-state.md)
+- [`protection` named a copy that had failed](wrong-protection-names-copy-that-standby-lacks.md)
+- [`protection` named a copy that had been deleted](wrong-protection-reports-copy-deleted-before-protect.md)
+- [A flock restored to a damaged snapshot could be moved](wrong-restore-to-damaged-snapshot-moves.md)
+- [A promoted site's schedule did not copy its own snapshot](wrong-schedule-skips-own-snapshot-after-failover.md)
+- [A repeated `site init` ignored a new rack, weight or file](wrong-site-init-ignores-new-rack-and-config.md)
+- [A restored flock pinned chunks that had been collected](wrong-snapshot-after-restore-unreadable.md)
+- [A sparse file in a POSIX tar imported scrambled](wrong-sparse-tar-imports-scrambled.md)
+- [A leader with a stalled disk kept its followers](wrong-stalled-leader-makes-healthy-nodes-down.md)
+- [A standby kept the schedule of a deleted flock](wrong-standby-keeps-schedule-of-deleted-flock.md)
+- [A fenced site promoted its own snapshot over the new home's copy](wrong-standby-offers-fenced-sites-snapshot.md)
+- [A node with a dead disk counted as healthy](wrong-status-healthy-with-dead-disk.md)
+- [Status was ok with VMs left on a removed host](wrong-status-ok-with-vms-on-removed-host.md)
+- [`stop` counted a client that had gone](wrong-stop-counts-a-dead-client.md)
+- [A restored flock was cloned and exported from an old snapshot](wrong-unconfirmed-flock-gives-old-snapshot.md)
+- [An upgrade sorted a newer snapshot first](wrong-upgrade-sorts-newer-snapshot-first.md)
+- [A VMDK's extents were skipped or doubled](wrong-vmdk-extents-are-skipped.md)
+- [A VMDK snapshot imported without its parent](wrong-vmdk-snapshot-imports-without-parent.md)
