@@ -9,3 +9,5 @@ Found by the record tester, a model. Both were up, and `gc` freed nothing.
 **Test.** `a_node_that_keeps_failing_the_walk_is_left_out`.
 
 **Cost.** Two failed walks in each cycle, and that node does not sweep.
+
+A second reader found that the quick test covers only part of the cause, so `cases/hang-gc-fails-while-two-nodes-are-cut-apart.py` stays too.

@@ -21,6 +21,8 @@ enum Break {
     RefusePruned,
     /// East is fenced by its own later terms.
     HeedOwnTerms,
+    /// Nothing, but the flock must come back whatever west has heard.
+    NothingAndOweMore,
 }
 
 /// One site's records. A move's departure is at one site and its arrival at the other.
@@ -182,7 +184,8 @@ impl Model for Break {
                 let backup = state.backup.clone().filter(|_| before.restores < 2)?;
                 let is_home = before.sites[EAST].standing.live
                     && !before.sites[WEST].is_giving()
-                    && before.sites[WEST].standing.term.home == name(EAST);
+                    && (before.sites[WEST].standing.term.home == name(EAST)
+                        || *self == Self::NothingAndOweMore);
                 (state.restores, state.is_owed) =
                     (state.restores + 1, is_home && backup.standing.live);
                 state.sites[EAST] = Records { is_unconfirmed: backup.standing.live, ..backup };
@@ -221,6 +224,13 @@ fn a_restore_leaves_one_writer() {
     let checker = Break::Nothing.checker().spawn_bfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
+}
+
+/// Expected to fail: see the known issues in the README.
+#[test]
+#[should_panic(expected = "counterexample")]
+fn a_flock_comes_back_though_west_never_heard_that_east_took_it_back() {
+    Break::NothingAndOweMore.checker().spawn_bfs().join().assert_no_discovery(COMES_BACK);
 }
 
 #[test]

@@ -1,0 +1,76 @@
+"""A guest's writes go on when its host cannot reach one storage node, also if that node leads the catalog."""
+
+import os
+import re
+import subprocess
+import time
+import urllib.request
+from pathlib import Path
+
+import nbd
+from cluster import cluster, noise, uris
+from verdict import CONTROL, enter_namespace, report
+
+HOST_GROUP, PATIENCE = 41999, 75
+
+
+def address(node, key):
+    return re.search(
+        rf'^{key} = "(.*)"', (Path(node["data_dir"]).parent / "node/node.toml").read_text(), re.M
+    )[1]
+
+
+def leads(node):
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    text = (
+        opener.open(f"http://{address(node, 'metrics_listen')}/metrics", timeout=10).read().decode()
+    )
+    return bool(re.search(r"^flockshift_catalog_leading(\{.*\})? 1", text, re.M))
+
+
+def main():
+    with cluster("--nodes", 7, "--hosts", 1) as c:  # Five voters.
+        # The host runs under a group of its own, by which the firewall knows its packets.
+        host = c.nodes("east", "host")[0]
+        c.kill(host)
+        subprocess.run(
+            [c.program, "dev", "start", host["name"], "--dir", c.home],
+            group=HOST_GROUP,
+            check=True,
+            capture_output=True,
+        )
+        time.sleep(2)
+        c.load("east", "f", {"v": {"a": noise(c.scratch / "a.raw", 8)}}, "s")
+        disk = nbd.Disk(uris(c.run("launch", "east:f", "--disks-only"))["v", "a"], PATIENCE)
+        disk.write(0, os.urandom(4096))
+        disk.flush()
+        voters = c.nodes("east", "catalog")
+        leader = next(n for n in voters if leads(n))
+        victim = leader
+        if CONTROL:
+            victim = next(
+                n
+                for n in c.nodes("east", "storage")
+                if n != leader and any(Path(n["data_dir"]).glob("journal/*.segment"))
+            )
+        port = address(victim, "address").rsplit(":", 1)[1]
+        rules = f"table ip cut {{\n chain out {{\n type filter hook output priority 0\n meta skgid {HOST_GROUP} tcp dport {port} drop\n }}\n}}\n"
+        subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
+        written = 0
+        try:
+            for written in range(100):
+                disk.write(written % 8 << 20, os.urandom(1 << 20))
+                disk.flush()
+        except TimeoutError:
+            problems = c.run("status", "east")["problems"]
+            subprocess.run(["nft", "delete", "table", "ip", "cut"], check=True)
+            return (
+                1,
+                f"with only {victim['name']} out of its host's reach, a write got no answer in {PATIENCE} s, after {written} MiB; status: {problems}",
+            )
+        subprocess.run(["nft", "delete", "table", "ip", "cut"], check=True)
+        return 0, f"100 MiB were written and flushed with {victim['name']} out of the host's reach"
+
+
+enter_namespace()
+report(main)
