@@ -3,10 +3,9 @@
 import os
 import shutil
 
-from reconnecting_qemu import Hypervisor
-
 from cluster import uris
 from nbd import Disk
+from reconnecting_qemu import Hypervisor
 from sites_by_hand import main
 from verdict import (
     SetUpFailed,
