@@ -9,7 +9,7 @@ from pathlib import Path
 
 import nbd
 from cluster import cluster, noise, uris
-from verdict import CONTROL, enter_namespace, report
+from verdict import CONTROL, enter_namespace, need, report
 
 HOST_GROUP, PATIENCE = 41999, 75
 
@@ -45,6 +45,8 @@ def main():
         disk.write(0, os.urandom(4096))
         disk.flush()
         voters = c.nodes("east", "catalog")
+        # The metric is sampled once a second, so it may still be behind the last election.
+        need(lambda: sum(map(leads, voters)) == 1, 10, "one leader")
         leader = next(n for n in voters if leads(n))
         victim = leader
         if CONTROL:

@@ -9,7 +9,7 @@ import urllib.request
 import nbd
 import own_firewall
 from cluster import cluster, noise, uris
-from verdict import CONTROL, enter_namespace, report
+from verdict import CONTROL, enter_namespace, need, report
 
 # With --control: The port of a voter that does not lead is closed.
 PATIENCE = 80
@@ -42,6 +42,8 @@ def main():
         c.load("east", "f", {"v": {"a": noise(c.scratch / "a.raw", 8)}}, "s")
         disk = nbd.Disk(uris(c.run("launch", "east:f", "--disks-only"))["v", "a"], PATIENCE)
         disk.write(0, os.urandom(4096))
+        # The metric is sampled once a second, so it may still be behind the last election.
+        need(lambda: sum(map(leads, voters)) == 1, 10, "one leader")
         number, victim = next((i, n) for i, n in enumerate(voters) if leads(n) != CONTROL)
         rule = f"tcp dport {own_firewall.port(victim)} meta skgid != {41900 + number} drop"
         subprocess.run(
