@@ -5,7 +5,7 @@ import os
 import nbd
 from cluster import uris
 from storage_site import main
-from verdict import SetUpFailed, need
+from verdict import SetUpFailed, enter_namespace, need
 
 STORAGE = ("s1", "s2", "s3")
 
@@ -39,4 +39,6 @@ def trial(sites, control):
     return False, f"the flushed write is gone with no error, and status says {state}"
 
 
+# Another case that copied these mounts would keep the file systems from being mounted afresh.
+enter_namespace(own_network=False)
 main(trial)
