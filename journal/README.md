@@ -14,6 +14,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [The order of snapshots](snapshot-order.md) | Term and sequence decide which is newest, and no clock does |
 | [Link paths that fail](link-paths.md) | A link node that has lost one of its networks is passed over |
 | [Image headers](image-headers.md) | The import reads each format's tables itself, and QEMU reads only the data |
+| [What the fixes cost](cost-of-0.7.0.md) | Flushed writes, storms and live pauses are somewhat slower |
 
 ## Chunks and maps
 

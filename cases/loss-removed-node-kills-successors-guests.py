@@ -1,0 +1,62 @@
+# Expected to fail: see the known issues in the README.
+"""A removed node that is started by mistake leaves the guests of the node that now uses its run folder."""
+
+import os
+import signal
+import time
+from pathlib import Path
+
+from real_guests import vm
+from sites_by_hand import main
+from verdict import need, until
+
+
+def qemus(s):
+    found = []
+    for pid in filter(str.isdigit, os.listdir("/proc")):
+        try:
+            line = Path(f"/proc/{pid}/cmdline").read_bytes()
+        except OSError:
+            continue
+        if (
+            b"qemu-system" in line.split(b"\0")[0]
+            and f"{s.home}/".encode() in line
+            and b"virtio-blk" in line
+        ):
+            found.append(int(pid))
+    return found
+
+
+def trial(s, control):
+    try:
+        s.site("east", {"e1": "catalog,link,storage", "h1": "host"})
+        s.stop("h1")
+        until(lambda: not s.status("east")["healthy"], 20)
+        s.run("node", "remove", "east", "h1", "--force")
+        # The same machine joins again, under another name and with the same run folder.
+        s.describe("east", "h2", "host")
+        words = [
+            s.home / "h1/r" if w == s.home / "h2/r" and not control else w for w in s.options("h2")
+        ]
+        s.run("node", "join", "--token", s.token("east"), *words)
+        s.start("h2")
+        s.settle("east")
+        (s.home / "f.toml").write_text('name = "f"\n' + vm(s.home, "web"))
+        s.run("import", s.home / "f.toml", "east")
+        s.run("launch", "east:f")
+        time.sleep(8)
+        s.start("h1")
+        need(lambda: s.exit_status("h1") is not None, 30, "h1 to exit")
+        time.sleep(1)
+        view = s.run("show", "east:f")["vms"][0]
+        return (
+            view["state"] == "running",
+            f"h1 exited with {s.exit_status('h1')}; h2's guest is {view['state']}: {view.get('error')}",
+        )
+    finally:
+        s.stop(*s.nodes)
+        for pid in qemus(s):
+            os.kill(pid, signal.SIGKILL)
+
+
+main(trial)
