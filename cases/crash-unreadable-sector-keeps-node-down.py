@@ -13,7 +13,7 @@ from nbd import Disk
 from sites_by_hand import main
 from verdict import (
     SetUpFailed,
-    require_root,
+    enter_namespace,
     until,
 )
 
@@ -110,5 +110,5 @@ def trial(sites, control):
     )
 
 
-require_root()
+enter_namespace(own_network=False)
 main(trial)

@@ -10,7 +10,7 @@ import subprocess
 from sites_by_hand import main
 from verdict import (
     SetUpFailed,
-    require_root,
+    enter_namespace,
 )
 
 STORAGE = ["s1", "s2", "s3"]
@@ -100,5 +100,5 @@ def trial(sites, control):
             subprocess.run(["umount", "-l", mount], capture_output=True)
 
 
-require_root()
+enter_namespace(own_network=False)
 main(trial)
