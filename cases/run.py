@@ -50,7 +50,8 @@ def prepare(cases: list[Case]) -> None:
             subprocess.run(["scripts/old-release.sh", commit], cwd=ROOT, check=True)
 
 
-def run(case: Case, binary: Path, control: bool) -> str:
+def run(case: Case, binary: Path, control: bool) -> tuple[str, str]:
+    """Returns the outcome, and the report that it has printed."""
     scratch = Path(tempfile.mkdtemp(prefix="c"))
     scratch.chmod(0o755)
     command = ["timeout", "-k", "30", str(TIME_LIMIT_S), sys.executable, str(case.path)]
@@ -78,8 +79,9 @@ def run(case: Case, binary: Path, control: bool) -> str:
     shutil.rmtree(scratch, ignore_errors=True)
     outcome = case.outcome(status, control)
     said = output if outcome == "failed" else output.rpartition("\n")[2][:200]
-    print(f"{outcome:15} {time.monotonic() - began:4.0f} s  {case.path.stem}: {said}", flush=True)
-    return outcome
+    report = f"{outcome:15} {time.monotonic() - began:4.0f} s  {case.path.stem}: {said}"
+    print(report, flush=True)
+    return outcome, report
 
 
 def main() -> int:
@@ -95,7 +97,12 @@ def main() -> int:
     cases = sorted(map(Case.read, paths), key=lambda case: -case.seconds) * options.repeat
     prepare(cases)
     with ThreadPoolExecutor(options.jobs) as pool:
-        counts = Counter(pool.map(lambda case: run(case, binary, options.control), cases))
+        results = list(pool.map(lambda case: run(case, binary, options.control), cases))
+    # Once more, since the end of a long log may be all that is kept.
+    for outcome, report in results:
+        if outcome == "failed":
+            print(f"\n{report}")
+    counts = Counter(outcome for outcome, _ in results)
     still_open = sum(count for outcome, count in counts.items() if outcome.startswith("open"))
     print(f"{still_open} expected to fail, of which {counts['open']} showed their bug")
     print(
