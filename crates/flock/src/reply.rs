@@ -55,7 +55,7 @@ pub struct VmView {
     pub name: String,
     /// The host that serves the VM, while it is launched.
     pub host: Option<String>,
-    /// While it is launched: `starting`, `running`, `stalled`, `off`, `serving` or `unknown`.
+    /// While it is launched: `starting`, `running`, `stalled`, `off`, `stopped`, `serving` or `unknown`.
     pub state: Option<String>,
     /// The file on its host that receives the guest's serial console.
     pub console: Option<String>,
@@ -193,7 +193,7 @@ impl JobState {
 pub struct JobView {
     /// The job's id.
     pub job: String,
-    /// `copy`, `move`, `promote`, `fence`, `confirm`,  `snapshot`, `launch` or `stop`.
+    /// `copy`, `move`, `promote`, `fence`, `confirm`, `snapshot`, `launch`, `stop` or `drain`.
     pub kind: String,
     pub project: String,
     pub flock: String,

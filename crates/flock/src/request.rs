@@ -68,7 +68,7 @@ pub struct LaunchRequest {
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize, ToSchema)]
 #[serde(default, deny_unknown_fields)]
 pub struct StopRequest {
-    /// Fences the disks without asking the guests.
+    /// Fences the disks. The guests are asked first only if `timeout_s` is given.
     pub force: bool,
     /// How long the guests have to shut down. By default 120 seconds.
     pub timeout_s: Option<f64>,
@@ -136,7 +136,7 @@ pub struct MoveRequest {
     /// Serves the disks at the destination and starts no hypervisor there.
     #[serde(default)]
     pub disks_only: bool,
-    /// Fences the disks without asking the guests.
+    /// Fences the disks. The guests are asked first only if `timeout_s` is given.
     #[serde(default)]
     pub force: bool,
     /// How long the guests have to shut down. By default 120 seconds.

@@ -24,7 +24,7 @@ const LOOKUP_TIMEOUT: Duration = Duration::from_secs(3);
 #[derive(Deserialize, IntoParams)]
 #[into_params(parameter_in = Query)]
 pub struct Scope {
-    /// By default the credential's own project, or else `default`.
+    /// By default the credential's own project, or else `default`. A list then covers all that it may see.
     #[param(value_type = Option<String>)]
     project: Option<Name>,
 }

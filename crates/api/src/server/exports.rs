@@ -27,7 +27,7 @@ async fn signer(api: &Api, project: &Name, id: &str) -> Result<Signer, Problem> 
     Ok(Signer::of(api).await?.within(&("export", project, id)))
 }
 
-/// Starts an export, which keeps the snapshot readable even if it is deleted meanwhile.
+/// Starts an export, which keeps the snapshot readable even if it is pruned. Deleting the flock ends it.
 #[utoipa::path(post, path = "/v1/flocks/{flock}/export", tag = "exports",
     params(("flock" = String, Path), Scope), request_body = ExportRequest,
     responses((status = OK, body = ExportBegun)))]

@@ -69,7 +69,7 @@ async fn pair(
     once(&api, request.request_id.as_deref(), ("pair", name), record).await
 }
 
-/// Caps the bulk traffic that arrives from a paired site.
+/// Caps the traffic from a paired site that no guest is waiting for: boot sets and bulk.
 #[utoipa::path(post, path = "/v1/pairs/{site}/cap", tag = "site", params(("site" = String, Path)),
     request_body = CapRequest, responses((status = OK, body = Empty)))]
 async fn cap(
