@@ -210,6 +210,9 @@ pub struct Incoming {
     pub launched: Option<Result<()>>,
     /// The source has ended its side, so this record may be pruned.
     pub parted: bool,
+    /// How the source has ended a copy that goes on here only for its clones. It ends the same way.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ending: Option<Outcome>,
     /// Present for a live move.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub memory_bytes: Option<u64>,

@@ -100,6 +100,7 @@ fn the_first_releases_records_and_letters_open() {
         stopped: Some(time()),
         launched: Some(Ok(())),
         parted: false,
+        ending: None,
     };
     let tasks = [
         Task::Snapshot { name: Some(name("s2")), rescue: None },

@@ -8,8 +8,8 @@ use link::Transfer;
 use site::{Hold, Pin};
 
 use super::incoming::abandon;
-use super::live;
 use super::wire::{Body, JobLetter, Letter, Report, Want};
+use super::{given_up, live};
 use crate::commands::launch::choose_mode;
 use crate::handover::{Arrival, Ask, Standing};
 use crate::records::{
@@ -24,8 +24,8 @@ const HOSTLESS_PATIENCE: Duration = Duration::from_secs(15);
 
 type Received = Job<Incoming>;
 
-/// An offer may have been held up while its job was cancelled and the flock deleted here. It would
-/// bring the flock back, unless the source is asked after the flock is seen gone.
+/// An offer may have been held up while its job was cancelled and the flock or the snapshot deleted
+/// here. It would bring that back, unless the source is asked after that is seen gone.
 pub async fn job(flocks: &Flocks, letter: &Letter, asked: &JobLetter) -> Result<Report> {
     answer(flocks, letter, asked, asked.ask != Ask::Offer).await
 }
@@ -114,7 +114,7 @@ pub async fn part(flocks: &Flocks, letter: &Letter, id: &str) -> Result<()> {
         .await
 }
 
-/// `None` if the job and its flock are both new to this site, and the letter may not found them.
+/// `None` if the job is new to this site and may bring back what was deleted here, unless `may_found`.
 async fn apply(
     flocks: &Flocks,
     tx: &Txn,
@@ -125,7 +125,13 @@ async fn apply(
     let id = &asked.id;
     let (job, existing) = tokio::join!(tx.get::<Job>(id), Flock::find(tx, &letter.flock));
     let (job, existing) = (job?, existing?);
-    if job.is_none() && existing.is_none() && !may_found {
+    let may_revive = |flock: &Flock| {
+        let mut offered = asked.cargo.iter().flat_map(|cargo| &cargo.snapshot);
+        offered.any(|label| {
+            flock.entry_by_id(&label.id).is_none() && Some(label.order()) <= flock.deleted_order
+        })
+    };
+    if job.is_none() && existing.as_ref().is_none_or(may_revive) && !may_found {
         return Ok(None);
     }
     let is_foreign = existing.as_ref().is_some_and(|flock| flock.lineage != letter.lineage);
@@ -160,6 +166,9 @@ async fn apply(
     let is_free = job.task.target.is_none() || job.task.reached == Reached::Committed;
     let next = asked.cargo.as_ref().filter(|cargo| cargo.round > job.task.round && is_free);
     match (&asked.ask, next) {
+        (Ask::Withdraw, _) if let (false, Some(ending)) = (asked.is_move, &asked.ending) => {
+            given_up::follow(tx, job, ending).await?
+        }
         (Ask::Withdraw, _) => drop(abandon(tx, id, withdrawn(asked)).await?),
         (Ask::Offer, Some(cargo)) => {
             let lane = unload(tx, &mut job, &mut flock, cargo).await?;
@@ -250,6 +259,7 @@ async fn open(
         stopped: None,
         launched: None,
         parted: false,
+        ending: None,
         memory_bytes: asked.memory_bytes,
     };
     let mut job = Job {

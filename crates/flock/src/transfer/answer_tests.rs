@@ -165,6 +165,20 @@ async fn an_offer_alone_brings_no_flock_to_a_site_that_has_none() {
 }
 
 #[tokio::test]
+async fn an_offer_alone_brings_no_deleted_snapshot_back() {
+    let west = West::start().await;
+    for id in ["east-1", "unchecked-2"] {
+        west.tell_of(id, false, Ask::Offer).await.unwrap();
+        west.commit(id).await;
+    }
+    let request = RemoveRequest { snapshot: Some("east-1".into()), request_id: None };
+    west.flocks.remove(&name("acme"), &name("shop"), request).await.unwrap();
+    let (term, cargo) = (flock("shop").standing.term, cargo(1, Some(label("east-1"))));
+    west.tell_with("unchecked-3", false, Ask::Offer, term, cargo).await.unwrap_err();
+    assert_eq!(west.shop().await.snapshots.len(), 1);
+}
+
+#[tokio::test]
 async fn a_snapshot_that_two_jobs_bring_outlives_the_first_under_the_seconds_hold() {
     for is_move in [false, true] {
         let west = West::start().await;

@@ -162,10 +162,7 @@ async fn hear(
             give(tx, job, flock).await?
         }
         (Step::Following, flock) if report.closed => {
-            let outcome = report.outcome.clone().unwrap_or(Outcome::Done);
-            // A copy that was given up without the destination's word may have got through.
-            job.outcome.take_if(|_| job.task.moving.is_none() && outcome == Outcome::Done);
-            job.conclude(outcome);
+            job.conclude(report.outcome.clone().unwrap_or(Outcome::Done));
             if let (Some(Outcome::Done), Some(flock)) = (&job.outcome, flock) {
                 flock.remove_snapshots(tx, |entry| entry.interim_of.as_ref() == Some(&job.id));
             }
@@ -345,7 +342,7 @@ mod tests {
     use crate::samples::{West, flock, name};
 
     #[tokio::test]
-    async fn a_cancelled_copy_that_got_through_is_done() {
+    async fn a_cancelled_copy_stays_cancelled_though_it_got_through() {
         let flocks = &West::start().await.flocks;
         let report = &Report {
             arrival: None,
@@ -364,6 +361,6 @@ mod tests {
             wind_up(&tx, &mut job, None, Outcome::Cancelled).await?;
             hear(&tx, &flocks.name, &mut job, &mut None, report).await.map(|()| job.outcome)
         });
-        assert_eq!(heard.await, Ok(Some(Outcome::Done)));
+        assert_eq!(heard.await, Ok(Some(Outcome::Cancelled)));
     }
 }

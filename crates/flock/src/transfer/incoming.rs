@@ -15,7 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use super::dependents::depend;
 use super::prepare::{prepare, prewarm};
-use super::{blur, dependents, hold, releases, room};
+use super::{blur, dependents, given_up, hold, releases, room};
 use crate::handover::{Arrival, Ask};
 use crate::records::{Cargo, Entry, Flock, Incoming, Job, Outcome, Placed, Progress, Reached};
 use crate::runner::Runner;
@@ -189,6 +189,9 @@ async fn pull(runner: &Runner, job: &Received, transfer: &Transfer, cargo: &Carg
         prewarm(runner, job, transfer, cargo).await;
     }
     blur::wait(job, cargo, began).await;
+    if job.task.arrival.is_none() {
+        Box::pin(given_up::ask(runner)).await?;
+    }
     report(runner, job, |progress| {
         (progress.stalled, progress.bytes_remaining) = (None, Some(0));
         progress.is_depended_on = false;
@@ -285,7 +288,8 @@ pub(super) async fn commit(
 
 async fn save_or_close(tx: &Txn, job: &mut Received) -> Result<()> {
     job.save(tx);
-    if is_settled(&job.task) { close(tx, job, Outcome::Done).await } else { Ok(()) }
+    let outcome = job.task.ending.clone().unwrap_or(Outcome::Done);
+    if is_settled(&job.task) { close(tx, job, outcome).await } else { Ok(()) }
 }
 
 /// Leaves the job's snapshot, if it is still arriving, to another job that brings it. Its pin moves

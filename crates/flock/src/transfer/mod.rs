@@ -15,6 +15,7 @@ mod cargo;
 pub mod dependents;
 mod estimate;
 mod exchange;
+mod given_up;
 mod hold;
 pub mod incoming;
 mod live;

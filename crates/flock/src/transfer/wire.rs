@@ -17,7 +17,7 @@ use rpc::{Call, Method, Router, RpcError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::{answer, estimate, live, recheck, releases, room};
+use super::{answer, estimate, given_up, live, recheck, releases, room};
 use crate::handover::{Arrival, Ask, Term};
 use crate::protect::notice;
 use crate::records::{Cargo, Key, Outcome, Plan, Progress, Reached};
@@ -93,6 +93,10 @@ pub enum Body {
     Recheck {
         id: String,
     },
+    /// From the destination, which is about to commit this copy: has it been given up?
+    Ending {
+        id: String,
+    },
     /// From the destination: how much does each of these roots add to its basis?
     Measure(Vec<Wanted>),
     Estimate(Box<Cargo>),
@@ -160,6 +164,9 @@ pub struct Answer {
     /// For [`Body::Berths`], by VM.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub hosts: BTreeMap<Name, Name>,
+    /// For [`Body::Ending`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ending: Option<Outcome>,
     /// For [`Body::Measure`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub added_bytes: Option<u64>,
@@ -215,6 +222,7 @@ impl Letter {
             | Body::Fetching { .. }
             | Body::Part { .. }
             | Body::Recheck { .. }
+            | Body::Ending { .. }
             | Body::Measure(_) => Duration::ZERO,
         };
         let timeout =
@@ -297,6 +305,9 @@ async fn receive(flocks: &Flocks, letter: &Letter, call: &Call) -> Result<Answer
             .map(|hosts| answer.hosts = hosts),
         Body::Part { id } => answer::part(flocks, letter, id).await,
         Body::Recheck { id } => recheck::answer(flocks, id).await,
+        Body::Ending { id } => {
+            given_up::answer(flocks, letter, id).await.map(|ending| answer.ending = ending)
+        }
         Body::Fetching { before } => recover::require_fetched(flocks, &letter.from, *before).await,
         Body::Measure(wanted) => Box::pin(room::added_bytes(flocks, wanted))
             .await
