@@ -13,8 +13,8 @@ command line says when it first sent a request, and a later command with the sam
 **What lost.** Making every refusal final for its id would break scripts that repeat a command with one `--request-id`
 until it works, as one of the project's own tests does.
 
-Changes to the site itself, such as `node remove`, record their refusals too, in a table `api_refusal`. They read it
-before they act and not in the same transaction, so a copy that is held up between the two can still act.
+Changes to the site itself, such as `node remove`, record their refusals too, in a table `api_refusal`. At first they read it
+before they acted and not in the same transaction, which was [a bug of its own](wrong-late-change-to-site-acts.md).
 
 **Test.** `a_late_copy_of_a_refused_request_does_not_act`, among the cluster tests.
 

@@ -13,7 +13,7 @@ mod server;
 #[cfg(feature = "testing")]
 pub mod testing;
 
-pub use client::{Catalog, Changed, Mirror, Txn};
+pub use client::{Catalog, Changed, Mirror, Txn, provided};
 pub use dump::Dump;
 pub use node::{Members, Node, NodeState, Role};
 pub use protocol::CHANGE_BYTES_MAX;

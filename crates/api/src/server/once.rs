@@ -2,12 +2,12 @@
 //!
 //! Each such change sets a state, so doing it twice in a row is harmless. The record keeps a later
 //! repeat from undoing what someone else has set since, and a late copy of a refused request from
-//! acting.
+//! acting. Every transaction of a change reads it, so it does not matter where a copy was held up.
 
 use axum::extract::Request;
 use axum::middleware::Next;
 use axum::response::Response;
-use catalog::{CatalogError, Record, Txn};
+use catalog::{Catalog, CatalogError, Record, Txn};
 use flock::Attempt;
 use format::Name;
 use jiff::{SignedDuration, Timestamp};
@@ -59,6 +59,17 @@ impl Record for Refused {
     const TABLE: &'static str = "api_refusal";
 }
 
+/// The copy of a request that last changed something, until the request has its answer.
+#[derive(Serialize, Deserialize)]
+struct Acting {
+    at: Timestamp,
+    copy: u64,
+}
+
+impl Record for Acting {
+    const TABLE: &'static str = "api_acting";
+}
+
 /// Runs `change` unless `what` has been done or refused under `request_id` before.
 pub async fn once(
     api: &Api,
@@ -66,37 +77,183 @@ pub async fn once(
     what: impl Serialize,
     change: impl Future<Output = Result<(), Problem>>,
 ) -> Reply<Empty> {
-    let Some(id) = request_id else { return change.await.map(|()| Empty {}.into()) };
-    let key = &blake3::hash(&crate::to_postcard(&(id, what))).to_hex();
-    let (catalog, asked) = (api.site.catalog(), ASKED.get());
-    match tokio::try_join!(catalog.get::<Done>(key), catalog.get::<Refused>(key))? {
-        (Some(_), _) => return Ok(Empty {}.into()),
-        (None, Some(Refused { asked: then, problem, .. })) if asked <= then => {
-            return Err(problem
-                .code
-                .because(format!("{problem} (to ask again, use a new request id)")));
+    let outcome = match request_id {
+        Some(id) => {
+            let key = blake3::hash(&crate::to_postcard(&(id, what)));
+            RequestCopy::new(key, ASKED.get()).run(api.site.catalog(), change).await
         }
-        (None, _) => {}
+        None => change.await,
+    };
+    outcome.map(|()| Empty {}.into())
+}
+
+/// One arrival of a request.
+#[derive(Clone, Copy)]
+struct RequestCopy {
+    key: blake3::Hash,
+    asked: Option<Timestamp>,
+    number: u64,
+}
+
+impl RequestCopy {
+    fn new(key: blake3::Hash, asked: Option<Timestamp>) -> Self {
+        Self { key, asked, number: rand::random() }
     }
-    let outcome = &match change.await {
-        Err(problem) if problem.code == Code::Unavailable => return Err(problem),
-        outcome => outcome,
-    };
-    let (at, (done, refused)) = (Timestamp::now(), &catalog.snapshot2::<Done, Refused>().await?);
-    let is_old = |then: Timestamp| then + REMEMBERED_FOR < at;
-    let record = |tx: Txn| async move {
-        done.iter().filter(|old| is_old(old.1.at)).for_each(|old| tx.delete::<Done>(&old.0));
-        refused.iter().filter(|old| is_old(old.1.at)).for_each(|old| tx.delete::<Refused>(&old.0));
-        match outcome {
-            // Another copy of the request may be why this one was refused.
-            Err(problem) if tx.get::<Done>(key).await?.is_none() => {
-                let asked = asked.max(tx.get::<Refused>(key).await?.and_then(|later| later.asked));
-                tx.put(key, &Refused { at, asked, problem: problem.clone() });
-                return Ok(Err(problem.clone()));
+
+    async fn run(
+        self,
+        catalog: &Catalog,
+        change: impl Future<Output = Result<(), Problem>>,
+    ) -> Result<(), Problem> {
+        let look = |tx: Txn| async move { tokio::try_join!(self.answer(&tx), self.rival(&tx)) };
+        let rival = match catalog.transact(look).await? {
+            (Some(answer), _) => return answer,
+            (None, rival) => rival,
+        };
+        match catalog::provided(move |tx| self.act(tx), change).await {
+            Err(problem) if problem.code == Code::Unavailable => {
+                catalog.transact(look).await?.0.unwrap_or(Err(problem))
             }
-            _ => tx.put(key, &Done { at }),
+            outcome => self.conclude(catalog, &outcome, rival).await,
         }
-        Ok::<_, CatalogError>(Ok(Empty {}.into()))
-    };
-    catalog.transact(record).await?
+    }
+
+    /// What the request has been answered already.
+    async fn answer(self, tx: &Txn) -> Result<Option<Result<(), Problem>>, CatalogError> {
+        let key = &self.key.to_hex();
+        Ok(match tokio::try_join!(tx.get::<Done>(key), tx.get::<Refused>(key))? {
+            (Some(_), _) => Some(Ok(())),
+            (None, Some(Refused { asked, problem, .. })) if self.asked <= asked => {
+                Some(Err(problem
+                    .code
+                    .because(format!("{problem} (to ask again, use a new request id)"))))
+            }
+            (None, _) => None,
+        })
+    }
+
+    /// Another copy that has acted, and not recorded an answer.
+    async fn rival(self, tx: &Txn) -> Result<Option<u64>, CatalogError> {
+        let acting = tx.get::<Acting>(&self.key.to_hex()).await?;
+        Ok(acting.map(|acting| acting.copy).filter(|copy| *copy != self.number))
+    }
+
+    /// Ends each transaction of the change.
+    async fn act(self, tx: Txn) -> Result<(), CatalogError> {
+        tx.put(&self.key.to_hex(), &Acting { at: Timestamp::now(), copy: self.number });
+        self.answer(&tx).await?.map_or(Ok(()), |_| Err(CatalogError::Unavailable))
+    }
+
+    /// Records the request's answer. `earlier` is the [`Self::rival`] from before the change.
+    async fn conclude(
+        self,
+        catalog: &Catalog,
+        outcome: &Result<(), Problem>,
+        earlier: Option<u64>,
+    ) -> Result<(), Problem> {
+        let ((done, refused), acting) =
+            &tokio::try_join!(catalog.snapshot2::<Done, Refused>(), catalog.list::<Acting>(""))?;
+        let (at, key) = (Timestamp::now(), &self.key.to_hex());
+        let is_old = |then: Timestamp| then + REMEMBERED_FOR < at;
+        let record = |tx: Txn| async move {
+            done.iter().filter(|old| is_old(old.1.at)).for_each(|old| tx.delete::<Done>(&old.0));
+            for (old, _) in refused.iter().filter(|old| is_old(old.1.at)) {
+                tx.delete::<Refused>(old);
+            }
+            for (old, _) in acting.iter().filter(|old| is_old(old.1.at)) {
+                tx.delete::<Acting>(old);
+            }
+            let (answer, rival) = tokio::try_join!(self.answer(&tx), self.rival(&tx))?;
+            let refusal = match (outcome, answer) {
+                // Another copy of the request may be why this one was refused.
+                (Ok(()), _) | (_, Some(Ok(()))) => None,
+                (Err(problem), _) if rival.is_some() && problem.code == Code::NotFound => None,
+                (Err(_), _) if rival.is_some() && rival != earlier => {
+                    let doubt = "another copy of this request is acting; send it again";
+                    return Err(Code::Unavailable.because(doubt));
+                }
+                (Err(problem), _) => Some(problem.clone()),
+            };
+            tx.delete::<Acting>(key);
+            let Some(problem) = refusal else {
+                tx.put(key, &Done { at });
+                return Ok(Ok(()));
+            };
+            let asked = self.asked.max(tx.get::<Refused>(key).await?.and_then(|later| later.asked));
+            tx.put(key, &Refused { at, asked, problem: problem.clone() });
+            Ok(Err(problem))
+        };
+        catalog.transact(record).await?
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use catalog::testing::Cluster;
+    use tokio::sync::oneshot;
+
+    use super::*;
+
+    #[derive(Debug, PartialEq, Serialize, Deserialize)]
+    struct Setting(u32);
+
+    impl Record for Setting {
+        const TABLE: &'static str = "setting";
+    }
+
+    fn copy() -> RequestCopy {
+        RequestCopy::new(blake3::hash(b"one request"), None)
+    }
+
+    async fn set(catalog: &Catalog) -> Result<(), Problem> {
+        Ok(catalog.put("it", &Setting(1)).await?)
+    }
+
+    /// Runs a copy that is held up, once it has begun `change`, until `meanwhile` is over.
+    async fn held_up(
+        catalog: &Catalog,
+        change: impl Future<Output = Result<(), Problem>>,
+        meanwhile: impl Future<Output = ()>,
+    ) -> Result<(), Problem> {
+        let ((begin, begun), (resume, resumed)) = (oneshot::channel(), oneshot::channel());
+        let late = copy().run(catalog, async {
+            begin.send(()).unwrap();
+            resumed.await.unwrap();
+            change.await
+        });
+        let other = async {
+            begun.await.unwrap();
+            meanwhile.await;
+            resume.send(()).unwrap();
+        };
+        tokio::join!(late, other).0
+    }
+
+    #[tokio::test]
+    async fn a_copy_that_is_held_up_does_not_act_once_its_request_is_answered() {
+        for answer in [Err(Code::Conflict.because("no")), Ok(())] {
+            let cluster = Cluster::start(1).await;
+            let catalog = &cluster.catalog();
+            let other = async { _ = copy().run(catalog, async { answer.clone() }).await };
+            let late = held_up(catalog, set(catalog), other).await;
+            assert_eq!(catalog.get::<Setting>("it").await.unwrap(), None);
+            assert_eq!(
+                late.map_err(|problem| problem.code),
+                answer.map_err(|problem| problem.code)
+            );
+        }
+    }
+
+    #[tokio::test]
+    async fn a_request_is_not_refused_while_another_copy_acts() {
+        for (refusal, told) in [(Code::Conflict, Err(Code::Unavailable)), (Code::NotFound, Ok(()))]
+        {
+            let cluster = Cluster::start(1).await;
+            let catalog = &cluster.catalog();
+            let cut_off = async { set(catalog).await.and(Err(Code::Unavailable.because("lost"))) };
+            let other = async { _ = copy().run(catalog, cut_off).await };
+            let answer = held_up(catalog, async { Err(refusal.because("no")) }, other).await;
+            assert_eq!(answer.map_err(|problem| problem.code), told);
+        }
+    }
 }

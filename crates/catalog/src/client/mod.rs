@@ -3,6 +3,7 @@
 mod detour;
 mod members;
 mod mirror;
+mod proviso;
 mod route;
 mod txn;
 mod voters;
@@ -19,6 +20,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 pub use self::mirror::Mirror;
+pub use self::proviso::provided;
 use self::route::{DEADLINE, Route};
 pub use self::txn::{Changed, Txn};
 use crate::protocol::Commit;
@@ -194,7 +196,12 @@ where
     let mut pause = Duration::ZERO;
     loop {
         let tx = Txn::new(route.clone());
-        let result = body(tx.clone()).await;
+        let mut result = body(tx.clone()).await;
+        if result.is_ok()
+            && let Err(error) = proviso::check(&tx).await
+        {
+            result = Err(error.into());
+        }
         if !tx.expired() && (result.is_err() || tx.commit().await?) {
             return result;
         }

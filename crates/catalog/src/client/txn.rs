@@ -175,6 +175,10 @@ impl Txn {
         self.0.seen.lock().writes.clear();
     }
 
+    pub(super) fn has_writes(&self) -> bool {
+        !self.0.seen.lock().writes.is_empty()
+    }
+
     pub fn has_written<R: Record>(&self, key: &str) -> bool {
         self.0.seen.lock().writes.contains_key(&path::<R>(key))
     }
