@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A `credential create` that may have acted gives the request id to repeat it with, so that its token can still be had."""
 
 import re

@@ -7,10 +7,13 @@ import threading
 from cluster import Cluster
 
 
-def front(c: Cluster, host: str, port: int, is_done) -> int:
-    """A TCP proxy to one link node. It dies, as that node might, between the change and its reply."""
+def front(c: Cluster, host: str, port: int, is_done, returns: bool = False) -> int:
+    """A TCP proxy to one link node. It dies, as that node might, between the change and its reply.
+
+    If it `returns`, it goes on taking new connections.
+    """
     listener = socket.create_server((host, 0))
-    sockets = [listener]
+    sockets = [] if returns else [listener]
 
     def pump(source: socket.socket, sink: socket.socket, is_reply: bool) -> None:
         try:

@@ -10,5 +10,4 @@ so that a later try cuts afresh. `rm --imports` records its id.
 
 **Test.** The case of this name.
 
-**Cost.** The export request has an optional `request_id`. The command line sends it only when given one, since 0.6.0
-refuses unknown keys, so its own retry at another node can still take a second snapshot.
+**Cost.** The export request has an optional `request_id`. The command line's own retries were [fixed later](promise-retried-export-takes-two-snapshots.md).

@@ -156,15 +156,19 @@ impl Client {
         role: Role,
         valid_for_s: Option<u32>,
     ) -> Result<(Credential, String), ClientError> {
-        let mark = blake3::hash(&crate::to_postcard(&(self.bearer.as_bytes(), self.request_id())));
+        let id = self.request_id();
+        let mark = blake3::hash(&crate::to_postcard(&(self.bearer.as_bytes(), &id)));
         let made_up =
             || Name::new(format!("{role}-{}", &mark.to_hex()[..8])).expect("a valid name");
         // Only the site can give a later process the same token again.
-        let (name, request_id) = (name.unwrap_or_else(made_up), self.request_id.clone());
-        let token = request_id.is_none().then(|| Token::generate().secret);
-        let request = CredentialRequest { name, role, valid_for_s, token, request_id };
-        let NewCredential { credential, token } = self.post("/v1/credentials", &request).await?;
-        Ok((credential, token.or(request.token).ok_or_else(|| self.unreadable("no token"))?))
+        let (name, request_id) = (name.unwrap_or_else(made_up), Some(id));
+        let request = CredentialRequest { name, role, valid_for_s, token: None, request_id };
+        let chosen = Token::generate().secret;
+        let plain =
+            CredentialRequest { token: Some(chosen.clone()), request_id: None, ..request.clone() };
+        let NewCredential { credential, token } =
+            self.change_or_post("/v1/credentials", &request, &plain).await?;
+        Ok((credential, token.unwrap_or(chosen)))
     }
 
     pub async fn get<R: DeserializeOwned>(&self, path: &str) -> Result<R, ClientError> {
@@ -229,9 +233,22 @@ impl Client {
         self.post_for(Some(id), path, &body).await
     }
 
-    /// The id under which the user may repeat this command.
-    pub fn given_request_id(&self) -> Option<String> {
-        self.request_id.clone()
+    /// As [`Self::change`], for a route that takes no id in release 0.6.0. A node of that release
+    /// gets `plain` instead, unless the user has named an id and so relies on it.
+    pub async fn change_or_post<B: Serialize, R: DeserializeOwned>(
+        &self,
+        path: &str,
+        body: &B,
+        plain: &B,
+    ) -> Result<R, ClientError> {
+        match self.change(path, body).await {
+            Err(ClientError::Problem(Problem { code: Code::Invalid, .. }))
+                if self.request_id.is_none() =>
+            {
+                self.post(path, plain).await
+            }
+            answer => answer,
+        }
     }
 
     /// The id for the next change.

@@ -59,9 +59,9 @@ pub async fn export(
     interrupted: impl Future<Output = ()>,
 ) -> Result<Exported, Error> {
     let client = &client.clone().with_all_nodes().await?;
-    let which =
-        ExportRequest { snapshot: options.snapshot.clone(), request_id: client.given_request_id() };
-    let begun: ExportBegun = client.post(&format!("/v1/flocks/{flock}/export"), &which).await?;
+    let which = &ExportRequest { snapshot: options.snapshot.clone(), request_id: None };
+    let begun: ExportBegun =
+        client.change_or_post(&format!("/v1/flocks/{flock}/export"), which, which).await?;
     let mut description = begun.description.clone();
     description.retain_vms(|name| options.vms.is_empty() || options.vms.contains(name));
     let writing = async {
