@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """After protection.md's take-over from a site that never returns, deleting the flock gives its space back and leaves no job."""
 
 import os

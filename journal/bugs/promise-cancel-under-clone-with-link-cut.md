@@ -6,8 +6,8 @@ Found by the `link` tester, a model.
 
 **Cause.** A job kept its first outcome.
 
-**Fix.** The source takes the destination's `done` over its own giving up. Refusing the cancel on an old report of a clone was rejected: with the destination lost, the job could then never be ended.
+**First fix, since undone.** The source took the destination's `done` over its own giving up, which [changed a reported outcome](wrong-cancel-undone.md).
 
-**Test.** `a_cancelled_copy_that_got_through_is_done` in `crates/flock/src/transfer/exchange.rs`.
+**Fix.** The destination ends the job as its source has. Refusing the cancel on an old report of a clone was rejected: with the destination lost, the job could then never be ended.
 
-**Cost.** A copy's state can change from `cancelled` to `done`.
+**Test.** `cases/wrong-cancel-undone.py`.

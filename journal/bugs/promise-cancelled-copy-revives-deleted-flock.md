@@ -10,4 +10,4 @@ sites, and then acted on it.
 **Test.** `an_offer_alone_brings_no_flock_to_a_site_that_has_none`.
 
 **Cost.** One more round trip for the first copy or move of a flock to a site, before any guest stops; not measured. A
-late offer can still bring back one snapshot of a flock that the site has.
+late offer of one snapshot is [a bug of its own](wrong-late-offer-revives-deleted-snapshot.md).

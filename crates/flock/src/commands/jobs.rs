@@ -9,8 +9,8 @@ use site::Hold;
 
 use crate::handover::{Arrival, Departure};
 use crate::records::{
-    Incoming, Job, LIMITS_KEY, Outcome, Outgoing, Placed, Progress, Reached, Run, Step, Task,
-    is_scheduled, no_such_job,
+    Incoming, Job, LIMITS_KEY, Outcome, Outgoing, Placed, Progress, Reached, Remnant, Run, Step,
+    Task, is_scheduled, no_such_job,
 };
 use crate::transfer::{self, incoming};
 use crate::{Description, Error, Flocks, JobList, JobState, JobView, Limits, Result, Until, When};
@@ -98,6 +98,10 @@ impl Flocks {
                     return Ok(None);
                 }
                 (None, Task::Receive(_)) => incoming::IN_USE,
+                (None, Task::Announce(_)) if has_ended_here(&tx, &job, &self.name).await? => {
+                    job.finish(&tx, None, Outcome::Cancelled);
+                    return Ok(None);
+                }
                 (None, Task::Fence | Task::Announce(_) | Task::Confirm) => {
                     "it keeps the flock from having two writers"
                 }
@@ -240,6 +244,13 @@ impl Flocks {
     }
 }
 
+/// Whether a promoted flock was deleted while this site was its home. Its earlier home, if that
+/// still runs it, is then its only writer.
+async fn has_ended_here(tx: &Txn, job: &Job, me: &Name) -> Result<bool> {
+    let (flock, last) = tokio::join!(job.find_flock(tx), tx.get::<Remnant>(&job.lineage));
+    Ok(flock?.is_none() && last?.is_some_and(|Remnant(term)| term.home == *me))
+}
+
 /// A refused hand-over is not over until the source has started the flock again, and says so.
 fn shown_outcome(job: &Job) -> Option<&Outcome> {
     let is_returning = matches!(
@@ -346,6 +357,28 @@ async fn load(tx: &Txn, project: Option<&Name>, id: &str) -> Result<Job> {
 mod tests {
     use super::*;
     use crate::samples::{West, flock, name};
+
+    #[tokio::test]
+    async fn a_promotion_can_be_cancelled_once_its_flock_has_ended_here() {
+        let flocks = &West::start().await.flocks;
+        let mut shop = flock("shop");
+        shop.standing.promote(&name("west"));
+        let term = shop.standing.term.clone();
+        let job = Job::new(&name("west"), &shop, Task::Announce(term.clone()));
+        let catalog = flocks.catalog();
+        catalog.put(&job.id, &job).await.unwrap();
+        catalog.put(&shop.lineage, &Remnant(term.clone())).await.unwrap();
+        catalog.put(&shop.key.path(), &shop).await.unwrap();
+        flocks.job_cancel(None, &job.id).await.unwrap_err();
+
+        catalog.delete::<crate::records::Flock>(&shop.key.path()).await.unwrap();
+        let moved_on = crate::handover::Term { moves: 1, home: name("north"), ..term.clone() };
+        catalog.put(&shop.lineage, &Remnant(moved_on)).await.unwrap();
+        flocks.job_cancel(None, &job.id).await.unwrap_err();
+
+        catalog.put(&shop.lineage, &Remnant(term)).await.unwrap();
+        assert_eq!(flocks.job_cancel(None, &job.id).await.unwrap().state, JobState::Cancelled);
+    }
 
     #[tokio::test]
     async fn a_failed_snapshot_is_listed_only_if_a_schedule_took_it() {

@@ -31,7 +31,7 @@ fn straggler(flocks: &Flocks) -> Option<String> {
     let members = flocks.members();
     let mut nodes = members.with_role(Role::Link).chain(members.with_role(Role::Host));
     let node = nodes.find(|node| node.is_behind())?;
-    let state = if members.is_up(&node.name) { "runs" } else { "is down, and last ran" };
+    let state = if members.is_running(&node.name) { "runs" } else { "is down, and last ran" };
     Some(format!("node {} of site {} {state}", node.name, flocks.name))
 }
 
