@@ -1,7 +1,7 @@
 //! A storage node's part in a cycle. It lives in memory, so a restart takes the node out of the cycle.
 
 use std::collections::HashSet;
-use std::sync::Arc;
+use std::sync::{Arc, OnceLock};
 
 use catalog::Role;
 use format::{Chunk, Fingerprint, Page};
@@ -21,6 +21,8 @@ struct Worker {
     storage: Storage,
     /// The newest cycle heard of, and this node's part in it until it ends.
     current: Mutex<(u64, Option<Arc<Part>>)>,
+    /// That of the first cycle heard of. No stamp from before this node started is higher.
+    first_generation: OnceLock<u64>,
 }
 
 struct Part {
@@ -39,7 +41,8 @@ struct Frontier {
 }
 
 pub fn serve(site: Site, storage: Storage, router: &Router) {
-    let worker = &Arc::new(Worker { site, storage, current: Mutex::default() });
+    let (current, first_generation) = Default::default();
+    let worker = &Arc::new(Worker { site, storage, current, first_generation });
     router.handle(|_, Ping| async {});
     router.handle_with(worker, |worker, _, request| blocking(move || worker.begin(request)));
     router.handle_with(worker, |worker, _, request| blocking(move || worker.accept(request)));
@@ -67,6 +70,7 @@ impl Worker {
             return Err(Fault::NotInCycle);
         }
         *current = (cycle, None);
+        self.first_generation.get_or_init(|| least_stamp + 1);
         self.storage.store().stamp_at_least(least_stamp);
         current.1 = Some(Arc::new(Part {
             standing: self.storage.standing(),
@@ -180,6 +184,11 @@ impl Worker {
         let Some(sweep) = sweep else { return Ok(Freed::default()) };
         let has_stamps = part.standing.is_some() && part.standing == self.storage.standing();
         if !has_stamps && !self.storage.started_in().is_some_and(|start| sweep.outdates(start)) {
+            return Err(Fault::CatchingUp);
+        }
+        // The other owners may have failed to replay the same raises.
+        let is_outdated = self.first_generation.get().is_some_and(|&first| sweep.outdates(first));
+        if self.storage.store().may_lack_stamps() && !is_outdated {
             return Err(Fault::CatchingUp);
         }
         Ok(self.storage.store().sweep(sweep.below, &sweep.cycles)?)

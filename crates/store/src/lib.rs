@@ -10,6 +10,7 @@
 mod disks;
 mod edit;
 mod error;
+mod gaps;
 mod index;
 mod ledger;
 mod log;
@@ -267,6 +268,12 @@ impl Store {
             }
             node.log.sync_to(Position::default())
         })
+    }
+
+    /// Whether a part of the log could not be replayed, so that raises from before the store was
+    /// opened may be missing.
+    pub fn may_lack_stamps(&self) -> bool {
+        self.disks.all.iter().any(|node| node.gaps.were_met())
     }
 
     pub fn usage(&self) -> Usage {

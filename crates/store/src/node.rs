@@ -11,6 +11,7 @@ use format::Fingerprint;
 use parking_lot::Mutex;
 
 use crate::edit::{Edit, Slot};
+use crate::gaps::Gaps;
 use crate::index::Index;
 use crate::ledger::{Digest, Ledger};
 use crate::log::Log;
@@ -71,6 +72,7 @@ pub struct Node {
     pub options: Options,
     pub space: Space,
     pub packs: Packs,
+    pub gaps: Gaps,
     pub log: Log,
     pub index: Index,
     /// Held from checking an edit's condition until the index shows its effect.

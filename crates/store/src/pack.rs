@@ -19,6 +19,7 @@ use crate::record::{BODY_BYTES_MAX, HEADER_BYTES, MAGIC, Record};
 
 const OPEN_FILES_MAX: usize = 256;
 const WINDOW_BYTES: usize = 2 << 20;
+const SECTOR_BYTES: u32 = 4096;
 
 /// A point in the log.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
@@ -33,6 +34,14 @@ pub struct Place {
     pub pack: u32,
     pub offset: u32,
     pub bytes: u32,
+}
+
+/// A stretch of a pack that gave an I/O error.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Gap {
+    pub pack: u32,
+    pub start: u32,
+    pub end: u32,
 }
 
 #[derive(Clone, Copy)]
@@ -168,23 +177,47 @@ impl Packs {
         }))
     }
 
+    /// Whether the byte there gives an I/O error now.
+    pub fn is_unreadable(&self, at: Position) -> Result<bool> {
+        self.files.remove(&at.pack);
+        let read = || match self.file(at.pack)? {
+            Some((file, _)) => file.read_at(&mut [0], at.offset.into()),
+            None => Ok(0),
+        };
+        Ok(unless_unreadable(read())?.is_none())
+    }
+
     /// Shows `visit` the sound records from `from` to the end of its pack, a window at a time, and
     /// returns whether there was no damage between them.
     pub fn scan(
         &self,
         from: Position,
+        visit: impl FnMut(&[(Record, Place)]) -> Result<()>,
+    ) -> Result<bool> {
+        self.scan_to(from, u32::MAX, |_| Ok(()), visit)
+    }
+
+    /// As [`Self::scan`], at least as far as `until`. Each gap is given to `note` before any record
+    /// that follows it is shown.
+    pub fn scan_to(
+        &self,
+        from: Position,
+        until: u32,
+        mut note: impl FnMut(Gap) -> Result<()>,
         mut visit: impl FnMut(&[(Record, Place)]) -> Result<()>,
     ) -> Result<bool> {
         // Opened afresh: a cached descriptor would go on reading a file that someone has deleted.
         self.files.remove(&from.pack);
-        let Some((file, pack)) = unless_unreadable(self.file(from.pack))?.flatten() else {
-            return Ok(false);
-        };
+        let (opened, end) = (unless_unreadable(self.file(from.pack))?, self.bytes(from.pack));
+        if opened.is_none() && from.offset < end {
+            note(Gap { pack: from.pack, start: from.offset, end })?;
+        }
+        let Some((file, pack)) = opened.flatten() else { return Ok(false) };
         let (mut at, mut sound, mut window) = (from, true, Vec::new());
-        while at.offset < pack.bytes {
+        while at.offset < pack.bytes.min(until) {
             let left = (pack.bytes - at.offset) as usize;
             window.resize(left.min(WINDOW_BYTES), 0);
-            read_what_is_left(&file, &mut window, at.offset.into())?;
+            read_what_is_left(&file, &mut window, at)?.into_iter().try_for_each(&mut note)?;
             // A record that starts before `stop` ends inside the window.
             let stop = match left <= WINDOW_BYTES {
                 true => left,
@@ -221,17 +254,28 @@ fn parse(window: &[u8], stop: usize, salt: u64, at: Position) -> (Vec<(Record<'_
     (records, used)
 }
 
-/// Fills `window`, with zeros in place of sectors that cannot be read.
-fn read_what_is_left(file: &File, window: &mut [u8], offset: u64) -> Result<()> {
-    let read =
-        |into: &mut [u8], offset| unless_unreadable(unless_gone(file.read_exact_at(into, offset)));
-    if read(window, offset)?.flatten().is_none() {
+/// Fills `window`, with zeros in place of sectors that cannot be read, and returns those.
+fn read_what_is_left(file: &File, window: &mut [u8], at: Position) -> Result<Vec<Gap>> {
+    let read = |into: &mut [u8], offset: u32| {
+        unless_unreadable(unless_gone(file.read_exact_at(into, offset.into())))
+    };
+    let mut gaps = Vec::<Gap>::new();
+    if read(window, at.offset)?.flatten().is_none() {
         window.fill(0);
-        for (sector, offset) in window.chunks_mut(4096).zip((offset..).step_by(4096)) {
-            read(sector, offset)?;
+        let to_boundary = (SECTOR_BYTES - at.offset % SECTOR_BYTES) as usize;
+        let (first, rest) = window.split_at_mut(to_boundary.min(window.len()));
+        let mut end = at.offset;
+        for sector in [first].into_iter().chain(rest.chunks_mut(SECTOR_BYTES as usize)) {
+            let start = end;
+            end += sector.len() as u32;
+            match (read(sector, start)?, gaps.last_mut()) {
+                (Some(_), _) => {}
+                (None, Some(gap)) if gap.end == start => gap.end = end,
+                (None, _) => gaps.push(Gap { pack: at.pack, start, end }),
+            }
         }
     }
-    Ok(())
+    Ok(gaps)
 }
 
 /// `None` if the file, or that part of it, does not exist.

@@ -10,6 +10,7 @@ use tokio::sync::watch::Sender;
 
 use crate::disks::together;
 use crate::edit::Slot;
+use crate::gaps::Gaps;
 use crate::index::Index;
 use crate::ledger::Ledger;
 use crate::log::Log;
@@ -45,7 +46,8 @@ fn open_once(dir: &Path, options: &Options, losses: &Sender<u64>) -> Result<Node
     let folder_lock = claim(dir)?;
     let packs = Packs::open(&dir.join("packs"))?;
     let (index, ledger) = Index::open(&dir.join("index"))?;
-    let ledger = ledger.map_or_else(|| ledger_for_rebuild(&packs), Ok)?;
+    let gaps = Gaps::open(&dir.join("gaps"))?;
+    let ledger = ledger.map_or_else(|| ledger_for_rebuild(&packs, &gaps), Ok)?;
     folder_lock.0.sync_all()?;
     let node = Node {
         dir: dir.into(),
@@ -53,6 +55,7 @@ fn open_once(dir: &Path, options: &Options, losses: &Sender<u64>) -> Result<Node
         options: options.clone(),
         log: Log::after(ledger.replay_from.pack.max(packs.numbers().pop().unwrap_or(0))),
         packs,
+        gaps,
         index,
         writers: Default::default(),
         changes: Default::default(),
@@ -101,7 +104,7 @@ fn claim(dir: &Path) -> Result<FolderLock> {
 
 /// Compaction discards raises once a checkpoint holds them, so a rebuilt index gives every chunk the
 /// highest stamp ever seen. That only delays collection. Seals that are lost are merely absent.
-fn ledger_for_rebuild(packs: &Packs) -> Result<Ledger> {
+fn ledger_for_rebuild(packs: &Packs, gaps: &Gaps) -> Result<Ledger> {
     let numbers = packs.numbers();
     if numbers.iter().copied().eq(1..=numbers.len() as u32) {
         // The log is whole, as it is in a store that has yet to make its first checkpoint.
@@ -109,7 +112,8 @@ fn ledger_for_rebuild(packs: &Packs) -> Result<Ledger> {
     }
     let (mut highest_stamp, mut covers_earlier_packs) = (0, false);
     for pack in numbers.into_iter().rev() {
-        packs.scan(Position { pack, offset: 0 }, |records| {
+        let note = |gap| gaps.note(gap);
+        packs.scan_to(Position { pack, offset: 0 }, u32::MAX, note, |records| {
             for (record, _) in records {
                 highest_stamp = highest_stamp.max(record.entry.stamp);
                 covers_earlier_packs |= record.kind == Kind::Start;
@@ -132,10 +136,13 @@ fn replay(node: &Node) -> Result<()> {
         // After a mere crash the records may be in the page cache only, and they are about to count.
         node.packs.settle(pack)?;
         let start = Position { pack, offset: 0 }.max(from);
-        node.packs.scan(start, |records| {
+        let note = |gap| node.gaps.note(gap);
+        node.packs.scan_to(start, u32::MAX, note, |records| {
             let mut slots = look_up(&node.index, records)?;
             for &(mut record, place) in records.iter().filter(|(r, _)| r.kind != Kind::Start) {
                 record.entry.stamp = record.entry.stamp.max(ledger.rebuild_stamp);
+                // Also that of a raise whose chunk lies in a gap.
+                ledger.highest_stamp = ledger.highest_stamp.max(record.entry.stamp);
                 let slot = slots.entry(record.entry.id).or_default();
                 let old = std::mem::replace(slot, Slot::after(*slot, &record, place));
                 let written = Position { pack, offset: place.offset + place.bytes };

@@ -119,7 +119,9 @@ impl Node {
     fn punch_out_dead_chunks(&self) -> Result<bool> {
         // Records past this may be written and not yet in the index, and so look dead.
         let end = (self.writers.lock(), self.log.end()).1;
-        let mut packs = self.packs.numbers();
+        // So do those in a gap.
+        let (mut packs, with_gaps) = (self.packs.numbers(), self.gaps.packs());
+        packs.retain(|pack| !with_gaps.contains(pack));
         packs.sort_by_cached_key(|&pack| {
             i64::from(self.ledger.lock().live_bytes(pack)) - i64::from(self.packs.bytes(pack))
         });

@@ -13,7 +13,7 @@ use crate::node::{LOST_IDS_MAX, Node};
 use crate::pack::Place;
 use crate::{Error, Result};
 
-const RETRY_FAILURES_MAX: usize = 3;
+pub const RETRY_FAILURES_MAX: usize = 3;
 
 impl Node {
     /// Past a bound, further copies give errors until repair has replaced some.
@@ -71,9 +71,9 @@ impl Node {
         Ok(())
     }
 
-    /// Also forgets the copies that have been replaced or deleted.
+    /// With those that have gaps. Also forgets the copies that have been replaced or deleted.
     pub fn packs_with_unreadable(&self) -> Result<BTreeSet<u32>> {
-        let (known, mut packs) = (self.unreadable.lock().clone(), BTreeSet::new());
+        let (known, mut packs) = (self.unreadable.lock().clone(), self.gaps.packs());
         for (id, place) in known {
             if self.index.get(id)?.is_some_and(|slot| slot.place == place) {
                 packs.insert(place.pack);

@@ -84,7 +84,8 @@ fn run(node: &Node) {
             quiet_since = (node.log.end(), Instant::now());
         }
         let quiet = quiet_since.1.elapsed() >= TICK;
-        for error in [tidy(node, quiet), scrubber.step(node)].into_iter().filter_map(Result::err) {
+        let steps = [node.fill_gaps(), tidy(node, quiet), scrubber.step(node)];
+        for error in steps.into_iter().filter_map(Result::err) {
             tracing::warn!(%error, "the store's upkeep failed, and will be tried again");
         }
     }
