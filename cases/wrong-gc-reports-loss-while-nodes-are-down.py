@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """`gc` does not report data as lost when its two copies are on nodes that are only down."""
 
 import os
@@ -6,7 +5,7 @@ import re
 import time
 
 from sites_by_hand import main
-from verdict import SetUpFailed
+from verdict import SetUpFailed, need
 
 STORES = [f"s{n}" for n in range(1, 7)]
 
@@ -44,7 +43,11 @@ def trial(s, control):  # In the control s3 has caught up before the two go down
     s.stop(*pair)
     if not control:
         s.start("s3")
-    time.sleep(4)
+
+    def nodes_down():
+        return sorted(node["name"] for node in s.status("east")["nodes"] if not node["up"])
+
+    need(lambda: nodes_down() == sorted(pair), 60, "the others to be up")
     said = [text for text in s.run("gc", "east")["warnings"] if "found on no node" in text]
     problems = s.status("east")["problems"]
     for name in pair:
