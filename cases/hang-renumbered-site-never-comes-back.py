@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A site whose nodes were all given new addresses by repeating `node join` comes back on them after a restart."""
 
 import os
@@ -36,15 +35,10 @@ def trial(s, control):
         ip("del", "10.1.0")
     for name in NODES:
         s.start(name)
-    # A second restart, which gets past hang-link-node-presents-certificate-of-old-address.
-    time.sleep(10)
-    s.stop(*NODES, how=15)
-    for name in NODES:
-        s.start(name)
     s.list_urls("east")
-    if until(lambda: s.run("status", "east", timeout=10)["healthy"], 40):
+    if until(lambda: s.run("status", "east", timeout=10)["healthy"], 90):
         return s.export("east:f") == image, "the site came back at its new addresses"
-    return False, "every join succeeded; `status` has had no answer for 40 s after the restart"
+    return False, "every join succeeded; `status` has had no answer for 90 s after the restart"
 
 
 main(trial)

@@ -34,6 +34,9 @@ pub enum NodeState {
 pub struct Node {
     pub name: Name,
     pub address: String,
+    /// Where it will listen from its next start, if that is elsewhere.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub next_address: Option<String>,
     #[serde(default)]
     pub wan_address: Option<String>,
     #[serde(default)]
@@ -64,6 +67,7 @@ impl Node {
         Self {
             name: peer.name,
             address: peer.address,
+            next_address: None,
             wan_address: None,
             api_address: None,
             roles: roles.into_iter().collect(),
@@ -77,6 +81,13 @@ impl Node {
 
     pub fn peer(&self) -> Peer {
         Peer { name: self.name.clone(), address: self.address.clone() }
+    }
+
+    /// Each place where it may be listening. It can record a move only once there is a catalog,
+    /// which may need its vote.
+    pub fn whereabouts(&self) -> impl Iterator<Item = Peer> {
+        let addresses = [&self.address].into_iter().chain(&self.next_address);
+        addresses.map(|address| Peer { name: self.name.clone(), address: address.clone() })
     }
 
     pub fn has(&self, role: Role) -> bool {

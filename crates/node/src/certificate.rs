@@ -66,6 +66,8 @@ pub(crate) struct Renewal {
     pub catalog: Catalog,
     pub endpoints: Vec<Endpoint>,
     pub presented: Arc<Presented>,
+    /// Where this process serves the API, which the catalog may have yet to hear.
+    pub api_address: Option<String>,
 }
 
 impl Renewal {
@@ -83,10 +85,10 @@ impl Renewal {
     async fn renew(&self) -> anyhow::Result<()> {
         let mut identity = self.endpoints[0].identity();
         let node: Option<Node> = self.catalog.get(&identity.name).await?;
-        let node = node.context("it was removed from the site")?;
+        node.context("it was removed from the site")?;
         let SiteAuthority(authority) = SiteAuthority::load(&self.catalog).await?;
         identity.cert_pem =
-            authority.renew(&identity, &https_hosts(node.api_address.as_deref()))?;
+            authority.renew(&identity, &https_hosts(self.api_address.as_deref()))?;
         self.folder.save_certificate(&identity.cert_pem)?;
         self.presented.0.store(certified(&identity)?);
         for endpoint in &self.endpoints {

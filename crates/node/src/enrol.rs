@@ -87,28 +87,42 @@ pub async fn join(access: &Access, options: Options) -> anyhow::Result<Joined> {
 
 /// The site's side of [`join`].
 pub(crate) async fn admit(catalog: Catalog, request: Value) -> Result<Value, Problem> {
-    let Request { mut node, public_pem, publishes } = serde_json::from_value(request)
+    let Request { node, public_pem, publishes } = serde_json::from_value(request)
         .map_err(|error| Code::Invalid.because(error.to_string()))?;
     let unavailable = |error: anyhow::Error| Code::Unavailable.because(format!("{error:#}"));
     let authority = SiteAuthority::load(&catalog).await.map_err(unavailable)?;
     let invalid = |error: rpc::CertificateError| Code::Invalid.because(error.to_string());
     let cert_pem = authority.issue(&node, &public_pem).map_err(invalid)?;
     let key = KeyId::of_pem(&public_pem).map_err(invalid)?;
-    // The node may be running as it was, so new addresses and roles wait for its next start. One
-    // of fewer than three voters is the exception: without it, there may be no catalog to tell.
-    let voters = catalog.voters().borrow().clone();
-    let is_needed = voters.len() < 3 && voters.iter().any(|voter| voter.name == node.name);
-    if let Some(known) = catalog.get::<Node>(&node.name).await?.filter(|_| publishes) {
-        node.roles.retain(|role| known.has(*role));
-        (node.wan_address, node.api_address) = (known.wan_address, known.api_address);
-        node.address = if is_needed { node.address } else { known.address };
-    }
-    let changed = catalog.transact(|tx| record(tx, node.clone(), &public_pem, &key)).await?;
+    // Nodes of earlier releases look for a voter only where its record says. So with one of them
+    // about, one of fewer than three voters moves at once: later there may be no catalog to tell.
+    let (voters, members) = (catalog.voters().borrow().clone(), catalog.members().borrow().clone());
+    let moves_at_once = voters.len() < 3
+        && voters.iter().any(|voter| voter.name == node.name)
+        && members.nodes().any(Node::is_behind);
+    let join = |tx: Txn| async {
+        let node = match tx.get::<Node>(&node.name).await?.filter(|_| publishes) {
+            Some(known) => until_next_start(node.clone(), known, moves_at_once),
+            None => node.clone(),
+        };
+        record(tx, node, &public_pem, &key).await
+    };
+    let changed = catalog.transact(join).await?;
     let mut seeds = catalog.voters().borrow().to_vec();
-    seeds.extend(catalog.members().borrow().with_role(Role::Catalog).map(Node::peer));
+    seeds.extend(catalog.members().borrow().with_role(Role::Catalog).flat_map(Node::whereabouts));
     seeds.sort();
     seeds.dedup();
     Ok(serde_json::json!(Welcome { cert_pem, seeds, changed }))
+}
+
+/// The node may be running as it was, so its new addresses and roles wait for its next start.
+fn until_next_start(mut node: Node, known: Node, moves_at_once: bool) -> Node {
+    node.roles.retain(|role| known.has(*role));
+    (node.wan_address, node.api_address) = (known.wan_address, known.api_address);
+    if node.address != known.address && !moves_at_once {
+        node.next_address = Some(std::mem::replace(&mut node.address, known.address));
+    }
+    node
 }
 
 /// Returns false if the catalog has the node as it is.

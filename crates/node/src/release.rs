@@ -17,6 +17,7 @@ pub async fn publish_settings(catalog: Catalog, settings: Settings) {
         if let Some(known) = tx.get::<Node>(&settings.name).await? {
             let running = Node {
                 address: settings.address.clone(),
+                next_address: known.next_address.clone().filter(|next| *next != settings.address),
                 wan_address: settings.wan_address.clone(),
                 api_address: settings.api_address.clone(),
                 roles: &known.roles | &settings.roles,

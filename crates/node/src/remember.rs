@@ -7,15 +7,16 @@ use api::Credential;
 use catalog::{Catalog, CatalogError, Node, Restored, Role, Txn};
 use disk::journal::Journals;
 use format::Name;
+use rpc::Peer;
 
 use crate::Folder;
 use crate::enrol::Enrolment;
 use crate::revoke::Refused;
 
-pub(crate) fn start(folder: &Folder, catalog: &Catalog, me: &Name) {
+pub(crate) fn start(folder: &Folder, catalog: &Catalog, me: Peer) {
     tokio::spawn(remember_voters(folder.clone(), catalog.clone()));
     tokio::spawn(remember_pairings(folder.clone(), catalog.clone()));
-    tokio::spawn(remember_nodes(folder.clone(), catalog.clone(), me.clone()));
+    tokio::spawn(remember_nodes(folder.clone(), catalog.clone(), me));
     tokio::spawn(remember_revocations(folder.clone(), catalog.clone()));
 }
 
@@ -49,14 +50,17 @@ async fn remember_pairings(folder: Folder, catalog: Catalog) {
     }
 }
 
-/// A catalog may be restored on a node that had no vote, and must then be looked for there.
-async fn remember_nodes(folder: Folder, catalog: Catalog, me: Name) {
+/// A catalog may be restored on a node that had no vote, and must then be looked for there. So
+/// must a voter at the address that it will have from its next start.
+async fn remember_nodes(folder: Folder, catalog: Catalog, me: Peer) {
     let mut members = catalog.members_loaded().await;
     loop {
         let now = members.borrow_and_update().clone();
+        let spares = Vec::from_iter(now.with_role(Role::Catalog).flat_map(Node::whereabouts));
+        catalog.endpoint().set_whereabouts(spares.iter().chain([&me]).cloned());
         let saved = folder
-            .save_spares(now.with_role(Role::Catalog).map(Node::peer).collect())
-            .and_then(|()| now.get(&me).map_or(Ok(()), |node| folder.save_place(node)));
+            .save_spares(spares)
+            .and_then(|()| now.get(&me.name).map_or(Ok(()), |node| folder.save_place(node)));
         if let Err(error) = saved {
             tracing::warn!("cannot record the site's catalog nodes: {error:#}");
         }

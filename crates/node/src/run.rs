@@ -83,16 +83,9 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
     let _stopping = stop.clone().drop_guard();
     let mut vital = JoinSet::new();
     listen(&endpoint, bind_address(&settings.address)?, &router).await?;
-    // The catalog may need this node's vote before it can record the new address.
-    let is_moved =
-        |seed: &&rpc::Peer| seed.name == settings.name && seed.address != settings.address;
-    for old in seeds.iter().filter(is_moved) {
-        if let Err(error) =
-            async { listen(&endpoint, bind_address(&old.address)?, &router).await }.await
-        {
-            tracing::info!("not answering at this node's former address: {error:#}");
-        }
-    }
+    // The voters may all have moved since the catalog last met, this node among them.
+    let known = seeds.iter().cloned().chain(folder.spares()?);
+    endpoint.set_whereabouts(known.chain([settings.peer()]));
     catalog::reach::serve(&endpoint, &router);
 
     // First, because the other roles wait for a catalog that may need this node's vote.
@@ -107,7 +100,7 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
         );
     }
     let catalog = Catalog::connect(endpoint.clone(), seeds).also_asking(folder.spares()?);
-    remember::start(&folder, &catalog, &settings.name);
+    remember::start(&folder, &catalog, settings.peer());
     let site = Site::connect(catalog.clone(), endpoint.clone());
     let mut node = Node { settings, site, router, stop, vital };
 
@@ -139,7 +132,8 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
     tokio::spawn(release::publish_settings(catalog.clone(), node.settings.clone()));
     tokio::spawn(release::publish(catalog.clone(), node.settings.name.clone()));
     tokio::spawn(revoke::follow(folder.clone(), catalog.clone(), endpoints.get(1).cloned()));
-    tokio::spawn(Renewal { folder, catalog, endpoints, presented }.run());
+    let api_address = node.settings.api_address.clone();
+    tokio::spawn(Renewal { folder, catalog, endpoints, presented, api_address }.run());
     let release = env!("CARGO_PKG_VERSION");
     tracing::info!(site = %node.settings.site, node = %node.settings.name, release, "started");
 

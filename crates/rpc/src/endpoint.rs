@@ -7,8 +7,8 @@ use std::time::Duration;
 
 use arc_swap::ArcSwap;
 use format::Name;
-use futures::FutureExt;
-use futures::future::{BoxFuture, Shared};
+use futures::future::{BoxFuture, Shared, select_ok};
+use futures::{FutureExt, TryFutureExt};
 use parking_lot::Mutex;
 use rustls::pki_types::ServerName;
 use tokio::time::{Instant, timeout, timeout_at};
@@ -41,6 +41,7 @@ struct Inner {
     shut_out: CancellationToken,
     network: Arc<dyn Network>,
     has_quic: bool,
+    whereabouts: Mutex<BTreeSet<Peer>>,
     pool: Mutex<HashMap<(Peer, u8), Dial>>,
     closed: CancellationToken,
 }
@@ -78,6 +79,7 @@ impl Endpoint {
             shut_out: CancellationToken::new(),
             network,
             has_quic,
+            whereabouts: Mutex::default(),
             pool: Mutex::default(),
             closed: CancellationToken::new(),
         })))
@@ -110,6 +112,12 @@ impl Endpoint {
     /// From now on, no call is taken from the holders of these keys and none of them is dialled.
     pub fn set_revoked(&self, keys: BTreeSet<KeyId>) {
         self.0.revoked.set(keys);
+    }
+
+    /// Sets further addresses to try whenever these nodes are dialled. A wrong one does no harm,
+    /// since whoever answers must prove its name.
+    pub fn set_whereabouts(&self, peers: impl IntoIterator<Item = Peer>) {
+        *self.0.whereabouts.lock() = peers.into_iter().collect();
     }
 
     /// Returns once a peer has refused a call because this endpoint's own key is revoked.
@@ -226,8 +234,11 @@ impl Endpoint {
         let (network, tls) = (self.0.network.clone(), self.0.tls.load_full());
         let (closed, renewed) = (self.0.closed.child_token(), self.0.tls.clone());
         let (revoked, shut_out) = (self.0.revoked.clone(), self.0.shut_out.clone());
+        let is_elsewhere = |known: &&Peer| known.name == peer.name && **known != peer;
+        let elsewhere =
+            Vec::from_iter(self.0.whereabouts.lock().iter().filter(is_elsewhere).cloned());
         async move {
-            let handshake = async {
+            let handshake = async |peer: &Peer| {
                 if closed.is_cancelled() {
                     return Err(io::Error::other("this node is stopping"));
                 }
@@ -239,7 +250,9 @@ impl Endpoint {
                 revoked.admit(session.chain.as_deref())?;
                 Ok((session, meter))
             };
-            match timeout(HANDSHAKE_TIME_MAX, handshake).await {
+            let tries = [&peer].into_iter().chain(&elsewhere).map(|at| Box::pin(handshake(at)));
+            let first = select_ok(Vec::from_iter(tries)).map_ok(|(first, _)| first);
+            match timeout(HANDSHAKE_TIME_MAX, first).await {
                 Ok(Ok((session, meter))) => {
                     if let Some(site) = tls.authority_of(session.chain.as_deref()) {
                         let closed = closed.clone();

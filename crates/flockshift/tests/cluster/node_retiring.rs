@@ -41,7 +41,8 @@ async fn most_voters_get_new_addresses_at_their_next_start_and_no_sooner() -> Re
     let token = crate::flock_support::field(&run(&lab, "node token east").await?, "token");
     let east = api::Config::load(Some(&lab.dir().join("config.toml")))?.client("east")?;
     let is_recorded = async |address: &str| {
-        anyhow::Ok(String::from_utf8_lossy(&east.get_bytes("/v1/backup").await?).contains(address))
+        let backup: catalog::Dump = serde_json::from_slice(&east.get_bytes("/v1/backup").await?)?;
+        anyhow::Ok(backup.list::<catalog::Node>()?.iter().any(|(_, node)| node.address == address))
     };
     let (moving, mut addresses) = (["east-2", "east-3"], Vec::new());
     for (member, port) in
@@ -63,5 +64,20 @@ async fn most_voters_get_new_addresses_at_their_next_start_and_no_sooner() -> Re
         Ok(())
     })
     .await?;
+    lab.healthy(Side::East).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_may_give_its_former_port_to_its_api() -> Result<()> {
+    let lab = crate::user::small_lab().await?;
+    lab.healthy(Side::East).await?;
+    let token = crate::flock_support::field(&run(&lab, "node token east").await?, "token");
+    let member = lab.plan().members().into_iter().find(|member| member.name == "east-2").unwrap();
+    let old = lab.plan().options(&member);
+    let (address, api_address) = (old.api_address.clone().unwrap(), Some(old.address.clone()));
+    let roles = [&old.roles[..], &[catalog::Role::Link]].concat();
+    node::join(&token.parse()?, node::Options { address, api_address, roles, ..old }).await?;
+    lab.kill("east-2")?;
+    lab.start("east-2").await?;
     lab.healthy(Side::East).await
 }
