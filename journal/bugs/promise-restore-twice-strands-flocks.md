@@ -11,6 +11,3 @@ is confirmed only once no paired site has a move of it to settle, since that sit
 **Test.** `cases/promise-restore-twice-strands-flocks.py`, and `crates/flock/tests/restore_model.rs`.
 
 **Cost.** An optional field in the answer to a letter.
-
-**Left.** The model found that a site which refused a hand-over may never hear that the source took the flock back. If
-the source is then restored from an earlier backup, the flock is a copy at both sites until it is promoted.

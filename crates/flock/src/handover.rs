@@ -80,6 +80,13 @@ impl Standing {
     pub fn is_own_past(&self, term: &Term) -> bool {
         self.live && term.home == self.term.home
     }
+
+    /// Whether site `me`, unless it has been restored from a backup, must not [learn](Self::learn)
+    /// this term, because it is of a hand-over to here that has not been taken. The source takes such
+    /// a flock back, and if it is then restored, the term would fence it in favour of nobody.
+    pub fn is_untaken(&self, term: &Term, me: &Name) -> bool {
+        !self.live && term.home == *me && term.moves > 0
+    }
 }
 
 /// What the source of a move says to its destination.

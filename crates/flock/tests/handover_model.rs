@@ -126,6 +126,7 @@ impl State {
             self.standings[site].get_or_insert(Standing::heard_of(term.clone()));
         }
         if let (Some(standing), Some(term)) = (&mut self.standings[site], term)
+            && !standing.is_untaken(term, &name(site))
             && standing.learn(term)
         {
             self.seen.insert("fenced");

@@ -1,7 +1,8 @@
 //! An exhaustive search of the hand-over when east's catalog is restored from a backup.
 //!
 //! The backup is taken at any moment and restored at any later one, once or twice. A letter or its
-//! answer may be lost. Late letters are left to `handover_model.rs`, since none outlasts a restore.
+//! answer may be lost, and west may act on an answer at any later time. Late letters are left to
+//! `handover_model.rs`, since none outlasts a restore.
 
 use flock::handover::{Arrival, Departure, Standing, Term};
 use format::Name;
@@ -21,8 +22,10 @@ enum Break {
     RefusePruned,
     /// East is fenced by its own later terms.
     HeedOwnTerms,
-    /// Nothing, but the flock must come back whatever west has heard.
-    NothingAndOweMore,
+    /// East is confirmed while west still waits to hear who has the flock.
+    IgnoreUnsettledMoves,
+    /// A destination keeps the term of a hand-over that it has refused.
+    LearnUntakenTerms,
 }
 
 /// One site's records. A move's departure is at one site and its arrival at the other.
@@ -39,10 +42,11 @@ struct Records {
 struct State {
     sites: [Records; 2],
     moves: usize,
+    /// An answer that west has yet to act on: the move, its arrival and east's term.
+    late: Option<(usize, Arrival, Term)>,
     backup: Option<Records>,
     restores: u64,
-    /// The flock was at east in the backup, and both sites knew it to be there when the catalog was
-    /// lost. West may not have heard that east took back a refused move, and then it takes `promote`.
+    /// The flock was at east in the backup, and with no move under way when the catalog was lost.
     is_owed: bool,
 }
 
@@ -52,6 +56,7 @@ enum Action {
     Give(usize, usize),
     Refuse(usize, usize),
     Talk { from: usize, id: usize, is_answered: bool },
+    HearLate,
     Prune(usize, usize),
     BackUp,
     Restore,
@@ -81,7 +86,11 @@ impl Records {
 
 impl Break {
     fn learn(self, state: &mut State, site: usize, term: &Term) {
-        let records = &mut state.sites[site];
+        let (records, is_restored) = (&mut state.sites[site], site == EAST && state.restores > 0);
+        let may_pass_over = !is_restored && self != Self::LearnUntakenTerms;
+        if may_pass_over && records.standing.is_untaken(term, &name(site)) {
+            return;
+        }
         let is_doubtful = records.is_unconfirmed && self != Self::HeedOwnTerms;
         if !(is_doubtful && records.standing.is_own_past(term)) && records.standing.learn(term) {
             records.is_unconfirmed = false;
@@ -114,11 +123,22 @@ impl Break {
         };
         to.arrivals[id] = Some(arrival);
         self.learn(state, 1 - from, term);
+        let answer = (id, arrival, state.sites[1 - from].standing.term.clone());
+        // A runner gives up on one answer before it asks for the next.
+        state.late.take_if(|late| from == WEST && late.0 == id);
         if is_answered {
-            self.trade_terms(state, from);
-            let Records { standing, departures, .. } = &mut state.sites[from];
-            let _ = departures[id].as_mut()?.hear(arrival, Some(standing), &name(from));
+            self.hear(state, from, answer)?;
+        } else if from == WEST && state.sites[WEST].is_giving() {
+            state.late = Some(answer);
         }
+        Some(())
+    }
+
+    fn hear(self, state: &mut State, site: usize, answer: (usize, Arrival, Term)) -> Option<()> {
+        let (id, arrival, term) = answer;
+        self.learn(state, site, &term);
+        let Records { standing, departures, .. } = &mut state.sites[site];
+        let _ = departures[id].as_mut()?.hear(arrival, Some(standing), &name(site));
         Some(())
     }
 }
@@ -130,11 +150,12 @@ impl Model for Break {
     fn init_states(&self) -> Vec<State> {
         let founded = Standing::founded(&name(EAST));
         let sites = [founded.clone(), Standing::heard_of(founded.term)].map(Records::new);
-        vec![State { sites, moves: 0, backup: None, restores: 0, is_owed: false }]
+        vec![State { sites, moves: 0, late: None, backup: None, restores: 0, is_owed: false }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         actions.extend([Action::BackUp, Action::Restore, Action::Confirm, Action::Notice]);
+        actions.push(Action::HearLate);
         for site in [EAST, WEST] {
             actions.push(Action::Begin(site));
             for id in 0..state.moves {
@@ -173,6 +194,10 @@ impl Model for Break {
                 is_open(&before.sites[from].departures[id]).then_some(())?;
                 self.talk(&mut state, from, id, is_answered)?;
             }
+            Action::HearLate => {
+                let answer = state.late.take()?;
+                self.hear(&mut state, WEST, answer)?;
+            }
             Action::Prune(site, id) => {
                 let has_parted = before.sites[1 - site].departures[id].is_some()
                     && !is_open(&before.sites[1 - site].departures[id]);
@@ -182,17 +207,15 @@ impl Model for Break {
             Action::BackUp => drop(state.backup.get_or_insert(before.sites[EAST].clone())),
             Action::Restore => {
                 let backup = state.backup.clone().filter(|_| before.restores < 2)?;
-                let is_home = before.sites[EAST].standing.live
-                    && !before.sites[WEST].is_giving()
-                    && (before.sites[WEST].standing.term.home == name(EAST)
-                        || *self == Self::NothingAndOweMore);
+                let [east, west] = &before.sites;
+                let is_home = east.standing.live && !west.standing.live && !west.is_giving();
                 (state.restores, state.is_owed) =
                     (state.restores + 1, is_home && backup.standing.live);
                 state.sites[EAST] = Records { is_unconfirmed: backup.standing.live, ..backup };
             }
             Action::Confirm => {
                 self.trade_terms(&mut state, EAST);
-                let may = !state.sites[WEST].is_giving();
+                let may = !state.sites[WEST].is_giving() || *self == Self::IgnoreUnsettledMoves;
                 let east = &mut state.sites[EAST];
                 if may && std::mem::take(&mut east.is_unconfirmed) {
                     east.standing.promote_above(&name(EAST), 100 * before.restores);
@@ -226,17 +249,14 @@ fn a_restore_leaves_one_writer() {
     checker.assert_properties();
 }
 
-/// Expected to fail: see the known issues in the README.
-#[test]
-#[should_panic(expected = "counterexample")]
-fn a_flock_comes_back_though_west_never_heard_that_east_took_it_back() {
-    Break::NothingAndOweMore.checker().spawn_bfs().join().assert_no_discovery(COMES_BACK);
-}
-
 #[test]
 fn each_guard_is_needed() {
-    for (broken, property) in [(Break::RefusePruned, ONE_WRITER), (Break::HeedOwnTerms, COMES_BACK)]
-    {
+    for (broken, property) in [
+        (Break::RefusePruned, ONE_WRITER),
+        (Break::IgnoreUnsettledMoves, ONE_WRITER),
+        (Break::HeedOwnTerms, COMES_BACK),
+        (Break::LearnUntakenTerms, COMES_BACK),
+    ] {
         broken.checker().spawn_bfs().join().assert_any_discovery(property);
     }
 }

@@ -4,7 +4,7 @@ use catalog::Txn;
 use format::Name;
 use futures::future::join_all;
 use link::PairedSite;
-use site::Damage;
+use site::{Damage, Reprieve};
 
 use super::unfolded::Unfoldable;
 use crate::flocks::{Once, optional_name};
@@ -138,7 +138,9 @@ impl Flocks {
                 flock.standing.term < *term
                     && !(flock.unconfirmed && flock.standing.is_own_past(term))
             };
-            if let Some(flock) = flock.as_mut().filter(is_news) {
+            if let Some(flock) = flock.as_mut().filter(is_news)
+                && (!flock.standing.is_untaken(term, &self.name) || Reprieve::holds(&tx).await?)
+            {
                 if flock.standing.learn(term) {
                     let mut job = Job::new(&self.name, flock, Task::Fence);
                     job.seize(flock);
