@@ -1,5 +1,3 @@
-# Expected to fail: see the known issues in the README.
-#!/usr/bin/env python3.11
 """After a catalog restore `gc` frees deleted data, also while the paired site, which is fetching nothing, still runs 0.6.0."""
 
 import os

@@ -1,5 +1,3 @@
-# Expected to fail: see the known issues in the README.
-#!/usr/bin/env python3.11
 """Until `gc` is run at a restored site, no schedule prunes the standby's copies of work that the restore lost, also if the flock moves."""
 
 import time
@@ -7,7 +5,7 @@ from contextlib import suppress
 
 from partitioned_sites import ALL, put, text_of
 from sites_by_hand import main
-from verdict import need
+from verdict import need, until
 
 
 def trial(sites, control):
@@ -44,10 +42,10 @@ def trial(sites, control):
         sites.run("move", "east:shop", "west", "--disks-only")
     time.sleep(12)  # Nobody runs gc.
     after = held()
-    return (
-        "tuesday" in after,
-        f"west's snapshots held {sorted(before)}, and now hold {sorted(after)}",
-    )
+    if "tuesday" not in after:
+        return False, f"west's snapshots held {sorted(before)}, and now hold {sorted(after)}"
+    sites.run("gc", "east")
+    return until(lambda: held() == {"monday"}, 90), f"after `gc` they hold {sorted(held())}"
 
 
 main(trial)

@@ -1,5 +1,3 @@
-# Expected to fail: see the known issues in the README.
-#!/usr/bin/env python3.11
 """A copy that was under way when its source lost its catalog goes on after the restore, since the source still has every chunk."""
 
 import os
@@ -20,18 +18,19 @@ def trial(sites, control):  # In the control the source is down as long, but kee
     sites.run("site", "pair", "east", "west")
     for flock in FLOCKS:
         sites.load("east", flock, {"a": os.urandom(1 << 20)})
-    sites.run("link", "cap", "east", "west", "8mbit")
+    sites.run("link", "cap", "east", "west", "1mbit")
     sites.run("site", "backup", "east", "backup.json")
     images = {flock: os.urandom(8 << 20) for flock in FLOCKS}
     for flock, image in images.items():
         sites.load("east", flock, {"a": image}, "two", "--update")
+    for flock in FLOCKS:
         sites.run("copy", f"east:{flock}@two", "west", "--detach")
         time.sleep(1.3)  # Each copy asks every 5 s, at a phase of its own.
 
     def there():
         return sites.run("job", "ls", "west")["jobs"]
 
-    if [job["state"] for job in there()] != ["running"] * len(FLOCKS):
+    if not until(lambda: [job["state"] for job in there()] == ["running"] * len(FLOCKS), 20):
         raise SetUpFailed(f"the copies are not all under way: {there()}")
     if SILENT:  # The machine is off, so nothing refuses connections.
         sites.cut_link()

@@ -1,5 +1,3 @@
-# Expected to fail: see the known issues in the README.
-#!/usr/bin/env python3.11
 """A flock whose disks a catalog restore left at different instants stays marked as such when a later backup is restored."""
 
 import time

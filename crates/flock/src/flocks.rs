@@ -54,6 +54,7 @@ pub fn start(
     commands::verify::serve(&flocks, router);
     transfer::wire::serve(&flocks, wan);
     queue::serve(&flocks, wan);
+    crate::reprieve::serve(&flocks, wan);
     tokio::spawn(stop.clone().run_until_cancelled_owned(runner::supervise(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(mend::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(protect::scheduler::run(flocks.clone())));

@@ -17,6 +17,7 @@ mod protect;
 mod records;
 mod recover;
 mod reply;
+mod reprieve;
 mod request;
 mod retention;
 mod runner;

@@ -6,7 +6,7 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use catalog::{Catalog, CatalogError, Dump, Node, Record, Role, Txn};
+use catalog::{Catalog, CatalogError, Dump, Node, Record, Restored, Role, Txn};
 use format::Name;
 use futures::future::try_join_all;
 use jiff::Timestamp;
@@ -21,7 +21,7 @@ use crate::records::{
 };
 use crate::runner::Runner;
 use crate::transfer::wire::{Body, Letter};
-use crate::{Error, Flocks, Result, vms};
+use crate::{Error, Flocks, Result, reprieve, vms};
 
 /// A site that this one has been paired with, though the backup does not say so. Keyed by its name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,6 +55,33 @@ struct Confirmed {
 
 impl Record for Confirmed {
     const TABLE: &str = "restore_confirmed";
+}
+
+/// Present if every link node in the restored backup ran 0.7.0 or later. No such node offers data
+/// to a site of an earlier release, so whatever one of those is fetching has its pin in the backup.
+#[derive(Serialize, Deserialize)]
+struct Upgraded {
+    /// [`Task::Spare`] jobs from before this time are of an earlier restore, of an older backup.
+    since: Timestamp,
+}
+
+impl Record for Upgraded {
+    const TABLE: &str = "restore_upgraded";
+}
+
+impl Upgraded {
+    const KEY: &str = "site";
+    const RELEASE: [u16; 2] = [0, 7];
+
+    fn note(dump: &mut Dump, since: Timestamp) -> Result<(), CatalogError> {
+        let is_earlier = |node: &Node| node.has(Role::Link) && node.release < Self::RELEASE;
+        if dump.list::<Node>()?.iter().any(|(_, node)| is_earlier(node)) {
+            dump.delete::<Self>(Self::KEY);
+        } else if dump.get::<Self>(Self::KEY)?.is_none() {
+            dump.put(Self::KEY, &Self { since });
+        }
+        Ok(())
+    }
 }
 
 /// Keyed by the path of a flock whose disks a restore left [mixed](crate::records::Disks::is_mixed),
@@ -97,7 +124,7 @@ impl ForgottenSite {
                     tokio::try_join!(tx.get::<PairedSite>(site), tx.get::<Self>(site))?
                 {
                     tx.put(site, &Self {});
-                    let (job, hold) = sparing(home, site, restored_at(&tx).await?);
+                    let (job, hold) = sparing(home, site, time_of(tx.get(Restored::KEY).await?));
                     tx.put(&job.cut_hold(), &hold);
                     tx.put(&job.id, &job);
                     tx.put(&job.id, &unassigned());
@@ -184,13 +211,15 @@ fn awaited<'a>(witnesses: impl Iterator<Item = (&'a Node, bool)>) -> Vec<&'a Nod
 ///
 /// `ever_paired` must come from outside the backup, which may be older than a pairing.
 pub fn after_restore(dump: &mut Dump, me: &Name, ever_paired: &[Name]) -> Result<(), CatalogError> {
+    let restored_at = time_of(dump.get::<Restored>(Restored::KEY)?);
+    Upgraded::note(dump, restored_at)?;
     let known = dump.list::<PairedSite>()?;
     for site in ever_paired.iter().filter(|site| known.iter().all(|known| known.1.name != **site)) {
         dump.put(site, &ForgottenSite {});
     }
     let known = known.iter().map(|(_, site)| &site.name);
     for site in BTreeSet::from_iter(known.chain(ever_paired)) {
-        let (job, hold) = sparing(me, site, Timestamp::now());
+        let (job, hold) = sparing(me, site, restored_at);
         dump.put(&job.cut_hold(), &hold);
         dump.put(&job.id, &job);
         dump.put(&job.id, &unassigned());
@@ -201,10 +230,13 @@ pub fn after_restore(dump: &mut Dump, me: &Name, ever_paired: &[Name]) -> Result
     for (node, _) in dump.list::<Node>()? {
         dump.put(&node, &Witness { heard: false });
     }
-    for (path, mut flock) in
-        dump.list::<Flock>()?.into_iter().filter(|(_, flock)| flock.standing.live)
-    {
-        let job = doubt(&mut flock);
+    for (path, mut flock) in dump.list::<Flock>()? {
+        if flock.standing.live {
+            let job = doubt(&mut flock);
+            dump.put(&job.id, &job);
+            dump.put(&job.id, &unassigned());
+        }
+        // Those of a flock that was being fenced are about to be saved as a snapshot.
         if let Some(disks) = &mut flock.disks {
             // A journal is replayed to its end if it survives, and not at all if it does not. Which
             // writes the other disks had by then is recorded nowhere.
@@ -217,8 +249,6 @@ pub fn after_restore(dump: &mut Dump, me: &Name, ever_paired: &[Name]) -> Result
             }
         }
         dump.put(&path, &flock);
-        dump.put(&job.id, &job);
-        dump.put(&job.id, &unassigned());
     }
     Ok(())
 }
@@ -272,11 +302,7 @@ pub async fn confirm(runner: &Runner, job: &Job) -> Result<()> {
             runner.flocks.raise_term(&tx, flock, None).await?;
             let (lineage, after) = (flock.lineage.clone(), flock.standing.term.clone());
             tx.put(&flock.key.path(), &Confirmed { lineage, before, after, schedule });
-            if flock.disks.as_ref().is_some_and(|disks| disks.is_mixed && disks.mode.is_none()) {
-                job.snapshot = flock.save_later_writes(&tx, Rescue::Salvaged).await?;
-                // Disks that equal a snapshot are of its instant.
-                flock.disks.iter_mut().for_each(|disks| disks.is_mixed = job.snapshot.is_some());
-            }
+            job.snapshot = salvage(&tx, flock).await?;
         }
         job.finish(&tx, flock, Outcome::Done);
         Ok(())
@@ -284,9 +310,25 @@ pub async fn confirm(runner: &Runner, job: &Job) -> Result<()> {
     runner.update(finish).await
 }
 
-async fn restored_at(tx: &Txn) -> Result<Timestamp, CatalogError> {
-    let floor = tx.next_number(0).await?;
-    Ok(Timestamp::from_microsecond(floor as i64).unwrap_or(Timestamp::MAX))
+/// Saves folded disks that are mixed, and names the snapshot that holds them. Disks that equal one
+/// which was not salvaged are of its instant, and so are not mixed after all.
+async fn salvage(tx: &Txn, flock: &mut Flock) -> Result<Option<Name>> {
+    let Some(disks) = flock.disks.as_ref().filter(|it| it.is_mixed && it.mode.is_none()) else {
+        return Ok(None);
+    };
+    match flock.holding(tx, &disks.describe(tx).await?).await? {
+        None => flock.save_disks(tx, Rescue::Salvaged).await,
+        Some(label) if label.is_salvaged() => Ok(Some(label.name.clone())),
+        Some(_) => {
+            flock.disks.iter_mut().for_each(|disks| disks.is_mixed = false);
+            Ok(None)
+        }
+    }
+}
+
+fn time_of(restore: Option<Restored>) -> Timestamp {
+    let time = restore.and_then(|it| Timestamp::from_microsecond(it.number_floor as i64).ok());
+    time.unwrap_or_else(Timestamp::now)
 }
 
 /// A job, and a hold under which nothing is swept. The pins of transfers that began after the
@@ -300,11 +342,22 @@ fn sparing(me: &Name, site: &Name, restored_at: Timestamp) -> (Job, HoldRecord) 
 
 /// However the job ends, that closes its hold.
 pub async fn spare(runner: &Runner, job: &Job) -> Result<()> {
-    let (flocks, body) = (&runner.flocks, Body::Fetching { before: job.created });
-    let term = Standing::founded(&flocks.name).term;
-    Letter::new(flocks, &job.flock, &job.lineage, &term, body)
-        .send(flocks, &job.flock.name)
-        .await?;
+    let (flocks, site) = (&runner.flocks, &job.flock.name);
+    let (term, body) =
+        (Standing::founded(&flocks.name).term, Body::Fetching { before: job.created });
+    let letter = Letter::new(flocks, &job.flock, &job.lineage, &term, body);
+    if let Err(error) = letter.send(flocks, site).await {
+        if reprieve::holds_at(flocks, site).await != Ok(None) {
+            return Err(error);
+        }
+        let upgraded = flocks.catalog().get::<Upgraded>(Upgraded::KEY).await?;
+        if upgraded.is_none_or(|upgraded| job.created < upgraded.since) {
+            return Err(Error::Unavailable(format!(
+                "site {site} runs an earlier release, which cannot say what it has yet to fetch; \
+                 upgrade it, or cancel this job once `job ls {site}` shows no copy or move from here"
+            )));
+        }
+    }
     let finish = |tx: Txn, mut job: Job| async move {
         job.finish(&tx, None, Outcome::Done);
         Ok(())

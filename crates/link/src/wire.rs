@@ -142,6 +142,12 @@ pub enum Refusal {
     StreamBroke,
 }
 
+/// Whether a transfer's stall has this cause: its source is certain that it lacks a chunk. Only the
+/// text of a cause crosses the link.
+pub fn is_lack_at_source(cause: &str) -> bool {
+    cause.contains("at the source, no good copy of chunk")
+}
+
 impl From<Refusal> for LinkError {
     fn from(refusal: Refusal) -> Self {
         LinkError::Unavailable(refusal.to_string())
@@ -271,4 +277,21 @@ pub struct Weight {
 impl Method for Weigh {
     const NAME: &str = "link.wan.weigh.v2";
     type Reply = Result<Weight, Refusal>;
+}
+
+#[cfg(test)]
+mod tests {
+    use tree::ReadError;
+
+    use super::*;
+
+    #[test]
+    fn only_a_chunk_that_the_source_is_sure_to_lack_counts_as_a_lack() {
+        let cause =
+            |error: ReadError| LinkError::from(Refusal::Unreadable(error.to_string())).to_string();
+        let missing = ReadError::Missing(Fingerprint::of_data(b"lost"));
+        assert!(!is_lack_at_source(&missing.to_string()));
+        assert!(is_lack_at_source(&cause(missing)));
+        assert!(!is_lack_at_source(&cause(ReadError::Unavailable("node s1 is silent".into()))));
+    }
 }

@@ -12,21 +12,23 @@ use std::time::Duration;
 
 use catalog::Txn;
 use format::Name;
+use futures::future::select_all;
 use jiff::Timestamp;
-use site::Reprieve;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
 use super::notice;
 use crate::flocks::heir;
+use crate::handover::Term;
 use crate::records::{
     Flock, Job, Label, Outcome, Outgoing, Plan, Progress, Rule, SCHEDULED, Schedule, Task,
 };
 use crate::runner::interrupt;
 use crate::transfer::{outgoing, releases};
-use crate::{Error, Flocks, Result, Usage, mend};
+use crate::{Error, Flocks, Result, Usage, mend, reprieve};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+const REPRIEVE_PERIOD: Duration = Duration::from_secs(5);
 
 pub async fn run(flocks: Flocks) {
     let catalog = flocks.catalog();
@@ -76,23 +78,52 @@ pub(super) struct Rest {
     /// The copy that is under way.
     copy: Option<String>,
     next_cut: Option<Duration>,
+    /// See [`Plan::restored`].
+    restored: BTreeMap<Name, Term>,
 }
 
 /// Acts, and waits until there may be more to do. Returns false if there is no schedule any more.
 async fn take_turn(flocks: &Flocks, path: &str) -> Result<bool> {
     let rest = flocks.transact(|tx| async move { act(flocks, &tx, path, Timestamp::now()).await });
-    let Some(Rest { flock, copy, next_cut }) = rest.await? else { return Ok(false) };
+    let Some(Rest { flock, copy, next_cut, restored }) = rest.await? else { return Ok(false) };
     let catalog = flocks.catalog();
     let copied = async {
         let Some(id) = &copy else { return pending().await };
         catalog.wait::<Job>(id, |job| job.is_none_or(|job| job.outcome.is_some())).await
     };
+    let reprieves = restored.iter().map(|entry| Box::pin(reprieve_ended(flocks, entry)));
+    let has_reprieves = !restored.is_empty() && flock.live().is_ok();
     tokio::select! {
+        (restore, ..) = async { select_all(reprieves).await }, if has_reprieves => {
+            flocks.transact(|tx| async move { stop_sparing(&tx, path, restore).await }).await?;
+        }
         changed = catalog.wait::<Flock>(path, |now| now != Some(&flock)) => drop(changed?),
         ended = copied => drop(ended?),
         () = sleep(next_cut.unwrap_or_default()), if next_cut.is_some() => {}
     }
     Ok(true)
+}
+
+/// A site, and the flock's first term after that site's catalog was restored.
+type Restore<'a> = (&'a Name, &'a Term);
+
+async fn reprieve_ended<'a>(flocks: &Flocks, restore: Restore<'a>) -> Restore<'a> {
+    while reprieve::holds_at(flocks, restore.0).await != Ok(Some(false)) {
+        sleep(REPRIEVE_PERIOD).await;
+    }
+    restore
+}
+
+async fn stop_sparing(tx: &Txn, path: &str, (site, term): Restore<'_>) -> Result<()> {
+    let (flock, schedule) = tokio::try_join!(tx.get::<Flock>(path), tx.get::<Schedule>(path))?;
+    if let Some((flock, mut schedule)) = flock.zip(schedule)
+        && flock.live().is_ok()
+        && schedule.plan.restored.remove(site).as_ref() == Some(term)
+    {
+        schedule.plan = Plan::after(Some(&schedule.plan), &flock, schedule.plan.rule.clone());
+        tx.put(path, &schedule);
+    }
+    Ok(())
 }
 
 pub(super) async fn act(
@@ -106,10 +137,6 @@ pub(super) async fn act(
     let (mut flock, mut schedule) = before.clone();
     notice::post(tx, &flock, Some(&before.1.plan), &std::mem::take(&mut schedule.untold));
     let mut rest = (None, None);
-    if schedule.plan.spares_earlier_terms && flock.live().is_ok() && !Reprieve::holds(tx).await? {
-        let plan = Plan::after(Some(&schedule.plan), &flock, schedule.plan.rule.clone());
-        schedule.plan = Plan { spares_earlier_terms: false, ..plan };
-    }
     if let Some(rule) = before.1.rule_at(&before.0, &flocks.name) {
         prune(tx, &mut flock, &schedule, rule, &flocks.name);
         let (slot, left) = slot(&flock, rule.every, now);
@@ -131,7 +158,7 @@ pub(super) async fn act(
     if schedule != before.1 {
         tx.put(path, &schedule);
     }
-    Ok(Some(Rest { flock, copy: rest.0, next_cut: rest.1 }))
+    Ok(Some(Rest { flock, copy: rest.0, next_cut: rest.1, restored: schedule.plan.restored }))
 }
 
 /// Whether a move is sending the flock anyway, so that a cut could only delay it. One that is queued

@@ -27,7 +27,7 @@ fn plan(changes: u64, last: u32) -> Plan {
         version: (term(0, "east"), changes),
         rule: Some(rule),
         is_homeless: false,
-        spares_earlier_terms: false,
+        restored: Default::default(),
     }
 }
 
@@ -239,4 +239,32 @@ async fn a_scheduled_copy_to_a_site_that_never_answered_keeps_nothing_once_cance
     assert_eq!(pins().await, 1);
     west.flocks.job_cancel(None, job).await.unwrap();
     assert_eq!(pins().await, 0);
+}
+
+#[tokio::test]
+async fn a_schedule_that_is_set_only_after_a_restore_spares_the_earlier_snapshots_too() {
+    let (west, earlier) = (West::start().await, home(term(0, "west")).label(None, SCHEDULED));
+    west.put_copy(term(0, "west"), std::slice::from_ref(&earlier)).await;
+    west.flocks.catalog().put(site::Reprieve::KEY, &site::Reprieve {}).await.unwrap();
+    west.promote().await;
+    let take_turn = west.protect_hourly().await;
+    for hour in 0..=KEEP_DEFAULT.count() + 1 {
+        take_turn(hour as i64).await;
+        west.put(&west.shop().await, &[], |shop| {
+            shop.snapshots.iter_mut().for_each(|entry| entry.shared = [name("east")].into())
+        })
+        .await;
+    }
+    assert!(west.shop().await.entry_by_id(&earlier.id).is_some());
+}
+
+#[tokio::test]
+async fn only_a_restored_site_believes_a_hand_over_that_it_has_no_record_of_taking() {
+    let (west, shop) = (West::start().await, flock("shop"));
+    west.put_copy(term(0, "east"), &[shop.label(None, "snap")]).await;
+    let given = Term { moves: 1, ..term(0, "west") };
+    let learn = async || west.flocks.learn(&shop.key, &shop.lineage, &given).await.unwrap();
+    assert_eq!(learn().await.unwrap().standing.term, term(0, "east"));
+    west.flocks.catalog().put(site::Reprieve::KEY, &site::Reprieve {}).await.unwrap();
+    assert_eq!(learn().await.unwrap().standing, Standing::heard_of(given.clone()));
 }

@@ -70,6 +70,11 @@ impl Label {
         Rescue::ALL.iter().any(|rescue| self.was_made_for(rescue.purpose()))
     }
 
+    /// Whether its disks may be of different instants.
+    pub fn is_salvaged(&self) -> bool {
+        self.was_made_for(Rescue::Salvaged.purpose())
+    }
+
     pub fn is_scheduled(&self) -> bool {
         self.was_made_for(SCHEDULED)
     }

@@ -4,7 +4,7 @@
 //! can become the home, by a move or a promotion, has it already. A promotion sets it anew, which
 //! outranks whatever the old home does to it before it is fenced.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use catalog::{Record, Txn};
@@ -45,10 +45,11 @@ pub struct Plan {
     /// The flock has been deleted at its home. The rule is kept for any site that is promoted.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub is_homeless: bool,
-    /// The home's catalog has been restored, and its operator has yet to run `gc`. Snapshots of
-    /// earlier terms may hold work that the restore lost, so none of them is pruned.
-    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
-    pub spares_earlier_terms: bool,
+    /// Each home whose catalog was restored, until its operator has run `gc`, and its term since.
+    /// Snapshots of earlier terms may hold work that the restore lost, so none of them is pruned,
+    /// wherever the flock goes.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub restored: BTreeMap<Name, Term>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -64,17 +65,12 @@ impl Plan {
     /// The plan with which the flock's home replaces `known`.
     pub fn after(known: Option<&Self>, flock: &Flock, rule: Option<Rule>) -> Self {
         let changes = known.map_or(0, |known| known.version.1) + 1;
-        let spares_earlier_terms = known.is_some_and(|known| known.spares_earlier_terms);
-        Self {
-            version: (flock.standing.term.clone(), changes),
-            rule,
-            is_homeless: false,
-            spares_earlier_terms,
-        }
+        let restored = known.map(|known| known.restored.clone()).unwrap_or_default();
+        Self { version: (flock.standing.term.clone(), changes), rule, is_homeless: false, restored }
     }
 
     pub fn spares(&self, label: &Label) -> bool {
-        self.spares_earlier_terms && label.term.as_ref() < Some(&self.version.0)
+        label.term.as_ref() < self.restored.values().max()
     }
 
     /// Whether a snapshot says how much work is at risk under this plan. One of an earlier term may
@@ -117,13 +113,13 @@ impl Schedule {
 
     /// Makes the plan that a promoted flock came with its new home's own, even if that is to have none.
     pub async fn take_over(tx: &Txn, flock: &Flock) -> Result<()> {
-        let Some(known) = Self::find(tx, flock).await? else {
-            tx.put(&flock.key.path(), &Self::new(Plan::after(None, flock, None)));
-            return Ok(());
-        };
-        let mut plan = Plan::after(Some(&known.plan), flock, known.plan.rule.clone());
-        plan.spares_earlier_terms |= site::Reprieve::holds(tx).await?;
-        tx.put(&flock.key.path(), &Self { untold: known.untold, ..Self::new(plan) });
+        let (known, untold) = Self::find(tx, flock).await?.map(|it| (it.plan, it.untold)).unzip();
+        let rule = known.as_ref().and_then(|known| known.rule.clone());
+        let mut plan = Plan::after(known.as_ref(), flock, rule);
+        if site::Reprieve::holds(tx).await? {
+            plan.restored.insert(flock.standing.term.home.clone(), flock.standing.term.clone());
+        }
+        tx.put(&flock.key.path(), &Self { untold: untold.unwrap_or_default(), ..Self::new(plan) });
         Ok(())
     }
 

@@ -12,7 +12,7 @@ use super::wire::{Body, Letter};
 use crate::handover::Arrival;
 use crate::records::{Incoming, Job, Outcome, Outgoing, Progress, Run};
 use crate::runner::Runner;
-use crate::{Error, Flocks, Result};
+use crate::{Error, Flocks, Result, reprieve};
 
 const PERIOD: Duration = Duration::from_secs(5);
 
@@ -32,7 +32,8 @@ pub async fn answer(flocks: &Flocks, id: &str) -> Result<()> {
     flocks.transact(check).await
 }
 
-/// Ends an incoming job once its source has none to match it. Never returns.
+/// Ends a move that is still expected, or a copy that can never finish, once its source has no job
+/// to match it. Never returns.
 pub async fn watch(runner: &Runner) -> Result<()> {
     loop {
         tokio::time::sleep(PERIOD).await;
@@ -48,17 +49,22 @@ async fn look(runner: &Runner) -> Result<()> {
         let is_in_doubt = match job.task.arrival {
             Some(arrival) => arrival == Arrival::Expected,
             // A copy that can finish may bring work that its source has lost.
-            None => tx.get::<Progress>(id).await?.is_some_and(|now| now.stalled.is_some()),
+            None => (tx.get::<Progress>(id).await?.and_then(|now| now.stalled))
+                .is_some_and(|cause| link::is_lack_at_source(&cause)),
         };
         let Some(flock) = job.find_flock(&tx).await?.filter(|_| is_in_doubt) else {
             return Ok(None);
         };
         let (term, body) = (&flock.standing.term, Body::Recheck { id: id.clone() });
-        Ok(Some((Letter::new(flocks, &job.flock, &job.lineage, term, body), job.task.from)))
+        Ok(Some((Letter::new(flocks, &job.flock, &job.lineage, term, body), job.task)))
     };
-    let Some((letter, source)) = runner.update(write).await? else {
+    let Some((letter, Incoming { from: source, arrival, .. })) = runner.update(write).await? else {
         return Ok(());
     };
+    // The chunk may be on a node that has yet to join the restored site again.
+    if arrival.is_none() && reprieve::holds_at(flocks, &source).await? == Some(true) {
+        return Ok(());
+    }
     let gone = &match letter.send(flocks, &source).await {
         Err(gone @ Error::NotFound(_)) => Outcome::Failed(gone),
         sent => return sent.map(drop),

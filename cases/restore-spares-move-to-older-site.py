@@ -1,0 +1,44 @@
+"""After a backup of 0.6.0 is restored, `gc` keeps what a flock has yet to fetch at a site that still runs 0.6.0."""
+
+import os
+
+from cluster import old_release
+from partitioned_sites import ALL, connect
+from sites_by_hand import main
+from verdict import SetUpFailed, need, until
+
+OLD = old_release("06ac382")
+
+
+def trial(sites, control):  # The control runs no `gc`.
+    new, sites.program = sites.program, OLD
+    sites.site("east", {"e1": ALL})
+    sites.site("west", {"w1": ALL})
+    sites.run("site", "pair", "east", "west")
+    sites.run("site", "backup", "east", "backup.json")
+    image = os.urandom(32 << 20)
+    sites.load("east", "shop", {"a": image})
+    sites.run("link", "cap", "east", "west", "1mbit")
+    sites.run("move", "east:shop", "west", "--disks-only")
+    sites.stop("e1")
+    sites.program = new
+    sites.restore("e1", "backup.json")
+    sites.start("e1")
+
+    def has_asked():
+        jobs = sites.run("job", "ls", "east")["jobs"]
+        return all(job["ended"] or "earlier release" in (job["error"] or "") for job in jobs)
+
+    need(has_asked, 60, "west's answer")
+    for _ in range(0 if control else 3):
+        sites.run("gc", "east")
+    sites.program = OLD
+    if not sites.run("show", "west:shop")["depends_on_source"]:
+        raise SetUpFailed("the flock had arrived already")
+    sites.run("link", "cap", "east", "west", "off")
+    if not until(lambda: not sites.run("show", "west:shop")["depends_on_source"], 90):
+        return False, f"the flock can never be completed: {sites.status('west')['problems']}"
+    return connect(sites, "west:shop").read(0, len(image)) == image, "the flock arrived"
+
+
+main(trial)
