@@ -31,7 +31,7 @@ impl Name {
         let text = text.as_ref();
         let valid = text.len() <= Self::BYTES_MAX
             && text.starts_with(char::is_alphanumeric)
-            && text.chars().all(is_in_word);
+            && text.chars().all(Self::may_hold);
         if valid {
             Ok(Self(text.into()))
         } else {
@@ -42,11 +42,11 @@ impl Name {
     pub fn as_str(&self) -> &str {
         &self.0
     }
-}
 
-/// Many scripts cannot be spelled without combining signs and joiners, which are not letters.
-fn is_in_word(c: char) -> bool {
-    c.is_alphanumeric() || unicode_ident::is_xid_continue(c) || matches!(c, '-' | '.')
+    /// Many scripts cannot be spelled without combining signs and joiners, which are not letters.
+    pub fn may_hold(c: char) -> bool {
+        c.is_alphanumeric() || unicode_ident::is_xid_continue(c) || matches!(c, '-' | '.')
+    }
 }
 
 impl FromStr for Name {

@@ -3,12 +3,15 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io;
+use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use tempfile::TempPath;
 
 use super::FLOCK_FILE;
 use crate::Error;
+
+const LOCK_FILE: &str = ".partial-lock";
 
 pub struct Folder {
     path: PathBuf,
@@ -37,19 +40,24 @@ impl Folder {
     }
 
     fn require_room(&self) -> Result<(), Error> {
-        let mut files = self.images.iter().chain([&self.flock_file]).filter(|_| !self.overwrite);
-        files.find(|file| file.symlink_metadata().is_ok()).map_or(Ok(()), |file| {
-            let file = file.display();
-            Err(Error::Invalid(format!("{file} exists; name another folder, or add --force")))
-        })
+        self.images.iter().chain([&self.flock_file]).try_for_each(|file| self.require_free(file))
+    }
+
+    fn require_free(&self, file: &Path) -> Result<(), Error> {
+        if self.overwrite || file.symlink_metadata().is_err() {
+            return Ok(());
+        }
+        let file = file.display();
+        Err(Error::Invalid(format!("{file} exists; name another folder, or add --force")))
     }
 
     /// Gives whole, synced files their names. It blocks.
     pub fn publish(&self, images: Vec<TempPath>, flock_file: TempPath) -> Result<(), Error> {
         let failed = || Error::writing(self.path.display());
-        // Two exports that took turns at renaming would mix their images.
         let folder = File::open(&self.path).map_err(failed())?;
-        folder.lock().map_err(failed())?;
+        // Two exports that took turns at renaming would mix their images.
+        let lock = self.path.join(LOCK_FILE);
+        let _lock = Lock::take(&lock).map_err(Error::writing(lock.display()))?;
         self.require_room()?;
         if self.overwrite && self.flock_file.symlink_metadata().is_ok() {
             fs::remove_file(&self.flock_file).and_then(|()| folder.sync_all()).map_err(failed())?;
@@ -66,9 +74,40 @@ impl Folder {
         folder.sync_all().map_err(failed())
     }
 
+    /// Some shares cannot rename without replacing, so this looks first.
     fn rename(&self, whole: TempPath, to: &Path) -> Result<(), Error> {
-        let renamed = if self.overwrite { whole.persist(to) } else { whole.persist_noclobber(to) };
-        renamed.map_err(io::Error::from).map_err(Error::writing(to.display()))
+        self.require_free(to)?;
+        whole.persist(to).map_err(io::Error::from).map_err(Error::writing(to.display()))
+    }
+}
+
+/// A lock on a file that exists only meanwhile. The folder itself is its user's to lock.
+struct Lock<'a> {
+    path: &'a Path,
+    _file: File,
+}
+
+impl<'a> Lock<'a> {
+    fn take(path: &'a Path) -> io::Result<Self> {
+        loop {
+            let file = File::options().append(true).create(true).open(path)?;
+            file.lock()?;
+            // The last holder has deleted the file that it locked.
+            match path.metadata() {
+                Ok(named) if named.ino() == file.metadata()?.ino() => {
+                    return Ok(Self { path, _file: file });
+                }
+                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
+                _ => {}
+            }
+        }
+    }
+}
+
+impl Drop for Lock<'_> {
+    fn drop(&mut self) {
+        // One that stays is in nobody's way.
+        let _ = fs::remove_file(self.path);
     }
 }
 
@@ -117,6 +156,20 @@ mod tests {
         publish(written(at.path(), "quick", false)).unwrap();
         assert!(publish(slow).unwrap_err().to_string().contains("--force"));
         assert_eq!(held(at.path()), ["quick"; 3]);
+    }
+
+    #[test]
+    fn forced_exports_that_overlap_leave_one_whole_export_and_nothing_else() {
+        let at = tempfile::tempdir().unwrap();
+        for _ in 0..20 {
+            let exports = ["1", "2", "3", "4"].map(|text| written(at.path(), text, true));
+            std::thread::scope(|scope| {
+                exports.map(|export| scope.spawn(|| publish(export).unwrap()));
+            });
+            let [a, b, listing] = held(at.path());
+            assert_eq!((&a, &b), (&listing, &listing));
+            assert_eq!(fs::read_dir(at.path()).unwrap().count(), 3);
+        }
     }
 
     #[test]

@@ -1,5 +1,6 @@
 //! What an entry keeps of a request and its reply: only the words listed here, so never a secret.
 
+use format::Name;
 use percent_encoding::percent_decode_str;
 use serde_json::Value;
 
@@ -69,7 +70,7 @@ fn words(request: &Value) -> Vec<String> {
 /// Short, and safe to print on an admin's terminal.
 fn clipped(text: &str) -> String {
     let plain =
-        |char: char| if char.is_alphanumeric() || matches!(char, ' '..='~') { char } else { '?' };
+        |char: char| if Name::may_hold(char) || matches!(char, ' '..='~') { char } else { '?' };
     text.chars().take(TEXT_CHARS_MAX).map(plain).collect()
 }
 
