@@ -1,3 +1,4 @@
+# Takes 2 minutes
 """A guest that was slow to freeze for a snapshot is thawed, also if it is moved live or drained meanwhile."""
 
 import time
@@ -6,8 +7,9 @@ from cluster import cluster
 from real_guests import console, load, shown, vm
 from verdict import CONTROL, conclude, need, until
 
-# The guest's agent has the usual freeze hook, in which a database flushes. That takes 35 s here.
-HOOK = b'#!/bin/sh\n[ "$1" != freeze ] || { sleep 35; echo HOOK-DONE > /dev/console; }\n'
+# The guest's agent has the usual freeze hook, in which a database flushes. That takes 90 s here,
+# since the move must get to the guest before it ends.
+HOOK = b'#!/bin/sh\n[ "$1" != freeze ] || { sleep 90; echo HOOK-DONE > /dev/console; }\n'
 SCRIPT = """until [ -e /dev/vport*p1 ] && pidof qemu-ga; do sleep 0.1; done; killall -9 qemu-ga; sleep 1
 echo AGENT-UP; exec qemu-ga --path /dev/vport*p1 --statedir /run --pidfile /run/second.pid --fsfreeze-hook=/hook"""
 
@@ -40,7 +42,7 @@ def check():
             if "HOOK-DONE" in east():
                 raise RuntimeError("the move came too late")
         log = console(c, flock, "a")
-        need(lambda: "HOOK-DONE" in log(), 60, "the hook")
+        need(lambda: "HOOK-DONE" in log(), 150, "the hook")
         time.sleep(3)
         before = log().count("FLOCK-WROTE")
         if until(lambda: log().count("FLOCK-WROTE") > before + 5, 60):
@@ -48,7 +50,7 @@ def check():
         now = shown(c, flock, "a")
         return (
             False,
-            f"100 s after the freeze was asked for, the guest of {flock} still cannot write; `show` says {now['state']}, error {now.get('error')}",
+            f"a minute after its freeze hook ended, the guest of {flock} still cannot write; `show` says {now['state']}, error {now.get('error')}",
         )
 
 
