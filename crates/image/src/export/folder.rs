@@ -164,7 +164,9 @@ mod tests {
         for _ in 0..20 {
             let exports = ["1", "2", "3", "4"].map(|text| written(at.path(), text, true));
             std::thread::scope(|scope| {
-                exports.map(|export| scope.spawn(|| publish(export).unwrap()));
+                for export in exports {
+                    scope.spawn(|| publish(export).unwrap());
+                }
             });
             let [a, b, listing] = held(at.path());
             assert_eq!((&a, &b), (&listing, &listing));
