@@ -5,6 +5,7 @@ use std::collections::BTreeMap;
 use format::Name;
 use serde::{Deserialize, Serialize};
 
+pub use crate::records::fuzzing::records;
 use crate::reply::Route;
 use crate::{Call, Method, Peer, Release, Router, frame, server};
 

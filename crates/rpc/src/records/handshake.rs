@@ -1,13 +1,14 @@
 //! Drives rustls through a handshake, and takes over its keys.
 
 use std::io;
+use std::ops::Deref;
 use std::sync::Arc;
 
 use rustls::client::UnbufferedClientConnection;
 use rustls::kernel::KernelConnection;
 use rustls::pki_types::{CertificateDer, ServerName};
 use rustls::server::UnbufferedServerConnection;
-use rustls::unbuffered::{ConnectionState, UnbufferedStatus};
+use rustls::unbuffered::{ConnectionState, UnbufferedConnectionCommon, UnbufferedStatus};
 use rustls::{ClientConfig, CommonState, ExtractedSecrets, ServerConfig};
 use tokio::io::{AsyncReadExt, AsyncWriteExt, ReadHalf, WriteHalf};
 
@@ -61,8 +62,8 @@ impl<S: Stream> Session<S> {
         (secrets, mut tls): (ExtractedSecrets, KernelConnection<D>),
     ) -> Self {
         let derive: super::Derive = Box::new(move |direction| match direction {
-            Direction::Sending => tls.update_tx_secret(),
-            Direction::Receiving => tls.update_rx_secret(),
+            Direction::Sending => tls.update_tx_secret().map(Key::new),
+            Direction::Receiving => tls.update_rx_secret().map(Key::new),
         });
         let (update_requested, farewell) = Default::default();
         let schedule = Arc::new(Schedule { derive: derive.into(), update_requested, farewell });
@@ -73,7 +74,7 @@ impl<S: Stream> Session<S> {
 }
 
 /// Reads one record at a time, so that nothing after the handshake is given to rustls.
-async fn shake<T, D>(
+async fn shake<T: Deref<Target = UnbufferedConnectionCommon<D>>, D>(
     stream: &mut impl Stream,
     tls: &mut T,
     process: for<'c, 'i> fn(&'c mut T, &'i mut [u8]) -> UnbufferedStatus<'c, 'i, D>,
@@ -82,27 +83,27 @@ async fn shake<T, D>(
     loop {
         let UnbufferedStatus { discard, state } = process(tls, &mut incoming);
         let mut is_blocked = false;
-        match (state, failure.take()) {
-            (Ok(ConnectionState::EncodeTlsData(mut record)), failed) => {
+        match state {
+            Ok(ConnectionState::EncodeTlsData(mut record)) => {
                 let start = outgoing.len();
                 outgoing.resize(start + HEADER_BYTES + SEALED_BYTES_MAX, 0);
                 let length = record.encode(&mut outgoing[start..]).map_err(invalid)?;
                 outgoing.truncate(start + length);
-                failure = failed;
             }
-            (_, Some(error)) => {
-                // The alert tells the peer why.
-                _ = stream.write_all(&outgoing).await;
-                return Err(invalid(error));
-            }
-            (Ok(ConnectionState::TransmitTlsData(flight)), _) => {
+            Ok(ConnectionState::TransmitTlsData(flight)) => {
                 stream.write_all(&std::mem::take(&mut outgoing)).await?;
                 flight.done();
             }
-            (Ok(ConnectionState::BlockedHandshake), _) => is_blocked = true,
-            (Ok(ConnectionState::WriteTraffic(_)), _) => return Ok(()),
-            (Ok(_), _) => return Err(invalid("the peer ended the TLS handshake")),
-            (Err(error), _) => failure = Some(error),
+            Ok(ConnectionState::BlockedHandshake) => is_blocked = true,
+            Ok(ConnectionState::WriteTraffic(_)) => return Ok(()),
+            Ok(_) => return Err(invalid("the peer ended the TLS handshake")),
+            Err(error) => failure = Some(error),
+        }
+        // rustls gives what it has queued before it reads on, which it must not do after an error.
+        if let Some(error) = failure.take_if(|_| !tls.wants_write()) {
+            // The alert tells the peer why.
+            _ = stream.write_all(&outgoing).await;
+            return Err(invalid(error));
         }
         incoming.drain(..discard);
         if is_blocked {

@@ -4,6 +4,8 @@
 //! record layer allocates and copies each record twice, which cost more than the cipher
 //! (journal/transport-cost.md). The bytes are standard, and the tests have rustls at the other end.
 
+#[cfg(feature = "fuzzing")]
+pub(crate) mod fuzzing;
 mod handshake;
 mod open;
 mod seal;
@@ -80,7 +82,7 @@ enum Direction {
     Receiving,
 }
 
-type Derive = Box<dyn FnMut(Direction) -> Result<Secrets, rustls::Error> + Send>;
+type Derive = Box<dyn FnMut(Direction) -> Result<Key, rustls::Error> + Send>;
 
 /// What a connection's two directions share.
 struct Schedule {
@@ -98,7 +100,7 @@ impl Schedule {
     }
 
     fn next(&self, direction: Direction) -> Key {
-        Key::new(self.derive.lock()(direction).expect("TLS 1.3 has key updates"))
+        self.derive.lock()(direction).expect("TLS 1.3 has key updates")
     }
 }
 

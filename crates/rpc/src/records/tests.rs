@@ -131,3 +131,14 @@ async fn the_peer_is_told_why_its_records_are_no_longer_read() {
         assert_eq!(said, expected.map(|alert| format!("received fatal alert: {alert}")));
     }
 }
+
+#[tokio::test]
+async fn a_handshake_that_is_not_tls_gets_one_alert() {
+    let node = Name::new("node").unwrap();
+    let identity = Authority::generate(&node).unwrap().identity(&node, &[]).unwrap();
+    let ((ours, mut theirs), mut answer) = (duplex(1 << 16), Vec::new());
+    theirs.write_all(&[0; HEADER_BYTES]).await.unwrap();
+    assert!(accept(ours, Tls::new(identity, Vec::new()).unwrap().server).await.is_err());
+    theirs.read_to_end(&mut answer).await.unwrap();
+    assert_eq!((answer[0], answer.len()), (ALERT, HEADER_BYTES + 2));
+}
