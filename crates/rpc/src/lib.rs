@@ -14,6 +14,7 @@ mod endpoint;
 mod frame;
 #[cfg(feature = "fuzzing")]
 pub mod fuzzing;
+mod lobby;
 pub mod metrics;
 mod network;
 mod outbox;
@@ -34,6 +35,7 @@ pub use connection::Connection;
 pub use endpoint::Endpoint;
 use format::Name;
 pub use frame::{PAYLOAD_BYTES_MAX, in_place};
+pub use lobby::{Lobby, Place};
 pub use network::{Listener, Network, Stream, Tcp};
 pub use release::Release;
 pub use reply::Reply;

@@ -17,7 +17,7 @@ use crate::records::{self, Session};
 use crate::reply::{Reply, Route};
 use crate::tls::{OtherSite, Revoked, Tls};
 use crate::wire::Metered;
-use crate::{Call, Listener, Router, Stream, certificate};
+use crate::{Call, Listener, Lobby, Place, Router, Stream, certificate};
 
 pub(crate) const HANDSHAKE_TIME_MAX: Duration = Duration::from_secs(10);
 /// A connection is not read while its unanswered requests add up to this much.
@@ -34,13 +34,14 @@ pub(crate) async fn accept(
     router: Router,
     stop: CancellationToken,
 ) {
+    let lobby = Lobby::default();
     while let Some(accepted) = stop.run_until_cancelled(listener.accept()).await {
         match accepted {
             Ok(stream) => {
                 let (tls, router, closed) = (tls.load_full(), router.clone(), stop.child_token());
-                let revoked = revoked.clone();
+                let (revoked, place) = (revoked.clone(), lobby.enter(closed.clone()));
                 tokio::spawn(async move {
-                    let served = serve(stream, tls, revoked, router, closed.clone());
+                    let served = serve(stream, place, tls, revoked, router, closed.clone());
                     if let Some(Err(error)) = closed.run_until_cancelled(served).await {
                         tracing::debug!(%error, "a caller's connection ended");
                     }
@@ -57,6 +58,7 @@ pub(crate) async fn accept(
 
 async fn serve(
     stream: Box<dyn Stream>,
+    place: Place,
     tls: Arc<Tls>,
     revoked: Revoked,
     router: Router,
@@ -65,6 +67,7 @@ async fn serve(
     let handshake = records::accept(Metered::new(stream), tls.server.clone());
     let Session { chain, release, reader, sealer, writer } =
         timeout(HANDSHAKE_TIME_MAX, handshake).await??;
+    drop(place);
     let (caller, key) = certificate::holder(chain.as_deref())?;
     let site = tls.authority_of(chain.as_deref());
     let call = Call::new(caller, site.as_ref().map(|site| site.ca_pem.clone()), release, closed);

@@ -1,8 +1,9 @@
 //! Turns a bearer token into a [`Caller`], before any route sees the request.
 
+use std::net::SocketAddr;
 use std::time::Duration;
 
-use axum::extract::{Query, Request, State};
+use axum::extract::{ConnectInfo, Query, Request, State};
 use axum::http::Method;
 use axum::http::header::AUTHORIZATION;
 use axum::middleware::Next;
@@ -90,7 +91,7 @@ pub async fn fresh(
     let (is_page, token) = (request.uri().path() == "/", token(&request));
     let answer = async {
         let token = token?;
-        admit(look_up(&api, &token.key).await?, token, request, next).await
+        admit(&api, look_up(&api, &token.key).await?, token, request, next).await
     };
     match answer.await {
         Err(problem) if is_page => Ok(super::night::refusal(problem)),
@@ -106,7 +107,7 @@ pub async fn recent(
 ) -> Result<Response, Problem> {
     let token = token(&request)?;
     let credential = api.credentials.get(token.key.clone(), look_up(&api, &token.key)).await?;
-    admit(credential, token, request, next).await
+    admit(&api, credential, token, request, next).await
 }
 
 fn token(request: &Request) -> Result<Token, Problem> {
@@ -140,12 +141,16 @@ async fn look_up(api: &Api, key: &str) -> Result<Credential, Problem> {
 }
 
 async fn admit(
+    api: &Api,
     credential: Credential,
     token: Token,
     mut request: Request,
     next: Next,
 ) -> Result<Response, Problem> {
     require_working(&credential)?;
+    if let Some(&ConnectInfo::<SocketAddr>(client)) = request.extensions().get() {
+        api.strangers.release(client);
+    }
     // A bad name is left to `check_parameters`, whose refusal is audited.
     let asked = Query::<Scope>::try_from_uri(request.uri()).ok().and_then(|scope| scope.0.project);
     request.extensions_mut().insert(Caller { credential, token, asked });

@@ -27,6 +27,7 @@ mod recent;
 mod signer;
 mod spans;
 mod status;
+mod strangers;
 mod turns;
 
 use std::io;
@@ -38,7 +39,6 @@ use std::time::Duration;
 use axum::extract::DefaultBodyLimit;
 use axum::http::{Method, Uri};
 use axum::middleware::{from_fn, from_fn_with_state};
-use axum_server::accept::NoDelayAcceptor;
 use axum_server::tls_rustls::{RustlsAcceptor, RustlsConfig};
 use format::Name;
 use futures::future::BoxFuture;
@@ -51,6 +51,7 @@ use utoipa_axum::router::OpenApiRouter;
 pub use self::openapi::openapi;
 use self::recent::Recent;
 use self::signer::Signer;
+use self::strangers::Strangers;
 use self::turns::Turns;
 use crate::{Code, Credential, Problem};
 
@@ -85,6 +86,7 @@ struct Shared {
     link: link::Link,
     flocks: flock::Flocks,
     enrol: Enrol,
+    strangers: Strangers,
     turns: Arc<Turns>,
     credentials: Recent<Credential>,
     signer: Recent<Signer>,
@@ -113,6 +115,7 @@ pub async fn serve(server: Server, stop: CancellationToken) -> io::Result<()> {
         link,
         flocks,
         enrol,
+        strangers: Strangers::default(),
         turns: Arc::default(),
         credentials: Recent::default(),
         signer: Recent::default(),
@@ -127,7 +130,7 @@ pub async fn serve(server: Server, stop: CancellationToken) -> io::Result<()> {
         .with_no_client_auth()
         .with_cert_resolver(certificate);
     let tls = RustlsAcceptor::new(RustlsConfig::from_config(Arc::new(tls)))
-        .acceptor(NoDelayAcceptor::new());
+        .acceptor(api.strangers.clone());
     let handle = axum_server::Handle::new();
     listener.set_nonblocking(true)?;
     // Accepted connections inherit it.
