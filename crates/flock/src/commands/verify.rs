@@ -18,7 +18,7 @@ use site::Site;
 
 use crate::flocks::heir;
 use crate::records::Key;
-use crate::{Export, Flocks, Result, Verified, mend};
+use crate::{Error, Export, Flocks, Result, Verified, mend};
 
 /// Up to 64 MiB of data for one disk, and 256 MiB for many that share nothing, in all its copies.
 const PLACES_PER_CALL: usize = 16;
@@ -87,6 +87,11 @@ async fn check(site: &Site, ids: &[Fingerprint], depth: Depth) -> Result<Checked
         Depth::Index => site.holds(&all).await?.into_iter().map(u8::from).collect(),
     };
     let copies: HashMap<_, _> = all.into_iter().zip(counts).collect();
+    if depth == Depth::Bytes {
+        let unread = ids.iter().zip(&found).filter(|(_, chunk)| chunk.is_none()).map(|(id, _)| id);
+        let uncounted = copies.iter().filter(|(_, count)| **count == 0).map(|(id, _)| id);
+        require_missing(site, &Vec::from_iter(unread.chain(uncounted).copied())).await?;
+    }
     let judge = |page: Option<Page>| match page {
         Some(page @ Page::Branch(_)) => Found::Branch(page.children().into_iter().collect()),
         Some(page) if page.extents().iter().all(|extent| copies[&extent.chunk] > 0) => Found::Whole,
@@ -99,6 +104,24 @@ async fn check(site: &Site, ids: &[Fingerprint], depth: Depth) -> Result<Checked
     };
     copies.values().for_each(|count| *checked.copies.entry(*count).or_default() += 1);
     Ok(checked)
+}
+
+/// A count passes over the nodes that do not answer, and so does this node if it is the one that is
+/// cut off. Unless the site has lost several nodes, only a search that waits for them can tell.
+async fn require_missing(site: &Site, ids: &[Fingerprint]) -> Result<()> {
+    let are_several_down = || {
+        let members = site.catalog().members().borrow().clone();
+        members.with_role(Role::Storage).count() > members.up_with_role(Role::Storage).count() + 1
+    };
+    if ids.is_empty() || are_several_down() {
+        return Ok(());
+    }
+    match site.search(ids).await {
+        Ok(found) if found.iter().all(Option::is_none) => Ok(()),
+        Ok(_) => Err(Error::Unavailable("some storage nodes did not answer; verify again".into())),
+        Err(_) if are_several_down() => Ok(()),
+        Err(error) => Err(error.into()),
+    }
 }
 
 /// Cuts pages that are in order of place into calls, between places where it can.
