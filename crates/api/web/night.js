@@ -152,18 +152,23 @@ function mappedShare(disks) {
   return (count(/#/g) + count(/\+/g) / 2) / (count(/[#+.]/g) || 1);
 }
 
+// A move that has failed still brings the data of a flock that it handed over.
+const isOpen = (job) => !job.ended || job.depends_on_source;
+const isUnderWay = (job) => isOpen(job) && job.state !== "queued";
+const isStalled = (job) => job.state === "stalled" || job.stalled;
+
 const arrived = (job) => Math.min(job.logical_bytes - job.bytes_remaining,
-  job.logical_bytes * ((job.ended ? undefined : mappedShares.get(job.job)) ?? 1));
+  job.logical_bytes * ((isOpen(job) ? mappedShares.get(job.job) : undefined) ?? 1));
 const saved = (job) => Math.max(0, arrived(job) - job.link_bytes);
 
-const toCome = (job) => (job.ended ? 0 : job.bytes_remaining);
+const toCome = (job) => (isOpen(job) ? job.bytes_remaining : 0);
 
 // The last minute's sightings of each unfinished job, as [seconds, bytes left].
 let sightings = new Map();
 function sight(jobs) {
   const now = performance.now() / 1000;
   const recent = (job) => (sightings.get(job.job) ?? []).filter(([at, count]) => now - at < 60 && count >= toCome(job));
-  sightings = new Map(jobs.filter((job) => job.state === "running").map((job) => [job.job, [...recent(job), [now, toCome(job)]]]));
+  sightings = new Map(jobs.filter((job) => isUnderWay(job) && !isStalled(job)).map((job) => [job.job, [...recent(job), [now, toCome(job)]]]));
 }
 
 // Bytes a second, or 0 until the job has been seen to move. The steepest fall is left out, since
@@ -178,10 +183,10 @@ const timeLeft = (count, perSecond) => (!count ? "" : perSecond ? span(count / p
 
 let isAnySilent = false;
 function drawTotals(jobs) {
-  const count = (...states) => jobs.filter((job) => states.includes(job.state)).length;
+  const count = (state) => jobs.filter((job) => job.state === state).length;
   const totals = {
     "done": count("done"),
-    "under way": count("running", "stalled"),
+    "under way": jobs.filter(isUnderWay).length,
     "queued": isAnySilent ? "unknown" : count("queued"),
     "failed": count("failed"),
     "depend on their source": jobs.filter((job) => job.depends_on_source).length,
@@ -206,7 +211,8 @@ function drawJobs() {
   fill("jobs", shownJobs.map((job) => {
     const share = job.logical_bytes ? arrived(job) / job.logical_bytes : Number(job.state === "done");
     const live = job.depends_on_source ? "launched, reads from its source" : job.step;
-    const detail = job.error ?? (job.ended ? clock(Date.parse(job.ended) / 1000) : live);
+    const still = job.ended && isOpen(job) ? `. It still reads from its source${job.stalled ? ", and is stalled" : ""}` : "";
+    const detail = (job.error ?? (job.ended ? clock(Date.parse(job.ended) / 1000) : live)) + still;
     const route = `${job.kind} ${job.from} → ${job.to}`;
     const figures = {
       "Data": job.logical_bytes || job.state === "done" ? bytes(job.logical_bytes) : "unknown",
@@ -296,7 +302,7 @@ async function refreshSite() {
   const night = await get("/v1/night");
   const { status } = night;
   answered = { at_ms: performance.now(), time: new Date(siteNow()).toTimeString().slice(0, 8) };
-  const isRecent = (job) => !job.ended || siteNow() - Date.parse(job.ended) < DAY_S * 1000;
+  const isRecent = (job) => isOpen(job) || siteNow() - Date.parse(job.ended) < DAY_S * 1000;
   const urgency = (job) => ["stalled", "failed", "running", "queued", "done", "cancelled"].indexOf(job.state);
   const jobs = night.jobs.filter((job) => job.to && isRecent(job)).reverse().sort((a, b) => urgency(a) - urgency(b));
   sight(shownJobs = jobs);
@@ -305,7 +311,7 @@ async function refreshSite() {
   drawNodes(status);
   drawFigures();
   if (!arrivingJobs) setTimeout(() => repeat(3000, refreshMaps));
-  arrivingJobs = jobs.filter((job) => job.to === status.site && ["running", "stalled"].includes(job.state));
+  arrivingJobs = jobs.filter((job) => job.to === status.site && isUnderWay(job));
 }
 searchBox.addEventListener("input", drawJobs);
 stateMenu.addEventListener("change", drawJobs);

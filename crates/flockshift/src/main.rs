@@ -26,6 +26,7 @@ mod text;
 use std::io::Write;
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::Duration;
 
 use clap::{Parser, Subcommand};
 use format::Name;
@@ -180,6 +181,15 @@ fn refuse(error: &clap::Error) -> ! {
     error.exit()
 }
 
+/// Tokio panics if it has no thread for blocking work and the system refuses it one. It ends a
+/// thread after ten idle seconds, so this keeps one in use, and lets the rest go.
+async fn keep_a_blocking_thread() {
+    loop {
+        let _ = tokio::task::spawn_blocking(|| ()).await;
+        tokio::time::sleep(Duration::from_secs(2)).await;
+    }
+}
+
 fn main() -> ExitCode {
     let Cli { command, globals } = Cli::try_parse().unwrap_or_else(|error| refuse(&error));
     let session = Session::new(globals);
@@ -188,6 +198,7 @@ fn main() -> ExitCode {
     let _ = setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files });
 
     let outcome = tokio::runtime::Runtime::new().map_err(Into::into).and_then(|runtime| {
+        runtime.spawn(keep_a_blocking_thread());
         let outcome = runtime.block_on(command.run(&session));
         runtime.shutdown_background();
         outcome

@@ -1,9 +1,9 @@
 //! JSON bodies, which are understood whole or refused.
 //!
-//! Serde by itself skips a key that it does not know, and takes an array for a struct. The first
-//! would act on a misspelt rule's default, and the second would hide a request's names from the
-//! audit log. The check is here and not on the types, since stored records share some of them and
-//! must let a later release add keys.
+//! Serde by itself skips a key that it does not know, takes an array for a struct, and takes
+//! `{"word": null}` for a word. The first would act on a misspelt rule's default, and the others
+//! would hide a request's names from the audit log. The check is here and not on the types, since
+//! stored records share some of them and must let a later release add keys.
 
 use axum::extract::{FromRequest, Request};
 use bytes::Bytes;
@@ -62,21 +62,22 @@ fn parse<T: DeserializeOwned + Serialize>(bytes: &[u8], sent: &Value) -> Result<
     if let Some(key) = unknown {
         return Err(Code::Invalid.because(format!("unknown field `{key}`; see openapi.json")));
     }
-    if !sent.is_object() || has_array_for_object(sent, &serde_json::json!(value)) {
-        return Err(Code::Invalid
-            .because("the body needs an object where it has a bare value; see openapi.json"));
+    if !sent.is_object() || has_other_shape(sent, &serde_json::json!(value)) {
+        return Err(Code::Invalid.because(
+            "the body has a bare value for an object, or an object for a word; see openapi.json",
+        ));
     }
     Ok(value)
 }
 
-fn has_array_for_object(sent: &Value, understood: &Value) -> bool {
+fn has_other_shape(sent: &Value, understood: &Value) -> bool {
     match (sent, understood) {
-        (Value::Array(_), Value::Object(_)) => true,
+        (Value::Array(_), Value::Object(_)) | (Value::Object(_), Value::String(_)) => true,
         (Value::Array(sent), Value::Array(understood)) => {
-            sent.iter().zip(understood).any(|(sent, item)| has_array_for_object(sent, item))
+            sent.iter().zip(understood).any(|(sent, item)| has_other_shape(sent, item))
         }
         (Value::Object(sent), _) => {
-            sent.iter().any(|(key, sent)| has_array_for_object(sent, &understood[key]))
+            sent.iter().any(|(key, sent)| has_other_shape(sent, &understood[key]))
         }
         _ => false,
     }
