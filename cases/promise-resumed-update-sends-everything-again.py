@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """An `import --update` that is run again after an interruption does not send the data that the site already holds."""
 
 import os

@@ -4,6 +4,8 @@
 //! the import's hold has to protect only the requests that are under way. Collection may overtake
 //! it at any time, which makes those requests run again.
 
+mod twins;
+
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 

@@ -68,6 +68,7 @@ impl Flocks {
                 self.transact(|tx| async move { delete_job(&tx, job).await }).await?;
             }
         }
+        self.prune_twins(now).await?;
         self.recount_projects().await
     }
 }

@@ -14,7 +14,7 @@ use utoipa_axum::routes;
 use super::Api;
 use super::auth::{Caller, Scope};
 use super::extract::{Bulk, Json, NoOptions, Path, Reply, at_most, postcard_reply, reply};
-use super::once::once;
+use super::once::{attempt, once};
 use super::signer::Signer;
 use super::spans::Intake;
 use crate::wire::{self, Commit, ImportBegun, NewBranch, Spans};
@@ -78,7 +78,9 @@ async fn import(
     if let Some(ImportPlan { description, addition }) = &request.plan {
         check(&api, &caller, description, *addition).await?;
     }
-    let begun = match api.flocks.import_begin(&project, &flock, request).await? {
+    let attempt = attempt(&project, &flock, request.request_id.as_ref());
+    let begin = || api.flocks.import_begin(&project, &flock, request.clone());
+    let begun = match api.flocks.conclusively(attempt, begin).await? {
         Begun::Open(new) => {
             // Opened now, so that even an import that sends nothing gives way to collection.
             let opened = open(&api, &project, &new.id).await;
@@ -111,8 +113,8 @@ async fn spans(
     let parent = parent.and_then(|(parent, (vm, disk))| Some(parent.image(&vm, &disk)?.root));
     let limited = caller.is_limited().then_some((Signer::of(&api).await?, project));
     let take = |floor| {
-        let intake =
-            Intake { site: api.site.bulk(), floor, signer, limited: limited.clone(), parent };
+        let (site, tally, limited) = (api.site.bulk(), tally.clone(), limited.clone());
+        let intake = Intake { site, tally, floor, signer, limited, parent };
         let spans = request.spans.clone();
         async move { intake.take(spans).await }
     };

@@ -1,6 +1,6 @@
 //! Takes in an import's spans, asking only for the chunks that it needs.
 //!
-//! Nothing is remembered between requests, so any API node can take any of them. A receipt is
+//! No node remembers anything between requests, so any API node can take any of them. A receipt is
 //! issued only for a leaf that is sealed at the request's floor.
 //!
 //! A caller limited to a project must show a leaf's bytes, unless they are in the snapshot being
@@ -8,7 +8,9 @@
 //! it has them.
 
 use std::collections::{HashMap, HashSet};
+use std::sync::Arc;
 
+use flock::Tally;
 use format::{
     BLOCK_BYTES, Chunk, Extent, Fingerprint, Leaf, Name, Packed, Page, PageRef, Root, SPAN_BYTES,
 };
@@ -28,6 +30,7 @@ type Lengths = HashMap<Fingerprint, usize>;
 
 pub struct Intake {
     pub site: Site,
+    pub tally: Arc<Tally>,
     pub floor: u64,
     pub signer: Signer,
     /// The site's own signer and the caller's project, if the caller is limited to one.
@@ -108,14 +111,21 @@ impl Intake {
             offer.reply = sealed.then(|| self.stored(offer));
         }
 
+        self.resume(unanswered(&mut offers)).await?;
         let updates = unanswered(&mut offers).into_iter().map(|offer| async {
-            if let Some(parent) = offer.parent.take().filter(|parent| *parent != offer.leaf) {
-                let outcome = self.update(offer, parent).await?;
-                offer.reply = outcome.map(|outcome| SpanReply { outcome, vouchers: Vec::new() });
-            }
-            Ok::<_, Problem>(())
+            let Some(parent) = offer.parent.take().filter(|parent| *parent != offer.leaf) else {
+                return Ok::<_, Problem>(None);
+            };
+            let outcome = self.update(offer, parent).await?;
+            let twin = match &outcome {
+                Some(Outcome::Stored(receipt)) => Some((offer.id(), receipt.page)),
+                _ => None,
+            };
+            offer.reply = outcome.map(|outcome| SpanReply { outcome, vouchers: Vec::new() });
+            Ok(twin.filter(|(offered, stored)| *offered != stored.page))
         });
-        try_join_all(updates).await?;
+        let twins = Vec::from_iter(try_join_all(updates).await?.into_iter().flatten());
+        self.tally.note_twins(&twins).await?;
 
         self.ask_for_chunks(unanswered(&mut offers)).await?;
         self.store(unanswered(&mut offers)).await?;
@@ -180,6 +190,28 @@ impl Intake {
         self.site.seal(&ids, self.floor).await?;
         offers.into_iter().for_each(|offer| offer.reply = Some(self.stored(offer)));
         Ok(())
+    }
+
+    /// Answers the offers that an earlier update has stored, if the site still has all of that.
+    async fn resume(&self, mut offers: Vec<&mut Offer>) -> Result<(), Problem> {
+        offers.retain(|offer| {
+            offer.sent.is_empty() && offer.parent.as_ref().is_some_and(|it| *it != offer.leaf)
+        });
+        let twins = self.tally.twins(&Vec::from_iter(offers.iter().map(|it| it.id()))).await?;
+        let resumed = offers.into_iter().zip(twins).map(|(offer, twin)| async move {
+            let Some(twin) = twin else { return Ok(()) };
+            let page = self.site.find(&[twin.page]).await?.pop().flatten();
+            let Some(Ok(Page::Leaf(leaf))) = page.as_ref().map(Page::decode) else { return Ok(()) };
+            // Asking also raises the stamps, as the seal requires.
+            let ids = leaf.extents.iter().map(|extent| extent.chunk).chain([twin.page]);
+            if self.lacking(ids.collect()).await?.is_empty() {
+                self.site.seal(&[twin.page], self.floor).await?;
+                let outcome = Outcome::Stored(self.signer.receipt(twin, 0));
+                offer.reply = Some(SpanReply { outcome, vouchers: Vec::new() });
+            }
+            Ok::<_, Problem>(())
+        });
+        try_join_all(Vec::from_iter(resumed)).await.map(drop)
     }
 
     /// Returns `None` if the parent has lost chunks, so that the span must be stored afresh.
