@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A clone or copy of a running flock that a quota refuses must change nothing, and so must leave no snapshot behind."""
 
 import subprocess

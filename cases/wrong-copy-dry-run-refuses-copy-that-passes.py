@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """`copy --dry-run` of a running flock passes if the copy does: here the newest snapshot is the present state, and the quota is full."""
 
 from cluster import cluster

@@ -6,6 +6,7 @@
 mod agent;
 mod berth;
 mod brake;
+mod checkpoint;
 mod client;
 mod config;
 mod cut;

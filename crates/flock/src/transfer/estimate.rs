@@ -1,4 +1,4 @@
-//! Dry runs of `copy` and `move`. Neither site records anything.
+//! Dry runs of `copy` and `move`, and the one that precedes a copy's snapshot. Neither site records anything.
 
 use catalog::Txn;
 use format::Name;
@@ -28,7 +28,7 @@ impl Flocks {
         let when = request.when.unwrap_or_default();
         let options = MoveRequest { when, live, disks_only, force, ..MoveRequest::default() };
         super::plan(&MoveRequest { max_pause_s, within_s, timeout_s, ..options })?;
-        let write = |tx| async move {
+        let write = |tx, is_folded| async move {
             let flock = Flock::load(&tx, key).await?;
             self.require_destination(&tx, to).await?;
             crate::mend::require_undamaged(&tx, key, snapshot.as_ref()).await?;
@@ -45,7 +45,7 @@ impl Flocks {
                 None => flock.require_whole()?,
             }
             let cargo = match entry.map(|entry| entry.label) {
-                None if !is_move => self.rehearse_copy(&tx, flock.clone(), to).await?.0,
+                None if !is_move => self.rehearse_copy(&tx, flock.clone(), to, is_folded).await?.0,
                 label => Cargo::pack(&tx, &flock, to, 0, label, description).await?.0,
             };
             let letter = |body| Letter::new(self, key, &flock.lineage, &flock.standing.term, body);
@@ -53,30 +53,84 @@ impl Flocks {
             let trial = is_move.then_some(TrialMove { disks_only });
             Ok((letter(Body::Notice), Letter { trial, ..letter(Body::Estimate(Box::new(cargo))) }))
         };
-        let (notice, question) = self.transact(write).await?;
-        if live {
-            super::live::require_hooks(self, key).await?;
+        let ask = |is_folded| async move {
+            let (notice, question) = self.transact(|tx| write(tx, is_folded)).await?;
+            if live {
+                super::live::require_hooks(self, key).await?;
+            }
+            // An estimate may take long, so a short letter finds out beside it whether anyone is there.
+            let (_, answer) = tokio::try_join!(notice.send(self, to), question.send(self, to))?;
+            answer.estimate.ok_or_else(|| Error::Failed(format!("site {to} gave no estimate")))
+        };
+        match is_move || snapshot.is_some() {
+            true => ask(false).await,
+            false => self.folding_if_refused(key, ask).await,
         }
-        // An estimate may take long, so a short letter finds out beside it whether anyone is there.
-        let (_, answer) = tokio::try_join!(notice.send(self, to), question.send(self, to))?;
-        answer.estimate.ok_or_else(|| Error::Failed(format!("site {to} gave no estimate")))
+    }
+
+    /// Why site `to` would refuse the snapshot that a copy of the present state is about to take.
+    /// If it does not answer, the copy goes ahead and waits for it.
+    pub(super) async fn foreseen_refusal(&self, key: &Key, to: &Name) -> Option<Error> {
+        let write = |tx, is_folded| async move {
+            let flock = Flock::load(&tx, key).await?;
+            let (cargo, is_new) = self.rehearse_copy(&tx, flock.clone(), to, is_folded).await?;
+            let (term, body) = (&flock.standing.term, Body::Admit(Box::new(cargo)));
+            Ok(is_new.then(|| Letter::new(self, key, &flock.lineage, term, body)))
+        };
+        let ask = |is_folded| async move {
+            match self.transact(|tx| write(tx, is_folded)).await {
+                Ok(Some(letter)) => letter.send(self, to).await.map(drop),
+                // This site's own refusals are the command's to give.
+                _ => Ok(()),
+            }
+        };
+        self.folding_if_refused(key, ask).await.err().filter(|error| !error.is_transient())
+    }
+
+    /// The catalog cannot tell whether a running flock has been written since its last fold, so
+    /// `trial` first takes it that it has. Only a refusal is worth a fold to find out.
+    async fn folding_if_refused<T, F: Future<Output = Result<T>>>(
+        &self,
+        key: &Key,
+        trial: impl Fn(bool) -> F,
+    ) -> Result<T> {
+        let read = |tx| async move { Ok(host::assignments(&tx, &key.path()).await?) };
+        match Box::pin(trial(false)).await {
+            Err(Error::Conflict(_))
+                if let Ok(vms) = self.transact(read).await
+                    && !vms.is_empty()
+                    && self.hosts.checkpoint(&vms).await =>
+            {
+                Box::pin(trial(true)).await
+            }
+            tried => tried,
+        }
     }
 
     /// What a copy of the present state would send, and whether it would take a snapshot. Fails if
     /// that would pass the quota. The transaction is left with no writes.
-    async fn rehearse_copy(&self, tx: &Txn, mut flock: Flock, to: &Name) -> Result<(Cargo, bool)> {
+    async fn rehearse_copy(
+        &self,
+        tx: &Txn,
+        mut flock: Flock,
+        to: &Name,
+        is_folded: bool,
+    ) -> Result<(Cargo, bool)> {
         let (disks, listed) = (flock.live()?.clone(), flock.snapshots.len());
-        let is_written = disks.has_journals(tx).await?;
-        if is_written {
-            self.require_room(tx, &flock.key.project, Usage::SNAPSHOT).await?;
+        let (mut job, description) =
+            (self.outgoing(&flock, to, true, None), disks.describe(tx).await?);
+        if !is_folded && disks.has_journals(tx).await? {
+            let label = flock.label(None, "copy");
+            flock.put_snapshot(tx, &label, &description, None);
+            outgoing::load(tx, &mut job, &flock, Some(label), description).await?;
+        } else {
+            outgoing::load_present(tx, &mut job, &mut flock, description, Timestamp::now()).await?;
         }
-        let (mut job, now) = (self.outgoing(&flock, to, true, None), Timestamp::now());
-        outgoing::load_present(tx, &mut job, &mut flock, disks.describe(tx).await?, now).await?;
         flock.save(tx);
         self.enforce_quota(tx).await?;
         let cargo = Cargo { round: 0, ..job.cargo(tx).await? };
         tx.discard_writes();
-        Ok((cargo, is_written || flock.snapshots.len() > listed))
+        Ok((cargo, flock.snapshots.len() > listed))
     }
 }
 

@@ -58,6 +58,10 @@ impl Flocks {
         let (key, to) = (&Key::new(project, flock), &Name::new(&request.to)?);
         let (snapshot, detach) = (&optional_name(request.snapshot.as_ref())?, request.detach);
         let once = Once::new("copy", key, &request, request.request_id.as_ref())?;
+        let refusal = &match snapshot {
+            None => Box::pin(self.foreseen_refusal(key, to)).await,
+            Some(_) => None,
+        };
         let begin = |tx: Txn| async move {
             let (mut flock, (), ()) = tokio::try_join!(
                 Flock::load(&tx, key),
@@ -65,6 +69,10 @@ impl Flocks {
                 crate::mend::require_undamaged(&tx, key, snapshot.as_ref())
             )?;
             let mut job = self.outgoing(&flock, to, detach, None);
+            if let Some(refusal) = refusal {
+                job.finish(&tx, None, Outcome::Failed(refusal.clone()));
+                return Ok(job.id);
+            }
             // Whatever can be pinned now is, so that deleting it next does not fail the job.
             if snapshot.is_some() || !flock.standing.live {
                 let entry = flock.whole(snapshot.as_ref())?;

@@ -100,6 +100,8 @@ pub enum Body {
     /// From the destination: how much does each of these roots add to its basis?
     Measure(Vec<Wanted>),
     Estimate(Box<Cargo>),
+    /// Fails as an offer of this copy would.
+    Admit(Box<Cargo>),
     /// Get hosts ready for the memory of this job's guests.
     Berths {
         id: String,
@@ -223,6 +225,7 @@ impl Letter {
             | Body::Part { .. }
             | Body::Recheck { .. }
             | Body::Ending { .. }
+            | Body::Admit(_)
             | Body::Measure(_) => Duration::ZERO,
         };
         let timeout =
@@ -312,6 +315,7 @@ async fn receive(flocks: &Flocks, letter: &Letter, call: &Call) -> Result<Answer
         Body::Measure(wanted) => Box::pin(room::added_bytes(flocks, wanted))
             .await
             .map(|bytes| answer.added_bytes = Some(bytes)),
+        Body::Admit(cargo) => Box::pin(estimate::admit(flocks, letter, cargo)).await.map(drop),
         Body::Estimate(cargo) => Box::pin(estimate::answer(flocks, letter, cargo))
             .await
             .map(|cost| answer.estimate = Some(cost)),

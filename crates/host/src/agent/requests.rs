@@ -13,6 +13,7 @@ use site::{Hold, HoldRecord};
 use super::vm::Vm;
 use super::{Agent, ability};
 use crate::brake::Slow;
+use crate::checkpoint::Checkpoint;
 use crate::cut::{self, Writers};
 use crate::freeze::{Freeze, Thaw};
 use crate::record::VmId;
@@ -100,6 +101,15 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
     });
     router.handle_with(agent, |agent, _, Slow(ids)| async move {
         Ok(agent.open(&ids).await?.iter().map(|vm| vm.throttles.brake.apply()).collect())
+    });
+    router.handle_with(agent, |agent, _, Checkpoint(ids)| async move {
+        let fold = |vm: Arc<Vm>| async move {
+            for (_, disk) in vm.disks().ok_or_else(|| vm.gone())?.iter() {
+                disk.checkpoint().await.map_err(|error| HostError::of_disk(&vm.name(), &error))?;
+            }
+            Ok(())
+        };
+        all(agent.open(&ids).await?.into_iter().map(fold)).await
     });
     cut::participate(router, Arc::new(Cutting(agent.clone())), rand::random());
 }

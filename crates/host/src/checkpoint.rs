@@ -1,0 +1,25 @@
+//! Folding running VMs' writes without a cut, so that the catalog has their disks as of now.
+
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+
+use crate::record::VmId;
+use crate::{Assignment, HostError, Hosts};
+
+/// A fold can wait for room or for the link.
+const PATIENCE: Duration = Duration::from_secs(20);
+
+#[derive(Serialize, Deserialize)]
+pub(crate) struct Checkpoint(pub Vec<VmId>);
+
+rpc::method!(Checkpoint, "host.checkpoint.v1" -> Result<Vec<()>, HostError>);
+
+impl Hosts {
+    /// Returns whether every disk's writes so far have been folded. The guests run on meanwhile.
+    pub async fn checkpoint(&self, vms: &[Assignment]) -> bool {
+        let vms = Vec::from_iter(vms);
+        let folded = tokio::time::timeout(PATIENCE, self.each(&vms, Checkpoint, PATIENCE)).await;
+        folded.is_ok_and(|answers| answers.values().all(Result::is_ok))
+    }
+}
