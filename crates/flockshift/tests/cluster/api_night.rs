@@ -89,6 +89,13 @@ async fn the_alert_rules_fire_on_a_troubled_site() -> Result<()> {
     let (lab, west, _) = troubled_night().await?;
     lab.json(&["import", &flock_of(lab.dir(), "mail", &noise(2, 4096))?, "west"]).await?;
     lab.json(&["protect", "west:mail", "east", "--every", "15m"]).await?;
+    until("the schedule's copy to stall too", PATIENCE, async || {
+        let listed = lab.json(&["job", "ls", "west"]).await?;
+        let jobs = listed["jobs"].as_array().into_iter().flatten();
+        ensure!(jobs.filter(|job| job["state"] == "stalled").count() == 2, "{listed}");
+        Ok(())
+    })
+    .await?;
     let blocker = async || {
         for _ in 0..3 {
             lab.json(&["gc", "west"]).await?;
@@ -118,14 +125,14 @@ async fn the_alert_rules_fire_on_a_troubled_site() -> Result<()> {
         json!({ "series": series, "values": format!("{value}+{growth}x780") })
     });
     let firing = [
-        "DependsOnSource",
-        "JobStalled",
-        "CopiesMissing",
-        "NodeDown",
-        "HoldBlocksCollection",
-        "ProtectionLate",
+        ("DependsOnSource", 1),
+        ("JobStalled", 2),
+        ("CopiesMissing", 1),
+        ("NodeDown", 1),
+        ("HoldBlocksCollection", 1),
+        ("ProtectionLate", 1),
     ]
-    .map(|name| json!({ "labels": format!("{{alertname=\"Flockshift{name}\"}}"), "value": 1 }));
+    .map(|(name, count)| json!({ "labels": format!("{{alertname=\"Flockshift{name}\"}}"), "value": count }));
     // How much space is left depends on the machine.
     let expr =
         "count by (alertname) (ALERTS{alertstate='firing', alertname!='FlockshiftSpaceLow'})";
