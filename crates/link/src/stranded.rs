@@ -8,13 +8,15 @@ use std::collections::hash_map::Entry;
 use std::sync::Arc;
 use std::time::Duration;
 
+use catalog::{CatalogError, Node, Role};
 use format::Name;
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rpc::Peer;
 use serde::{Deserialize, Serialize};
 
 use crate::crew::Crew;
-use crate::{LANE, LinkError};
+use crate::{LANE, Link, LinkError, PairedSite};
 
 const ASK_EVERY: Duration = Duration::from_secs(2);
 const ANSWER_TIME_MAX: Duration = Duration::from_secs(8);
@@ -66,11 +68,14 @@ impl Crew {
         }
     }
 
+    /// `None` if the node does not say, as one of release 0.6.0 cannot.
+    async fn reaches(&self, node: &Peer, site: &Name) -> Option<bool> {
+        let (endpoint, ask) = (self.site.endpoint(), Reaches(site.clone()));
+        endpoint.call_on(LANE, node, &ask, ANSWER_TIME_MAX).await.ok()
+    }
+
     async fn is_stranded(&self, node: &Peer, site: &Name) -> bool {
-        let reaches = async |node: &Peer| {
-            let (endpoint, ask) = (self.site.endpoint(), Reaches(site.clone()));
-            endpoint.call_on(LANE, node, &ask, ANSWER_TIME_MAX).await.ok()
-        };
+        let reaches = async |node: &Peer| self.reaches(node, site).await;
         if reaches(node).await != Some(false) {
             return false;
         }
@@ -81,5 +86,25 @@ impl Crew {
             }
         }
         false
+    }
+}
+
+impl Link {
+    /// A paired site that `node` reaches, and that every other link node that is up says it does not.
+    pub async fn site_reached_only_by(&self, node: &Name) -> Result<Option<Name>, CatalogError> {
+        let (crew, catalog) = (&self.crew, self.crew.site.catalog());
+        let members = catalog.members().borrow().clone();
+        let (own, others): (Vec<_>, Vec<_>) =
+            members.up_with_role(Role::Link).map(Node::peer).partition(|peer| peer.name == *node);
+        let Some(own) = own.first() else { return Ok(None) };
+        for (_, PairedSite { name, .. }) in catalog.list("").await? {
+            if crew.reaches(own, &name).await == Some(true) {
+                let asks = Vec::from_iter(others.iter().map(|other| crew.reaches(other, &name)));
+                if join_all(asks).await.iter().all(|reaches| *reaches == Some(false)) {
+                    return Ok(Some(name));
+                }
+            }
+        }
+        Ok(None)
     }
 }

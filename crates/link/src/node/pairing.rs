@@ -62,10 +62,16 @@ impl Pairing {
     }
 
     pub fn unreachable(&self, error: RpcError) -> LinkError {
-        LinkError::Unavailable(format!(
-            "the link to site {} is down ({error}); check the network and that site's link nodes",
-            self.from
-        ))
+        let site = &self.from;
+        LinkError::Unavailable(match error {
+            RpcError::Refused(_) => format!(
+                "site {site} refuses this site's requests for data ({error}); if that lasts, upgrade \
+                 the link nodes of both sites to the same release"
+            ),
+            _ => format!(
+                "the link to site {site} is down ({error}); check the network and that site's link nodes"
+            ),
+        })
     }
 
     pub fn upkeep(&self, site: &site::Site) {
