@@ -12,7 +12,7 @@ use utoipa_axum::routes;
 use super::Api;
 use super::auth::{Caller, Scope, require_working};
 use super::extract::{Json, Path, Query, Reply, reply};
-use super::once::once;
+use super::once::{once, once_answering};
 use super::paging::{Listed, Listing};
 use crate::{
     Code, Credential, CredentialList, CredentialRequest, Empty, NewCredential, Once, Problem, Role,
@@ -81,7 +81,7 @@ async fn create_credential(
     let name = request.name.to_string();
     let new = &Credential { name, role: request.role, project, expires, revoked: false };
     let (caller, request) = (&caller, &request);
-    let created = api.site.catalog().transact(|tx| async move {
+    let create = |tx: Txn| async move {
         let all = tx.list::<Credential>("").await?;
         let own = all.iter().find(|(key, _)| *key == caller.token.key);
         own.map_or(Ok(()), |(_, own)| require_working(own))?;
@@ -106,8 +106,11 @@ async fn create_credential(
         }
         tx.put(key, new);
         Ok::<_, Problem>(NewCredential { credential: new.clone(), token })
-    });
-    reply(created.await)
+    };
+    let CredentialRequest { name, role, valid_for_s, token, request_id } = request;
+    let what = ("create", &caller.token.key, &new.project, name, role, valid_for_s, token);
+    let create = || api.site.catalog().transact(create);
+    reply(once_answering(&api, request_id.as_deref(), what, create).await)
 }
 
 /// The random part of a token that the site made. Keyed by a hash of the request's id and token.

@@ -11,6 +11,7 @@ use utoipa_axum::routes;
 use super::Api;
 use super::auth::{Caller, Scope};
 use super::extract::{Bulk, Json, NoOptions, Path, Reply, at_most, postcard_reply, reply};
+use super::once::once_answering;
 use super::signer::Signer;
 use crate::wire::{self, ExportBegun, Grant, Granted};
 use crate::{Empty, ExportRequest, Problem, Role};
@@ -38,10 +39,13 @@ async fn export(
     Json(ExportRequest { snapshot, request_id }): Json<ExportRequest>,
 ) -> Reply<ExportBegun> {
     let project = caller.project(Role::Operator)?;
-    let flock::Export { id, snapshot, description } = api
-        .flocks
-        .export_begin_once(&project, &flock, snapshot.as_ref(), request_id.as_ref())
-        .await?;
+    let (name, request_id) = (snapshot.as_ref(), request_id.as_ref());
+    let begin =
+        || async { Ok(api.flocks.export_begin_once(&project, &flock, name, request_id).await?) };
+    // Only an export of the present state can change the flock, by taking a snapshot.
+    let changing = request_id.filter(|_| name.is_none()).map(String::as_str);
+    let flock::Export { id, snapshot, description } =
+        once_answering(&api, changing, ("export", &project, &flock), begin).await?;
     let signer = signer(&api, &project, &id).await?;
     let tops = wire::roots(&description).filter_map(|root| root.top);
     let grants = tops.map(|top| signer.grant(top.page)).collect();

@@ -13,7 +13,7 @@ use utoipa_axum::routes;
 use super::Api;
 use super::auth::{Caller, Scope};
 use super::extract::{Json, NoOptions, Path, Query, Reply, reply};
-use super::once::once;
+use super::once::{once, once_answering};
 use super::paging::{Listed, Listing};
 use crate::{Empty, LimitsRequest, Role};
 
@@ -97,9 +97,12 @@ async fn cancel_job(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
-    _: NoOptions,
+    NoOptions(request): NoOptions,
 ) -> Reply<JobView> {
-    let job = api.flocks.job_cancel(caller.projects(Role::Operator)?, &id).await;
+    let project = caller.projects(Role::Operator)?;
+    let cancel = || async { Ok(api.flocks.job_cancel(project, &id).await?) };
+    let what = ("cancel", project, &id);
+    let job = once_answering(&api, request.request_id.as_deref(), what, cancel).await;
     reply(job.map(|job| job_for(&caller, job)))
 }
 

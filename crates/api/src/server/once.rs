@@ -87,6 +87,22 @@ pub async fn once(
     outcome.map(|()| Empty {}.into())
 }
 
+/// As [`once`], for a change whose answer only a harmless repeat of it can give again.
+pub async fn once_answering<T, F: Future<Output = Result<T, Problem>>>(
+    api: &Api,
+    request_id: Option<&str>,
+    what: impl Serialize,
+    change: impl Fn() -> F,
+) -> Result<T, Problem> {
+    let mut answer = None;
+    let first = async { change().await.map(|first| answer = Some(first)) };
+    once(api, request_id, what, first).await.map(drop)?;
+    match answer {
+        Some(answer) => Ok(answer),
+        None => change().await,
+    }
+}
+
 /// One arrival of a request.
 #[derive(Clone, Copy)]
 struct RequestCopy {
@@ -124,9 +140,7 @@ impl RequestCopy {
         Ok(match tokio::try_join!(tx.get::<Done>(key), tx.get::<Refused>(key))? {
             (Some(_), _) => Some(Ok(())),
             (None, Some(Refused { asked, problem, .. })) if self.asked <= asked => {
-                Some(Err(problem
-                    .code
-                    .because(format!("{problem} (to ask again, use a new request id)"))))
+                Some(Err(problem.code.because(format!("{problem} ({})", Attempt::REFUSED_BEFORE))))
             }
             (None, _) => None,
         })

@@ -39,11 +39,21 @@ impl Flocks {
     ) -> Result<Export> {
         let key = &Key::new(project, flock);
         let once = &Once::new("export", key, &(), request_id)?;
-        let snapshot = match snapshot {
-            Some(name) => Some(name.clone()),
-            None => self.snapshot_if_running(key, once, None, Awaited::Commit).await?,
+        if snapshot.is_some() {
+            return self.pin_state(key, snapshot, true).await;
+        }
+        let begun = match self.snapshot_if_running(key, once, None, Awaited::Commit).await {
+            Ok(cut) => self.pin_state(key, cut.as_ref(), true).await,
+            Err(error) => Err(error),
         };
-        self.pin_state(key, snapshot.as_ref(), true).await
+        if begun.as_ref().is_err_and(|error| !error.is_transient()) {
+            self.transact(|tx| async move {
+                once.forget_cut(&tx);
+                Ok(())
+            })
+            .await?;
+        }
+        begun
     }
 
     /// An open export. One that nobody asks for in an hour is ended.

@@ -30,6 +30,12 @@ pub struct Attempt<'a> {
     pub asked: Option<Timestamp>,
 }
 
+impl Attempt<'_> {
+    /// Follows the cause of a refusal that is being repeated, which may have gone since.
+    pub const REFUSED_BEFORE: &'static str =
+        "that was the first answer to this request id; to ask again, use a new request id";
+}
+
 enum Verdict {
     Refused(Error),
     /// A copy of the request has acted, or another request with its id.
@@ -81,8 +87,6 @@ async fn refuse(tx: Txn, key: &str, error: &Error, asked: Option<Timestamp>) -> 
             tx.delete::<Receipt>(key);
             Ok(Verdict::Reopened)
         }
-        Some(earlier) => {
-            Ok(Verdict::Refused(earlier.error.and("to ask again, use a new request id")))
-        }
+        Some(earlier) => Ok(Verdict::Refused(earlier.error.and(Attempt::REFUSED_BEFORE))),
     }
 }
