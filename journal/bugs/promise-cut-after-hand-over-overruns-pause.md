@@ -1,0 +1,21 @@
+# A live move's pause has no bound once the flock is handed over
+
+**Open.** Known since [the bound](../live-pause.md) was built. If the other site falls silent just after the hand-over, the guests
+stay paused until it answers.
+
+**Why there is no fix.** The source cannot tell a letter that was lost from an answer that was lost. In the second case the guests
+run at the destination, so going on at the source would run them twice. One of the two promises must give, and it is the pause.
+
+| Considered | Why not |
+|---|---|
+| The destination takes the flock only before a deadline, and the source goes on after it | The destination may have taken it in time, with its answer lost |
+| The destination waits for a confirmation before it runs them | The same doubt then falls on the confirmation |
+| A third site decides | A pair of sites has none, and it can be cut off too |
+
+A site that is slow to fence or attach the disks overruns the bound for a like reason. The guests may run at neither end until that is done.
+
+**Test.** `cases/promise-cut-after-hand-over-overruns-pause.py`, expected to fail. Cutting the emulated link missed, since the
+letter that was on its way still arrived, so the case pauses the destination's link nodes.
+
+**Also seen.** `pause_ms` leaves out the time for which that letter is held up. A move whose guest was paused for over 12 s reported
+2.75 s. The destination adds its own time to what the letter says, and the sites share no clock.
