@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A removed node that is started by mistake leaves the guests of the node that now uses its run folder."""
 
 import os

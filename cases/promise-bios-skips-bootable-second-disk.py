@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A BIOS guest boots from its first bootable disk, also after `disk rm` and `disk add` have replaced its root disk."""
 
 from cluster import cluster

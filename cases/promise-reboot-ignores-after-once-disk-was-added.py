@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """After a host reboots, its guests boot in `after` order, also one that came by a drain and has had a disk added."""
 
 import os

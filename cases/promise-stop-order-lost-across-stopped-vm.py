@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """With web after app after db, `stop` shuts db down only once web is off, also while app is stopped."""
 
 from client_tools import finish, start

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A drain that moved its guest with its memory reports no loss, also if another VM of the flock had failed to boot."""
 
 import subprocess

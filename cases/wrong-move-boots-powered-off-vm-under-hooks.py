@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """Under start and stop hooks too, `move` leaves a guest off that had powered itself off."""
 
 import os

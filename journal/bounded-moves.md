@@ -15,7 +15,7 @@ The forecast is the last round's time, plus its growth over the one before. A ro
 | Extrapolating rounds that shrink | They shrink towards a fixed cost, so that forecast is too short just where it decides |
 | Trusting one short round | It says nothing of how fast the guests write |
 
-A burst during the shutdown is not foreseen. The move then overruns its pause, since giving up would cost a second boot.
+A burst during the shutdown is not foreseen. The move overran its pause at first, and now [gives up](bugs/promise-shutdown-burst-overruns-pause.md), which costs a second boot.
 
 ### Slowing a writer
 

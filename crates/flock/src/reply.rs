@@ -201,6 +201,9 @@ pub struct JobView {
     pub snapshot: Option<String>,
     pub from: String,
     pub to: Option<String>,
+    /// Only for a job of kind `drain`: the host that it empties.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub host: Option<String>,
     pub state: JobState,
     /// What it is doing now, in words.
     pub step: String,

@@ -49,7 +49,15 @@ async fn read(tx: &Txn, job: &Job) -> Result<(Flock, Disks, Vec<Assignment>)> {
         .clone()
         .ok_or_else(|| Error::Conflict(format!("{} has no disks here", flock.key)))?;
     assigned.sort_by_cached_key(|vm| disks.vms.iter().position(|spec| spec.name == vm.spec.name));
+    // The flock may have gained or lost VMs since these were assigned.
+    let waves = waves(&disks);
+    assigned.iter_mut().for_each(|vm| vm.wave = *waves.get(&vm.spec.name).unwrap_or(&0));
     Ok((flock, disks, assigned))
+}
+
+fn waves(disks: &Disks) -> BTreeMap<&Name, usize> {
+    let specs = Vec::from_iter(&disks.vms);
+    specs.iter().map(|vm| &vm.name).zip(host::waves(&specs)).collect()
 }
 
 async fn current(runner: &Runner) -> Result<(Flock, Disks, Vec<Assignment>)> {
@@ -265,7 +273,7 @@ async fn assign(runner: &Runner) -> Result<(Vec<Assignment>, bool)> {
             },
             false => memory::hosts(&berths),
         });
-        let launch = random_id();
+        let (launch, waves) = (random_id(), waves(&disks));
         let mut assigning = Vec::new();
         for spec in homeless {
             let vm = Assignment {
@@ -273,12 +281,15 @@ async fn assign(runner: &Runner) -> Result<(Vec<Assignment>, bool)> {
                 launch: launch.clone(),
                 host: flock.hosts[&spec.name].clone(),
                 disks: disks.ids(&spec),
+                wave: waves[&spec.name],
                 spec,
                 mode,
                 arriving: disks.arriving.clone(),
                 sockets: Default::default(),
                 guest: None,
                 revision: 0,
+                is_reprieved: false,
+                late_for: None,
             };
             let berth = berths.iter().find(|berth| berth.spec.name == vm.spec.name);
             assigning
@@ -295,7 +306,8 @@ async fn assign(runner: &Runner) -> Result<(Vec<Assignment>, bool)> {
 /// left. Those take no new VM in maintenance or while draining, but would still be running these.
 fn may_return(runner: &Runner, job: &Job, flock: &Flock, vms: &[VmSpec]) -> bool {
     let members = runner.flocks.members();
-    let has_host = |vm: &VmSpec| flock.hosts.get(&vm.name).is_some_and(|host| members.is_up(host));
+    let has_host =
+        |vm: &VmSpec| flock.hosts.get(&vm.name).is_some_and(|host| members.is_running(host));
     matches!(job.task, Task::Send(_)) && vms.iter().all(has_host)
 }
 
@@ -330,6 +342,15 @@ pub async fn halt_only(runner: &Runner, how: Halt, only: &[Name]) -> Result<()> 
 }
 
 async fn halt_assigned(runner: &Runner, how: Halt, assigned: &[Assignment]) -> Result<()> {
+    ask(runner, how, assigned).await?;
+    take_away(runner, assigned).await
+}
+
+/// The part of a halt that comes before [`take_away`].
+pub async fn ask(runner: &Runner, how: Halt, assigned: &[Assignment]) -> Result<()> {
+    if how != Halt::Force && assigned.iter().any(|vm| vm.is_reprieved) {
+        reprieve(runner, assigned, false).await?;
+    }
     if !assigned.is_empty() {
         match how {
             Halt::Ask(timeout) => shut_down(runner, assigned, timeout).await?,
@@ -340,7 +361,15 @@ async fn halt_assigned(runner: &Runner, how: Halt, assigned: &[Assignment]) -> R
             Halt::Force => {}
         }
     }
-    take_away(runner, assigned).await
+    Ok(())
+}
+
+async fn reprieve(runner: &Runner, vms: &[Assignment], is_reprieved: bool) -> Result<()> {
+    let record = |tx: Txn, job: Job| async move {
+        job.locked_flock(&tx).await?;
+        Ok(host::reprieve(&tx, vms, is_reprieved).await?)
+    };
+    runner.update(record).await
 }
 
 /// Withdraws these assignments, and settles the disks of every VM that then has none.
@@ -349,14 +378,16 @@ pub async fn take_away(runner: &Runner, vms: &[Assignment]) -> Result<()> {
         withdraw(runner, vms).await?;
     }
     // An earlier runner may have died between withdrawing the assignments and fencing the disks.
-    settle(runner, &unsettled(runner).await?).await
+    settle(runner, &unsettled(runner, None).await?).await
 }
 
-/// The disks of VMs that have no host, whose roots may lack writes. Each has its attachment.
-async fn unsettled(runner: &Runner) -> Result<Vec<(DiskId, u64)>> {
+/// The disks of VMs that are not `served`, which by default all are that have a host, and whose roots
+/// may lack writes. Each has its attachment.
+async fn unsettled(runner: &Runner, served: Option<&[Assignment]>) -> Result<Vec<(DiskId, u64)>> {
     let unassigned = |tx: Txn, job: Job| async move {
         let (_, disks, assigned) = read(&tx, &job).await?;
-        disks.only(|name| assigned.iter().all(|vm| vm.spec.name != *name)).states(&tx).await
+        let served = served.unwrap_or(&assigned);
+        disks.only(|name| served.iter().all(|vm| vm.spec.name != *name)).states(&tx).await
     };
     let open = runner.update(unassigned).await?.into_iter().filter(|(_, state)| state.journal_open);
     Ok(open.map(|(id, state)| (id, state.attachment)).collect())
@@ -388,6 +419,7 @@ async fn shut_down(runner: &Runner, vms: &[Assignment], timeout: Duration) -> Re
         let deadline = *deadline.get_or_insert(Instant::now() + HOST_PATIENCE.min(timeout));
         if !error.is_transient() || Instant::now() >= deadline {
             hosts.undo_shut_down(&by_liveness(runner, vms).0).await;
+            runner.persist(|| reprieve(runner, vms, true)).await?;
             return Err(Error::from(error).given_up());
         }
         tokio::time::sleep(HOST_RETRY_PAUSE).await;
@@ -406,15 +438,28 @@ pub struct Cut {
 /// Works whether the flock runs or not, and takes each VM that has no host for stopped. A cut that a
 /// host spoils is tried again for as long as `patience`.
 pub async fn cut(runner: &Runner, patience: Duration) -> Result<Cut> {
-    cut_as(runner, patience, false).await
+    cut_as(runner, patience, Manner::Plain).await
+}
+
+/// As [`cut`], but then goes on without the hosts that are down, by fencing their VMs' disks. Those
+/// VMs keep their place, and go on or boot if their host returns.
+pub async fn cut_by_force(runner: &Runner, patience: Duration) -> Result<Cut> {
+    cut_as(runner, patience, Manner::Forced).await
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Manner {
+    Plain,
+    Frozen,
+    Forced,
 }
 
 /// As [`cut`], with the guests that ask for it frozen.
 pub async fn cut_frozen(runner: &Runner) -> Result<Cut> {
-    cut_as(runner, Duration::ZERO, true).await
+    cut_as(runner, Duration::ZERO, Manner::Frozen).await
 }
 
-async fn cut_as(runner: &Runner, patience: Duration, freeze: bool) -> Result<Cut> {
+async fn cut_as(runner: &Runner, patience: Duration, manner: Manner) -> Result<Cut> {
     let prepare = |tx: Txn, job: Job| async move {
         let (_, disks, assigned) = read(&tx, &job).await?;
         if disks.mode.is_none() {
@@ -428,10 +473,15 @@ async fn cut_as(runner: &Runner, patience: Duration, freeze: bool) -> Result<Cut
     };
     let deadline = Instant::now() + patience;
     loop {
-        let began = Timestamp::now();
-        match cut_once(runner, &disks, &assigned, &hold, freeze).await {
+        let (began, is_last) = (Timestamp::now(), Instant::now() >= deadline);
+        let (reachable, _) = by_liveness(runner, &assigned);
+        let leaves_out = manner == Manner::Forced
+            && (is_last || unsettled(runner, Some(&reachable)).await?.is_empty());
+        let vms = if leaves_out { &reachable } else { &assigned };
+        let goes_on = || Instant::now() < deadline || (manner == Manner::Forced && !is_last);
+        match cut_once(runner, &disks, vms, &hold, manner == Manner::Frozen).await {
             Ok(description) => return Ok(Cut { description, began, hold: Some(hold) }),
-            Err(error) if error.is_transient() && Instant::now() < deadline => {
+            Err(error) if error.is_transient() && goes_on() => {
                 tokio::time::sleep(HOST_RETRY_PAUSE).await;
             }
             Err(error) => return Err(error.given_up()),
@@ -448,7 +498,11 @@ async fn cut_once(
 ) -> Result<Description> {
     let Flocks { hosts, site, link, .. } = &runner.flocks;
     let stopped = disks.only(|name| assigned.iter().all(|vm| vm.spec.name != *name));
-    let open = &if stopped.vms.is_empty() { Vec::new() } else { unsettled(runner).await? };
+    let open = &if stopped.vms.is_empty() {
+        Vec::new()
+    } else {
+        unsettled(runner, Some(assigned)).await?
+    };
     let settle_open = async || match disks.arriving {
         Some(_) => runner.persist(|| settle(runner, open)).await,
         None => settle(runner, open).await,

@@ -120,7 +120,9 @@ impl OneNode {
         let mut earlier = None;
         loop {
             let mut drains = client.get::<flock::JobList>("/v1/jobs").await?.jobs;
-            drains.retain(|job| job.kind == "drain");
+            // Release 0.6.0 does not name the host.
+            let is_here = |host: &String| host == self.node.as_str();
+            drains.retain(|job| job.kind == "drain" && job.host.as_ref().is_none_or(is_here));
             let ended = drains.iter().filter(|job| job.state.has_ended());
             let earlier =
                 earlier.get_or_insert_with(|| Vec::from_iter(ended.map(|job| job.job.clone())));

@@ -6,6 +6,8 @@
 //! A move has a berth at each end. Whichever end then has the flock's disks [launches](Berth::launch)
 //! the guest that lies paused in its berth, and the other end gives its berth up.
 
+use std::time::Duration;
+
 use catalog::{CatalogError, Dump, Record, Txn};
 use format::{Name, Root};
 use link::Transfer;
@@ -36,6 +38,9 @@ pub struct Landing {
     pub roots: Vec<Root>,
     /// `None` within a site.
     pub arriving: Option<Transfer>,
+    /// Becomes [`Assignment::late_for`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub late_for: Option<Duration>,
 }
 
 impl Record for Berth {
@@ -62,7 +67,8 @@ impl Berth {
     /// Makes a new assignment take the guest over, in place of booting one.
     pub fn launch(&self, tx: &Txn, vm: Assignment) -> Assignment {
         self.give_up(tx);
-        Assignment { host: self.host.clone(), guest: Some(self.guest.clone()), ..vm }
+        let late_for = self.landing.as_ref().and_then(|landing| landing.late_for);
+        Assignment { host: self.host.clone(), guest: Some(self.guest.clone()), late_for, ..vm }
     }
 
     pub fn save(&self, tx: &Txn) {

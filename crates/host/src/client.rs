@@ -20,14 +20,17 @@ use tokio_util::sync::CancellationToken;
 
 use crate::placement::{Candidate, place};
 use crate::record::{HostFacts, Load, Speed, VmId};
+use crate::spec::waves_from;
 use crate::wire::{self, PATIENCE, Power, Report};
 use crate::{
     Assignment, Berth, CutDisk, DiskStatus, HostError, Mode, VmSpec, VmState, VmStatus, paths,
-    unassign, waves,
+    unassign,
 };
 
 /// For calls that have a safe way to go on without the host.
 const SHORT_PATIENCE: Duration = Duration::from_millis(1500);
+/// For a host to say how a shut-down went.
+const ASKING_SLACK: Duration = Duration::from_secs(3);
 
 /// What a host should load ahead of one VM's launch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -245,8 +248,10 @@ impl Hosts {
         let began = Instant::now();
         for (later_steps, wave) in start_order(vms).iter().enumerate().rev() {
             let timeout = timeout.saturating_sub(began.elapsed()) / (later_steps as u32 + 1);
-            if let Err(error) = self.ask(wave, |vms| wire::ShutDown { vms, timeout }).await {
-                tracing::info!(%error, "a guest will be stopped by force");
+            // The request may queue behind the shut-down of a job that was overridden.
+            let asking = self.ask(wave, |vms| wire::ShutDown { vms, timeout });
+            if !matches!(tokio::time::timeout(timeout + ASKING_SLACK, asking).await, Ok(Ok(_))) {
+                tracing::info!("a guest will be stopped by force");
             }
         }
     }
@@ -455,7 +460,8 @@ pub(crate) fn by_host<T>(
 /// The VMs of one flock, grouped into steps that may each start at once.
 pub(crate) fn start_order(vms: &[Assignment]) -> Vec<Vec<&Assignment>> {
     let mut order = BTreeMap::<_, Vec<_>>::new();
-    for (vm, wave) in vms.iter().zip(waves(&vms.iter().map(|vm| &vm.spec).collect::<Vec<_>>())) {
+    let (specs, earliest): (Vec<_>, _) = vms.iter().map(|vm| (&vm.spec, vm.wave)).unzip();
+    for (vm, wave) in vms.iter().zip(waves_from(&specs, earliest)) {
         order.entry(wave).or_default().push(vm);
     }
     order.into_values().collect()

@@ -36,10 +36,10 @@ pub use grant::{DEFAULT_PROJECT, NETWORK_TABLE};
 pub use moving::{Route, Sent};
 pub use qemu::Hardware;
 pub use record::{
-    Assignment, DiskLimit, Mode, after_restore, assign, assignments, may_linger, revise, unassign,
-    vm_counts,
+    Assignment, DiskLimit, Mode, after_restore, assign, assignments, may_linger, reprieve, revise,
+    unassign, vm_counts,
 };
-pub use sockets::Sockets;
+pub use sockets::{Sockets, enrol};
 pub use spec::{DiskSpec, Nic, VmSpec, waves};
 pub use status::{CutDisk, DiskStatus, HostError, MEMORY_LOST, VmState, VmStatus};
 

@@ -1,6 +1,7 @@
 //! Driving the hosts of a live move. Every call names a job's berths, and is safe to repeat.
 
 use std::collections::BTreeMap;
+use std::time::Duration;
 
 use format::Name;
 use futures::future::try_join_all;
@@ -51,6 +52,14 @@ impl Method for Tend<Visit> {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Lateness;
+
+impl Method for Tend<Lateness> {
+    const NAME: &str = "host.move.lateness.v1";
+    type Reply = Result<Vec<Option<Duration>>, HostError>;
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Prepare;
 
 impl Method for Tend<Prepare> {
@@ -97,6 +106,13 @@ impl Hosts {
     /// At the source: asks the catalog and QEMU about every guest, as a pause does, and changes nothing.
     pub async fn visit(&self, berths: &[Berth]) -> Result<(), HostError> {
         self.tend(berths, Visit).await.map(drop)
+    }
+
+    /// At the source: the guests that may yet obey a shut-down that failed, and for how long. A host
+    /// of 0.6.0 does not say.
+    pub async fn lateness(&self, berths: &[Berth]) -> BTreeMap<Name, Duration> {
+        let each = self.tend(berths, Lateness).await.unwrap_or_default();
+        each.into_iter().filter_map(|(vm, left)| Some((vm, left?))).collect()
     }
 
     /// At the destination: starts the QEMUs that will take the guests over.

@@ -9,7 +9,7 @@ use std::io;
 use std::os::unix::fs::{DirBuilderExt, MetadataExt};
 use std::path::{Path, PathBuf};
 use std::sync::LazyLock;
-use std::time::Duration;
+use std::time::{Duration, SystemTime};
 
 use format::Name;
 use serde::{Deserialize, Serialize};
@@ -91,6 +91,16 @@ impl LaunchDir {
         self.0.join("disk.sock")
     }
 
+    /// Says which node's launch this is.
+    pub fn owner_file(&self) -> PathBuf {
+        self.0.join("owner.json")
+    }
+
+    /// Names the process that a start hook's guest runs in, so each boot has its own.
+    pub fn hypervisor_file(&self) -> PathBuf {
+        self.0.join(format!("hypervisor-{}", boot()))
+    }
+
     /// Says which hook started the guest, if one did.
     pub fn hook_file(&self) -> PathBuf {
         self.0.join("hook.json")
@@ -157,6 +167,13 @@ impl LaunchDir {
     pub fn age(&self, mark: Mark) -> Option<Duration> {
         let set = self.0.join(mark.file_name()).metadata().ok()?.modified().ok()?;
         self.has(mark).then(|| set.elapsed().unwrap_or_default())
+    }
+
+    /// Sets the mark as if that had been done `age` ago.
+    pub fn set_aged(&self, mark: Mark, age: Duration) {
+        self.set(mark, true);
+        let file = std::fs::File::open(self.0.join(mark.file_name()));
+        let _or_it_lasts_longer = file.and_then(|it| it.set_modified(SystemTime::now() - age));
     }
 
     pub fn try_set(&self, mark: Mark, present: bool) -> io::Result<()> {

@@ -5,6 +5,7 @@
 
 use std::num::NonZeroU64;
 use std::path::PathBuf;
+use std::time::Duration;
 
 use catalog::{Catalog, CatalogError, Dump, Record, Txn};
 use disk::DiskId;
@@ -41,6 +42,16 @@ pub struct Assignment {
     /// Counts the calls of [`revise`].
     #[serde(default, skip_serializing_if = "is_zero")]
     pub revision: u32,
+    /// Its place among the [`waves`](crate::waves) of the whole flock, which keeps the order among
+    /// any few of its VMs.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub wave: usize,
+    /// The last shut-down failed, and none has begun since. So a guest that it asked to go must run.
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub is_reprieved: bool,
+    /// How much longer the guest that it takes over may obey a shut-down that failed.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub late_for: Option<Duration>,
 }
 
 /// Who runs the guest.
@@ -80,6 +91,8 @@ pub(crate) struct Load {
     pub memory_bytes: u64,
     #[serde(default, skip_serializing_if = "is_zero")]
     pub revision: u32,
+    #[serde(default, skip_serializing_if = "is_zero")]
+    pub is_reprieved: bool,
 }
 
 impl Record for Load {
@@ -110,6 +123,9 @@ pub(crate) struct HostFacts {
     /// It has a hook by which to shut `--disks-only` VMs down.
     #[serde(default)]
     pub stops_guests: bool,
+    /// The machine's boot in which its agent last started. Release 0.6.0 does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub boot: Option<String>,
 }
 
 impl Record for HostFacts {
@@ -140,9 +156,10 @@ impl Assignment {
 
     fn save(&self, tx: &Txn) {
         let (host, memory_bytes) = (self.host.clone(), self.spec.memory_bytes);
+        let Self { revision, is_reprieved, .. } = *self;
         tx.put(
             &self.load_key(),
-            &Load { host, id: self.id(), memory_bytes, revision: self.revision },
+            &Load { host, id: self.id(), memory_bytes, revision, is_reprieved },
         );
         tx.put(&self.id().key(), self);
     }
@@ -164,6 +181,22 @@ pub async fn assign(tx: &Txn, mut vm: Assignment) -> Result<Assignment, CatalogE
 /// host follows when it notices; [`Hosts::refit`](crate::Hosts::refit) waits for that.
 pub fn revise(tx: &Txn, vm: Assignment) {
     Assignment { revision: vm.revision + 1, ..vm }.save(tx);
+}
+
+/// Records whether these launches, if they still stand, are [reprieved](Assignment::is_reprieved).
+/// That reaches a host which was away when [`Hosts::undo_shut_down`](crate::Hosts::undo_shut_down) called.
+pub async fn reprieve(
+    tx: &Txn,
+    vms: &[Assignment],
+    is_reprieved: bool,
+) -> Result<(), CatalogError> {
+    let keys = Vec::from_iter(vms.iter().map(|vm| vm.id().key()));
+    for (vm, now) in vms.iter().zip(tx.get_many::<Assignment>(&keys).await?) {
+        if let Some(now) = now.filter(|now| now.launch == vm.launch) {
+            Assignment { is_reprieved, ..now }.save(tx);
+        }
+    }
+    Ok(())
 }
 
 /// Withdraws an assignment that was read in this transaction. Its host kills the guest and lets

@@ -7,9 +7,9 @@
 //! whatever reason, leaves it in use.
 //!
 //! Those records are lost on a machine that joins under another name, or joins another site. So
-//! each new host has socket names of its own.
+//! each new host has socket names of its own, and an older one heeds the records of its aliases.
 
-use catalog::{CatalogError, Dump, Record, Txn};
+use catalog::{Catalog, CatalogError, Dump, Record, Txn};
 use format::Name;
 use serde::{Deserialize, Serialize};
 
@@ -79,13 +79,63 @@ impl Record for Salt {
     const TABLE: &str = "host_salt";
 }
 
-/// Records a host's facts, and gives it a [`Salt`] if they are its first.
-pub(crate) async fn introduce(tx: Txn, host: &Name, facts: &HostFacts) -> Result<(), CatalogError> {
-    if tx.get::<HostFacts>(host).await?.is_none() {
-        tx.put(host, &Salt(format!("{:016x}", rand::random::<u64>())));
-    }
-    tx.put(host, facts);
-    Ok(())
+/// The other names that a host without a [`Salt`] may have had since its machine booted, keyed by
+/// the host. Its first sockets were theirs too.
+#[derive(Default, Serialize, Deserialize)]
+struct Aliases(Vec<String>);
+
+impl Record for Aliases {
+    const TABLE: &str = "host_aliases";
+}
+
+/// Gives a machine that joins as `host` socket names of its own, whoever had that name before.
+pub fn enrol(tx: &Txn, host: &Name) {
+    tx.put(host, &Salt(format!("{:016x}", rand::random::<u64>())));
+}
+
+/// Records a host's facts and [`Aliases`]. One that a link node of 0.6.0 let in has no [`Salt`] yet.
+pub(crate) async fn introduce(
+    catalog: &Catalog,
+    host: &Name,
+    facts: &HostFacts,
+) -> Result<(), CatalogError> {
+    let mut others = match catalog.get::<Salt>(host).await? {
+        Some(_) => Vec::new(),
+        None => catalog.list::<HostFacts>("").await?,
+    };
+    let members = catalog.members_loaded().await.borrow().clone();
+    others.retain(|(name, other)| {
+        let may_be_here = match &other.boot {
+            Some(_) => other.boot == facts.boot,
+            None => !name.parse().is_ok_and(|name| members.is_running(&name)),
+        };
+        name != host.as_str() && other.run_dir == facts.run_dir && may_be_here
+    });
+    let aliases = &Aliases(others.into_iter().map(|(name, _)| name).collect());
+    let record = |tx: Txn| async move {
+        let (known, salt) = tokio::try_join!(tx.get::<HostFacts>(host), tx.get::<Salt>(host))?;
+        if known.is_none() && salt.is_none() {
+            enrol(&tx, host);
+        }
+        match aliases.0.is_empty() {
+            true => tx.delete::<Aliases>(host),
+            false => tx.put(host, aliases),
+        }
+        tx.put(host, facts);
+        Ok(())
+    };
+    catalog.transact(record).await
+}
+
+/// Whether a writer may dial the VM's first socket which it was given under another host's name.
+async fn is_used_by_alias(
+    tx: &Txn,
+    vm: &Assignment,
+    aliases: Aliases,
+) -> Result<bool, CatalogError> {
+    let key = |alias| format!("{alias}/{}", vm.id().key());
+    let keys = Vec::from_iter(aliases.0.iter().map(key));
+    Ok(!keys.is_empty() && tx.get_many::<Use>(&keys).await?.iter().any(Option::is_some))
 }
 
 const SITE: &str = "site";
@@ -99,13 +149,19 @@ pub(crate) fn after_restore(dump: &mut Dump) -> Result<(), CatalogError> {
 /// The sockets for a launch that is being assigned.
 pub(crate) async fn choose(tx: &Txn, vm: &Assignment) -> Result<Sockets, CatalogError> {
     let key = vm.load_key();
-    let (found, restores, salt) =
-        tokio::try_join!(tx.get::<Use>(&key), tx.get::<Restores>(SITE), tx.get::<Salt>(&vm.host))?;
+    let (found, restores, salt, aliases) = tokio::try_join!(
+        tx.get::<Use>(&key),
+        tx.get::<Restores>(SITE),
+        tx.get::<Salt>(&vm.host),
+        tx.get::<Aliases>(&vm.host)
+    )?;
     let (mut found, Restores(restores)) = (found.unwrap_or_default(), restores.unwrap_or_default());
     if found.sockets.is_first() {
         found.sockets.0.extend(salt.map(|salt| salt.0));
     }
-    if found.by.is_some() || found.restores != restores {
+    let aliases = aliases.filter(|_| found.sockets.is_first()).unwrap_or_default();
+    if found.by.is_some() || found.restores != restores || is_used_by_alias(tx, vm, aliases).await?
+    {
         found.sockets.retire(&vm.launch);
         tx.put(&key, &Use { sockets: found.sockets.clone(), by: None, restores, boot: None });
     }

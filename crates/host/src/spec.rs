@@ -110,14 +110,19 @@ pub(crate) fn is_zero<T: Default + PartialEq>(number: &T) -> bool {
 /// Each VM's place in the start order: 0 for a VM that waits for none, otherwise one more than
 /// the last VM it waits for. Names outside `vms` are ignored, and a cycle is cut somewhere.
 pub fn waves(vms: &[&VmSpec]) -> Vec<usize> {
+    waves_from(vms, vec![0; vms.len()])
+}
+
+/// As [`waves`], with no VM before the place that it is given.
+pub(crate) fn waves_from(vms: &[&VmSpec], mut waves: Vec<usize>) -> Vec<usize> {
     let index: BTreeMap<&Name, usize> =
         vms.iter().enumerate().map(|(i, vm)| (&vm.name, i)).collect();
-    let mut waves = vec![0; vms.len()];
+    let last = vms.len() + waves.iter().max().unwrap_or(&0);
     for _ in 0..vms.len() {
         let mut changed = false;
         for (i, vm) in vms.iter().enumerate() {
             let earlier = vm.after.iter().filter_map(|name| index.get(name));
-            let wave = earlier.map(|&j| waves[j] + 1).max().unwrap_or(0).min(vms.len());
+            let wave = earlier.map(|&j| waves[j] + 1).fold(waves[i], usize::max).min(last);
             changed |= std::mem::replace(&mut waves[i], wave) != wave;
         }
         if !changed {

@@ -18,6 +18,10 @@ const BLOCK_NAME: &[u8] = b"system.flash1";
 pub struct Programmed(BTreeMap<u64, Box<[Option<u8>]>>);
 
 impl Programmed {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
     pub fn note(&mut self, offset: u64, bytes: &[u8]) {
         for (at, byte) in (offset..).zip(bytes) {
             let page = self.0.entry(at / PAGE_BYTES as u64);

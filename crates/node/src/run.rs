@@ -46,16 +46,17 @@ pub(crate) async fn run(folder: Folder) -> anyhow::Result<()> {
     tokio::select! {
         _ = terminate.recv() => Ok(()),
         interrupt = tokio::signal::ctrl_c() => Ok(interrupt?),
-        () = endpoint.revoked() => Err(leave(&settings).await.into()),
+        () = endpoint.revoked() => Err(leave(&settings, &endpoint).await.into()),
         failed = serve(folder, settings.clone(), endpoint.clone()) => failed,
     }
 }
 
 /// A removed host's guests may run elsewhere by now, and nobody else could end them.
-async fn leave(settings: &Settings) -> Removed {
+async fn leave(settings: &Settings, endpoint: &Endpoint) -> Removed {
     const TRIES: usize = 300;
+    let (data_dir, me) = (data::host_dir(settings), endpoint.identity());
     for _ in (0..TRIES).filter(|_| settings.roles.contains(&Role::Host)) {
-        let Err(error) = host::end_guests(&settings.host, &data::host_dir(settings)).await else {
+        let Err(error) = host::end_guests(&settings.host, &data_dir, &me).await else {
             break;
         };
         tracing::error!(%error, "this host was removed, and a guest of it still runs");

@@ -88,9 +88,12 @@ async fn ok_to_stop(
     const RESTART: &str = "add --restart if only its Flockshift service will restart";
     caller.whole_site(Role::ReadOnly)?;
     let members = api.site.catalog().members().borrow().clone();
-    if !restart && members.is_running(&node) {
+    if !restart {
+        // Also if it shows as down, since guests outlive their agent and its heartbeats.
         require_no_vms(&api, &node, RESTART).await?;
-        if members.up_with_role(catalog::Role::Link).all(|link| link.name == node) {
+        if members.is_running(&node)
+            && members.up_with_role(catalog::Role::Link).all(|link| link.name == node)
+        {
             return Err(Code::Conflict.because(format!(
                 "{node} is the only link node that is up, so commands, jobs and the reads of \
                  arriving flocks would stop; start another, or {RESTART}"

@@ -6,7 +6,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use catalog::Txn;
+use catalog::{Node, NodeState, Txn};
 use format::Name;
 use host::{Assignment, Berth, Landing, Mode, Route, VmState, VmStatus};
 
@@ -33,14 +33,31 @@ impl Flocks {
                     None => None,
                 };
                 if busy.is_none_or(|job| job.task.host != *host) {
-                    let task = Evacuation { host: host.clone(), verdict: None };
-                    self.enqueue(&tx, &Job::new(&self.name, &flock, task), None);
+                    self.enqueue_evacuation(&tx, &flock, host.clone());
                 }
                 Ok(())
             };
             self.transact(begin).await?;
         }
         Ok(())
+    }
+
+    /// Moves the guests on that `job` has brought to a host whose drain began while they were on their way.
+    pub(crate) async fn evacuate_arrivals(&self, tx: &Txn, flock: &Flock, job: &str) -> Result<()> {
+        let assigned = host::assignments(tx, &flock.key.path()).await?.into_iter();
+        let arrived = assigned.filter(|vm| vm.guest.as_deref() == Some(job));
+        let hosts = BTreeSet::from_iter(arrived.map(|vm| vm.host.to_string()));
+        for node in tx.get_many::<Node>(&Vec::from_iter(hosts)).await?.into_iter().flatten() {
+            if node.state == NodeState::Draining {
+                self.enqueue_evacuation(tx, flock, node.name);
+            }
+        }
+        Ok(())
+    }
+
+    fn enqueue_evacuation(&self, tx: &Txn, flock: &Flock, host: Name) {
+        let task = Evacuation { host, verdict: None, moved: BTreeSet::new() };
+        self.enqueue(tx, &Job::new(&self.name, flock, task), None);
     }
 }
 
@@ -56,6 +73,8 @@ pub async fn run(runner: &Runner, task: &Evacuation) -> Result<()> {
             let berths = host::berths(&tx, &job.id).await?;
             let losers = berths.iter().filter(|berth| berth.landing.is_some() != verdict.is_ok());
             losers.for_each(|berth| berth.give_up(&tx));
+            let landed = berths.iter().filter(|berth| berth.landing.is_some() && verdict.is_ok());
+            job.task.moved = landed.map(|berth| berth.spec.name.clone()).collect();
             job.task.verdict = Some(verdict.clone());
             job.save(&tx);
             Ok(())
@@ -64,12 +83,13 @@ pub async fn run(runner: &Runner, task: &Evacuation) -> Result<()> {
     };
     vms::resume_paused(runner).await?;
     let verdict = &match verdict {
-        Ok(()) => boot_lost(runner).await?,
+        Ok(()) => boot_lost(runner, &task.moved).await?,
         failed => failed.clone(),
     };
     let finish = |tx: Txn, mut job: Evacuating| async move {
         host::give_up_berths(&tx, &job.id).await?;
         let flock = job.locked_flock(&tx).await?;
+        runner.flocks.evacuate_arrivals(&tx, &flock, &job.id).await?;
         job.finish(
             &tx,
             Some(flock),
@@ -81,18 +101,19 @@ pub async fn run(runner: &Runner, task: &Evacuation) -> Result<()> {
 }
 
 /// Boots the guests that were lost with their new host, and names one of them in the inner error.
-async fn boot_lost(runner: &Runner) -> Result<Result<()>> {
+async fn boot_lost(runner: &Runner, moved: &BTreeSet<Name>) -> Result<Result<()>> {
     let read = |tx: Txn, job: Evacuating| async move {
         Ok(host::assignments(&tx, &job.flock.path()).await?)
     };
-    let assigned = runner.update(read).await?;
-    let statuses = runner.flocks.hosts.status(&assigned).await;
     let has_arrived = |vm: &Assignment| vm.guest.as_ref() == Some(&runner.id);
+    let mut assigned = runner.update(read).await?;
+    assigned.retain(|vm| has_arrived(vm) || moved.contains(&vm.spec.name));
+    let statuses = runner.flocks.hosts.status(&assigned).await;
     let is_in_doubt = |(vm, status): &(&Assignment, VmStatus)| match status.state {
-        // An earlier attempt may have got as far as giving it another host.
-        VmState::Starting => true,
-        VmState::Unknown => has_arrived(vm),
-        _ => has_arrived(vm) && status.error.as_deref() == Some(host::MEMORY_LOST),
+        // An earlier attempt has got as far as giving it another host.
+        _ if !has_arrived(vm) => true,
+        VmState::Starting | VmState::Unknown => true,
+        _ => status.error.as_deref() == Some(host::MEMORY_LOST),
     };
     let in_doubt = Vec::from_iter(assigned.iter().zip(statuses).filter(is_in_doubt));
     if in_doubt.is_empty() {
@@ -117,8 +138,12 @@ async fn carry(runner: &Runner, host: &Name) -> Result<()> {
     };
     let here = runner.update(read).await?;
     let states = here.iter().zip(hosts.status(&here).await);
-    let running =
-        states.filter(|(_, status)| ![VmState::Off, VmState::Serving].contains(&status.state));
+    let running = states.filter(|(_, status)| match status.state {
+        VmState::Off | VmState::Serving => false,
+        // One that has failed to boot keeps no other from leaving.
+        VmState::Starting => status.error.is_none(),
+        VmState::Running | VmState::Stalled | VmState::Unknown => true,
+    });
     let running = &Vec::from_iter(running.map(|(vm, _)| vm.clone()));
     let open = |tx: Txn, job: Evacuating| async move {
         if host::berths(&tx, &job.id).await?.is_empty() {
@@ -132,6 +157,7 @@ async fn carry(runner: &Runner, host: &Name) -> Result<()> {
         return Ok(());
     }
     let hardware = &hosts.depart(&leaving).await.map_err(memory::lost)?;
+    let late = &hosts.lateness(&leaving).await;
     let reserve = |tx: Txn, job: Evacuating| async move {
         let flock = job.locked_flock(&tx).await?;
         if host::berths(&tx, &job.id).await?.iter().all(|berth| berth.landing.is_none()) {
@@ -143,7 +169,8 @@ async fn carry(runner: &Runner, host: &Name) -> Result<()> {
                 let Some(hardware) = hardware.get(&spec.name).cloned() else { continue };
                 let roots = ids.iter().map(|id| disks[id].root).collect();
                 let network = mode == Mode::Qemu { network: true };
-                let landing = Landing { hardware, network, roots, arriving: None };
+                let late_for = late.get(&spec.name).copied();
+                let landing = Landing { hardware, network, roots, arriving: None, late_for };
                 let to = chosen[&spec.name].clone();
                 Berth::landing(&job.id, flock.key.path(), to, spec, landing).save(&tx);
             }

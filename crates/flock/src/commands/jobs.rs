@@ -214,6 +214,10 @@ impl Flocks {
             snapshot: job.snapshot.as_ref().map(Name::to_string),
             from: from.to_string(),
             to: to.map(Name::to_string),
+            host: match &job.task {
+                Task::Evacuate(evacuation) => Some(evacuation.host.to_string()),
+                _ => None,
+            },
             state,
             step,
             runner: run.map(|run| run.runner.to_string()),

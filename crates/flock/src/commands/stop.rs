@@ -8,7 +8,8 @@ use format::Name;
 use super::unfolded;
 use crate::flocks::{Once, names};
 use crate::records::{Flock, Halt, Job, Key, Outcome, Task};
-use crate::runner::Runner;
+use crate::runner::{Runner, interrupt};
+use crate::transfer::outgoing;
 use crate::{Error, Flocks, Result, StopRequest, Stopped, vms};
 
 /// How long `stop` waits for an arriving flock's folds before it leaves them to its job.
@@ -38,7 +39,7 @@ impl Flocks {
             }
             let task =
                 if vms.is_empty() { Task::Stop(halt) } else { Task::StopVms(halt, vms.clone()) };
-            let overrides = task == Task::Stop(Halt::Force);
+            let overrides = request.force && vms.is_empty();
             let mut job = Job::new(&self.name, &flock, task);
             if overrides || flock.busy.is_none() {
                 job.seize(&mut flock);
@@ -83,6 +84,9 @@ impl Flocks {
 
 pub async fn run(runner: &Runner, halt: Halt) -> Result<()> {
     unfolded::lock(runner).await?;
+    if !matches!(halt, Halt::Ask(_)) {
+        runner.update(end_live_move).await?;
+    }
     vms::halt(runner, halt).await?;
     let finish = |tx: Txn, mut job: Job| async move {
         let mut flock = job.locked_flock(&tx).await?;
@@ -91,6 +95,18 @@ pub async fn run(runner: &Runner, halt: Halt) -> Result<()> {
         Ok(())
     };
     runner.update(finish).await
+}
+
+/// Its berths would keep the guests, paused, for as long as the other site does not answer.
+async fn end_live_move(tx: Txn, job: Job) -> Result<()> {
+    let Some(id) = &job.locked_flock(&tx).await?.moving else { return Ok(()) };
+    let cause = Error::Conflict(format!("{} was stopped by force during its move", job.flock));
+    if host::berths(&tx, id).await?.iter().any(|berth| berth.landing.is_none())
+        && outgoing::abandon(&tx, id, Outcome::Failed(cause)).await?
+    {
+        interrupt(&tx, id).await?;
+    }
+    Ok(())
 }
 
 pub async fn run_for(runner: &Runner, halt: Halt, vms: &[Name]) -> Result<()> {

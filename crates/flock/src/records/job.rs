@@ -84,6 +84,9 @@ pub struct Evacuation {
     pub host: Name,
     /// Once it is settled whether the guests go on at their new hosts or their old one.
     pub verdict: Option<Result<()>>,
+    /// The VMs that the verdict has left at new hosts.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub moved: BTreeSet<Name>,
 }
 
 /// How to stop guests.

@@ -106,7 +106,15 @@ async fn launch(runner: &Runner) -> Result<()> {
     let record = |tx: Txn, mut job: Received| async move {
         let mut flock = job.find_flock(&tx).await?;
         job.unlock(&tx, flock.as_mut());
-        flock.iter().for_each(|flock| flock.save(&tx));
+        if let Some(flock) = &mut flock {
+            // All of its guests may have powered off before the move.
+            let is_off = flock.disks.as_ref().is_some_and(|disks| disks.launched().count() == 0);
+            if is_off && launched.is_ok() && flock.busy.is_none() {
+                flock.set_mode(None);
+            }
+            runner.flocks.evacuate_arrivals(&tx, flock, &job.id).await?;
+            flock.save(&tx);
+        }
         job.task.launched = Some(launched.clone().map(|vms| tx.put(&job.id, &Placed(vms))));
         let stopped = job.task.stopped.filter(|_| launched.is_ok());
         job.downtime_s =

@@ -89,12 +89,20 @@ pub struct Departing {
 async fn copy_rounds(runner: &Runner, live: &Live, share: Duration) -> Result<()> {
     let flocks = &runner.flocks;
     let Departing { berths, hardware, flock, to } = depart(runner).await?;
-    let body = Body::Berths { id: runner.id.clone(), hardware };
-    let letter = Letter::new(flocks, &flock.key, &flock.lineage, &flock.standing.term, body);
-    let route = Route { hosts: letter.send(flocks, &to).await?.hosts, site: Some(to) };
+    let tell = async |late| {
+        let body = Body::Berths { id: runner.id.clone(), hardware: hardware.clone(), late };
+        let letter = Letter::new(flocks, &flock.key, &flock.lineage, &flock.standing.term, body);
+        letter.send(flocks, &to).await
+    };
+    let route = Route { hosts: tell(BTreeMap::new()).await?.hosts, site: Some(to.clone()) };
     let (sent, usage) =
         tokio::join!(memory::send(flocks, &berths, &route, share), flocks.link.usage());
     let memory_bytes = sent?;
+    // Only now, since a `stop` may fail while memory crosses.
+    let late = flocks.hosts.lateness(&berths).await;
+    if !late.is_empty() {
+        tell(late).await?;
+    }
     let trip = Duration::from_secs_f64(usage.round_trip_ms.unwrap_or(0.0) / 2e3);
     let record = |tx: Txn, mut job: Sent| async move {
         let mut flock = job.load_flock(&tx).await?;
@@ -154,6 +162,7 @@ pub async fn prepare(
     letter: &Letter,
     id: &str,
     hardware: &BTreeMap<Name, Hardware>,
+    late: &BTreeMap<Name, Duration>,
 ) -> Result<BTreeMap<Name, Name>> {
     let here = |cause: &str| Error::Conflict(format!("at site {}, {cause}", flocks.name));
     let reserve = |tx: Txn| async move {
@@ -161,7 +170,13 @@ pub async fn prepare(
         if job.task.from != letter.from || job.task.arrival != Some(Arrival::Expected) {
             return Err(here("the move is no longer expected"));
         }
-        let berths = host::berths(&tx, id).await?;
+        let mut berths = host::berths(&tx, id).await?;
+        for berth in &mut berths {
+            if let (Some(landing), Some(left)) = (&mut berth.landing, late.get(&berth.spec.name)) {
+                landing.late_for = Some(*left);
+                berth.save(&tx);
+            }
+        }
         if !berths.is_empty() {
             return Ok(berths);
         }
@@ -180,6 +195,7 @@ pub async fn prepare(
                 network,
                 roots: disks.chain(spec.boot_blobs()).collect(),
                 arriving: job.task.transfer.clone(),
+                late_for: None,
             };
             Berth::landing(id, flock.key.path(), hosts[&spec.name].clone(), spec, landing)
                 .save(&tx);

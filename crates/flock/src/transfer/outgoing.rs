@@ -14,9 +14,10 @@ use futures::future::OptionFuture;
 use host::Mode;
 use jiff::Timestamp;
 use site::Pin;
+use tokio::time::timeout;
 
 use super::rounds::{self, Deadlines, SLOWED_TIME_MAX};
-use super::wire::Want;
+use super::wire::{Report, Want};
 use super::{exchange, live};
 use crate::commands::snapshot;
 use crate::handover::{Arrival, Departure};
@@ -31,6 +32,10 @@ const CUT_PATIENCE: Duration = Duration::from_secs(20);
 /// How long stopped guests wait for stalled last changes before they are started again, and for any
 /// that their move can hand over without.
 const FINISH_PATIENCE: Duration = Duration::from_secs(10);
+/// How far last changes may overrun `--max-pause`. Going back costs the guests a second stop.
+const OVERRUN_MAX: Duration = Duration::from_secs(2);
+const OVERRUN: &str = "what the guests wrote as they stopped did not cross within --max-pause, so they \
+    were started again at the source; allow a longer pause";
 /// How long a job that someone is waiting for tries to reach its destination for the first time.
 const OFFER_PATIENCE: Duration = Duration::from_secs(25);
 /// A flock is handed over only to a destination that answered this recently.
@@ -51,7 +56,7 @@ pub async fn step(runner: &Runner, job: &Outgoing) -> Result<()> {
         let vms = runner.update(read).await?;
         let left = SLOWED_TIME_MAX.saturating_sub(since(slowed.since));
         if !left.is_zero() {
-            _ = tokio::time::timeout(left, runner.flocks.hosts.slow_writes(&vms)).await;
+            _ = timeout(left, runner.flocks.hosts.slow_writes(&vms)).await;
         }
         std::future::pending().await
     };
@@ -72,6 +77,9 @@ async fn take_step(runner: &Runner, job: &Outgoing) -> Result<()> {
         (Step::Finishing, Some(Move { live: Some(live), stopped: Some(stopped), .. })) => {
             live::finish(runner, live, since(*stopped)).await
         }
+        (Step::Finishing, Some(Move { max_pause: Some(bound), round_began: Some(began), .. })) => {
+            finish_within(runner, *bound, *began).await
+        }
         (Step::Finishing, _) if runner.stalled_for() > FINISH_PATIENCE => {
             go_to(runner, Step::Restarting).await
         }
@@ -85,6 +93,45 @@ async fn take_step(runner: &Runner, job: &Outgoing) -> Result<()> {
                 error
             }
         }),
+    }
+}
+
+/// [`Step::Finishing`]: waits for the last changes, unless they have overrun their forecast so far that
+/// the guests are better started here again.
+async fn finish_within(runner: &Runner, bound: Duration, began: Timestamp) -> Result<()> {
+    if runner.stalled_for() > FINISH_PATIENCE {
+        return go_to(runner, Step::Restarting).await;
+    }
+    let left = bound.saturating_add(OVERRUN_MAX).saturating_sub(since(began));
+    if !left.is_zero()
+        && let Ok(talked) = timeout(left, exchange::talk(runner)).await
+    {
+        return talked;
+    }
+    let report = timeout(HEARD_AGE_MAX, exchange::ask(runner, Want::Nothing)).await;
+    let report = &report.ok().and_then(Result::ok);
+    let go_back = |tx: Txn, mut job: Sent| async move {
+        let has_arrived =
+            |it: &Report| (it.round, it.reached) == (job.task.round, Reached::Committed);
+        // The flock may have been handed over just as the time ran out.
+        if job.task.step != Step::Finishing || report.as_ref().is_some_and(has_arrived) {
+            return Ok(false);
+        }
+        // No guest is waiting if all had been stopped before.
+        if job.locked_flock(&tx).await?.live()?.launched().next().is_none() {
+            return Ok(false);
+        }
+        // After a cut link the job tries again. A guest that wrote this much would do so again too.
+        if report.is_some() {
+            job.task.ending.get_or_insert(Outcome::Failed(Error::Conflict(OVERRUN.into())));
+        }
+        job.task.step = Step::Restarting;
+        job.save(&tx);
+        Ok(true)
+    };
+    match runner.update(go_back).await? {
+        true => Ok(()),
+        false => timeout(HEARD_AGE_MAX, exchange::talk(runner)).await.unwrap_or(Ok(())),
     }
 }
 
@@ -110,23 +157,29 @@ async fn begin(runner: &Runner, moving: Option<&Move>) -> Result<()> {
         runner.take_turn().await;
     }
     let flock = runner.lock().await?;
-    if moving.is_some_and(|moving| moving.live.is_some() && moving.rounds.is_empty()) {
-        stop_powered_off(runner).await?;
+    if let Some(moving) = moving.filter(|it| it.live.is_some() && it.rounds.is_empty()) {
+        stop_powered_off(runner, moving).await?;
     }
     // No cut can be made without every host, so a forced move sends what has been folded. Such rounds
-    // forecast nothing of the last changes, which rules them out if the pause has a bound.
-    let is_forced =
-        moving.is_some_and(|it| !matches!(it.halt, Halt::Ask(_)) && it.max_pause.is_none());
-    let is_preview = is_preview || (is_forced && has_host_down(runner, &flock.key).await?);
+    // forecast nothing of the last changes, so if the pause has a bound it fences what is in the way.
+    let forced = moving.filter(|moving| !matches!(moving.halt, Halt::Ask(_)));
+    let must_cut = forced.is_some_and(|moving| moving.max_pause.is_some());
+    let may_preview = forced.is_some() && !must_cut;
+    let is_preview = is_preview || (may_preview && has_host_down(runner, &flock.key).await?);
     // A cut also gets the latest boot profiles, and folds now what would be folded in the downtime.
-    let cutting = vms::cut(runner, if is_preview { Duration::ZERO } else { CUT_PATIENCE });
+    let cutting = async {
+        match must_cut {
+            true => vms::cut_by_force(runner, CUT_PATIENCE).await,
+            false => vms::cut(runner, if is_preview { Duration::ZERO } else { CUT_PATIENCE }).await,
+        }
+    };
     let is_memory_next = is_preview && moving.is_some_and(|moving| moving.live.is_some());
     let departing = OptionFuture::from(is_memory_next.then(|| live::depart(runner)));
     let (cut, _reported_when_memory_is_sent) = tokio::join!(cutting, departing);
     let cut = &match cut {
         Ok(cut) => Some(cut),
         Err(_) if is_preview => None,
-        Err(error) if is_forced && has_host_down(runner, &flock.key).await? => {
+        Err(error) if may_preview && has_host_down(runner, &flock.key).await? => {
             // The host has died during the cut, and the next try does without it.
             return Err(Error::Unavailable(error.to_string()));
         }
@@ -241,7 +294,7 @@ async fn stop(runner: &Runner, moving: &Move) -> Result<()> {
     };
     let halt = async {
         let Some(live) = &moving.live else {
-            stop_powered_off(runner).await?;
+            stop_powered_off(runner, moving).await?;
             return vms::halt(runner, moving.halt).await.map(|()| None);
         };
         Ok(Some(Live { memory_bytes: live::pause(runner, live).await?, ..live.clone() }))
@@ -283,23 +336,26 @@ async fn stop(runner: &Runner, moving: &Move) -> Result<()> {
     runner.update(record).await
 }
 
-/// Records the VMs whose guests have powered off as stopped, so that the move leaves them so. If all
-/// have, the flock is launched at its destination, as a stopped one is.
-async fn stop_powered_off(runner: &Runner) -> Result<()> {
+/// Records the VMs whose guests have powered off as stopped, so that the move leaves them so. The flock
+/// counts as launched even if all have, since a stopped one would be launched at its destination.
+async fn stop_powered_off(runner: &Runner, moving: &Move) -> Result<()> {
     let read =
         |tx: Txn, job: Sent| async move { Ok(host::assignments(&tx, &job.flock.path()).await?) };
     let (assigned, members) = (runner.update(read).await?, runner.flocks.members());
     let reachable =
         Vec::from_iter(assigned.iter().filter(|vm| members.is_running(&vm.host)).cloned());
     let off = &runner.flocks.hosts.powered_off(&reachable).await;
-    if off.is_empty() || off.len() == assigned.len() {
+    // A live move of no guest is refused when it looks for their memory.
+    if off.is_empty() || (moving.live.is_some() && off.len() == assigned.len()) {
         return Ok(());
     }
+    // A stop hook may have tidying to do, and a socket stays only after a shut-down.
+    vms::ask(runner, moving.halt, off).await?;
     let record = |tx: Txn, job: Sent| async move {
         let mut flock = job.locked_flock(&tx).await?;
         off.iter().for_each(|vm| host::unassign(&tx, vm));
-        let names = Vec::from_iter(off.iter().map(|vm| vm.spec.name.clone()));
-        flock.disks.iter_mut().for_each(|disks| disks.turn_off(&names));
+        let names = off.iter().map(|vm| vm.spec.name.clone());
+        flock.set_off(flock.off().into_iter().chain(names).collect());
         flock.save(&tx);
         Ok(())
     };

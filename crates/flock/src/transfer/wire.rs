@@ -106,6 +106,9 @@ pub enum Body {
     Berths {
         id: String,
         hardware: BTreeMap<Name, Hardware>,
+        /// See [`host::Hosts::lateness`].
+        #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+        late: BTreeMap<Name, Duration>,
     },
 }
 
@@ -303,9 +306,11 @@ async fn receive(flocks: &Flocks, letter: &Letter, call: &Call) -> Result<Answer
         Body::Job(job) => {
             answer::job(flocks, letter, job).await.map(|report| answer.report = Some(report))
         }
-        Body::Berths { id, hardware } => Box::pin(live::prepare(flocks, letter, id, hardware))
-            .await
-            .map(|hosts| answer.hosts = hosts),
+        Body::Berths { id, hardware, late } => {
+            Box::pin(live::prepare(flocks, letter, id, hardware, late))
+                .await
+                .map(|hosts| answer.hosts = hosts)
+        }
         Body::Part { id } => answer::part(flocks, letter, id).await,
         Body::Recheck { id } => recheck::answer(flocks, id).await,
         Body::Ending { id } => {

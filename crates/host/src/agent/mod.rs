@@ -1,6 +1,7 @@
 //! The agent: keeps this host's launches in step with the catalog, and answers [`crate::Hosts`].
 
 mod ability;
+mod boot_disk;
 mod boot_files;
 mod clock;
 mod console;
@@ -11,7 +12,9 @@ mod freezer;
 mod heirs;
 mod moving;
 mod occupancy;
+mod owner;
 mod process;
+mod reprieves;
 mod requests;
 mod speed;
 mod throttle;
@@ -29,7 +32,7 @@ use format::{Name, Root};
 use futures::future::join_all;
 use link::{Class, Link, Transfer};
 use parking_lot::Mutex;
-use rpc::Router;
+use rpc::{Identity, Router};
 use site::Site;
 use tempfile::TempPath;
 use tokio::sync::{SetOnce, watch};
@@ -37,12 +40,14 @@ use tokio_util::sync::CancellationToken;
 
 use self::boot_files::BootFiles;
 use self::moving::Berths;
+use self::owner::Owner;
 use self::throttle::Limiter;
 use self::vm::Vm;
-use crate::paths::{self, RunDir};
+use crate::paths::{self, LaunchDir, RunDir};
 use crate::record::{HostFacts, Load, VmId};
 use crate::{Assignment, Config, HostError, qemu, sockets};
 
+const CONSOLES: &str = "consoles";
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const SWEEP_CONSOLES_EVERY: Duration = Duration::from_secs(300);
 const SERVE_WAIT: Duration = Duration::from_secs(3);
@@ -61,7 +66,7 @@ pub async fn start(
     stop: CancellationToken,
 ) -> io::Result<()> {
     let data_dir = std::path::absolute(data_dir)?;
-    let consoles = data_dir.join("consoles");
+    let consoles = data_dir.join(CONSOLES);
     paths::create_private(&consoles)?;
     let (probe, kvm) = watch::channel(config.kvm);
     if config.kvm.is_none() {
@@ -76,6 +81,7 @@ pub async fn start(
     let host = Host {
         disks: Disks::new(site.clone(), link.clone(), me.clone(), config.cache_bytes),
         run_dir,
+        owner: Owner::new(&site.endpoint().identity())?,
         berths: Berths::default(),
         limiter: Limiter::default(),
         boot_files: BootFiles::new(data_dir.join("boot"))?,
@@ -97,6 +103,7 @@ pub async fn start(
             limiting,
             speed::report(&host),
             tending.tend_heirs(),
+            tending.tend_reprieves(),
             host.repeat_facts_after_restores()
         );
     }));
@@ -120,14 +127,20 @@ pub async fn start(
 /// Pulls the plug on every guest of a host whose agent has stopped, and removes its sockets.
 /// The next agent boots them again if they are still assigned.
 pub async fn kill_guests(config: &Config, data_dir: &Path) -> io::Result<()> {
-    end_guests(config, data_dir).await?;
-    RunDir::create(config, data_dir)?.remove()
+    let run_dir = RunDir::create(config, data_dir)?;
+    kill_all(&run_dir.launches()?).await?;
+    run_dir.remove()
 }
 
-/// As [`kill_guests`], but leaves the run folder, which may be the operator's.
-pub async fn end_guests(config: &Config, data_dir: &Path) -> io::Result<()> {
-    let run_dir = RunDir::create(config, data_dir)?;
-    let launches = run_dir.launches()?;
+/// Pulls the plug on the guests that `node` has run. Its run folder may be another node's by now.
+pub async fn end_guests(config: &Config, data_dir: &Path, node: &Identity) -> io::Result<()> {
+    let (owner, consoles) = (Owner::new(node)?, std::path::absolute(data_dir)?.join(CONSOLES));
+    let mut launches = RunDir::create(config, data_dir)?.launches()?;
+    launches.retain(|dir| owner.owns(dir, &consoles));
+    kill_all(&launches).await
+}
+
+async fn kill_all(launches: &[LaunchDir]) -> io::Result<()> {
     let are_gone = join_all(launches.iter().map(qemu::kill)).await;
     if let Some((dir, _)) = launches.iter().zip(are_gone).find(|(_, is_gone)| !is_gone) {
         return Err(io::Error::other(format!("cannot kill the QEMU of {}", dir.0.display())));
@@ -143,6 +156,7 @@ struct Host {
     link: Link,
     disks: Disks,
     run_dir: RunDir,
+    owner: Owner,
     berths: Berths,
     limiter: Limiter,
     consoles: PathBuf,
@@ -188,8 +202,9 @@ impl Host {
             consoles: self.consoles.clone(),
             retires_sockets: true,
             stops_guests: self.config.stop_hook.is_some() || self.config.qemu_hook.is_some(),
+            boot: Some(paths::boot()),
         };
-        self.site.catalog().transact(|tx| sockets::introduce(tx, &self.me, facts)).await
+        sockets::introduce(self.site.catalog(), &self.me, facts).await
     }
 
     /// A restored catalog has a host's facts as of its backup, or none.
@@ -223,7 +238,9 @@ impl Agent {
         let kept: Vec<_> = guests.map(|id| host.run_dir.launch(&id)).collect();
         let found =
             host.run_dir.launches().map_err(|error| HostError::Unavailable(error.to_string()))?;
-        for dir in found.iter().filter(|dir| !kept.contains(dir)) {
+        for dir in
+            found.iter().filter(|dir| !kept.contains(dir) && !host.owner.has_neighbour_in(dir))
+        {
             qemu::clear_away(dir, qemu::kill(dir).await, &host.stop);
         }
         let mut flocks = BTreeMap::<_, Vec<_>>::new();

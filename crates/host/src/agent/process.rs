@@ -15,11 +15,18 @@ pub struct Process {
     /// It is any of QEMU's programs, all of which take a disk for whole sectors.
     #[serde(default)]
     pub counts_sectors: bool,
+    /// It is the QEMU that runs guests, and none of its tools.
+    #[serde(default)]
+    pub runs_guests: bool,
 }
 
 impl Process {
     pub fn behind(stream: &UnixStream) -> Option<Self> {
         Self::find(stream.peer_cred().ok()?.pid()?).ok()
+    }
+
+    pub fn this() -> Option<Self> {
+        Self::find(rustix::process::getpid().as_raw_nonzero().get()).ok()
     }
 
     fn find(pid: i32) -> procfs::ProcResult<Self> {
@@ -30,7 +37,8 @@ impl Process {
         let counts_sectors = stat.comm.starts_with("qemu");
         let is_server = stat.comm.starts_with("qemu-nbd") || stat.comm.starts_with("qemu-storage");
         let is_qemu = counts_sectors && !is_server;
-        Ok(Self { pid, started: stat.starttime, is_qemu, counts_sectors })
+        let runs_guests = stat.comm.starts_with("qemu-system") || stat.comm == "qemu-kvm";
+        Ok(Self { pid, started: stat.starttime, is_qemu, counts_sectors, runs_guests })
     }
 
     pub fn qemu_since(self) -> Option<u64> {
@@ -39,10 +47,13 @@ impl Process {
 
     /// Whether it was a QEMU and has ended. Any other program may have been a relay.
     pub fn is_off(self) -> bool {
-        self.is_qemu
-            && match Self::find(self.pid) {
-                Ok(now) => now.started != self.started,
-                Err(error) => matches!(error, procfs::ProcError::NotFound(_)),
-            }
+        self.is_qemu && self.has_ended()
+    }
+
+    pub fn has_ended(self) -> bool {
+        match Self::find(self.pid) {
+            Ok(now) => now.started != self.started,
+            Err(error) => matches!(error, procfs::ProcError::NotFound(_)),
+        }
     }
 }

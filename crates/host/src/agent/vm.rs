@@ -151,8 +151,10 @@ impl Vm {
         let refit = async {
             self.attach().boxed().await?;
             // A guest that lies paused for this launch does not boot, so it must be given them too.
-            let is_running = self.guest().is_some_and(|guest| *guest.wish.borrow() == Wish::Run);
-            if self.assignment.guest.is_some() && !is_running && !self.dir.has(Mark::Off) {
+            // One that has gone boots with them, in its turn.
+            self.take_over().boxed().await;
+            let is_paused = self.guest().is_some_and(|guest| *guest.wish.borrow() != Wish::Run);
+            if self.assignment.guest.is_some() && is_paused && !self.dir.has(Mark::Off) {
                 self.start_now(true).boxed().await?;
             }
             if let Some(guest) = self.guest() {
@@ -184,14 +186,16 @@ impl Vm {
 
     /// Serves the disks and readies the guest. With `run`, the guest also begins.
     pub async fn start(self: &Arc<Self>, run: bool) -> Result<(), HostError> {
-        let start = async {
-            // Its guest may have powered off, and a start hook does nothing to one that runs.
-            if run && self.dir.has(Mark::Left) && !self.is_on() {
-                self.dir.set(Mark::Started, false);
-            }
-            self.start_now(run).await
-        };
-        self.exclusively(start).await
+        self.exclusively(self.start_again(run)).await
+    }
+
+    async fn start_again(self: &Arc<Self>, run: bool) -> Result<(), HostError> {
+        // Its guest may have powered off, and a start hook does nothing to one that runs.
+        let has_come = self.dir.has(Mark::Connected) || self.dir.has(Mark::Left);
+        if run && has_come && self.gate.vacant().now_or_never().is_some() {
+            self.dir.set(Mark::Started, false);
+        }
+        self.start_now(run).await
     }
 
     /// Brings back what an earlier agent left, but for a guest that was meant to stay off.
@@ -254,7 +258,7 @@ impl Vm {
         }
         let disks = Disks::from(disks);
         *self.exported.lock() = disks.clone();
-        paths::create_private(&self.dir.0).map_err(|error| self.did_not_start(error))?;
+        self.host.owner.claim(&self.dir).map_err(|error| self.did_not_start(error))?;
         if self.is_steered {
             self.let_guest_in(&disks).map_err(|error| self.did_not_start(error))?;
         }
@@ -306,6 +310,8 @@ impl Vm {
     }
 
     async fn start_now(self: &Arc<Self>, run: bool) -> Result<(), HostError> {
+        self.take_over().await;
+        self.inherit_lateness();
         let was_on = self.is_on();
         let started = match self.is_steered {
             true => self.start_qemu(run).await,

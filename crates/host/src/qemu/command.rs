@@ -38,6 +38,8 @@ const EMULATED_EXTRA_BYTES: u64 = 8 << 10;
 /// A VM as one host will run it.
 pub struct Machine<'a> {
     pub spec: &'a VmSpec,
+    /// Which of its disks the firmware tries first.
+    pub boot_disk: usize,
     pub network: bool,
     pub kvm: bool,
     pub cpu_model: Option<&'a str>,
@@ -95,7 +97,11 @@ impl Machine<'_> {
                 add("-blockdev", code.to_string());
                 add("-machine", format!("pflash0=code,pflash1={node}"));
             } else {
-                add("-device", disk_device(spec, i, &node).to_string());
+                let mut device = disk_device(spec, i, &node);
+                if let Some(index) = device.get_mut("bootindex").filter(|_| i <= self.boot_disk) {
+                    *index = ((i + 1) % (self.boot_disk + 1)).into();
+                }
+                add("-device", device.to_string());
             }
         }
         let first_slot = 1 + usize::from(self.kernel.is_none()) + spec.disk_slots();

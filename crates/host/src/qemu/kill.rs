@@ -2,6 +2,7 @@
 
 use std::fs::File;
 use std::io;
+use std::path::Path;
 use std::time::Duration;
 
 use rustix::process::{Flock, FlockType, Pid, Signal, fcntl_getlk, kill_process};
@@ -50,6 +51,16 @@ async fn kill_own(dir: &LaunchDir) -> io::Result<()> {
         sleep(POLL).await;
     }
     Err(io::Error::other("it will not die"))
+}
+
+/// Whether the launch has a QEMU of an agent's own, which was told of a file in `folder`.
+pub fn writes_in(dir: &LaunchDir, folder: &Path) -> bool {
+    let (Ok(Some(pid)), path) = (holder(dir), format!("path={}/", folder.display())) else {
+        return false;
+    };
+    let words =
+        procfs::process::Process::new(pid.as_raw_nonzero().get()).and_then(|it| it.cmdline());
+    words.is_ok_and(|words| words.iter().any(|word| word.contains(&path)))
 }
 
 fn holder(dir: &LaunchDir) -> io::Result<Option<Pid>> {

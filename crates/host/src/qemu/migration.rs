@@ -121,6 +121,7 @@ impl Guest {
             self.throttle(1).await?;
         }
         self.fit_latch().await?;
+        self.watch_flash().await?;
         // It is still on if the guest came here live.
         self.switch(&["multifd"], false).await?;
         self.enable(&["events"]).await?;

@@ -1,6 +1,7 @@
 //! Guests that run under QEMU and outlive the agent.
 
 mod command;
+mod flash;
 mod guest;
 mod guest_agent;
 mod hooked;
@@ -18,7 +19,7 @@ mod tests;
 pub use command::Machine;
 pub use guest::{Guest, Phase, Wish};
 pub use guest_agent::GuestAgent;
-pub use kill::{clear_away, kill};
+pub use kill::{clear_away, kill, writes_in};
 pub use kvm::kvm_works;
 pub use migration::Hardware;
 pub use outflow::Outflow;

@@ -56,6 +56,7 @@ async fn boot(config: &crate::Config, dir: &LaunchDir, disk: Flaky) -> Guest {
     let disks = vec![DiskSpec { name: "root".parse().unwrap(), size: SIZE as u64 }];
     let machine = Machine {
         spec: &VmSpec { memory_bytes: 32 << 20, ..VmSpec::new("vm".parse().unwrap(), disks) },
+        boot_disk: 0,
         network: false,
         kvm: false,
         cpu_model: None,
@@ -167,6 +168,7 @@ fn a_network_card_keeps_its_slot_as_disks_come_and_go() {
     let card = |spec: &VmSpec| {
         let machine = Machine {
             spec,
+            boot_disk: 0,
             network: true,
             kvm: false,
             cpu_model: None,

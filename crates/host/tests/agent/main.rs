@@ -43,6 +43,9 @@ async fn assign(
         sockets: Default::default(),
         guest: None,
         revision: 0,
+        wave: 0,
+        is_reprieved: false,
+        late_for: None,
     };
     let record = |tx: Txn| async move {
         if let Some(root) = root {

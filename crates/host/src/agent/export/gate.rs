@@ -65,6 +65,42 @@ impl Gate {
         !live_tickets(&self.dir).is_ok_and(|tickets| tickets.is_empty())
     }
 
+    /// Whether a QEMU that has been in still runs, and has not asked to disconnect.
+    pub fn has_qemu(&self) -> bool {
+        let mut holders = live_tickets(&self.dir).into_iter().flatten().filter_map(|it| it.1);
+        holders.any(|(process, _)| process.qemu_since().is_some())
+    }
+
+    /// Whether a client is connected, or was when an earlier agent hung up and may be back.
+    pub fn is_in_use(&self) -> bool {
+        // Under the lock, so that nobody enters meanwhile.
+        self.state.send_if_modified(|state| {
+            if state.connections == 0 && self.dir.has(Mark::Connected) && !self.may_be_dialled() {
+                self.note_left();
+            }
+            false
+        });
+        self.dir.has(Mark::Connected)
+    }
+
+    fn note_left(&self) {
+        self.dir.set(Mark::Left, true);
+        self.dir.set(Mark::Connected, false);
+    }
+
+    /// Whether a hypervisor has come since the start hook began, and has ended. Other clients come
+    /// and go, and say nothing of the guest.
+    pub fn has_hypervisor_ended(&self) -> bool {
+        let noted = std::fs::read(self.dir.hypervisor_file()).unwrap_or_default();
+        serde_json::from_slice(&noted).is_ok_and(Process::has_ended) && !self.is_in_use()
+    }
+
+    pub fn expect_hypervisor(&self) {
+        if !self.is_in_use() {
+            let _none_has_come = std::fs::remove_file(self.dir.hypervisor_file());
+        }
+    }
+
     pub fn open(&self) {
         self.state.send_modify(|state| state.shut = false);
     }
@@ -108,6 +144,11 @@ impl Gate {
             }
             !state.shut
         });
+        let is_hypervisor = |it: &Process| it.runs_guests || !self.dir.has(Mark::Started);
+        if let Some(process) = process.filter(|it| entered && is_hypervisor(it)) {
+            let noted = serde_json::json!(process).to_string();
+            let _or_it_counts_as_on = std::fs::write(self.dir.hypervisor_file(), noted);
+        }
         let holder = process.map(|process| (process, disk.clone()));
         let pass = || Pass { gate: self.clone(), ticket: None, holder, stop: stop.clone() };
         entered.then(pass).ok_or_else(|| STOPPING.into())
@@ -178,8 +219,7 @@ impl Drop for Pass {
             let mut expected = self.gate.expected.lock();
             expected.retain(|(_, holder)| holder.as_ref().is_some_and(|it| !it.0.is_off()));
             if state.connections == 0 && has_left && expected.is_empty() {
-                self.gate.dir.set(Mark::Left, true);
-                self.gate.dir.set(Mark::Connected, false);
+                self.gate.note_left();
             }
         });
     }

@@ -16,7 +16,7 @@ use super::siblings::{Share, Siblings};
 use super::{Answer, Held, Load, receiver};
 use crate::agent::Host;
 use crate::agent::doorway::{Behind, Doorway};
-use crate::paths::{self, Mark};
+use crate::paths::Mark;
 use crate::qemu::{Guest, Wish};
 use crate::{HostError, Landing};
 
@@ -42,7 +42,7 @@ impl Arrival {
         let failed = |error: std::io::Error| here(error.to_string());
         let landing = berth.landing.clone().ok_or_else(|| held.fault("it is leaving this host"))?;
         let spec = &berth.spec;
-        paths::create_private(&dir.0).map_err(failed)?;
+        host.owner.claim(dir).map_err(failed)?;
         dir.set(Mark::Arrived, true);
         let blanks = Behind::Blanks(spec.disks.clone());
         let doorway =

@@ -243,7 +243,12 @@ impl Pump {
             self.pack().await?;
         }
         guest.close_latch().await.map_err(|error| error.to_string())?;
-        let amended = self.sent_flash.amend(self.flash.take_programmed());
+        let mut programmed = self.flash.take_programmed();
+        if programmed.is_empty() {
+            let changed = guest.changed_flash().await.map_err(|error| error.to_string())?;
+            changed.inspect(|flash| programmed.note(0, flash));
+        }
+        let amended = self.sent_flash.amend(programmed);
         for record in amended.map_err(|error| error.to_string())? {
             self.add(record).await?;
         }

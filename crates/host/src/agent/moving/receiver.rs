@@ -3,6 +3,7 @@
 use futures::future::OptionFuture;
 
 use super::Held;
+use crate::agent::boot_disk::{self, SECTOR};
 use crate::agent::{Host, ability, console};
 use crate::qemu::{Guest, Machine};
 use crate::{Hardware, HostError, Landing, paths};
@@ -22,8 +23,18 @@ pub async fn spawn(host: &Host, held: &Held, landing: &Landing) -> Result<Guest,
     let boot_file = |blob: Option<_>| OptionFuture::from(blob.map(|b| host.boot_file(b, arriving)));
     let (kernel, initrd) = tokio::join!(boot_file(spec.kernel), boot_file(spec.initrd));
     let (kernel, initrd) = (kernel.transpose()?, initrd.transpose()?);
+    // For when the guest reboots.
+    let sector = async |i: usize| {
+        let (root, first) = (*landing.roots.get(i)?, 0..SECTOR);
+        let mut sector = vec![0; SECTOR as usize];
+        for (at, bytes) in host.disks.read_root(arriving, root, &[first]).await.ok()? {
+            sector.get_mut(at as usize..at as usize + bytes.len())?.copy_from_slice(&bytes);
+        }
+        Some(sector)
+    };
     let machine = Machine {
         spec,
+        boot_disk: boot_disk::find(spec, sector).await,
         network: landing.network,
         kvm: landing.hardware.kvm,
         cpu_model: None,

@@ -14,7 +14,7 @@ use super::{Answer, FROZEN, Held, Load, siblings_of};
 use crate::agent::Agent;
 use crate::agent::requests::all;
 use crate::agent::vm::Vm;
-use crate::moving::{Confirm, Depart, Finish, Prepare, Round, Sent, Tend, Visit};
+use crate::moving::{Confirm, Depart, Finish, Lateness, Prepare, Round, Sent, Tend, Visit};
 use crate::qemu::{Guest, Phase};
 use crate::{Hardware, HostError};
 
@@ -25,6 +25,11 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
         agent.refit(&vm).await?;
         guest.hardware().await.map(drop).map_err(|cause| held.fault(cause))
     });
+    tend(
+        router,
+        agent,
+        |agent, held, Lateness| async move { Ok(running(&agent, &held)?.0.late_for()) },
+    );
     tend(router, agent, send_round);
     tend(router, agent, |_, held, Finish| async move {
         let departure = departure(&held)?;

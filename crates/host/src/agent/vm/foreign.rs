@@ -5,12 +5,13 @@ use std::time::Duration;
 use futures::FutureExt;
 use tokio::time::{Instant, timeout};
 
-use super::Vm;
+use super::{RECONNECT_GRACE, Vm};
 use crate::paths::Mark;
 use crate::{HostError, hook};
 
 /// Lets a client that has just hung up be seen to have gone.
 const HANG_UP_GRACE: Duration = Duration::from_secs(2);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
 
 impl Vm {
     pub(super) async fn start_foreign(&self, run: bool) -> Result<(), HostError> {
@@ -20,6 +21,7 @@ impl Vm {
         self.gate.open();
         if run && !self.dir.has(Mark::Started) {
             self.begin_boot();
+            self.gate.expect_hypervisor();
             self.dir.set(Mark::Left, false);
             if let Some(program) = &self.host.config.start_hook {
                 let ran = self.hook(program).run_within(hook::START_TIME_MAX, &self.dir).await;
@@ -28,6 +30,13 @@ impl Vm {
             self.dir.set(Mark::Started, true);
         }
         Ok(())
+    }
+
+    /// Without a start hook, whoever starts the guest also decides whether to, and needs its disks.
+    pub(super) fn has_foreign_powered_off(&self) -> bool {
+        self.host.config.start_hook.is_some()
+            && self.dir.has(Mark::Started)
+            && self.gate.has_hypervisor_ended()
     }
 
     /// Fails while a hypervisor is connected that the agent has no means to stop.
@@ -47,9 +56,22 @@ impl Vm {
             && self.dir.has(Mark::Connected)
             && self.gate.vacant().now_or_never().is_some()
         {
-            tokio::time::sleep(Duration::from_millis(50)).await;
+            tokio::time::sleep(LOOK_EVERY).await;
         }
         Ok(())
+    }
+
+    /// A guest that an earlier agent hung up on dials again only when it next uses a disk, as it will
+    /// to shut down. One that is not known to be running still gets `grace` for that.
+    async fn await_absent_guest(&self, grace: Duration) {
+        let began = Instant::now();
+        loop {
+            self.gate.vacant().await;
+            if !self.gate.has_qemu() && (!self.gate.is_in_use() || began.elapsed() >= grace) {
+                return;
+            }
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
     }
 
     fn in_use(&self) -> HostError {
@@ -62,6 +84,7 @@ impl Vm {
                 .await
                 .map_err(|_| self.in_use());
         };
+        let deadline = Instant::now() + limit;
         let stop = async {
             if self.dir.has(Mark::Started) || self.dir.has(Mark::Connected) {
                 let failed = |cause| HostError::HookFailed {
@@ -71,6 +94,10 @@ impl Vm {
                 };
                 self.hook(program).run(&self.dir).await.map_err(failed)?;
             }
+            self.await_absent_guest(
+                RECONNECT_GRACE.min(deadline.duration_since(Instant::now()) / 2),
+            )
+            .await;
             self.gate.shut_when_vacant().await;
             self.dir.set(Mark::Started, false);
             Ok(())

@@ -8,6 +8,7 @@ use std::time::Duration;
 use super::Vm;
 use crate::paths::Mark;
 use crate::wire::Power;
+use crate::{Assignment, HostError};
 
 /// After a shut-down that failed, a guest that powers off within this time is taken to be obeying
 /// it late, and is booted again.
@@ -16,7 +17,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 
 impl Vm {
     pub fn power(&self) -> Power {
-        match self.dir.has(Mark::Off) && !self.dir.has(Mark::Late) {
+        let is_off = self.dir.has(Mark::Off) || self.has_foreign_powered_off();
+        match is_off && !self.dir.has(Mark::Late) {
             _ if self.dir.has(Mark::Asked) => Power::Asked,
             true => Power::Off,
             false => Power::On,
@@ -40,10 +42,39 @@ impl Vm {
         }
     }
 
+    /// How much longer the guest may obey a shut-down that failed.
+    pub fn late_for(&self) -> Option<Duration> {
+        LATE_POWER_OFF.checked_sub(self.dir.age(Mark::Late)?)
+    }
+
+    /// Goes on with the wait that the guest's last host had begun.
+    pub(super) fn inherit_lateness(&self) {
+        if let Some(left) = self.assignment.late_for.filter(|_| self.dir.has(Mark::Arrived)) {
+            self.dir.set_aged(Mark::Late, LATE_POWER_OFF.saturating_sub(left));
+            self.reprieved.notify_one();
+        }
+    }
+
+    /// Has a guest run that a shut-down asked to go, if the catalog says that it was given up.
+    pub async fn honour_reprieve(self: &Arc<Self>) -> Result<(), HostError> {
+        let honour = async {
+            // Read in the VM's turn. A later shut-down takes the reprieve back before it asks.
+            let now =
+                self.host.site.catalog().get::<Assignment>(&self.assignment.id().key()).await?;
+            let is_due =
+                now.is_some_and(|now| now.launch == self.assignment.launch && now.is_reprieved);
+            if !is_due || !self.dir.has(Mark::Asked) {
+                return Ok(());
+            }
+            self.start_again(true).await
+        };
+        self.exclusively(honour).await
+    }
+
     pub(super) fn is_on(&self) -> bool {
         match self.is_steered {
             true => self.guest().is_some(),
-            false => self.dir.has(Mark::Connected),
+            false => self.gate.is_in_use(),
         }
     }
 

@@ -9,6 +9,7 @@ use futures::future::OptionFuture;
 use tokio::time::timeout;
 
 use super::{Disks, Vm};
+use crate::agent::boot_disk::{self, SECTOR};
 use crate::agent::doorway::{Behind, Doorway};
 use crate::agent::flash::Flash;
 use crate::agent::{ability, clock, console};
@@ -63,10 +64,7 @@ impl Vm {
     pub(super) async fn start_qemu(self: &Arc<Self>, run: bool) -> Result<(), HostError> {
         let revised = self.revised();
         let spec = &revised.spec;
-        let is_taking_over = self.guest.lock().is_none() && self.assignment.guest.is_some();
-        if is_taking_over {
-            self.take_over().await;
-        }
+        let has_lost_memory = self.awaits_guest();
         let running = self.guest();
         let boot_file = |blob: Option<Root>| {
             let blob =
@@ -85,8 +83,12 @@ impl Vm {
                 self.check_boot(&revised).await?;
                 self.dir.set(Mark::Off, false);
                 self.begin_boot();
+                let disks = self.disks().unwrap_or_default();
+                let sector =
+                    async |i: usize| Some(disks.get(i)?.1.read(0, SECTOR).await.ok()?.concat());
                 let machine = Machine {
                     spec,
+                    boot_disk: boot_disk::find(spec, sector).await,
                     network: self.assignment.mode == Mode::Qemu { network: true },
                     kvm: self.host.kvm.borrow().unwrap_or(false),
                     cpu_model: self.host.config.cpu_model.as_deref(),
@@ -98,7 +100,7 @@ impl Vm {
                     dir: &self.dir,
                 };
                 self.dir.set(Mark::Arrived, false);
-                self.dir.set(Mark::Rebooted, is_taking_over);
+                self.dir.set(Mark::Rebooted, has_lost_memory);
                 let spawned = self.spawn(&machine).await;
                 let guest = Arc::new(spawned.map_err(|error| self.did_not_start(error))?);
                 self.fitted.fetch_max(revised.revision, Relaxed);
@@ -133,12 +135,20 @@ impl Vm {
         Guest::spawn_by_hook(program, &vm.flock, machine.spec, None, &self.dir).await
     }
 
+    fn awaits_guest(&self) -> bool {
+        self.guest.lock().is_none() && self.assignment.guest.is_some()
+    }
+
     /// Finds the paused guest that a move has left here. If it is gone, the VM boots as after a crash.
-    async fn take_over(&self) {
+    pub(super) async fn take_over(&self) {
+        if !self.awaits_guest() {
+            return;
+        }
         self.await_earlier().await;
         let id = self.assignment.guest_id();
         console::keep_for(&paths::console(&self.host.consoles, &id), self.first_disk());
         match self.host.berths.take_guest(&id) {
+            Some(guest) if matches!(*guest.phase.borrow(), Phase::Gone(_)) => {}
             Some(guest) => *self.guest.lock() = Some(guest),
             None => self.adopt().await,
         }

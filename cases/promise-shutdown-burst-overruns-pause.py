@@ -1,0 +1,37 @@
+"""If guests write more as they shut down than --max-pause lets cross, the move fails and they run again at the source."""
+
+import os
+
+from cluster import cluster
+from two_sites import attempt, get
+from verdict import CONTROL, conclude
+
+# The burst needs 25 s of the link.
+STOP = '#!/bin/sh\nexec qemu-io -f raw -c "write -s {} 0 {}" "$3"\n'
+
+
+def check():
+    with cluster("--nodes", 3, "--hosts", 1, "--rtt", "10ms", "--link", "10mbit") as c:
+        image, burst, hook = (c.scratch / name for name in ("image", "burst", "stop"))
+        image.write_bytes(os.urandom(4096).ljust(30 << 20, b"\0"))
+        c.load("east", "shop", {"a": {"d": image}}, "base")
+        burst.write_bytes(written := os.urandom(4096 if CONTROL else 30 << 20))
+        hook.write_text(STOP.format(burst, len(written)))
+        hook.chmod(0o755)
+        (node,) = c.nodes("east", "host")
+        with open(c.home / node["name"] / "node/node.toml", "a") as settings:
+            settings.write(f'stop_hook = "{hook}"\n')
+        c.kill(node)
+        c.dev("start", node["name"])
+        c.run("launch", "east:shop", "--disks-only")
+        flags = "--when", "complete", "--max-pause", "5s"
+        job, error = attempt(c, "move", "east:shop", "west", *flags, timeout=300)
+        home = "east" if error else "west"
+        if get(c, f"{home}:shop", len(written)) != written:
+            return False, f"the flock at {home} lacks the writes; the move said {error}"
+        if error:
+            return not CONTROL and "as they stopped" in error, f"it is served at east: {error}"
+        return job["downtime_s"] < 15, f"with a bound of 5 s it was down {job['downtime_s']:.1f} s"
+
+
+conclude(check)

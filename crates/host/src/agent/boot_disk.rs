@@ -1,0 +1,56 @@
+//! Which disk a BIOS guest boots from. Its firmware tries just one, so the agent does the looking.
+
+use std::time::Duration;
+
+use crate::VmSpec;
+
+pub const SECTOR: u64 = 512;
+/// The rest of the sector is the partition table and the signature.
+const CODE_BYTES: usize = 440;
+const SIGNATURE: [u8; 2] = [0x55, 0xaa];
+/// A disk may have yet to arrive, which must not hold up a launch for long.
+const TIME_MAX: Duration = Duration::from_secs(10);
+
+/// The first disk that may be bootable, given a way to read each one's first sector.
+pub async fn find<F>(vm: &VmSpec, sector: impl Fn(usize) -> F) -> usize
+where
+    F: Future<Output = Option<Vec<u8>>>,
+{
+    if vm.kernel.is_some() || vm.firmware_vars.is_some() || vm.disks.len() < 2 {
+        return 0;
+    }
+    for (i, _) in vm.disks.iter().enumerate().filter(|(_, disk)| disk.size >= SECTOR) {
+        let read = tokio::time::timeout(TIME_MAX, sector(i)).await.ok().flatten();
+        if read.is_none_or(|sector| is_bootable(&sector)) {
+            return i;
+        }
+    }
+    0
+}
+
+/// A partition table has the signature too, but on a disk of data it comes with no code.
+fn is_bootable(sector: &[u8]) -> bool {
+    sector.ends_with(&SIGNATURE) && sector.iter().take(CODE_BYTES).any(|byte| *byte != 0)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::DiskSpec;
+
+    #[tokio::test]
+    async fn blank_and_partitioned_disks_are_passed_over_but_not_unreadable_ones() {
+        let sector = |code, end: [u8; 2]| Some([&[code][..], &[0; 509], &end].concat());
+        let (blank, data, root) = (sector(0, [0; 2]), sector(0, SIGNATURE), sector(1, SIGNATURE));
+        let disk = DiskSpec { name: "disk".parse().unwrap(), size: SECTOR };
+        let vm = VmSpec::new("vm".parse().unwrap(), vec![disk; 3]);
+        for (disks, wanted) in [
+            ([&blank, &data, &root], 2),
+            ([&root, &root, &data], 0),
+            ([&blank, &None, &root], 1),
+            ([&blank, &data, &blank], 0),
+        ] {
+            assert_eq!(find(&vm, async |i| disks[i].clone()).await, wanted);
+        }
+    }
+}

@@ -1,0 +1,49 @@
+//! Whose a launch's folder is. A machine may be one node after another, or two at once by mistake,
+//! all with one run folder.
+
+use std::io;
+use std::path::Path;
+
+use rpc::{Identity, KeyId, NodeKey};
+use serde::{Deserialize, Serialize};
+
+use super::process::Process;
+use crate::paths::{self, LaunchDir};
+use crate::qemu;
+
+#[derive(Serialize, Deserialize)]
+pub struct Owner {
+    /// Not the node's name, which another may take once it is removed.
+    key: KeyId,
+    agent: Option<Process>,
+}
+
+impl Owner {
+    pub fn new(node: &Identity) -> io::Result<Self> {
+        let key = NodeKey::from_pem(&node.key_pem).and_then(|key| KeyId::of_pem(&key.public_pem));
+        Ok(Self { key: key.map_err(io::Error::other)?, agent: Process::this() })
+    }
+
+    fn of(dir: &LaunchDir) -> Option<Self> {
+        serde_json::from_slice(&std::fs::read(dir.owner_file()).ok()?).ok()
+    }
+
+    /// Makes the folder, or takes it on.
+    pub fn claim(&self, dir: &LaunchDir) -> io::Result<()> {
+        paths::create_private(&dir.0)?;
+        let _or_the_folder_is_full = std::fs::write(dir.owner_file(), serde_json::to_vec(self)?);
+        Ok(())
+    }
+
+    /// A launch of 0.6.0 or earlier names no owner, but its QEMU writes to that node's `consoles`.
+    pub fn owns(&self, dir: &LaunchDir, consoles: &Path) -> bool {
+        Self::of(dir).map_or_else(|| qemu::writes_in(dir, consoles), |owner| owner.key == self.key)
+    }
+
+    /// Whether the launch is that of another node, which is running.
+    pub fn has_neighbour_in(&self, dir: &LaunchDir) -> bool {
+        let other =
+            Self::of(dir).filter(|owner| owner.key != self.key && owner.agent != self.agent);
+        other.and_then(|owner| owner.agent).is_some_and(|agent| !agent.has_ended())
+    }
+}
