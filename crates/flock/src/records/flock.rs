@@ -13,7 +13,7 @@ use host::{Mode, VmSpec};
 use jiff::Timestamp;
 use link::Transfer;
 use serde::{Deserialize, Serialize};
-use site::Pin;
+use site::{Pin, Reprieve};
 
 use super::{Label, Rescue, Schedule, random_id};
 use crate::description::no_such_vm;
@@ -494,7 +494,8 @@ impl Flock {
     pub async fn contents_to_boot(&self, tx: &Txn, entry: &Entry) -> Result<Description> {
         let mut description = self.contents(tx, entry).await?;
         // A hold covers only what its transfer brings, so whole and arriving roots cannot share a pin.
-        let may_borrow = entry.arriving.is_none();
+        // After a restore the disks' profiles may have been collected, and none is dropped until `gc`.
+        let may_borrow = entry.arriving.is_none() && !Reprieve::holds(tx).await?;
         if let Some(disks) =
             self.disks.as_ref().filter(|disks| may_borrow && disks.arriving.is_none())
         {
