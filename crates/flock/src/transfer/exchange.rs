@@ -157,6 +157,14 @@ async fn hear(
     let is_late = is_hand_over_due(job);
     match (job.task.step, flock.as_mut()) {
         (Step::Sending, Some(flock)) if !flock.standing.live => drop(flock.live()?),
+        // The flock has come back since, or this site would have been fenced.
+        (Step::Sending | Step::Finishing, Some(_)) if report.arrival == Some(Arrival::Taken) => {
+            return Err(Error::Conflict(format!(
+                "this move was handed over after the backup that site {me} was restored from; \
+                 `show` says where {} is now",
+                job.flock
+            )));
+        }
         (Step::Sending, Some(flock)) => advance(tx, job, flock, reached).await?,
         (Step::Finishing, Some(flock)) if reached == Some(Reached::Committed) || is_late => {
             give(tx, job, flock).await?
