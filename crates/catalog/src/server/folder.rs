@@ -44,7 +44,7 @@ pub fn storage_error(dir: &Path, cause: impl ToString) -> StartError {
 
 /// Creates a new site's catalog in `data_dir`, with `first` as its only voter.
 pub fn bootstrap(data_dir: &Path, first: Peer, records: Dump) -> Result<(), StartError> {
-    create(data_dir, first_updates(first, &records, 1, Fates::default()))
+    create(data_dir, Asides::TakeBack, first_updates(first, &records, 1, Fates::default()))
 }
 
 /// Creates a catalog in `data_dir` from a backup, with `first` as its only voter. Start it with
@@ -67,7 +67,11 @@ pub fn restore(
     }
     backup.put(Restored::KEY, &Restored { number_floor: now });
     adjust(&mut backup, now)?;
-    create(data_dir, first_updates(first, &backup, now, Fates::forgotten_before(now)))
+    create(
+        data_dir,
+        Asides::Leave,
+        first_updates(first, &backup, now, Fates::forgotten_before(now)),
+    )
 }
 
 /// A checkpoint at term and revision `start`, as if all that came before had been purged.
@@ -86,12 +90,19 @@ pub fn first_updates(first: Peer, records: &Dump, start: u64, fates: Fates) -> V
     vec![Update::Vote(vote), Update::Replace(image), Update::Purge(log_id)]
 }
 
+/// What becomes of files that were set aside as unreadable, if the folder has no other catalog.
+#[derive(PartialEq)]
+enum Asides {
+    TakeBack,
+    Leave,
+}
+
 /// One transaction, so a crash leaves either the whole catalog or none.
-fn create(dir: &Path, updates: Vec<Update>) -> Result<(), StartError> {
+fn create(dir: &Path, asides: Asides, updates: Vec<Update>) -> Result<(), StartError> {
     // Already stopped, so that a full disk is an error instead of a wait.
     let stop = CancellationToken::new();
     stop.cancel();
-    let (database, contents, _) = open(dir, 0, stop)?;
+    let (database, contents, _) = open_with(dir, 0, asides, stop)?;
     if !contents.is_empty() {
         return Err(StartError::Exists(dir.to_owned()));
     }
@@ -103,6 +114,15 @@ fn create(dir: &Path, updates: Vec<Update>) -> Result<(), StartError> {
 pub fn open(
     dir: &Path,
     reserve_bytes: u64,
+    stop: CancellationToken,
+) -> Result<(Database, Contents, Arc<Reserve>), StartError> {
+    open_with(dir, reserve_bytes, Asides::TakeBack, stop)
+}
+
+fn open_with(
+    dir: &Path,
+    reserve_bytes: u64,
+    earlier_files: Asides,
     stop: CancellationToken,
 ) -> Result<(Database, Contents, Arc<Reserve>), StartError> {
     let io = |error: io::Error| storage_error(dir, error);
@@ -140,7 +160,8 @@ pub fn open(
     let (mut database, mut contents) = opened.map_err(|error| storage_error(dir, error))?;
     // The fault may have passed, and may have struck every voter. To the recovery rule this is an old disk.
     for aside in (1..=asides).rev().map(unreadable) {
-        if contents.is_empty()
+        if earlier_files == Asides::TakeBack
+            && contents.is_empty()
             && let Ok(earlier) = attempt(&aside)?
             && !earlier.1.is_empty()
         {

@@ -44,3 +44,18 @@ async fn a_restore_overrules_old_disks_and_never_repeats_a_number() {
         cluster.wait_for_voters(&[0, 1, 2]).await;
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_restore_leaves_a_file_that_was_set_aside_where_it_is() {
+    let mut cluster = Cluster::start(1).await;
+    let (catalog, dir) = (cluster.catalog(), cluster.data_dir(0));
+    let backup = catalog.backup().await.unwrap();
+    catalog.put("lost", &Text("after the backup".into())).await.unwrap();
+    cluster.stop(0).await;
+    let aside = dir.join("catalog.unreadable-1");
+    std::fs::rename(dir.join("catalog.redb"), &aside).unwrap();
+    restore(&dir, cluster.peer(0), backup, |_, _| Ok(())).unwrap();
+    cluster.restart(0).await;
+    assert_eq!(catalog.get::<Text>("lost").await, Ok(None));
+    assert!(aside.exists());
+}
