@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A flock that was promoted at its source is not fenced by an earlier promotion at a site that has since deleted it.
 
 The control swaps the sites, and changes nothing else.

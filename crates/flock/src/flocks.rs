@@ -1,5 +1,6 @@
 //! The handle that commands hang from, and what they all share.
 
+mod peers;
 mod queue;
 
 use std::sync::Arc;
@@ -55,6 +56,8 @@ pub fn start(
     transfer::wire::serve(&flocks, wan);
     queue::serve(&flocks, wan);
     crate::reprieve::serve(&flocks, wan);
+    crate::sparing::serve(&flocks, wan);
+    protect::stock::serve(&flocks, wan);
     tokio::spawn(stop.clone().run_until_cancelled_owned(runner::supervise(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(mend::run(flocks.clone())));
     tokio::spawn(stop.clone().run_until_cancelled_owned(protect::scheduler::run(flocks.clone())));

@@ -89,6 +89,28 @@ impl Standing {
     }
 }
 
+/// A promotion whose term no message has carried yet.
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Promotion {
+    pub term: Term,
+    /// The latest term that the site knew before.
+    pub before: Term,
+}
+
+impl Promotion {
+    /// Takes the promotion back, at a site that is deleting the flock. Its term could only fence a
+    /// home in favour of nobody, even one that was promoted later. Returns false if a later term
+    /// has replaced it. Otherwise no message may ever carry it.
+    #[must_use]
+    pub fn retract(&self, standing: &mut Standing) -> bool {
+        let is_current = standing.live && standing.term == self.term;
+        if is_current {
+            *standing = Standing::heard_of(self.before.clone());
+        }
+        is_current
+    }
+}
+
 /// What the source of a move says to its destination.
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]

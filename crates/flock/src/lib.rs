@@ -20,13 +20,16 @@ mod reply;
 mod reprieve;
 mod request;
 mod retention;
+mod retraction;
 mod runner;
 #[cfg(test)]
 mod samples;
+mod sparing;
 mod tally;
 mod tidy;
 mod transfer;
 mod vms;
+mod withdrawal;
 
 pub use commands::change::{Addition, Change, ChangeRequest, Changed};
 pub use commands::export::Export;
@@ -44,3 +47,4 @@ pub use reply::*;
 pub use request::*;
 pub use retention::Keep;
 pub use tally::{Stored, Tally};
+pub use withdrawal::{Right, Withdrawal};

@@ -6,22 +6,17 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use catalog::{Catalog, CatalogError, Dump, Node, Record, Restored, Role, Txn};
+use catalog::{Catalog, CatalogError, Dump, Node, Record, Role, Txn};
 use format::Name;
 use futures::future::try_join_all;
-use jiff::Timestamp;
 use link::PairedSite;
 use serde::{Deserialize, Serialize};
-use site::{Hold, HoldRecord};
 
 use crate::commands::promote::tell_all;
 use crate::handover::{Standing, Term};
-use crate::records::{
-    Flock, Halt, Job, Key, Outcome, Reached, Rescue, Run, Schedule, Task, random_id,
-};
+use crate::records::{Flock, Halt, Job, Outcome, Rescue, Run, Schedule, Task, random_id};
 use crate::runner::Runner;
-use crate::transfer::wire::{Body, Letter};
-use crate::{Error, Flocks, Result, reprieve, vms};
+use crate::{Error, Result, sparing, vms};
 
 /// A site that this one has been paired with, though the backup does not say so. Keyed by its name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,33 +50,6 @@ struct Confirmed {
 
 impl Record for Confirmed {
     const TABLE: &str = "restore_confirmed";
-}
-
-/// Present if every link node in the restored backup ran 0.7.0 or later. No such node offers data
-/// to a site of an earlier release, so whatever one of those is fetching has its pin in the backup.
-#[derive(Serialize, Deserialize)]
-struct Upgraded {
-    /// [`Task::Spare`] jobs from before this time are of an earlier restore, of an older backup.
-    since: Timestamp,
-}
-
-impl Record for Upgraded {
-    const TABLE: &str = "restore_upgraded";
-}
-
-impl Upgraded {
-    const KEY: &str = "site";
-    const RELEASE: [u16; 2] = [0, 7];
-
-    fn note(dump: &mut Dump, since: Timestamp) -> Result<(), CatalogError> {
-        let is_earlier = |node: &Node| node.has(Role::Link) && node.release < Self::RELEASE;
-        if dump.list::<Node>()?.iter().any(|(_, node)| is_earlier(node)) {
-            dump.delete::<Self>(Self::KEY);
-        } else if dump.get::<Self>(Self::KEY)?.is_none() {
-            dump.put(Self::KEY, &Self { since });
-        }
-        Ok(())
-    }
 }
 
 /// Keyed by the path of a flock whose disks a restore left [mixed](crate::records::Disks::is_mixed),
@@ -124,7 +92,7 @@ impl ForgottenSite {
                     tokio::try_join!(tx.get::<PairedSite>(site), tx.get::<Self>(site))?
                 {
                     tx.put(site, &Self {});
-                    let (job, hold) = sparing(home, site, time_of(tx.get(Restored::KEY).await?));
+                    let (job, hold) = sparing::begin(home, site);
                     tx.put(&job.cut_hold(), &hold);
                     tx.put(&job.id, &job);
                     tx.put(&job.id, &unassigned());
@@ -211,15 +179,14 @@ fn awaited<'a>(witnesses: impl Iterator<Item = (&'a Node, bool)>) -> Vec<&'a Nod
 ///
 /// `ever_paired` must come from outside the backup, which may be older than a pairing.
 pub fn after_restore(dump: &mut Dump, me: &Name, ever_paired: &[Name]) -> Result<(), CatalogError> {
-    let restored_at = time_of(dump.get::<Restored>(Restored::KEY)?);
-    Upgraded::note(dump, restored_at)?;
+    sparing::note_backup(dump)?;
     let known = dump.list::<PairedSite>()?;
     for site in ever_paired.iter().filter(|site| known.iter().all(|known| known.1.name != **site)) {
         dump.put(site, &ForgottenSite {});
     }
     let known = known.iter().map(|(_, site)| &site.name);
     for site in BTreeSet::from_iter(known.chain(ever_paired)) {
-        let (job, hold) = sparing(me, site, restored_at);
+        let (job, hold) = sparing::begin(me, site);
         dump.put(&job.cut_hold(), &hold);
         dump.put(&job.id, &job);
         dump.put(&job.id, &unassigned());
@@ -324,59 +291,4 @@ async fn salvage(tx: &Txn, flock: &mut Flock) -> Result<Option<Name>> {
             Ok(None)
         }
     }
-}
-
-fn time_of(restore: Option<Restored>) -> Timestamp {
-    let time = restore.and_then(|it| Timestamp::from_microsecond(it.number_floor as i64).ok());
-    time.unwrap_or_else(Timestamp::now)
-}
-
-/// A job, and a hold under which nothing is swept. The pins of transfers that began after the
-/// backup are lost, and a flock may be running at `site` on what it has yet to fetch.
-fn sparing(me: &Name, site: &Name, restored_at: Timestamp) -> (Job, HoldRecord) {
-    let project = Name::new("default").expect("a valid name");
-    let no_flock = Flock::new(Key::new(&project, site), String::new(), Standing::founded(me));
-    let job = Job { created: restored_at, ..Job::new(me, &no_flock, Task::Spare) };
-    (job, HoldRecord::new(0, Hold::TRANSFER))
-}
-
-/// However the job ends, that closes its hold.
-pub async fn spare(runner: &Runner, job: &Job) -> Result<()> {
-    let (flocks, site) = (&runner.flocks, &job.flock.name);
-    let (term, body) =
-        (Standing::founded(&flocks.name).term, Body::Fetching { before: job.created });
-    let letter = Letter::new(flocks, &job.flock, &job.lineage, &term, body);
-    if let Err(error) = letter.send(flocks, site).await {
-        if reprieve::holds_at(flocks, site).await != Ok(None) {
-            return Err(error);
-        }
-        let upgraded = flocks.catalog().get::<Upgraded>(Upgraded::KEY).await?;
-        if upgraded.is_none_or(|upgraded| job.created < upgraded.since) {
-            return Err(Error::Unavailable(format!(
-                "site {site} runs an earlier release, which cannot say what it has yet to fetch; \
-                 upgrade it, or cancel this job once `job ls {site}` shows no copy or move from here"
-            )));
-        }
-    }
-    let finish = |tx: Txn, mut job: Job| async move {
-        job.finish(&tx, None, Outcome::Done);
-        Ok(())
-    };
-    runner.update(finish).await
-}
-
-/// Answers [`Body::Fetching`].
-pub async fn require_fetched(flocks: &Flocks, from: &Name, before: Timestamp) -> Result<()> {
-    for (id, _) in flocks.catalog().list::<Run>("").await? {
-        if let Some(Job { task: Task::Receive(task), created, flock, .. }) =
-            flocks.catalog().get::<Job>(&id).await?
-            && (task.from == *from && created <= before)
-            && (task.transfer.is_some() && task.reached != Reached::Committed)
-        {
-            let text =
-                format!("site {} has yet to fetch some of {flock}, in job {id}", flocks.name);
-            return Err(Error::Unavailable(text));
-        }
-    }
-    Ok(())
 }

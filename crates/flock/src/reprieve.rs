@@ -3,11 +3,11 @@
 use std::time::Duration;
 
 use format::Name;
-use rpc::{Method, Router, RpcError};
+use rpc::Router;
 use serde::{Deserialize, Serialize};
 use site::Reprieve;
 
-use crate::{Error, Flocks, Result};
+use crate::{Flocks, Result};
 
 const TIMEOUT: Duration = Duration::from_secs(3);
 
@@ -24,19 +24,10 @@ async fn holds_here(flocks: &Flocks) -> Result<bool> {
     flocks.transact(|tx| async move { Ok(Reprieve::holds(&tx).await?) }).await
 }
 
-/// `None` if the link node that answers runs a release before 0.7.0, which has no reprieves.
-pub async fn holds_at(flocks: &Flocks, site: &Name) -> Result<Option<bool>> {
-    if *site == flocks.name {
-        return holds_here(flocks).await.map(Some);
-    }
-    match flocks.link.call(site, &IsReprieved, TIMEOUT).await {
-        Ok(holds) => holds.map(Some),
-        // A link node serves this from before it listens.
-        Err(RpcError::Refused(why))
-            if why.contains(IsReprieved::NAME) && why.ends_with("runs another release") =>
-        {
-            Ok(None)
-        }
-        Err(error) => Err(Error::Unavailable(format!("site {site} is unreachable ({error})"))),
+/// A release before 0.7.0 has no reprieves.
+pub async fn holds_at(flocks: &Flocks, site: &Name) -> Result<bool> {
+    match *site == flocks.name {
+        true => holds_here(flocks).await,
+        false => Ok(flocks.ask(site, &IsReprieved, TIMEOUT).await?.unwrap_or(false)),
     }
 }

@@ -17,7 +17,7 @@ use crate::commands::{evacuate, launch, promote, snapshot, stop};
 use crate::flocks::heir;
 use crate::records::{Flock, Job, Kind, LIMITS_KEY, Lane, Outcome, Progress, Run, Task};
 use crate::transfer::{incoming, outgoing};
-use crate::{Error, Flocks, Limits, Result, recover, vms};
+use crate::{Error, Flocks, Limits, Result, recover, sparing, vms};
 
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(25);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
@@ -146,7 +146,7 @@ impl Runner {
             Task::Fence => promote::fence(self).boxed(),
             Task::Announce(term) => promote::announce(self, &job, term).boxed(),
             Task::Confirm => recover::confirm(self, &job).boxed(),
-            Task::Spare => recover::spare(self, &job).boxed(),
+            Task::Spare => sparing::run(self, &job).boxed(),
             Task::Evacuate(task) => evacuate::run(self, task).boxed(),
             Task::Send(outgoing) => outgoing::step(self, outgoing).boxed(),
             Task::Receive(task) => {

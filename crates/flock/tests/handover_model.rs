@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::hash::{DefaultHasher, Hash, Hasher};
 
-use flock::handover::{Arrival, Ask, Departure, Standing, Term};
+use flock::handover::{Arrival, Ask, Departure, Promotion, Standing, Term};
 use format::Name;
 use stateright::{Checker, Model, Property};
 
@@ -25,6 +25,19 @@ enum Break {
     NoHorizon,
     /// A site that deletes its copy of a flock also forgets that the flock was promoted.
     ForgetPromotions,
+    /// A site goes on telling of its promotion after it has deleted the flock.
+    NoRetraction,
+}
+
+const STAYS: &str = "the only writer is not fenced";
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+enum Notice {
+    /// No message has carried the term.
+    Unsent,
+    Due,
+    Answered,
+    Retracted,
 }
 
 #[derive(Clone)]
@@ -50,8 +63,8 @@ struct State {
     /// `None` at a site that knows nothing of the flock.
     standings: [Option<Standing>; 2],
     moves: Vec<Move>,
-    /// Each promotion's site and term, and whether the other site has answered its notice.
-    promotions: Vec<(usize, Term, bool)>,
+    /// Each promotion, with its site.
+    promotions: Vec<(usize, Promotion, Notice)>,
     /// What has happened at least once, so that the search can be shown to reach it.
     seen: BTreeSet<&'static str>,
 }
@@ -83,6 +96,8 @@ enum Action {
     Notice(usize),
     Copy(usize),
     Delete(usize),
+    /// The site of this promotion deletes the flock before any message has carried its term.
+    DeletePromoted(usize),
 }
 
 fn name(site: usize) -> Name {
@@ -99,6 +114,12 @@ fn post<T: PartialEq + Hash>(set: &mut Vec<T>, message: T) {
             message.hash(&mut hasher);
             hasher.finish()
         });
+    }
+}
+
+impl Notice {
+    fn is_pending(self) -> bool {
+        matches!(self, Self::Unsent | Self::Due)
     }
 }
 
@@ -121,6 +142,13 @@ impl State {
         self.standings[site].as_ref().map(|standing| standing.term.clone())
     }
 
+    /// The term for a message from `site`, whose promotions can then no longer be retracted.
+    fn tell(&mut self, site: usize) -> Option<Term> {
+        let unsent = self.promotions.iter_mut().filter(|it| (it.0, it.2) == (site, Notice::Unsent));
+        unsent.for_each(|promotion| promotion.2 = Notice::Due);
+        self.term(site)
+    }
+
     fn learn(&mut self, site: usize, term: Option<&Term>) {
         if let Some(term) = term.filter(|term| term.must_be_remembered()) {
             self.standings[site].get_or_insert(Standing::heard_of(term.clone()));
@@ -134,9 +162,8 @@ impl State {
     }
 
     fn send(&mut self, id: usize, ask: Option<Ask>) -> (Ask, Term) {
+        let term = self.tell(self.moves[id].from).unwrap_or(Standing::founded(&name(0)).term);
         let standing = self.standings[self.moves[id].from].as_ref();
-        let term =
-            standing.map_or(Standing::founded(&name(0)).term, |standing| standing.term.clone());
         let letter = (ask.unwrap_or_else(|| self.moves[id].departure.ask(standing)), term);
         post(&mut self.moves[id].letters, letter.clone());
         letter
@@ -172,10 +199,26 @@ impl State {
     }
 
     fn notice(&mut self, index: usize) {
-        let (site, term, _) = self.promotions[index].clone();
-        self.learn(1 - site, Some(&term));
-        self.learn(site, self.term(1 - site).as_ref());
-        self.promotions[index].2 = true;
+        let (site, promotion, notice) = self.promotions[index].clone();
+        if notice != Notice::Retracted {
+            self.learn(1 - site, Some(&promotion.term));
+            let answer = self.tell(1 - site);
+            self.learn(site, answer.as_ref());
+            self.promotions[index].2 = Notice::Answered;
+        }
+    }
+
+    fn copy(&mut self, from: usize) -> Option<()> {
+        let term = self.tell(from)?;
+        self.standings[1 - from].get_or_insert(Standing::heard_of(term.clone()));
+        self.learn(1 - from, Some(&term));
+        Some(())
+    }
+
+    fn delete(&mut self, site: usize, broken: Break) {
+        self.standings[site].take_if(|standing| {
+            !standing.term.must_be_remembered() || broken == Break::ForgetPromotions
+        });
     }
 
     /// What the runners do, with no operator, once every letter gets through.
@@ -196,7 +239,7 @@ impl State {
                 state.hear(id, &(arrival, state.term(1 - from)));
             }
             for index in 0..state.promotions.len() {
-                if !state.promotions[index].2 {
+                if state.promotions[index].2.is_pending() {
                     state.notice(index);
                 }
             }
@@ -229,6 +272,11 @@ impl Model for Sites {
                 );
                 actions
                     .extend((!state.moves.iter().any(is_moving)).then_some(Action::Delete(site)));
+            }
+            for (index, (at, _, notice)) in state.promotions.iter().enumerate() {
+                let may =
+                    (*at, *notice) == (site, Notice::Unsent) && !state.moves.iter().any(is_moving);
+                actions.extend(may.then_some(Action::DeletePromoted(index)));
             }
             actions.extend(is_held.then_some(Action::Copy(site)));
         }
@@ -294,7 +342,7 @@ impl Model for Sites {
                 let arrival = state.answer(id, &letter, able, self.broken);
                 if !crash {
                     state.learn(to, Some(&letter.1));
-                    let report = (arrival, state.term(to));
+                    let report = (arrival, state.tell(to));
                     post(&mut state.moves[id].reports, report);
                 }
             }
@@ -303,19 +351,22 @@ impl Model for Sites {
             Action::ResumeUnheard(id) => state.hear(id, &(Arrival::Refused, None)),
             Action::Promote(site) => {
                 state.standings[site].as_mut()?.promote(&name(site));
-                state.promotions.push((site, state.term(site)?, false));
+                let promotion = Promotion { term: state.term(site)?, before: before.term(site)? };
+                state.promotions.push((site, promotion, Notice::Unsent));
             }
             Action::Notice(index) => state.notice(index),
-            Action::Copy(from) => {
-                let term = state.term(from)?;
-                state.standings[1 - from].get_or_insert(Standing::heard_of(term.clone()));
-                state.learn(1 - from, Some(&term));
-            }
-            Action::Delete(site) => {
-                let is_forgotten = |standing: &mut Standing| {
-                    !standing.term.must_be_remembered() || self.broken == Break::ForgetPromotions
-                };
-                state.standings[site].take_if(is_forgotten);
+            Action::Copy(from) => state.copy(from)?,
+            Action::Delete(site) => state.delete(site, self.broken),
+            Action::DeletePromoted(index) => {
+                let (site, promotion, _) = &before.promotions[index];
+                let standing = state.standings[*site].as_mut()?;
+                promotion.retract(standing).then_some(())?;
+                match self.broken {
+                    Break::NoRetraction => standing.term = promotion.term.clone(),
+                    _ => state.promotions[index].2 = Notice::Retracted,
+                }
+                state.delete(*site, self.broken);
+                state.seen.insert("deleted at its home");
             }
         }
         // A source that has settled a move reads no more reports of it.
@@ -330,11 +381,21 @@ impl Model for Sites {
     fn properties(&self) -> Vec<Property<Self>> {
         let mut properties = vec![
             Property::<Self>::always("one writer", |_, state| {
-                state.writers() <= 1 || state.promotions.iter().any(|(_, _, answered)| !answered)
+                state.writers() <= 1 || state.promotions.iter().any(|one| one.2.is_pending())
             }),
             Property::<Self>::always("running at one site once healed", |sites, state| {
                 let healed = state.healed(sites.broken);
-                healed.writers() == 1 && !healed.moves.iter().any(Move::is_unsettled)
+                let is_deleted =
+                    healed.writers() == 0 && state.seen.contains("deleted at its home");
+                (healed.writers() == 1 || is_deleted)
+                    && !healed.moves.iter().any(Move::is_unsettled)
+            }),
+            Property::<Self>::always(STAYS, |sites, state| {
+                state.writers() != 1 || state.moves.iter().any(Move::is_unsettled) || {
+                    let mut healed = state.healed(sites.broken);
+                    (0..2).for_each(|from| _ = healed.copy(from));
+                    (0..2).all(|site| healed.is_live(site) == state.is_live(site))
+                }
             }),
             Property::<Self>::always("only a promotion fences a site", |_, state| {
                 !state.seen.contains("fenced") || !state.promotions.is_empty()
@@ -394,4 +455,10 @@ fn each_guard_is_needed() {
         let checker = Sites { moves_max: 1, promotions_max, broken }.checker().spawn_bfs().join();
         checker.assert_any_discovery("one writer");
     }
+}
+
+#[test]
+fn a_promotion_that_outlived_its_flock_would_fence_the_only_writer() {
+    let sites = Sites { moves_max: 1, promotions_max: 2, broken: Break::NoRetraction };
+    sites.checker().spawn_bfs().join().assert_any_discovery(STAYS);
 }

@@ -15,7 +15,7 @@ use crate::records::{
 use crate::runner::{Runner, interrupt};
 use crate::transfer::wire::{Body, Letter};
 use crate::transfer::{incoming, outgoing};
-use crate::{Error, Flocks, ForgottenSite, PromoteRequest, Restored, Result, vms};
+use crate::{Error, Flocks, ForgottenSite, PromoteRequest, Restored, Result, retraction, vms};
 
 impl Flocks {
     /// Makes a committed snapshot the live flock, stopped. A job tells the other sites when it can.
@@ -67,7 +67,9 @@ impl Flocks {
             let why = if is_salvage { Rescue::Salvaged } else { Rescue::BeforePromote };
             let saved_as = flock.save_later_writes(&tx, why).await?.map(|name| name.to_string());
             flock.set_disks(&tx, &description, None).await?;
-            self.raise_term(&tx, &mut flock, Some(name)).await?;
+            let before = flock.standing.term.clone();
+            let job = self.raise_term(&tx, &mut flock, Some(name)).await?;
+            retraction::allow(&tx, &flock, before, job);
             flock.save(&tx);
             Ok(Restored {
                 flock: key.to_string(),
@@ -110,18 +112,18 @@ impl Flocks {
         Ok(Some(aside.key.name))
     }
 
-    /// Makes this site the flock's home, with a job to tell the others. The caller saves the flock.
+    /// Makes this site the flock's home, and returns a job to tell the others. The caller saves the flock.
     pub(crate) async fn raise_term(
         &self,
         tx: &Txn,
         flock: &mut Flock,
         snapshot: Option<&Name>,
-    ) -> Result<()> {
+    ) -> Result<String> {
         flock.standing.promote_above(&self.name, tx.next_number(0).await?);
         flock.unconfirmed = false;
         let job = Job::new(&self.name, flock, Task::Announce(flock.standing.term.clone()));
-        self.enqueue(tx, &Job { snapshot: snapshot.cloned(), ..job }, None);
-        Schedule::take_over(tx, flock).await
+        Schedule::take_over(tx, flock).await?;
+        Ok(self.enqueue(tx, &Job { snapshot: snapshot.cloned(), ..job }, None))
     }
 
     /// Takes in a term from another site, and returns the flock if this site has it. If the term

@@ -13,7 +13,7 @@ use crate::protect::notice;
 use crate::records::{Entry, Flock, Key, Schedule};
 use crate::retention::Keep;
 use crate::transfer::incoming;
-use crate::{Error, Flocks, PruneRequest, RemoveRequest, Removed, Result};
+use crate::{Error, Flocks, PruneRequest, RemoveRequest, Removed, Result, retraction};
 
 const HAND_OVER_WAIT: Duration = Duration::from_secs(3);
 
@@ -59,6 +59,9 @@ impl Flocks {
                 name.as_ref().is_none_or(|name| entry.label.name == *name)
             });
             notice::post_deletion(&tx, &self.name, &flock, &removed, ends_schedule).await?;
+            if name.is_none() {
+                retraction::retract(&tx, &mut flock).await?;
+            }
             flock.save(&tx);
             for entry in &removed {
                 transfers.extend(entry.arriving.as_ref().map(|transfer| transfer.id.clone()));

@@ -12,7 +12,7 @@ use rpc::{Call, Method, Router};
 use serde::{Deserialize, Serialize};
 
 use crate::records::Flock;
-use crate::{Error, Flocks, JobView, Result};
+use crate::{Flocks, JobView, Result};
 
 const TIMEOUT: Duration = Duration::from_secs(2);
 
@@ -27,11 +27,9 @@ impl Method for ListQueued {
 
 pub fn serve(flocks: &Flocks, wan: &Router) {
     wan.handle_with(flocks, |flocks, call: Call, ListQueued| async move {
-        let sites = flocks.catalog().list::<PairedSite>("").await?;
-        let caller = sites.iter().find(|(_, site)| call.is_signed_by(&site.ca_pem));
-        let (to, _) = caller.ok_or_else(|| Error::Invalid("the sites are not paired".into()))?;
+        let to = flocks.caller(&call).await?;
         let mut jobs = flocks.jobs_to_watch().await?;
-        jobs.retain(|job| job.to.as_ref() == Some(to) && is_unoffered(job));
+        jobs.retain(|job| job.to.as_deref() == Some(to.as_str()) && is_unoffered(job));
         Ok(serde_json::to_string(&jobs).expect("a job has only text keys"))
     });
 }

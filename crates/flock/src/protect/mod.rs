@@ -2,6 +2,7 @@
 
 pub mod notice;
 pub mod scheduler;
+pub mod stock;
 #[cfg(test)]
 mod tests;
 

@@ -37,8 +37,17 @@ impl Record for Notice {
 
 impl Notice {
     fn key(&self) -> String {
-        format!("{}/{}", self.to, self.lineage)
+        key(&self.to, &self.lineage)
     }
+}
+
+fn key(to: &Name, lineage: &str) -> String {
+    format!("{to}/{lineage}")
+}
+
+/// Whether site `to` has yet to be told something about a flock.
+pub async fn is_due(tx: &Txn, to: &Name, lineage: &str) -> Result<bool> {
+    Ok(tx.get::<Notice>(&key(to, lineage)).await?.is_some())
 }
 
 /// Has `sites` told of `plan`, and of which snapshots this site holds.

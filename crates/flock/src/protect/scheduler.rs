@@ -17,7 +17,7 @@ use jiff::Timestamp;
 use tokio::time::sleep;
 use tokio_util::task::AbortOnDropHandle;
 
-use super::notice;
+use super::{notice, stock};
 use crate::flocks::heir;
 use crate::handover::Term;
 use crate::records::{
@@ -60,8 +60,16 @@ pub async fn run(flocks: Flocks) {
 }
 
 async fn follow(flocks: Flocks, path: String) {
+    tokio::select! {
+        biased;
+        () = take_turns(&flocks, &path) => {}
+        () = stock::watch(&flocks, &path) => {}
+    }
+}
+
+async fn take_turns(flocks: &Flocks, path: &str) {
     loop {
-        match take_turn(&flocks, &path).await {
+        match take_turn(flocks, path).await {
             Ok(true) => {}
             Ok(false) => return,
             Err(error) => {
@@ -108,7 +116,7 @@ async fn take_turn(flocks: &Flocks, path: &str) -> Result<bool> {
 type Restore<'a> = (&'a Name, &'a Term);
 
 async fn reprieve_ended<'a>(flocks: &Flocks, restore: Restore<'a>) -> Restore<'a> {
-    while reprieve::holds_at(flocks, restore.0).await != Ok(Some(false)) {
+    while reprieve::holds_at(flocks, restore.0).await != Ok(false) {
         sleep(REPRIEVE_PERIOD).await;
     }
     restore

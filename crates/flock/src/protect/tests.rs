@@ -180,7 +180,7 @@ async fn a_schedule_gives_up_a_damaged_snapshot_and_copies_the_next_whole_one() 
     };
     take_turn(0).await;
     let snapshots = Vec::from_iter(being_copied().await.iter().map(|it| name(it)));
-    let mut damage = site::Damage { snapshots, present_state: true, roots: Vec::new() };
+    let mut damage = site::Damage { snapshots, present_state: true, ..Default::default() };
     west.flocks.catalog().put("acme/shop", &damage).await.unwrap();
     take_turn(1).await;
     assert_eq!(being_copied().await, [""; 0]);

@@ -62,7 +62,7 @@ async fn look(runner: &Runner) -> Result<()> {
         return Ok(());
     };
     // The chunk may be on a node that has yet to join the restored site again.
-    if arrival.is_none() && reprieve::holds_at(flocks, &source).await? == Some(true) {
+    if arrival.is_none() && reprieve::holds_at(flocks, &source).await? {
         return Ok(());
     }
     let gone = &match letter.send(flocks, &source).await {

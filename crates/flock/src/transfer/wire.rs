@@ -21,7 +21,7 @@ use super::{answer, estimate, given_up, live, recheck, releases, room};
 use crate::handover::{Arrival, Ask, Term};
 use crate::protect::notice;
 use crate::records::{Cargo, Key, Outcome, Plan, Progress, Reached};
-use crate::{Error, Estimated, Flocks, Result, VmView, recover};
+use crate::{Error, Estimated, Flocks, Result, VmView, retraction};
 
 const JSON_BYTES_MAX: u64 = 32 << 20;
 
@@ -82,11 +82,6 @@ pub enum Body {
     /// The source has ended this job and will not ask about it again.
     Part {
         id: String,
-    },
-    /// From a restored site, about no flock: fails while a job that it began before this time has
-    /// yet to fetch something from it.
-    Fetching {
-        before: Timestamp,
     },
     /// From the destination: is this job, whose offer may be old, still offered? `NotFound` says
     /// that the source will never speak of it again.
@@ -218,13 +213,23 @@ impl Letter {
 
     /// Sends the letter once, and takes in the term that its answer carries.
     pub async fn send(&self, flocks: &Flocks, to: &Name) -> Result<Answer> {
+        if let Some(before) = retraction::stand_in(flocks, &self.lineage, &self.term).await? {
+            let knock = Self::new(flocks, &self.flock, &self.lineage, &before, Body::Notice);
+            Box::pin(knock.post(flocks, to)).await?;
+            if let Some(term) = retraction::finalise(flocks, &self.lineage, &self.term).await? {
+                return Box::pin(Self { term, plan: None, ..self.clone() }.post(flocks, to)).await;
+            }
+        }
+        self.post(flocks, to).await
+    }
+
+    async fn post(&self, flocks: &Flocks, to: &Name) -> Result<Answer> {
         let bytes = encode(self);
         let waiting = match &self.body {
             Body::Job(job) => job.until.patience(),
             Body::Estimate(_) => ESTIMATE_TIMEOUT,
             Body::Berths { .. } => BERTHS_TIMEOUT,
             Body::Notice
-            | Body::Fetching { .. }
             | Body::Part { .. }
             | Body::Recheck { .. }
             | Body::Ending { .. }
@@ -257,7 +262,7 @@ impl Letter {
 }
 
 /// Why a call to another site failed.
-async fn unanswered(flocks: &Flocks, to: &Name, error: RpcError) -> Error {
+pub async fn unanswered(flocks: &Flocks, to: &Name, error: RpcError) -> Error {
     match flocks.catalog().get::<PairedSite>(to).await {
         Ok(None) => not_paired(to),
         Ok(Some(_)) => Error::Unavailable(format!(
@@ -316,7 +321,6 @@ async fn receive(flocks: &Flocks, letter: &Letter, call: &Call) -> Result<Answer
         Body::Ending { id } => {
             given_up::answer(flocks, letter, id).await.map(|ending| answer.ending = ending)
         }
-        Body::Fetching { before } => recover::require_fetched(flocks, &letter.from, *before).await,
         Body::Measure(wanted) => Box::pin(room::added_bytes(flocks, wanted))
             .await
             .map(|bytes| answer.added_bytes = Some(bytes)),
@@ -332,7 +336,17 @@ async fn receive(flocks: &Flocks, letter: &Letter, call: &Call) -> Result<Answer
     // Last, so that the term is no older than the report. A hand-over has stored its own by now.
     if let Some(flock) = flocks.learn(&letter.flock, &letter.lineage, &letter.term).await? {
         answer.fencing = flock.disks.is_some() && !flock.standing.live;
-        (answer.term, answer.moving) = (Some(flock.standing.term), flock.moving);
+        let (lineage, term) = (&letter.lineage, &flock.standing.term);
+        // Such a letter may have been waiting here since before the link was lost.
+        if matches!(letter.body, Body::Job(_))
+            && retraction::stand_in(flocks, lineage, term).await?.is_some()
+        {
+            let text = format!("{} has just been promoted at site {}", flock.key, flocks.name);
+            return Err(Error::Unavailable(text));
+        }
+        let stand_in = retraction::finalise(flocks, lineage, term).await?;
+        answer.plan.take_if(|_| stand_in.is_some());
+        (answer.term, answer.moving) = (stand_in.or(Some(flock.standing.term)), flock.moving);
     }
     Ok(answer)
 }

@@ -1,0 +1,51 @@
+"""The `gc` after a restore keeps what a flock at the other site has yet to fetch, also if the restoring machine's clock is two minutes slow."""
+
+import os
+import subprocess
+
+from partitioned_sites import ALL, connect
+from sites_by_hand import main
+from stepped_clock import Clock
+from verdict import SetUpFailed, until
+
+
+def restore(sites, slow_by_s):
+    clock = Clock(sites.home)
+    clock.set(-slow_by_s)
+    (sites.home / "e1/data/catalog/catalog.redb").unlink()
+    command = [sites.program, "site", "restore", "backup.json", "--dir", "e1/node"]
+    return subprocess.run(command, cwd=sites.home, env={**sites.env, **clock.env}).returncode == 0
+
+
+def trial(sites, control):
+    def has_arrived():
+        return not sites.run("show", "west:shop")["depends_on_source"]
+
+    sites.site("east", {"e1": ALL})
+    sites.site("west", {"w1": ALL})
+    sites.run("site", "pair", "east", "west")
+    sites.run("site", "backup", "east", "backup.json")
+    image = os.urandom(16 << 20)
+    sites.load("east", "shop", {"a": image})
+    sites.run("link", "cap", "east", "west", "1mbit")
+    sites.run("move", "east:shop", "west", "--disks-only")
+
+    # East loses its catalog, but no chunk. Steps 1 to 6 of the manual follow.
+    sites.stop("e1")
+    if not restore(sites, 0 if control else 120):
+        return True, "the restore was refused"
+    sites.start("e1")
+    sites.settle("east")
+    until(lambda: all(job["ended"] for job in sites.run("job", "ls", "east")["jobs"]), 10)
+    if has_arrived():
+        raise SetUpFailed("the flock had arrived already")
+    freed = sites.run("gc", "east")["bytes_freed"]
+    sites.run("link", "cap", "east", "west", "off")
+
+    if until(has_arrived, 90):
+        return connect(sites, "west:shop").read(0, len(image)) == image, "the flock arrived"
+    problems = sites.status("west")["problems"]
+    return False, f"gc freed {freed} bytes, and the flock at west cannot be completed: {problems}"
+
+
+main(trial)

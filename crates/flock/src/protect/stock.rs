@@ -1,0 +1,90 @@
+//! The home's check that the standby still has the copy that protection counts on.
+//!
+//! A standby sends a [notice](super::notice) of what it deletes. It cannot tell of what it has
+//! forgotten, as when its catalog is restored or it is founded anew.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use catalog::Txn;
+use rpc::{Call, Router};
+use serde::{Deserialize, Serialize};
+use site::Damage;
+
+use super::notice;
+use crate::records::{Flock, Job, Key, Schedule};
+use crate::{Flocks, Result};
+
+const PERIOD: Duration = Duration::from_secs(10);
+const TIMEOUT: Duration = Duration::from_secs(5);
+
+/// Asks whether a snapshot is whole at the other site. If not, the answer has the ids of those that are.
+#[derive(Serialize, Deserialize)]
+struct Check {
+    flock: Key,
+    lineage: String,
+    snapshot: String,
+}
+
+rpc::method!(Check, "flock.check-copy.v1" -> Result<Option<BTreeSet<String>>>);
+
+pub fn serve(flocks: &Flocks, wan: &Router) {
+    wan.handle_with(flocks, |flocks, call: Call, check: Check| async move {
+        let (home, Check { flock, lineage, snapshot }) = (&flocks.caller(&call).await?, &check);
+        let answer = |tx: Txn| async move {
+            let damage = tx.get::<Damage>(&flock.path()).await?.unwrap_or_default();
+            let flock = Flock::find_of(&tx, flock, lineage).await?;
+            let labels = flock.iter().flat_map(Flock::committed).map(|entry| &entry.label);
+            let whole = labels.filter(|label| !damage.snapshots.contains(&label.name));
+            let whole = BTreeSet::from_iter(whole.map(|label| label.id.clone()));
+            let is_news = !whole.contains(snapshot) && !notice::is_due(&tx, home, lineage).await?;
+            Ok(is_news.then_some(whole))
+        };
+        flocks.transact(answer).await
+    });
+}
+
+/// Never returns.
+pub async fn watch(flocks: &Flocks, path: &str) {
+    loop {
+        tokio::time::sleep(PERIOD).await;
+        if let Err(error) = look(flocks, path).await {
+            tracing::debug!(flock = path, %error, "cannot check the standby's copy");
+        }
+    }
+}
+
+async fn find(tx: &Txn, path: &str) -> Result<Option<(Flock, Schedule)>> {
+    let (flock, schedule) = tokio::try_join!(tx.get::<Flock>(path), tx.get::<Schedule>(path))?;
+    Ok(flock.filter(|flock| flock.standing.live).zip(schedule))
+}
+
+async fn look(flocks: &Flocks, path: &str) -> Result<()> {
+    let found = flocks.transact(|tx| async move { find(&tx, path).await }).await?;
+    let Some((before, schedule)) = &found else { return Ok(()) };
+    let Some(rule) = schedule.rule_at(before, &flocks.name) else { return Ok(()) };
+    let Some(copy) = rule.newest_copy(before, &flocks.name) else { return Ok(()) };
+    let (flock, lineage) = (before.key.clone(), before.lineage.clone());
+    let (standby, check) =
+        (rule.standby(before), Check { flock, lineage, snapshot: copy.label.id.clone() });
+    let Some(whole) = flocks.ask(standby, &check, TIMEOUT).await?.flatten() else { return Ok(()) };
+    // A copy that has ended since the question was put is not among these.
+    let counted = before.snapshots.iter().filter(|entry| entry.shared.contains(standby));
+    let gone = counted.map(|entry| &entry.label.id).filter(|id| !whole.contains(*id));
+    let gone = &BTreeSet::from_iter(gone);
+    let forget = |tx: Txn| async move {
+        let Some((mut flock, mut schedule)) = find(&tx, path).await? else { return Ok(()) };
+        for entry in flock.snapshots.iter_mut().filter(|entry| gone.contains(&entry.label.id)) {
+            entry.shared.remove(standby);
+        }
+        flock.save(&tx);
+        // The schedule sends it again at once.
+        if let Some((_, job)) = schedule.copy.take_if(|(snapshot, _)| gone.contains(snapshot))
+            && tx.get::<Job>(&job).await?.is_none_or(|job| job.outcome.is_some())
+        {
+            tx.put(path, &schedule);
+        }
+        Ok(())
+    };
+    flocks.transact(forget).await
+}

@@ -1,0 +1,100 @@
+//! Rights that a site has withdrawn, and that a restored backup must not give back.
+//!
+//! The records are never deleted, and every node keeps them in its own folder too. A backup that has
+//! a withdrawal shows its effect, and any later grant. One that lacks it has it repeated.
+
+use catalog::{CatalogError, Dump, Record, Txn};
+use format::{Fingerprint, Name};
+use link::PairedSite;
+use serde::{Deserialize, Serialize};
+
+use crate::Network;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Right {
+    /// A project's use of a network, with the bridge and the addresses that it had then.
+    Grant { network: String, project: String },
+    /// The trust in one authority of a paired site.
+    Pairing { site: Name, ca_pem: String },
+}
+
+/// The last time that a right was withdrawn. Keyed by the right.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Withdrawal {
+    right: Right,
+    /// Rises with each, even across restores.
+    number: u64,
+}
+
+impl Record for Withdrawal {
+    const TABLE: &str = "withdrawal";
+}
+
+impl Right {
+    fn key(&self) -> String {
+        match self {
+            Self::Grant { network, project } => format!("grant/{network}/{project}"),
+            Self::Pairing { site, ca_pem } => {
+                format!("pairing/{site}/{}", Fingerprint::of_data(ca_pem.as_bytes()))
+            }
+        }
+    }
+
+    /// Call it in the transaction that withdraws the right.
+    pub async fn record_withdrawal(self, tx: &Txn) -> Result<(), CatalogError> {
+        let last = tx.get::<Withdrawal>(&self.key()).await?.map_or(0, |last| last.number);
+        tx.put(&self.key(), &Withdrawal { number: tx.next_number(last).await?, right: self });
+        Ok(())
+    }
+}
+
+impl Withdrawal {
+    pub fn is_later_than(&self, known: Option<&Self>) -> bool {
+        known.is_none_or(|known| known.number < self.number)
+    }
+
+    /// Withdraws the right from a backup that is older than this.
+    pub fn repeat_in_backup(&self, dump: &mut Dump) -> Result<(), CatalogError> {
+        if !self.is_later_than(dump.get(&self.right.key())?.as_ref()) {
+            return Ok(());
+        }
+        dump.put(&self.right.key(), self);
+        match &self.right {
+            Right::Grant { network: name, project } => {
+                if let Some(mut network) = dump.get::<Network>(name)? {
+                    network.projects.remove(project);
+                    dump.put(name, &network);
+                }
+            }
+            Right::Pairing { site, ca_pem } => {
+                if dump.get::<PairedSite>(site)?.is_some_and(|known| known.ca_pem == *ca_pem) {
+                    dump.delete::<PairedSite>(site);
+                }
+            }
+        }
+        Ok(())
+    }
+
+    /// As [`Self::repeat_in_backup`], once the backup has become the catalog.
+    pub async fn repeat(&self, tx: &Txn) -> Result<(), CatalogError> {
+        if !self.is_later_than(tx.get(&self.right.key()).await?.as_ref()) {
+            return Ok(());
+        }
+        tx.put(&self.right.key(), self);
+        match &self.right {
+            Right::Grant { network: name, project } => {
+                if let Some(mut network) = tx.get::<Network>(name).await? {
+                    network.projects.remove(project);
+                    tx.put(name, &network);
+                }
+            }
+            Right::Pairing { site, ca_pem } => {
+                if tx.get::<PairedSite>(site).await?.is_some_and(|known| known.ca_pem == *ca_pem) {
+                    tx.delete::<PairedSite>(site);
+                }
+            }
+        }
+        Ok(())
+    }
+}
