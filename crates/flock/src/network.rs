@@ -14,7 +14,7 @@ use utoipa::ToSchema;
 use crate::handover::Arrival;
 use crate::records::{Cargo, Flock, Incoming, Job, Run};
 use crate::runner::interrupt;
-use crate::{Error, Flocks, Result, vms};
+use crate::{Error, Flocks, Result, Right, vms};
 
 pub use host::DEFAULT_PROJECT;
 
@@ -74,7 +74,14 @@ impl Flocks {
 
     pub async fn change_network(&self, name: &str, change: &NetworkChange) -> Result<()> {
         self.transact(|tx| async move {
-            match Networks::read(&tx).await?.changed(name, change)? {
+            let networks = Networks::read(&tx).await?;
+            let before = networks.0.get(name).cloned();
+            let after = networks.changed(name, change)?;
+            for project in before.iter().flat_map(|before| before.losers(after.as_ref())) {
+                let (network, project) = (name.into(), project.clone());
+                Right::Grant { network, project }.record_withdrawal(&tx).await?;
+            }
+            match after {
                 Some(network) => tx.put(name, &network),
                 None => tx.delete::<Network>(name),
             }
@@ -219,6 +226,16 @@ impl Networks {
 }
 
 impl Network {
+    /// The projects that lose the use of this bridge, or of some addresses on it.
+    fn losers(&self, after: Option<&Self>) -> Vec<&String> {
+        let after = after.filter(|after| after.bridge == self.bridge);
+        let loses = |(project, prefix): &(&String, &String)| {
+            let now = after.and_then(|after| after.projects.get(*project));
+            now.is_none_or(|now| !prefix.starts_with(now))
+        };
+        self.projects.iter().filter(loses).map(|(project, _)| project).collect()
+    }
+
     /// No MAC address on a bridge is open to two projects.
     fn granted(mut self, project: &Name, prefix: &str) -> Result<Self> {
         let prefix = prefix.to_ascii_lowercase();

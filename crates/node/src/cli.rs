@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 use tracing_subscriber::EnvFilter;
 
 use crate::settings::DEFAULT_DIR;
-use crate::{Folder, Joined, Options};
+use crate::{Folder, Joined, Options, Restoration};
 
 /// Found a site, with this machine as its first node
 #[derive(Debug, clap::Args)]
@@ -19,11 +19,21 @@ pub struct SiteInit {
     /// The client configuration to add the site and its admin credential to [default: DIR/admin.toml]
     #[arg(long, value_name = "FILE")]
     write_config: Option<PathBuf>,
+    /// Bring back the site of this catalog backup, whose catalog nodes' machines are lost
+    #[arg(long, value_name = "FILE")]
+    backup: Option<PathBuf>,
 }
 
 impl SiteInit {
     pub async fn run(self, json: bool) -> anyhow::Result<()> {
         let config = self.write_config.unwrap_or_else(|| self.options.dir.join("admin.toml"));
+        if let Some(backup) = &self.backup {
+            let done = crate::init_from_backup(self.site, self.options, &config, backup)?;
+            let text =
+                format!("{}\nA new admin credential is in {}.", describe(&done), config.display());
+            report(json, json!(done), text);
+            return Ok(());
+        }
         let changed = crate::init(self.site.clone(), self.options, &config)?;
         let text = format!(
             "Site {} is founded, and its admin credential is in {}. Start this node with `node run`.",
@@ -88,7 +98,7 @@ impl Run {
     }
 }
 
-/// Rebuild a lost catalog from a backup, on one stopped catalog node
+/// Rebuild a lost catalog from a backup, on one stopped node
 #[derive(Debug, clap::Args)]
 pub struct Restore {
     backup: PathBuf,
@@ -100,20 +110,33 @@ pub struct Restore {
 impl Restore {
     pub async fn run(self, json: bool) -> anyhow::Result<()> {
         let done = crate::restore(&Folder::new(self.dir), &self.backup)?;
-        let mut text =
-            format!("Restored {} records. Start this node, then the others.", done.records);
-        if !done.credentials.is_empty() {
-            text += &format!(
-                "\nThese credentials work again, unless another node remembers their revocation: {}.",
-                done.credentials.join(", ")
-            );
-        }
-        if let Some(token) = &done.token {
-            text += &format!("\nThe backup's admins have all been revoked. A new token is {token}");
-        }
-        report(json, json!(done), text);
+        report(json, json!(done), describe(&done));
         Ok(())
     }
+}
+
+fn describe(done: &Restoration) -> String {
+    let mut text = format!("Restored {} records. Start this node, then the others.", done.records);
+    if done.has_new_roles {
+        text += "\nThis node now has the catalog and link roles. Put its API in your configuration's \
+                 `urls`, and repeat `node join` on each of the others, so that they find it.";
+    }
+    let sites = Vec::from_iter(done.paired_sites.iter().map(Name::to_string));
+    let lists = [
+        ("credentials", &done.credentials),
+        ("network grants", &done.grants),
+        ("pairings", &sites),
+    ];
+    for (kind, names) in lists.into_iter().filter(|(_, names)| !names.is_empty()) {
+        text += &format!(
+            "\nThese {kind} work again, unless another node remembers their revocation: {}.",
+            names.join(", ")
+        );
+    }
+    if let Some(token) = &done.token {
+        text += &format!("\nThe backup's admins may be revoked or lost. A new token is {token}");
+    }
+    text
 }
 
 fn report(json: bool, document: Value, text: String) {

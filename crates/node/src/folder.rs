@@ -1,6 +1,6 @@
 //! The node's own folder. Every file in it is replaced whole, and only its owner can read it.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{ErrorKind, Write};
 use std::os::unix::fs::DirBuilderExt;
@@ -8,6 +8,7 @@ use std::path::{Path, PathBuf};
 use std::time::{Duration, Instant};
 
 use anyhow::Context;
+use flock::Withdrawal;
 use format::Name;
 use rpc::{Identity, NodeKey, Peer};
 use serde::Serialize;
@@ -27,6 +28,7 @@ const SEEDS: &str = "catalog-nodes.json";
 const SPARES: &str = "catalog-spares.json";
 const MARK: &str = "catalog-mark";
 const TOKENS: &str = "revoked-credentials.json";
+const WITHDRAWALS: &str = "withdrawals.json";
 const PLACE: &str = "place.json";
 
 #[derive(Debug, Clone)]
@@ -123,6 +125,24 @@ impl Folder {
         self.update(TOKENS, |known: &mut BTreeSet<String>| known.extend(keys))
     }
 
+    /// The network grants and pairings that this node has seen withdrawn, by their records' keys.
+    pub(crate) fn withdrawals(&self) -> anyhow::Result<BTreeMap<String, Withdrawal>> {
+        self.json_or_default(WITHDRAWALS)
+    }
+
+    pub(crate) fn add_withdrawals(
+        &self,
+        seen: &BTreeMap<String, Withdrawal>,
+    ) -> anyhow::Result<()> {
+        self.update(WITHDRAWALS, |known: &mut BTreeMap<String, Withdrawal>| {
+            for (key, withdrawal) in seen {
+                if withdrawal.is_later_than(known.get(key)) {
+                    known.insert(key.clone(), withdrawal.clone());
+                }
+            }
+        })
+    }
+
     pub(crate) fn refused(&self) -> anyhow::Result<Refused> {
         self.json_or_default(REFUSED)
     }
@@ -156,6 +176,7 @@ impl Folder {
             // What the node remembers is of another site.
             write(&self.catalog_mark(), "")?;
             self.save_json(PAIRED, &BTreeSet::<Name>::new())?;
+            self.save_json(WITHDRAWALS, &BTreeMap::<String, Withdrawal>::new())?;
         }
         self.save_certificate(cert_pem)?;
         write(&self.0.join(AUTHORITY), ca_pem)?;

@@ -13,7 +13,7 @@ use rpc::Authority;
 
 use crate::certificate::SiteAuthority;
 use crate::enrol::Enrolment;
-use crate::{Folder, Options, Settings, data, folder};
+use crate::{Folder, Options, Restoration, Settings, data, folder, restore};
 
 /// Founds a site on its first node, and adds an admin credential for it to the client
 /// configuration at `config`. Returns false, having changed nothing, if that was done before.
@@ -37,10 +37,7 @@ pub fn init(site: Name, options: Options, config: &Path) -> anyhow::Result<bool>
         );
         return Ok(false);
     }
-    ensure!(
-        settings.has(Role::Catalog) && settings.has(Role::Link),
-        "a site's first node needs the catalog and link roles; add them to --roles"
-    );
+    require_first(&settings)?;
     let authority = SiteAuthority(Authority::generate(&settings.site)?);
     data::check(&settings, &authority.0.cert_pem)?;
 
@@ -61,6 +58,41 @@ pub fn init(site: Name, options: Options, config: &Path) -> anyhow::Result<bool>
     folder::write(config, &clients)?;
     folder.save(&settings, &cert_pem, &authority.0.cert_pem, &[settings.peer()])?;
     Ok(true)
+}
+
+/// As [`init`], for a site that has lost its catalog nodes' machines. It keeps its authority and the
+/// backup's records, so its other nodes and their data still belong to it.
+pub fn init_from_backup(
+    site: Name,
+    options: Options,
+    config: &Path,
+    backup: &Path,
+) -> anyhow::Result<Restoration> {
+    let folder = Folder::new(&options.dir);
+    ensure!(folder.settings()?.is_none(), "this folder holds a node already; use `site restore`");
+    let (settings, node) = options.resolve(site, None)?;
+    require_first(&settings)?;
+    let (mut dump, authority) = restore::read(backup)?;
+    let ca_pem = &authority.0.cert_pem;
+    ensure!(authority.0.is_of(&settings.site), "{} is a backup of another site", backup.display());
+    // Refuses a configuration that cannot take the site, before there is a catalog.
+    with_site(config, &settings, Token::generate().secret)?;
+    let cert_pem = restore::enrol(&folder, &mut dump, &authority, node.clone())?;
+    let mut done = restore::rebuild(&folder, &settings, dump, ca_pem, true)?;
+    let token = done.token.take().context("the restore made no admin credential")?;
+    folder.save_place(&node)?;
+    folder::write(&config.with_file_name(ca_file(&settings)), ca_pem)?;
+    folder::write(config, &with_site(config, &settings, token)?)?;
+    folder.save(&settings, &cert_pem, ca_pem, &[settings.peer()])?;
+    Ok(done)
+}
+
+fn require_first(settings: &Settings) -> anyhow::Result<()> {
+    ensure!(
+        settings.has(Role::Catalog) && settings.has(Role::Link),
+        "a site's first node needs the catalog and link roles; add them to --roles"
+    );
+    Ok(())
 }
 
 fn ca_file(settings: &Settings) -> String {

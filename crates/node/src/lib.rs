@@ -22,7 +22,7 @@ mod usage;
 pub use data::{DataFolder, mount_point};
 pub use enrol::{Joined, join};
 pub use folder::Folder;
-pub use found::init;
+pub use found::{init, init_from_backup};
 pub use restore::{Restoration, restore};
 pub use run::Removed;
 pub use settings::{Options, Settings};

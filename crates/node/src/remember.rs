@@ -18,6 +18,7 @@ pub(crate) fn start(folder: &Folder, catalog: &Catalog, me: Peer) {
     tokio::spawn(remember_pairings(folder.clone(), catalog.clone()));
     tokio::spawn(remember_nodes(folder.clone(), catalog.clone(), me));
     tokio::spawn(remember_revocations(folder.clone(), catalog.clone()));
+    tokio::spawn(remember_withdrawals(folder.clone(), catalog.clone()));
 }
 
 /// Keeps the voters outside the data folder, so that the node finds them after losing that.
@@ -84,6 +85,19 @@ async fn remember_revocations(folder: Folder, catalog: Catalog) {
     }
 }
 
+async fn remember_withdrawals(folder: Folder, catalog: Catalog) {
+    let mut withdrawals = catalog.mirror::<flock::Withdrawal>("").await;
+    loop {
+        let all = withdrawals.borrow_and_update().clone();
+        if let Err(error) = folder.add_withdrawals(&all) {
+            tracing::warn!("cannot record the withdrawn grants and pairings: {error:#}");
+        }
+        if withdrawals.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
 /// Tells each restored catalog what this node has kept, whether or not the backup lists the node.
 pub(crate) async fn recall(folder: Folder, catalog: Catalog, me: Name, journals: Option<Journals>) {
     let mut restores = catalog.mirror::<Restored>("").await;
@@ -98,6 +112,14 @@ pub(crate) async fn recall(folder: Folder, catalog: Catalog, me: Name, journals:
         let (refused, credentials) = (folder.refused()?, folder.revoked_credentials()?);
         let own = Enrolment { public_pem: folder.key()?.public_pem };
         catalog.transact(|tx| revoke_again(tx, &refused, &credentials, &me, &own)).await?;
+        let withdrawals = &folder.withdrawals()?;
+        let withdraw = |tx: Txn| async move {
+            for withdrawal in withdrawals.values() {
+                withdrawal.repeat(&tx).await?;
+            }
+            Ok::<_, CatalogError>(())
+        };
+        catalog.transact(withdraw).await?;
         let (home, seen) = (folder.required_settings()?.site, folder.ever_paired()?);
         Ok(flock::ForgottenSite::report(&catalog, &home, &me, &Vec::from_iter(seen)).await?)
     };

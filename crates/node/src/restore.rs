@@ -2,59 +2,150 @@
 //!
 //! Each part of the system edits the backup to allow for what may have happened since.
 
+use std::collections::BTreeSet;
 use std::fs::File;
 use std::io::BufReader;
 use std::path::Path;
 
 use anyhow::{Context, ensure};
 use api::{Credential, Token};
-use catalog::{Dump, Role};
+use catalog::{Dump, Node, Role};
+use flock::Network;
+use format::Name;
 use jiff::Timestamp;
+use link::PairedSite;
+use rpc::KeyId;
 use serde::Serialize;
 
 use crate::certificate::SiteAuthority;
-use crate::{Folder, data};
+use crate::enrol::Enrolment;
+use crate::revoke::{Refused, Revoked};
+use crate::{Folder, Settings, data};
 
 #[derive(Debug, Serialize)]
 pub struct Restoration {
     pub records: usize,
     /// Those that work again, as `NAME` or `PROJECT/NAME`.
     pub credentials: Vec<String>,
-    /// A new admin's token, if all that the backup has were revoked since.
+    /// The networks that projects may use again, as `NETWORK/PROJECT`.
+    pub grants: Vec<String>,
+    /// The sites that are trusted again.
+    pub paired_sites: Vec<Name>,
+    /// The node had no catalog role, so no other knows to look for the catalog on it.
+    pub has_new_roles: bool,
+    /// A new admin's token, if all that the backup has were revoked since, or may be lost.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub token: Option<String>,
 }
 
-/// Makes a stopped catalog node the only voter of a catalog that holds a backup's records.
+/// Makes a stopped node the only voter of a catalog that holds a backup's records. One that lacks the
+/// catalog role gets it, and the link role too, so that the others can join it.
 pub fn restore(folder: &Folder, backup: &Path) -> anyhow::Result<Restoration> {
-    let settings = folder.required_settings()?;
+    let earlier = folder.settings()?.context(
+        "this folder holds no node; give the --dir of one that is left, or rebuild a lost one with \
+         `site init --backup`",
+    )?;
     let _stopped = folder.lock()?;
-    ensure!(settings.has(Role::Catalog), "restore on a node that has the catalog role");
+    let (mut dump, authority) = read(backup)?;
+    let ca_pem = folder.identity(&earlier)?.ca_pem;
+    ensure!(authority.0.cert_pem == ca_pem, "{} is a backup of another site", backup.display());
+    if earlier.has(Role::Catalog) {
+        let done = rebuild(folder, &earlier, dump, &ca_pem, false)?;
+        folder.save_seeds(&[earlier.peer()])?;
+        return Ok(done);
+    }
+    let settings = earlier.able_to_lead()?;
+    let (rack, weight) = folder.place()?.unwrap_or((String::new(), 1));
+    let cert_pem = enrol(folder, &mut dump, &authority, settings.record(rack, weight))?;
+    let done = rebuild(folder, &settings, dump, &ca_pem, true)?;
+    folder.save(&settings, &cert_pem, &ca_pem, &[settings.peer()])?;
+    Ok(Restoration { has_new_roles: true, ..done })
+}
+
+pub(crate) fn read(backup: &Path) -> anyhow::Result<(Dump, SiteAuthority)> {
     let file = File::open(backup).with_context(|| format!("cannot read {}", backup.display()))?;
-    let mut dump: Dump = serde_json::from_reader(BufReader::new(file))
-        .with_context(|| format!("{} is not a catalog backup", backup.display()))?;
-    let ca_pem = folder.identity(&settings)?.ca_pem;
+    let invalid = || format!("{} is not a catalog backup", backup.display());
+    let dump: Dump = serde_json::from_reader(BufReader::new(file)).with_context(invalid)?;
+    let authority = dump.get(SiteAuthority::KEY)?.with_context(invalid)?;
+    Ok((dump, authority))
+}
+
+/// Lists the folder's node in a backup, as `node join` would in a catalog, and returns its
+/// certificate. The key of a lost machine that had its name is revoked.
+pub(crate) fn enrol(
+    folder: &Folder,
+    dump: &mut Dump,
+    authority: &SiteAuthority,
+    mut node: Node,
+) -> anyhow::Result<String> {
+    let (name, public_pem) = (node.name.clone(), folder.key()?.public_pem);
+    let key = KeyId::of_pem(&public_pem)?;
     ensure!(
-        dump.get::<SiteAuthority>(SiteAuthority::KEY)?.is_some_and(|ca| ca.0.cert_pem == ca_pem),
-        "{} is a backup of another site",
-        backup.display()
+        dump.get::<Revoked>(&key.0)?.is_none() && !folder.refused()?.here.contains(&key),
+        "node {name} was removed from its site; restore on another"
     );
-    data::claim(&settings, &ca_pem)?;
-    let (records, ever_paired) = (dump.records(), Vec::from_iter(folder.ever_paired()?));
-    let (credentials, token) = revoke_again(folder, &mut dump)?;
-    catalog::restore(&data::catalog_dir(&settings), settings.peer(), dump, |dump, floor| {
+    if let Some(known) = dump.get::<Node>(&name)? {
+        ensure!(
+            known.roles.is_subset(&node.roles),
+            "node {name} has more roles in the backup; give them all, or choose another --name"
+        );
+        (node.state, node.release) = (known.state, known.release);
+    }
+    if let Some(lost) = dump.get::<Enrolment>(&name)?.filter(|it| it.public_pem != public_pem) {
+        let keys = BTreeSet::from([KeyId::of_pem(&lost.public_pem)?]);
+        let refused = Refused { here: keys.clone(), anywhere: keys };
+        refused.records().for_each(|(key, revoked)| dump.put(key, &revoked));
+    }
+    let cert_pem = authority.issue(&node, &public_pem)?;
+    dump.put(&name, &node);
+    dump.put(&name, &Enrolment { public_pem });
+    Ok(cert_pem)
+}
+
+/// Creates the catalog in the node's data folder.
+pub(crate) fn rebuild(
+    folder: &Folder,
+    settings: &Settings,
+    mut dump: Dump,
+    ca_pem: &str,
+    needs_admin: bool,
+) -> anyhow::Result<Restoration> {
+    data::claim(settings, ca_pem)?;
+    let (records, mut ever_paired) = (dump.records(), folder.ever_paired()?);
+    // Flocks wait for a site whose pairing is about to be withdrawn, too.
+    ever_paired.extend(paired_sites(&dump)?);
+    let (credentials, token) = revoke_again(folder, &mut dump, needs_admin)?;
+    let (grants, paired_sites) = (grants(&dump)?, paired_sites(&dump)?);
+    catalog::restore(&data::catalog_dir(settings), settings.peer(), dump, |dump, floor| {
         site::after_restore(dump, floor)?;
-        flock::after_restore(dump, &settings.site, &ever_paired)?;
+        flock::after_restore(dump, &settings.site, &Vec::from_iter(ever_paired))?;
         disk::after_restore(dump)?;
         host::after_restore(dump)
     })?;
-    folder.save_seeds(&[settings.peer()])?;
-    Ok(Restoration { records, credentials, token })
+    Ok(Restoration { records, credentials, grants, paired_sites, has_new_roles: false, token })
+}
+
+fn paired_sites(dump: &Dump) -> anyhow::Result<Vec<Name>> {
+    Ok(dump.list::<PairedSite>()?.into_iter().map(|(_, site)| site.name).collect())
+}
+
+fn grants(dump: &Dump) -> anyhow::Result<Vec<String>> {
+    let each = |(name, network): (String, Network)| {
+        network.projects.into_keys().map(move |project| format!("{name}/{project}"))
+    };
+    Ok(dump.list()?.into_iter().flat_map(each).collect())
 }
 
 /// Revokes what this node has seen revoked. Returns the credentials that are left, and a new
-/// admin's token if the site would otherwise have none.
-fn revoke_again(folder: &Folder, dump: &mut Dump) -> anyhow::Result<(Vec<String>, Option<String>)> {
+/// admin's token if the site `needs_admin` or would otherwise have none.
+fn revoke_again(
+    folder: &Folder,
+    dump: &mut Dump,
+    needs_admin: bool,
+) -> anyhow::Result<(Vec<String>, Option<String>)> {
+    for withdrawal in folder.withdrawals()?.values() {
+        withdrawal.repeat_in_backup(dump)?;
+    }
     for (key, revoked) in folder.refused()?.records() {
         if revoked.adds_to(dump.get(key)?) {
             dump.put(key, &revoked);
@@ -70,7 +161,7 @@ fn revoke_again(folder: &Folder, dump: &mut Dump) -> anyhow::Result<(Vec<String>
     let is_admin = |one: &Credential| {
         one.role == api::Role::Admin && one.project.is_none() && one.expires.is_none()
     };
-    let token = (!working.iter().any(is_admin)).then(Token::generate);
+    let token = (needs_admin || !working.iter().any(is_admin)).then(Token::generate);
     if let Some(token) = &token {
         let name = format!("restored-{}", &token.key[..8]);
         dump.put(&token.key, &Credential { name, ..Credential::first_admin() });
@@ -93,10 +184,10 @@ mod tests {
         let (dir, mut dump) = (tempfile::tempdir().unwrap(), Dump::new());
         let folder = Folder::new(dir.path());
         dump.put("old", &Credential::first_admin());
-        assert_eq!(revoke_again(&folder, &mut dump).unwrap(), (vec!["admin".into()], None));
+        assert_eq!(revoke_again(&folder, &mut dump, false).unwrap(), (vec!["admin".into()], None));
 
         folder.add_revoked_credentials(vec!["old".into()]).unwrap();
-        let (left, token) = revoke_again(&folder, &mut dump).unwrap();
+        let (left, token) = revoke_again(&folder, &mut dump, false).unwrap();
         assert!(left.is_empty() && dump.get::<Credential>("old").unwrap().unwrap().revoked);
         let new = dump.get::<Credential>(&Token::from_secret(token.unwrap()).key).unwrap();
         assert!(new.is_some_and(|new| new.works_at(Timestamp::now())));

@@ -17,6 +17,8 @@ use crate::address::advertised;
 use crate::data::{self, DataFolder};
 
 pub(crate) const DEFAULT_DIR: &str = "/var/lib/flockshift";
+const API_STEP: u16 = 1;
+const WAN_STEP: u16 = 2;
 
 #[derive(Debug, Clone, clap::Args)]
 pub struct Options {
@@ -73,6 +75,14 @@ pub struct Options {
     pub qemu_hook: Option<PathBuf>,
 }
 
+/// The address that was `given`, or else the one `step` ports after the node's `own`.
+fn link_address(given: Option<String>, own: &str, step: u16) -> anyhow::Result<String> {
+    let (host, port) = advertised(own)?;
+    let address = given.unwrap_or_else(|| format!("{host}:{}", port.saturating_add(step)));
+    advertised(&address)?;
+    Ok(address)
+}
+
 fn role(text: &str) -> Result<Role, serde_json::Error> {
     serde_json::from_value(text.into())
 }
@@ -106,7 +116,7 @@ impl Options {
         site: Name,
         earlier: Option<&Settings>,
     ) -> anyhow::Result<(Settings, Node)> {
-        let (host, port) = advertised(&self.address)?;
+        advertised(&self.address)?;
         let stranger = |found: Metadata| found.uid() != rustix::process::geteuid().as_raw();
         ensure!(
             !self.dir.metadata().is_ok_and(stranger),
@@ -117,12 +127,11 @@ impl Options {
         let host_config = self.host_config(earlier)?;
         let roles = BTreeSet::from_iter(self.roles);
         let for_link = |given: Option<String>, step: u16| {
-            let address = given.unwrap_or_else(|| format!("{host}:{}", port.saturating_add(step)));
-            advertised(&address)?;
+            let address = link_address(given, &self.address, step)?;
             anyhow::Ok(roles.contains(&Role::Link).then_some(address))
         };
         let (api_address, wan_address) =
-            (for_link(self.api_address, 1)?, for_link(self.wan_address, 2)?);
+            (for_link(self.api_address, API_STEP)?, for_link(self.wan_address, WAN_STEP)?);
 
         let mut folders = self.data.iter().map(|path| DataFolder::find(path));
         let DataFolder { data_dir, data_mount } = folders.next().context("give --data")??;
@@ -147,13 +156,7 @@ impl Options {
             host: host_config,
         };
         earlier.map_or(Ok(()), |earlier| settings.require_follows(earlier, &self.dir))?;
-        let node = Node {
-            wan_address: settings.wan_address.clone(),
-            api_address: settings.api_address.clone(),
-            rack: self.rack,
-            weight: self.weight,
-            ..Node::new(settings.peer(), settings.roles.clone())
-        };
+        let node = settings.record(self.rack, self.weight);
         Ok((settings, node))
     }
 
@@ -173,6 +176,25 @@ impl Options {
 impl Settings {
     pub fn peer(&self) -> Peer {
         Peer { name: self.name.clone(), address: self.address.clone() }
+    }
+
+    pub(crate) fn record(&self, rack: String, weight: u32) -> Node {
+        let (wan_address, api_address) = (self.wan_address.clone(), self.api_address.clone());
+        Node {
+            wan_address,
+            api_address,
+            rack,
+            weight,
+            ..Node::new(self.peer(), self.roles.clone())
+        }
+    }
+
+    /// With the catalog and link roles, which a site's first node needs.
+    pub(crate) fn able_to_lead(mut self) -> anyhow::Result<Self> {
+        self.roles.extend([Role::Catalog, Role::Link]);
+        self.api_address = Some(link_address(self.api_address, &self.address, API_STEP)?);
+        self.wan_address = Some(link_address(self.wan_address, &self.address, WAN_STEP)?);
+        Ok(self)
     }
 
     /// Ends the guests of a stopped host, which outlive its agent, and removes their sockets.

@@ -85,10 +85,20 @@ impl Authority {
     pub fn generate(site: &Name) -> Result<Self, CertificateError> {
         let key = KeyPair::generate_for(KEY_KIND)?;
         let end = OffsetDateTime::now_utc() + AUTHORITY_LIFE;
-        let mut params = params(Vec::new(), format!("Flockshift site {site}"), end)?;
+        let mut params = params(Vec::new(), title(site), end)?;
         params.is_ca = IsCa::Ca(BasicConstraints::Constrained(0));
         params.key_usages = vec![KeyUsagePurpose::KeyCertSign, KeyUsagePurpose::CrlSign];
         Ok(Self { cert_pem: params.self_signed(&key)?.pem(), key_pem: key.serialize_pem() })
+    }
+
+    /// Whether it was generated for a site of this name.
+    pub fn is_of(&self, site: &Name) -> bool {
+        let read = || {
+            let der = CertificateDer::from_pem_slice(self.cert_pem.as_bytes()).ok()?;
+            let (_, cert) = x509_parser::parse_x509_certificate(&der).ok()?;
+            Some(cert.subject().iter_common_name().next()?.as_str().ok()? == title(site))
+        };
+        read().unwrap_or(false)
     }
 
     /// A certificate for the node `name`, also valid for HTTPS at `hosts` (names or addresses).
@@ -148,6 +158,10 @@ impl Authority {
             ca_pem: self.cert_pem.clone(),
         })
     }
+}
+
+fn title(site: &Name) -> String {
+    format!("Flockshift site {site}")
 }
 
 fn params(

@@ -56,10 +56,14 @@ async fn pair(
     }
     let record = api.site.catalog().transact(|tx| async move {
         let old = tx.get::<PairedSite>(name).await?;
-        if !replace && old.as_ref().is_some_and(|old| old.ca_pem != *ca_pem) {
-            return Err(Code::Conflict.because(format!(
-                "a different site named {name} is paired already; add --replace if it was rebuilt"
-            )));
+        if let Some(old) = old.as_ref().filter(|old| old.ca_pem != *ca_pem) {
+            if !replace {
+                return Err(Code::Conflict.because(format!(
+                    "a different site named {name} is paired already; add --replace if it was rebuilt"
+                )));
+            }
+            let (site, ca_pem) = (name.clone(), old.ca_pem.clone());
+            flock::Right::Pairing { site, ca_pem }.record_withdrawal(&tx).await?;
         }
         let cap_bits_per_s = old.and_then(|old| old.cap_bits_per_s);
         let (ca_pem, link_nodes) = (ca_pem.clone(), link_nodes.clone());
