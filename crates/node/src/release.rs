@@ -2,22 +2,38 @@
 
 use std::time::Duration;
 
-use catalog::{Catalog, CatalogError, Node, Txn};
+use catalog::{Catalog, CatalogError, Node, Restored, Txn};
 use format::Name;
 use rpc::Release;
 
-use crate::Settings;
+use crate::{Folder, Settings};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 
-/// Applies what a repeated `node join` has left for this start.
-pub async fn publish_settings(catalog: Catalog, settings: Settings) {
-    let settings = &settings;
+/// Applies what a repeated `node join` has left for this start, and again to each restored catalog.
+pub async fn publish_settings(catalog: Catalog, folder: Folder, settings: Settings) {
+    let mut restores = catalog.mirror::<Restored>("").await;
+    loop {
+        restores.mark_unchanged();
+        let next = folder.settings().ok().flatten().map(|saved| saved.address);
+        record_settings(&catalog, &settings, next.as_ref()).await;
+        if restores.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+/// `next` is the address in the node's folder, which a join may have changed since the start.
+async fn record_settings(catalog: &Catalog, settings: &Settings, next: Option<&String>) {
     let record = |tx: Txn| async move {
         if let Some(known) = tx.get::<Node>(&settings.name).await? {
             let running = Node {
                 address: settings.address.clone(),
-                next_address: known.next_address.clone().filter(|next| *next != settings.address),
+                next_address: next
+                    .into_iter()
+                    .chain(&known.next_address)
+                    .find(|next| **next != settings.address)
+                    .cloned(),
                 wan_address: settings.wan_address.clone(),
                 api_address: settings.api_address.clone(),
                 roles: &known.roles | &settings.roles,

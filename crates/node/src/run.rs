@@ -130,7 +130,7 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
     // Last, so that nobody is sent here before every role answers.
     let beating = fitness::run(catalog.clone(), node.settings.peer(), disks);
     tokio::spawn(node.stop.clone().run_until_cancelled_owned(beating));
-    tokio::spawn(release::publish_settings(catalog.clone(), node.settings.clone()));
+    tokio::spawn(release::publish_settings(catalog.clone(), folder.clone(), node.settings.clone()));
     tokio::spawn(release::publish(catalog.clone(), node.settings.name.clone()));
     tokio::spawn(revoke::follow(folder.clone(), catalog.clone(), endpoints.get(1).cloned()));
     let api_address = node.settings.api_address.clone();
