@@ -221,6 +221,11 @@ impl Endpoint {
         dial.await
     }
 
+    /// Whether the peer's host name, if it has one, resolves here.
+    pub async fn can_find(&self, peer: &Peer) -> bool {
+        self.0.network.can_find(&peer.address).await
+    }
+
     /// A connection of the caller's own, outside the pool.
     pub async fn connect(&self, peer: &Peer) -> Result<Connection, RpcError> {
         self.dial(peer.clone(), false).await

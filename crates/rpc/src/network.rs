@@ -25,6 +25,11 @@ impl<S: AsyncRead + AsyncWrite + Send + Unpin> Stream for S {}
 pub trait Network: Send + Sync {
     async fn connect(&self, address: &str) -> io::Result<Box<dyn Stream>>;
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
+
+    /// Whether this machine can tell where the address is.
+    async fn can_find(&self, _address: &str) -> bool {
+        true
+    }
 }
 
 #[async_trait]
@@ -66,6 +71,10 @@ impl Network for Tcp {
 
     async fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>> {
         Ok(Box::new(bind(address).await?))
+    }
+
+    async fn can_find(&self, address: &str) -> bool {
+        resolve(address).await.is_ok()
     }
 }
 
