@@ -77,6 +77,11 @@ impl Lab {
         process::wait_for_exit(self.signal(name, Signal::KILL)?)
     }
 
+    /// Waits until a node that is ending by itself has let go of its ports.
+    pub fn await_exit(&self, name: &str) -> anyhow::Result<()> {
+        process::settle(&self.dir().join(name))
+    }
+
     pub fn pause(&self, name: &str) -> anyhow::Result<()> {
         self.signal(name, Signal::STOP).map(drop)
     }

@@ -6,6 +6,9 @@ use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
+use format::Name;
+use rustls::pki_types::CertificateDer;
+use rustls::pki_types::pem::PemObject;
 use serde::{Deserialize, Serialize};
 
 use crate::{Settings, folder};
@@ -44,9 +47,21 @@ impl DataFolder {
         Ok(())
     }
 
+    /// A label that is damaged says nothing of whose folder this is, and so counts as missing.
+    fn label(&self, file: &str, is_sound: fn(&str) -> bool) -> anyhow::Result<Option<String>> {
+        let path = self.data_dir.join(file);
+        let bytes = match std::fs::read(&path) {
+            Err(error) if error.kind() == ErrorKind::NotFound => return Ok(None),
+            bytes => bytes.with_context(|| {
+                format!("cannot read {}; delete it if this is the node's own disk", path.display())
+            })?,
+        };
+        Ok(String::from_utf8(bytes).ok().filter(|text| is_sound(text)))
+    }
+
     /// False for a folder that nobody has claimed, and an error for one with another label.
     fn bears(&self, label: &str) -> anyhow::Result<bool> {
-        let found = folder::read(&self.data_dir.join(OWNER))?.unwrap_or_default();
+        let found = self.label(OWNER, names_a_node)?.unwrap_or_default();
         let (shown, node) = (self.data_dir.display(), |label: &str| {
             label.split([',', '\n']).next().map(str::to_owned)
         });
@@ -68,7 +83,8 @@ impl DataFolder {
 
     /// False for a folder that names no authority, as release 0.6.0 left it.
     fn serves(&self, ca_pem: &str) -> anyhow::Result<bool> {
-        let found = folder::read(&self.data_dir.join(AUTHORITY))?;
+        let found =
+            self.label(AUTHORITY, |text| CertificateDer::from_pem_slice(text.as_bytes()).is_ok())?;
         ensure!(
             found.as_ref().is_none_or(|found| found.trim() == ca_pem.trim()),
             "the data folder {} holds the data of an earlier site of this name. To keep that data, \
@@ -78,6 +94,12 @@ impl DataFolder {
         );
         Ok(found.is_some())
     }
+}
+
+fn names_a_node(label: &str) -> bool {
+    let node = label.split([',', '\n']).next().and_then(|node| node.split_once(':'));
+    node.is_some_and(|(site, name)| Name::new(site).is_ok() && Name::new(name).is_ok())
+        && !label.trim_end().contains(|c: char| c.is_control())
 }
 
 pub(crate) fn catalog_dir(settings: &Settings) -> PathBuf {

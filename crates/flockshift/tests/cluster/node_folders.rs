@@ -76,6 +76,23 @@ async fn a_node_starts_only_on_its_own_mounted_disk_and_renews_its_certificate()
     .await
 }
 
+#[tokio::test(flavor = "multi_thread")]
+async fn a_node_whose_labels_are_damaged_starts_and_writes_them_again() -> Result<()> {
+    let lab = crate::user::small_lab().await?;
+    let labels = ["owner", "authority.pem"].map(|file| lab.dir().join("east-2/data").join(file));
+    let read = || labels.each_ref().map(|path| fs::read(path).unwrap());
+    let sound = read();
+    for fill in [0, 0xff] {
+        lab.kill("east-2")?;
+        for (path, bytes) in labels.iter().zip(&sound) {
+            fs::write(path, vec![fill; bytes.len()])?;
+        }
+        lab.start("east-2").await?;
+        assert_eq!(read(), sound);
+    }
+    lab.healthy(Side::East).await
+}
+
 /// What a node answers to a call of no known method, made as `identity`.
 async fn answer(identity: &Identity, trusted: &Path, peer: &Peer) -> Result<String> {
     let endpoint = Endpoint::new(identity.clone())?;
@@ -119,12 +136,19 @@ async fn a_removed_voter_is_refused_at_both_sites_until_it_joins_again() -> Resu
         Ok(())
     })
     .await?;
+    lab.await_exit("east-2")?;
     let again =
         lab.command(&["node", "run", "--dir", text(&options("east-2").dir)]).output().await?;
     assert_eq!(again.status.code(), Some(3), "{}", String::from_utf8_lossy(&again.stderr));
     assert!(String::from_utf8(again.stderr)?.contains("run `node join`"));
 
     // With no catalog to ask, a node knows from its own folder.
+    until("the key to be saved", PATIENCE, async || {
+        let saved = fs::read(options("east-1").dir.join("revoked-keys.json"))?;
+        ensure!(serde_json::from_slice::<Value>(&saved)?["here"][0].is_string());
+        Ok(())
+    })
+    .await?;
     lab.kill("east-1")?;
     lab.kill("east-3")?;
     lab.start("east-1").await?;
