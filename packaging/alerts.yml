@@ -86,9 +86,9 @@ groups:
           description: "`flockshift status {{ $labels.site }}` gives the cause."
 
       - alert: FlockshiftSpaceLow
-        expr: max by (site) (flockshift_status_free_bytes / flockshift_status_capacity_bytes) < 0.15
+        expr: min by (site) (flockshift_status_node_free_bytes / (flockshift_status_node_capacity_bytes > 0)) < 0.15
         for: 15m
         labels: { severity: warning }
         annotations:
-          summary: "{{ $labels.site }} has under 15% of its space left."
+          summary: "A storage node of {{ $labels.site }} has under 15% of its space left."
           description: Prune snapshots, or join storage nodes.

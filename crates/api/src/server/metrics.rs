@@ -92,6 +92,11 @@ impl Gauges {
         };
         self.each("node_up", "The node answers", nodes(|node| node.up.into()));
         self.each("node_free_bytes", "Free space on the node", nodes(|node| node.free_bytes));
+        self.each(
+            "node_capacity_bytes",
+            "The size of its disks",
+            nodes(|node| node.capacity_bytes),
+        );
         self.each("node_lost_chunks", "Chunks with no good copy", nodes(|node| node.lost_chunks));
     }
 
