@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """With one rack down, collection does not fail just because a copy to the site is stalled."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """When a site's nodes are so full that it refuses imports, cycles start after 90 s, also if its first node has a larger disk."""
 
 import os

@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A rack with most of a site's weight takes at most two copies of a chunk, so snapshots can be read while it is down."""
 
 import os

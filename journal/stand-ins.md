@@ -45,7 +45,9 @@ notices each of four guards being removed. It leaves out wiped disks, changes of
 A journal's writer waited for two answers before it judged the third node slow. With two nodes frozen it would have waited for the
 catalog, or for 15 s while making a segment. It now starts the clock at the first answer, if a spare node exists.
 
-## What is left
+## What was left
+
+A read now waits in both cases: see [the bug](bugs/wrong-stored-chunk-reported-absent.md).
 
 - A join can change a partition's stand-ins. Until the old one has handed over, a read may miss its copy, if the one owner with a copy is down too.
 - If that owner is wiped while the stand-in is down, the chunk reads as absent until the stand-in returns.

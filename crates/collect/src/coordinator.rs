@@ -11,7 +11,7 @@ use prometheus_client::metrics::counter::Counter;
 use prometheus_client::metrics::gauge::Gauge;
 use rpc::metrics::register;
 use rpc::{Peer, Router};
-use site::{Site, Storage};
+use site::Site;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
@@ -71,22 +71,16 @@ struct Outcome {
     result: Result<Report, Error>,
 }
 
-pub fn serve(
-    site: Site,
-    storage: Storage,
-    router: &Router,
-    options: Options,
-    stop: CancellationToken,
-) {
+pub fn serve(site: Site, router: &Router, options: Options, stop: CancellationToken) {
     let coordinator = Arc::new(Coordinator { site, last: None.into() });
     let (shared, stopped) = (coordinator.clone(), stop.clone());
     router.handle(move |_, RunCycle| {
         let (coordinator, stop) = (shared.clone(), stopped.clone());
         async move { stop.run_until_cancelled(coordinator.run()).await.ok_or(wire::Fault::NotInCycle) }
     });
-    tokio::spawn(stop.run_until_cancelled_owned(async move {
-        coordinator.run_for_ever(storage, options).await
-    }));
+    tokio::spawn(
+        stop.run_until_cancelled_owned(async move { coordinator.run_for_ever(options).await }),
+    );
 }
 
 impl Coordinator {
@@ -161,7 +155,7 @@ impl Coordinator {
         }
     }
 
-    async fn run_for_ever(&self, storage: Storage, options: Options) {
+    async fn run_for_ever(&self, options: Options) {
         let mut appointed = Instant::now();
         loop {
             sleep(options.rest / 10).await;
@@ -175,13 +169,10 @@ impl Coordinator {
                 Some(last) => (last.ended.max(appointed), last.ended - last.started),
                 None => (appointed, Duration::ZERO),
             };
-            // Placement fills all nodes alike, so this one speaks for the site.
-            let usage = storage.store().usage();
-            let rest = match usage.free_bytes < usage.disk_bytes / 8 {
-                true => took.max(options.rest / 10),
-                false => (took * REST_PER_CYCLE_TIME).max(options.rest),
-            };
-            if since.elapsed() >= rest && self.awaits_operator().await == Ok(false) {
+            let is_due = since.elapsed() >= (took * REST_PER_CYCLE_TIME).max(options.rest)
+                || (since.elapsed() >= took.max(options.rest / 10)
+                    && self.site.has_a_node_short_of_room().await);
+            if is_due && self.awaits_operator().await == Ok(false) {
                 // `publish` has reported any failure.
                 let _ = self.run().await;
             }

@@ -73,6 +73,6 @@ pub fn start(
     options: Options,
     stop: CancellationToken,
 ) {
-    worker::serve(site.bulk(), storage.clone(), router);
-    coordinator::serve(site.clone(), storage, router, options, stop);
+    worker::serve(site.bulk(), storage, router);
+    coordinator::serve(site.clone(), router, options, stop);
 }

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use catalog::Role;
 use format::Fingerprint;
 use rpc::{Method, Peer};
 use serde::{Deserialize, Serialize};
@@ -66,6 +67,7 @@ pub enum Reach {
     /// Whatever is here must be kept, but none of it is missed or resealed.
     Arriving,
     /// As `Arriving`, but a page that the walk of `Arriving` did not meet may be this site's own.
+    /// Release 0.6.0 does not know it.
     Folded,
 }
 
@@ -150,6 +152,19 @@ pub async fn require_up(site: &Site, peer: &Peer) -> Result<(), Fault> {
     let up = members.wait_for(|members| members.is_up(&peer.name));
     let up = tokio::time::timeout(PING_EVERY, up).await.map(drop);
     up.map_err(|_| Fault::Unreachable(format!("{} is down", peer.name)))
+}
+
+pub async fn require_every_node(site: &Site) -> Result<(), Fault> {
+    let health = site.health().await.map_err(|e| Fault::Unreachable(e.to_string()))?;
+    let mut stores = health.nodes.iter().filter(|node| node.roles.contains(&Role::Storage));
+    match stores.find(|node| !node.up || node.catching_up || node.moving_partitions > 0) {
+        Some(node) => Err(Fault::Unreachable(format!(
+            "a page of an arriving flock's writes may be on {}, which is down or catching up; \
+             start it, or remove it if it is lost",
+            node.name
+        ))),
+        None => Ok(()),
+    }
 }
 
 /// Sends each node of the plan its parcel, unless that is empty.

@@ -3,7 +3,7 @@
 use std::collections::HashSet;
 use std::sync::{Arc, OnceLock};
 
-use catalog::Role;
+use catalog::Node;
 use format::{Chunk, Fingerprint, Page};
 use parking_lot::Mutex;
 use rpc::Router;
@@ -110,12 +110,19 @@ impl Worker {
                 return Ok(walked);
             }
             walked += batch.len() as u64;
-            let mut pages = self.read(&batch).await?;
+            // A transfer of an earlier release may have left both copies of a page in one rack.
+            let has_earlier = self.site.catalog().members().borrow().nodes().any(Node::is_behind);
+            let site = match reach {
+                Reach::Whole => self.site.clone(),
+                Reach::Arriving if has_earlier => self.site.presuming(),
+                Reach::Arriving | Reach::Folded => self.site.for_transfers(),
+            };
+            let mut pages = self.read(&site, &batch).await?;
             if reach == Reach::Folded && pages.iter().any(Option::is_none) {
                 // With a node away, "absent" can be wrong, and nothing could bring a fold's data back.
-                self.require_every_node().await?;
-                pages = self.read(&batch).await?;
-                self.require_every_node().await?;
+                wire::require_every_node(&self.site).await?;
+                pages = self.read(&self.site, &batch).await?;
+                wire::require_every_node(&self.site).await?;
             }
             let routes = plan.clone();
             let parcels = blocking(move || route(cycle, reach, &routes, &batch, &pages)).await?;
@@ -123,21 +130,8 @@ impl Worker {
         }
     }
 
-    async fn require_every_node(&self) -> Result<(), Fault> {
-        let health = self.site.health().await.map_err(|e| Fault::Unreachable(e.to_string()))?;
-        let mut stores = health.nodes.iter().filter(|node| node.roles.contains(&Role::Storage));
-        match stores.find(|node| !node.up || node.catching_up || node.moving_partitions > 0) {
-            Some(node) => Err(Fault::Unreachable(format!(
-                "a page of an arriving flock's writes may be on {}, which is down or catching up; \
-                 start it, or remove it if it is lost",
-                node.name
-            ))),
-            None => Ok(()),
-        }
-    }
-
     /// Reads pages from this node's store, or from another copy where that fails.
-    async fn read(&self, visits: &[Visit]) -> Result<Vec<Option<Chunk>>, Fault> {
+    async fn read(&self, site: &Site, visits: &[Visit]) -> Result<Vec<Option<Chunk>>, Fault> {
         let (store, ids) = (self.storage.store().clone(), visits.iter().map(|visit| visit.page));
         let wanted: Vec<_> = ids.clone().collect();
         let mut pages: Vec<_> = blocking(move || {
@@ -147,8 +141,7 @@ impl Worker {
         .await?;
         let absent: Vec<_> =
             ids.zip(&pages).filter(|(_, page)| page.is_none()).map(|(id, _)| id).collect();
-        let found =
-            self.site.search(&absent).await.map_err(|e| Fault::Unreachable(e.to_string()))?;
+        let found = site.search(&absent).await.map_err(|e| Fault::Unreachable(e.to_string()))?;
         pages
             .iter_mut()
             .filter(|page| page.is_none())

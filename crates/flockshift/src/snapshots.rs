@@ -91,12 +91,14 @@ impl Verify {
         if done.ok {
             return session.print(&done, text);
         }
-        let error = format!(
-            "{} chunks of {} have no good copy; start any storage node that is down, or copy the \
-             snapshot again from the other site",
-            done.missing,
-            done.damaged.join(", ")
-        );
+        let disks = done.damaged.join(", ");
+        let error = match done.missing {
+            0 => format!("the map of {disks} does not fit its chunks; import the image again"),
+            missing => format!(
+                "{missing} chunks of {disks} have no good copy; start any storage node that is down, \
+                 or copy the snapshot again from the other site"
+            ),
+        };
         session.print_failure(&done, text, error)
     }
 }

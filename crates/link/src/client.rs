@@ -34,7 +34,7 @@ impl Link {
     }
 
     pub fn tuned(site: Site, tuning: &'static Tuning) -> Link {
-        Link { crew: Crew::new(site, tuning), plans: Arc::default() }
+        Link { crew: Crew::new(site.for_transfers(), tuning), plans: Arc::default() }
     }
 
     /// Reads fail with [`tree::ReadError::Unavailable`] within seconds while the link is cut.

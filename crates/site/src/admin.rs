@@ -20,6 +20,7 @@ pub enum AdminError {
 impl Site {
     /// Starts moving the node's data to the others. It is done when [`crate::NodeHealth::partitions`] is zero.
     pub async fn drain(&self, name: &Name) -> Result<(), AdminError> {
+        let overfilled = &self.overfilled_by_draining(name).await?;
         let drain = |tx: Txn| async move {
             let nodes = tx.list::<Node>("").await?;
             let node = record(&tx, name).await?;
@@ -33,10 +34,30 @@ impl Site {
                     "draining {name} would leave {others} storage nodes for {COPIES} copies; join another node first"
                 )));
             }
+            if !overfilled.is_empty() {
+                return Err(AdminError::Refused(format!(
+                    "the data of {name} does not fit on {}; delete snapshots and run `gc`, or join another node first",
+                    Vec::from_iter(overfilled.iter().map(Name::as_str)).join(", ")
+                )));
+            }
             tx.put(name, &Node { state: NodeState::Draining, ..node });
             Ok(())
         };
         self.catalog().transact(drain).await
+    }
+
+    /// A move to nodes that have no room would fill them, and never end.
+    async fn overfilled_by_draining(&self, name: &Name) -> Result<Vec<Name>, CatalogError> {
+        let (layout, nodes) = self.catalog().snapshot2::<Layout, Node>().await?;
+        let mut nodes = Vec::from_iter(nodes.into_iter().map(|(_, node)| node));
+        let begins = |node: &&mut Node| {
+            node.name == *name && node.has(Role::Storage) && node.state != NodeState::Draining
+        };
+        let Some(((_, layout), node)) = layout.first().zip(nodes.iter_mut().find(begins)) else {
+            return Ok(Vec::new());
+        };
+        node.state = NodeState::Draining;
+        Ok(self.would_overfill(layout, &nodes).await)
     }
 
     /// A node in maintenance keeps its data however long it is down. Turning it off also calls off a drain.

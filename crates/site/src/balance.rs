@@ -12,10 +12,34 @@ const CANDIDATES_MAX: usize = 24;
 /// A rack may be this far over its share, in copies of each partition, before it gets a second copy of any.
 const RACK_SLACK: f64 = 0.25;
 
+/// What becomes of a rack whose weight would give it every copy of some partitions.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum HeavyRack {
+    /// It keeps two at most, and the other racks get more than their share.
+    Capped,
+    /// The other racks have no room for that.
+    ByWeight,
+}
+
+/// The rack that [`HeavyRack`] is about, in a site that has one and others besides.
+pub(crate) fn heavy_rack(members: &[Member]) -> Option<&str> {
+    let (takers, rack_of) = (takers(members), racks(members));
+    let limits = |heavy| rack_limits(members, &takers, &rack_of, heavy);
+    let (by_weight, capped) = (limits(HeavyRack::ByWeight), limits(HeavyRack::Capped));
+    let rack =
+        (0..members.len()).find(|&rack| by_weight[rack] == COPIES && capped[rack] < COPIES)?;
+    Some(&members[rack].rack)
+}
+
 /// Returns a table that gives every partition to members of non-zero weight. It starts from `start`,
 /// and where it has a choice it keeps copies that `stored` says exist.
-pub(crate) fn balance(members: &[Member], start: &Table, stored: &Table) -> Table {
-    let mut plan = Plan::new(members, stored);
+pub(crate) fn balance(
+    members: &[Member],
+    start: &Table,
+    stored: &Table,
+    heavy: HeavyRack,
+) -> Table {
+    let mut plan = Plan::new(members, stored, heavy);
     for (partition, row) in start.0.iter().enumerate() {
         for member in row.iter().filter(|&member| members[member].weight > 0) {
             if plan.fits(partition, member, None) {
@@ -41,22 +65,9 @@ struct Plan<'a> {
 }
 
 impl<'a> Plan<'a> {
-    fn new(members: &'a [Member], stored: &'a Table) -> Self {
-        let takers: Vec<usize> =
-            (0..members.len()).filter(|&member| members[member].weight > 0).collect();
-        // A rack goes by the position of its first member.
-        let mut racks = BTreeMap::new();
-        let rack_of: Vec<usize> =
-            (members.iter().enumerate())
-                .map(|(at, member)| {
-                    if member.rack.is_empty() {
-                        at
-                    } else {
-                        *racks.entry(&member.rack).or_insert(at)
-                    }
-                })
-                .collect();
-        let rack_limit = rack_limits(members, &takers, &rack_of);
+    fn new(members: &'a [Member], stored: &'a Table, heavy: HeavyRack) -> Self {
+        let (takers, rack_of) = (takers(members), racks(members));
+        let rack_limit = rack_limits(members, &takers, &rack_of, heavy);
         let (rows, held) = (vec![Row::EMPTY; PARTITIONS], vec![Vec::new(); members.len()]);
         Self { members, stored, takers, rack_of, rack_limit, rows, held }
     }
@@ -142,8 +153,27 @@ impl<'a> Plan<'a> {
     }
 }
 
+fn takers(members: &[Member]) -> Vec<usize> {
+    (0..members.len()).filter(|&member| members[member].weight > 0).collect()
+}
+
+/// Each member's rack, which goes by the position of its first member.
+fn racks(members: &[Member]) -> Vec<usize> {
+    let mut racks = BTreeMap::new();
+    let rack_of = |(at, member): (usize, &Member)| match member.rack.is_empty() {
+        true => at,
+        false => *racks.entry(member.rack.clone()).or_insert(at),
+    };
+    members.iter().enumerate().map(rack_of).collect()
+}
+
 /// Weight wins over racks: the first node of a third rack must not be handed a third of the site.
-fn rack_limits(members: &[Member], takers: &[usize], rack_of: &[usize]) -> Vec<usize> {
+fn rack_limits(
+    members: &[Member],
+    takers: &[usize],
+    rack_of: &[usize],
+    heavy: HeavyRack,
+) -> Vec<usize> {
     let copies = COPIES.min(takers.len());
     let total: f64 = takers.iter().map(|&member| members[member].weight as f64).sum();
     let mut fair = vec![0.0; members.len()];
@@ -151,6 +181,10 @@ fn rack_limits(members: &[Member], takers: &[usize], rack_of: &[usize]) -> Vec<u
     for &member in takers {
         fair[rack_of[member]] += copies as f64 * members[member].weight as f64 / total;
         nodes[rack_of[member]] += 1;
+    }
+    if heavy == HeavyRack::Capped {
+        let has_others = |nodes: &&mut usize| **nodes < takers.len();
+        nodes.iter_mut().filter(has_others).for_each(|nodes| *nodes = (*nodes).min(COPIES - 1));
     }
     let racks = 0..members.len();
     let mut limits: Vec<usize> = racks

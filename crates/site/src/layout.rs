@@ -11,6 +11,8 @@ use format::{Fingerprint, Name};
 use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
+use crate::balance::HeavyRack;
+
 const PARTITION_BITS: u32 = 12;
 /// Enough that each of 500 nodes has about 25, and so is within 4% of its fair share.
 pub const PARTITIONS: usize = 1 << PARTITION_BITS;
@@ -207,6 +209,21 @@ impl Layout {
         )
     }
 
+    /// Whether a rack has every copy of some partition, once the move, if any, is over.
+    pub(crate) fn heavy_rack(&self) -> HeavyRack {
+        let is_in_one_rack = |row: Row| {
+            row.len() == COPIES && row.iter().all(|a| row.iter().all(|b| self.share_a_rack(a, b)))
+        };
+        match Partition::all().any(|partition| is_in_one_rack(self.next_owners(partition))) {
+            true => HeavyRack::ByWeight,
+            false => HeavyRack::Capped,
+        }
+    }
+
+    pub(crate) fn share_a_rack(&self, a: usize, b: usize) -> bool {
+        !self.members[a].rack.is_empty() && self.members[a].rack == self.members[b].rack
+    }
+
     /// The members that take a partition's writes while too few of its holders answer.
     ///
     /// They are in different racks where there are that many, so that one outlives any rack. The
@@ -220,10 +237,7 @@ impl Layout {
         others.sort_by_cached_key(draw);
         let mut chosen: Vec<usize> = Vec::new();
         while chosen.len() < COPIES && !others.is_empty() {
-            let is_apart = |&other: &usize| {
-                let rack = &self.members[other].rack;
-                rack.is_empty() || chosen.iter().all(|&member| self.members[member].rack != *rack)
-            };
+            let is_apart = |&other: &usize| !chosen.iter().any(|&it| self.share_a_rack(it, other));
             chosen.push(others.remove(others.iter().position(is_apart).unwrap_or(0)));
         }
         chosen.into_iter().collect()

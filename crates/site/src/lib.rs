@@ -7,6 +7,7 @@
 mod admin;
 mod balance;
 mod client;
+mod fill;
 mod health;
 mod layout;
 mod loss;

@@ -7,7 +7,7 @@ use catalog::{Node, NodeState, Role};
 use format::Name;
 use tokio::time::Instant;
 
-use crate::balance::balance;
+use crate::balance::{HeavyRack, balance, heavy_rack};
 use crate::layout::{COPIES, Layout, Member, PARTITIONS, Partition, Row, Table};
 
 #[derive(Clone, Debug)]
@@ -117,17 +117,20 @@ pub(crate) fn replan(
     layout: Option<&Layout>,
     members: Vec<Member>,
     version: u64,
+    heavy: HeavyRack,
 ) -> Option<Layout> {
-    if layout.is_some_and(|layout| layout.members == members)
-        || members.iter().all(|member| member.weight == 0)
-    {
+    let is_current = |layout: &Layout| {
+        layout.members == members
+            && (layout.heavy_rack() == heavy || heavy_rack(&members).is_none())
+    };
+    if layout.is_some_and(is_current) || members.iter().all(|member| member.weight == 0) {
         return None;
     }
     let Some(layout) = layout else {
         let empty = Table(vec![Row::EMPTY; PARTITIONS]);
         return Some(Layout {
             version,
-            owners: balance(&members, &empty, &empty),
+            owners: balance(&members, &empty, &empty, heavy),
             members,
             next: None,
         });
@@ -135,9 +138,13 @@ pub(crate) fn replan(
     let owners = layout.renumber(&layout.owners, &members);
     // A move that is called off goes back to the owners, which needs no room. Otherwise, starting
     // from an unfinished move keeps what it has copied.
-    let mut next = balance(&members, &owners, &owners);
+    let mut next = balance(&members, &owners, &owners, heavy);
     if let Some(unfinished) = layout.next.as_ref().filter(|_| next != owners) {
-        next = balance(&members, &layout.renumber(unfinished, &members), &owners);
+        next = balance(&members, &layout.renumber(unfinished, &members), &owners, heavy);
+    }
+    let is_as_planned = *layout.next.as_ref().unwrap_or(&layout.owners) == next;
+    if layout.members == members && is_as_planned {
+        return None;
     }
     let next = Some(next);
     Some(Layout { version, members, owners, next })

@@ -14,12 +14,12 @@ fn members(count: usize, racks: usize) -> Vec<Member> {
 }
 
 fn first(members: Vec<Member>) -> Layout {
-    replan(None, members, 1).unwrap()
+    replan(None, members, 1, HeavyRack::Capped).unwrap()
 }
 
 /// Returns the layout after the move, and how many copies of partitions were made.
 fn change(layout: &Layout, members: Vec<Member>) -> (Layout, usize) {
-    let moving = replan(Some(layout), members, layout.version + 1).unwrap();
+    let moving = replan(Some(layout), members, layout.version + 1, HeavyRack::Capped).unwrap();
     let made =
         Partition::all().map(|p| moving.holder_positions(p).count() - moving.owners(p).len()).sum();
     (moving.finish_move(), made)
@@ -76,6 +76,23 @@ fn the_first_node_of_a_third_rack_gets_an_ordinary_share() {
     let layout = first(nodes);
     assert!(spread(&layout) <= 1);
     assert_eq!(fewest_racks(&layout), 2);
+}
+
+#[test]
+fn a_heavy_rack_keeps_two_copies_at_most_or_else_its_share() {
+    for (count, others) in [(5, 1), (9, 2), (41, 1), (40, 8)] {
+        let mut nodes = members(count, 1);
+        nodes[..others].iter_mut().for_each(|node| node.rack = "small".into());
+        assert_eq!(heavy_rack(&nodes), Some("r0"));
+        let change = |from: &Layout, heavy| replan(Some(from), nodes.clone(), 2, heavy);
+        let by_weight = change(&first(nodes.clone()), HeavyRack::ByWeight).unwrap().finish_move();
+        assert!(spread(&by_weight) <= 1 && change(&by_weight, HeavyRack::ByWeight).is_none());
+        let capped = change(&by_weight, HeavyRack::Capped).unwrap().finish_move();
+        assert!(fewest_racks(&capped) == 2 && change(&capped, HeavyRack::Capped).is_none());
+    }
+    for racks in [0, 1, 2] {
+        assert_eq!(heavy_rack(&members(8, racks)), None);
+    }
 }
 
 #[test]
@@ -183,7 +200,7 @@ fn a_drain_that_is_called_off_moves_nothing() {
     for (count, racks) in [(5, 0), (9, 3), (40, 4)] {
         let (all, mut draining) = (members(count, racks), members(count, racks));
         draining[1].weight = 0;
-        let moving = replan(Some(&first(all.clone())), draining, 2).unwrap();
+        let moving = replan(Some(&first(all.clone())), draining, 2, HeavyRack::Capped).unwrap();
         assert_eq!(change(&moving, all).1, 0, "{count} nodes");
     }
 }

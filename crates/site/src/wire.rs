@@ -63,13 +63,15 @@ pub(crate) enum Question {
         flight: u64,
         abandoned: bool,
     },
+    /// As `Check`, but a good copy counts only if it has this many bytes. From release 0.7.0.
+    CheckLength(u64),
 }
 
 impl Question {
     pub fn kind(&self) -> &'static str {
         match self {
             Self::Read => "read",
-            Self::Check => "check",
+            Self::Check | Self::CheckLength(_) => "check",
             Self::Put(..) => "put",
             Self::Have(_) => "have",
             Self::Seal(_) => "seal",
@@ -77,6 +79,10 @@ impl Question {
             Self::Claim { .. } => "claim",
             Self::Release { .. } => "release",
         }
+    }
+
+    pub fn reads_the_copy(&self) -> bool {
+        matches!(self, Self::Read | Self::Check | Self::CheckLength(_))
     }
 
     pub fn is_about_claims(&self) -> bool {

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet, HashMap, HashSet};
 use std::time::Duration;
 
 use catalog::Role;
-use format::{BLOCK_BYTES, FANOUT, Fingerprint, Name, Page, Root};
+use format::{BLOCK_BYTES, Extent, FANOUT, Fingerprint, Name, Page, Root};
 use futures::{StreamExt, stream};
 use rpc::Router;
 use serde::{Deserialize, Serialize};
@@ -79,14 +79,19 @@ async fn check(site: &Site, ids: &[Fingerprint], depth: Depth) -> Result<Checked
     let pages: Vec<_> = found.iter().map(|chunk| Page::decode(chunk.as_ref()?).ok()).collect();
     let mut sizes: BTreeMap<_, _> = ids.iter().map(|id| (*id, 0)).collect();
     for extent in pages.iter().flatten().flat_map(Page::extents) {
-        sizes.insert(extent.chunk, u64::from(extent.chunk_blocks) * BLOCK_BYTES as u64);
+        sizes.insert(extent.chunk, chunk_bytes(&extent));
     }
     let all: Vec<_> = sizes.keys().copied().collect();
-    let counts = match depth {
-        Depth::Bytes => site.copies(&all).await?,
-        Depth::Index => site.holds(&all).await?.into_iter().map(u8::from).collect(),
+    let (copies, misfits) = match depth {
+        Depth::Bytes => count_copies(site, ids, &pages).await?,
+        Depth::Index => {
+            let counts = site.holds(&all).await?.into_iter().map(u8::from);
+            (all.into_iter().zip(counts).collect(), HashSet::new())
+        }
     };
-    let copies: HashMap<_, _> = all.into_iter().zip(counts).collect();
+    let is_good = |extent: &Extent| {
+        copies[&extent.chunk] > 0 && !misfits.contains(&(extent.chunk, Some(chunk_bytes(extent))))
+    };
     if depth == Depth::Bytes {
         let unread = ids.iter().zip(&found).filter(|(_, chunk)| chunk.is_none()).map(|(id, _)| id);
         let uncounted = copies.iter().filter(|(_, count)| **count == 0).map(|(id, _)| id);
@@ -94,7 +99,7 @@ async fn check(site: &Site, ids: &[Fingerprint], depth: Depth) -> Result<Checked
     }
     let judge = |page: Option<Page>| match page {
         Some(page @ Page::Branch(_)) => Found::Branch(page.children().into_iter().collect()),
-        Some(page) if page.extents().iter().all(|extent| copies[&extent.chunk] > 0) => Found::Whole,
+        Some(page) if page.extents().iter().all(is_good) => Found::Whole,
         _ => Found::Damaged,
     };
     let mut checked = Checked {
@@ -104,6 +109,35 @@ async fn check(site: &Site, ids: &[Fingerprint], depth: Depth) -> Result<Checked
     };
     copies.values().for_each(|count| *checked.copies.entry(*count).or_default() += 1);
     Ok(checked)
+}
+
+fn chunk_bytes(extent: &Extent) -> u64 {
+    u64::from(extent.chunk_blocks) * BLOCK_BYTES as u64
+}
+
+/// The good copies of the pages and their chunks, and the lengths that the pages give wrongly.
+/// Releases before 0.7.0 took in such maps, which cannot be read.
+async fn count_copies(
+    site: &Site,
+    ids: &[Fingerprint],
+    pages: &[Option<Page>],
+) -> Result<(HashMap<Fingerprint, u8>, HashSet<(Fingerprint, Option<u64>)>)> {
+    let mut due = BTreeSet::from_iter(ids.iter().map(|id| (*id, None)));
+    let extents = pages.iter().flatten().flat_map(Page::extents);
+    due.extend(extents.map(|extent| (extent.chunk, Some(chunk_bytes(&extent)))));
+    let due = Vec::from_iter(due);
+    let (mut copies, mut doubted) = (HashMap::new(), Vec::new());
+    for (&(id, bytes), count) in due.iter().zip(site.copies_of_length(&due).await?) {
+        copies.insert(id, count);
+        doubted.extend((count == 0).then_some((id, bytes)));
+    }
+    // Where this finds a copy, either the length is wrong or a node has only now answered.
+    let ids = Vec::from_iter(doubted.iter().map(|(id, _)| *id));
+    copies.extend(ids.iter().copied().zip(site.copies(&ids).await?));
+    doubted.retain(|(id, _)| copies[id] > 0);
+    let again = site.copies_of_length(&doubted).await?;
+    let misfits = doubted.into_iter().zip(again).filter(|(_, count)| *count == 0);
+    Ok((copies, misfits.map(|(misfit, _)| misfit).collect()))
 }
 
 /// A count passes over the nodes that do not answer, and so does this node if it is the one that is

@@ -196,3 +196,28 @@ async fn verify_counts_copies_and_names_a_damaged_disk() -> Result<()> {
     assert_eq!(verified["damaged"], serde_json::json!(["vm0/root", "vm1/root"]));
     Ok(())
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn verify_refuses_a_map_that_gives_a_wrong_length_for_a_good_chunk() -> Result<()> {
+    #[derive(serde::Serialize, serde::Deserialize)]
+    struct Snapshot(serde_json::Value);
+    impl catalog::Record for Snapshot {
+        const TABLE: &str = "snapshot";
+    }
+    let (lab, disk) = (crate::user::small_lab().await?, crate::user::noise(1, 4096));
+    let file = crate::user::flock_of(lab.dir(), "odd", &disk)?;
+    lab.json(&["import", &file, "east", "--snapshot", "s"]).await?;
+    run(&lab, "verify east:odd@s").await?;
+
+    // No client can store such a map now, so it is put in the place of the right one.
+    let (site, mut leaf) =
+        (crate::flock_support::inside(&lab, "east-1")?, format::Leaf::cut(disk.into()).0);
+    let right = leaf.encode().unwrap().0.page.to_string();
+    leaf.extents[0].chunk_blocks = 32;
+    let wrong = leaf.encode().unwrap().1;
+    site.put(vec![wrong.clone()], 1).await?;
+    let (key, Snapshot(contents)) = site.catalog().list("").await?.remove(0);
+    let contents = contents.to_string().replace(&right, &wrong.id().to_string());
+    site.catalog().put(&key, &Snapshot(contents.parse()?)).await?;
+    refused(&lab, "verify east:odd@s", "does not fit its chunks").await.map(drop)
+}

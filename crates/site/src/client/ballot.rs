@@ -5,6 +5,9 @@
 //!
 //! Where too few holders answer, the partition's stand-ins are called. A confirmed chunk is thus on
 //! two owners, or on one owner and a stand-in, which keeps it until every owner has it.
+//!
+//! A chunk is certainly absent only if every holder and stand-in says so. Some callers cannot wait for
+//! that, and presume that no disk has forgotten it and that its stand-ins have not changed.
 
 use format::Fingerprint;
 
@@ -103,6 +106,10 @@ pub(super) struct Ballot {
     /// The holders' votes, then the stand-ins'.
     votes: [(u16, Vote); 3 * COPIES],
     voters: usize,
+    /// Whether [`Goal::Read`] and [`Goal::Seal`] may say no without having heard from everyone.
+    pub presumes: bool,
+    /// For each owner, the stand-in that makes no quorum with it alone.
+    rack_mates: [Option<u16>; COPIES],
 }
 
 impl Ballot {
@@ -137,7 +144,8 @@ impl Ballot {
 
     fn blank(owners: Row, next: Row) -> Self {
         let votes = [(0, Vote::Unasked); 3 * COPIES];
-        Self { owners, next, stand_ins: None, needs_recount: false, votes, voters: 0 }
+        let (stand_ins, needs_recount, presumes, rack_mates) = Default::default();
+        Self { owners, next, stand_ins, needs_recount, votes, voters: 0, presumes, rack_mates }
     }
 
     fn add(&mut self, member: usize, vote: Vote) {
@@ -149,6 +157,21 @@ impl Ballot {
         self.stand_ins = Some(stand_ins);
         for member in stand_ins.iter() {
             self.add(member, if is_up(member) { Vote::Unasked } else { Vote::Down });
+        }
+    }
+
+    /// Has a quorum span two racks, so that a chunk is absent if all but one rack lack it. Does nothing
+    /// unless there are racks enough for writes to go on without one of them and a node more.
+    pub fn span_racks(&mut self, share_a_rack: impl Fn(usize, usize) -> bool) {
+        let is_spread = |row: Row| {
+            let is_alone = |one| row.iter().all(|other| other == one || !share_a_rack(one, other));
+            row.len() == COPIES && row.iter().all(is_alone)
+        };
+        let stand_ins = self.stand_ins();
+        if is_spread(self.owners) && is_spread(stand_ins) {
+            for (mate, owner) in self.rack_mates.iter_mut().zip(self.owners.iter()) {
+                *mate = stand_ins.iter().find(|&it| share_a_rack(owner, it)).map(|it| it as u16);
+            }
         }
     }
 
@@ -241,12 +264,21 @@ impl Ballot {
     /// Whether votes of this kind are a quorum of the owners and a quorum of the next owners.
     /// Stand-ins can make up a quorum that has an owner in it.
     fn quorum(&self, counts: impl Fn(Vote) -> bool) -> bool {
-        let stand_ins = self.count(self.stand_ins(), &counts);
-        let is_met = |row: Row| match self.count(row, &counts) {
-            0 => row.quorum() == 0,
-            owners => owners + stand_ins >= row.quorum(),
+        self.voters > 0
+            && self.quorum_of(self.owners, &counts)
+            && self.quorum_of(self.next, &counts)
+    }
+
+    fn quorum_of(&self, row: Row, counts: impl Fn(Vote) -> bool) -> bool {
+        let is_counted = |member: usize| self.vote(member).is_some_and(&counts);
+        let is_in_one_rack = |(owner, mate): (usize, Option<u16>)| {
+            row.contains(owner) && is_counted(owner) && mate.is_some_and(|m| is_counted(m.into()))
         };
-        self.voters > 0 && is_met(self.owners) && is_met(self.next)
+        match (self.count(row, &counts), self.count(self.stand_ins(), &counts)) {
+            (0, _) => row.quorum() == 0,
+            (1, 1) if self.owners.iter().zip(self.rack_mates).any(is_in_one_rack) => false,
+            (owners, stand_ins) => owners + stand_ins >= row.quorum(),
+        }
     }
 
     /// Whether no two owners can have confirmed it, or no holder has it now.
@@ -263,12 +295,18 @@ impl Ballot {
         self.all(self.owners, Vote::is_denial) && self.all(self.next, Vote::is_denial)
     }
 
-    /// Whether it was never confirmed, or every copy is lost. A stand-in that is down may share the
-    /// chunk with an owner that is down, and so is passed over only if every holder has answered.
+    /// Whether it was never confirmed, or every copy is lost. It is presumed so if those that have
+    /// not said no are too few to have confirmed it.
     fn is_absent(&self) -> bool {
         let excused = |vote: Vote| vote.is_gone() && self.no_holder_has_it();
-        self.stand_ins.is_some_and(|stand_ins| {
-            self.is_denied() && self.all(stand_ins, |vote| vote == Vote::No || excused(vote))
+        let is_presumed = |stand_ins| {
+            self.all(stand_ins, |vote| vote == Vote::No || excused(vote))
+                || (self.votes().all(|(_, vote)| vote.is_denial() || vote.is_gone())
+                    && !self.quorum_of(self.owners, |vote| vote != Vote::No))
+        };
+        self.stand_ins.is_some_and(|stand_ins| match self.presumes {
+            true => self.is_denied() && is_presumed(stand_ins),
+            false => self.votes().all(|(_, vote)| vote.is_denial()),
         })
     }
 

@@ -5,7 +5,8 @@
 //! over, and any owner sweeps. The chunk may start as garbage from an earlier generation,
 //! and one owner may be full.
 //!
-//! Versions, which deal with wiped disks, and the choice of marks have checks of their own.
+//! The reader may presume, with or without racks, or be certain while a disk forgets the chunk.
+//! Versions, which deal with disks that are wiped during a write, and the choice of marks have checks of their own.
 
 use stateright::{Checker, Model, Property};
 
@@ -23,6 +24,17 @@ enum Break {
     SkipTheRecount,
     DeleteWithAnOwnerDown,
     SweepStandIns,
+    ConfirmInOneRack,
+    PresumeOfAForgetfulDisk,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Setting {
+    Plain,
+    /// Each stand-in shares a rack with an owner, and quorums span racks.
+    Racks,
+    /// One node loses its copy without knowing it, and the reader does not presume.
+    Forgetful,
 }
 
 /// A node's copy. A sweep takes only a stale one: the writer's hold and then the marks keep the rest.
@@ -42,6 +54,7 @@ struct State {
     goal: Goal,
     ballot: Ballot,
     pinned: bool,
+    has_forgotten: bool,
     read: Option<Verdict>,
 }
 
@@ -54,9 +67,10 @@ enum Action {
     Offer { from: usize, to: usize },
     HandOver(usize),
     Sweep(usize),
+    Forget(usize),
 }
 
-struct Site(Option<Break>);
+struct Site(Option<Break>, Setting);
 
 fn fresh_ballot() -> Ballot {
     let mut ballot = Ballot::blank(OWNERS.collect(), OWNERS.collect());
@@ -67,12 +81,20 @@ fn fresh_ballot() -> Ballot {
 impl Site {
     fn step(&self, state: &mut State) -> Option<()> {
         let ballot = &mut state.ballot;
+        ballot.presumes =
+            self.1 != Setting::Forgetful || self.0 == Some(Break::PresumeOfAForgetfulDisk);
         match ballot.step(state.goal) {
             Step::Wait => return None,
             Step::AskAll(vote) | Step::AskOne(vote) => {
                 ballot.clone().voters(vote).for_each(|node| ballot.set(node, Vote::Waiting));
             }
-            Step::CallStandIns => ballot.add_stand_ins(STAND_INS.collect(), |n| !state.down[n]),
+            Step::CallStandIns => {
+                ballot.add_stand_ins(STAND_INS.collect(), |n| !state.down[n]);
+                let is_lax = self.0 == Some(Break::ConfirmInOneRack) && !state.pinned;
+                if self.1 == Setting::Racks && !is_lax {
+                    ballot.rack_mates = [Some(3), Some(4), None];
+                }
+            }
             Step::Recount if self.0 == Some(Break::SkipTheRecount) => ballot.needs_recount = false,
             Step::Recount => ballot.recount(),
             Step::Done(verdict) if state.pinned => state.read = Some(verdict),
@@ -106,10 +128,10 @@ impl State {
     }
 
     /// What a writer would be told of the chunk if no node stopped or started meanwhile.
-    fn confirmation(&self) -> Option<Verdict> {
+    fn confirmation(&self, site: &Site) -> Option<Verdict> {
         let mut state = Self { goal: Goal::Confirm, ballot: fresh_ballot(), ..self.clone() };
         while state.read.is_none() {
-            Site(None).step(&mut state)?;
+            site.step(&mut state)?;
             for node in state.ballot.clone().voters(Vote::Waiting) {
                 let vote = state.answer(node);
                 state.ballot.set(node, vote);
@@ -141,6 +163,7 @@ impl Model for Site {
             goal: Goal::Confirm,
             ballot: fresh_ballot(),
             pinned: false,
+            has_forgotten: false,
             read: None,
         };
         vec![start(Copy::None, None), start(Copy::Stale, None), start(Copy::None, Some(0))]
@@ -153,6 +176,9 @@ impl Model for Site {
         actions.push(Action::Step);
         for node in 0..NODES {
             actions.extend([Action::Answer, Action::Lag, Action::StopOrStart].map(|act| act(node)));
+            if self.1 == Setting::Forgetful && state.pinned && !state.has_forgotten {
+                actions.push(Action::Forget(node));
+            }
             if !state.down[node] {
                 actions.push(Action::Sweep(node));
                 actions.extend(STAND_INS.contains(&node).then_some(Action::HandOver(node)));
@@ -176,6 +202,7 @@ impl Model for Site {
                 last.ballot.vote(node).filter(|&vote| vote == Vote::Waiting)?;
                 state.ballot.set(node, Vote::Late);
             }
+            Action::Forget(node) => (state.copies[node], state.has_forgotten) = (Copy::None, true),
             Action::StopOrStart(node) => state.down[node] ^= true,
             Action::Offer { from, to } => state.copies[to] = last.copies[to].max(last.copies[from]),
             Action::HandOver(node) => {
@@ -202,7 +229,7 @@ impl Model for Site {
         vec![
             Property::always(DURABLE, |_, state: &State| {
                 let copies = state.copies.iter().filter(|&&copy| copy == Copy::Stamped);
-                !state.pinned || copies.count() >= QUORUM
+                !state.pinned || copies.count() + usize::from(state.has_forgotten) >= QUORUM
             }),
             Property::always(FOUND, |_, state: &State| state.read != Some(Verdict::No)),
             Property::always("a writer never waits for two nodes", |_, state: &State| {
@@ -210,14 +237,16 @@ impl Model for Site {
             }),
             Property::always(
                 "a chunk that needs no further copy is confirmed",
-                |_, state: &State| {
+                |site: &Site, state: &State| {
                     let has_it =
                         |node: usize| !state.down[node] && state.copies[node] == Copy::Stamped;
                     let cannot_take_it = |node: usize| state.down[node] || state.full == Some(node);
-                    let is_stored = OWNERS.into_iter().any(has_it)
-                        && STAND_INS.into_iter().any(has_it)
+                    let are_apart = |a: usize, b: usize| site.1 != Setting::Racks || a % 3 != b % 3;
+                    let has_partner =
+                        |a| STAND_INS.into_iter().any(|b| has_it(b) && are_apart(a, b));
+                    let is_stored = OWNERS.into_iter().any(|a| has_it(a) && has_partner(a))
                         && OWNERS.into_iter().all(|owner| has_it(owner) || cannot_take_it(owner));
-                    !(state.pinned && is_stored) || state.confirmation() == Some(Verdict::Yes)
+                    !(state.pinned && is_stored) || state.confirmation(site) == Some(Verdict::Yes)
                 },
             ),
             Property::sometimes("only a stand-in can serve the read", |_, state: &State| {
@@ -234,21 +263,25 @@ const FOUND: &str = "a read never calls a confirmed chunk absent";
 
 #[test]
 fn two_nodes_down_stall_no_writer_and_hide_no_chunk() {
-    let checker = Site(None).checker().threads(2).spawn_dfs().join();
-    checker.assert_properties();
-    println!("{} states", checker.unique_state_count());
+    for setting in [Setting::Plain, Setting::Racks, Setting::Forgetful] {
+        let checker = Site(None, setting).checker().threads(2).spawn_dfs().join();
+        checker.assert_properties();
+        println!("{setting:?}: {} states", checker.unique_state_count());
+    }
 }
 
 #[test]
 fn each_guard_is_needed() {
-    for (guard, promise) in [
-        (Break::ReadAsALookUp, FOUND),
-        (Break::SkipTheRecount, FOUND),
-        (Break::DeleteWithAnOwnerDown, DURABLE),
-        (Break::SweepStandIns, DURABLE),
+    for (guard, setting, promise) in [
+        (Break::ReadAsALookUp, Setting::Plain, FOUND),
+        (Break::SkipTheRecount, Setting::Plain, FOUND),
+        (Break::DeleteWithAnOwnerDown, Setting::Plain, DURABLE),
+        (Break::SweepStandIns, Setting::Plain, DURABLE),
+        (Break::ConfirmInOneRack, Setting::Racks, FOUND),
+        (Break::PresumeOfAForgetfulDisk, Setting::Forgetful, FOUND),
     ] {
         let finish = stateright::HasDiscoveries::AnyFailures;
-        let checker = Site(Some(guard)).checker().finish_when(finish).spawn_bfs().join();
+        let checker = Site(Some(guard), setting).checker().finish_when(finish).spawn_bfs().join();
         assert!(checker.discovery(promise).is_some(), "{guard:?} went unnoticed");
     }
 }

@@ -9,7 +9,7 @@ const VOTES: [Vote; 11] =
 fn ballot(votes: &[Vote]) -> Ballot {
     let holders = votes.len();
     let (owners, next) = (0..holders.min(COPIES), holders.saturating_sub(COPIES)..holders);
-    let mut ballot = Ballot::blank(owners.collect(), next.collect());
+    let mut ballot = Ballot { presumes: true, ..Ballot::blank(owners.collect(), next.collect()) };
     votes.iter().enumerate().for_each(|(member, &vote)| ballot.add(member, vote));
     ballot.add_stand_ins(Row::EMPTY, |_| true);
     ballot
@@ -93,4 +93,28 @@ fn a_slow_or_dead_third_holds_nothing_up() {
 fn a_prompt_third_is_heard_before_a_chunk_is_called_absent() {
     assert_eq!(ballot(&[No, No, Waiting]).step(Goal::Confirm), Step::Wait);
     assert_eq!(ballot(&[No, Unasked, Unasked]).step(Goal::Read), Step::AskAll(Unasked));
+}
+
+#[test]
+fn a_chunk_is_presumed_absent_with_a_rack_down_only_if_its_quorum_spans_racks() {
+    let step = |presumes, racks: Option<usize>| {
+        let mut ballot = with_stand_ins(&[Failed, No, No], &[Failed, No, No]);
+        (ballot.presumes, ballot.needs_recount) = (presumes, false);
+        racks.inspect(|racks| ballot.span_racks(|a, b| a % racks == b % racks));
+        ballot.step(Goal::Read)
+    };
+    assert_eq!(step(true, Some(3)), Step::Done(Verdict::No));
+    for (presumes, racks) in [(false, Some(3)), (true, Some(2)), (true, None)] {
+        assert_eq!(step(presumes, racks), Step::Wait);
+    }
+}
+
+#[test]
+fn a_quorum_that_spans_racks_is_left_with_any_rack_and_one_more_node_down() {
+    for (rack, more) in (0..3).flat_map(|rack| (0..6).map(move |more| (rack, more))) {
+        let vote = |node| if node % 3 == rack || node == more { Failed } else { Yes };
+        let mut ballot = with_stand_ins(&[0, 1, 2].map(vote), &[3, 4, 5].map(vote));
+        ballot.span_racks(|a, b| a % 3 == b % 3);
+        assert_eq!(ballot.step(Goal::Store), Step::Done(Verdict::Yes));
+    }
 }

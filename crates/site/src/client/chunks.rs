@@ -3,8 +3,10 @@
 //! Every method takes a batch of any size, in which fingerprints may repeat, and is safe to cancel.
 
 use async_trait::async_trait;
+use catalog::Role;
 use format::{Chunk, Fingerprint, Packed};
 use futures::{StreamExt, TryStreamExt, stream};
+use rpc::Release;
 use tree::{ChunkSink, ChunkSource, ReadError, WriteError};
 
 use super::Site;
@@ -90,7 +92,8 @@ impl Site {
 
     /// Records on two copies that everything below these stored pages is stamped `floor` or later.
     pub async fn seal(&self, pages: &[Fingerprint], floor: u64) -> Result<(), WriteError> {
-        let sealed = self.confirm(Goal::Seal, pages, Question::Seal(floor), floor).await?;
+        let sealed =
+            self.presuming().confirm(Goal::Seal, pages, Question::Seal(floor), floor).await?;
         match sealed.iter().position(|sealed| !sealed) {
             Some(at) => Err(WriteError::Unavailable(format!(
                 "page {} is not stored, so it cannot be sealed",
@@ -129,7 +132,22 @@ impl Site {
 
     /// Has every live holder read and hash its copy, and counts the good ones. Bad ones are then repaired.
     pub async fn copies(&self, ids: &[Fingerprint]) -> Result<Vec<u8>, ReadError> {
-        let items = self.ask(Goal::Count, ids, Question::Check).await.map_err(unavailable)?;
+        self.copies_of_length(&Vec::from_iter(ids.iter().map(|&id| (id, None)))).await
+    }
+
+    /// As [`Site::copies`], but a chunk that has not the bytes given for it has no good copy. Lengths
+    /// are not compared until every storage node can.
+    pub async fn copies_of_length(
+        &self,
+        chunks: &[(Fingerprint, Option<u64>)],
+    ) -> Result<Vec<u8>, ReadError> {
+        let members = self.catalog().members_loaded().await.borrow().clone();
+        let compare = members.with_role(Role::Storage).all(|n| n.release >= Release::V0_7.number());
+        let check = |&(id, bytes): &(Fingerprint, Option<u64>)| {
+            item(id, bytes.filter(|_| compare).map_or(Question::Check, Question::CheckLength))
+        };
+        let mut items = Vec::from_iter(chunks.iter().map(check));
+        self.settle_in_windows(Goal::Count, &mut items).await.map_err(unavailable)?;
         Ok(items
             .iter()
             .map(|item| if let Some(Verdict::Counted(copies)) = item.verdict { copies } else { 0 })
@@ -187,7 +205,7 @@ impl Site {
             }
             for part in short.chunks(WINDOW_CHUNKS * WINDOWS_AT_ONCE) {
                 let wanted: Vec<Fingerprint> = part.iter().map(|&at| ids[at]).collect();
-                let found = self.ask(Goal::Read, &wanted, Question::Read).await?;
+                let found = self.presuming().ask(Goal::Read, &wanted, Question::Read).await?;
                 open.extend(
                     part.iter()
                         .zip(&found)

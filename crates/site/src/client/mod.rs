@@ -44,6 +44,8 @@ pub struct Site {
     shared: Arc<Shared>,
     urgent: bool,
     hasty: bool,
+    presumes: bool,
+    spans_racks: bool,
     linger_per_node: Duration,
     patience: Duration,
 }
@@ -88,6 +90,8 @@ impl Site {
             shared: Arc::new(Shared { catalog, dialer, views }),
             urgent: true,
             hasty: false,
+            presumes: false,
+            spans_racks: false,
             linger_per_node: Duration::ZERO,
             patience: PATIENCE,
         }
@@ -118,6 +122,18 @@ impl Site {
     /// A handle whose [`Site::find`] takes one holder's "no" for an answer, and so may miss a chunk.
     pub fn hasty(&self) -> Self {
         Self { hasty: true, ..self.clone() }
+    }
+
+    /// A handle whose [`Site::search`] does not wait for nodes that are too few to have confirmed a
+    /// chunk. It can miss one if a disk has lost it as well, or if its stand-ins have changed.
+    pub fn presuming(&self) -> Self {
+        Self { presumes: true, ..self.clone() }
+    }
+
+    /// As [`Site::presuming`], for what transfers bring. It confirms a page only once that is in two
+    /// racks, and presumes that of the pages that it looks for.
+    pub fn for_transfers(&self) -> Self {
+        Self { spans_racks: true, ..self.presuming() }
     }
 
     /// A handle whose calls fail after this long without progress, instead of 20 seconds.

@@ -78,7 +78,7 @@ impl Traffic {
 pub(super) fn cost(question: &Question) -> usize {
     match question {
         Question::Put(_, packed) => packed.bytes().len() + (1 << 10),
-        Question::Read | Question::Check => 32 << 10,
+        Question::Read | Question::Check | Question::CheckLength(_) => 32 << 10,
         Question::Have(_) | Question::Seal(_) | Question::Sealed(_) => 1 << 10,
         Question::Claim { .. } | Question::Release { .. } => 1 << 9,
     }
@@ -350,9 +350,10 @@ impl Remote {
             queue.cost -= job.cost;
             // A write still makes a third copy after its caller has gone. A read is of no use then.
             let is_wanted = match job.questions[0].1 {
-                Question::Read | Question::Check | Question::Claim { .. } => {
-                    !job.replies.is_closed()
-                }
+                Question::Read
+                | Question::Check
+                | Question::CheckLength(_)
+                | Question::Claim { .. } => !job.replies.is_closed(),
                 _ => true,
             };
             if is_wanted {

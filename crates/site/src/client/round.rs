@@ -127,8 +127,11 @@ impl<'a> Round<'a> {
                 _ => Vote::Unasked,
             })
         };
-        let ballots =
-            items.iter().map(|item| Ballot::new(goal, &view.layout, item.id, &mut first_vote));
+        let ballots = items.iter().map(|item| {
+            let mut ballot = Ballot::new(goal, &view.layout, item.id, &mut first_vote);
+            ballot.presumes = site.presumes;
+            ballot
+        });
         let changed: Vec<usize> =
             (0..items.len()).filter(|&item| items[item].verdict.is_none()).collect();
         Self {
@@ -224,6 +227,9 @@ impl<'a> Round<'a> {
                     let stand_ins = self.view.layout.stand_ins(Partition::of(self.items[item].id));
                     let is_up = |member: usize| self.view.remotes[member].is_up();
                     self.ballots[item].add_stand_ins(stand_ins, is_up);
+                    if self.site.spans_racks && self.items[item].id.is_page() {
+                        self.ballots[item].span_racks(|a, b| self.view.layout.share_a_rack(a, b));
+                    }
                     self.changed.push(item);
                     METRICS.handed_off.inc_by(u64::from(self.goal == Goal::Store));
                 }

@@ -110,10 +110,7 @@ impl Service {
         let Ask { version, urgent, questions } = ask;
         self.raise(version);
         count(&questions);
-        let reads = questions
-            .iter()
-            .filter(|(_, question)| matches!(question, Question::Read | Question::Check))
-            .count();
+        let reads = questions.iter().filter(|(_, question)| question.reads_the_copy()).count();
         if !(1..=ENTRIES_MAX).contains(&questions.len())
             || questions.iter().any(|(_, question)| question.is_about_claims())
             || reads > READS_MAX
@@ -223,8 +220,11 @@ impl Service {
                 METRICS.served_bytes.inc_by(packed.bytes().len() as u64);
                 Ok(Answer::Bytes(packed))
             }
-            (Some(packed), _) if packed.verify(*id).is_ok() => Ok(Answer::Yes),
-            (Some(_), _) => self.store.discard(&[*id]).map(|()| Answer::No),
+            (Some(packed), _) => match (packed.verify(*id), question) {
+                (Ok(has), Question::CheckLength(due)) if has as u64 != *due => Ok(Answer::No),
+                (Ok(_), _) => Ok(Answer::Yes),
+                (Err(_), _) => self.store.discard(&[*id]).map(|()| Answer::No),
+            },
         };
         questions
             .iter()

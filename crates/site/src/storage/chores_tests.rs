@@ -1,4 +1,5 @@
 use super::*;
+use crate::balance::HeavyRack;
 use crate::layout::{Member, PARTITIONS};
 use crate::plan::replan;
 
@@ -12,7 +13,7 @@ fn members(count: usize) -> Vec<Member> {
 
 fn started(me: usize, blank: bool) -> Chores {
     let mut chores = Chores::new(name(me), blank);
-    chores.adopt(Arc::new(replan(None, members(3), 1).unwrap()));
+    chores.adopt(Arc::new(replan(None, members(3), 1, HeavyRack::Capped).unwrap()));
     chores
 }
 
@@ -66,9 +67,9 @@ fn a_node_that_can_store_nothing_gets_to_every_stamp_and_stays_unsure() {
 
 #[test]
 fn a_pull_that_began_before_a_new_layout_does_not_count_for_it() {
-    let old = replan(None, members(3), 1).unwrap();
-    let moving = replan(Some(&old), members(4), 2).unwrap();
-    let replanned = Arc::new(replan(Some(&moving), members(5), 3).unwrap());
+    let old = replan(None, members(3), 1, HeavyRack::Capped).unwrap();
+    let moving = replan(Some(&old), members(4), 2, HeavyRack::Capped).unwrap();
+    let replanned = Arc::new(replan(Some(&moving), members(5), 3, HeavyRack::Capped).unwrap());
     let mut chores = Chores::new(name(3), true);
     chores.adopt(Arc::new(moving));
     let (task, begun) = chores.next(&name(0), true).unwrap();

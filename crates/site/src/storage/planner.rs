@@ -11,16 +11,19 @@ use format::Name;
 use tokio::time::{Instant, sleep_until};
 
 use crate::Site;
+use crate::balance::{HeavyRack, heavy_rack};
 use crate::layout::{Layout, Member};
 use crate::plan::{Outages, Settings, is_pressing, replan, wanted_members};
 
 const POLL_MIN: Duration = Duration::from_millis(50);
 const POLL_MAX: Duration = Duration::from_secs(5);
+/// How often a site with a heavy rack looks at how full the other racks are.
+const RACK_PERIOD: Duration = Duration::from_secs(10);
 
 pub(super) async fn run(site: Site, me: Name, settings: Settings) {
     let (mut views, mut membership) = (site.views(), site.catalog().members());
-    let mut planner =
-        Planner { site, settings, outages: Outages::default(), wanted: None, moving: None };
+    let (outages, rack_due) = (Outages::default(), Instant::now());
+    let mut planner = Planner { site, settings, outages, wanted: None, moving: None, rack_due };
     loop {
         let members = Arc::clone(&membership.borrow_and_update());
         let layout = views.borrow_and_update().as_ref().map(|view| Arc::clone(&view.layout));
@@ -50,6 +53,7 @@ struct Planner {
     wanted: Option<(Vec<Member>, Instant)>,
     /// The version of the move being watched, and since when.
     moving: Option<(u64, Instant)>,
+    rack_due: Instant,
 }
 
 impl Planner {
@@ -87,6 +91,15 @@ impl Planner {
             wake.push(Some(due));
         } else {
             self.wanted = None;
+            if let Some(layout) = layout.as_ref().filter(|_| heavy_rack(&wanted).is_some()) {
+                if self.rack_due <= now {
+                    self.rack_due = now + RACK_PERIOD;
+                    if self.site.judge_heavy_rack(layout, &wanted).await != layout.heavy_rack() {
+                        self.replan(members, overdue).await?;
+                    }
+                }
+                wake.push(Some(self.rack_due));
+            }
         }
 
         if let Some(layout) = layout.filter(|layout| layout.is_moving()) {
@@ -116,15 +129,18 @@ impl Planner {
 
     /// Plans from the catalog's own records: a node missing from a stale mirror must not be taken for lost.
     async fn replan(&self, members: &Arc<Members>, overdue: Vec<Name>) -> Result<(), CatalogError> {
-        let (catalog, members) = (self.site.catalog(), Arc::clone(members));
+        let catalog = self.site.catalog();
         let (layout, nodes) = catalog.snapshot2::<Layout, Node>().await?;
         let layout = layout.into_iter().next().map(|(_, layout)| layout);
         let version = layout.as_ref().map(Layout::version);
+        let nodes = nodes.iter().map(|(_, node)| node);
+        let wanted = wanted_members(layout.as_ref(), nodes, |name| members.is_up(name), &overdue);
+        let heavy = match &layout {
+            Some(layout) => self.site.judge_heavy_rack(layout, &wanted).await,
+            None => HeavyRack::Capped,
+        };
         let planned = crate::blocking(move || {
-            let nodes = nodes.iter().map(|(_, node)| node);
-            let wanted =
-                wanted_members(layout.as_ref(), nodes, |name| members.is_up(name), &overdue);
-            replan(layout.as_ref(), wanted, version.unwrap_or(0) + 1)
+            replan(layout.as_ref(), wanted, version.unwrap_or(0) + 1, heavy)
         });
         match planned.await {
             Some(planned) => self.publish(version, &planned).await,

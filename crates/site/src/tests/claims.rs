@@ -17,6 +17,11 @@ async fn only_what_the_site_lacks_and_nobody_holds_is_granted() {
     let cluster = Cluster::start(5).await;
     let (site, other, all) = (cluster.client("first"), cluster.client("second"), chunks(1, 90));
     site.put(all[..30].to_vec(), 1).await.unwrap();
+    // A claim waits so briefly for its answer that a handshake could use up the time.
+    for client in [&site, &other] {
+        client.find(&ids(&all)).await.unwrap();
+        client.have(&ids(&all), 0).await.unwrap();
+    }
     let (held, verdicts) = site.claim_lacking(7, bids(&all[30..60]), 2).await.unwrap();
     assert_eq!(verdicts, [GRANTED; 30]);
 

@@ -119,3 +119,45 @@ async fn a_whole_rack_may_stop_under_writes_and_then_no_other_node() {
     }
     assert!(site.ok_to_stop(&cluster.name(1)).await.is_err());
 }
+
+async fn assert_not_called_absent(cluster: &Cluster, stored: &[Chunk]) {
+    let site = cluster.site().with_patience(SHORT_PATIENCE);
+    let read = site.get(&ids(stored)).await;
+    assert!(matches!(read, Err(ReadError::Unavailable(_))), "{read:?}");
+    assert!(site.holds(&ids(stored)).await.is_err());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_wiped_owner_cannot_make_a_chunk_absent_while_its_stand_in_is_down() {
+    let mut cluster = Cluster::start(4).await;
+    let stored = handed_off(&mut cluster).await;
+    cluster.stop(3).await;
+    cluster.wipe(2).await;
+    for node in [0, 1, 2] {
+        cluster.restart(node).await;
+    }
+    assert!(cluster.site().find(&ids(&stored)).await.unwrap().iter().all(Option::is_none));
+    assert_not_called_absent(&cluster, &stored).await;
+
+    cluster.restart(3).await;
+    assert_eq!(cluster.site().get(&ids(&stored)).await.unwrap(), stored);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_owner_that_is_rolled_back_cannot_make_a_chunk_absent_while_another_is_down() {
+    let (mut cluster, stored) = (Cluster::start(3).await, chunks(1, 20));
+    cluster.site().put(chunks(2, 20), 1).await.unwrap();
+    cluster.settled().await;
+    let backup = Backup::take(&mut cluster, 1).await;
+    cluster.stop(0).await;
+    cluster.client("writer").put(stored.clone(), 1).await.unwrap();
+    cluster.stop(2).await;
+    backup.roll_back(&mut cluster, 1).await;
+    cluster.restart(0).await;
+    cluster.restart(1).await;
+    assert!(cluster.site().find(&ids(&stored)).await.unwrap().iter().all(Option::is_none));
+    assert_not_called_absent(&cluster, &stored).await;
+
+    cluster.restart(2).await;
+    assert_eq!(cluster.site().get(&ids(&stored)).await.unwrap(), stored);
+}

@@ -1,0 +1,89 @@
+//! How full the storage nodes are, and how full another layout would make them.
+
+use catalog::{Node, Role};
+use format::Name;
+
+use crate::Site;
+use crate::balance::{HeavyRack, heavy_rack};
+use crate::layout::{Layout, Member, Table};
+use crate::plan::replan;
+
+/// A heavy rack is capped if that fills the other racks' nodes to no more than the first of these,
+/// and stays so until they pass the second.
+const CAP_UNDER: f64 = 0.5;
+const UNCAP_OVER: f64 = 0.75;
+
+/// A member, as a planned layout would leave it.
+struct Fill {
+    member: Member,
+    gains: bool,
+    /// Over 1 if its partitions would not fit.
+    fraction: f64,
+}
+
+impl Site {
+    /// Whether any storage node is about nine tenths full. Their disks may differ in size.
+    pub async fn has_a_node_short_of_room(&self) -> bool {
+        let members = self.members();
+        let reports = self.inspect(members.with_role(Role::Storage).map(|n| &n.name), false).await;
+        reports.values().any(|report| report.free_bytes < report.disk_bytes / 8)
+    }
+
+    /// What to do with the heavy rack of `wanted`. Things stay as they are while a node that would
+    /// take its third copies does not answer.
+    pub(crate) async fn judge_heavy_rack(&self, layout: &Layout, wanted: &[Member]) -> HeavyRack {
+        let Some(heavy) = heavy_rack(wanted) else { return HeavyRack::Capped };
+        let is_other = |member: &Member| member.weight > 0 && member.rack != heavy;
+        let mut fills = self.fills(layout, wanted.to_vec(), HeavyRack::Capped).await;
+        fills.retain(|fill| is_other(&fill.member));
+        let have_all_answered = fills.len() == wanted.iter().filter(|it| is_other(it)).count();
+        match fills.iter().map(|fill| fill.fraction).fold(0.0, f64::max) {
+            fullest if fullest > UNCAP_OVER => HeavyRack::ByWeight,
+            fullest if fullest < CAP_UNDER && have_all_answered => HeavyRack::Capped,
+            _ => layout.heavy_rack(),
+        }
+    }
+
+    /// The nodes that have no room for what they would be given if the site's nodes were these.
+    pub(crate) async fn would_overfill(&self, layout: &Layout, nodes: &[Node]) -> Vec<Name> {
+        let members = self.members();
+        let wanted =
+            crate::plan::wanted_members(Some(layout), nodes.iter(), |n| members.is_up(n), &[]);
+        let fills = self.fills(layout, wanted, HeavyRack::ByWeight).await.into_iter();
+        fills
+            .filter(|fill| fill.gains && fill.fraction > 1.0)
+            .map(|fill| fill.member.name)
+            .collect()
+    }
+
+    /// Leaves out the members that do not answer.
+    async fn fills(&self, layout: &Layout, wanted: Vec<Member>, heavy: HeavyRack) -> Vec<Fill> {
+        let reports = self.inspect(wanted.iter().map(|member| &member.name), false).await;
+        let present = layout.clone();
+        let plan = move || replan(Some(&present), wanted, 0, heavy).unwrap_or(present);
+        let planned = crate::blocking(plan).await;
+        let owned = shares(&planned.owners, planned.members.len());
+        let due = shares(planned.next.as_ref().unwrap_or(&planned.owners), planned.members.len());
+        let answered = || {
+            let members = planned.members.iter().enumerate();
+            members.filter_map(|(at, member)| Some((at, member, reports.get(&member.name)?)))
+        };
+        let stored: u64 = answered().map(|(_, _, report)| report.live_bytes).sum();
+        let partitions: u64 = answered().map(|(at, ..)| owned[at]).sum();
+        let partition_bytes = stored as f64 / partitions.max(1) as f64;
+        let fills = answered().map(|(at, member, report)| Fill {
+            member: member.clone(),
+            gains: due[at] > owned[at],
+            fraction: partition_bytes * due[at] as f64
+                / (report.disk_bytes + report.free_bytes).max(1) as f64,
+        });
+        fills.collect()
+    }
+}
+
+/// How many partitions each member has.
+fn shares(table: &Table, members: usize) -> Vec<u64> {
+    let mut shares = vec![0; members];
+    table.0.iter().flat_map(|row| row.iter()).for_each(|member| shares[member] += 1);
+    shares
+}
