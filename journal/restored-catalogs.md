@@ -30,7 +30,9 @@ The same reasoning now covers all of a restore: the backup is a guess, and whoev
 | Pinned chunks were collected | A survey of the storage nodes | Leaving it to the operator's `verify`, which skips present states |
 | A host writes to an unlisted segment | Storage nodes, which close all of theirs | Fencing by disk from the link node, which cannot name nodes that joined later |
 | Keys and tokens were revoked | Every node's own folder | Only listing the credentials that come back |
-| A paired site still fetches from this one | That site | Pinning the roots that it names |
+| Grants and pairings were withdrawn | Every node's own folder | Remembering the latest networks and pairings whole |
+| A paired site still fetches from this one | That site, which lists its open jobs | Pinning the roots that it names, or asking only about jobs from before a time |
+| The restored site was a standby, and has forgotten copies | The home, which asks every 10 s | Unmarking every copy on news of the restore |
 | Disks were at different points of their journals | Nobody, so the flock is marked | Marking only flocks of which a journal is gone |
 
 Three models have restores: `crates/flock/tests/restore_model.rs`, `crates/disk/src/journal/restore_model.rs` and
