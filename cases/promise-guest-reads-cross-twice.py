@@ -42,7 +42,7 @@ def scenario():
             is_exact = all(done.result() for done in reads)
         view = c.run("job", "wait", job)
         ratio = (c.link_bytes() - before) / len(data)
-        return is_exact and ratio < 1.2, (
+        return is_exact and ratio < 1.2 and not view["chunks_sent_again"], (
             f"{ratio:.2f} times the disk crossed the link in {time.time() - began:.0f} s; {view['chunks_sent_again']} of "
             f"{view['chunks_sent']} chunks were sent again; the bytes were {'right' if is_exact else 'WRONG'}"
         )

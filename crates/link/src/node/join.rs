@@ -25,6 +25,8 @@ use crate::wire::{Overtake, Turn};
 
 /// A guest waits this long for a slower class to bring a chunk, and then has it sent again.
 const STALL_MAX: Duration = Duration::from_millis(2500);
+/// Or this long while pieces trickle in, as they do when guests' replies make TCP lose packets.
+const TRICKLE_MAX: Duration = Duration::from_secs(15);
 
 pub type Arrived = Arc<Vec<(Fingerprint, Packed)>>;
 
@@ -112,9 +114,14 @@ impl Flights {
             }
         };
         let stall = async {
+            let began = tokio::time::Instant::now();
+            let is_trickling = || {
+                began.elapsed() < TRICKLE_MAX
+                    && remote.as_ref().is_some_and(|it| it.are_pieces_coming(STALL_MAX))
+            };
             tokio::time::sleep(STALL_MAX).await;
             // A second copy would only queue behind the first. A trip whose source is lost ends by itself.
-            while is_crowded() {
+            while is_crowded() || is_trickling() {
                 tokio::time::sleep(STALL_MAX).await;
             }
             tracing::debug!(flight, "a guest gives up waiting for a trip");

@@ -81,6 +81,14 @@ impl Remote {
         (self.call_over(&path.connection, request).await, path.count())
     }
 
+    /// Whether replies are due, and every connection that owes some has brought bytes within `time`.
+    pub fn are_pieces_coming(&self, time: Duration) -> bool {
+        let paths = self.paths.lock();
+        let all = paths.open.iter().chain(&paths.prompt);
+        let loaded = all.filter(|path| path.load_bytes.load(Relaxed) > 0);
+        loaded.map(|path| path.connection.idle_for()).max().is_some_and(|idle| idle < time)
+    }
+
     fn lightest_path(self: &Arc<Self>) -> Option<Arc<Path>> {
         let Paths { open, opening, .. } = &mut *self.paths.lock();
         open.retain(|path| !path.connection.is_closed());
