@@ -12,8 +12,8 @@ Found by the `newcomer` tester, a model.
 
 **Cost.** One more round trip and one optional field for each scheduled copy.
 
-**The `promote` job** can be cancelled once its flock has been deleted while this site was its home. The old home, if it
-returns, is then the only writer. If the flock moved on to a third site the job is still needed, and the cancel is refused. The
-case of this name shows the first, and `a_promotion_can_be_cancelled_once_its_flock_has_ended_here` both.
+**The `promote` job** can be [given up](promise-cancelled-promotion-still-fences-home.md) once its flock has been deleted while this site was its home. There is
+then no second writer. If the flock moved on to a third site the job is still needed, and the cancel is refused. The
+case of this name shows the first, and `a_promotion_can_be_given_up_once_its_flock_has_ended_here` both.
 
 A copy that was already offered is [a bug of its own](promise-copy-to-lost-site-keeps-its-data.md).

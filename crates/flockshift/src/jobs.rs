@@ -78,7 +78,10 @@ impl Command {
             }
             Self::Cancel { id } => {
                 let job = spin("cancelling", Sites::all(session)?.cancel(&id)).await?;
-                session.print(&job, describe(&job))
+                match job.state {
+                    JobState::Failed => report(session, &job),
+                    _ => session.print(&job, describe(&job)),
+                }
             }
             Self::Limits { site, moves, copies } => {
                 let client = session.client(&site)?;

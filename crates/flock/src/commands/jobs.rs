@@ -17,6 +17,9 @@ use crate::{Description, Error, Flocks, JobList, JobState, JobView, Limits, Resu
 
 /// How long `job cancel` waits for guests that it has to start again.
 const CANCEL_WAIT: Duration = Duration::from_secs(180);
+/// A promotion's job is never `cancelled`, which would say that the promotion was taken back.
+const GIVEN_UP: &str = "the job was given up before every site had been told, but the promotion \
+    stands: the flock's earlier home is still fenced when it next copies or moves the flock here";
 
 impl Flocks {
     /// Transfers, promotions, and any other job that has not ended. With no `project`, everyone's.
@@ -89,7 +92,9 @@ impl Flocks {
         let cancel = |tx: Txn| async move {
             let mut job = load(&tx, project, id).await?;
             let refusal = match (&job.outcome, &job.task) {
-                (Some(Outcome::Cancelled), _) => return Ok(None),
+                (Some(Outcome::Cancelled), _) | (Some(Outcome::Failed(_)), Task::Announce(_)) => {
+                    return Ok(None);
+                }
                 (Some(_), _) => "it has already ended",
                 (None, Task::Send(_)) => return Ok(job.narrow::<Outgoing>()),
                 (None, Task::Receive(_))
@@ -99,7 +104,7 @@ impl Flocks {
                 }
                 (None, Task::Receive(_)) => incoming::IN_USE,
                 (None, Task::Announce(_)) if has_ended_here(&tx, &job, &self.name).await? => {
-                    job.finish(&tx, None, Outcome::Cancelled);
+                    job.finish(&tx, None, Outcome::Failed(Error::Conflict(GIVEN_UP.into())));
                     return Ok(None);
                 }
                 (None, Task::Fence | Task::Announce(_) | Task::Confirm) => {
@@ -363,7 +368,7 @@ mod tests {
     use crate::samples::{West, flock, name};
 
     #[tokio::test]
-    async fn a_promotion_can_be_cancelled_once_its_flock_has_ended_here() {
+    async fn a_promotion_can_be_given_up_once_its_flock_has_ended_here() {
         let flocks = &West::start().await.flocks;
         let mut shop = flock("shop");
         shop.standing.promote(&name("west"));
@@ -381,7 +386,10 @@ mod tests {
         flocks.job_cancel(None, &job.id).await.unwrap_err();
 
         catalog.put(&shop.lineage, &Remnant(term)).await.unwrap();
-        assert_eq!(flocks.job_cancel(None, &job.id).await.unwrap().state, JobState::Cancelled);
+        for _repeat in 0..2 {
+            let ended = flocks.job_cancel(None, &job.id).await.unwrap();
+            assert_eq!((ended.state, ended.error.as_deref()), (JobState::Failed, Some(GIVEN_UP)));
+        }
     }
 
     #[tokio::test]
