@@ -91,12 +91,13 @@ impl Crew {
 
 impl Link {
     /// A paired site that `node` reaches, and that every other link node that is up says it does not.
+    /// `None` also if there is no other.
     pub async fn site_reached_only_by(&self, node: &Name) -> Result<Option<Name>, CatalogError> {
         let (crew, catalog) = (&self.crew, self.crew.site.catalog());
         let members = catalog.members().borrow().clone();
         let (own, others): (Vec<_>, Vec<_>) =
             members.up_with_role(Role::Link).map(Node::peer).partition(|peer| peer.name == *node);
-        let Some(own) = own.first() else { return Ok(None) };
+        let Some(own) = own.first().filter(|_| !others.is_empty()) else { return Ok(None) };
         for (_, PairedSite { name, .. }) in catalog.list("").await? {
             if crew.reaches(own, &name).await == Some(true) {
                 let asks = Vec::from_iter(others.iter().map(|other| crew.reaches(other, &name)));

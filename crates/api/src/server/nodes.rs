@@ -65,6 +65,7 @@ async fn change_node(
             NodeAction::Activate => api.site.set_maintenance(&node, false).await,
             NodeAction::Remove => {
                 require_no_vms(&api, &node, "use --force if it is lost for good").await?;
+                require_other_route(&api, &node, "use --force").await?;
                 disk::journal::ok_to_forget(&api.site, &node).await?;
                 api.site.remove(&node, false, &api.link.working_nodes().await).await
             }
@@ -99,6 +100,7 @@ async fn ok_to_stop(
                  arriving flocks would stop; start another, or {RESTART}"
             )));
         }
+        require_other_route(&api, &node, RESTART).await?;
     }
     reply(disk::journal::ok_to_stop(&api.site, &node).await.map(|()| Empty {}))
 }
@@ -117,6 +119,16 @@ async fn require_no_vms(api: &Api, node: &Name, otherwise: &str) -> Result<(), P
         None => Ok(()),
         Some(vms) => Err(Code::Conflict.because(format!(
             "{node} serves {vms} VMs; drain it, and `stop` and `launch` any that stay, or {otherwise}"
+        ))),
+    }
+}
+
+async fn require_other_route(api: &Api, node: &Name, otherwise: &str) -> Result<(), Problem> {
+    match api.link.site_reached_only_by(node).await? {
+        None => Ok(()),
+        Some(site) => Err(Code::Conflict.because(format!(
+            "{node} is the only link node that reaches site {site}, so jobs and the reads of \
+             arriving flocks would stop; check the others' routes to it, or {otherwise}"
         ))),
     }
 }
