@@ -71,6 +71,7 @@ pub(crate) struct Once {
     /// The key of its [`Receipt`], if the client gave a request id.
     pub key: Option<String>,
     request: serde_json::Value,
+    obeys_quota: bool,
 }
 
 impl Once {
@@ -86,7 +87,12 @@ impl Once {
             )));
         }
         let request = serde_json::json!([command, flock.name, request]);
-        Ok(Self { key: id.map(|id| format!("{}/{id}", flock.project)), request })
+        Ok(Self { key: id.map(|id| format!("{}/{id}", flock.project)), request, obeys_quota: true })
+    }
+
+    /// For a command that deletes. It can end a move, whose rounds count as snapshots until they go.
+    pub fn despite_quota(self) -> Self {
+        Self { obeys_quota: false, ..self }
     }
 
     /// Tells requests apart by a further part, which is too large to keep.
@@ -103,6 +109,7 @@ impl Once {
         Self {
             key: self.key.as_ref().map(|key| format!("{key}\ncut")),
             request: self.request.clone(),
+            ..*self
         }
     }
 
@@ -176,7 +183,9 @@ impl Flocks {
                 return Ok(reply);
             }
             let reply = Box::pin(body(tx.clone())).await?;
-            Box::pin(self.enforce_quota(&tx)).await?;
+            if once.obeys_quota {
+                Box::pin(self.enforce_quota(&tx)).await?;
+            }
             if let Some(key) = &once.key {
                 let receipt = Receipt {
                     request: once.request.clone(),

@@ -74,9 +74,12 @@ pub fn describe(protection: &Protection) -> String {
         "Copied to {site} every {}, keeping the last {last}, {daily} daily and {weekly} weekly.\n",
         time(*every_s)
     );
-    text += &match protection.snapshot.as_ref().zip(protection.age_s) {
-        Some((name, age_s)) => format!("The newest copy there is @{name}, {} old.\n", time(age_s)),
-        None => "No copy is complete there yet.\n".into(),
+    text += &match (&protection.snapshot, protection.age_s) {
+        (Some(name), Some(age_s)) => {
+            format!("The newest copy there is @{name}, {} old.\n", time(age_s))
+        }
+        (Some(name), None) => format!("The newest copy there is @{name}, of unknown age.\n"),
+        (None, _) => "No copy is complete there yet.\n".into(),
     };
     text.extend(protection.error.iter().map(|error| format!("Held up by {error}\n")));
     text

@@ -141,8 +141,9 @@ impl Gauges {
                 (labels, seconds(protection, now) as u64)
             })
         };
-        let ages =
-            schedules(|it, now| it.age_s.unwrap_or(now.duration_since(it.since).as_secs_f64()));
+        let ages = schedules(|it, now| {
+            it.age_s.unwrap_or(now.duration_since(it.since).abs().as_secs_f64())
+        });
         let help = "The age of the newest complete copy, or of the schedule if there is none";
         self.each("protection_age_seconds", help, ages);
         let intervals = schedules(|it, _| it.every_s);

@@ -175,7 +175,7 @@ impl Catalog {
     /// Every record at one instant, as the text of a [`crate::Dump`], a few megabytes at a time.
     pub fn backup_text(&self) -> impl Stream<Item = Result<Bytes, CatalogError>> + use<> {
         let mut text = dump::Text::default();
-        Txn::new(self.route.clone()).pages(String::new()).map_ok(move |page| text.of(&page))
+        Txn::new(self.route.clone(), 0).pages(String::new()).map_ok(move |page| text.of(&page))
     }
 
     /// Every record at one instant, all in memory.
@@ -193,9 +193,10 @@ where
     E: From<CatalogError>,
 {
     let deadline = Instant::now() + CONTENTION_DEADLINE;
-    let mut pause = Duration::ZERO;
+    let (mut pause, mut attempts) = (Duration::ZERO, 0);
     loop {
-        let tx = Txn::new(route.clone());
+        let tx = Txn::new(route.clone(), attempts);
+        attempts += 1;
         let mut result = body(tx.clone()).await;
         if result.is_ok()
             && let Err(error) = proviso::check(&tx).await

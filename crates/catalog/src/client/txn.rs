@@ -35,6 +35,7 @@ pub struct Txn(Arc<Shared>);
 
 struct Shared {
     route: Arc<Route>,
+    earlier_attempts: u32,
     revision: OnceCell<u64>,
     seen: Mutex<Seen>,
 }
@@ -87,8 +88,14 @@ impl Seen {
 }
 
 impl Txn {
-    pub(super) fn new(route: Arc<Route>) -> Self {
-        Self(Arc::new(Shared { route, revision: OnceCell::new(), seen: Mutex::default() }))
+    pub(super) fn new(route: Arc<Route>, earlier_attempts: u32) -> Self {
+        let (revision, seen) = Default::default();
+        Self(Arc::new(Shared { route, earlier_attempts, revision, seen }))
+    }
+
+    /// Whether it has had to start over more than once, and so had better read no more than it must.
+    pub fn is_contended(&self) -> bool {
+        self.0.earlier_attempts > 1
     }
 
     pub async fn get<R: Record>(&self, key: &str) -> Result<Option<R>, CatalogError> {

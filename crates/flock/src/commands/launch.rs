@@ -155,7 +155,7 @@ async fn make_clone(
     clone.origin = origin
         .map(|entry| SnapshotRef { flock: original.key.name.clone(), id: entry.label.id.clone() });
     clone.set_disks(tx, &description, arriving).await?;
-    if let (Some(own), Some(parents)) = (&clone.disks, &original.disks) {
+    if let (Some(own), Some(parents)) = (&clone.disks, original.disks_for_hints(tx)) {
         let feeds = description.images().map(|(vm, disk, _)| {
             let (own, parent) = (own.id_of(vm, disk), parents.id_of(vm, disk));
             async move { disk::feed(tx, &own, &parent).await }

@@ -26,7 +26,7 @@ impl Flocks {
         request: RemoveRequest,
     ) -> Result<Removed> {
         let (key, name) = (&Key::new(project, flock), &optional_name(request.snapshot.as_ref())?);
-        let once = Once::new("rm", key, &request, request.request_id.as_ref())?;
+        let once = Once::new("rm", key, &request, request.request_id.as_ref())?.despite_quota();
         // A client can learn from the destination that a move is through before this site does.
         let is_settled = |flock: Option<&Flock>| {
             flock.is_none_or(|flock| flock.standing.live || flock.moving.is_none())
@@ -113,7 +113,7 @@ impl Flocks {
             flock.save(&tx);
             Ok(report(&flock, &removed))
         };
-        self.once(&once, body).await
+        self.once(&once.despite_quota(), body).await
     }
 }
 

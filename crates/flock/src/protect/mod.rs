@@ -206,19 +206,23 @@ fn widen(later: &mut Plan, backed_up: &Plan) {
     rule.keep = both;
 }
 
+/// A copy that is dated further ahead than this has an unknown age.
+const CLOCK_SKEW_S_MAX: f64 = 60.;
+
 fn view(schedule: &Schedule, flock: &Flock, me: &Name) -> Option<Protection> {
     let rule = schedule.rule_at(flock, me)?;
     let copy = rule.newest_copy(flock, me).map(|entry| &entry.label);
     let copy = copy.filter(|label| schedule.plan.counts(label));
+    let age_s = copy.map(|label| Timestamp::now().duration_since(label.created).as_secs_f64());
+    let is_misdated = age_s.is_some_and(|age_s| age_s < -CLOCK_SKEW_S_MAX);
     Some(Protection {
         site: rule.standby(flock).to_string(),
         every_s: rule.every.as_secs_f64(),
         keep: rule.keep,
         since: rule.since,
         snapshot: copy.map(|label| label.name.to_string()),
-        age_s: copy
-            .map(|label| Timestamp::now().duration_since(label.created).as_secs_f64().max(0.)),
-        error: None,
+        age_s: age_s.filter(|_| !is_misdated).map(|age_s| age_s.max(0.)),
+        error: is_misdated.then(|| "a clock: the copy is dated in the future".into()),
     })
 }
 

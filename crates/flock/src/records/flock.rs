@@ -497,11 +497,17 @@ impl Flock {
         // After a restore the disks' profiles may have been collected, and none is dropped until `gc`.
         let may_borrow = entry.arriving.is_none() && !Reprieve::holds(tx).await?;
         if let Some(disks) =
-            self.disks.as_ref().filter(|disks| may_borrow && disks.arriving.is_none())
+            self.disks_for_hints(tx).filter(|disks| may_borrow && disks.arriving.is_none())
         {
             description.take_profiles(&disks.describe(tx).await?);
         }
         Ok(description)
+    }
+
+    /// The disks, for a transaction that reads their records only for the sake of boot profiles.
+    /// Every fold would make it start over, so beside enough writing guests it must do without.
+    pub fn disks_for_hints(&self, tx: &Txn) -> Option<&Disks> {
+        self.disks.as_ref().filter(|disks| disks.mode.is_none() || !tx.is_contended())
     }
 
     /// The newest snapshot, if it holds these bytes and [lasts](Entry::is_lasting).

@@ -16,7 +16,7 @@ use crate::records::{
     Cargo, Flock, Horizon, Incoming, Job, Key, Label, Lane, Outcome, Placed, Reached, Remnant,
 };
 use crate::runner::interrupt;
-use crate::tidy::horizon_key;
+use crate::tidy::{horizon_key, is_behind};
 use crate::{Error, Flocks, Result, Usage, network};
 
 /// How long a move waits for a site none of whose hosts is up, as after a restart.
@@ -297,7 +297,7 @@ async fn pruned(
     if tx
         .get::<Horizon>(&horizon_key(&letter.from, &asked.id))
         .await?
-        .is_some_and(|horizon| asked.created <= horizon.created)
+        .is_some_and(|horizon| is_behind(&horizon, &asked.id, asked.created, Timestamp::now()))
     {
         let text = format!(
             "site {site} has pruned later jobs than this one; check the clocks, and start it again"
