@@ -7,6 +7,7 @@
 
 use std::fs::{File, OpenOptions};
 use std::io;
+use std::num::NonZeroU64;
 use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::sync::Arc;
@@ -14,10 +15,12 @@ use std::sync::atomic::{AtomicBool, Ordering};
 use std::time::Duration;
 
 use redb::{BackendError, StorageBackend};
-use rustix::fs::{FallocateFlags, fallocate};
+use rustix::fs::{Advice, FallocateFlags, fadvise, fallocate};
 use tokio_util::sync::CancellationToken;
 
 const BLOCK_BYTES: u64 = 4096;
+/// A multiple of the largest unit in which the kernel caches a file, since it drops only whole ones.
+const SETTLE_BYTES: u64 = 8 << 20;
 const FULL_PAUSE: Duration = Duration::from_millis(200);
 
 #[derive(Debug)]
@@ -98,6 +101,36 @@ pub fn open(path: &Path) -> io::Result<File> {
 pub struct DatabaseFile {
     pub file: File,
     pub reserve: Arc<Reserve>,
+}
+
+impl DatabaseFile {
+    /// Makes the disk hold what is read from the file. After a failed sync the kernel keeps the
+    /// pages and calls them clean, and later commits would build on pages that no disk holds.
+    pub fn settle(&self) -> io::Result<()> {
+        self.file.sync_data()?;
+        let length = self.file.metadata()?.len();
+        for start in (0..length).step_by(SETTLE_BYTES as usize) {
+            let mut cached = vec![0; SETTLE_BYTES.min(length - start) as usize];
+            let is_read = self.file.read_exact_at(&mut cached, start).is_ok();
+            fadvise(&self.file, start, NonZeroU64::new(SETTLE_BYTES), Advice::DontNeed)?;
+            if is_read {
+                self.write_where_different(start, &cached)?;
+            }
+        }
+        self.file.sync_data()
+    }
+
+    /// Dropping the cache alone is not enough, since a page that was never written can be unreadable.
+    fn write_where_different(&self, start: u64, wanted: &[u8]) -> io::Result<()> {
+        let mut block = [0; BLOCK_BYTES as usize];
+        for (at, wanted) in (start..).step_by(block.len()).zip(wanted.chunks(block.len())) {
+            let stored = &mut block[..wanted.len()];
+            if self.file.read_exact_at(stored, at).is_err() || stored != wanted {
+                self.reserve.spend_on(BLOCK_BYTES, || self.file.write_all_at(wanted, at))?;
+            }
+        }
+        Ok(())
+    }
 }
 
 impl StorageBackend for DatabaseFile {

@@ -137,7 +137,9 @@ fn open_with(
         let file = file::open(path).map_err(io)?;
         lock(dir, &file)?;
         sync().map_err(io)?;
-        Ok(disk::open(DatabaseFile { file, reserve: reserve.clone() }))
+        let file = DatabaseFile { file, reserve: reserve.clone() };
+        file.settle().map_err(io)?;
+        Ok(disk::open(file))
     };
     let unreadable = |number: usize| path.with_extension(format!("unreadable-{number}"));
     let asides = (1..).take_while(|&number| unreadable(number).exists()).count();
