@@ -50,7 +50,7 @@ def scenario():
                     pool.submit(write, disks[n::WRITERS], laps, over)
                 wait_for("a write to every disk", lambda: len(laps) >= WRITERS, 300)
                 name, began = "east:idle@base" if CONTROL else "east:busy@base", time.monotonic()
-                _, error = attempt(c, "export", name, c.scratch / "out", "--vm", "v0", timeout=90)
+                _, error = attempt(c, "export", name, c.scratch / "out", "--vm", "v0", timeout=30)
                 took = time.monotonic() - began
             finally:
                 over.set()
