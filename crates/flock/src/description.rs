@@ -114,21 +114,21 @@ impl Description {
     }
 
     /// Refuses to replace `present` if a VM, a disk or the end of a disk would go.
-    pub(crate) fn require_covers(&self, present: &[VmSpec]) -> Result<()> {
+    pub(crate) fn require_covers(&self, present: &Self) -> Result<()> {
         let mut losses = Vec::new();
-        for vm in present {
+        for Vm { spec: vm, disks } in &present.vms {
             if self.specs().all(|spec| spec.name != vm.name) {
                 losses.push(format!("remove VM {}", vm.name));
                 continue;
             }
-            for disk in &vm.disks {
-                let (vm, name) = (&vm.name, &disk.name);
+            for (disk, image) in vm.disks.iter().zip(disks) {
+                // A guest that writes a disk's partial last sector lengthens it past its stated size.
+                let (vm, name, had) = (&vm.name, &disk.name, disk.size.max(image.root.size));
                 match self.image(vm, name).map(|image| image.root.size) {
                     None => losses.push(format!("remove disk {vm}/{name}")),
-                    Some(size) if size < disk.size => losses.push(format!(
-                        "shrink disk {vm}/{name} from {} to {size} bytes",
-                        disk.size
-                    )),
+                    Some(size) if size < had => {
+                        losses.push(format!("shrink disk {vm}/{name} from {had} to {size} bytes"))
+                    }
                     Some(_) => {}
                 }
             }

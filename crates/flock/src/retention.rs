@@ -41,7 +41,7 @@ impl Keep {
     /// Neither takes another's place.
     fn verdicts(self, labels: &[&Label]) -> Vec<bool> {
         let mut calendars = [(DAY_S, self.daily), (7 * DAY_S, self.weekly)]
-            .map(|(period_s, count)| (period_s, count as usize, BTreeSet::new()));
+            .map(|(period_s, count)| (period_s, count as usize, Periods::default()));
         let (mut kept, mut newer) = (vec![true; labels.len()], 0);
         for (at, label) in
             labels.iter().enumerate().rev().filter(|(_, label)| !label.saves_writes())
@@ -52,12 +52,30 @@ impl Keep {
                 let period = (label.created.as_second() - FIRST_MONDAY_S).div_euclid(*period_s);
                 kept[at] |= match is_undated {
                     true => *count > 0,
-                    false => seen.len() < *count && seen.insert(period),
+                    false => seen.rank(period).is_some_and(|rank| rank < *count),
                 };
             }
             newer += 1;
         }
         kept
+    }
+}
+
+/// The days or weeks of the snapshots that have been seen, from the newest snapshot back.
+#[derive(Default)]
+struct Periods {
+    newest: Option<i64>,
+    seen: BTreeSet<i64>,
+}
+
+impl Periods {
+    /// How many periods have a better claim than this one, unless it has been seen. One that is out
+    /// of order comes from a wrong clock, and must not take a real one's place.
+    fn rank(&mut self, period: i64) -> Option<usize> {
+        let newest = *self.newest.get_or_insert(period);
+        let from = if period > newest { i64::MIN } else { period };
+        let rivals = self.seen.range(from..=newest).count();
+        self.seen.insert(period).then_some(rivals)
     }
 }
 
@@ -111,6 +129,15 @@ mod tests {
         assert_eq!(kept(&labels, 0, 1), [true; 3]);
         labels[0].name = "fenced-garden".parse().unwrap();
         assert_eq!(kept(&labels, 1, 0), [false, true, true]);
+    }
+
+    #[test]
+    fn a_wrong_date_takes_no_real_days_place() {
+        for wrong in ["01-01T01", "12-01T01"] {
+            let times = ["06-01T01", "06-02T01", "06-03T01", wrong, "06-04T01"];
+            let labels = made(&times.map(|time| (time, "snap")));
+            assert_eq!(kept(&labels, 0, 3), [false, true, true, true, true], "{wrong}");
+        }
     }
 
     #[test]

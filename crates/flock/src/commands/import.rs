@@ -251,7 +251,7 @@ impl Flocks {
         }
         description.check()?;
         if let Some(disks) = flock.disks.as_ref().filter(|_| !target.discard) {
-            description.require_covers(&disks.vms)?;
+            description.require_covers(&disks.describe(tx).await?)?;
         }
         flock.save_later_writes(tx, Rescue::BeforeImport).await?;
         let label = flock.label(target.snapshot, "import");

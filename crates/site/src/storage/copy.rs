@@ -1,6 +1,6 @@
 //! Copies chunks, stamps and seals between storage nodes. The node that lacks a chunk always fetches it.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -130,6 +130,7 @@ impl Service {
         self.raise(version);
 
         let (mut list, mut pulled) = (List { partitions, after: None }, Pulled::Everything);
+        let mut unread = None;
         while !list.partitions.is_empty() {
             let listing = self.call(peer, &list).await??;
             list.advance(&listing);
@@ -138,32 +139,42 @@ impl Service {
             if pulled == Pulled::Everything && !missing.is_empty() {
                 match self.absorb(peer, missing).await {
                     Err(_) if lag == Lag::ChunksAndStamps => pulled = Pulled::Stamps,
-                    absorbed => absorbed?,
+                    // One bad sector must not keep the peer's other chunks from being copied.
+                    absorbed => unread = absorbed?.or(unread),
                 }
             }
         }
-        Ok(pulled)
+        match unread {
+            None => Ok(pulled),
+            Some(_) if lag == Lag::ChunksAndStamps => Ok(Pulled::Stamps),
+            Some(id) => Err(cannot_read(peer, id)),
+        }
     }
 
-    /// Returns once this node durably has each entry, unless the peer has since dropped it or it is garbage here.
-    async fn absorb(self: &Arc<Self>, peer: &Name, mut entries: Vec<Entry>) -> Result<(), String> {
+    /// Returns once this node durably has each entry, unless the peer has since dropped it or it is
+    /// garbage here. If the peer keeps any that it cannot read, this returns one of those.
+    async fn absorb(
+        self: &Arc<Self>,
+        peer: &Name,
+        mut entries: Vec<Entry>,
+    ) -> Result<Option<Fingerprint>, String> {
+        let mut unsent = HashSet::new();
         loop {
             let mut released = self.copier.released.subscribe();
             let missing =
                 self.on_disk(move |service| service.merge(entries)).await.map_err(text)?;
             if missing.is_empty() {
-                return Ok(());
+                break;
             }
             let (claim, theirs) = self.copier.claim(missing);
             let fetches: Vec<_> =
                 claim.ids.chunks(FETCH_CHUNKS).map(|ids| self.fetch(peer, ids)).collect();
-            stream::iter(fetches)
-                .buffer_unordered(FETCHES_PER_PEER)
-                .try_for_each(|_| async { Ok(()) })
-                .await?;
+            let fetches = stream::iter(fetches).buffer_unordered(FETCHES_PER_PEER);
+            let fetched: HashSet<_> = HashSet::from_iter(fetches.try_concat().await?);
+            unsent.extend(claim.ids.iter().filter(|id| !fetched.contains(id)));
             drop(claim);
             if theirs.is_empty() {
-                return Ok(());
+                break;
             }
             let is_free = |(): &()| {
                 let fetching = self.copier.fetching.lock();
@@ -172,6 +183,26 @@ impl Service {
             let _ = released.wait_for(is_free).await;
             entries = theirs;
         }
+        self.find_listed(peer, &unsent).await
+    }
+
+    /// One of these chunks that the peer still lists. It sends neither those that it has dropped
+    /// nor those that give an I/O error, and only the first may be done without.
+    async fn find_listed(
+        &self,
+        peer: &Name,
+        ids: &HashSet<Fingerprint>,
+    ) -> Result<Option<Fingerprint>, String> {
+        let partitions = BTreeSet::from_iter(ids.iter().map(|&id| Partition::of(id)));
+        let mut list = List { partitions: Vec::from_iter(partitions), after: None };
+        while !list.partitions.is_empty() {
+            let listing = self.call(peer, &list).await??;
+            list.advance(&listing);
+            if let Some(entry) = listing.entries.iter().find(|entry| ids.contains(&entry.id)) {
+                return Ok(Some(entry.id));
+            }
+        }
+        Ok(None)
     }
 
     /// Raises stamps and seals to the entries', and returns the entries whose chunks are wanted and not here.
@@ -307,8 +338,8 @@ impl Service {
         offer: Offer,
     ) -> Result<Version, String> {
         self.raise(offer.version);
-        self.absorb(&call.caller, offer.entries).await?;
-        Ok(self.version())
+        let unread = self.absorb(&call.caller, offer.entries).await?;
+        unread.map_or_else(|| Ok(self.version()), |id| Err(cannot_read(&call.caller, id)))
     }
 
     pub(super) async fn take_stamps(
@@ -326,6 +357,10 @@ impl Service {
         self.chores_added.notify_one();
         accepted
     }
+}
+
+fn cannot_read(peer: &Name, id: Fingerprint) -> String {
+    format!("{peer} cannot read chunk {id}; check its disk, or `remove --force` it if that is lost")
 }
 
 pub(super) fn text(error: store::Error) -> String {

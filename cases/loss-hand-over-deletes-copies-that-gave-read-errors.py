@@ -1,0 +1,72 @@
+"""A snapshot reads back after its storage nodes were drained to new ones while their disks gave read errors for a while, since no disk lost a byte."""
+
+import os
+import signal
+import subprocess
+from pathlib import Path
+
+from sites_by_hand import main
+from verdict import need, until
+
+FAULT_S = 10
+# With OLD_NODES=1 there is no drain: a site of one storage node only grows.
+OLD = [f"old{n}" for n in range(int(os.environ.get("OLD_NODES", "3")))]
+NEW = ["new0", "new1", "new2"]
+
+
+def fail_reads(sites, name, error):
+    """Only reads of packs fail, as when a shared array or its path is away for a moment."""
+    pid = sites.nodes[name]["process"].pid
+    command = ["strace", "-f", "-qq", "-o", sites.home / f"{name}.trace", "-p", str(pid)]
+    for pack in (sites.home / name / "data/store/packs").iterdir():
+        command += ["-P", pack]
+    tracer = subprocess.Popen(
+        [*command, "-e", "trace=pread64", "-e", f"inject=pread64:error={error}"]
+    )
+    need(lambda: "TracerPid:\t0" not in Path(f"/proc/{pid}/status").read_text(), 10, "strace")
+    return tracer
+
+
+def trial(sites, control):  # In the control the reads fail with ETIMEDOUT instead of EIO.
+    sites.found("east", "c", "catalog,link")
+    for name in OLD:
+        sites.join("east", name, "storage")
+    sites.settle("east")
+    image = os.urandom(16 << 20)
+    sites.load("east", "f", {"vm": image})
+    sites.settle("east")
+
+    tracers = [fail_reads(sites, name, "ETIMEDOUT" if control else "EIO") for name in OLD]
+    try:
+        for name in NEW:
+            sites.join("east", name, "storage", start=False)
+        for name in NEW:
+            sites.start(name)
+        need(lambda: all(node["up"] for node in sites.status("east")["nodes"]), 30, "new nodes")
+        if len(OLD) > 1:
+            for name in OLD:
+                sites.run("node", "drain", "east", name)
+        need(lambda: "INJECTED" in (sites.home / "old0.trace").read_text(), 30, "a failed read")
+        until(lambda: not sites.status("east")["rebalancing"], FAULT_S)
+    finally:
+        for tracer in tracers:
+            tracer.send_signal(signal.SIGTERM)
+            tracer.wait()
+
+    until(lambda: not sites.status("east")["rebalancing"], 60)
+    sites.stop(*OLD)
+    for name in OLD:
+        sites.start(name)
+    need(lambda: all(node["up"] for node in sites.status("east")["nodes"]), 30, "the restart")
+    before = sites.status("east")["state"]
+    is_whole = until(lambda: sites.attempt("verify", "east:f@one")[0], 20, pause=3)
+    if is_whole and sites.export("east:f@one") == {"vm": image}:
+        return True, "the snapshot reads back"
+    return False, (
+        f"with the disks well and the nodes restarted, the site was {before}; "
+        f"verify: {sites.attempt('verify', 'east:f@one')[1]}; "
+        f"export: {sites.attempt('export', 'east:f@one', sites.home / 'out')[1]}"
+    )
+
+
+main(trial)
