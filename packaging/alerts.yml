@@ -28,7 +28,7 @@ groups:
           description: "`flockshift job show {{ $labels.id }}` gives the cause. It goes on by itself once that is fixed."
 
       - alert: FlockshiftJobFailed
-        expr: max by (site) (delta(flockshift_status_jobs_failed[30m])) > 0
+        expr: max by (site) (flockshift_status_jobs_failed_lately) > 0
         labels: { severity: warning }
         annotations:
           summary: A job failed at {{ $labels.site }}.

@@ -129,8 +129,11 @@ impl Gauges {
         self.each("job_depends_on_source", "A flock still reads from the job's source", depends);
         let remaining = open(|job| job.bytes_remaining.unwrap_or(0));
         self.each("job_remaining_bytes", "Logical bytes that have yet to arrive", remaining);
-        let failed = jobs.iter().filter(|job| job.state == JobState::Failed).count();
-        self.one("jobs_failed", "Failed jobs on record", failed as u64);
+        let failed = || jobs.iter().filter(|job| job.state == JobState::Failed);
+        self.one("jobs_failed", "Failed jobs on record", failed().count() as u64);
+        let lately = Timestamp::now() - jiff::SignedDuration::from_mins(30);
+        let count = failed().filter(|job| job.ended > Some(lately)).count();
+        self.one("jobs_failed_lately", "Jobs that failed in the last 30 minutes", count as u64);
     }
 
     /// Each is given with its project and its flock.
