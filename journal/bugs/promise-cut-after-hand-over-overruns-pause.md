@@ -16,6 +16,3 @@ A site that is slow to fence or attach the disks overruns the bound for a like r
 
 **Test.** `cases/promise-cut-after-hand-over-overruns-pause.py`, expected to fail. Cutting the emulated link missed, since the
 letter that was on its way still arrived, so the case pauses the destination's link nodes.
-
-**Also seen.** `pause_ms` leaves out the time for which that letter is held up. A move whose guest was paused for over 12 s reported
-2.75 s. The destination adds its own time to what the letter says, and the sites share no clock.

@@ -56,6 +56,8 @@ impl Flocks {
                 let text =
                     format!("{key} was promoted at site {} before the move was through", self.name);
                 end_move(&tx, id, Outcome::Failed(Error::Conflict(text))).await?;
+                // Guests that lie paused for a hand-over can never go on here under a later term.
+                host::give_up_berths(&tx, id).await?;
             }
             let mut flock = Flock::load(&tx, key).await?;
             // A hand-over from here that has had no answer is overruled by the new term.

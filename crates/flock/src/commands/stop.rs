@@ -87,7 +87,7 @@ pub async fn run(runner: &Runner, halt: Halt) -> Result<()> {
     if !matches!(halt, Halt::Ask(_)) {
         runner.update(end_live_move).await?;
     }
-    vms::halt(runner, halt).await?;
+    keep_off_if_unfolded(runner, vms::halt(runner, halt).await).await?;
     let finish = |tx: Txn, mut job: Job| async move {
         let mut flock = job.locked_flock(&tx).await?;
         flock.set_mode(None);
@@ -95,6 +95,22 @@ pub async fn run(runner: &Runner, halt: Halt) -> Result<()> {
         Ok(())
     };
     runner.update(finish).await
+}
+
+/// A stop that fails at its folds has ended its VMs all the same, and only `launch` may start them.
+async fn keep_off_if_unfolded(runner: &Runner, halted: Result<()>) -> Result<()> {
+    let record = |tx: Txn, job: Job| async move {
+        let mut flock = job.locked_flock(&tx).await?;
+        if let Some(stopped) = unfolded::stopped_vms(&tx, &flock).await? {
+            unfolded::count_as_off(&mut flock, stopped);
+            flock.save(&tx);
+        }
+        Ok(())
+    };
+    if halted.as_ref().is_err_and(|error| !error.is_transient()) {
+        runner.update(record).await?;
+    }
+    halted
 }
 
 /// Its berths would keep the guests, paused, for as long as the other site does not answer.
@@ -111,7 +127,7 @@ async fn end_live_move(tx: Txn, job: Job) -> Result<()> {
 
 pub async fn run_for(runner: &Runner, halt: Halt, vms: &[Name]) -> Result<()> {
     unfolded::lock(runner).await?;
-    vms::halt_only(runner, halt, vms).await?;
+    keep_off_if_unfolded(runner, vms::halt_only(runner, halt, vms).await).await?;
     let finish = |tx: Txn, mut job: Job| async move {
         let mut flock = job.locked_flock(&tx).await?;
         if let Some(disks) = &mut flock.disks {

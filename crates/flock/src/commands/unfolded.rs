@@ -59,11 +59,16 @@ pub async fn overtake(tx: &Txn, job: &mut Job, flock: &mut Flock) -> Result<bool
     if flock.arriving().is_none() && !tx.get(holder).await?.is_some_and(is_stalled) {
         return Ok(false);
     }
-    let Some(mut stopped) = stopped_vms(tx, flock).await? else { return Ok(false) };
-    stopped.retain(|vm| flock.live().is_ok_and(|disks| disks.vm(vm).is_ok()));
-    flock.set_off(flock.off().into_iter().chain(stopped).collect());
+    let Some(stopped) = stopped_vms(tx, flock).await? else { return Ok(false) };
+    count_as_off(flock, stopped);
     job.seize(flock);
     Ok(true)
+}
+
+/// The flock keeps its mode, since these VMs' disks are not folded.
+pub fn count_as_off(flock: &mut Flock, mut stopped: Vec<Name>) {
+    stopped.retain(|vm| flock.live().is_ok_and(|disks| disks.vm(vm).is_ok()));
+    flock.set_off(flock.off().into_iter().chain(stopped).collect());
 }
 
 /// As [`Runner::lock`], for a stop or a launch. It waits for no job that waits for the link.
