@@ -1,5 +1,5 @@
 # Expected to fail: see the known issues in the README.
-"""The command line of 0.5.0 exports a written disk from a site of 0.6.0. Needs $FLOCKSHIFT_OLD_BIN."""
+"""The command line of 0.5.0 exports a written disk from a later site."""
 
 import os
 
