@@ -17,7 +17,7 @@ use crate::{Description, Error, Flocks, JobList, JobState, JobView, Limits, Resu
 
 /// How long `job cancel` waits for guests that it has to start again.
 const CANCEL_WAIT: Duration = Duration::from_secs(180);
-/// A promotion's job is never `cancelled`, which would say that the promotion was taken back.
+/// For a promotion's job, `cancelled` would say that the promotion was taken back.
 const GIVEN_UP: &str = "the job was given up before every site had been told, but the promotion \
     stands: the flock's earlier home is still fenced when it next copies or moves the flock here";
 

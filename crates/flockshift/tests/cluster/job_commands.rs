@@ -34,7 +34,13 @@ async fn a_cancelled_job_leaves_the_flock_running_and_nothing_half_made() -> Res
     job_when(lab, "west", &job, |job| job["state"] == "cancelled").await?;
     assert!(guest.is_writing());
     collect(lab, "west").await?;
-    assert_eq!(run(lab, "status west").await?["stored_bytes"], 0);
+    let status = run(lab, "status west").await?;
+    assert_eq!(
+        status["stored_bytes"],
+        0,
+        "{status}; one more cycle: {}",
+        run(lab, "gc west").await?
+    );
     Ok(())
 }
 
