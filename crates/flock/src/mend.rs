@@ -9,6 +9,7 @@ use std::time::{Duration, Instant};
 
 use catalog::Txn;
 use format::{Fingerprint, Name, Root};
+use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use link::{PairedSite, Transfer, Wanted};
 use site::{Damage, Generation, Hold, Loss, Reprieve};
@@ -25,12 +26,14 @@ const REST_MIN: Duration = Duration::from_secs(2);
 const REST_MAX: Duration = Duration::from_secs(600);
 /// A transfer waits for ever for a chunk that its source lacks too.
 const STALL_MAX: Duration = Duration::from_secs(3);
+/// Nor does it always say that it has stalled. What is left is then asked for chunk by chunk.
+const STANDSTILL_MAX: Duration = Duration::from_secs(15);
 const FETCHES_AT_ONCE: usize = 4;
 /// Keeps the record of a flock with thousands of damaged snapshots small.
 const RECORDED_ROOTS_MAX: usize = 1024;
 
 pub async fn run(flocks: Flocks) {
-    tokio::join!(settle_doubts(&flocks), mend(&flocks));
+    tokio::join!(settle_doubts(&flocks), mend(&flocks), keep_current(&flocks));
 }
 
 fn is_mine(flocks: &Flocks) -> bool {
@@ -72,10 +75,68 @@ async fn mend(flocks: &Flocks) {
         tokio::select! {
             Ok(()) = losses.changed() => {}
             Ok(()) = members.changed() => {}
-            () = sleep((began.elapsed() * REST_FACTOR).clamp(REST_MIN, REST_MAX)), if is_due => {}
+            () = sleep(rest_after(began)), if is_due => {}
             else => return,
         }
     }
+}
+
+fn rest_after(began: Instant) -> Duration {
+    (began.elapsed() * REST_FACTOR).clamp(REST_MIN, REST_MAX)
+}
+
+/// Looks again at a flock once something damaged in it is deleted, saved or replaced. Apart from
+/// [`mend`], whose rounds and rests can take minutes.
+async fn keep_current(flocks: &Flocks) {
+    let (mut damage, mut seen) = (flocks.catalog().mirror::<Damage>("").await, Seen::default());
+    while damage.wait_for(|damage| !damage.is_empty()).await.is_ok() {
+        let began = Instant::now();
+        let damaged = match is_mine(flocks) {
+            true => damaged_flocks(flocks).await.unwrap_or_default(),
+            false => Vec::new(),
+        };
+        let rest = rest_after(began);
+        let outdated = damaged.into_iter().filter(|(_, flock, damage)| {
+            is_partly_deleted(flock.as_ref(), damage) || has_unexamined(flock.as_ref(), damage)
+        });
+        let paths = Vec::from_iter(outdated.map(|(path, ..)| path));
+        if !paths.is_empty()
+            && let Err(error) = record_afresh(flocks, &paths, &mut seen).await
+        {
+            tracing::warn!(%error, "could not look at a damaged flock; trying again");
+        }
+        sleep(rest).await;
+    }
+}
+
+/// Whether there are snapshots of damaged states that have yet to be looked at.
+pub async fn is_behind(flocks: &Flocks) -> Result<bool> {
+    let damaged = damaged_flocks(flocks).await?;
+    Ok(damaged.iter().any(|(_, flock, damage)| has_unexamined(flock.as_ref(), damage)))
+}
+
+async fn damaged_flocks(flocks: &Flocks) -> Result<Vec<(String, Option<Flock>, Damage)>> {
+    let read = |tx: Txn| async move {
+        let all = tx.list::<Damage>("").await?;
+        let found = try_join_all(Vec::from_iter(all.iter().map(|(path, _)| tx.get(path)))).await?;
+        Ok(all
+            .into_iter()
+            .zip(found)
+            .map(|((path, damage), flock)| (path, flock, damage))
+            .collect())
+    };
+    flocks.transact(read).await
+}
+
+/// Whether the flock, or one of its damaged snapshots, has been deleted.
+fn is_partly_deleted(flock: Option<&Flock>, damage: &Damage) -> bool {
+    flock.is_none_or(|flock| damage.snapshots.iter().any(|name| flock.entry(name).is_err()))
+}
+
+fn has_unexamined(flock: Option<&Flock>, damage: &Damage) -> bool {
+    let newest = flock.and_then(|flock| flock.committed().next_back());
+    damage.present_state
+        && newest.is_some_and(|entry| Some(&entry.label.name) != damage.newest_examined.as_ref())
 }
 
 /// What has been looked at since the latest loss. Forgetting it only costs another look.
@@ -88,12 +149,18 @@ struct Seen {
     donors: HashSet<(String, Root)>,
 }
 
+impl Seen {
+    fn forget_unless_since(&mut self, loss: Loss) {
+        if self.loss_floor != loss.floor {
+            *self = Self { loss_floor: loss.floor, ..Self::default() };
+        }
+    }
+}
+
 /// Surveys every flock after a new loss, and then mends those that are damaged.
 async fn pass(flocks: &Flocks, loss: Loss, seen: &mut Seen) -> Result<()> {
     let catalog = flocks.catalog();
-    if seen.loss_floor != loss.floor {
-        *seen = Seen { loss_floor: loss.floor, ..Seen::default() };
-    }
+    seen.forget_unless_since(loss);
     if loss.surveyed < loss.floor {
         survey_new(flocks, seen).await?;
         let done = |tx: Txn| async move {
@@ -103,7 +170,7 @@ async fn pass(flocks: &Flocks, loss: Loss, seen: &mut Seen) -> Result<()> {
         };
         flocks.transact(done).await?;
     }
-    let mut left = Vec::new();
+    let mut paths = Vec::new();
     for (path, damage) in catalog.list::<Damage>("").await? {
         for (_, site) in catalog.list::<PairedSite>("").await? {
             let broken = stream::iter(examine(flocks, &path).await?.1);
@@ -122,8 +189,18 @@ async fn pass(flocks: &Flocks, loss: Loss, seen: &mut Seen) -> Result<()> {
         }
         recut::from_equal_disks(flocks, &path, &examine(flocks, &path).await?.1, &mut seen.donors)
             .await?;
-        left.push((examine(flocks, &path).await?.0, path));
+        paths.push(path);
     }
+    record_afresh(flocks, &paths, seen).await
+}
+
+/// Replaces these flocks' records of damage, or deletes them.
+async fn record_afresh(flocks: &Flocks, paths: &[String], seen: &mut Seen) -> Result<()> {
+    let mut left = Vec::new();
+    for path in paths {
+        left.push((examine(flocks, path).await?.0, path));
+    }
+    seen.forget_unless_since(flocks.catalog().get(Loss::KEY).await?.unwrap_or_default());
     // Before any record goes: what was deleted may have been cloned first.
     survey_new(flocks, seen).await?;
     for (damage, path) in &left {
@@ -213,6 +290,9 @@ async fn examine(flocks: &Flocks, path: &str) -> Result<(Damage, Vec<Root>)> {
     }
     broken.retain(|root| needed.contains(root));
     damage.roots = broken.iter().copied().take(RECORDED_ROOTS_MAX).collect();
+    if damage.present_state {
+        damage.newest_examined = before.into_iter().rev().find_map(|state| state.0);
+    }
     Ok((damage, broken))
 }
 
@@ -264,6 +344,16 @@ async fn fetch(
     let transfer = Transfer { id: hold.id.clone(), from: from.clone(), hold };
     let wanted = [Wanted { root, basis: None, profile: None }];
     let (sender, mut progress) = watch::channel(link::Progress::default());
+    let mut counts = progress.clone();
+    let stands_still = async {
+        loop {
+            let left = counts.borrow().bytes_remaining;
+            let moves = counts.wait_for(|now| now.bytes_remaining != left);
+            if timeout(STANDSTILL_MAX, async { moves.await.is_ok() }).await != Ok(true) {
+                return;
+            }
+        }
+    };
     let stuck = async {
         while progress.wait_for(|now| now.stalled.is_some()).await.is_ok() {
             let goes_on = progress.wait_for(|now| now.stalled.is_none());
@@ -273,9 +363,7 @@ async fn fetch(
         }
     };
     // A walk that went on would stamp the deleted pages afresh.
-    let is_deleted = |flock: Option<&Flock>| {
-        flock.is_none_or(|flock| damage.snapshots.iter().any(|name| flock.entry(name).is_err()))
-    };
+    let is_deleted = |flock: Option<&Flock>| is_partly_deleted(flock, damage);
     tokio::select! {
         biased;
         Ok(_) = flocks.catalog().wait(path, is_deleted) => {}
@@ -283,6 +371,7 @@ async fn fetch(
             tracing::info!(%from, ?pulled, "fetched lost chunks again");
         }
         () = stuck => {}
+        () = stands_still => {}
     }
     flocks.link.forget(&transfer.id).await;
     Ok(())
@@ -334,7 +423,10 @@ pub async fn require_undamaged(tx: &Txn, key: &Key, snapshot: Option<&Name>) -> 
 
 fn mark(damage: &mut Damage, snapshot: Option<&Name>, is_whole: bool) {
     match snapshot {
-        None => damage.present_state = !is_whole,
+        None => {
+            damage.present_state = !is_whole;
+            damage.newest_examined.take_if(|_| is_whole);
+        }
         Some(name) if is_whole => damage.snapshots.retain(|other| other != name),
         Some(name) if !damage.snapshots.contains(name) => damage.snapshots.push(name.clone()),
         Some(_) => {}

@@ -13,11 +13,13 @@ use crate::{Flocks, Result};
 impl Flocks {
     /// Adds damaged snapshots, and jobs that cannot go on.
     pub async fn add_problems(&self, health: &mut Health) -> Result<()> {
+        // First, so that whatever has been looked at by now is among the damage below.
+        let is_behind = crate::mend::is_behind(self).await?;
         let (losses, damage) = self.catalog().snapshot2::<Loss, Damage>().await?;
         health.damaged = damage.iter().flat_map(|(flock, damage)| names(flock, damage)).collect();
         let mut lost: Vec<_> =
             damage.iter().map(|(flock, damage)| describe(flock, damage)).collect();
-        if losses.iter().any(|(_, loss)| loss.surveyed < loss.floor) {
+        if losses.iter().any(|(_, loss)| loss.surveyed < loss.floor) || is_behind {
             lost.push("chunks may have been lost; wait while the snapshots are checked".into());
         }
         for flock in crate::recover::mixed(self.catalog()).await? {

@@ -12,7 +12,7 @@ use lab::harness::{Lab, PATIENCE};
 use lab::wait::until;
 use serde_json::Value;
 
-use crate::flock_support::{refused, run, served};
+use crate::flock_support::{field, refused, run, served};
 use crate::user::{MIB, first_disk, flock_of, noise, says, small_lab};
 
 /// Spoils `bytes` wherever they are in the files of `folder`, and counts the places.
@@ -67,6 +67,30 @@ async fn a_rotten_chunk_is_named_and_an_import_mends_it() -> Result<()> {
     for flock in ["east:fresh", "east:one@s"] {
         assert!(first_disk(lab, lab.dir(), flock).await? == disk);
     }
+    lab.healthy(Side::East).await
+}
+
+#[tokio::test]
+async fn a_new_snapshot_of_a_damaged_state_never_passes_for_sound() -> Result<()> {
+    let (lab, disk) = (&small_lab().await?, noise(1, 9 * MIB));
+    lab.json(&["import", &flock_of(lab.dir(), "f", &disk)?, "east", "--snapshot", "s"]).await?;
+    rot_every_copy(lab, Side::East, &disk[5 * MIB..][..64]).await?;
+    assert!(!is_whole(lab, "east:f@s").await?);
+    let problems =
+        async || anyhow::Ok(status_when(lab, "east", "default/f:").await?["problems"].to_string());
+    let is_surveyed = async || {
+        ensure!(!problems().await?.contains("are checked"));
+        Ok(())
+    };
+    until("the survey to end", PATIENCE, is_surveyed).await?;
+
+    for _ in 0..3 {
+        let saved = run(lab, "restore east:f@s").await?;
+        let (name, problems) = (field(&saved, "saved_as"), problems().await?);
+        assert!(problems.contains(&name) || problems.contains("are checked"), "{problems}");
+        status_when(lab, "east", &name).await?;
+    }
+    run(lab, "rm east:f --yes").await?;
     lab.healthy(Side::East).await
 }
 
