@@ -1,6 +1,7 @@
 """The rules, on tiny records whose verdicts are known."""
 
 import unittest
+from dataclasses import replace
 
 from flockcheck import rules
 from flockcheck.content import GARBAGE, decode, encode, pack, unpack
@@ -21,8 +22,11 @@ from flockcheck.history import (
     History,
     Image,
     Io,
+    Recovered,
     Saved,
     Session,
+    Space,
+    Spared,
     Start,
     Timeline,
 )
@@ -36,7 +40,7 @@ def verdict(*events: Event) -> set[str]:
     for event in (
         Start(VERSION, 0, True),
         Image("f@base", {"a": pack([10]), "b": pack([20])}),
-        Timeline(0, "f@base"),
+        Timeline(0, "f@base", "f"),
         Session(EAST, 0, "east", "f", "", 0),
         Session(WEST, 0, "west", "f", "a move", 0),
         *events,
@@ -122,6 +126,40 @@ class Rules(unittest.TestCase):
         self.assertFalse(verdict(Crossing("resumed", 100, 40, 45)))
         self.assertEqual(verdict(Crossing("resumed", 100, 40, 100)), {"P5"})
         self.assertEqual(verdict(Crossing("wanted thrice", 100, 100, 150)), {"P6"})
+
+    def test_one_chunk_too_many(self) -> None:
+        exact = Crossing("wanted thrice", 1 << 24, 1 << 24, 1 << 24, 1, 500, 500)
+        self.assertFalse(verdict(exact))
+        self.assertEqual(verdict(replace(exact, chunks=501)), {"P6"})
+        self.assertEqual(verdict(replace(exact, chunks=501, again=1)), {"P6"})
+        self.assertFalse(verdict(replace(exact, chunks=501, again=1, slowest_read=3)))
+        self.assertFalse(verdict(replace(exact, chunks=501, slowest_answer=1)))
+        self.assertEqual(verdict(replace(exact, carried=18 << 20)), {"P6"})
+        resumed = replace(exact, case="resumed", slowest_answer=1, again=1)
+        self.assertFalse(verdict(replace(resumed, chunks=501)))
+        self.assertEqual(verdict(replace(resumed, chunks=502)), {"P5"})
+
+    def test_one_byte_left(self) -> None:
+        def status(purpose: str, stored: int) -> Call:
+            return Call(2, 3, ["status", "east"], "", purpose, True, {"stored_bytes": stored})
+
+        cycle = Call(0, 1, ["gc", "east"], "", "last gc", True, {"blocked_by": "a hold"})
+        first, wrong = status("at first", 0), {"space comes back"}
+        self.assertFalse(verdict(first, cycle, status("emptied", 0)))
+        self.assertEqual(verdict(first, cycle, status("emptied", 1)), wrong)
+        self.assertEqual(verdict(Space("deleted", "east", [3, 9], [3, 10])), wrong)
+
+    def test_a_restored_flock_is_of_one_instant_since_its_last_cut(self) -> None:
+        writes = (io("fua", "a", 11, 1), io("fua", "b", 21, 3), io("fua", "a", 12, 9))
+        for a, b, is_right in ((11, 20, True), (12, 21, True), (12, 20, False), (10, 20, False)):
+            export = Export("f@r", "east", 20, {"a": pack([a]), "b": pack([b])})
+            events = (*writes, *snapshot(11, 20, 2.5, 2.6), Recovered("f@r", 6, 7, 20), export)
+            self.assertEqual(verdict(*events), set() if is_right else {"restore"})
+
+    def test_what_a_restore_must_spare_and_refuse(self) -> None:
+        self.assertEqual(verdict(Spared("chunks", "east", 2, 1)), {"restore"})
+        for purpose in ("revoked", "foreign backup", "mixed"):
+            self.assertEqual(verdict(Call(0, 1, ["ls"], "", purpose, True, {})), {"restore"})
 
     def test_a_fenced_session_cannot_write(self) -> None:
         refused = (Fenced(EAST, 1), io("write", "a", 11, 2, ok=False))

@@ -14,3 +14,4 @@ scripts/check-manual.sh "$binary"
 scripts/check-page.sh "$binary"
 checker/run.sh "$binary" --seed 1
 FLOCKSHIFT_TIGHT=1 checker/run.sh "$binary" --seed 2
+printf '%s\n' '--halfway --seed 3' '--restores 2 --seed 4' | xargs -P2 -L1 checker/run.sh "$binary"

@@ -16,7 +16,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
-from . import races, rules
+from . import halfway, races, rules, walled
 from .client import Client, World
 from .cluster import Cluster, delete
 from .history import Call, Crossing, CutShort, History, Io, Session
@@ -48,6 +48,9 @@ def check(path: Path, outages: Path | None) -> Verdict:
     lines = list(_table(counts))
     for crossing in history.all(Crossing):
         lines += [f"{crossing.carried:8} link bytes for {crossing.needed} needed: {crossing.case}"]
+        if crossing.chunks_needed is not None:
+            pause = f"no node silent for over {crossing.slowest_answer:.2f} s"
+            lines += [f"{crossing.chunks:8} chunks for {crossing.chunks_needed} needed, {pause}"]
     steady = {s.id for s in history.all(Session) if s.flock.startswith("steady")}
     if waits := [io.end - io.begin for io in history.all(Io) if io.session in steady and io.ok]:
         lines += [f"note: with two storage nodes down, a request took up to {max(waits):.1f} s"]
@@ -78,6 +81,10 @@ def _enter_own_network() -> None:
     os.environ["PATH"] += ":/usr/sbin:/sbin"
 
 
+def _needs_root(args: argparse.Namespace) -> bool:
+    return any(kind in halfway.ALL for kind in args.only or ())
+
+
 def run(args: argparse.Namespace, seed: int) -> Verdict:
     """One seed, in a process of its own."""
     folder = Path(tempfile.mkdtemp(prefix=f"flockcheck-{seed}-", dir=args.dir)).resolve()
@@ -93,6 +100,7 @@ def run(args: argparse.Namespace, seed: int) -> Verdict:
         args.stop_early,
         args.fast_link,
         args.only,
+        args.restores,
     )
     cluster: Cluster | None = None
     trouble = []
@@ -101,6 +109,9 @@ def run(args: argparse.Namespace, seed: int) -> Verdict:
             Machines.build_image(world.binary, folder)
             _enter_own_network()
             cluster = Machines(Client(world, "lab"))
+        elif _needs_root(args):
+            walled.enter_namespaces()
+            cluster = walled.Walled(Client(world, "lab"), args.nodes, args.link_nodes)
         elif not args.config:
             cluster = Processes(Client(world, "lab"), args.nodes, args.link_nodes)
         asyncio.run(record(world, cluster, options))
@@ -171,12 +182,20 @@ def main() -> bool:
     add("--stop-early", action="store_true", help="end the load at the first violation")
     add = running.add_mutually_exclusive_group().add_argument
     add("--fast-link", action="store_true", help="after the trials, 10 Gbit/s and large copies")
+    told = "skip the trials, and deal only cuts within a site and stalled disks; needs root"
+    add("--halfway", dest="only", action="store_const", const=list(halfway.ALL), help=told)
+    add("--restores", type=int, default=0, help="only restore this many backups made under load")
     add("--machines", action="store_true", help="give each node an emulated machine of its own")
     add("--config", type=Path, help="use these sites, named east and west, and inject no faults")
     args = parser.parse_args()
     if args.command == "run":
         if args.link_nodes >= args.nodes:
             parser.error("--nodes must be above --link-nodes, since only other nodes are drained")
+        if _needs_root(args) and (args.machines or args.config or {*args.only} - {*halfway.ALL}):
+            parser.error("the faults of --halfway mix with no others, and only on processes")
+        if _needs_root(args) and os.geteuid():
+            print(f"SKIPPED, for lack of root: {', '.join(args.only)}")
+            return True
         return run_all(args)
     verdict = check(args.record, args.outages)
     print(*verdict.lines, sep="\n")

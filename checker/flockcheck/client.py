@@ -4,6 +4,7 @@ import asyncio
 import json
 import random
 import secrets
+from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass, field
 from pathlib import Path
@@ -28,6 +29,8 @@ class World:
     history: History = field(default_factory=History)
     # Set when the faults have stopped and the actors should wind up.
     calm: asyncio.Event = field(default_factory=asyncio.Event)
+    # Whoever holds a site's lock is the only one to run `gc` there.
+    collecting: dict[str, asyncio.Lock] = field(default_factory=lambda: defaultdict(asyncio.Lock))
     transfers: set[str] = field(default_factory=set)
     actions_done: int = 0
     # Keeps names and data apart from those of other runs on the same sites.
@@ -60,9 +63,11 @@ class Client:
         while True:
             yield from self.random.sample(cards, len(cards))
 
-    async def once(self, *args: str, purpose: str = "", request: str = "") -> Call:
+    async def once(
+        self, *args: str, purpose: str = "", request: str = "", config: Path | None = None
+    ) -> Call:
         self.doing = " ".join(args)
-        flags = ["--json", "--config", str(self.world.config)]
+        flags = ["--json", "--config", str(config or self.world.config)]
         flags += ["--request-id", request] if request else []
         begin = now()
         pipe = asyncio.subprocess.PIPE

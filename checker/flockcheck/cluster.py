@@ -23,6 +23,8 @@ class Node:
     log: Path
     # Once it has been removed from its site.
     gone: bool = False
+    # Where it serves its own counters, if the checker can reach that.
+    metrics: str = ""
 
 
 async def shell(script: str, *args: str | Path) -> None:

@@ -4,12 +4,13 @@ import asyncio
 import contextlib
 import itertools
 
-from . import ordeals
+from . import halfway, ordeals
 from .client import Client
 from .cluster import Cluster, Node, delete, shell
 from .history import SITES, Fault, now
 from .machines import Machines
 from .processes import Processes
+from .walled import Walled
 
 LINK_FAULTS = ("cut both ways", "cut one way")
 _COMMON_FAULTS = (
@@ -65,7 +66,7 @@ class Deck:
     """Both sites draw from it, so every kind of fault is dealt before any comes again."""
 
     def __init__(self, client: Client, kinds: list[str]) -> None:
-        self.cards = client.deal(kinds)
+        self.kinds, self.cards = kinds, client.deal(kinds)
         self.busy = {site: asyncio.Lock() for site in SITES}
 
 
@@ -87,7 +88,9 @@ class Saboteur:
                 for site in sites:
                     await turn.enter_async_context(deck.busy[site])
                 stale = dealt % _FAULTS_PER_OLD_COPY == 0 and kind != "roll back"
-                if stale or not self._old_copy.exists() or self._copied.gone:
+                if "roll back" in deck.kinds and (
+                    stale or not self._old_copy.exists() or self._copied.gone
+                ):
                     await self._copy_a_disk()
                 await _await_actions(self.client)
                 await _rest(self.client, 0.5, 2 * self.client.world.load.slowness)
@@ -107,6 +110,9 @@ class Saboteur:
         elif kind in ordeals.ALL:
             assert isinstance(cluster, Processes)
             await ordeals.ALL[kind](self.client, cluster, self.site)
+        elif kind in halfway.ALL:
+            assert isinstance(cluster, Walled)
+            await halfway.endure(self.client, cluster, fault)
         elif kind in ("drain", "lose", "outlast a voter", "restart site in a drain"):
             await self._replace_a_node(fault)
         elif kind.startswith("restart"):

@@ -32,7 +32,7 @@ class Flock:
 
     def begin_timeline(self, base: str) -> None:
         self.timeline = self.client.world.numbers()[0]
-        self.record(Timeline(self.timeline, base))
+        self.record(Timeline(self.timeline, base, self.name, now()))
 
     def note_saved(self, site: str, snapshot: str) -> None:
         if snapshot not in self.saved[site]:

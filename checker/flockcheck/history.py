@@ -11,7 +11,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 from typing import Any, TypeVar
 
-VERSION = 2
+VERSION = 3
 SITES = ("east", "west")
 now = time.monotonic
 
@@ -31,6 +31,8 @@ class Start:
     faults: list[str] = field(default_factory=list)
     # The Unix time at which the record's clock read zero.
     epoch: float = 0
+    # Unless this is zero, the run was to restore that many backups and do nothing else.
+    restores: int = 0
 
 
 @dataclass(slots=True)
@@ -52,6 +54,9 @@ class Timeline:
 
     id: int
     base: str
+    flock: str = ""
+    # Soon after it began.
+    at: float = 0
 
 
 @dataclass(slots=True)
@@ -117,6 +122,26 @@ class Cut:
 
 
 @dataclass(slots=True)
+class Recovered:
+    """The snapshot `key` is of a flock as a restore left it. The backup was made in this window."""
+
+    key: str
+    begin: float
+    end: float
+    at: float
+
+
+@dataclass(slots=True)
+class Spared:
+    """How much of something was still there after a restore, and before the operator's `gc`."""
+
+    what: str
+    site: str
+    expected: int
+    found: int
+
+
+@dataclass(slots=True)
 class Saved:
     key: str
     site: str
@@ -153,12 +178,21 @@ class Fault:
 
 @dataclass(slots=True)
 class Crossing:
-    """The emulator's count over one trial, in which `needed` of `total` bytes had to cross."""
+    """One trial, in which `needed` of `total` bytes had to cross. The emulator counts `carried`."""
 
     case: str
     total: int
     needed: int
     carried: int
+    seconds: float = 0
+    # Those that the source's packs had and the destination's lacked. Not known on machines.
+    chunks_needed: int | None = None
+    # By the destination's link nodes: all that came, and those asked for again while unconfirmed.
+    chunks: int = 0
+    again: int = 0
+    # The longest that a node took to give its counters, and that a guest waited for a read.
+    slowest_answer: float = 0
+    slowest_read: float = 0
 
 
 @dataclass(slots=True)
@@ -187,6 +221,16 @@ class Deleted:
     begin: float
     end: float
     stored: int
+
+
+@dataclass(slots=True)
+class Space:
+    """A quiet site's copies of chunks, and their bytes, before some data came and after it went."""
+
+    case: str
+    site: str
+    before: list[int]
+    after: list[int]
 
 
 @dataclass(slots=True)
@@ -230,6 +274,8 @@ Event = (
     | Io
     | Image
     | Cut
+    | Recovered
+    | Spared
     | Saved
     | Dropped
     | Export
@@ -238,6 +284,7 @@ Event = (
     | Spoilt
     | Copies
     | Deleted
+    | Space
     | Console
     | Stuck
     | Crash

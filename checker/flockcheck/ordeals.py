@@ -189,7 +189,7 @@ async def _count_copies(client: Client, nodes: list[Node], values: range) -> Non
     client.world.history.add(Copies(nodes[0].site, now(), least))
 
 
-async def _whole_cycle(client: Client, site: str) -> None:
+async def whole_cycle(client: Client, site: str) -> None:
     """The manual lets a restarted node sit cycles out, and a transfer put one off."""
     while True:
         cycle = await client.succeed("gc", site)
@@ -220,7 +220,7 @@ async def fill(client: Client, cluster: Processes, site: str) -> None:
         deleted = now()
         await ballast.destroy()
         for _ in range(2):
-            await _whole_cycle(client, site)
+            await whole_cycle(client, site)
         client.world.history.add(Deleted(site, deleted, now(), 2 * _BALLAST_BLOCKS * BLOCK))
         await client.succeed("link", "cap", site, other(site), "off")
         if job and (view := await mover.arrive(job))["launched"]:

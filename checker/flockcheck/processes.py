@@ -40,7 +40,9 @@ class Processes(Cluster):
             raise OSError(f"dev up failed: {call.reply}")
         for node in (await self._dev("status"))["nodes"]:
             data, log = Path(node["data_dir"]), Path(node["log"])
-            self.members.append(Node(node["name"], node["site"], node["roles"], data, log))
+            member = Node(node["name"], node["site"], node["roles"], data, log)
+            member.metrics = node["metrics"]
+            self.members.append(member)
             self._pids[node["name"]] = node["pid"]
 
     async def down(self) -> None:
@@ -89,9 +91,12 @@ class Processes(Cluster):
                 self._joined[node] = process = subprocess.Popen(run, stdout=log, stderr=log)
             self._pids[node.name] = process.pid
         else:
-            await self._dev("start", node.name)
+            await self._start_member(node)
             nodes = (await self._dev("status"))["nodes"]
             self._pids[node.name] = next(n["pid"] for n in nodes if n["name"] == node.name)
+
+    async def _start_member(self, node: Node) -> None:
+        await self._dev("start", node.name)
 
     def signal(self, node: Node, number: signal.Signals) -> None:
         if _alive(self._pids[node.name]):
@@ -106,7 +111,7 @@ class Processes(Cluster):
     @contextlib.asynccontextmanager
     async def shrunk(self, site: str, room: int) -> AsyncIterator[None]:
         """Leaves each storage node that many bytes more than the fullest stores now."""
-        usage = await self._listed(site)
+        usage = await self.listed(site)
         await self._set_capacity(site, max(node["stored_bytes"] for node in usage) + room)
         yield
         await self._set_capacity(site, None)
@@ -123,10 +128,10 @@ class Processes(Cluster):
             async with self.killed(self.nodes(site, "storage")):
                 pass
             # The load may fill the site at once, and a full site is never `healthy`.
-            while not all(n["up"] for n in await self._listed(site) if "storage" in n["roles"]):
+            while not all(n["up"] for n in await self.listed(site) if "storage" in n["roles"]):
                 await asyncio.sleep(0.2)
 
-    async def _listed(self, site: str) -> list[Json]:
+    async def listed(self, site: str) -> list[Json]:
         return list((await self.client.succeed("node", "ls", site))["nodes"])
 
     async def cut_link(self, deaf: str = "") -> None:

@@ -16,9 +16,16 @@ from .history import (
     Grown,
     History,
     Io,
+    Recovered,
     Session,
     Spoilt,
     Start,
+)
+
+# These depend on the instant of a backup, and a run has no overtime in which to wait for them.
+_BY_CHANCE = (
+    *("flocks recovered as they were", "flocks set back to a snapshot"),
+    "uses of disks of different instants",
 )
 
 
@@ -26,7 +33,27 @@ def _between(times: list[float], begin: float, end: float) -> bool:
     return bisect_left(times, begin) < bisect_left(times, end)
 
 
+def _of_restores(history: History) -> dict[str, int]:
+    fences = {fence.session: fence.at for fence in history.all(Fenced)}
+    writes = (io for io in history.all(Io) if io.op in ("write", "fua"))
+    counts = {
+        "restores of a backup": sum(f.kind == "restore a backup" for f in history.all(Fault)),
+        "flocks recovered as they were": len(history.all(Recovered)),
+        "flocks set back to a snapshot": sum(call.ok for call in history.calls("way back")),
+        "uses of disks of different instants": len(history.calls("mixed")),
+        "writes sent after a fence": sum(w.begin > fences.get(w.session, math.inf) for w in writes),
+        "launches at a site that the flock had left": len(history.calls("moved away")),
+        "tokens that worked until revoked": sum(c.ok for c in history.calls("not yet revoked")),
+    }
+    if hasty := history.calls("after a hasty gc"):
+        arriving = (call.reply.get("depends_on_source", False) for call in hasty)
+        counts["collections under an arriving flock"] = sum(arriving)
+    return counts
+
+
 def count(history: History) -> dict[str, int]:
+    if history.all(Start)[0].restores:
+        return _of_restores(history)
     sessions = {session.id: session for session in history.all(Session)}
     fences = {fence.session: fence.at for fence in history.all(Fenced)}
     # For each job, the times at which it was seen unfinished.
@@ -115,4 +142,4 @@ def count(history: History) -> dict[str, int]:
 
 
 def missing(history: History) -> list[str]:
-    return [race for race, times in count(history).items() if not times]
+    return [race for race, times in count(history).items() if not times and race not in _BY_CHANCE]

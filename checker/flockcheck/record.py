@@ -2,12 +2,13 @@
 
 import asyncio
 import contextlib
+import itertools
 import time
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from functools import partial
 
-from . import changing, faults, races, rules, standing, trials, workload
+from . import changing, faults, races, restoring, rules, standing, trials, workload
 from .client import Client, World
 from .cluster import Cluster
 from .history import SITES, VERSION, CutShort, Dropped, Saved, Start, Stuck, now
@@ -26,6 +27,7 @@ class Options:
     stop_early: bool
     fast_link: bool
     only: list[str] | None
+    restores: int
 
 
 class Actors:
@@ -35,15 +37,20 @@ class Actors:
 
     def start(self, name: str, work: Work) -> None:
         client = Client(self.world, name)
-        self.tasks[asyncio.create_task(work(client))] = client
+        self.adopt(client, work(client))
+
+    def adopt(self, client: Client, work: Coroutine[None, None, None]) -> None:
+        self.tasks[asyncio.create_task(work)] = client
 
     async def finish(self, patience: float) -> bool:
-        done, late = await asyncio.wait(self.tasks, timeout=patience)
+        done, late = await asyncio.wait(
+            self.tasks, timeout=patience, return_when=asyncio.FIRST_EXCEPTION
+        )
+        for task in done:
+            task.result()
         for task in late:
             client = self.tasks[task]
             self.world.history.add(Stuck(client.name, client.doing, client.last_error))
-        for task in done:
-            task.result()
         self.tasks.clear()
         if late:
             with contextlib.suppress(TimeoutError):
@@ -61,9 +68,9 @@ async def _verify_all(client: Client) -> None:
 
 async def record(world: World, cluster: Cluster | None, options: Options) -> None:
     kinds = faults.kinds(isinstance(cluster, Machines), options.seconds) if cluster else []
-    world.history.add(
-        Start(VERSION, world.seed, bool(cluster), options.only or kinds, time.time() - now())
-    )
+    kinds = [] if options.restores else options.only or kinds
+    epoch = time.time() - now()
+    world.history.add(Start(VERSION, world.seed, bool(cluster), kinds, epoch, options.restores))
     if not cluster:
         await _within_limit(world, None, options)
         return
@@ -94,6 +101,12 @@ async def _phases(world: World, cluster: Cluster | None, options: Options) -> No
             return
         for site in SITES:
             collectors.start(f"collector of {site}", partial(workload.collect, site=site))
+        if options.restores:
+            assert isinstance(cluster, Processes)
+            for number in range(options.restores):
+                if not await _restore(actors, cluster, options, number):
+                    return
+            return
         if cluster and not options.only and not await _trials(actors, cluster, options):
             return
         if not await _load(actors, cluster, options):
@@ -172,6 +185,31 @@ async def _load(actors: Actors, cluster: Cluster | None, options: Options) -> bo
     return True
 
 
+async def _restore(actors: Actors, cluster: Processes, options: Options, number: int) -> bool:
+    world, turn = actors.world, actors.world.seed + number
+    operator = Client(world, f"operator {number}")
+    site = operator.random.choice(SITES)
+    disaster = restoring.Disaster(operator, cluster, site, hasty=bool(turn % 2))
+    world.calm = asyncio.Event()
+    shared = world.numbers(15 * world.load.run_blocks[1])
+    actions = workload.deal_actions(Client(world, f"actions {number}"))
+    # A restore treats flocks of one disk and of several differently.
+    for home, disks in itertools.product(SITES, (1, None)):
+        client = Client(world, f"tenant {number}.{len(disaster.tenants)}")
+        disaster.tenants.append(tenant := workload.Tenant(client, home, shared, 0.08, disks))
+        actors.adopt(client, tenant.work(actions))
+    actors.start(f"churn {number}", partial(workload.churn, shared=shared))
+    actors.adopt(operator, disaster.live())
+    if not await actors.finish(options.overtime + options.patience):
+        return False
+    async with world.collecting[site]:
+        for stage in (disaster.strike, disaster.mend):
+            actors.adopt(operator, stage())
+            if not await actors.finish(options.patience):
+                return False
+    return await _look_at_space(actors, options)
+
+
 async def _first_look(client: Client, site: str) -> None:
     await client.healthy(site, purpose="at first")
     await client.succeed("ls", site, purpose="flocks at first")
@@ -186,6 +224,10 @@ async def _look_at_space(actors: Actors, options: Options) -> bool:
 async def _free_space(client: Client, site: str) -> None:
     """Everything has been deleted. The manual gives collection three cycles to free it."""
     await client.healthy(site)
+    # A fold that a fault cut short keeps its hold for a minute.
+    while hold := (await client.succeed("gc", site))["blocked_by"]:
+        client.last_error = f"collection at {site} is blocked by {hold}"
+        await client.nap(1)
     for _ in range(3):
         await client.succeed("gc", site, purpose="last gc")
     await client.healthy(site, purpose="emptied")

@@ -24,19 +24,28 @@ from .history import (
     History,
     Image,
     Io,
+    Recovered,
     Saved,
     Session,
+    Space,
+    Spared,
     Start,
     Stuck,
     Timeline,
 )
 from .registers import Registers, Span, overlap
 
-# TLS, maps, job records, probes, and chunks that straddle the edge of shared data.
-_LINK_OVERHEAD = 0.1
+# Beside the chunks: their requests and TLS, handshakes and job records, and probes.
+_FRAMING_SHARE, _CONTROL_BYTES, _PROBE_BYTES_PER_SECOND = 0.02, 768 << 10, 20 << 10
+_CHUNK_BYTES_MAX = 128 << 10
+# After 0.3 s of silence a guest's fetch goes round a node, unclaimed. Nodes are asked every 0.1 s.
+_SILENCE_SECONDS = 0.2
+# A guest that has waited this long for a chunk on its way has it sent again.
+_GUEST_PATIENCE_SECONDS = 2.5
+# Of the whole, where chunks cannot be counted or a silence has let some go unclaimed.
+_INEXACT_SHARE = 0.1
 # A chunk and its page for the boot profile of each of a flock's three disks.
 _PROFILE_CHUNKS = 6
-_EMPTY_SITE_BYTES = 1 << 20
 _REBOOT_SECONDS = 30
 # From some node, that is. It may be the one that runs a `verify`.
 _HIDE_SEVERAL_NODES = {
@@ -56,7 +65,7 @@ Found = Iterator[Violation]
 
 def violations(history: History) -> list[Violation]:
     rules = (_blocks, _exports, _listings, _verified, _crossings, _writers, _repeats, _ending)
-    more = (_space, _deleted, _ordeals, _one_guest)
+    more = (_space, _deleted, _ordeals, _one_guest, _restores)
     return [violation for rule in (*rules, *more) for violation in rule(history)]
 
 
@@ -100,6 +109,16 @@ def _blocks(history: History) -> Found:
                 f"{block} gave {_name(value)}; it began as {_name(initial)}, last write: {latest}",
             )
             break
+    for recovered in history.all(Recovered):
+        content = contents[recovered.key]
+        sizes = _sizes({disk: unpack(runs) for disk, runs in content.items()})
+        faults = [
+            next(_one_cut(cut, content, bases[cut.timeline], registers), None)
+            for cut in _possible_cuts(history, recovered)
+            if first_sizes[cut.timeline] == sizes
+        ]
+        if all(faults):
+            yield Violation("restore", f"{recovered} is no state that its flock had: {faults}")
     for cut in history.all(Cut):
         if cut.key not in contents:
             continue
@@ -109,6 +128,21 @@ def _blocks(history: History) -> Found:
             yield from _one_cut(cut, contents[cut.key], bases[cut.timeline], registers)
         else:
             yield Violation("P1", f"{cut.key} does not have its flock's disks and sizes")
+
+
+def _possible_cuts(history: History, recovered: Recovered) -> Iterator[Cut]:
+    """A restored flock is on the timeline that the backup found, and not behind its last cut."""
+    own = [t for t in history.all(Timeline) if t.flock == recovered.key.split("@")[0]]
+    earlier = [t for t in own if t.at < recovered.begin]
+    during = [t for t in own if recovered.begin <= t.at <= recovered.end]
+    # The command that began this one may have acted before the backup, and been answered after.
+    later = [t for t in own if recovered.end < t.at < recovered.at]
+    for timeline in (*earlier[-1:], *during, *later[:1]):
+        cuts = (
+            c for c in history.all(Cut) if c.timeline == timeline.id and c.end < recovered.begin
+        )
+        since = max((cut.begin for cut in cuts), default=-math.inf)
+        yield Cut(recovered.key, timeline.id, since, recovered.at)
 
 
 def _sizes(disks: dict[str, list[int]]) -> dict[str, int]:
@@ -174,17 +208,35 @@ def _verified(history: History) -> Found:
     excuses = [fault for fault in history.all(Fault) if fault.kind in _HIDE_SEVERAL_NODES]
     for call in history.all(Call):
         if call.args[0] == "verify" and call.reply.get("missing") and call.purpose != "finds loss":
+            promise = "damage shows" if call.purpose == "unnamed" else "P4"
             site = call.args[1].split(":")[0]
             if not any(
                 fault.site in ("", site) and fault.begin < call.end and call.begin < fault.end
                 for fault in excuses
             ):
-                yield Violation("P4", f"at {call.begin:.3f}, verify {call.args[1]}: {call.reply}")
+                yield Violation(
+                    promise, f"at {call.begin:.3f}, verify {call.args[1]}: {call.reply}"
+                )
+
+
+def _is_too_much(crossing: Crossing) -> bool:
+    """Only an unconfirmed chunk may cross twice, and only after a failure or a stall."""
+    if crossing.chunks_needed is None:
+        return crossing.carried > crossing.needed + crossing.total * _INEXACT_SHARE
+    was_silent = crossing.slowest_answer > _SILENCE_SECONDS
+    has_waited = crossing.slowest_read > _GUEST_PATIENCE_SECONDS
+    again = crossing.again if was_silent or has_waited or crossing.case == "resumed" else 0
+    # It takes two that want a chunk for a missed claim to matter.
+    unclaimed = _INEXACT_SHARE if was_silent and crossing.case == "wanted thrice" else 0
+    chunks = crossing.chunks_needed * (1 + unclaimed) + again
+    data = crossing.needed * (1 + unclaimed + _FRAMING_SHARE) + again * _CHUNK_BYTES_MAX
+    control = _CONTROL_BYTES + crossing.seconds * _PROBE_BYTES_PER_SECOND
+    return crossing.chunks > chunks or crossing.carried > data + control
 
 
 def _crossings(history: History) -> Found:
     for crossing in history.all(Crossing):
-        if crossing.carried > crossing.needed + crossing.total * _LINK_OVERHEAD:
+        if _is_too_much(crossing):
             yield Violation("P5" if crossing.case == "resumed" else "P6", str(crossing))
     for purpose, allowed in (("already held", 0), ("held but for profiles", _PROFILE_CHUNKS)):
         for call in history.calls(purpose):
@@ -242,13 +294,16 @@ def _ending(history: History) -> Found:
 
 
 def _space(history: History) -> Found:
-    """Once everything is deleted, only a hold may keep any of the run's data."""
+    """Once everything is deleted, not a byte of the run's data is left."""
+    for space in history.all(Space):
+        if space.after != space.before:
+            yield Violation("space comes back", str(space))
     before = {c.args[1]: c.reply["stored_bytes"] for c in history.calls("at first") if c.ok}
     for look in history.calls("emptied"):
         site = look.args[1]
         left = look.reply.get("stored_bytes", 0) - before[site]
         cycles = [c for c in history.calls("last gc") if c.args[1] == site and c.end < look.begin]
-        if left > _EMPTY_SITE_BYTES and not cycles[-1].reply.get("blocked_by"):
+        if left > 0:
             yield Violation("space comes back", f"{site} keeps {left} bytes: {cycles[-1].reply}")
 
 
@@ -280,6 +335,22 @@ def _ordeals(history: History) -> Found:
         ]
         if (freed := sum(cycle.get("bytes_freed", 0) for cycle in cycles)) < deleted.stored:
             yield Violation("space comes back", f"{deleted} freed {freed}: {cycles[-1]}")
+
+
+def _restores(history: History) -> Found:
+    for spared in history.all(Spared):
+        if spared.found < spared.expected:
+            yield Violation("restore", f"too few {spared.what}: {spared}")
+    for call in history.calls("revoked"):
+        if call.reply.get("code") != "unauthorized":
+            yield Violation("restore", f"a revoked token was not refused: {call}")
+    for purpose, wrong in (
+        ("foreign backup", "another site's backup was taken"),
+        ("mixed", "disks of different instants were used"),
+    ):
+        for call in history.calls(purpose):
+            if call.ok:
+                yield Violation("restore", f"{wrong}: {call}")
 
 
 def _one_guest(history: History) -> Found:

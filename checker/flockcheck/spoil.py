@@ -31,7 +31,7 @@ class Copy:
             os.pwrite(file.fileno(), os.urandom(_HEAD_BYTES), self.offset)
 
 
-def _files(folder: Path) -> Iterator[tuple[Path, bytes]]:
+def files(folder: Path) -> Iterator[tuple[Path, bytes]]:
     """Oldest first, and then any made meanwhile, so that compaction hides nothing."""
     seen: set[Path] = set()
     while paths := sorted(set(folder.glob("*")) - seen):
@@ -49,7 +49,7 @@ def find(nodes: list[Node], folder: str, values: Collection[int]) -> list[Copy]:
     return [
         Copy(node, path, match.start(), heads[match[0]])
         for node in nodes
-        for path, data in _files(node.data / folder)
+        for path, data in files(node.data / folder)
         for match in pattern.finditer(data)
     ]
 

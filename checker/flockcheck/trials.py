@@ -4,13 +4,16 @@ import asyncio
 import contextlib
 import itertools
 
+from . import chunks
 from .client import Client
 from .cluster import Cluster, Node
 from .content import BLOCK, ZERO
 from .faults import damage
 from .flock import Flock, other
 from .guest import Guest, Lane
-from .history import SITES, Crossing, Json
+from .history import SITES, Crossing, Json, Space, now
+from .ordeals import whole_cycle
+from .processes import Processes
 
 
 async def once(client: Client, cluster: Cluster) -> None:
@@ -19,11 +22,14 @@ async def once(client: Client, cluster: Cluster) -> None:
     data = list(client.world.numbers(4096))
     total = len(data) * BLOCK
     first, second, late = (Flock(client, site, "once") for _ in range(3))
+    older = await chunks.stored(cluster, site)
     snapshots = [
         await first.load({"a/root": data}),
         await second.load({"a/root": data[2048:], "b/root": data[:2048]}),
-        await late.load({"a/root": [0] * 37 + data}),
     ]
+    wanted = chunks.without(await chunks.stored(cluster, site), older)
+    snapshots.append(await late.load({"a/root": [0] * 37 + data}))
+    rest = chunks.without(await chunks.stored(cluster, site), older | wanted)
 
     async def read_early() -> Flock:
         while not (clone := await first.clone(other(site), snapshots[0])):
@@ -31,15 +37,12 @@ async def once(client: Client, cluster: Cluster) -> None:
         await (await clone.launch("the trial's copy")).scan()
         return clone
 
-    before = await cluster.link_bytes()
-    *_, clone = await asyncio.gather(
-        first.copy(snapshots[0]), second.copy(snapshots[1]), read_early()
-    )
-    between = await cluster.link_bytes()
-    client.world.history.add(Crossing("wanted thrice", total, total, between - before))
-    await late.copy(snapshots[2])
-    carried = await cluster.link_bytes() - between
-    client.world.history.add(Crossing("held at other offsets", total, 0, carried))
+    async with chunks.counted(cluster, "wanted thrice", other(site), total, wanted):
+        *_, clone = await asyncio.gather(
+            first.copy(snapshots[0]), second.copy(snapshots[1]), read_early()
+        )
+    async with chunks.counted(cluster, "held at other offsets", other(site), total, rest):
+        await late.copy(snapshots[2])
 
     guest = await clone.launch()
     guest.start(0.01)
@@ -56,27 +59,39 @@ async def resume(client: Client, cluster: Cluster) -> None:
     data = list(client.world.numbers(client.world.load.resumed_blocks))
     total = len(data) * BLOCK
     flock = Flock(client, site, "resume")
+    # The disks of machines cannot be read from here, so there the job's own figure must do.
+    can_count = isinstance(cluster, Processes)
+    older = await chunks.stored(cluster, site) if can_count else {}
     snapshot = await flock.load({"a/root": data})
+    wanted = chunks.without(await chunks.stored(cluster, site), older) if can_count else {}
+    # So that a slow checker still cuts the link part way.
+    await client.succeed("link", "cap", site, other(site), "40mbit")
+    before = await cluster.link_bytes()
     while not (job := await flock.send("copy", snapshot)):
         await asyncio.sleep(0.5)
-    before = await cluster.link_bytes()
     while await cluster.link_bytes() - before < total * 0.6:
         await asyncio.sleep(0.02)
     await cluster.cut_link()
-    # The job's own figure says what the destination has confirmed. It lags, which is only lenient.
+    await client.succeed("link", "cap", site, other(site), "off")
     await client.nap(1.5)
-    needed = (await client.succeed("job", "show", job))["bytes_remaining"]
+    remaining = (await client.succeed("job", "show", job))["bytes_remaining"]
     async with cluster.fault("restart both sites", ""):
         async with cluster.killed(cluster.nodes()):
+            held = await chunks.stored(cluster, other(site)) if can_count else {}
             await cluster.heal_link()
             await asyncio.sleep(0.5)
-            before = await cluster.link_bytes()
+            first = chunks.Reading(now(), await cluster.link_bytes())
         for place in SITES:
             await client.healthy(place)
-    await flock.arrive(job)
-    client.world.history.add(
-        Crossing("resumed", total, needed, await cluster.link_bytes() - before)
-    )
+    if can_count:
+        # A site confirms a chunk at its second copy.
+        lacking = chunks.without(wanted, held, copies=2)
+        async with chunks.counted(cluster, "resumed", other(site), total, lacking, first):
+            await flock.arrive(job)
+    else:
+        await flock.arrive(job)
+        carried = await cluster.link_bytes() - first.link_bytes
+        client.world.history.add(Crossing("resumed", total, remaining, carried))
     await flock.export(other(site), snapshot)
     await flock.destroy()
 
@@ -267,7 +282,49 @@ async def empty_stores(client: Client, cluster: Cluster) -> None:
         await flock.destroy()
 
 
+async def _holdings(client: Client, site: str) -> list[int]:
+    await client.healthy(site)
+    nodes = await _members(client, site)
+    return [sum(node[figure] for node in nodes) for figure in ("chunks", "stored_bytes")]
+
+
+async def space(client: Client, cluster: Cluster) -> None:
+    """What is deleted beside data that stays is freed to the byte, in as many cycles as promised.
+
+    Nobody else collects meanwhile, and every cycle counts, whatever it says of itself.
+    """
+    assert isinstance(cluster, Processes)
+    site, data = client.random.choice(SITES), list(client.world.numbers(1500))
+    kept, twin = Flock(client, site, "kept"), Flock(client, site, "twin")
+
+    async def collect(cycles: int) -> list[int]:
+        for _ in range(cycles):
+            await client.succeed("gc", site)
+        return await _holdings(client, site)
+
+    async with client.world.collecting[site]:
+        snapshot = await kept.load({"a/root": data[:1000]})
+        before = await collect(3)
+        await twin.load({"a/root": data[500:]})
+        await client.healthy(site)
+        await twin.destroy()
+        client.world.history.add(Space("deleted", site, before, await collect(2)))
+
+        fillers: list[Flock] = []
+        async with cluster.shrunk(site, room=4 << 20):
+            while not fillers or fillers[-1].saved[site]:
+                fillers.append(Flock(client, site, "filler"))
+                await fillers[-1].load({"a/root": list(client.world.numbers(512))}, unless="full")
+            await cluster.restart_storage(site)
+            await whole_cycle(client, site)
+            for filler in fillers:
+                await filler.destroy()
+            client.world.history.add(Space("full and restarted", site, before, await collect(3)))
+    await kept.export(site, snapshot)
+    await kept.destroy()
+
+
 ALL = (
-    *(once, resume, cuts, staggered_cuts, rot, empty_stores),
+    *(once, resume, space, cuts, staggered_cuts, rot, empty_stores),
     *(forgotten_guest, frozen_host, lost_catalog),
 )

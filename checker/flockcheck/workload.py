@@ -15,7 +15,7 @@ _FORGOTTEN_KEPT = 2
 _FREIGHT_BLOCKS = 32768
 
 
-def make_disks(client: Client, shared: range) -> Disks:
+def make_disks(client: Client, shared: range, count_max: int | None = None) -> Disks:
     """Runs of new data, of zeros, and of data that other flocks have or had at other offsets.
 
     Others have the flock's own blocks in another order, so that they share blocks and no chunk.
@@ -23,7 +23,7 @@ def make_disks(client: Client, shared: range) -> Disks:
     disks: Disks = {}
     earlier = [ZERO]
     load = client.world.load
-    for disk, size in load.shape.items():
+    for disk, size in list(load.shape.items())[:count_max]:
         values: list[int] = []
         while len(values) < size:
             count = client.random.randint(*load.run_blocks)
@@ -42,28 +42,35 @@ class Tenant:
 
     guest: Guest
 
-    def __init__(self, client: Client, site: str, shared: range, rest: float) -> None:
-        self.client, self.shared, self.rest = client, shared, rest
+    def __init__(
+        self, client: Client, site: str, shared: range, rest: float, disks: int | None = None
+    ) -> None:
+        self.client, self.shared, self.rest, self.disks = client, shared, rest, disks
         self.flock = Flock(client, site, "tenant")
         self.forgotten: list[Guest] = []
 
     async def run(self, actions: Iterator[str]) -> None:
-        flock, client = self.flock, self.client
-        await flock.load(make_disks(client, self.shared))
+        await self.work(actions)
+        await self._audit()
+        await self.close()
+        await self.flock.destroy()
+
+    async def work(self, actions: Iterator[str]) -> None:
+        """Until the calm. Its guest writes on."""
+        client = self.client
+        await self.flock.load(make_disks(client, self.shared, self.disks))
         await self._launch()
-        try:
-            while not client.world.calm.is_set():
-                action = getattr(self, f"_{next(actions)}")
-                writes = client.random.randint(*client.world.load.writes_between_actions)
-                await self.guest.work(writes)
-                await action()
-                await self._thin()
-                client.world.actions_done += 1
-            await self._audit()
-        finally:
-            for guest in (self.guest, *self.forgotten):
-                await guest.close()
-        await flock.destroy()
+        while not client.world.calm.is_set():
+            action = getattr(self, f"_{next(actions)}")
+            writes = client.random.randint(*client.world.load.writes_between_actions)
+            await self.guest.work(writes)
+            await action()
+            await self._thin()
+            client.world.actions_done += 1
+
+    async def close(self) -> None:
+        for guest in (self.guest, *self.forgotten):
+            await guest.close()
 
     async def _launch(self, job: str = "") -> None:
         self.guest = await self.flock.launch(job)
@@ -110,7 +117,7 @@ class Tenant:
     async def _update(self) -> None:
         await self.guest.scan()
         await self._stop()
-        await self.flock.load(make_disks(self.client, self.shared))
+        await self.flock.load(make_disks(self.client, self.shared, self.disks))
         await self._launch()
 
     async def _copy(self) -> None:
@@ -265,7 +272,9 @@ async def freight(client: Client, site: str) -> None:
 
 async def collect(client: Client, site: str) -> None:
     while True:
-        if not (await client.once("gc", site)).reply.get("bytes_freed"):
+        async with client.world.collecting[site]:
+            cycle = await client.once("gc", site)
+        if not cycle.reply.get("bytes_freed"):
             await asyncio.sleep(0.05)
         await asyncio.sleep(client.world.load.gc_rest_seconds)
 
