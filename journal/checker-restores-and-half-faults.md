@@ -50,3 +50,8 @@ Under load the count stays inexact, since other tenants' transfers may rightly p
 | 0.6.0 with `--halfway` | The site stopped | |
 
 A mutant that skipped the survey after a restore was not caught, presumably because the first read of a lost chunk starts one.
+
+## The trial of cuts that once took over 60 s
+
+It was run eight more times at a load of about 200 on 32 cores. None of its 240 exports took over 2.3 s. With the data on the shared disk,
+a trial still took about 50 s, of which 17 were exports. So slowness can explain a trial that is still exporting at 60 s, and no hang was seen.
