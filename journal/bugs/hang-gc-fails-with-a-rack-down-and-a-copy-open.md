@@ -16,3 +16,4 @@ instead, which frees nothing that was stored in its generation. Two racks for ev
 
 **Cost.** A transfer waits if its page can reach only one rack. In a site of two racks, or with a rack of one node, a cycle can still fail
 until the rack is back or replaced, since both copies may be in it.
+`cases/hang-gc-fails-with-a-rack-down-in-a-small-site.py` shows that, and is expected to fail.

@@ -14,8 +14,6 @@ still presume.
 `an_owner_that_is_rolled_back_cannot_make_a_chunk_absent_while_another_is_down`. `ballot_model.rs` has a disk that forgets, and finds the
 wrong answer if the reader presumes (`PresumeOfAForgetfulDisk`).
 
-**What is left.** A cycle presumes too, for the pages of an open transfer, or one dead node would stop collection during every move. If
-a page's one copy is down and its other was on a disk that has been lost, chunks below it can be swept. The transfer walks again before it
-commits, and sends them again. That has been seen only as the model's wrong answer.
+A cycle presumes too, for the pages of an open transfer, [with a guard of its own](promise-gc-sweeps-copy-after-rollback-and-death.md).
 
 **Cost.** A chunk that really is lost is named and mended only once its owners and stand-ins are all up, or have been replaced.

@@ -90,6 +90,13 @@ pub struct Walk {
     pub plan: Plan,
 }
 
+/// Whether the node had caught up from every other owner when it joined the cycle. If not, it may
+/// be on an old disk.
+#[derive(Serialize, Deserialize)]
+pub struct WasCaughtUp {
+    pub cycle: u64,
+}
+
 /// Makes the marks durable.
 #[derive(Serialize, Deserialize)]
 pub struct Save {
@@ -117,6 +124,7 @@ rpc::method!(Ping, "collect.ping.v1" -> ());
 rpc::method!(Begin, "collect.begin.v2" -> Result<u64, Fault>);
 rpc::method!(Deliver, "collect.deliver.v2" -> Result<(), Fault>);
 rpc::method!(Walk, "collect.walk.v2" -> Result<u64, Fault>);
+rpc::method!(WasCaughtUp, "collect.was-caught-up.v1" -> Result<bool, Fault>);
 rpc::method!(Save, "collect.save.v1" -> Result<Missing, Fault>);
 rpc::method!(Reseal, "collect.reseal.v1" -> Result<(), Fault>);
 rpc::method!(End, "collect.end.v1" -> Result<Freed, Fault>);
@@ -159,7 +167,7 @@ pub async fn require_every_node(site: &Site) -> Result<(), Fault> {
     let mut stores = health.nodes.iter().filter(|node| node.roles.contains(&Role::Storage));
     match stores.find(|node| !node.up || node.catching_up || node.moving_partitions > 0) {
         Some(node) => Err(Fault::Unreachable(format!(
-            "a page of an arriving flock's writes may be on {}, which is down or catching up; \
+            "a page of an arriving flock may be on {}, which is down or catching up; \
              start it, or remove it if it is lost",
             node.name
         ))),

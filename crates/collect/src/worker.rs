@@ -1,17 +1,20 @@
 //! A storage node's part in a cycle. It lives in memory, so a restart takes the node out of the cycle.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::sync::{Arc, OnceLock};
 
 use catalog::Node;
 use format::{Chunk, Fingerprint, Page};
+use futures::future::join_all;
 use parking_lot::Mutex;
 use rpc::Router;
 use site::{Site, Standing, Storage};
 use store::{Freed, Marked, Marking, Missing};
 
 use crate::plan::Plan;
-use crate::wire::{self, Begin, Deliver, End, Fault, Ping, Reach, Reseal, Save, Visit, Walk};
+use crate::wire::{
+    self, Begin, Deliver, End, Fault, Ping, Reach, Reseal, Save, Visit, Walk, WasCaughtUp,
+};
 
 /// Pages read before their marks are sent. At 1,024 chunks a page, a parcel stays under 12 MiB.
 const BATCH_PAGES: usize = 1024;
@@ -28,6 +31,7 @@ struct Worker {
 struct Part {
     /// A node sweeps only if its stamps were up to date at the start and nothing has changed since.
     standing: Option<Standing>,
+    was_caught_up: bool,
     frontier: Mutex<Frontier>,
     marking: Mutex<Option<Marking>>,
     marked: Mutex<Option<Marked>>,
@@ -44,6 +48,9 @@ pub fn serve(site: Site, storage: Storage, router: &Router) {
     let (current, first_generation) = Default::default();
     let worker = &Arc::new(Worker { site, storage, current, first_generation });
     router.handle(|_, Ping| async {});
+    router.handle_with(worker, |worker, _, WasCaughtUp { cycle }| async move {
+        Ok(worker.part(cycle)?.was_caught_up)
+    });
     router.handle_with(worker, |worker, _, request| blocking(move || worker.begin(request)));
     router.handle_with(worker, |worker, _, request| blocking(move || worker.accept(request)));
     router.handle_with(worker, |worker, _, request| async move { worker.walk(request).await });
@@ -74,6 +81,7 @@ impl Worker {
         self.storage.store().stamp_at_least(least_stamp);
         current.1 = Some(Arc::new(Part {
             standing: self.storage.standing(),
+            was_caught_up: self.storage.caught_up(),
             frontier: Mutex::default(),
             marking: Some(self.storage.store().marking(cycle, &keep)?).into(),
             marked: None.into(),
@@ -110,14 +118,11 @@ impl Worker {
                 return Ok(walked);
             }
             walked += batch.len() as u64;
-            // A transfer of an earlier release may have left both copies of a page in one rack.
-            let has_earlier = self.site.catalog().members().borrow().nodes().any(Node::is_behind);
-            let site = match reach {
-                Reach::Whole => self.site.clone(),
-                Reach::Arriving if has_earlier => self.site.presuming(),
-                Reach::Arriving | Reach::Folded => self.site.for_transfers(),
+            let mut pages = match reach {
+                Reach::Whole => self.read(&self.site, &batch).await?,
+                Reach::Arriving => self.read_arriving(cycle, &plan, &batch).await?,
+                Reach::Folded => self.read(&self.site.for_transfers(), &batch).await?,
             };
-            let mut pages = self.read(&site, &batch).await?;
             if reach == Reach::Folded && pages.iter().any(Option::is_none) {
                 // With a node away, "absent" can be wrong, and nothing could bring a fold's data back.
                 wire::require_every_node(&self.site).await?;
@@ -128,6 +133,37 @@ impl Worker {
             let parcels = blocking(move || route(cycle, reach, &routes, &batch, &pages)).await?;
             wire::deliver(&self.site, &plan, &parcels).await?;
         }
+    }
+
+    /// Does not wait for nodes that are too few to have confirmed a page, so long as the owners that
+    /// deny it cannot have forgotten it.
+    async fn read_arriving(
+        &self,
+        cycle: u64,
+        plan: &Plan,
+        visits: &[Visit],
+    ) -> Result<Vec<Option<Chunk>>, Fault> {
+        // A transfer of an earlier release may have left both copies of a page in one rack.
+        let has_earlier = self.site.catalog().members().borrow().nodes().any(Node::is_behind);
+        let site = if has_earlier { self.site.presuming() } else { self.site.for_transfers() };
+        let pages = self.read(&site, visits).await?;
+        let absent = visits.iter().zip(&pages).filter(|(_, page)| page.is_none());
+        let keepers = Vec::from_iter(absent.map(|(visit, _)| plan.keepers(visit.page.prefix())));
+        let request = &WasCaughtUp { cycle };
+        let deniers = BTreeSet::from_iter(keepers.iter().copied().flatten());
+        let asks = deniers.into_iter().map(|&at| wire::call(&self.site, &plan.nodes[at], request));
+        let answers = join_all(Vec::from_iter(asks)).await;
+        let is_founded = keepers.iter().all(|keepers| keepers.len() > 1)
+            && answers.iter().all(|answer| matches!(answer, Ok(true)));
+        if is_founded {
+            return Ok(pages);
+        }
+        let pages = self.read(&self.site, visits).await;
+        if pages.is_err() {
+            // Says better what the cycle is waiting for.
+            wire::require_every_node(&self.site).await?;
+        }
+        pages
     }
 
     /// Reads pages from this node's store, or from another copy where that fails.

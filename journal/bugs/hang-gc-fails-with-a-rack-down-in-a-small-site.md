@@ -1,0 +1,11 @@
+# In a site of few racks, an open copy fails cycles while a rack is down
+
+Left over from [the same bug in larger sites](hang-gc-fails-with-a-rack-down-and-a-copy-open.md). It is open, and ends when the rack is back or replaced.
+
+**Cause.** Where a partition's owners, or its stand-ins, do not span three racks, a page may be confirmed within one. With that rack
+down, a page that has not arrived looks just like one that has.
+
+**Why no fix was found.** Demanding two racks there would stop transfers with two nodes down, which the manual rules out. Passing over
+the page would give up the chunks below it.
+
+**Test.** `cases/hang-gc-fails-with-a-rack-down-in-a-small-site.py`, expected to fail.
