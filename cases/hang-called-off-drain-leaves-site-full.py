@@ -1,12 +1,11 @@
-"""A drain that the other nodes have no room for is refused, or else calling it off gives the site its room back."""
+"""Calling off a drain that the other nodes have no room for gives the site its room back."""
 
 import os
+import signal
 import time
 
 from sites_by_hand import main
-from verdict import (
-    until,
-)
+from verdict import need, until
 
 ALL = "catalog,link,storage,host"
 
@@ -28,11 +27,15 @@ def trial(sites, control):
     sites.load("east", "shop", {"a": os.urandom(120 * MIB)})
     print("before:", describe(sites.settle("east")))
     if not control:
-        accepted, reply = sites.attempt("node", "drain", "east", "s5")
-        if not accepted:
-            return True, f"the drain was refused: {reply}"
-        time.sleep(8)
-        time.sleep(2)
+        # The drain would be refused if these nodes could say how little room they have.
+        others = ["s1", "s2", "s3", "s4"]
+        sites.stop(*others, how=signal.SIGTERM)
+        sites.run("node", "drain", "east", "s5")
+        for name in others:
+            sites.start(name)
+        need(lambda: all(node["up"] for node in sites.status("east")["nodes"]), 60, "the nodes")
+        need(lambda: sites.status("east")["rebalancing"], 60, "the drain to begin")
+        time.sleep(10)
         print("draining:", describe(sites.status("east")))
     sites.run("node", "maintenance", "east", "s5", "off")  # "off also calls off a drain."
     until(lambda: not sites.status("east")["rebalancing"], 40)

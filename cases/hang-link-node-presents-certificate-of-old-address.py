@@ -24,8 +24,8 @@ def trial(s, control):
         for other, node in s.nodes.items():
             node["roles"] = "link" if other == name else ""
         s.list_urls("east")
-        if not until(lambda: s.run("status", "east", timeout=10), 40):
-            return False, f"{name}, 40 s after its restart: {s.attempt('status', 'east')[1]}"
+        if not until(lambda: s.run("status", "east", timeout=10), 15):
+            return False, f"{name}, 15 s after its restart: {s.attempt('status', 'east')[1]}"
     return True, "both answer at their addresses"
 
 

@@ -36,9 +36,9 @@ def trial(s, control):
     for name in NODES:
         s.start(name)
     s.list_urls("east")
-    if until(lambda: s.run("status", "east", timeout=10)["healthy"], 90):
+    if until(lambda: s.run("status", "east", timeout=10)["healthy"], 40):
         return s.export("east:f") == image, "the site came back at its new addresses"
-    return False, "every join succeeded; `status` has had no answer for 90 s after the restart"
+    return False, "every join succeeded; `status` has had no answer for 40 s after the restart"
 
 
 main(trial)

@@ -26,7 +26,7 @@ def trial(s, control):  # In the control the nodes join again at the addresses t
     s.restore("e1", "backup.json")
     s.start("e1")
     need(lambda: s.status("east"), 60, "the restored catalog")
-    if until(lambda: s.export("east:f@one", timeout=15) == image, 90):
+    if until(lambda: s.export("east:f@one", timeout=15) == image, 45):
         return True, "the snapshot reads back"
     return False, f"every node runs, and nothing can be read: {s.status('east')['problems']}"
 

@@ -42,7 +42,7 @@ def trial(sites, control):
     freed = sites.run("gc", "east")["bytes_freed"]
     sites.run("link", "cap", "east", "west", "off")
 
-    if until(has_arrived, 90):
+    if until(has_arrived, 30):
         return connect(sites, "west:shop").read(0, len(image)) == image, "the flock arrived"
     problems = sites.status("west")["problems"]
     return False, f"gc freed {freed} bytes, and the flock at west cannot be completed: {problems}"

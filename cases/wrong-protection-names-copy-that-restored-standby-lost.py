@@ -48,7 +48,7 @@ def trial(sites, control):  # In the control the backup is taken after the copy.
         jobs_end(sites, "west")  # The two sites have spoken since the restore.
         sites.run("gc", "west")
 
-    is_right = bool(until(is_true, 45, 1))
+    is_right = bool(until(is_true, 20, 1))
     now = protection()
     return is_right, (
         f"east reports {now['snapshot']} at west, {now['age_s']} s old, error {now['error']}; "

@@ -8,6 +8,6 @@ Found by a tester of the fixes, a model, from another's lead. After one snapshot
 
 **Not chosen.** Keeping the latest dates. Days of work under a clock that was behind would then be pruned at once.
 
-**Test.** `a_wrong_date_takes_no_real_days_place` in `crates/flock/src/retention.rs`. The tester's script passes too.
+**Test.** `a_wrong_date_takes_no_real_days_place` in `crates/flock/src/retention.rs`. The case of this name runs the whole path.
 
 **Cost.** A rule keeps one more snapshot for each wrong date, until the real days around it are pruned.
