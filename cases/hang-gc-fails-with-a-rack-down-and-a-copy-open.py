@@ -1,37 +1,8 @@
 """With one rack down, collection does not fail just because a copy to the site is stalled."""
 
-import os
-import time
+from functools import partial
 
+from rack_down import trial
 from sites_by_hand import main
-from verdict import until
 
-
-def trial(s, control):  # The control starts no copy.
-    s.site("east", {"e": "catalog,link,storage"})
-    s.found("west", "w", "catalog,link")
-    for n in range(1, 7):
-        s.join("west", f"s{n}", "storage", more=["--rack", f"r{n % 3}"])
-    s.settle("west")
-    s.run("site", "pair", "east", "west")
-    s.load("east", "f", {f"vm{n}": os.urandom(8 << 20) for n in range(8)})
-    s.load("west", "gone", {"vm": os.urandom(16 << 20)})
-    s.settle("west")
-    s.run("rm", "west:gone", "--yes")
-    s.run("link", "cap", "east", "west", "100kbit")
-    if not control:
-        s.run("copy", "east:f@one", "west", "--detach")
-        until(lambda: s.run("job", "ls", "west")["jobs"], 20, pause=0.05)
-        s.stop("e")  # To the destination this is a cut link.
-    s.stop("s3", "s6")
-    time.sleep(6)
-    freed, errors = 0, []
-    for _ in range(3):
-        ok, out = s.attempt("gc", "west", timeout=150)
-        freed, errors = freed + (out["bytes_freed"] if ok else 0), errors + [out] * (not ok)
-        if errors:
-            break
-    return freed >= 16 << 20, f"cycles freed {freed} bytes, and {len(errors)} failed {errors[-1:]}"
-
-
-main(trial)
+main(partial(trial, "bcabca"))

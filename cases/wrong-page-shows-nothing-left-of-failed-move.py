@@ -2,32 +2,11 @@
 
 import os
 import re
-import shutil
-import subprocess
-import tomllib
 
 from partitioned_sites import ALL
 from sites_by_hand import main
-from verdict import SetUpFailed, skip
-
-BROWSER = shutil.which("chromium") or skip("this case needs Chromium")
-
-
-def page(sites):
-    site = tomllib.loads(sites.config.read_text())["sites"]["west"]
-    options = [
-        "--headless",
-        "--no-sandbox",
-        "--no-proxy-server",
-        "--host-resolver-rules=MAP * ~NOTFOUND, EXCLUDE 127.*",
-        "--ignore-certificate-errors",
-        f"--user-data-dir={sites.home / 'browser'}",
-        "--virtual-time-budget=8000",
-        "--dump-dom",
-    ]
-    url = site["urls"][0].replace("//", f"//anyone:{site['token']}@")
-    html = subprocess.run([BROWSER, *options, url], capture_output=True, text=True, timeout=60)
-    return html.stdout
+from verdict import SetUpFailed
+from web_page import page
 
 
 def trial(sites, control):
@@ -46,7 +25,7 @@ def trial(sites, control):
     fault.unlink(missing_ok=True)
     sites.run("launch", "west:shop", "--disks-only")
 
-    html = page(sites)
+    html = page(sites, "west")
     left = re.search(r'data-total="left"><b[^>]*>([^<]*)', html)
     remaining = sites.run("job", "ls", "west")["jobs"][0]["bytes_remaining"]
     if not left or not remaining:
