@@ -8,4 +8,4 @@ down, a page that has not arrived looks just like one that has.
 **Why no fix was found.** Demanding two racks there would stop transfers with two nodes down, which the manual rules out. Passing over
 the page would give up the chunks below it.
 
-**Test.** `cases/hang-gc-fails-with-a-rack-down-in-a-small-site.py`, expected to fail.
+**Test.** `cases/hang-gc-fails-with-a-rack-down-in-a-small-site.py`, expected to fail, also with `--two-racks`.
