@@ -135,6 +135,12 @@ class Rules(unittest.TestCase):
         self.assertFalse(verdict(replace(exact, chunks=501, again=1, slowest_read=3)))
         self.assertFalse(verdict(replace(exact, chunks=501, slowest_answer=1)))
         self.assertEqual(verdict(replace(exact, carried=18 << 20)), {"P6"})
+        held = replace(exact, case="held at other offsets")
+        recut = replace(exact, needed=1 << 25, carried=1 << 25)
+        repeated = replace(exact, chunks=999, again=499, carried=1 << 25, slowest_answer=1)
+        for crossing in (held, recut, repeated):
+            self.assertEqual(verdict(crossing), {"P6"})
+        self.assertEqual(verdict(replace(repeated, case="resumed")), {"P5"})
         resumed = replace(exact, case="resumed", slowest_answer=1, again=1)
         self.assertFalse(verdict(replace(resumed, chunks=501)))
         self.assertEqual(verdict(replace(resumed, chunks=502)), {"P5"})

@@ -45,7 +45,7 @@ Under load the count stays inexact, since other tenants' transfers may rightly p
 | `P5-few` | 454 chunks for 413 | Allowed its 1.7 MB, up to 3.4 |
 | `P6` | 787 chunks for 552 | |
 | `space`, then sparing one chunk in 256 | One chunk left in the trial, and 886,050 bytes at the end | Allowed up to 1 MiB |
-| `restore-fetch` | The flock that had left never arrived | |
+| A restored site told that the other has nothing left to fetch. The patch is not kept, since that code was rewritten | The flock that had left never arrived | |
 | 0.6.0 with `--restores` | A job never ended, and no credential was named | |
 | 0.6.0 with `--halfway` | The site stopped | |
 

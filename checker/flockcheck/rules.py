@@ -42,7 +42,7 @@ _CHUNK_BYTES_MAX = 128 << 10
 _SILENCE_SECONDS = 0.2
 # A guest that has waited this long for a chunk on its way has it sent again.
 _GUEST_PATIENCE_SECONDS = 2.5
-# Of the whole, where chunks cannot be counted or a silence has let some go unclaimed.
+# Of the whole: the most that any excuse allows beyond the data that the destination lacks.
 _INEXACT_SHARE = 0.1
 # A chunk and its page for the boot profile of each of a flock's three disks.
 _PROFILE_CHUNKS = 6
@@ -221,8 +221,12 @@ def _verified(history: History) -> Found:
 
 def _is_too_much(crossing: Crossing) -> bool:
     """Only an unconfirmed chunk may cross twice, and only after a failure or a stall."""
+    # This ceiling rests neither on how the product cuts chunks nor on what it counts as repeats.
+    new = 0 if crossing.case == "held at other offsets" else min(crossing.needed, crossing.total)
+    if crossing.carried > new + crossing.total * _INEXACT_SHARE:
+        return True
     if crossing.chunks_needed is None:
-        return crossing.carried > crossing.needed + crossing.total * _INEXACT_SHARE
+        return False
     was_silent = crossing.slowest_answer > _SILENCE_SECONDS
     has_waited = crossing.slowest_read > _GUEST_PATIENCE_SECONDS
     again = crossing.again if was_silent or has_waited or crossing.case == "resumed" else 0
