@@ -350,6 +350,7 @@ impl Model for Sites {
             Action::Prune(id) => (state.moves[id].arrival, state.moves[id].pruned) = (None, true),
             Action::ResumeUnheard(id) => state.hear(id, &(Arrival::Refused, None)),
             Action::Promote(site) => {
+                state.seen.remove("deleted at its home");
                 state.standings[site].as_mut()?.promote(&name(site));
                 let promotion = Promotion { term: state.term(site)?, before: before.term(site)? };
                 state.promotions.push((site, promotion, Notice::Unsent));

@@ -110,6 +110,10 @@ pub(crate) async fn admit(catalog: Catalog, request: Value) -> Result<Value, Pro
     let changed = catalog.transact(join).await?;
     let mut seeds = catalog.voters().borrow().to_vec();
     seeds.extend(catalog.members().borrow().with_role(Role::Catalog).flat_map(Node::whereabouts));
+    // A lone voter waits at its start for any other node that it has saved, in case its disk is old.
+    if matches!(&voters[..], [only] if only.name == node.name) {
+        seeds.retain(|seed| seed.name == node.name);
+    }
     seeds.sort();
     seeds.dedup();
     Ok(serde_json::json!(Welcome { cert_pem, seeds, changed }))

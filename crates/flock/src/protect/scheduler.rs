@@ -28,6 +28,8 @@ use crate::transfer::{outgoing, releases};
 use crate::{Error, Flocks, Result, Usage, mend, reprieve};
 
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
+/// How often to see whether what refused a copy has passed.
+const REFUSAL_PERIOD: Duration = Duration::from_secs(10);
 const REPRIEVE_PERIOD: Duration = Duration::from_secs(5);
 
 pub async fn run(flocks: Flocks) {
@@ -157,7 +159,9 @@ pub(super) async fn act(
             if schedule.cut.as_ref().is_none_or(is_due) && flock.busy.is_none() {
                 schedule.cut = Some((now, cut(flocks, tx, &mut flock).await?));
             }
-            rest = (copy(flocks, tx, &flock, &mut schedule, rule).await?, Some(left));
+            let copy = copy(flocks, tx, &flock, &mut schedule, rule).await?;
+            let is_refused = was_refused_here(tx, &schedule).await?;
+            rest = (copy, Some(if is_refused { left.min(REFUSAL_PERIOD) } else { left }));
         }
     }
     if flock != before.0 {
@@ -227,7 +231,7 @@ async fn cut(flocks: &Flocks, tx: &Txn, flock: &mut Flock) -> Result<Option<Stri
 }
 
 /// Starts to copy the schedule's newest snapshot, unless a copy is under way or that one has had
-/// its try. Returns the job that is under way.
+/// its try. One that damage or a quota refused here gets another. Returns the job that is under way.
 async fn copy(
     flocks: &Flocks,
     tx: &Txn,
@@ -247,25 +251,38 @@ async fn copy(
     let to = rule.standby(flock);
     let mut unsent = flock.history().rev().take_while(|entry| !entry.shared.contains(to));
     let newest = unsent.find(|entry| entry.label.is_scheduled());
-    let was_tried = |id: &String| schedule.copy.as_ref().is_some_and(|(tried, _)| tried == id);
-    let Some(entry) = newest.filter(|entry| !was_tried(&entry.label.id)) else { return Ok(None) };
-    let mut job = flocks.outgoing(flock, to, true, None).scheduled();
-    // A runner of an earlier release would offer it regardless.
-    job.task.is_unoffered = releases::require_upgraded(flocks).is_ok();
-    schedule.copy = Some((entry.label.id.clone(), job.id.clone()));
+    let Some(entry) = newest else { return Ok(None) };
+    let was_tried = schedule.copy.as_ref().is_some_and(|(tried, _)| *tried == entry.label.id);
+    if was_tried && !was_refused_here(tx, schedule).await? {
+        return Ok(None);
+    }
     let refusal = match damage(tx, flock, Some(&entry.label.name)).await? {
         // A new cut is not listed as damaged until the next survey.
         None => damage(tx, flock, None).await?,
         damaged => damaged,
     };
     let lack_of_room = flocks.lack_of_room(tx, &flock.key.project, Usage::JOB).await?;
-    if let Some(refusal) = refusal.or(lack_of_room) {
+    let refusal = refusal.or(lack_of_room);
+    if was_tried && refusal.is_some() {
+        return Ok(None);
+    }
+    let mut job = flocks.outgoing(flock, to, true, None).scheduled();
+    // A runner of an earlier release would offer it regardless.
+    job.task.is_unoffered = releases::require_upgraded(flocks).is_ok();
+    schedule.copy = Some((entry.label.id.clone(), job.id.clone()));
+    if let Some(refusal) = refusal {
         job.finish(tx, None, Outcome::Failed(refusal));
         return Ok(None);
     }
     let description = flock.contents(tx, entry).await?;
     outgoing::load(tx, &mut job, flock, Some(entry.label.clone()), description).await?;
     Ok(Some(flocks.enqueue(tx, &job, None)))
+}
+
+/// Whether the last copy failed before it was given its snapshot.
+async fn was_refused_here(tx: &Txn, schedule: &Schedule) -> Result<bool> {
+    let Some((_, id)) = &schedule.copy else { return Ok(false) };
+    Ok(tx.get::<Job>(id).await?.is_some_and(|job| job.snapshot.is_none()))
 }
 
 /// Why the copy of `snapshot` that job `id` is making may never end, and must not hold up the next.

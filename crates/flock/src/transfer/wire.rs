@@ -173,6 +173,9 @@ pub struct Answer {
     /// For [`Body::Notice`], so that a site whose catalog was restored gets a later plan back.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub plan: Option<Plan>,
+    /// The site has a later term, which it will tell only in answer to a new [`Body::Notice`].
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub awaits_notice: bool,
 }
 
 /// The destination's record of a job. Everything in it is durable there.
@@ -251,6 +254,11 @@ impl Letter {
             }
             Err(error) => return Err(unanswered(flocks, to, error).await),
         };
+        // That site may be unable to dial this one.
+        if answer.awaits_notice && self.body != Body::Notice {
+            let notice = Self::new(flocks, &self.flock, &self.lineage, &self.term, Body::Notice);
+            Box::pin(notice.post(flocks, to)).await?;
+        }
         if let Some(term) = answer.term.as_ref().filter(|term| **term > self.term) {
             flocks.learn(&self.flock, &self.lineage, term).await?;
         }
@@ -342,7 +350,8 @@ async fn receive(flocks: &Flocks, letter: &Letter, call: &Call) -> Result<Answer
             && retraction::stand_in(flocks, lineage, term).await?.is_some()
         {
             let text = format!("{} has just been promoted at site {}", flock.key, flocks.name);
-            return Err(Error::Unavailable(text));
+            let error = Some(Error::Unavailable(text));
+            return Ok(Answer { error, awaits_notice: true, ..Answer::default() });
         }
         let stand_in = retraction::finalise(flocks, lineage, term).await?;
         answer.plan.take_if(|_| stand_in.is_some());
