@@ -16,5 +16,5 @@ Which holds is read from the layout's table, so no record changed.
 
 **Not taken.** A fixed limit. The first node of a second rack would be given a third of the site, fill, and hold the move open for good.
 
-**Cost.** In such a site shares follow weights only once it is full enough, data moves at each change and once after the upgrade, and
-a copy's room is judged by the small rack's larger share. If the other racks cannot hold one copy of everything, no placement keeps both rules.
+**Cost.** In such a site shares follow weights only once it is full enough, and data moves at each change and once after the upgrade.
+If the other racks cannot hold one copy of everything, no placement keeps both rules.

@@ -7,8 +7,8 @@ another died, or the only owner with a copy was wiped while its stand-in was dow
 
 **Cause.** A read passed over nodes that were too few to have confirmed the chunk. That holds only if no disk has forgotten it.
 
-**Fix.** A chunk is absent only once every holder and stand-in has said so. Transfers, which fetch a chunk that they miss, and seals
-still presume.
+**Fix.** A chunk is absent only once every holder and stand-in has said so. That holds for `verify`, the survey for
+damage and exports. [Transfers and disks still presume](wrong-copy-calls-chunk-lost-after-rollback-and-death.md), and so do seals.
 
 **Test.** `a_wiped_owner_cannot_make_a_chunk_absent_while_its_stand_in_is_down` and
 `an_owner_that_is_rolled_back_cannot_make_a_chunk_absent_while_another_is_down`. `ballot_model.rs` has a disk that forgets, and finds the

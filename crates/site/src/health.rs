@@ -8,7 +8,8 @@ use catalog::{CatalogError, Node, NodeState, Role};
 use format::Name;
 use serde::{Deserialize, Serialize};
 
-use crate::layout::{COPIES, Layout, PARTITIONS, Partition, QUORUM};
+use crate::balance::heavy_rack;
+use crate::layout::{COPIES, Layout, Member, PARTITIONS, Partition, QUORUM};
 use crate::wire::{Inspect, Report};
 use crate::{Loss, Site};
 
@@ -166,21 +167,27 @@ impl Site {
         Partition::all()
             .flat_map(|partition| layout.holder_positions(partition))
             .for_each(|holder| shares[holder] += 1);
-        let ask = async |name: &Name, share: u64| {
+        // A heavy rack takes over what the other racks have no room for.
+        let has_heavy_rack = heavy_rack(&layout.members).is_some();
+        let total: u64 = layout.members.iter().map(|member| member.weight).sum();
+        let by_weight = |member: &Member| {
+            let fair = (COPIES * PARTITIONS) as u64 * member.weight / total.max(1);
+            (has_heavy_rack && fair > 0).then_some(fair.min(PARTITIONS as u64))
+        };
+        let ask = async |member: &Member, share: u64| {
+            let name = &member.name;
             let reports =
                 tokio::time::timeout(ROOM_TIMEOUT, self.inspect([name].into_iter(), false))
                     .await
                     .ok()?;
-            let free =
-                reports.get(name).map(|report| if report.full { 0 } else { report.free_bytes })?;
-            free.saturating_mul(PARTITIONS as u64).checked_div(share)
+            let report = reports.get(name)?;
+            let free = if report.full { 0 } else { report.free_bytes };
+            let due = by_weight(member).unwrap_or(share);
+            let leaving = report.live_bytes / share.max(1) * share.saturating_sub(due);
+            (free + leaving).saturating_mul(PARTITIONS as u64).checked_div(due)
         };
-        let asks: Vec<_> = layout
-            .members
-            .iter()
-            .zip(shares)
-            .map(|(member, share)| ask(&member.name, share))
-            .collect();
+        let asks: Vec<_> =
+            layout.members.iter().zip(shares).map(|(member, share)| ask(member, share)).collect();
         let mut rooms: Vec<u64> =
             futures::future::join_all(asks).await.into_iter().flatten().collect();
         rooms.sort_unstable();

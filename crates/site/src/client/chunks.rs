@@ -240,7 +240,7 @@ fn unavailable(error: WriteError) -> ReadError {
 #[async_trait]
 impl ChunkSource for Site {
     async fn get(&self, ids: &[Fingerprint]) -> Result<Vec<Chunk>, ReadError> {
-        let found = self.search(ids).await?;
+        let found = self.for_data().search(ids).await?;
         ids.iter().zip(found).map(|(&id, chunk)| chunk.ok_or(ReadError::Missing(id))).collect()
     }
 }

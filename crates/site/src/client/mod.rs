@@ -136,6 +136,12 @@ impl Site {
         Self { spans_racks: true, ..self.presuming() }
     }
 
+    /// For reading data, of which an arriving disk lacks much. One dead node must not hold that up,
+    /// and the pages of imports and folds may be in one rack.
+    fn for_data(&self) -> Self {
+        Self { spans_racks: false, ..self.presuming() }
+    }
+
     /// A handle whose calls fail after this long without progress, instead of 20 seconds.
     pub fn with_patience(&self, patience: Duration) -> Self {
         Self { patience, ..self.clone() }

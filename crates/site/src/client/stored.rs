@@ -15,7 +15,7 @@ impl Site {
     pub async fn get_unverified(&self, ids: &[Fingerprint]) -> Result<Vec<Packed>, ReadError> {
         let unverified = |id: &Fingerprint| Item { verifies: false, ..item(*id, Question::Read) };
         let mut items = Vec::from_iter(ids.iter().map(unverified));
-        let read = self.settle_in_windows(Goal::Read, &mut items).await;
+        let read = self.for_data().settle_in_windows(Goal::Read, &mut items).await;
         read.map_err(|error| ReadError::Unavailable(error.to_string()))?;
         items.into_iter().map(|item| item.packed.ok_or(ReadError::Missing(item.id))).collect()
     }

@@ -122,7 +122,7 @@ async fn a_whole_rack_may_stop_under_writes_and_then_no_other_node() {
 
 async fn assert_not_called_absent(cluster: &Cluster, stored: &[Chunk]) {
     let site = cluster.site().with_patience(SHORT_PATIENCE);
-    let read = site.get(&ids(stored)).await;
+    let read = site.search(&ids(stored)).await;
     assert!(matches!(read, Err(ReadError::Unavailable(_))), "{read:?}");
     assert!(site.holds(&ids(stored)).await.is_err());
 }
@@ -140,7 +140,8 @@ async fn a_wiped_owner_cannot_make_a_chunk_absent_while_its_stand_in_is_down() {
     assert_not_called_absent(&cluster, &stored).await;
 
     cluster.restart(3).await;
-    assert_eq!(cluster.site().get(&ids(&stored)).await.unwrap(), stored);
+    let found = cluster.site().search(&ids(&stored)).await.unwrap();
+    assert_eq!(Vec::from_iter(found.into_iter().flatten()), stored);
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -159,5 +160,6 @@ async fn an_owner_that_is_rolled_back_cannot_make_a_chunk_absent_while_another_i
     assert_not_called_absent(&cluster, &stored).await;
 
     cluster.restart(2).await;
-    assert_eq!(cluster.site().get(&ids(&stored)).await.unwrap(), stored);
+    let found = cluster.site().search(&ids(&stored)).await.unwrap();
+    assert_eq!(Vec::from_iter(found.into_iter().flatten()), stored);
 }
