@@ -37,7 +37,7 @@ def trial(s, control):
     for site in ("east", "west"):
         need(lambda site=site: not s.status(site)["damaged"], 90, "the mending", 1)
         s.run("verify", f"{site}:shop@{name}")
-    is_right = until(lambda: protection()["snapshot"] and not protection()["error"], 60, 1)
+    is_right = until(lambda: protection()["snapshot"] and not protection()["error"], 25, 1)
     return bool(is_right), f"both sites verify {name}, and east reports {protection()}"
 
 
