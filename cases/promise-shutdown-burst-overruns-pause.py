@@ -4,10 +4,12 @@ import os
 
 from cluster import cluster
 from two_sites import attempt, get
-from verdict import CONTROL, conclude
+from verdict import CONTROL, conclude, need
 
 # The burst needs 25 s of the link.
-STOP = '#!/bin/sh\nexec qemu-io -f raw -c "write -s {} 0 {}" "$3"\n'
+STOP = (
+    '#!/bin/sh\nhead -c {1} /dev/urandom > {0}\nexec qemu-io -f raw -c "write -s {0} 0 {1}" "$3"\n'
+)
 
 
 def check():
@@ -15,8 +17,7 @@ def check():
         image, burst, hook = (c.scratch / name for name in ("image", "burst", "stop"))
         image.write_bytes(os.urandom(4096).ljust(30 << 20, b"\0"))
         c.load("east", "shop", {"a": {"d": image}}, "base")
-        burst.write_bytes(written := os.urandom(4096 if CONTROL else 30 << 20))
-        hook.write_text(STOP.format(burst, len(written)))
+        hook.write_text(STOP.format(burst, 4096 if CONTROL else 30 << 20))
         hook.chmod(0o755)
         (node,) = c.nodes("east", "host")
         with open(c.home / node["name"] / "node/node.toml", "a") as settings:
@@ -25,12 +26,18 @@ def check():
         c.dev("start", node["name"])
         c.run("launch", "east:shop", "--disks-only")
         flags = "--when", "complete", "--max-pause", "5s"
-        job, error = attempt(c, "move", "east:shop", "west", *flags, timeout=300)
-        home = "east" if error else "west"
+
+        def move():
+            # On a busy machine the rounds may be too slow for the guest to be stopped at all.
+            outcome = attempt(c, "move", "east:shop", "west", *flags, timeout=300)
+            return burst.exists() and outcome
+
+        job, error = need(move, 300, "the shutdown")
+        home, written = "east" if error else "west", burst.read_bytes()
         if get(c, f"{home}:shop", len(written)) != written:
             return False, f"the flock at {home} lacks the writes; the move said {error}"
         if error:
-            return not CONTROL and "as they stopped" in error, f"it is served at east: {error}"
+            return not CONTROL and "--max-pause" in error, f"it is served at east: {error}"
         return job["downtime_s"] < 15, f"with a bound of 5 s it was down {job['downtime_s']:.1f} s"
 
 

@@ -31,10 +31,14 @@ def check():
         finally:
             for pid in far_end:
                 os.kill(pid, signal.SIGCONT)
-        pause_ms = need(lambda: c.run("job", "show", job)["pause_ms"], 120, "the guest to go on")
+        first = need(lambda: c.run("job", "show", job)["pause_ms"], 120, "the guest to go on")
+        need(lambda: c.works("job", "wait", job), 120, "the move")
+        views = (it for site in ("east", "west") for it in c.run("job", "ls", site)["jobs"])
+        pauses = [it["pause_ms"] for it in views if it["job"] == job]
+        is_right = len(pauses) == 2 and min(first, *pauses) >= HELD_S * 1000
         return (
-            pause_ms >= HELD_S * 1000,
-            f"paused for over {HELD_S} s, and `pause_ms` is {pause_ms}",
+            is_right,
+            f"it paused for over {HELD_S} s, and the sites say {first} ms and then {pauses}",
         )
 
 

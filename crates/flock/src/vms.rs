@@ -353,7 +353,12 @@ pub async fn ask(runner: &Runner, how: Halt, assigned: &[Assignment]) -> Result<
     }
     if !assigned.is_empty() {
         match how {
-            Halt::Ask(timeout) => shut_down(runner, assigned, timeout).await?,
+            Halt::Ask(timeout) => tokio::select! {
+                biased;
+                // It must boot no guest again under the forced stop that has taken its place.
+                error = overridden(runner) => return Err(error),
+                done = shut_down(runner, assigned, timeout) => done?,
+            },
             Halt::AskThenForce(timeout) => {
                 let (reachable, _) = by_liveness(runner, assigned);
                 runner.flocks.hosts.ask_to_shut_down(&reachable, timeout).await;
@@ -362,6 +367,22 @@ pub async fn ask(runner: &Runner, how: Halt, assigned: &[Assignment]) -> Result<
         }
     }
     Ok(())
+}
+
+/// Returns once the job has lost the flock's lock.
+async fn overridden(runner: &Runner) -> Error {
+    loop {
+        let read = |tx: Txn, job: Job| async move { job.locked_flock(&tx).await };
+        match runner.update(read).await {
+            Ok(flock) => {
+                let (path, has_changed) =
+                    (flock.key.path(), |now: Option<&Flock>| now != Some(&flock));
+                _ = runner.flocks.catalog().wait(&path, has_changed).await;
+            }
+            Err(error) if error.is_transient() => tokio::time::sleep(HOST_RETRY_PAUSE).await,
+            Err(error) => return error,
+        }
+    }
 }
 
 async fn reprieve(runner: &Runner, vms: &[Assignment], is_reprieved: bool) -> Result<()> {

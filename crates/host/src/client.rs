@@ -29,7 +29,7 @@ use crate::{
 
 /// For calls that have a safe way to go on without the host.
 const SHORT_PATIENCE: Duration = Duration::from_millis(1500);
-/// For a host to say how a shut-down went.
+/// For a host to say how the last step of a shut-down went.
 const ASKING_SLACK: Duration = Duration::from_secs(3);
 
 /// What a host should load ahead of one VM's launch.
@@ -249,8 +249,9 @@ impl Hosts {
         for (later_steps, wave) in start_order(vms).iter().enumerate().rev() {
             let timeout = timeout.saturating_sub(began.elapsed()) / (later_steps as u32 + 1);
             // The request may queue behind the shut-down of a job that was overridden.
+            let slack = if later_steps == 0 { ASKING_SLACK } else { Duration::ZERO };
             let asking = self.ask(wave, |vms| wire::ShutDown { vms, timeout });
-            if !matches!(tokio::time::timeout(timeout + ASKING_SLACK, asking).await, Ok(Ok(_))) {
+            if !matches!(tokio::time::timeout(timeout + slack, asking).await, Ok(Ok(_))) {
                 tracing::info!("a guest will be stopped by force");
             }
         }

@@ -134,6 +134,9 @@ pub struct Move {
     pub shutdown: Duration,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub slowed: Option<Slowed>,
+    /// The guests have been started again once, since their last changes overran `max_pause`.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub has_overrun: bool,
     pub halt: Halt,
     pub disks_only: bool,
     /// How the flock had been launched here when it was handed over.

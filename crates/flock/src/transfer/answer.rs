@@ -21,6 +21,8 @@ use crate::{Error, Flocks, Result, Usage, network};
 
 /// How long a move waits for a site none of whose hosts is up, as after a restart.
 const HOSTLESS_PATIENCE: Duration = Duration::from_secs(15);
+/// Two letters that were not held up take the same time to within this.
+const JITTER_S: f64 = 0.25;
 
 type Received = Job<Incoming>;
 
@@ -160,6 +162,7 @@ async fn apply(
         return Received::load(tx, id).await.map(Some);
     }
     if job.outcome.is_some() || job.task.arrival == Some(Arrival::Taken) {
+        correct_downtime(tx, &mut job, asked);
         return Ok(Some(job));
     }
     // A snapshot that has begun to arrive may have been launched, so it finishes before the next.
@@ -177,8 +180,7 @@ async fn apply(
         (Ask::Take(_), _) => {
             job.task.disks_only = asked.disks_only;
             job.task.memory_bytes = asked.memory_bytes;
-            job.task.stopped =
-                asked.down_for.and_then(|time| Timestamp::now().checked_sub(time).ok());
+            job.task.stopped = stopped_at(asked);
             job.save(tx);
             let cargo = job.cargo(tx).await?;
             let networks =
@@ -204,6 +206,27 @@ async fn apply(
         (Ask::Offer | Ask::Watch, _) => {}
     }
     Received::load(tx, id).await.map(Some)
+}
+
+/// A hand-over that was held up on its way made the guests' stop seem later than it was. Its repeat
+/// shows by how much.
+fn correct_downtime(tx: &Txn, job: &mut Received, asked: &JobLetter) {
+    // Not the letters of later hours, by when the clocks may have drifted apart.
+    let is_repeat = asked.until != Want::Closed
+        && asked.ask != Ask::Withdraw
+        && job.task.arrival == Some(Arrival::Taken);
+    let Some((noted, stopped)) = job.task.stopped.zip(stopped_at(asked)) else { return };
+    let missed_s = noted.duration_since(stopped).as_secs_f64();
+    if is_repeat && missed_s > JITTER_S {
+        job.task.stopped = Some(stopped);
+        job.downtime_s = job.downtime_s.map(|seconds| seconds + missed_s);
+        job.save(tx);
+    }
+}
+
+/// By this site's clock, and late by any time for which the letter was held up.
+fn stopped_at(asked: &JobLetter) -> Option<Timestamp> {
+    Timestamp::now().checked_sub(asked.down_for?).ok()
 }
 
 fn withdrawn(asked: &JobLetter) -> Outcome {

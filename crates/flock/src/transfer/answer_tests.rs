@@ -125,6 +125,40 @@ async fn a_taken_flock_stays_taken() {
 }
 
 #[tokio::test]
+async fn a_repeat_corrects_the_downtime_of_a_hand_over_that_was_held_up() {
+    let (west, hour) = (West::start().await, SignedDuration::from_hours(1));
+    west.tell(Ask::Offer).await;
+    west.tell(take()).await;
+    let launch = |tx| async move {
+        let mut job = Job::<Incoming>::load(&tx, "east-1").await?;
+        (job.task.stopped, job.downtime_s) = (Some(Timestamp::now()), Some(1.0));
+        job.save(&tx);
+        Ok(())
+    };
+    west.flocks.transact(launch).await.unwrap();
+    for (down_for, until) in
+        [(hour, Want::Nothing), (hour / 2, Want::Nothing), (hour * 2, Want::Closed)]
+    {
+        let asked = JobLetter {
+            memory_bytes: None,
+            id: "east-1".into(),
+            created: time(),
+            is_move: true,
+            disks_only: true,
+            ask: Ask::Watch,
+            round: 2,
+            cargo: None,
+            down_for: Some(down_for),
+            ending: None,
+            until,
+        };
+        let letter = west.letter(flock("shop").standing.term);
+        let report = answer::job(&west.flocks, &letter, &asked).await.unwrap();
+        assert_eq!((report.downtime_s.unwrap() / 360.0).round(), 10.0);
+    }
+}
+
+#[tokio::test]
 async fn a_refusal_leaves_nothing_behind_and_outlives_its_record() {
     let west = West::start().await;
     assert_eq!(west.tell(Ask::Offer).await, Arrival::Expected);

@@ -17,6 +17,11 @@ use crate::records::{
 use crate::runner::Runner;
 use crate::{Error, Flocks, Result, When};
 
+/// More than an answer takes to come back.
+const UNEXPLAINED_S: f64 = 1.0;
+/// A better figure is not worth a longer wait for the news that the guests run.
+const REPEAT_TIME_MAX: Duration = Duration::from_secs(5);
+
 type Sent = Job<Outgoing>;
 
 /// With no `ask`, the one that follows from the job's record.
@@ -91,13 +96,13 @@ pub async fn talk(runner: &Runner) -> Result<()> {
         let mode = job.find_flock(&tx).await?.and_then(|flock| flock.mode());
         Ok((letter(flocks, &tx, &job, None, want(&job, mode)).await?, job.task))
     };
-    let (letter, Outgoing { to, is_unoffered, ending, .. }) = runner.update(write).await?;
+    let (letter, Outgoing { to, is_unoffered, ending, moving, .. }) = runner.update(write).await?;
     if is_unoffered && ending.is_none() {
         return knock(runner, letter, &to).await;
     }
     let report = &match send_for(runner, &letter, &to).await {
         Err(error) if error == wire::not_paired(&to) => return unpaired(runner, error).await,
-        sent => sent?,
+        sent => check_downtime(runner, moving.as_ref(), sent?).await,
     };
     let record = |tx: Txn, before: Sent| async move {
         let flock_before = before.find_flock(&tx).await?;
@@ -116,6 +121,20 @@ pub async fn talk(runner: &Runner) -> Result<()> {
         false => runner.note(|progress| *progress = report.progress.clone()).await,
     }
     Ok(())
+}
+
+/// If the guests have been stopped for much longer than the destination says, either the hand-over or
+/// its answer was held up. Only the first is downtime, and the destination can tell from a repeat.
+async fn check_downtime(runner: &Runner, moving: Option<&Move>, mut report: Report) -> Report {
+    let Some(Move { stopped: Some(stopped), launched: false, .. }) = moving else { return report };
+    let is_short = |seconds| since(*stopped).as_secs_f64() - seconds > UNEXPLAINED_S;
+    if report.launched.is_some() && report.downtime_s.is_some_and(is_short) {
+        let repeat = tokio::time::timeout(REPEAT_TIME_MAX, ask(runner, Want::Nothing));
+        if let Ok(Ok(again)) = repeat.await {
+            report.downtime_s = again.downtime_s.or(report.downtime_s);
+        }
+    }
+    report
 }
 
 /// Lets the job make its offer once the destination has answered a letter that offers nothing. An

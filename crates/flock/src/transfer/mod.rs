@@ -197,6 +197,7 @@ fn plan(request: &MoveRequest) -> Result<Move> {
         round_began: None,
         shutdown: Duration::ZERO,
         slowed: None,
+        has_overrun: false,
         rounds: Vec::new(),
         stopped: None,
         launched: false,

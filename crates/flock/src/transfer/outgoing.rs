@@ -34,7 +34,7 @@ const CUT_PATIENCE: Duration = Duration::from_secs(20);
 const FINISH_PATIENCE: Duration = Duration::from_secs(10);
 /// How far last changes may overrun `--max-pause`. Going back costs the guests a second stop.
 const OVERRUN_MAX: Duration = Duration::from_secs(2);
-const OVERRUN: &str = "what the guests wrote as they stopped did not cross within --max-pause, so they \
+const OVERRUN: &str = "what the guests wrote as they stopped twice failed to cross within --max-pause, so they \
     were started again at the source; allow a longer pause";
 /// How long a job that someone is waiting for tries to reach its destination for the first time.
 const OFFER_PATIENCE: Duration = Duration::from_secs(25);
@@ -121,8 +121,9 @@ async fn finish_within(runner: &Runner, bound: Duration, began: Timestamp) -> Re
         if job.locked_flock(&tx).await?.live()?.launched().next().is_none() {
             return Ok(false);
         }
-        // After a cut link the job tries again. A guest that wrote this much would do so again too.
-        if report.is_some() {
+        // The job tries again after a cut link, and after one overrun, which a passing fault may explain.
+        let moving = job.task.moving.as_mut().filter(|_| report.is_some());
+        if moving.is_some_and(|moving| std::mem::replace(&mut moving.has_overrun, true)) {
             job.task.ending.get_or_insert(Outcome::Failed(Error::Conflict(OVERRUN.into())));
         }
         job.task.step = Step::Restarting;

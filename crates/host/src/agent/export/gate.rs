@@ -109,6 +109,11 @@ impl Gate {
         drop(self.state.subscribe().wait_for(|state| state.connections == 0).await);
     }
 
+    /// Whether this agent has let anyone in.
+    pub fn was_used(&self) -> bool {
+        self.state.borrow().was_used
+    }
+
     pub fn is_shut(&self) -> bool {
         self.state.borrow().shut
     }

@@ -62,12 +62,14 @@ impl Vm {
     }
 
     /// A guest that an earlier agent hung up on dials again only when it next uses a disk, as it will
-    /// to shut down. One that is not known to be running still gets `grace` for that.
+    /// to shut down. Once some client has come and gone, the rest get only `grace` for that, unless
+    /// they are known to be running.
     async fn await_absent_guest(&self, grace: Duration) {
         let began = Instant::now();
         loop {
             self.gate.vacant().await;
-            if !self.gate.has_qemu() && (!self.gate.is_in_use() || began.elapsed() >= grace) {
+            let is_awaited = !self.gate.was_used() || began.elapsed() < grace;
+            if !(self.gate.has_qemu() || is_awaited && self.gate.is_in_use()) {
                 return;
             }
             tokio::time::sleep(LOOK_EVERY).await;

@@ -1,0 +1,56 @@
+"""`move --when complete --max-pause` goes on if the link is cut for a few seconds while its last changes, which fit the bound, are crossing."""
+
+import os
+import time
+
+from client_tools import finish, start
+from cluster import cluster
+from two_sites import get
+from verdict import CONTROL, conclude, need
+
+# The guest's last writes need 2.5 s of the link.
+STOP = '#!/bin/sh\nexec qemu-io -f raw -c "write -s {} 0 {}" "$3"\n'
+# The link is back when the bound and its 2 s of slack run out.
+CUT_S = 5
+
+
+def check():
+    with cluster("--nodes", 3, "--hosts", 1, "--rtt", "10ms", "--link", "10mbit") as c:
+        image, last, hook = (c.scratch / name for name in ("image", "last", "stop"))
+        image.write_bytes(os.urandom(4096).ljust(8 << 20, b"\0"))
+        c.load("east", "shop", {"a": {"d": image}}, "base")
+        last.write_bytes(written := os.urandom(3 << 20))
+        hook.write_text(STOP.format(last, len(written)))
+        hook.chmod(0o755)
+        (node,) = c.nodes("east", "host")
+        with open(c.home / node["name"] / "node/node.toml", "a") as settings:
+            settings.write(f'stop_hook = "{hook}"\n')
+        c.kill(node)
+        c.dev("start", node["name"])
+        c.run("launch", "east:shop", "--disks-only")
+        before = c.link_bytes()
+
+        def is_crossing():
+            return c.link_bytes() > before + (600 << 10)
+
+        def begin():
+            # On a busy machine the rounds may be too slow for the guest to be stopped at all.
+            move = start(c, "move", "east:shop", "west", "--when", "complete", "--max-pause", "5s")
+            need(lambda: is_crossing() or move.poll() is not None, 300, "the move", 0.02)
+            return is_crossing() and move
+
+        move = need(begin, 300, "the last changes")
+        if not CONTROL:
+            c.dev("link", "cut")
+            time.sleep(CUT_S)
+            c.dev("link", "heal")
+        status, said = finish(move, 300)
+        if status:
+            # It may be refused for slow rounds after it has tried again.
+            return "even with the guests' writes slowed" in said[
+                "error"
+            ], f"the move failed: {said['error']}"
+        return get(c, "west:shop", len(written)) == written, f"down for {said['downtime_s']:.1f} s"
+
+
+conclude(check)
