@@ -1,4 +1,3 @@
-# Expected to fail
 """`ok-to-stop` refuses the only link node that the other site can dial, or the reads of a flock that is arriving there go on without it.
 
 Needs root."""

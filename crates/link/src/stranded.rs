@@ -27,6 +27,12 @@ pub struct Reaches(pub Name);
 
 rpc::method!(Reaches, "link.reaches.v1" -> bool);
 
+/// Asks another site which link nodes of the caller's site, which it names, answer a probe now.
+#[derive(Serialize, Deserialize)]
+pub struct Hears(pub Name);
+
+rpc::method!(Hears, "link.wan.hears.v1" -> Vec<Name>);
+
 /// For each site and node that is being looked into, whether the node is passed over.
 pub type Stranded = Arc<Mutex<HashMap<(Name, Name), bool>>>;
 
@@ -90,20 +96,32 @@ impl Crew {
 }
 
 impl Link {
-    /// A paired site that `node` reaches, and that every other link node that is up says it does not.
+    /// A paired site that, of the link nodes that are up, only `node` reaches or is reached from.
     /// `None` also if there is no other.
-    pub async fn site_reached_only_by(&self, node: &Name) -> Result<Option<Name>, CatalogError> {
+    pub async fn site_reached_only_by(
+        &self,
+        here: &Name,
+        node: &Name,
+    ) -> Result<Option<Name>, CatalogError> {
         let (crew, catalog) = (&self.crew, self.crew.site.catalog());
         let members = catalog.members().borrow().clone();
         let (own, others): (Vec<_>, Vec<_>) =
             members.up_with_role(Role::Link).map(Node::peer).partition(|peer| peer.name == *node);
         let Some(own) = own.first().filter(|_| !others.is_empty()) else { return Ok(None) };
         for (_, PairedSite { name, .. }) in catalog.list("").await? {
-            if crew.reaches(own, &name).await == Some(true) {
+            let dials_alone = async {
                 let asks = Vec::from_iter(others.iter().map(|other| crew.reaches(other, &name)));
-                if join_all(asks).await.iter().all(|reaches| *reaches == Some(false)) {
-                    return Ok(Some(name));
-                }
+                crew.reaches(own, &name).await == Some(true)
+                    && join_all(asks).await.iter().all(|reaches| *reaches == Some(false))
+            };
+            let ask = Hears(here.clone());
+            let (dials_alone, heard) =
+                tokio::join!(dials_alone, self.call(&name, &ask, ANSWER_TIME_MAX));
+            let is_dialled_alone = heard.is_ok_and(|heard| {
+                heard.contains(node) && others.iter().all(|other| !heard.contains(&other.name))
+            });
+            if dials_alone || is_dialled_alone {
+                return Ok(Some(name));
             }
         }
         Ok(None)

@@ -124,11 +124,11 @@ async fn require_no_vms(api: &Api, node: &Name, otherwise: &str) -> Result<(), P
 }
 
 async fn require_other_route(api: &Api, node: &Name, otherwise: &str) -> Result<(), Problem> {
-    match api.link.site_reached_only_by(node).await? {
+    match api.link.site_reached_only_by(&api.name, node).await? {
         None => Ok(()),
         Some(site) => Err(Code::Conflict.because(format!(
-            "{node} is the only link node that reaches site {site}, so jobs and the reads of \
-             arriving flocks would stop; check the others' routes to it, or {otherwise}"
+            "{node} is the only link node with a route to or from site {site}, so jobs and the reads of \
+             arriving flocks would stop; check the others' routes, or {otherwise}"
         ))),
     }
 }

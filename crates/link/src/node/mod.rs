@@ -41,7 +41,7 @@ use crate::maps::Pages;
 use crate::metrics::{CALL_OVERHEAD_BYTES, METRICS, Traffic};
 use crate::room::Room;
 use crate::source::Source;
-use crate::stranded::Reaches;
+use crate::stranded::{Hears, Reaches};
 use crate::wire::GateId;
 use crate::{Class, Link, LinkError, Tuning, handle};
 
@@ -106,6 +106,14 @@ pub fn start(
     });
     serve(router, &node);
     roster::serve(wan_router, &node);
+    handle(wan_router, &node, |node, call, Hears(site)| async move {
+        let paired = node.site.catalog().get::<crate::PairedSite>(&site).await.ok().flatten();
+        if !paired.is_some_and(|paired| call.is_signed_by(&paired.ca_pem)) {
+            return Vec::new();
+        }
+        let Ok(pairing) = node.pairing(&site).await else { return Vec::new() };
+        pairing.remotes.all_heard().await
+    });
     crate::remote::absence::serve(wan_router, &Arc::new(node.site.clone()));
     Courier::serve(site_name.clone(), node.clone(), source.gates.clone(), router, wan_router);
     node.spawn(source.gates.clone().run());

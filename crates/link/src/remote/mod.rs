@@ -10,6 +10,7 @@ use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, AtomicUsize, Ordering::Relaxed};
 use std::time::{Duration, Instant};
 
+use format::Name;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use parking_lot::Mutex;
@@ -291,6 +292,17 @@ impl Remotes {
             return true;
         }
         FuturesUnordered::from_iter(list.into_iter().map(probe)).any(std::future::ready).await
+    }
+
+    /// Those that answer a probe now.
+    pub async fn all_heard(&self) -> Vec<Name> {
+        let list = self.list.lock().clone();
+        let probe =
+            async |remote: Arc<Remote>| remote.probe().await.map(|_| remote.peer.name.clone());
+        FuturesUnordered::from_iter(list.into_iter().map(probe))
+            .filter_map(std::future::ready)
+            .collect()
+            .await
     }
 
     pub fn len(&self) -> usize {
