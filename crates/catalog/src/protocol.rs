@@ -74,6 +74,12 @@ pub struct Sighting {
 
 rpc::method!(Find, "catalog.find.v1" -> Sighting);
 
+/// Asks a node of any role which leader it follows.
+#[derive(Serialize, Deserialize)]
+pub struct Following;
+
+rpc::method!(Following, "catalog.following.v1" -> Sighting);
+
 /// Has a catalog node pass a call on to the leader, once. An error says what became of that call.
 #[derive(Serialize, Deserialize)]
 pub struct Relay {

@@ -81,6 +81,10 @@ impl Flocks {
                 let (network, project) = (name.into(), project.clone());
                 Right::Grant { network, project }.record_withdrawal(&tx).await?;
             }
+            if let NetworkChange::Grant { project, .. } = change {
+                let (network, project) = (name.into(), project.to_string());
+                Right::Grant { network, project }.record_giving(&tx).await?;
+            }
             match after {
                 Some(network) => tx.put(name, &network),
                 None => tx.delete::<Network>(name),

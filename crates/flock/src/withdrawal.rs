@@ -1,9 +1,10 @@
 //! Rights that a site has withdrawn, and that a restored backup must not give back.
 //!
 //! The records are never deleted, and every node keeps them in its own folder too. A backup that has
-//! a withdrawal shows its effect, and any later grant. One that lacks it has it repeated.
+//! a withdrawal shows its effect, and any later grant. One that lacks it has it repeated,
+//! unless the right was given again after a later restore.
 
-use catalog::{CatalogError, Dump, Record, Txn};
+use catalog::{CatalogError, Dump, Record, Restored, Txn};
 use format::{Fingerprint, Name};
 use link::PairedSite;
 use serde::{Deserialize, Serialize};
@@ -31,6 +32,18 @@ impl Record for Withdrawal {
     const TABLE: &str = "withdrawal";
 }
 
+/// A right was given in a restored catalog, which may not have heard of every withdrawal yet. Keyed
+/// by the right.
+#[derive(Serialize, Deserialize)]
+struct Given {
+    /// Above the number of each withdrawal from before that restore, and of none since.
+    number_floor: u64,
+}
+
+impl Record for Given {
+    const TABLE: &str = "given";
+}
+
 impl Right {
     fn key(&self) -> String {
         match self {
@@ -39,6 +52,14 @@ impl Right {
                 format!("pairing/{site}/{}", Fingerprint::of_data(ca_pem.as_bytes()))
             }
         }
+    }
+
+    /// Call it in the transaction that gives the right.
+    pub async fn record_giving(self, tx: &Txn) -> Result<(), CatalogError> {
+        if let Some(Restored { number_floor }) = tx.get(Restored::KEY).await? {
+            tx.put(&self.key(), &Given { number_floor });
+        }
+        Ok(())
     }
 
     /// Call it in the transaction that withdraws the right.
@@ -54,12 +75,19 @@ impl Withdrawal {
         known.is_none_or(|known| known.number < self.number)
     }
 
+    fn precedes(&self, given: Option<Given>) -> bool {
+        given.is_some_and(|given| self.number < given.number_floor)
+    }
+
     /// Withdraws the right from a backup that is older than this.
     pub fn repeat_in_backup(&self, dump: &mut Dump) -> Result<(), CatalogError> {
         if !self.is_later_than(dump.get(&self.right.key())?.as_ref()) {
             return Ok(());
         }
         dump.put(&self.right.key(), self);
+        if self.precedes(dump.get(&self.right.key())?) {
+            return Ok(());
+        }
         match &self.right {
             Right::Grant { network: name, project } => {
                 if let Some(mut network) = dump.get::<Network>(name)? {
@@ -82,6 +110,9 @@ impl Withdrawal {
             return Ok(());
         }
         tx.put(&self.right.key(), self);
+        if self.precedes(tx.get(&self.right.key()).await?) {
+            return Ok(());
+        }
         match &self.right {
             Right::Grant { network: name, project } => {
                 if let Some(mut network) = tx.get::<Network>(name).await? {

@@ -29,6 +29,7 @@ const SPARES: &str = "catalog-spares.json";
 const MARK: &str = "catalog-mark";
 const TOKENS: &str = "revoked-credentials.json";
 const WITHDRAWALS: &str = "withdrawals.json";
+const RESTORED: &str = "restored.json";
 const PLACE: &str = "place.json";
 
 #[derive(Debug, Clone)]
@@ -114,6 +115,15 @@ impl Folder {
 
     pub(crate) fn save_place(&self, node: &catalog::Node) -> anyhow::Result<()> {
         self.update(PLACE, |known| *known = Some((node.rack.clone(), node.weight)))
+    }
+
+    /// The first term of the catalog that this node last followed, or 0 if that was never restored.
+    pub(crate) fn restored(&self) -> anyhow::Result<u64> {
+        self.json_or_default(RESTORED)
+    }
+
+    pub(crate) fn save_restored(&self, term: u64) -> anyhow::Result<()> {
+        self.update(RESTORED, |known| *known = term)
     }
 
     /// The keys of every credential that this node has seen revoked.

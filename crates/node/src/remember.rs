@@ -124,8 +124,19 @@ pub(crate) async fn recall(folder: Folder, catalog: Catalog, me: Name, journals:
         Ok(flock::ForgottenSite::report(&catalog, &home, &me, &Vec::from_iter(seen)).await?)
     };
     loop {
-        let is_restored = !restores.borrow_and_update().is_empty();
-        if is_restored && let Err(error) = recall().await {
+        let last = restores.borrow_and_update().get(Restored::KEY).map(|last| last.number_floor);
+        if let Some(journals) = &journals {
+            journals.refuse_before(last.unwrap_or(0));
+            if let Err(error) = folder.save_restored(last.unwrap_or(0)) {
+                tracing::warn!("cannot record the catalog's restore: {error:#}");
+            }
+        }
+        if let Some(term) = last.filter(|term| catalog.term() < *term) {
+            tokio::spawn(catalog.clone().reach_term(term));
+        }
+        if last.is_some()
+            && let Err(error) = recall().await
+        {
             tracing::warn!("cannot tell the restored catalog what it has missed: {error:#}");
             tokio::time::sleep(Duration::from_secs(1)).await;
         } else if restores.changed().await.is_err() {

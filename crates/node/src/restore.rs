@@ -50,7 +50,8 @@ pub fn restore(folder: &Folder, backup: &Path) -> anyhow::Result<Restoration> {
     let ca_pem = folder.identity(&earlier)?.ca_pem;
     ensure!(authority.0.cert_pem == ca_pem, "{} is a backup of another site", backup.display());
     if earlier.has(Role::Catalog) {
-        let done = rebuild(folder, &earlier, dump, &ca_pem, false)?;
+        let needs_admin = !is_catalog_node_in(&dump, folder, &earlier.name)?;
+        let done = rebuild(folder, &earlier, dump, &ca_pem, needs_admin)?;
         folder.save_seeds(&[earlier.peer()])?;
         return Ok(done);
     }
@@ -60,6 +61,13 @@ pub fn restore(folder: &Folder, backup: &Path) -> anyhow::Result<Restoration> {
     let done = rebuild(folder, &settings, dump, &ca_pem, true)?;
     folder.save(&settings, &cert_pem, &ca_pem, &[settings.peer()])?;
     Ok(Restoration { has_new_roles: true, ..done })
+}
+
+/// If not, an earlier restore may have made it one, because those of the backup were lost.
+fn is_catalog_node_in(dump: &Dump, folder: &Folder, name: &Name) -> anyhow::Result<bool> {
+    let own_pem = folder.key()?.public_pem;
+    let is_same = dump.get::<Enrolment>(name)?.is_none_or(|known| known.public_pem == own_pem);
+    Ok(is_same && dump.get::<Node>(name)?.is_some_and(|known| known.has(Role::Catalog)))
 }
 
 pub(crate) fn read(backup: &Path) -> anyhow::Result<(Dump, SiteAuthority)> {

@@ -65,6 +65,8 @@ async fn pair(
             let (site, ca_pem) = (name.clone(), old.ca_pem.clone());
             flock::Right::Pairing { site, ca_pem }.record_withdrawal(&tx).await?;
         }
+        let trust = flock::Right::Pairing { site: name.clone(), ca_pem: ca_pem.clone() };
+        trust.record_giving(&tx).await?;
         let cap_bits_per_s = old.and_then(|old| old.cap_bits_per_s);
         let (ca_pem, link_nodes) = (ca_pem.clone(), link_nodes.clone());
         tx.put(name, &PairedSite { name: name.clone(), ca_pem, link_nodes, cap_bits_per_s });

@@ -14,7 +14,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use format::Name;
 use futures::{Stream, TryStreamExt};
-use rpc::{Endpoint, Peer};
+use rpc::{Endpoint, Peer, Router};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -23,7 +23,7 @@ pub use self::mirror::Mirror;
 pub use self::proviso::provided;
 use self::route::{DEADLINE, Route};
 pub use self::txn::{Changed, Txn};
-use crate::protocol::Commit;
+use crate::protocol::{Commit, Following, Sighting};
 use crate::{CatalogError, Members, Record, dump};
 
 const CONFLICT_PAUSE_MAX: Duration = Duration::from_millis(128);
@@ -60,6 +60,28 @@ impl Catalog {
 
     pub fn endpoint(&self) -> &Endpoint {
         &self.route.endpoint
+    }
+
+    /// Tells nodes that ask which leader this client follows, so that they hear of a restore.
+    pub fn tell_who_leads(&self, router: &Router) {
+        router.handle_with(&self.route, |route, _, Following| async move {
+            let leader = route.leader.borrow().clone();
+            Sighting { leader, voters: route.voters.borrow().clone() }
+        });
+    }
+
+    /// The term of the leader that this client follows. It is below a restore's
+    /// [`crate::Restored::number_floor`] until the client has left the catalog of before.
+    pub fn term(&self) -> u64 {
+        self.route.leader.borrow().as_ref().map_or(0, |leader| leader.ballot.term)
+    }
+
+    /// Looks for the leader until [`Self::term`] is at least this. A client whose leader came back
+    /// at the same address may otherwise never learn of its new term.
+    pub async fn reach_term(self, term: u64) {
+        while self.term() < term {
+            self.route.doubt(&self.route.current().await).await;
+        }
     }
 
     /// Sees every transaction acknowledged before the call.

@@ -168,8 +168,9 @@ impl Route {
         }
     }
 
-    pub async fn ask_who_leads(&self, peer: &Peer) {
-        let sighting = self.endpoint.call(peer, &Find { known: None }, FIND_TIMEOUT).await;
+    /// Follows the leader that `peer` names, if that is a later one.
+    pub async fn ask_who_leads(&self, peer: &Peer, question: &impl Method<Reply = Sighting>) {
+        let sighting = self.endpoint.call(peer, question, FIND_TIMEOUT).await;
         if let Ok(Sighting { leader: Some(leader), voters }) = sighting {
             self.saw_voters(voters);
             self.saw_leader(leader);

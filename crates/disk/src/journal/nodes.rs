@@ -18,7 +18,7 @@ use tokio::time::{Instant, timeout, timeout_at};
 
 use super::chain::Segment;
 use super::file::Label;
-use super::wire::{Append, BATCH_BYTES, Create, Delete, Probe, Refusal, Sync};
+use super::wire::{Append, BATCH_BYTES, Create, CreateInTerm, Delete, Probe, Refusal, Sync};
 use crate::DiskError;
 use crate::entry::Entry;
 
@@ -298,7 +298,12 @@ impl Nodes {
         create: &Create,
         backlog: &[Arc<Entry>],
     ) -> Result<(), Fault> {
-        self.call(node, create).await?;
+        if self.members().await.get(&node.name).is_some_and(Node::is_behind) {
+            self.call(node, create).await?;
+        } else {
+            let (label, term) = (create.label.clone(), self.catalog().term());
+            self.call(node, &CreateInTerm { segment: create.segment, label, term }).await?;
+        }
         let mut rest = backlog;
         while let Some(first) = rest.first() {
             let (batch, later) = rest.split_at(batch_length(rest));

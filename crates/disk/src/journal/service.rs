@@ -3,6 +3,7 @@
 use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::{fs, io};
 
 use format::Name;
@@ -13,19 +14,22 @@ use tokio_util::sync::CancellationToken;
 
 use super::file::{SegmentFile, is_unreadable, sync_parent};
 use super::janitor;
-use super::wire::{Append, Create, Delete, Fence, Probe, Refusal, Sync, SyncedTo};
+use super::wire::{Append, Create, CreateInTerm, Delete, Fence, Probe, Refusal, Sync, SyncedTo};
 
 /// New segments are refused below this much free space, which is left for folds and collection.
 const FREE_BYTES_MIN: u64 = 64 << 20;
 /// Copying this much to the page cache is quicker than waking another thread to do it.
 const INLINE_BYTES_MAX: usize = 128 << 10;
 
+#[derive(Default)]
 pub(super) struct Shelf {
     dir: PathBuf,
     segments: Mutex<HashMap<u64, Arc<SegmentFile>>>,
     /// Files whose headers gave an I/O error. That may pass, so each is tried again whenever it is
     /// asked for, and never called absent.
     unread: Mutex<HashSet<u64>>,
+    /// The first term of the catalog that this node follows, if that one was restored.
+    term_min: AtomicU64,
 }
 
 /// A running journal service.
@@ -33,6 +37,11 @@ pub(super) struct Shelf {
 pub struct Journals(Arc<Shelf>);
 
 impl Journals {
+    /// Makes no more segments for nodes that follow a catalog from before this term.
+    pub fn refuse_before(&self, term: u64) {
+        self.0.term_min.store(term, SeqCst);
+    }
+
     /// Has every segment here take no more entries. A writer that still holds its disk starts
     /// another, and any other finds that it is fenced. May block.
     pub fn close_all(&self) {
@@ -50,6 +59,7 @@ pub fn serve(
 ) -> io::Result<Journals> {
     let shelf = Arc::new(Shelf::open(dir)?);
     route(router, &shelf, |shelf, request: Create| shelf.create(request));
+    route(router, &shelf, Shelf::create_in_term);
     let appends = shelf.clone();
     router.handle(move |_: Call, Append { segment, position, bytes }| {
         let file = appends.get(segment);
@@ -91,7 +101,7 @@ impl Shelf {
     fn open(dir: &Path) -> io::Result<Self> {
         fs::create_dir_all(dir)?;
         sync_parent(&std::path::absolute(dir)?)?;
-        let shelf = Self { dir: dir.to_owned(), segments: <_>::default(), unread: <_>::default() };
+        let shelf = Self { dir: dir.to_owned(), ..Self::default() };
         for found in fs::read_dir(dir)? {
             let path = found?.path();
             let name = path.file_name().and_then(|name| name.to_str()?.strip_suffix(".segment"));
@@ -131,6 +141,17 @@ impl Shelf {
         }
         let file = SegmentFile::create(self.path(segment), label)?;
         self.segments.lock().insert(segment, Arc::new(file));
+        Ok(())
+    }
+
+    /// The check comes last, so that a segment is either refused or seen by [`Journals::close_all`].
+    fn create_in_term(&self, request: CreateInTerm) -> Result<(), Refusal> {
+        let CreateInTerm { segment, label, term } = request;
+        self.create(Create { segment, label })?;
+        if term < self.term_min.load(SeqCst) {
+            self.delete(segment)?;
+            return Err(Refusal::Closed);
+        }
         Ok(())
     }
 

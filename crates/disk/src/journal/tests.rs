@@ -9,7 +9,7 @@ use rpc::Call;
 
 use super::file::{Label, SegmentFile};
 use super::nodes::{Nodes, encode};
-use super::wire::{Append, Create, Refusal};
+use super::wire::{Append, CreateInTerm, Refusal};
 use crate::entry::Entry;
 use crate::record::DiskRecord;
 use crate::{DiskError, testing};
@@ -81,7 +81,7 @@ async fn full_nodes_are_passed_over_and_then_named() {
     testing::create(&cluster.site(), "d", "....").await;
     let disk = testing::host(&cluster, "host").attach("d").await.unwrap();
     let fill = |node: &site::testing::Node| {
-        node.router.handle(|_: Call, _: Create| async { Err(Refusal::Full) });
+        node.router.handle(|_: Call, _: CreateInTerm| async { Err(Refusal::Full) });
         node.router.handle(|_: Call, _: Append| async { Err(Refusal::Full) });
     };
     disk.write(0, "a".into(), true).await.unwrap();

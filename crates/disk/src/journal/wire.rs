@@ -49,6 +49,11 @@ method! {
 }
 
 method! {
+    /// A [`Create`] that is refused if the caller's [`catalog::Catalog::term`] is from before a restore.
+    CreateInTerm "journal.create.v2" { segment: u64, label: Label, term: u64 } -> ()
+}
+
+method! {
     /// Adds bytes at the segment's end, once the appends before it have arrived. They then outlive
     /// the node's process, but not its power.
     Append "journal.append.v1" { segment: u64, position: u64, bytes: Bytes } -> ()

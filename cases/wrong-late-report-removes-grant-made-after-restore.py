@@ -1,0 +1,55 @@
+"""A network grant that is made after a restore stays, when a node later reports a withdrawal from before the restore.
+
+In the control the node reports before the grant is made."""
+
+import shutil
+
+from sites_by_hand import main
+from verdict import need, until
+
+
+def trial(s, control):
+    def grant(prefix):
+        s.run("network", "grant", "east", "lan", "acme", "--mac-prefix", prefix)
+
+    def grants():
+        return s.run("network", "ls", "east")["networks"][0]["projects"]
+
+    def start_storage():
+        s.start("s1")
+        s.settle("east")
+        memory = s.home / "c1/node/withdrawals.json"
+        until(lambda: memory.exists() and "acme" in memory.read_text(), 10)
+
+    s.site("east", {"c1": "catalog,link", "s1": "storage"})
+    s.run("network", "set", "east", "lan", "--bridge", "br0")
+    s.run("site", "backup", "east", "backup.json")
+    grant("52:54:01")
+    grant("52:54:02")
+    until((s.home / "s1/node/withdrawals.json").exists, 5)
+    s.stop("c1", "s1")
+    shutil.rmtree(s.home / "c1/data")
+    shutil.rmtree(s.home / "c1/node")
+    s.config.unlink()
+    s.run(
+        "site",
+        "init",
+        "east",
+        *s.options("c1"),
+        "--backup",
+        "backup.json",
+        "--write-config",
+        s.config,
+    )
+    s.start("c1")
+    need(lambda: s.status("east"), 60, "the restored site")
+    if control:
+        start_storage()
+    grant("52:54:02")
+    before = grants()
+    if not control:
+        start_storage()
+    return not until(lambda: grants() != before, 3), f"granted {before}, and now {grants()}"
+
+
+main(trial)
