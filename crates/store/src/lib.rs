@@ -240,8 +240,12 @@ impl Store {
 
     /// Whether a copy is here, and gave no I/O error when it was last read.
     pub fn holds(&self, id: Fingerprint) -> Result<bool> {
-        let node = self.disks.of(id.prefix());
-        Ok(node.index.get(id)?.is_some() && !node.unreadable.lock().contains_key(&id))
+        Ok(self.disks.of(id.prefix()).index.get(id)?.is_some() && !self.gave_read_error(id))
+    }
+
+    /// Whether the copy gave an I/O error when it was last read. [`Self::merge`] reads it again.
+    pub fn gave_read_error(&self, id: Fingerprint) -> bool {
+        self.disks.of(id.prefix()).unreadable.lock().contains_key(&id)
     }
 
     /// Takes the copies that were found damaged since the last call, for repair.

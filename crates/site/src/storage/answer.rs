@@ -282,18 +282,20 @@ impl Service {
 
     /// Says which chunks are here with these stamps and seals. Only those that had to be raised are
     /// added to `raised`: the other holders were offered the rest when it was written.
+    /// A copy that gave an I/O error is raised like any other, but counts only if it reads again.
     fn raise_stamps(&self, wanted: &[Entry], raised: &mut Vec<Entry>) -> store::Result<Vec<bool>> {
         let found = self.store.entries(&Vec::from_iter(wanted.iter().map(|entry| entry.id)))?;
-        let is_low = |&at: &usize| {
+        let is_low = |at: usize| {
             found[at].is_some_and(|has| has.stamp < wanted[at].stamp || has.seal < wanted[at].seal)
         };
-        let low: Vec<usize> = (0..wanted.len()).filter(is_low).collect();
+        let is_in_doubt = |&at: &usize| is_low(at) || self.store.gave_read_error(wanted[at].id);
+        let doubts: Vec<usize> = (0..wanted.len()).filter(is_in_doubt).collect();
         let mut present: Vec<bool> = found.iter().map(Option::is_some).collect();
-        if !low.is_empty() {
-            let merged = self.store.merge(&Vec::from_iter(low.iter().map(|&at| wanted[at])))?;
-            for (at, still_here) in low.into_iter().zip(merged) {
+        if !doubts.is_empty() {
+            let merged = self.store.merge(&Vec::from_iter(doubts.iter().map(|&at| wanted[at])))?;
+            for (at, still_here) in doubts.into_iter().zip(merged) {
                 present[at] = still_here;
-                raised.extend(still_here.then_some(wanted[at]));
+                raised.extend((still_here && is_low(at)).then_some(wanted[at]));
             }
         }
         Ok(present)
