@@ -7,8 +7,7 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, ensure};
 use format::Name;
-use rustls::pki_types::CertificateDer;
-use rustls::pki_types::pem::PemObject;
+use rpc::KeyId;
 use serde::{Deserialize, Serialize};
 
 use crate::{Settings, folder};
@@ -83,10 +82,11 @@ impl DataFolder {
 
     /// False for a folder that names no authority, as release 0.6.0 left it.
     fn serves(&self, ca_pem: &str) -> anyhow::Result<bool> {
-        let found =
-            self.label(AUTHORITY, |text| CertificateDer::from_pem_slice(text.as_bytes()).is_ok())?;
+        let found = self.label(AUTHORITY, |text| KeyId::of_authority(text).is_some())?;
         ensure!(
-            found.as_ref().is_none_or(|found| found.trim() == ca_pem.trim()),
+            found
+                .as_ref()
+                .is_none_or(|found| KeyId::of_authority(found) == KeyId::of_authority(ca_pem)),
             "the data folder {} holds the data of an earlier site of this name. To keep that data, \
              bring the earlier site back with `site restore` on one of its catalog nodes; to give it \
              up, empty the folder",

@@ -70,6 +70,14 @@ impl KeyId {
         Ok(Self::of(&SubjectPublicKeyInfoDer::from_pem_slice(public_pem.as_bytes())?))
     }
 
+    /// The key in an authority's certificate. None unless the certificate's own signature holds.
+    pub fn of_authority(cert_pem: &str) -> Option<Self> {
+        let der = CertificateDer::from_pem_slice(cert_pem.as_bytes()).ok()?;
+        let (_, cert) = x509_parser::parse_x509_certificate(&der).ok()?;
+        cert.verify_signature(None).ok()?;
+        Some(Self::of(&cert.public_key().raw.into()))
+    }
+
     fn of(key: &SubjectPublicKeyInfoDer<'_>) -> Self {
         Self(blake3::hash(key).to_string())
     }
@@ -198,6 +206,20 @@ pub(crate) fn holder(chain: Option<&[CertificateDer]>) -> std::io::Result<(Name,
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn no_flipped_bit_makes_an_authority_pass_for_another() {
+        let generate = || Authority::generate(&Name::new("east").unwrap()).unwrap().cert_pem;
+        let pem = generate();
+        let key = KeyId::of_authority(&pem).unwrap();
+        assert_ne!(KeyId::of_authority(&generate()).unwrap(), key);
+        for bit in 0..8 * pem.len() {
+            let mut bytes = pem.clone().into_bytes();
+            bytes[bit / 8] ^= 1 << (bit % 8);
+            let found = KeyId::of_authority(&String::from_utf8_lossy(&bytes));
+            assert!(found.is_none_or(|found| found == key), "bit {bit} of {pem}");
+        }
+    }
 
     #[test]
     fn a_renewal_lengthens_a_certificate_and_never_shortens_it() {
