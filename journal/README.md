@@ -183,3 +183,5 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Checking release 0.6.0](promise-checker-0.6.0.md) | Reading found a hang, and runs found two figures that flattered a job and a snapshot. No run lost saved data, on one machine or 29 |
 | [Simulation](simulation.md) | Replacing the C library's clock and randomness makes a seed replay exactly |
 | [systemd, libvirt and upgrades](real-systems.md) | They are run in an emulated Debian 13 machine, outside CI. The upgrade check allows no command to fail |
+| [Restores and half-working nodes in the checker](checker-restores-and-half-faults.md) | CI restores a backup under load, cuts and stalls nodes within a site, and counts chunks. The new runs found four bugs |
+| [Three rare test failures](rare-test-failures-of-jobs.md) | Hundreds of runs did not show their causes |

@@ -3,22 +3,33 @@
 Each entry says who found a bug, how it showed, its cause, its fix, its test and what the fix cost. The testers were models.
 Those that are open are among [the known issues](../../README.md#known-issues).
 
+- [A damaged label kept a node from starting](crash-damaged-label-keeps-node-down.md)
+- [One flipped bit in `authority.pem` kept a node down](crash-flipped-bit-in-authority-keeps-node-down.md)
+- [A handshake reads on after an error](crash-handshake-reads-on-after-an-error.md)
+- [A host's agent aborted when it could not start a thread](crash-host-aborts-at-task-limit.md)
 - [A move held all its kernels in a link node's memory](crash-move-holds-all-kernels-in-link-nodes-memory.md)
 - [A node with several disks aborted when no thread could start](crash-node-with-several-disks-aborts-at-task-limit.md)
 - [One unreadable sector kept a node from starting](crash-unreadable-sector-keeps-node-down.md)
 - [A lone voter with a full `--dir` stopped](crash-upgraded-lone-voter-dies-on-full-disk.md)
 - [Adding nodes did not relieve a full site](hang-adding-nodes-does-not-relieve-full-site.md)
 - [An arriving disk stalled after its agent restarted](hang-arriving-disk-stalls-after-agent-restart.md)
+- [A backup was useless once the catalog nodes' machines were lost](hang-backup-useless-once-catalog-machines-are-lost.md)
 - [A drain that was called off left the site full](hang-called-off-drain-leaves-site-full.md)
 - [An outage of the catalog filled the site with journals](hang-catalog-outage-fills-site-with-journals.md)
 - [A copy did not commit while its clones were being replaced](hang-copy-never-commits-while-clones-come-and-go.md)
+- [An outage of DNS made a site take itself down](hang-dns-outage-takes-the-whole-site-down.md)
+- [A drain filled the other nodes and never ended](hang-drain-fills-the-other-nodes.md)
 - [A drain just after a voter's death stopped the catalog](hang-drain-just-after-voters-death.md)
 - [Disks refused writes for ever after the site had been full](hang-enospc-outlasts-a-full-disk.md)
+- [An export waited for ever if its caller had locked the folder](hang-export-waits-for-lock-on-its-folder.md)
 - [A fence never ended after a later promotion](hang-fence-job-never-ends-after-promote.md)
 - [A guest that was slow to freeze stayed frozen after a live move](hang-frozen-after-live-move.md)
 - [A node that restarted while a peer was down never swept](hang-full-site-with-a-node-down-stays-full.md)
+- [Collection failed during an upgrade while a flock was arriving](hang-gc-fails-during-upgrade-while-data-arrives.md)
 - [A node that could not dial out failed every cycle](hang-gc-fails-while-a-node-cannot-dial-out.md)
 - [A cut between two storage nodes failed every cycle](hang-gc-fails-while-two-nodes-are-cut-apart.md)
+- [With a rack down, an open copy failed every cycle](hang-gc-fails-with-a-rack-down-and-a-copy-open.md)
+- [In a site of few racks, an open copy fails cycles while a rack is down](hang-gc-fails-with-a-rack-down-in-a-small-site.md)
 - [One stalled disk stopped all collection](hang-gc-waits-for-one-stalled-disk.md)
 - [A move that its source had forgotten never ended](hang-ghost-move-after-restore.md)
 - [A guest stayed frozen when its mark could not be written](hang-guest-stays-frozen-when-mark-is-not-written.md)
@@ -34,40 +45,59 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A link node that was cut off from its own site stalled moves to it](hang-link-node-cut-from-own-site.md)
 - [A link node without a route stalled the jobs that it ran](hang-link-node-loses-its-route-to-the-destination.md)
 - [A link node without a route stalled a third of guests' reads](hang-link-node-loses-its-route-to-the-source.md)
+- [A link node presented the certificate of its old address](hang-link-node-presents-certificate-of-old-address.md)
+- [A lone voter never started again after a repeated join](hang-lone-voter-joined-again-never-restarts.md)
 - [A lost boot profile kept a flock from moving](hang-lost-boot-profile-blocks-moves-for-good.md)
 - [A queued move outlived a promotion](hang-move-outlives-promote-unguarded.md)
 - [A move left its flock at neither site](hang-move-strands-flock-at-neither-site.md)
 - [A move to a site whose hosts were in maintenance left the flock down](hang-move-to-site-with-hosts-in-maintenance.md)
+- [Moves are refused after the clocks have been ahead for a week](hang-moves-refused-after-clocks-were-ahead-for-a-week.md)
 - [One project's bad maps took every copy slot](hang-one-projects-bad-map-blocks-all-copies.md)
 - [A site lost track of its pair's link nodes](hang-paired-site-loses-replaced-link-node.md)
+- [After a restore, a flock whose move had been refused was a copy at both sites](hang-refused-move-strands-restored-flock.md)
 - [Repeating `node join` marked an old node as upgraded](hang-rejoin-marks-old-node-upgraded.md)
+- [A renumbered site never came back](hang-renumbered-site-never-comes-back.md)
 - [A lost site's copies kept their places in the queue](hang-replaced-sites-copies-block-the-queue.md)
+- [A restore forgot the new addresses of running nodes](hang-restore-forgets-new-addresses.md)
 - [Nobody found a catalog that was restored on a spare](hang-restore-on-spare-is-never-found.md)
+- [A restored site freed nothing while its paired site ran 0.6.0](hang-restore-stops-collection-while-peer-is-older.md)
+- [A restore took back a catalog file that had been set aside](hang-restore-takes-back-unreadable-catalog.md)
 - [A node named as its site kept every restored flock waiting](hang-restore-with-node-named-as-site.md)
 - [The old voters never met the restored catalog](hang-restored-catalog-never-overrules-old-voters.md)
 - [A restored destination waited for a move that had ended](hang-restored-destination-awaits-ended-move.md)
 - [A restored flock whose root had been collected was stuck for good](hang-restored-flock-stuck-for-good.md)
+- [A restored move waits for ever for a destination that took it long ago](hang-restored-move-was-long-since-taken.md)
+- [Scheduled copies were refused after the clocks had been ahead](hang-schedule-refused-after-clocks-are-corrected.md)
 - [A schedule was stuck on the copy of a damaged snapshot](hang-schedule-stuck-on-damaged-snapshot.md)
+- [A second restore on the surviving node left no admin token](hang-second-restore-locks-admin-out.md)
 - [A write to part of a lost block wedged its flock](hang-sector-write-to-lost-block-wedges-flock.md)
 - [A guest that slept through a live move never woke](hang-sleeping-guest-never-wakes-after-live-move.md)
+- [An old snapshot of a wide flock could not be used while its guests wrote](hang-snapshot-of-busy-wide-flock-cannot-be-used.md)
 - [Snapshots failed for good after `launch --vm` overtook a stop](hang-snapshots-fail-after-launch-vm.md)
 - [A source's link node that was cut off from its own site stalled guests' reads](hang-source-link-node-cut-from-own-site.md)
 - [A standby chose a snapshot that could never arrive](hang-standby-prefers-copy-that-will-never-arrive.md)
 - [`stop` of an arriving flock waited for a cut link](hang-stop-of-arriving-flock-waits-for-cut-link.md)
 - [`stop --vm` of an arriving flock kept its lock until the link was back](hang-stop-vm-of-arriving-flock-locks-it.md)
+- [Connections without a token use up a node's descriptors](hang-strangers-use-up-a-link-nodes-descriptors.md)
 - [A copy with 1,000 clones could not commit](hang-thousand-clones-block-the-copys-commit.md)
+- [Guests of an arriving flock stall while only one site has left 0.5.0](hang-upgrade-stalls-arriving-flock.md)
 - [A snapshot that waited for the link blocked `stop` and `launch`](hang-waiting-snapshot-blocks-stop-and-launch.md)
+- [Writes to an arriving disk stalled with one node down](hang-writes-to-arriving-disk-stall-with-one-node-down.md)
 - [Audit entries were filed under the wrong project](leak-audit-files-entries-under-wrong-project.md)
 - [The audit log missed refusals, and names sent in arrays](leak-audit-misses-requests.md)
+- [A role sent as an object was missing from the audit log](leak-audit-misses-words-sent-as-objects.md)
 - [An error in the client configuration printed the token](leak-config-error-prints-token.md)
 - [A guest that was off booted on a revoked network](leak-launch-reconnects-revoked-network.md)
+- [A read of an arriving disk tells whether the destination holds given bytes](leak-read-time-tells-what-others-store.md)
 - [Removing a node revoked the key that the backup knew](leak-removed-node-serves-on-after-restore.md)
 - [A replaced site went on reading](leak-replaced-site-keeps-reading.md)
 - [A restore let a removed node back in](leak-restore-readmits-removed-node.md)
 - [A restore revived a revoked token](leak-restore-revives-revoked-token.md)
+- [A restore brought back withdrawn network grants and replaced pairings](leak-restore-revives-withdrawn-rights.md)
 - [A revoked token could work out its successor](leak-revoked-token-derives-its-successor.md)
 - [A revoked token finished a request that it had begun](leak-revoked-token-finishes-held-request.md)
 - [The error for a full site revealed other projects' data](leak-too-full-error-reveals-other-projects-data.md)
+- [After a failed sync, the catalog built on pages that no disk held](loss-catalog-restart-after-failed-sync-trusts-page-cache.md)
 - [Damage to a journal's last entry passed for a tear](loss-damaged-journal-tail-drops-flushed-write.md)
 - [A dead client's write landed on a later client's flushed one](loss-dead-clients-write-overwrites-flushed-write.md)
 - [A drain killed a guest whose network had been revoked](loss-drain-after-network-change.md)
@@ -76,14 +106,18 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A fenced home changed the new home's schedule](loss-fenced-home-changes-new-homes-schedule.md)
 - [A host from before a restore went on acknowledging writes](loss-fenced-host-writes-on-after-restore.md)
 - [The first `gc` deleted what a moved flock had yet to fetch](loss-gc-after-restore-collects-move-in-flight.md)
+- [A restore under a slow clock let `gc` delete what a moved flock had yet to fetch](loss-gc-after-restore-with-slow-clock-collects-move.md)
 - [Collection deleted an arriving flock's writes](loss-gc-collects-writes-of-arriving-flock.md)
 - [Refused cycles counted their way past the guard](loss-gc-guard-wears-off-under-new-catalog.md)
+- [A hand-over deleted the copies that gave a passing read error](loss-hand-over-deletes-copies-that-gave-read-errors.md)
 - [Two forced removals in a row recorded no loss](loss-import-after-two-forced-removals-is-unreadable.md)
 - [An import trusted seals over stores that had gone back](loss-import-trusts-seals-of-rolled-back-stores.md)
+- [A move after a restore let the schedule prune the lost work](loss-move-after-restore-prunes-lost-work.md)
 - [A move deleted the snapshot that a copy had confirmed](loss-move-deletes-snapshot-that-copy-confirmed.md)
 - [An old backup took back a flock that had moved](loss-old-backup-takes-back-a-moved-flock.md)
 - [An earlier site's catalog overruled the new one](loss-old-catalog-overrules-new-site.md)
 - [A link node of 0.6.0 cancelled a copy under its clones](loss-old-link-node-cancels-copy-under-clones.md)
+- [A machine that took a host name from 0.6.0 gave out a retired socket](loss-older-host-name-admits-old-hypervisor.md)
 - [Restoring one backup deleted a newer one's journal](loss-older-restore-deletes-newer-backups-journal.md)
 - [A passing read error deleted every copy](loss-passing-read-error-deletes-every-copy.md)
 - [A passing read error deleted sound journal segments](loss-passing-read-error-deletes-journal-segments.md)
@@ -92,50 +126,84 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A misspelt rule pruned what it was meant to keep](loss-protect-ignores-unknown-keep-key.md)
 - [`prune` deleted the writes that `restore --vm` had saved](loss-prune-deletes-writes-saved-by-restore-vm.md)
 - [`prune` deleted what the schedule kept](loss-prune-for-the-others-deletes-schedules-history.md)
+- [A read error during a replay lost chunks](loss-read-error-in-replay-drops-chunks.md)
 - [A refused `rm` deleted the flock later](loss-refused-rm-acts-later.md)
 - [Removing drained nodes dropped a dead host's journals](loss-remove-drops-dead-hosts-journal.md)
+- [A catalog node that was given up for lost came back as a second site](loss-removed-catalog-node-returns-as-second-site.md)
+- [A removed node killed the guests of the node that had its run folder](loss-removed-node-kills-successors-guests.md)
 - [A drained and removed node still had its vote](loss-removed-voter-still-needed.md)
 - [A machine that joined under a new name gave out a retired socket](loss-renamed-host-admits-old-hypervisor.md)
 - [A restart after a failed sync trusted the page cache](loss-restart-after-failed-sync-trusts-page-cache.md)
 - [After a restore of the catalog, a disk that had grown could never be folded](loss-restore-after-resize-drops-new-writes.md)
+- [A restore ended copies that could have finished](loss-restore-ends-copy-that-could-finish.md)
 - [A restore of the catalog on a full site dropped flushed writes](loss-restore-on-full-site-drops-journal.md)
 - [A restored snapshot stayed at one copy](loss-restored-snapshot-keeps-one-copy.md)
+- [A catalog node that was given up for lost confirms changes until it hears of the restore](loss-returning-catalog-node-confirms-before-it-hears.md)
 - [A schedule pruned the standby's copies of work that a restore had lost](loss-schedule-prunes-newer-copies-after-restore.md)
 - [A lone voter came back with an old disk unnoticed](loss-single-voter-rolled-back.md)
+- [After an upgrade, a plain move fenced a hooked guest that was slow to shut down](loss-slow-hooked-guest-is-fenced-after-upgrade.md)
 - [After a restore, the standby pruned by a rule that the home had lost](loss-standby-prunes-by-lost-rule-after-restore.md)
+- [After an agent's restart, a plain stop under hooks fenced a guest that was shutting down](loss-stop-hook-is-not-awaited-after-agent-restart.md)
 - [A live move lost the UEFI variables that were set meanwhile](loss-uefi-variables-in-live-move.md)
+- [A live move lost UEFI variables that libvirt kept in a local file](loss-uefi-variables-in-local-nvram.md)
 - [UEFI variables of another size were silently not kept](loss-uefi-variables-of-another-size.md)
 - [A full site left a hole in the UEFI variables](loss-uefi-variables-on-full-site.md)
+- [An update shrank a disk that its guest had lengthened](loss-update-drops-lengthened-last-sector.md)
 - [A VHD lost the end of its disk](loss-vhd-import-drops-end-of-disk.md)
+- [A misdated snapshot took a real day's place](loss-wrong-date-takes-a-real-days-place.md)
 - [A block that had arrived waited on somebody else's read](promise-arrived-block-waits-on-anothers-read.md)
+- [A BIOS guest booted only from its first disk](promise-bios-skips-bootable-second-disk.md)
 - [A copy stayed `cancelled` at its source and `done` at its destination](promise-cancel-under-clone-with-link-cut.md)
 - [A late offer brought back a deleted flock](promise-cancelled-copy-revives-deleted-flock.md)
 - [A cancelled move went on crossing](promise-cancelled-move-goes-on-crossing.md)
 - [A cancelled move left its flock down while hosts were in maintenance](promise-cancelled-move-stays-down-in-maintenance.md)
+- [A promotion that showed as cancelled still fenced the old home](promise-cancelled-promotion-still-fences-home.md)
 - [A change gave up on a slow stop](promise-change-gives-up-on-a-slow-stop.md)
 - [A copy failed because an earlier one was cancelled](promise-copy-retried-across-cut-link-fails.md)
+- [A copy that is refused for lack of room leaves its snapshot](promise-copy-to-full-site-leaves-snapshots.md)
+- [A copy to a site that is lost for good keeps its data](promise-copy-to-lost-site-keeps-its-data.md)
+- [A credential's token was lost with the reply](promise-credential-in-doubt-gives-no-request-id.md)
+- [A live move's pause has no bound once the flock is handed over](promise-cut-after-hand-over-overruns-pause.md)
 - [A disk could not be added just after a cancelled live move](promise-disk-add-after-cancelled-live-move.md)
 - [A domain outlived its move when libvirt was restarting](promise-domain-outlives-forced-move.md)
 - [A drain left one copy of every chunk](promise-drain-leaves-too-few-copies.md)
 - [`move --dry-run` passed options that the move refused](promise-dry-run-passes-a-refused-move.md)
+- [An earlier promotion, of a flock since deleted, fenced a later one](promise-earlier-promotion-beats-later.md)
+- [An empty site with a small rack refused a copy](promise-empty-site-with-small-rack-refuses-copy.md)
 - [Some exports did not import again](promise-export-does-not-import-again.md)
 - [An export failed under a folder that cannot be listed](promise-export-fails-in-write-only-folder.md)
+- [An export failed on a share with no hard links](promise-export-fails-on-share-without-hard-links.md)
+- [A failed export stayed failed under its request id](promise-failed-export-stays-failed-under-its-request-id.md)
 - [A failed job printed no `code`](promise-failed-job-json-has-no-code.md)
+- [A failed stop left a guest off if its host was away](promise-failed-stop-leaves-guest-of-absent-host-off.md)
 - [A failed stop left guests off after a node had restarted](promise-failed-stop-leaves-guests-off.md)
 - [A false match of a block's hash sent a chunk twice](promise-false-block-match-sends-chunk-twice.md)
+- [With a host down, `--when complete --max-pause` failed despite `--force`](promise-forced-bounded-move-needs-dead-host.md)
 - [`move --force --when complete` needed a dead host](promise-forced-complete-move-needs-dead-host.md)
+- [A forced stop that overrode another left later guests no time](promise-forced-stop-gives-later-guests-no-time.md)
+- [`stop --force` left the guests of a stalled live move](promise-forced-stop-leaves-qemu-of-stalled-live-move.md)
 - [A forced stop left QEMU running when the agent had no descriptors](promise-forced-stop-leaves-qemu-without-descriptors.md)
+- [`stop --force --timeout` overrode no job](promise-forced-stop-with-timeout-waits-for-job.md)
 - [A frozen guest waited for a cut link](promise-frozen-guest-waits-for-cut-link.md)
+- [Full nodes did not hasten collection](promise-full-nodes-do-not-hasten-collection.md)
 - [A nearly full site kept deleted space](promise-full-site-keeps-deleted-space.md)
 - [A full run folder kept hypervisors out](promise-full-socket-folder-refuses-hypervisors.md)
+- [Collection swept an open copy's chunks after a rollback and a death](promise-gc-sweeps-copy-after-rollback-and-death.md)
 - [Giving up a move ended the flock's schedule](promise-giving-up-a-move-ends-the-schedule.md)
 - [Guests' reads crossed the link twice](promise-guest-reads-cross-twice.md)
+- [A heavy rack took all three copies](promise-heavy-rack-takes-all-three-copies.md)
+- [Blocks that the destination holds in another order cross again](promise-held-blocks-cross-again.md)
 - [An import that was in doubt gave no request id](promise-import-in-doubt-gives-no-request-id.md)
 - [A killed import stopped all collection](promise-killed-import-stops-all-collection.md)
+- [With the command line of 0.6.0, a refused request id stays refused](promise-last-releases-command-stays-refused.md)
+- [The command line of 0.5.0 cannot export a disk that a later release has written to](promise-last-releases-export-fails.md)
+- [A libvirt guest runs at both sites if its latch is deleted](promise-latch-can-be-deleted-through-monitor.md)
+- [A drain or live move forgot that a guest might still shut down](promise-late-shutdown-forgotten-by-live-move.md)
 - [A guest under hooks that shut down late was never started again](promise-late-shutdown-under-hooks.md)
 - [libvirt rejected a disk whose name was not ASCII](promise-libvirt-rejects-disk-name.md)
 - [A live move landed on a host that had been called empty](promise-live-move-lands-on-drained-host.md)
 - [A live move resumed a suspended domain](promise-live-move-resumes-suspended-domain.md)
+- [A guest that landed on a draining host stayed there](promise-live-move-stays-on-draining-host.md)
 - [A lost chunk was not fetched from a pair's older snapshot](promise-lost-chunk-not-fetched-from-older-copy.md)
 - [A lost site kept space and jobs for ever](promise-lost-site-keeps-space-and-jobs-for-ever.md)
 - [`maintenance on` undid a drain](promise-maintenance-on-undoes-a-drain.md)
@@ -144,14 +212,22 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A network revoked during a move left the guest at neither site](promise-move-loses-guest-to-network-revoked-meanwhile.md)
 - [Names in some scripts were refused](promise-names-in-some-scripts-are-refused.md)
 - [Writes sent before `NBD_CMD_DISC` were dropped](promise-nbd-disconnect-drops-outstanding-writes.md)
+- [Over a one-way link, the old home was never fenced](promise-one-way-link-never-fences-old-home.md)
+- [An overridden `stop` booted guests again under a forced one](promise-overridden-stop-reboots-guests-of-forced-stop.md)
 - [Padded chunks passed the disk quota](promise-padded-chunks-pass-disk-quota.md)
+- [A project can fill the site with data that it has deleted](promise-project-fills-the-site-with-deleted-data.md)
 - [A promotion at a restored site lost to an earlier one](promise-promote-after-restore-is-undone.md)
+- [A promotion left the paused guests of an unanswered live move](promise-promotion-leaves-qemu-of-unanswered-move.md)
 - [A queued move stopped its flock's schedule](promise-queued-move-stops-the-schedule.md)
-- [A command that a quota refuses leaves a snapshot](promise-quota-refusal-leaves-snapshots.md)
+- [A command that a quota refuses left a snapshot](promise-quota-refusal-leaves-snapshots.md)
+- [A quota refused `rm`](promise-quota-refuses-rm-of-arriving-round.md)
 - [Reads waited half a minute when UDP stopped](promise-reads-stall-when-udp-stops.md)
+- [After a host's reboot, a moved VM that had gained a disk ignored `after`](promise-reboot-ignores-after-once-disk-was-added.md)
+- [A refused request for a credential acted later](promise-refused-credential-acts-later.md)
 - [A refused launch of one VM stopped all snapshots](promise-refused-launch-stops-snapshots.md)
 - [A refused move filled its destination](promise-refused-move-fills-the-destination.md)
 - [Importing again did not mend an update](promise-reimport-does-not-mend-an-update.md)
+- [Importing again does not mend a chunk that an update partly replaced](promise-reimport-does-not-mend-partly-replaced-chunk.md)
 - [A new address took effect before the node listened there](promise-rejoin-address-acts-at-once.md)
 - [A removed host left its guests running](promise-removed-host-leaves-its-guests-running.md)
 - [A repeated request id took a second snapshot](promise-request-id-acts-twice.md)
@@ -159,9 +235,15 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Nodes that joined after a backup were never asked about pairings](promise-restore-older-than-pairing-gives-two-writers.md)
 - [A second restore fenced flocks with their own term](promise-restore-twice-strands-flocks.md)
 - [`restore --vm` was refused after a VM that it started after was removed](promise-restore-vm-refused-after-vm-rm.md)
+- [A repeated `import --update` sent everything again](promise-resumed-update-sends-everything-again.md)
+- [An export that moved to another node took two snapshots](promise-retried-export-takes-two-snapshots.md)
 - [A hypervisor with no connection at the stop wrote into the next launch](promise-returning-hypervisor-is-second-writer.md)
+- [A short cut of the link failed a move with `--max-pause`](promise-short-link-cut-fails-bounded-move.md)
+- [A burst of writes during the shutdown overran `--max-pause`](promise-shutdown-burst-overruns-pause.md)
+- [A credential of the whole site can flood its own entries out of the audit log](promise-site-credential-floods-out-its-audit-entries.md)
 - [Scheduled snapshots stopped at the advised quota](promise-snapshots-stop-at-advised-quota.md)
 - [Sound downloads were called damaged](promise-sound-downloads-are-called-damaged.md)
+- [`stop` lost the order of `after` across a stopped VM](promise-stop-order-lost-across-stopped-vm.md)
 - [A stopped `--disks-only` flock was booted after a move](promise-stopped-disks-only-flock-boots-after-move.md)
 - [A storm of launches fought over one record](promise-storm-of-launches-fights-over-one-record.md)
 - [A move handed over across a cut link after a takeover](promise-takeover-hands-over-across-cut-link.md)
@@ -176,42 +258,75 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [The web page's faults, W2 to W9](web-page.md)
 - [The site stayed at risk after a passing read error](wrong-at-risk-for-good-after-passing-read-error.md)
 - [A site stayed `at_risk` over chunks that it had collected](wrong-at-risk-over-collected-chunks.md)
+- [The audit log garbled names with combining signs](wrong-audit-misses-names-with-combining-signs.md)
 - [`bytes_remaining` fell to nothing while data was missing](wrong-bytes-remaining-falls-to-nothing.md)
+- [A cancelled copy later showed as `done`](wrong-cancel-undone.md)
 - [A restore left disks of different instants, and said nothing](wrong-catalog-restore-mixes-cuts.md)
 - [A clone of a damaged snapshot was not listed](wrong-clone-of-damaged-snapshot-not-listed.md)
+- [A copy calls a chunk lost after a rollback and a death](wrong-copy-calls-chunk-lost-after-rollback-and-death.md)
+- [A dry run refused a copy that worked](wrong-copy-dry-run-refuses-copy-that-passes.md)
 - [`copy --dry-run` passed a copy that the snapshot quota refused](wrong-copy-dry-run-skips-snapshot-quota.md)
 - [A cut-short image imported as whole](wrong-cut-short-image-imports-as-whole.md)
 - [A credential of project `default` was refused networks](wrong-default-projects-credential-refused-networks.md)
 - [An added disk never reached a guest that was being resumed](wrong-disk-add-never-reaches-resumed-guest.md)
+- [A drain booted another host's VM, and reported its memory lost](wrong-drain-boots-other-vm-and-reports-it-lost.md)
+- [`drain --wait` went by other hosts' drains](wrong-drain-reports-other-hosts-drain.md)
 - [A drain reported success after losing its guest](wrong-drain-succeeds-with-guest-lost.md)
+- [An old failure that expired hid a new one from the alert](wrong-expiring-failure-hides-new-one-from-alert.md)
+- [A failed move started VMs that `stop --force` had ended](wrong-failed-move-relaunches-flock-stopped-by-force.md)
 - [A failed scheduled snapshot raised no alert](wrong-failed-scheduled-snapshot-raises-no-alert.md)
 - [`gc` reported a loss when nodes could not answer](wrong-gc-reports-loss-on-full-disks.md)
+- [`gc` reported a loss when nodes were only down](wrong-gc-reports-loss-while-nodes-are-down.md)
 - [A grown disk stayed full](wrong-grown-disk-stays-full.md)
 - [An import committed a map that could not be read](wrong-import-commits-unreadable-map.md)
 - [An interrupted `export --force` mixed two snapshots](wrong-interrupted-export-force-mixes-cuts.md)
 - [Two `job limits` commands undid each other](wrong-job-limits-lose-a-change.md)
+- [A late copy of a refused change to the site could act](wrong-late-change-to-site-acts.md)
+- [A late offer could bring back a deleted snapshot](wrong-late-offer-revives-deleted-snapshot.md)
+- [A node's late report removed a grant that was made after the restore](wrong-late-report-removes-grant-made-after-restore.md)
+- [Under hooks, `launch` started nothing if the guest had gone after an agent's restart](wrong-launch-leaves-hooked-guest-off-after-agent-restart.md)
 - [`launch FLOCK@SNAPSHOT` served writes made after the snapshot](wrong-launch-of-snapshot-serves-later-writes.md)
+- [A move booted a flock whose guests had all powered off](wrong-move-boots-flock-that-had-powered-off.md)
+- [Under hooks, a move booted a VM that had powered itself off](wrong-move-boots-powered-off-vm-under-hooks.md)
 - [A move booted a VM that had powered itself off](wrong-move-boots-powered-off-vm.md)
 - [No alert fired for the flock of a failed move](wrong-no-alert-for-flock-of-failed-move.md)
+- [A node whose name alone no longer resolved counted as up](wrong-node-whose-name-is-gone-counts-as-up.md)
 - [`ok-to-stop` ignored a full node](wrong-ok-to-stop-ignores-full-node.md)
+- [`ok-to-stop` passed a host with running guests, if it showed as down](wrong-ok-to-stop-passes-host-that-shows-as-down.md)
 - [A host with a dead data disk counted as down](wrong-ok-to-stop-passes-host-with-dead-disk.md)
+- [`ok-to-stop` passed the only link node that the other site could dial](wrong-ok-to-stop-passes-last-link-node-that-can-be-dialled.md)
+- [`ok-to-stop` passed the only link node that reached the other site](wrong-ok-to-stop-passes-last-link-node-with-a-route.md)
+- [The page said that nothing was left of a failed move whose flock was still arriving](wrong-page-shows-nothing-left-of-failed-move.md)
+- [`pause_ms` left out the time for which the hand-over was held up](wrong-pause-leaves-out-held-up-hand-over.md)
 - [After a clock step, `promote` took an older snapshot](wrong-promote-after-clock-step-takes-older-snapshot.md)
 - [After a copy back, `promote` took the fenced history](wrong-promote-after-copy-takes-fenced-history.md)
 - [`promote` passed over a copy of the present state](wrong-promote-skips-copy-of-present-state.md)
+- [Protection went on reporting damage that had been mended](wrong-protection-disowns-mended-copy.md)
+- [The home reported a copy that its restored standby no longer had](wrong-protection-names-copy-that-restored-standby-lost.md)
 - [`protection` named a copy that had failed](wrong-protection-names-copy-that-standby-lacks.md)
 - [`protection` named a copy that had been deleted](wrong-protection-reports-copy-deleted-before-protect.md)
 - [A flock restored to a damaged snapshot could be moved](wrong-restore-to-damaged-snapshot-moves.md)
 - [A promoted site's schedule did not copy its own snapshot](wrong-schedule-skips-own-snapshot-after-failover.md)
+- [A second restore unmarked a flock whose disks were of different instants](wrong-second-restore-unmarks-mixed-flock.md)
 - [A repeated `site init` ignored a new rack, weight or file](wrong-site-init-ignores-new-rack-and-config.md)
 - [A restored flock pinned chunks that had been collected](wrong-snapshot-after-restore-unreadable.md)
+- [After a restore, a sound snapshot counts as damaged](wrong-sound-snapshot-borrows-lost-profile-after-restore.md)
+- [A copy's source called a page lost that was in one rack](wrong-source-calls-page-in-one-rack-lost.md)
+- [The source's web page overstates what has arrived of like disks](wrong-source-page-overstates-what-has-arrived.md)
 - [A sparse file in a POSIX tar imported scrambled](wrong-sparse-tar-imports-scrambled.md)
 - [A leader with a stalled disk kept its followers](wrong-stalled-leader-makes-healthy-nodes-down.md)
 - [A standby kept the schedule of a deleted flock](wrong-standby-keeps-schedule-of-deleted-flock.md)
 - [A fenced site promoted its own snapshot over the new home's copy](wrong-standby-offers-fenced-sites-snapshot.md)
+- [`status` was ok although no copy of a chunk could be read](wrong-status-forgets-chunk-whose-copies-give-read-errors.md)
 - [A node with a dead disk counted as healthy](wrong-status-healthy-with-dead-disk.md)
+- [`status` lags behind a damaged flock by minutes](wrong-status-lags-behind-a-damaged-flock.md)
 - [Status was ok with VMs left on a removed host](wrong-status-ok-with-vms-on-removed-host.md)
+- [`status` does not name a link node that has lost its route](wrong-status-omits-link-node-with-no-route.md)
 - [`stop` counted a client that had gone](wrong-stop-counts-a-dead-client.md)
+- [A stored chunk was reported absent when failures overlapped](wrong-stored-chunk-reported-absent.md)
 - [A restored flock was cloned and exported from an old snapshot](wrong-unconfirmed-flock-gives-old-snapshot.md)
 - [An upgrade sorted a newer snapshot first](wrong-upgrade-sorts-newer-snapshot-first.md)
+- [`verify` passed a map that could not be read](wrong-verify-passes-map-with-wrong-lengths.md)
+- [`verify` reports a loss because one link node is cut off](wrong-verify-reports-loss-from-cut-off-link-node.md)
 - [A VMDK's extents were skipped or doubled](wrong-vmdk-extents-are-skipped.md)
 - [A VMDK snapshot imported without its parent](wrong-vmdk-snapshot-imports-without-parent.md)
