@@ -46,10 +46,7 @@ def check():
             c.dev("link", "heal")
         status, said = finish(move, 300)
         if status:
-            # It may be refused for slow rounds after it has tried again.
-            return "even with the guests' writes slowed" in said[
-                "error"
-            ], f"the move failed: {said['error']}"
+            return False, f"the move failed: {said['error']}"
         return get(c, "west:shop", len(written)) == written, f"down for {said['downtime_s']:.1f} s"
 
 

@@ -37,7 +37,7 @@ def check():
         if get(c, f"{home}:shop", len(written)) != written:
             return False, f"the flock at {home} lacks the writes; the move said {error}"
         if error:
-            return not CONTROL and "--max-pause" in error, f"it is served at east: {error}"
+            return not CONTROL and "as they stopped" in error, f"it is served at east: {error}"
         return job["downtime_s"] < 15, f"with a bound of 5 s it was down {job['downtime_s']:.1f} s"
 
 

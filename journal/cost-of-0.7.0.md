@@ -13,3 +13,20 @@
 
 By the medians, flushed writes are 15% fewer, the storm takes 11% longer and the pause 6%. The other rows are within 0.6.0's range.
 A flush now takes a second sync. No fix was measured alone.
+
+## After the later fixes
+
+The same on 7cf2c10, with `bench/disk-io.sh` for the last row.
+
+| | 0.6.0 | With the fixes |
+|---|--:|--:|
+| A first move, until running, s | 3.17, 2.96, 3.05 | 3.28, 3.42, 3.33 |
+| A repeat move, until running, s | 0.87, 0.86, 0.86 | 0.85, 0.90, 0.81 |
+| A storm of 50 clones, until running, s | 1.95, 1.63, 1.59 | 1.92, 1.81, 1.79 |
+| The storm, until complete, s | 3.30, 3.22, 3.15 | 3.16, 3.60, 3.62 |
+| Writes of 4 KiB with a flush, a second | 670, 724, 710 | 589, 626, 645 |
+| A snapshot of a busy disk, ms | 43, 41, 43 | 43, 48, 39 |
+| A live move's pause, ms | 191, 187, 191 | 198, 193, 182 |
+| Writes of 4 KiB with a flush over existing data, a second | 742, 772, 664 | 568, 612, 530 |
+
+By the medians, a first move runs 9% later and the storm 11%, and flushed writes are 12% and 23% fewer.

@@ -56,7 +56,7 @@ async fn settle_doubts(flocks: &Flocks) {
 
 async fn mend(flocks: &Flocks) {
     let catalog = flocks.catalog();
-    let (mut losses, damage, mut members) = tokio::join!(
+    let (mut losses, mut damage, mut members) = tokio::join!(
         catalog.mirror::<Loss>(""),
         catalog.mirror::<Damage>(""),
         catalog.members_loaded()
@@ -64,7 +64,7 @@ async fn mend(flocks: &Flocks) {
     let mut seen = Seen::default();
     loop {
         let loss = losses.borrow_and_update().get(Loss::KEY).copied().unwrap_or_default();
-        let is_due = loss.surveyed < loss.floor || !damage.borrow().is_empty();
+        let is_due = loss.surveyed < loss.floor || !damage.borrow_and_update().is_empty();
         let began = Instant::now();
         if is_due
             && is_mine(flocks)
@@ -75,6 +75,7 @@ async fn mend(flocks: &Flocks) {
         tokio::select! {
             Ok(()) = losses.changed() => {}
             Ok(()) = members.changed() => {}
+            Ok(()) = damage.changed(), if !is_due => {}
             () = sleep(rest_after(began)), if is_due => {}
             else => return,
         }
@@ -198,13 +199,21 @@ async fn pass(flocks: &Flocks, loss: Loss, seen: &mut Seen) -> Result<()> {
 async fn record_afresh(flocks: &Flocks, paths: &[String], seen: &mut Seen) -> Result<()> {
     let mut left = Vec::new();
     for path in paths {
-        left.push((examine(flocks, path).await?.0, path));
+        let recorded = flocks.catalog().get::<Damage>(path).await?;
+        left.push((examine(flocks, path).await?.0, path, recorded));
     }
     seen.forget_unless_since(flocks.catalog().get(Loss::KEY).await?.unwrap_or_default());
     // Before any record goes: what was deleted may have been cloned first.
     survey_new(flocks, seen).await?;
-    for (damage, path) in &left {
-        flocks.transact(|tx| async move { save(&tx, path, damage).await }).await?;
+    for (damage, path, recorded) in &left {
+        // A record that has changed meanwhile comes from a later look than this one.
+        let replace = |tx: Txn| async move {
+            match tx.get::<Damage>(path).await? == *recorded {
+                true => save(&tx, path, damage).await,
+                false => Ok(()),
+            }
+        };
+        flocks.transact(replace).await?;
     }
     Ok(())
 }

@@ -117,7 +117,7 @@ impl Folder {
         self.update(PLACE, |known| *known = Some((node.rack.clone(), node.weight)))
     }
 
-    /// The first term of the catalog that this node last followed, or 0 if that was never restored.
+    /// The first term of the latest restored catalog that this node has followed, or 0.
     pub(crate) fn restored(&self) -> anyhow::Result<u64> {
         self.json_or_default(RESTORED)
     }

@@ -127,7 +127,8 @@ pub(crate) async fn recall(folder: Folder, catalog: Catalog, me: Name, journals:
         let last = restores.borrow_and_update().get(Restored::KEY).map(|last| last.number_floor);
         if let Some(journals) = &journals {
             journals.refuse_before(last.unwrap_or(0));
-            if let Err(error) = folder.save_restored(last.unwrap_or(0)) {
+            let latest = folder.restored().map(|saved| saved.max(last.unwrap_or(0)));
+            if let Err(error) = latest.and_then(|term| folder.save_restored(term)) {
                 tracing::warn!("cannot record the catalog's restore: {error:#}");
             }
         }

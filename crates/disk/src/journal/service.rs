@@ -30,6 +30,8 @@ pub(super) struct Shelf {
     unread: Mutex<HashSet<u64>>,
     /// The first term of the catalog that this node follows, if that one was restored.
     term_min: AtomicU64,
+    /// The highest that `term_min` has been. No catalog from before it can call a segment an orphan.
+    pub(super) latest_restore: AtomicU64,
 }
 
 /// A running journal service.
@@ -40,6 +42,7 @@ impl Journals {
     /// Makes no more segments for nodes that follow a catalog from before this term.
     pub fn refuse_before(&self, term: u64) {
         self.0.term_min.store(term, SeqCst);
+        self.0.latest_restore.fetch_max(term, SeqCst);
     }
 
     /// Has every segment here take no more entries. A writer that still holds its disk starts
