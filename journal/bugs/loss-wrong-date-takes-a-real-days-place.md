@@ -4,7 +4,7 @@ Found by a tester of the fixes, a model, from another's lead. After one snapshot
 
 **Cause.** Days and weeks were counted in the snapshots' order, whatever their dates.
 
-**Fix.** A day counts against another only if it is later than that one, and no later than the newest snapshot's. That covers a clock that was behind too.
+**Fix.** A day counts against another only if it is later than that one, and no later than the newest snapshot's. A clock that was behind needed [more](loss-clock-behind-takes-a-real-days-place.md).
 
 **Not chosen.** Keeping the latest dates. Days of work under a clock that was behind would then be pruned at once.
 

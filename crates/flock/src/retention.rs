@@ -65,17 +65,27 @@ impl Keep {
 #[derive(Default)]
 struct Periods {
     newest: Option<i64>,
+    previous: Option<i64>,
     seen: BTreeSet<i64>,
+    /// Those that take a place. One that is out of order may come from a wrong clock, and takes none.
+    counted: BTreeSet<i64>,
 }
 
 impl Periods {
-    /// How many periods have a better claim than this one, unless it has been seen. One that is out
-    /// of order comes from a wrong clock, and must not take a real one's place.
+    /// How many periods have a better claim than this one, unless the next snapshot is of it too.
+    /// A period that comes back after another keeps a snapshot of each visit, since either may be real.
     fn rank(&mut self, period: i64) -> Option<usize> {
-        let newest = *self.newest.get_or_insert(period);
-        let from = if period > newest { i64::MIN } else { period };
-        let rivals = self.seen.range(from..=newest).count();
-        self.seen.insert(period).then_some(rivals)
+        if self.previous.replace(period) == Some(period) {
+            return None;
+        }
+        if period > *self.newest.get_or_insert(period) {
+            return Some(self.counted.len());
+        }
+        self.counted.retain(|other| *other >= period);
+        if self.seen.insert(period) {
+            self.counted.insert(period);
+        }
+        Some(self.counted.range(period + 1..).count())
     }
 }
 
@@ -138,6 +148,28 @@ mod tests {
             let labels = made(&times.map(|time| (time, "snap")));
             assert_eq!(kept(&labels, 0, 3), [false, true, true, true, true], "{wrong}");
         }
+    }
+
+    #[test]
+    fn one_wrong_date_costs_none_of_the_days_that_stay_without_it() {
+        let real = [11, 12, 12, 14, 15, 15, 17];
+        let verdicts = |days: &[u32], daily| {
+            let times = Vec::from_iter(
+                days.iter().enumerate().map(|(hour, day)| format!("06-{day}T{hour:02}")),
+            );
+            kept(&made(&Vec::from_iter(times.iter().map(|time| (&**time, "snap")))), 0, daily)
+        };
+        for (at, wrong) in (1..real.len()).flat_map(|at| (10..20).map(move |wrong| (at, wrong))) {
+            let mut days = real.to_vec();
+            days.insert(at, wrong);
+            for daily in (1..7).filter(|_| !days.is_sorted()) {
+                let mut with = verdicts(&days, daily);
+                with.remove(at);
+                let is_spared = verdicts(&real, daily).iter().zip(&with).all(|(was, is)| was <= is);
+                assert!(is_spared, "{days:?} with {daily} daily: {with:?}");
+            }
+        }
+        assert!(verdicts(&[11, 12, 13, 14, 12], 7)[1]);
     }
 
     #[test]
