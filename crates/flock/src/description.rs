@@ -195,6 +195,14 @@ impl Description {
 }
 
 impl Vm {
+    /// This new VM, with its last disks on the bridge if the root bus has too few slots for them.
+    pub fn fitted(mut self) -> Self {
+        let names = self.spec.disks.iter().rev().map(|disk| &disk.name);
+        let names = names.filter(|name| self.spec.firmware_vars.as_ref() != Some(name));
+        self.spec.added_disks = names.take(slots_lacking(&self.spec)).cloned().collect();
+        self
+    }
+
     fn check(&self) -> Result<(), String> {
         let spec = &self.spec;
         let require = |holds: bool, fault: &str| if holds { Ok(()) } else { Err(fault.to_owned()) };
@@ -258,6 +266,10 @@ impl Vm {
     }
 }
 
+fn slots_lacking(spec: &VmSpec) -> usize {
+    (spec.disk_slots() + spec.nics.len() + usize::from(spec.freeze)).saturating_sub(PCI_SLOTS)
+}
+
 fn unrunnable(spec: &VmSpec) -> Option<String> {
     let disks = || spec.disks.iter().filter(|disk| spec.firmware_vars.as_ref() != Some(&disk.name));
     let is_ragged = |disk: &&host::DiskSpec| {
@@ -265,7 +277,7 @@ fn unrunnable(spec: &VmSpec) -> Option<String> {
     };
     if spec.cpus > CPUS_MAX {
         Some(format!("QEMU's machine takes {CPUS_MAX} `cpus` at most"))
-    } else if spec.disk_slots() + spec.nics.len() + usize::from(spec.freeze) > PCI_SLOTS {
+    } else if slots_lacking(spec) > 0 {
         Some(format!("its disks and network cards need more than the {PCI_SLOTS} PCI slots"))
     } else if spec.cmdline.as_ref().is_some_and(|line| line.len() > CMDLINE_BYTES_MAX) {
         Some(format!("Linux takes a `cmdline` of {CMDLINE_BYTES_MAX} bytes at most"))

@@ -63,3 +63,14 @@ fn blocking<T: Send + 'static>(
     let task = tokio::task::spawn_blocking(work);
     async { task.await.unwrap_or_else(|error| std::panic::resume_unwind(error.into_panic())) }
 }
+
+/// Drops `work` if `interrupted` completes first.
+async fn unless<T>(
+    interrupted: impl Future<Output = ()>,
+    work: impl Future<Output = Result<T, Error>>,
+) -> Result<T, Error> {
+    tokio::select! {
+        outcome = work => outcome,
+        () = interrupted => Err(Error::Interrupted),
+    }
+}

@@ -3,6 +3,7 @@
 use std::io;
 use std::ops::Range;
 use std::path::Path;
+use std::pin::pin;
 use std::sync::Arc;
 
 use api::{Client, ClientError};
@@ -11,7 +12,9 @@ use format::{Name, Root};
 use host::{DiskSpec, Nic, VmSpec};
 
 use crate::source::{needs_large_sectors, open_plain};
-use crate::{Begun, Error, FlockFile, Import, Progress, Source, Upload, VmEntry, blocking, open};
+use crate::{
+    Begun, Error, FlockFile, Import, Progress, Source, Upload, VmEntry, blocking, open, unless,
+};
 
 /// The disk that holds a VM's UEFI variables.
 pub const FIRMWARE_VARS: &str = "firmware-vars";
@@ -32,9 +35,9 @@ pub async fn import(
     };
     // Once with every size zero, so that a file past the limits opens no image.
     check(&describe(file, std::iter::repeat(Root::zeros(0)))?)?;
-    let mut uploads = Vec::new();
+    let (mut uploads, mut interrupted) = (Vec::new(), pin!(interrupted));
     for vm in &file.vms {
-        uploads.extend(open_all(folder, vm).await?);
+        uploads.extend(unless(&mut interrupted, open_all(folder, vm)).await?);
     }
     let sized = describe(file, uploads.iter().map(|upload| Root::zeros(upload.source.size())))?;
     check(&sized)?;
@@ -45,17 +48,23 @@ pub async fn import(
     });
     progress.notices.lock().extend(notices);
 
-    let client = client.clone().with_all_nodes().await?;
-    let import = match Import::begin(&client, &file.name, &request).await? {
+    let mut beginning = pin!(async {
+        Import::begin(&client.clone().with_all_nodes().await?, &file.name, &request).await
+    });
+    let (begun, uploads) = match unless(&mut interrupted, &mut beginning).await {
+        // Only the site's answer names what to abort, but the unpacked images need not wait for it.
+        Err(Error::Interrupted) => {
+            drop(uploads);
+            (beginning.await, Err(Error::Interrupted))
+        }
+        begun => (begun, Ok(uploads)),
+    };
+    let import = match begun? {
         Begun::Open(import) => import.with_progress(progress),
         Begun::Done(committed) => return Ok(committed),
     };
-    let uploaded = tokio::select! {
-        uploaded = import.upload_all(uploads) => uploaded,
-        () = interrupted => Err(Error::Interrupted),
-    };
     let outcome = async {
-        let uploaded = uploaded?;
+        let uploaded = unless(interrupted, import.upload_all(uploads?)).await?;
         let description = describe(file, uploaded.iter().map(|one| one.root()))?;
         import.commit_as(description, &uploaded, addition).await
     };
@@ -174,7 +183,7 @@ fn describe(file: &FlockFile, mut roots: impl Iterator<Item = Root>) -> Result<D
                 )));
             }
         }
-        vms.push(Vm { spec, disks: images });
+        vms.push(Vm { spec, disks: images }.fitted());
     }
     Ok(Description { vms })
 }

@@ -25,7 +25,7 @@ use self::folder::{Folder, create_beside};
 use self::output::Blank;
 use self::plan::plan;
 use crate::source::qemu_img;
-use crate::{Error, Format, Progress, blocking};
+use crate::{Error, Format, Progress, blocking, unless};
 
 const FLOCK_FILE: &str = "flock.toml";
 
@@ -70,10 +70,7 @@ pub async fn export(
         }
         write(Fetch::new(client, &begun, progress), flock, &description, folder, options).await
     };
-    let written = tokio::select! {
-        written = writing => written,
-        () = interrupted => Err(Error::Interrupted),
-    };
+    let written = unless(interrupted, writing).await;
     // An interruption now would only leave the folder with neither export.
     let written = async { blocking(written?).await }.await;
     // The site drops an export that nobody ends, so this may fail.

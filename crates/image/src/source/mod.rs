@@ -11,8 +11,10 @@ mod raw;
 mod remote;
 mod unpack;
 
+use std::fs::Permissions;
 use std::io;
 use std::ops::Range;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 use std::sync::Arc;
 
@@ -158,11 +160,18 @@ pub async fn open(
     if !unpack::is_packed(&path) {
         return open_file(&path, format, None).await;
     }
-    let packed = path.clone();
-    let (folder, inner) = crate::blocking(move || unpack::unpack(&packed)).await?;
+    // The folder stays out of the thread, so that it goes at once if this is cancelled.
+    let folder = private_folder().map_err(Error::writing(std::env::temp_dir().display()))?;
+    let (packed, into) = (path.clone(), folder.path().to_owned());
+    let inner = crate::blocking(move || unpack::unpack(&packed, &into)).await?;
     let inside = |error| Error::Invalid(format!("in {}: {error}", path.display()));
     let source = open_file(&inner, format, Some(folder.path())).await.map_err(inside)?;
     Ok(Arc::new(unpack::Unpacked { path, source, _folder: folder }))
+}
+
+/// A temporary folder that other users cannot enter.
+fn private_folder() -> io::Result<tempfile::TempDir> {
+    tempfile::Builder::new().permissions(Permissions::from_mode(0o700)).tempdir()
 }
 
 /// An image that came `within` a download may name no file outside it.

@@ -125,7 +125,7 @@ pub(crate) async fn qemu_img(args: impl IntoIterator<Item = &OsStr>) -> io::Resu
 /// Serves the image at `path`, which must be absolute so that QEMU sees no protocol in it.
 /// The server exits when the client disconnects, even if that is because this process died.
 async fn serve(path: &Path, formats: &[Format]) -> io::Result<nbd::Client> {
-    let folder = tempfile::tempdir()?;
+    let folder = super::private_folder()?;
     let socket = folder.path().join("nbd");
     let mut command = Command::new("qemu-nbd");
     command.args(["--fork", "--read-only", "--image-opts", "--socket"]).arg(&socket);

@@ -66,14 +66,14 @@ pub(super) fn is_packed(path: &Path) -> bool {
     packing(path).is_some()
 }
 
-/// The folder that now holds the image, and the image's path in it.
-pub(super) fn unpack(path: &Path) -> Result<(TempDir, PathBuf), Error> {
+/// Returns the image's path in `folder`.
+pub(super) fn unpack(path: &Path, folder: &Path) -> Result<PathBuf, Error> {
     let _readable_and_unused = Raw::open(path)?;
     let unpack = || {
-        let (folder, mut image) = (tempfile::tempdir()?, path.to_owned());
+        let mut image = path.to_owned();
         for depth in 0..=DEPTH_MAX {
-            let Some(how) = packing(&image) else { return Ok((folder, image)) };
-            let into = folder.path().join(depth.to_string());
+            let Some(how) = packing(&image) else { return Ok(image) };
+            let into = folder.join(depth.to_string());
             fs::create_dir(&into)?;
             image = unpack_once(&image, how, &into)?;
         }
