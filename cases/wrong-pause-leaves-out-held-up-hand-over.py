@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A live move's `pause_ms` covers the whole pause, also if the letter that hands the flock over is held up."""
 
 import os

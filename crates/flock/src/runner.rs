@@ -10,6 +10,7 @@ use std::time::{Duration, Instant};
 use catalog::{Mirror, Node, Role, Txn};
 use format::Name;
 use futures::{FutureExt, TryFutureExt};
+use jiff::Timestamp;
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
@@ -60,6 +61,7 @@ pub async fn supervise(flocks: Flocks) {
                     noted: tokio::sync::Mutex::default(),
                     stalled_since: Mutex::default(),
                     heard: Mutex::default(),
+                    delivery: Mutex::default(),
                 };
                 let task = match run.runner == flocks.me {
                     true => tokio::spawn(runner.run()),
@@ -99,6 +101,8 @@ pub struct Runner {
     stalled_since: Mutex<Option<Instant>>,
     /// When a move's destination last told this runner that it expects the flock.
     pub heard: Mutex<Option<Instant>>,
+    /// When the last letter that was answered left, and when it arrived by its destination's clock.
+    pub delivery: Mutex<Option<(Instant, Timestamp)>>,
 }
 
 impl Runner {

@@ -147,6 +147,9 @@ pub struct Move {
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub rounds: Vec<Duration>,
     pub stopped: Option<Timestamp>,
+    /// The same moment as the destination would date it, from a letter that is not held up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stopped_there: Option<Timestamp>,
     pub launched: bool,
     /// The destination had all of the flock when it launched it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

@@ -79,6 +79,7 @@ fn the_first_releases_records_and_letters_open() {
             was: mode,
             round_began: Some(time()),
             stopped: Some(time()),
+            stopped_there: None,
             launched: false,
             whole: false,
         }),
@@ -156,6 +157,7 @@ fn the_first_releases_records_and_letters_open() {
         round: 2,
         cargo: Some(cargo),
         down_for: Some(jiff::SignedDuration::from_millis(1500)),
+        stopped: None,
         until: Want::Launched,
     };
     let (flock, lineage, body) = (shop.key, shop.lineage, Body::Job(Box::new(asked)));
@@ -181,6 +183,7 @@ fn the_first_releases_records_and_letters_open() {
         outcome: Some(failure),
         closed: true,
         deleted: false,
+        received: None,
         progress: Progress { bytes_remaining: Some(9), ..Default::default() },
     };
     golden.holds("answer", Answer { term: Some(term), report: Some(report), ..Default::default() });

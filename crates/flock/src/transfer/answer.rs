@@ -38,7 +38,7 @@ pub(super) async fn answer(
     asked: &JobLetter,
     mut may_found: bool,
 ) -> Result<Report> {
-    let id = &asked.id;
+    let (id, received) = (&asked.id, Some(Timestamp::now()));
     if matches!(asked.ask, Ask::Take(_)) && asked.memory_bytes.is_some() {
         Box::pin(live::refuse_if_lost(flocks, letter, id)).await?;
     }
@@ -84,6 +84,7 @@ pub(super) async fn answer(
                 closed,
                 deleted,
                 progress,
+                received,
             })
         })
         .await
@@ -180,7 +181,7 @@ async fn apply(
         (Ask::Take(_), _) => {
             job.task.disks_only = asked.disks_only;
             job.task.memory_bytes = asked.memory_bytes;
-            job.task.stopped = stopped_at(asked);
+            job.task.stopped = stopped_at(asked).into_iter().chain(asked.stopped).min();
             job.save(tx);
             let cargo = job.cargo(tx).await?;
             let networks =

@@ -88,6 +88,7 @@ impl West {
             round: cargo.round,
             cargo: Some(cargo),
             down_for: None,
+            stopped: None,
             ending: None,
             until: Want::Nothing,
         };
@@ -149,6 +150,7 @@ async fn a_repeat_corrects_the_downtime_of_a_hand_over_that_was_held_up() {
             round: 2,
             cargo: None,
             down_for: Some(down_for),
+            stopped: None,
             ending: None,
             until,
         };

@@ -4,7 +4,7 @@ use std::time::{Duration, Instant};
 
 use catalog::Txn;
 use format::Name;
-use jiff::Timestamp;
+use jiff::{SignedDuration, Timestamp};
 use site::Pin;
 
 use super::outgoing::{give, is_hand_over_due, since, time_left, want, wind_up};
@@ -43,9 +43,7 @@ pub async fn letter(
         (None, None) => Ask::Offer,
     });
     let is_news = task.round_heard < task.round && matches!(ask, Ask::Offer | Ask::Take(_));
-    let stopped = task.moving.as_ref().and_then(|moving| moving.stopped);
     let live = task.moving.as_ref().and_then(|moving| moving.live.as_ref());
-    let trip = live.map_or(Duration::ZERO, |live| live.trip);
     let body = JobLetter {
         id: job.id.clone(),
         created: job.created,
@@ -54,7 +52,8 @@ pub async fn letter(
         ask,
         round: task.round,
         cargo: if is_news { Some(job.cargo(tx).await?) } else { None },
-        down_for: stopped.and_then(|stopped| (since(stopped) + trip).try_into().ok()),
+        down_for: task.moving.as_ref().and_then(down_for),
+        stopped: task.moving.as_ref().and_then(|moving| moving.stopped_there),
         memory_bytes: live.map(|live| live.memory_bytes),
         until,
         ending: task.ending.clone(),
@@ -64,6 +63,17 @@ pub async fn letter(
     Ok(Letter { plan, ..letter })
 }
 
+fn down_for(moving: &Move) -> Option<SignedDuration> {
+    let trip = moving.live.as_ref().map_or(Duration::ZERO, |live| live.trip);
+    (since(moving.stopped?) + trip).try_into().ok()
+}
+
+/// Reckons [`Move::stopped_there`] from the last letter that was answered.
+pub fn stopped_there(runner: &Runner, moving: &Move) -> Option<Timestamp> {
+    let (sent, received) = (*runner.delivery.lock())?;
+    received.checked_add(sent.elapsed()).ok()?.checked_sub(down_for(moving)?).ok()
+}
+
 pub async fn send(flocks: &Flocks, letter: &Letter, to: &Name) -> Result<Report> {
     let report = letter.send(flocks, to).await?.report;
     report.ok_or_else(|| Error::Unavailable(format!("site {to} answered with no report")))
@@ -71,7 +81,9 @@ pub async fn send(flocks: &Flocks, letter: &Letter, to: &Name) -> Result<Report>
 
 /// As [`send`], noting when the destination last expected the flock.
 async fn send_for(runner: &Runner, letter: &Letter, to: &Name) -> Result<Report> {
+    let sent = Instant::now();
     let report = send(&runner.flocks, letter, to).await?;
+    *runner.delivery.lock() = report.received.map(|received| (sent, received));
     *runner.heard.lock() = (report.arrival == Some(Arrival::Expected)).then(Instant::now);
     Ok(report)
 }
@@ -125,6 +137,7 @@ pub async fn talk(runner: &Runner) -> Result<()> {
 
 /// If the guests have been stopped for much longer than the destination says, either the hand-over or
 /// its answer was held up. Only the first is downtime, and the destination can tell from a repeat.
+/// It needs one only if the letter before the hand-over was held up too.
 async fn check_downtime(runner: &Runner, moving: Option<&Move>, mut report: Report) -> Report {
     let Some(Move { stopped: Some(stopped), launched: false, .. }) = moving else { return report };
     let is_short = |seconds| since(*stopped).as_secs_f64() - seconds > UNEXPLAINED_S;
@@ -381,6 +394,7 @@ mod tests {
             closed: true,
             deleted: false,
             progress: Default::default(),
+            received: None,
         };
         let heard = flocks.transact(|tx| async move {
             let mut job = flocks.outgoing(&flock("shop"), &name("east"), true, None);

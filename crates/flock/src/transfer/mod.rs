@@ -200,6 +200,7 @@ fn plan(request: &MoveRequest) -> Result<Move> {
         has_overrun: false,
         rounds: Vec::new(),
         stopped: None,
+        stopped_there: None,
         launched: false,
         whole: false,
         live,

@@ -119,6 +119,9 @@ pub struct JobLetter {
     pub cargo: Option<Cargo>,
     /// How long ago the source began to stop the guests.
     pub down_for: Option<SignedDuration>,
+    /// See [`crate::records::Move::stopped_there`].
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub stopped: Option<Timestamp>,
     pub until: Want,
     /// Present for a live move: what its memory has cost so far.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -194,6 +197,9 @@ pub struct Report {
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub deleted: bool,
     pub progress: Progress,
+    /// When the letter came, by the destination's clock.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub received: Option<Timestamp>,
 }
 
 impl Letter {
