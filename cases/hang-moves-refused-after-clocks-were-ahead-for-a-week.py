@@ -1,4 +1,3 @@
-# Expected to fail
 """Once both sites' clocks have been ahead for over a week and are set right, flocks can be moved."""
 
 import os

@@ -78,21 +78,17 @@ pub fn horizon_key(from: &Name, job_id: &str) -> String {
     if is_scheduled(job_id) { format!("{from}/{SCHEDULED}") } else { from.to_string() }
 }
 
-/// Whether an offer may be a repeat of one whose job has been pruned.
-///
-/// A horizon in the future was set while the clocks were ahead. A schedule's new copies pass it,
-/// since one that is taken twice does no harm. A move does not, since P7 must not rest on a clock.
-pub fn is_behind(horizon: &Horizon, job_id: &str, created: Timestamp, now: Timestamp) -> bool {
-    let is_new = now.duration_since(created).abs() < KEEP_SCHEDULED;
-    created <= horizon.created && !(is_scheduled(job_id) && is_new && now < horizon.created)
+/// Whether a job is behind the horizon only because that was set while the clocks were ahead.
+pub fn is_wrongly_behind(horizon: &Horizon, created: Timestamp, now: Timestamp) -> bool {
+    now < horizon.created && now.duration_since(created) < KEEP
 }
 
 async fn delete_job(tx: &Txn, job: &Job) -> Result<()> {
-    if let Task::Receive(incoming) = &job.task
-        && let key = horizon_key(&incoming.from, &job.id)
-        && tx.get::<Horizon>(&key).await?.is_none_or(|horizon| horizon.created < job.created)
-    {
-        tx.put(&key, &Horizon { created: job.created });
+    if let Task::Receive(incoming) = &job.task {
+        let key = horizon_key(&incoming.from, &job.id);
+        let first = Horizon { created: job.created, prunings: 0 };
+        let Horizon { created, prunings } = tx.get(&key).await?.unwrap_or(first);
+        tx.put(&key, &Horizon { created: created.max(job.created), prunings: prunings + 1 });
     }
     tx.delete::<Job>(&job.id);
     tx.delete::<Progress>(&job.id);

@@ -23,6 +23,8 @@ enum Break {
     NoTombstone,
     /// The destination prunes a refusal and does not turn late offers away.
     NoHorizon,
+    /// The destination relies on the source's word for a move that it has pruned since.
+    StaleWord,
     /// A site that deletes its copy of a flock also forgets that the flock was promoted.
     ForgetPromotions,
     /// A site goes on telling of its promotion after it has deleted the flock.
@@ -44,6 +46,8 @@ enum Notice {
 struct Sites {
     moves_max: usize,
     promotions_max: usize,
+    /// The horizon was set by clocks that were ahead.
+    rechecks: bool,
     broken: Break,
 }
 
@@ -54,6 +58,8 @@ struct Move {
     arrival: Option<Arrival>,
     /// The destination has pruned its record.
     pruned: bool,
+    /// The source has said that it still offers the move, which lets it pass the horizon.
+    vouched: bool,
     letters: Vec<(Ask, Term)>,
     reports: Vec<(Arrival, Option<Term>)>,
 }
@@ -91,6 +97,8 @@ enum Action {
         report: usize,
     },
     Prune(usize),
+    /// The destination asks whether the move is still offered.
+    Recheck(usize),
     ResumeUnheard(usize),
     Promote(usize),
     Notice(usize),
@@ -179,7 +187,7 @@ impl State {
         let job = &mut self.moves[id];
         let known = &mut self.standings[1 - job.from];
         let mut standing = known.clone().unwrap_or(Standing::heard_of(term.clone()));
-        let is_past_horizon = job.pruned && broken != Break::NoHorizon;
+        let is_past_horizon = job.pruned && !job.vouched && broken != Break::NoHorizon;
         let arrival = Arrival::answer(job.arrival, ask, &mut standing, able && !is_past_horizon);
         if !(broken == Break::NoTombstone && job.arrival.is_none() && arrival == Arrival::Refused) {
             job.arrival = Some(arrival);
@@ -284,6 +292,7 @@ impl Model for Sites {
         for (id, job) in state.moves.iter().enumerate() {
             if job.is_unsettled() {
                 actions.extend([Action::Give(id), Action::Keep(id)]);
+                actions.extend(self.rechecks.then_some(Action::Recheck(id)));
                 actions.extend((0..job.reports.len()).map(|report| Action::Hear { id, report }));
             }
             if matches!(job.departure, Departure::Given(_)) {
@@ -320,6 +329,7 @@ impl Model for Sites {
                 departure: Departure::Holding,
                 arrival: None,
                 pruned: false,
+                vouched: false,
                 letters: Vec::new(),
                 reports: Vec::new(),
             }),
@@ -347,7 +357,12 @@ impl Model for Sites {
                 }
             }
             Action::Hear { id, report } => state.hear(id, &before.moves[id].reports[report]),
-            Action::Prune(id) => (state.moves[id].arrival, state.moves[id].pruned) = (None, true),
+            Action::Prune(id) => {
+                let job = &mut state.moves[id];
+                (job.arrival, job.pruned) = (None, true);
+                job.vouched &= self.broken == Break::StaleWord;
+            }
+            Action::Recheck(id) => state.moves[id].vouched = true,
             Action::ResumeUnheard(id) => state.hear(id, &(Arrival::Refused, None)),
             Action::Promote(site) => {
                 state.seen.remove("deleted at its home");
@@ -422,7 +437,7 @@ impl Model for Sites {
 }
 
 fn check(moves_max: usize, promotions_max: usize) {
-    let sites = Sites { moves_max, promotions_max, broken: Break::Nothing };
+    let sites = Sites { moves_max, promotions_max, rechecks: false, broken: Break::Nothing };
     let checker = sites.checker().threads(2).spawn_bfs().join();
     println!(
         "{moves_max} moves, {promotions_max} promotions: {} states",
@@ -453,13 +468,23 @@ fn each_guard_is_needed() {
     for (broken, promotions_max) in
         guards.map(|guard| (guard, 0)).into_iter().chain([(Break::ForgetPromotions, 2)])
     {
-        let checker = Sites { moves_max: 1, promotions_max, broken }.checker().spawn_bfs().join();
-        checker.assert_any_discovery("one writer");
+        let sites = Sites { moves_max: 1, promotions_max, rechecks: false, broken };
+        sites.checker().spawn_bfs().join().assert_any_discovery("one writer");
     }
 }
 
 #[test]
+fn the_sources_word_lets_a_move_pass_the_horizon_until_the_next_pruning() {
+    let search = |broken| {
+        let sites = Sites { moves_max: 1, promotions_max: 0, rechecks: true, broken };
+        sites.checker().spawn_bfs().join()
+    };
+    search(Break::Nothing).assert_properties();
+    search(Break::StaleWord).assert_any_discovery("one writer");
+}
+
+#[test]
 fn a_promotion_that_outlived_its_flock_would_fence_the_only_writer() {
-    let sites = Sites { moves_max: 1, promotions_max: 2, broken: Break::NoRetraction };
+    let sites = Sites { moves_max: 1, promotions_max: 2, rechecks: false, broken: Break::NoRetraction };
     sites.checker().spawn_bfs().join().assert_any_discovery(STAYS);
 }

@@ -324,10 +324,13 @@ impl Record for Placed {
 }
 
 /// The latest `created` of any pruned job from the site that keys it. An offer from no later than
-/// that may be a repeat of one whose refusal has been pruned, so it is refused too.
+/// that may be a repeat of one whose refusal has been pruned, so it is not taken at its word.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Horizon {
     pub created: Timestamp,
+    /// Rises with each job that is pruned.
+    #[serde(default)]
+    pub prunings: u64,
 }
 
 impl Record for Horizon {

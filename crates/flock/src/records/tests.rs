@@ -124,7 +124,7 @@ fn the_first_releases_records_and_letters_open() {
         .holds("run", Run { runner: name("link-1"), fence: 4, queue: Some((Lane::Moves, time())) });
     golden.holds("limits", Limits { moves: 1, copies: 2 });
     golden.holds("placed", Placed(vec![idle_view(&vm("db").spec)]));
-    golden.holds("horizon", Horizon { created: time() });
+    golden.holds("horizon", Horizon { created: time(), prunings: 0 });
     golden.holds("receipt", Receipt { request: "stop".into(), reply: "east-1".into(), at: time() });
     let purposes = [
         Purpose::Import {

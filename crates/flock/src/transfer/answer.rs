@@ -16,7 +16,7 @@ use crate::records::{
     Cargo, Flock, Horizon, Incoming, Job, Key, Label, Lane, Outcome, Placed, Reached, Remnant,
 };
 use crate::runner::interrupt;
-use crate::tidy::{horizon_key, is_behind};
+use crate::tidy::{horizon_key, is_wrongly_behind};
 use crate::{Error, Flocks, Result, Usage, network};
 
 /// How long a move waits for a site none of whose hosts is up, as after a restart.
@@ -25,6 +25,13 @@ const HOSTLESS_PATIENCE: Duration = Duration::from_secs(15);
 const JITTER_S: f64 = 0.25;
 
 type Received = Job<Incoming>;
+
+enum Applied {
+    Recorded(Box<Received>),
+    /// The source must first say that it still offers the job. If that is behind this horizon, its word
+    /// shows that the job is not among those pruned so far.
+    InDoubt(Option<Horizon>),
+}
 
 /// An offer may have been held up while its job was cancelled and the flock or the snapshot deleted
 /// here. It would bring that back, unless the source is asked after that is seen gone.
@@ -42,11 +49,14 @@ pub(super) async fn answer(
     if matches!(asked.ask, Ask::Take(_)) && asked.memory_bytes.is_some() {
         Box::pin(live::refuse_if_lost(flocks, letter, id)).await?;
     }
+    let mut horizon = None;
     let job = loop {
-        let apply = |tx| async move { apply(flocks, &tx, letter, asked, may_found).await };
-        if let Some(job) = flocks.transact(apply).await? {
-            break job;
-        }
+        let cleared = horizon.as_ref();
+        let apply = |tx| async move { apply(flocks, &tx, letter, asked, may_found, cleared).await };
+        horizon = match flocks.transact(apply).await? {
+            Applied::Recorded(job) => break job,
+            Applied::InDoubt(horizon) => horizon,
+        };
         let body = Body::Recheck { id: id.clone() };
         let recheck = Letter::new(flocks, &letter.flock, &letter.lineage, &letter.term, body);
         Box::pin(recheck.send(flocks, &letter.from)).await?;
@@ -117,15 +127,17 @@ pub async fn part(flocks: &Flocks, letter: &Letter, id: &str) -> Result<()> {
         .await
 }
 
-/// `None` if the job is new to this site and may bring back what was deleted here, unless `may_found`.
+/// A job that is new to this site is in doubt if it may bring back what was deleted here, unless
+/// `may_found`, or if it is wrongly behind a horizon other than `cleared`.
 async fn apply(
     flocks: &Flocks,
     tx: &Txn,
     letter: &Letter,
     asked: &JobLetter,
     may_found: bool,
-) -> Result<Option<Received>> {
-    let id = &asked.id;
+    cleared: Option<&Horizon>,
+) -> Result<Applied> {
+    let (id, recorded) = (&asked.id, |job| Applied::Recorded(Box::new(job)));
     let (job, existing) = tokio::join!(tx.get::<Job>(id), Flock::find(tx, &letter.flock));
     let (job, existing) = (job?, existing?);
     let may_revive = |flock: &Flock| {
@@ -135,7 +147,7 @@ async fn apply(
         })
     };
     if job.is_none() && existing.as_ref().is_none_or(may_revive) && !may_found {
-        return Ok(None);
+        return Ok(Applied::InDoubt(None));
     }
     let is_foreign = existing.as_ref().is_some_and(|flock| flock.lineage != letter.lineage);
     let mut flock = match existing.filter(|_| !is_foreign) {
@@ -147,7 +159,14 @@ async fn apply(
         }
     };
     let Some(job) = job else {
-        return open(flocks, tx, letter, asked, flock, is_foreign).await.map(Some);
+        let horizon = tx.get::<Horizon>(&horizon_key(&letter.from, id)).await?;
+        let horizon = horizon.filter(|it| asked.created <= it.created && Some(it) != cleared);
+        let may_pass = |horizon| is_wrongly_behind(horizon, asked.created, Timestamp::now());
+        if asked.ask == Ask::Offer && horizon.as_ref().is_some_and(may_pass) {
+            return Ok(Applied::InDoubt(horizon));
+        }
+        let is_pruned = horizon.is_some();
+        return open(flocks, tx, letter, asked, flock, is_foreign, is_pruned).await.map(recorded);
     };
     let taken = || {
         Error::Conflict(format!(
@@ -160,11 +179,11 @@ async fn apply(
     if let (Some(outcome), Some(Arrival::Expected)) = (&job.outcome, job.task.arrival) {
         // Release 0.6.0 could fail a move without refusing it, which left its source with no answer.
         abandon(tx, id, outcome.clone()).await?;
-        return Received::load(tx, id).await.map(Some);
+        return Received::load(tx, id).await.map(recorded);
     }
     if job.outcome.is_some() || job.task.arrival == Some(Arrival::Taken) {
         correct_downtime(tx, &mut job, asked);
-        return Ok(Some(job));
+        return Ok(recorded(job));
     }
     // A snapshot that has begun to arrive may have been launched, so it finishes before the next.
     let is_free = job.task.target.is_none() || job.task.reached == Reached::Committed;
@@ -206,7 +225,7 @@ async fn apply(
         }
         (Ask::Offer | Ask::Watch, _) => {}
     }
-    Received::load(tx, id).await.map(Some)
+    Received::load(tx, id).await.map(recorded)
 }
 
 /// A hand-over that was held up on its way made the guests' stop seem later than it was. Its repeat
@@ -243,6 +262,7 @@ async fn resume(tx: &Txn, job: &Received, flock: &Flock, lane: Option<Lane>) -> 
 }
 
 /// Records a job that this site has not heard of: as begun if it can be, and else as refused.
+/// `is_pruned` says that it may have had a record here after all.
 async fn open(
     flocks: &Flocks,
     tx: &Txn,
@@ -250,10 +270,10 @@ async fn open(
     asked: &JobLetter,
     mut flock: Flock,
     is_foreign: bool,
+    is_pruned: bool,
 ) -> Result<Received> {
     let cargo = asked.cargo.as_ref().filter(|_| asked.ask == Ask::Offer);
     let was_taken = asked.is_move && cargo.is_none() && {
-        let is_pruned = pruned(flocks, tx, letter, asked).await?.is_some();
         let (term, me) = (&letter.term, &flocks.name);
         Arrival::may_have_been_taken(&asked.ask, term, &flock.standing, me, is_pruned)
     };
@@ -261,11 +281,13 @@ async fn open(
         None if was_taken => Some(Outcome::Done),
         None => Some(withdrawn(asked)),
         Some(_) if is_foreign => Some(Outcome::Failed(other_lineage(flocks, &letter.flock))),
-        Some(cargo) => match pruned(flocks, tx, letter, asked).await? {
-            None => obstacle(flocks, tx, letter, asked.is_move, cargo, &flock).await?,
-            refusal => refusal,
+        Some(_) if is_pruned => Some(Outcome::Failed(Error::Conflict(format!(
+            "site {} has pruned later jobs than this one; check the clocks, and start it again",
+            flocks.name
+        )))),
+        Some(cargo) => {
+            obstacle(flocks, tx, letter, asked.is_move, cargo, &flock).await?.map(Outcome::Failed)
         }
-        .map(Outcome::Failed),
     };
     let arrival = asked.is_move.then(|| match was_taken {
         true => Arrival::Taken,
@@ -308,27 +330,6 @@ async fn open(
     flock.save(tx);
     flocks.enqueue(tx, &job, lane);
     Ok(job)
-}
-
-/// Refuses an offer that may be a repeat of one whose refusal has been pruned.
-async fn pruned(
-    flocks: &Flocks,
-    tx: &Txn,
-    letter: &Letter,
-    asked: &JobLetter,
-) -> Result<Option<Error>> {
-    let site = &flocks.name;
-    if tx
-        .get::<Horizon>(&horizon_key(&letter.from, &asked.id))
-        .await?
-        .is_some_and(|horizon| is_behind(&horizon, &asked.id, asked.created, Timestamp::now()))
-    {
-        let text = format!(
-            "site {site} has pruned later jobs than this one; check the clocks, and start it again"
-        );
-        return Ok(Some(Error::Conflict(text)));
-    }
-    Ok(None)
 }
 
 /// Why a new job must be refused. One that only has to wait is an error, and is offered again.
