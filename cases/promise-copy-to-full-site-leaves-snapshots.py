@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A copy that its destination refuses for lack of room leaves no snapshot at the source, as one refused for a quota does not."""
 
 import os

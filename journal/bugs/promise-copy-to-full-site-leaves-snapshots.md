@@ -1,10 +1,16 @@
-# A copy that is refused for lack of room leaves its snapshot
+# A copy that was refused for lack of room left its snapshot
 
-Found by the tester `t5`, a model. **It is open.** Each try of a running flock against a full site uses up one of the source's snapshots.
+Found by the tester `t5`, a model. Each try of a running flock against a full site used up one of the source's snapshots.
 
-**Cause.** [The question before the snapshot](promise-quota-refusal-leaves-snapshots.md) leaves out the check of room.
+**Cause.** [The question before the snapshot](promise-quota-refusal-leaves-snapshots.md) left out the check of room.
 
-**Why it stays.** No fix was built. The real check tries four figures in turn, and needs the job's hold and data from the link. The dry run's one figure comes
-from a sample, can take minutes, and could refuse a copy that fits. Deleting the snapshot afterwards has the fault that it had for quotas.
+**Fix.** The destination now tries the figures of the real check in turn: the flock's size, what it adds to its bases, and a sample of what would
+be stored. None is greater than the real check's, so a copy that fits is not refused. It leaves the check to the job if the copy has to queue, since there
+may be room by its turn.
 
-**Test.** The case of this name, which is expected to fail.
+**Left.** The snapshot stays if only the job finds the site too full: after a queue, if measuring takes over 13 s, or if it is the writes since the last fold that do not
+fit. Deleting the snapshot afterwards has the fault that it had for quotas.
+
+**Test.** The case of this name.
+
+**Cost.** Against a site with less room than the whole flock, `copy` is queued a round trip later. If even the changes do not fit uncompressed, they are sampled twice.

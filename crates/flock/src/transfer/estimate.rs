@@ -6,11 +6,11 @@ use jiff::Timestamp;
 use link::Wanted;
 
 use super::answer::{obstacle, other_lineage};
-use super::wire::{Body, Letter, TrialMove};
+use super::wire::{Answer, Body, Letter, TrialMove};
 use super::{outgoing, room};
 use crate::flocks::optional_name;
 use crate::handover::Standing;
-use crate::records::{Cargo, Flock, Key};
+use crate::records::{Cargo, Flock, Key, Lane, Run};
 use crate::{Error, EstimateRequest, Estimated, Flocks, MoveRequest, Result, Usage, vms};
 
 impl Flocks {
@@ -48,24 +48,30 @@ impl Flocks {
                 None if !is_move => self.rehearse_copy(&tx, flock.clone(), to, is_folded).await?.0,
                 label => Cargo::pack(&tx, &flock, to, 0, label, description).await?.0,
             };
-            let letter = |body| Letter::new(self, key, &flock.lineage, &flock.standing.term, body);
+            let (term, body) = (&flock.standing.term, Body::Estimate(Box::new(cargo)));
             let disks_only = disks_only || flock.is_disks_only();
             let trial = is_move.then_some(TrialMove { disks_only });
-            Ok((letter(Body::Notice), Letter { trial, ..letter(Body::Estimate(Box::new(cargo))) }))
+            Ok(Letter { trial, ..Letter::new(self, key, &flock.lineage, term, body) })
         };
         let ask = |is_folded| async move {
-            let (notice, question) = self.transact(|tx| write(tx, is_folded)).await?;
+            let question = self.transact(|tx| write(tx, is_folded)).await?;
             if live {
                 super::live::require_hooks(self, key).await?;
             }
-            // An estimate may take long, so a short letter finds out beside it whether anyone is there.
-            let (_, answer) = tokio::try_join!(notice.send(self, to), question.send(self, to))?;
+            let answer = self.inquire(&question, to).await?;
             answer.estimate.ok_or_else(|| Error::Failed(format!("site {to} gave no estimate")))
         };
         match is_move || snapshot.is_some() {
             true => ask(false).await,
             false => self.folding_if_refused(key, ask).await,
         }
+    }
+
+    /// An estimate may take long, so a short letter finds out beside it whether anyone is there.
+    async fn inquire(&self, question: &Letter, to: &Name) -> Result<Answer> {
+        let Letter { flock, lineage, term, .. } = question;
+        let notice = Letter::new(self, flock, lineage, term, Body::Notice);
+        Ok(tokio::try_join!(notice.send(self, to), question.send(self, to))?.1)
     }
 
     /// Why site `to` would refuse the snapshot that a copy of the present state is about to take.
@@ -79,7 +85,7 @@ impl Flocks {
         };
         let ask = |is_folded| async move {
             match self.transact(|tx| write(tx, is_folded)).await {
-                Ok(Some(letter)) => letter.send(self, to).await.map(drop),
+                Ok(Some(letter)) => self.inquire(&letter, to).await.map(drop),
                 // This site's own refusals are the command's to give.
                 _ => Ok(()),
             }
@@ -96,7 +102,7 @@ impl Flocks {
     ) -> Result<T> {
         let read = |tx| async move { Ok(host::assignments(&tx, &key.path()).await?) };
         match Box::pin(trial(false)).await {
-            Err(Error::Conflict(_))
+            Err(Error::Conflict(_) | Error::Full(_))
                 if let Ok(vms) = self.transact(read).await
                     && !vms.is_empty()
                     && self.hosts.checkpoint(&vms).await =>
@@ -134,8 +140,20 @@ impl Flocks {
     }
 }
 
+/// Answers [`Body::Admit`].
+pub async fn admit(flocks: &Flocks, letter: &Letter, cargo: &Cargo) -> Result<()> {
+    let wanted = try_offer(flocks, letter, cargo).await?;
+    let (runs, limits) = tokio::join!(flocks.catalog().list::<Run>(""), flocks.limits());
+    let ahead = runs?.into_iter().filter(|(_, run)| matches!(run.queue, Some((Lane::Copies, _))));
+    // A copy that has to queue may fit by its turn.
+    if ahead.count() >= limits?.copies as usize {
+        return Ok(());
+    }
+    room::foresee(flocks, letter, cargo, &wanted).await
+}
+
 /// Fails as an offer of `cargo` would, but for lack of room.
-pub async fn admit(flocks: &Flocks, letter: &Letter, cargo: &Cargo) -> Result<Vec<Wanted>> {
+async fn try_offer(flocks: &Flocks, letter: &Letter, cargo: &Cargo) -> Result<Vec<Wanted>> {
     let unpack = |tx| async move {
         let standing = Standing::heard_of(letter.term.clone());
         let unknown = || Flock::new(letter.flock.clone(), letter.lineage.clone(), standing);
@@ -156,7 +174,8 @@ pub async fn admit(flocks: &Flocks, letter: &Letter, cargo: &Cargo) -> Result<Ve
 }
 
 pub async fn answer(flocks: &Flocks, letter: &Letter, cargo: &Cargo) -> Result<Estimated> {
-    let estimate = flocks.link.estimate(&letter.from, &admit(flocks, letter, cargo).await?).await?;
+    let wanted = try_offer(flocks, letter, cargo).await?;
+    let estimate = flocks.link.estimate(&letter.from, &wanted).await?;
     room::require(flocks, estimate.stored_bytes).await?;
     Ok(Estimated {
         flock: letter.flock.to_string(),

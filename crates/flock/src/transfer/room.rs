@@ -93,19 +93,41 @@ pub async fn added_bytes(flocks: &Flocks, wanted: &[Wanted]) -> Result<u64> {
     Ok(tree::added_bytes(&flocks.site, &disks, sampled).await?)
 }
 
+/// Fails as [`admit`] would for the copy that `letter` asks about, by figures that are no greater.
+pub async fn foresee(
+    flocks: &Flocks,
+    letter: &Letter,
+    cargo: &Cargo,
+    wanted: &[Wanted],
+) -> Result<()> {
+    if refusal(flocks, cargo.description.logical_bytes()).await?.is_none() {
+        return Ok(());
+    }
+    let Letter { from, flock, lineage, term, .. } = letter;
+    let measure = Letter::new(flocks, flock, lineage, term, Body::Measure(wanted.into()));
+    if let Some(added) = Box::pin(measure.send(flocks, from)).await?.added_bytes
+        && refusal(flocks, added).await?.is_none()
+    {
+        return Ok(());
+    }
+    let estimate = Box::pin(flocks.link.estimate(from, wanted)).await?;
+    require(flocks, estimate.stored_bytes.min(estimate.missing_bytes)).await
+}
+
 /// Fails if `bytes` more would take room that is reserved. It reserves nothing itself.
 pub async fn require(flocks: &Flocks, bytes: u64) -> Result<()> {
-    let refusal = async || {
-        let reserved = flocks.transact(|tx| async move { reserved(&tx, "").await }).await?;
-        let room = if bytes + reserved > 0 { flocks.site.room().await } else { None };
-        let short = room.filter(|&room| bytes + reserved > room);
-        Ok::<_, Error>(short.map(|room| too_full(flocks, bytes, room, reserved)))
-    };
-    if refusal().await?.is_none() {
+    if refusal(flocks, bytes).await?.is_none() {
         return Ok(());
     }
     Box::pin(measure_all(flocks)).await?;
-    refusal().await?.map_or(Ok(()), Err)
+    refusal(flocks, bytes).await?.map_or(Ok(()), Err)
+}
+
+async fn refusal(flocks: &Flocks, bytes: u64) -> Result<Option<Error>> {
+    let reserved = flocks.transact(|tx| async move { reserved(&tx, "").await }).await?;
+    let room = if bytes > 0 { flocks.site.room().await } else { None };
+    let short = room.filter(|room| bytes > room.saturating_sub(reserved));
+    Ok(short.map(|room| too_full(flocks, bytes, room, reserved)))
 }
 
 /// What all transfers but one may still store.

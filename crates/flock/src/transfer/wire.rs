@@ -28,6 +28,8 @@ const JSON_BYTES_MAX: u64 = 32 << 20;
 /// For the trip there and back and the destination's transaction, on top of any waiting asked for.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const ESTIMATE_TIMEOUT: Duration = Duration::from_secs(120);
+/// A site that is short of room has to measure the copy, which goes ahead if that takes longer.
+const ADMIT_TIMEOUT: Duration = Duration::from_secs(10);
 /// Kernels may have to cross first. The work goes on if it takes longer.
 const BERTHS_TIMEOUT: Duration = Duration::from_secs(20);
 /// A long letter gets the time that it would take at this rate.
@@ -237,12 +239,12 @@ impl Letter {
         let waiting = match &self.body {
             Body::Job(job) => job.until.patience(),
             Body::Estimate(_) => ESTIMATE_TIMEOUT,
+            Body::Admit(_) => ADMIT_TIMEOUT,
             Body::Berths { .. } => BERTHS_TIMEOUT,
             Body::Notice
             | Body::Part { .. }
             | Body::Recheck { .. }
             | Body::Ending { .. }
-            | Body::Admit(_)
             | Body::Measure(_) => Duration::ZERO,
         };
         let timeout =
@@ -338,7 +340,7 @@ async fn receive(flocks: &Flocks, letter: &Letter, call: &Call) -> Result<Answer
         Body::Measure(wanted) => Box::pin(room::added_bytes(flocks, wanted))
             .await
             .map(|bytes| answer.added_bytes = Some(bytes)),
-        Body::Admit(cargo) => Box::pin(estimate::admit(flocks, letter, cargo)).await.map(drop),
+        Body::Admit(cargo) => Box::pin(estimate::admit(flocks, letter, cargo)).await,
         Body::Estimate(cargo) => Box::pin(estimate::answer(flocks, letter, cargo))
             .await
             .map(|cost| answer.estimate = Some(cost)),
