@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """`status` names a link node that cannot reach the paired site, while a flock arrives through the other. Needs root."""
 
 import os

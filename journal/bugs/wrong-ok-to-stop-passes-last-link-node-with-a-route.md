@@ -5,7 +5,7 @@ Found by the tester `t3`, a model. One of two link nodes had lost its route and 
 **Cause.** The check counted heartbeats.
 
 **Fix.** `ok-to-stop` and `node remove` ask the link nodes which paired sites they reach, and refuse a node that alone reaches one. A node that does not say,
-as one of 0.6.0 cannot, counts as having a route. `status` still does not list a link node that has none.
+as one of 0.6.0 cannot, counts as having a route.
 
 **Test.** The case of this name, for `ok-to-stop`.
 

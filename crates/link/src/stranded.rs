@@ -3,8 +3,8 @@
 //! Such a node answers its own site, so only its failures give it away. While no node reaches the
 //! other site, none is passed over.
 
-use std::collections::HashMap;
 use std::collections::hash_map::Entry;
+use std::collections::{BTreeSet, HashMap};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -32,6 +32,12 @@ rpc::method!(Reaches, "link.reaches.v1" -> bool);
 pub struct Hears(pub Name);
 
 rpc::method!(Hears, "link.wan.hears.v1" -> Vec<Name>);
+
+/// Asks a link node which sites it has found that only others reach. Each comes after its own name.
+#[derive(Serialize, Deserialize)]
+pub struct ListLostRoutes;
+
+rpc::method!(ListLostRoutes, "link.lost-routes.v1" -> Vec<(Name, Name)>);
 
 /// For each site and node that is being looked into, whether the node is passed over.
 pub type Stranded = Arc<Mutex<HashMap<(Name, Name), bool>>>;
@@ -74,6 +80,13 @@ impl Crew {
         }
     }
 
+    /// Answers [`ListLostRoutes`].
+    pub fn lost_routes(&self, me: &Name) -> Vec<(Name, Name)> {
+        let stranded = self.stranded.lock();
+        let lost = stranded.iter().filter(|((_, node), is_stranded)| node == me && **is_stranded);
+        lost.map(|((site, node), _)| (node.clone(), site.clone())).collect()
+    }
+
     /// `None` if the node does not say, as one of release 0.6.0 cannot.
     async fn reaches(&self, node: &Peer, site: &Name) -> Option<bool> {
         let (endpoint, ask) = (self.site.endpoint(), Reaches(site.clone()));
@@ -96,6 +109,12 @@ impl Crew {
 }
 
 impl Link {
+    /// Each link node that does not reach a site which another does, with that site. Nothing crosses
+    /// the link for this.
+    pub async fn lost_routes(&self) -> BTreeSet<(Name, Name)> {
+        self.crew.call_all(&ListLostRoutes).await.into_iter().flatten().collect()
+    }
+
     /// A paired site that, of the link nodes that are up, only `node` reaches or is reached from.
     /// `None` also if there is no other.
     pub async fn site_reached_only_by(

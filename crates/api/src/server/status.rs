@@ -45,10 +45,11 @@ async fn site_status(
 
 pub async fn status(api: &Api) -> Result<Status, Problem> {
     let pairs = api.site.catalog().list::<PairedSite>("");
-    let (health, pairs, usage, collection) = tokio::join!(
+    let (health, pairs, usage, lost_routes, collection) = tokio::join!(
         disk::journal::health(&api.site),
         pairs,
         api.link.usage(),
+        api.link.lost_routes(),
         collect::status(&api.site)
     );
     let pair =
@@ -66,7 +67,7 @@ pub async fn status(api: &Api) -> Result<Status, Problem> {
     let mut health = health?;
     let vms = host::vm_counts(api.site.catalog()).await?;
     health.nodes.iter_mut().for_each(|node| node.vms = vms.get(&node.name).copied().unwrap_or(0));
-    api.flocks.add_problems(&mut health).await?;
+    api.flocks.add_problems(&mut health, &lost_routes).await?;
     let imports = api.flocks.open_imports().await?;
     Ok(Status { site: api.name.to_string(), health, link, imports, collection: collection? })
 }

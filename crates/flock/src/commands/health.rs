@@ -11,8 +11,12 @@ use crate::transfer::dependents;
 use crate::{Flocks, Result};
 
 impl Flocks {
-    /// Adds damaged snapshots, and jobs that cannot go on.
-    pub async fn add_problems(&self, health: &mut Health) -> Result<()> {
+    /// Adds damaged snapshots, jobs that cannot go on, and [lost routes](link::Link::lost_routes).
+    pub async fn add_problems(
+        &self,
+        health: &mut Health,
+        lost_routes: &BTreeSet<(Name, Name)>,
+    ) -> Result<()> {
         // First, so that whatever has been looked at by now is among the damage below.
         let is_behind = crate::mend::is_behind(self).await?;
         let (losses, damage) = self.catalog().snapshot2::<Loss, Damage>().await?;
@@ -33,7 +37,8 @@ impl Flocks {
 
         self.name_disks(&mut health.problems).await?;
 
-        let held_up = [self.vms_without_hosts().await?, self.jobs_held_up().await?].concat();
+        let (vms, jobs) = (self.vms_without_hosts().await?, self.jobs_held_up().await?);
+        let held_up = [vms, jobs, lost_routes.iter().map(describe_route).collect()].concat();
         if !held_up.is_empty() && health.state == State::Ok {
             health.state = State::Degraded;
         }
@@ -131,6 +136,12 @@ fn partner(job: &Job) -> Option<&Name> {
         Task::Receive(task) if job.outcome.is_none() => Some(&task.from),
         _ => None,
     }
+}
+
+fn describe_route((node, site): &(Name, Name)) -> String {
+    format!(
+        "{node}: cannot reach site {site}, though another link node can; check its routes and firewall"
+    )
 }
 
 fn names(flock: &str, damage: &Damage) -> Vec<String> {

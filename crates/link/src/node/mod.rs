@@ -41,7 +41,7 @@ use crate::maps::Pages;
 use crate::metrics::{CALL_OVERHEAD_BYTES, METRICS, Traffic};
 use crate::room::Room;
 use crate::source::Source;
-use crate::stranded::{Hears, Reaches};
+use crate::stranded::{Hears, ListLostRoutes, Reaches};
 use crate::wire::GateId;
 use crate::{Class, Link, LinkError, Tuning, handle};
 
@@ -128,7 +128,12 @@ pub fn start(
             source.streams.shed();
             upkeep.raw[Class::Bulk as usize]
                 .set_depth(crate::room::depth(&upkeep.site, Class::Bulk));
-            upkeep.pairings.borrow().values().for_each(|pairing| pairing.upkeep(&upkeep.site));
+            for pairing in upkeep.pairings.borrow().values() {
+                pairing.upkeep(&upkeep.site);
+                if pairing.remotes.are_all_down() {
+                    upkeep.doubt_own_route(&pairing.from);
+                }
+            }
         }
     });
 }
@@ -164,6 +169,7 @@ fn serve(router: &Router, node: &Arc<LinkNode>) {
         let Ok(pairing) = node.pairing(&site).await else { return false };
         pairing.remotes.is_any_heard().await
     });
+    handle(router, node, |node, _, ListLostRoutes| async move { node.crew.lost_routes(&node.me) });
     handle(router, node, |node, call, Renew { from, report }| async move {
         let (nodes, pairing) =
             (node.crew.nodes().await.ok()?.len(), node.pairing(&from).await.ok()?);
@@ -189,6 +195,10 @@ fn serve(router: &Router, node: &Arc<LinkNode>) {
 impl LinkNode {
     fn spawn(&self, work: impl Future<Output = ()> + Send + 'static) {
         tokio::spawn(self.stop.clone().run_until_cancelled_owned(work));
+    }
+
+    fn doubt_own_route(&self, site: &Name) {
+        self.crew.peer(&self.me).inspect(|me| self.crew.doubt(me, site));
     }
 
     /// Returns when the caller has gone. A hand-over restarts the job that is staging, just as its

@@ -282,6 +282,10 @@ impl Remotes {
         self.list.lock().iter().find(is_heard).cloned()
     }
 
+    pub fn are_all_down(&self) -> bool {
+        self.list.lock().iter().all(|remote| remote.is_down())
+    }
+
     /// Whether any answers a probe now.
     pub async fn is_any_heard(&self) -> bool {
         let list = self.list.lock().clone();
