@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """The source's web page shows about the same share of a flock as arrived as the destination's, also if its disks are alike."""
 
 import os

@@ -147,18 +147,17 @@ function drawLink(history) {
 
 // By job. The bytes left count what disks share only once, so they overstate how much of each is here.
 let mappedShares = new Map();
-function mappedShare(disks) {
-  const count = (pattern) => sum(disks.map(({ size, cells }) => (cells.match(pattern)?.length ?? 0) * size / (cells.length || 1)));
-  return (count(/#/g) + count(/\+/g) / 2) / (count(/[#+.]/g) || 1);
-}
 
 // A move that has failed still brings the data of a flock that it handed over.
 const isOpen = (job) => !job.ended || job.depends_on_source;
 const isUnderWay = (job) => isOpen(job) && job.state !== "queued";
 const isStalled = (job) => job.state === "stalled" || job.stalled;
 
-const arrived = (job) => Math.min(job.logical_bytes - job.bytes_remaining,
-  job.logical_bytes * ((isOpen(job) ? mappedShares.get(job.job) : undefined) ?? 1));
+function arrived(job) {
+  const [most, share] = [job.logical_bytes - job.bytes_remaining, mappedShares.get(job.job)];
+  if (!job.bytes_remaining) return most;
+  return Math.min(most, share === undefined ? job.link_bytes : job.logical_bytes * share);
+}
 const saved = (job) => Math.max(0, arrived(job) - job.link_bytes);
 
 const toCome = (job) => (isOpen(job) ? job.bytes_remaining : 0);
@@ -252,18 +251,17 @@ function diskMap({ vm, disk, size, cells }) {
 // One job at a time, since each map costs the site some look-ups.
 async function drawMaps(jobs) {
   const drawn = [];
-  const shares = new Map();
   for (const job of jobs) {
     // A job may end, or not have its snapshot yet.
-    const { disks } = await get(`/v1/jobs/${job.job}/map`).catch((error) => {
+    const { share, disks } = await get(`/v1/jobs/${job.job}/map`).catch((error) => {
       if (error.code !== "conflict") throw error;
       return {};
     });
-    if (!disks) continue;
+    if (typeof share === "number") mappedShares.set(job.job, share);
+    if (!disks?.length) continue;
     drawn.push(make("h3", {}, flockName(job)), make("div", { class: "disks" }, ...disks.map(diskMap)));
-    shares.set(job.job, mappedShare(disks));
   }
-  mappedShares = shares;
+  mappedShares = new Map(shownJobs.map(({ job }) => [job, mappedShares.get(job)]));
   fill("maps", drawn.length ? drawn : [make("span", { class: "dim" }, "Nothing is arriving at this site.")]);
 }
 
@@ -311,7 +309,7 @@ async function refreshSite() {
   drawNodes(status);
   drawFigures();
   if (!arrivingJobs) setTimeout(() => repeat(3000, refreshMaps));
-  arrivingJobs = jobs.filter((job) => job.to === status.site && isUnderWay(job));
+  arrivingJobs = jobs.filter((job) => job.offered && isUnderWay(job));
 }
 searchBox.addEventListener("input", drawJobs);
 stateMenu.addEventListener("change", drawJobs);

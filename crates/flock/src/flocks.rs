@@ -54,6 +54,7 @@ pub fn start(
     let flocks = Flocks::new(site_name, me, site, link);
     commands::verify::serve(&flocks, router);
     transfer::wire::serve(&flocks, wan);
+    transfer::map::serve(&flocks, wan);
     queue::serve(&flocks, wan);
     crate::reprieve::serve(&flocks, wan);
     crate::sparing::serve(&flocks, wan);

@@ -47,4 +47,5 @@ pub use reply::*;
 pub use request::*;
 pub use retention::Keep;
 pub use tally::{Stored, Tally};
+pub use transfer::map::JobMap;
 pub use withdrawal::{Right, Withdrawal};

@@ -1,6 +1,5 @@
 //! The HTTPS server. It keeps no state that matters, so any link node can answer any request.
 
-mod arrival;
 mod audit;
 mod auth;
 mod body;

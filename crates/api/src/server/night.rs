@@ -7,7 +7,7 @@ use axum::extract::State;
 use axum::http::header::{CONTENT_SECURITY_POLICY, CONTENT_TYPE};
 use axum::response::{IntoResponse, Response};
 use axum::routing::get;
-use futures::{StreamExt, TryStreamExt, stream};
+use flock::JobMap;
 use serde::Serialize;
 use utoipa::ToSchema;
 use utoipa_axum::router::OpenApiRouter;
@@ -17,10 +17,9 @@ use self::problems::StandingProblem;
 use super::auth::Caller;
 use super::extract::{Path, Reply, reply};
 use super::history::{self, LinkHistory};
-use super::{Api, arrival, status};
+use super::{Api, status};
 use crate::{Problem, Role, Status};
 
-const DISKS_AT_ONCE: usize = 8;
 const POLICY: &str = "default-src 'self'; frame-ancestors 'none'";
 const FILES: [(&str, &str, &str); 3] = [
     ("/", "text/html; charset=utf-8", include_str!("../../web/night.html")),
@@ -94,22 +93,7 @@ async fn link_history(
     reply(history::read(api.site.catalog()).await)
 }
 
-#[derive(Serialize, ToSchema)]
-struct JobMap {
-    disks: Vec<DiskMap>,
-}
-
-#[derive(Serialize, ToSchema)]
-struct DiskMap {
-    vm: String,
-    disk: String,
-    size: u64,
-    /// Up to 128 equal parts of the disk: `#` has arrived, `+` is arriving, `.` is awaited, and a
-    /// space is zeros.
-    cells: String,
-}
-
-/// Shows what has arrived of each disk of a job that is bringing data to this site.
+/// Shows what has arrived of a job's disks: of each at its destination, and of all together at its source.
 #[utoipa::path(get, path = "/v1/jobs/{id}/map", tag = "jobs", params(("id" = String, Path)),
     responses((status = OK, body = JobMap)))]
 async fn job_map(
@@ -118,15 +102,5 @@ async fn job_map(
     Path(id): Path<String>,
 ) -> Reply<JobMap> {
     caller.whole_site(Role::ReadOnly)?;
-    let (description, hold) = api.flocks.job_images(None, &id).await?;
-    let site = &api.site.bulk();
-    let mut maps = Vec::new();
-    for (vm, disk, image) in description.images() {
-        let (vm, disk, root) = (vm.to_string(), disk.to_string(), image.root);
-        maps.push(async move {
-            let cells = arrival::map(site, root, hold.floor).await?;
-            Ok::<_, Problem>(DiskMap { vm, disk, size: root.size, cells })
-        });
-    }
-    Ok(JobMap { disks: stream::iter(maps).buffered(DISKS_AT_ONCE).try_collect().await? }.into())
+    reply(api.flocks.job_map(&id).await)
 }

@@ -7,7 +7,7 @@ use std::ops::Range;
 use format::{FANOUT, Fingerprint, Page, PageRef, Root};
 use site::Site;
 
-use crate::Problem;
+use crate::Result;
 
 const CELLS_MAX: u64 = 128;
 const ZEROS: char = ' ';
@@ -37,7 +37,7 @@ impl Cells {
     }
 }
 
-pub async fn map(site: &Site, root: Root, floor: u64) -> Result<String, Problem> {
+pub async fn map(site: &Site, root: Root, floor: u64) -> Result<String> {
     let spans = root.spans().max(1);
     let mut cells = Cells { cells: vec![ZEROS; spans.min(CELLS_MAX) as usize], spans };
     let mut pages: Vec<(u64, PageRef)> = root.top.map(|top| (0, top)).into_iter().collect();
@@ -75,8 +75,19 @@ pub async fn map(site: &Site, root: Root, floor: u64) -> Result<String, Problem>
     Ok(cells.cells.into_iter().collect())
 }
 
+/// The part of their data that has arrived, of disks with these sizes and maps.
+pub fn share<'a>(disks: impl Iterator<Item = (u64, &'a str)>) -> f64 {
+    let (mut arrived, mut all) = (0., 0.);
+    for (size, cells) in disks {
+        let bytes = |kind| cells.matches(kind).count() as f64 * size as f64 / cells.len() as f64;
+        arrived += bytes(ARRIVED) + bytes(BEGUN) / 2.;
+        all += bytes(ARRIVED) + bytes(BEGUN) + bytes(AWAITED);
+    }
+    arrived / f64::max(all, 1.)
+}
+
 /// The positions of the leaves whose middle chunk is here.
-async fn begun(site: &Site, leaves: Vec<(u64, Fingerprint)>) -> Result<Vec<u64>, Problem> {
+async fn begun(site: &Site, leaves: Vec<(u64, Fingerprint)>) -> Result<Vec<u64>> {
     let found = site.find(&Vec::from_iter(leaves.iter().map(|(_, leaf)| *leaf))).await?;
     let middles = leaves.iter().zip(found).filter_map(|((position, _), chunk)| {
         let Ok(Page::Leaf(leaf)) = Page::decode(&chunk?) else { return None };
