@@ -8,4 +8,4 @@ Found by a tester of the restore fixes, a model. West could not dial east, and p
 
 **Test.** `cases/promise-one-way-link-never-fences-old-home.py`.
 
-**Cost.** One more round trip. An old home that runs 0.6.0 sends no such notice, and is fenced only once it can be dialled.
+**Cost.** One more round trip. An old home that runs 0.6.0 sends no such notice, and needed [a fix of its own](promise-one-way-link-never-fences-last-release.md).

@@ -13,7 +13,7 @@ use format::Name;
 use host::Hardware;
 use jiff::{SignedDuration, Timestamp};
 use link::{PairedSite, Wanted};
-use rpc::{Call, Method, Router, RpcError};
+use rpc::{Call, Method, Release, Router, RpcError};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
@@ -353,8 +353,10 @@ async fn receive(flocks: &Flocks, letter: &Letter, call: &Call) -> Result<Answer
     if let Some(flock) = flocks.learn(&letter.flock, &letter.lineage, &letter.term).await? {
         answer.fencing = flock.disks.is_some() && !flock.standing.live;
         let (lineage, term) = (&letter.lineage, &flock.standing.term);
-        // Such a letter may have been waiting here since before the link was lost.
+        // Such a letter may have been waiting here since before the link was lost. An earlier release
+        // sends no notice when asked, so its letter has to do.
         if matches!(letter.body, Body::Job(_))
+            && call.release >= Release::CURRENT
             && retraction::stand_in(flocks, lineage, term).await?.is_some()
         {
             let text = format!("{} has just been promoted at site {}", flock.key, flocks.name);
