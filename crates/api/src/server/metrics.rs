@@ -145,7 +145,8 @@ impl Gauges {
             })
         };
         let ages = schedules(|it, now| {
-            it.age_s.unwrap_or(now.duration_since(it.since).abs().as_secs_f64())
+            let since = it.arrived.filter(|arrived| *arrived <= now).unwrap_or(it.since);
+            it.age_s.unwrap_or(now.duration_since(since).abs().as_secs_f64())
         });
         let help = "The age of the newest complete copy, or of the schedule if there is none";
         self.each("protection_age_seconds", help, ages);

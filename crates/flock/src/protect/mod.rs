@@ -63,6 +63,9 @@ pub struct Protection {
     pub snapshot: Option<String>,
     /// Its age, which is how much work would be lost with the flock's home.
     pub age_s: Option<f64>,
+    /// When it arrived at this site, if that was before its own date. It is at least so old.
+    #[serde(skip)]
+    pub arrived: Option<Timestamp>,
     /// Why the last snapshot or copy failed or is stalled. Only the home knows.
     pub error: Option<String>,
 }
@@ -157,8 +160,8 @@ impl Flocks {
                 {
                     widen(&mut plan, &known.plan);
                 }
-                let untold = known.map(|known| known.untold).unwrap_or_default();
-                tx.put(&key.path(), &Schedule { untold, ..Schedule::new(plan) });
+                let (untold, early) = known.map(|it| (it.untold, it.early)).unwrap_or_default();
+                tx.put(&key.path(), &Schedule { untold, early, ..Schedule::new(plan) });
             }
             Ok(())
         })
@@ -215,6 +218,7 @@ fn view(schedule: &Schedule, flock: &Flock, me: &Name) -> Option<Protection> {
     let copy = copy.filter(|label| schedule.plan.counts(label));
     let age_s = copy.map(|label| Timestamp::now().duration_since(label.created).as_secs_f64());
     let is_misdated = age_s.is_some_and(|age_s| age_s < -CLOCK_SKEW_S_MAX);
+    let early = schedule.early.as_ref().filter(|(id, _)| copy.is_some_and(|label| label.id == *id));
     Some(Protection {
         site: rule.standby(flock).to_string(),
         every_s: rule.every.as_secs_f64(),
@@ -222,6 +226,7 @@ fn view(schedule: &Schedule, flock: &Flock, me: &Name) -> Option<Protection> {
         since: rule.since,
         snapshot: copy.map(|label| label.name.to_string()),
         age_s: age_s.filter(|_| !is_misdated).map(|age_s| age_s.max(0.)),
+        arrived: early.map(|(_, arrived)| *arrived),
         error: is_misdated.then(|| "a clock: the copy is dated in the future".into()),
     })
 }

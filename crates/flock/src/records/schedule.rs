@@ -30,6 +30,9 @@ pub struct Schedule {
     pub copy: Option<(String, String)>,
     /// Former standbys that a release before 0.7.0 had yet to tell. They are sent a notice.
     pub untold: BTreeSet<Name>,
+    /// The id of the last copy that arrived here before its own date, and when, by this site's clock.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub early: Option<(String, Timestamp)>,
 }
 
 impl Record for Schedule {
@@ -104,7 +107,7 @@ impl Rule {
 
 impl Schedule {
     pub fn new(plan: Plan) -> Self {
-        Self { plan, cut: None, copy: None, untold: BTreeSet::new() }
+        Self { plan, cut: None, copy: None, untold: BTreeSet::new(), early: None }
     }
 
     pub async fn find(tx: &Txn, flock: &Flock) -> Result<Option<Self>> {
@@ -120,6 +123,18 @@ impl Schedule {
             plan.restored.insert(flock.standing.term.home.clone(), flock.standing.term.clone());
         }
         tx.put(&flock.key.path(), &Self { untold: untold.unwrap_or_default(), ..Self::new(plan) });
+        Ok(())
+    }
+
+    /// For a snapshot that has just arrived whole.
+    pub async fn note_arrival(tx: &Txn, flock: &Flock, label: &Label) -> Result<()> {
+        let now = Timestamp::now();
+        if now < label.created
+            && flock.history().next_back().is_some_and(|newest| newest.label.id == label.id)
+            && let Some(schedule) = Self::find(tx, flock).await?
+        {
+            tx.put(&flock.key.path(), &Self { early: Some((label.id.clone(), now)), ..schedule });
+        }
         Ok(())
     }
 

@@ -17,7 +17,9 @@ pub use super::dependents::depend;
 use super::prepare::{prepare, prewarm};
 use super::{blur, dependents, given_up, hold, releases, room};
 use crate::handover::{Arrival, Ask};
-use crate::records::{Cargo, Entry, Flock, Incoming, Job, Outcome, Placed, Progress, Reached};
+use crate::records::{
+    Cargo, Entry, Flock, Incoming, Job, Outcome, Placed, Progress, Reached, Schedule,
+};
 use crate::runner::Runner;
 use crate::{Error, Result, mend, vms};
 
@@ -250,6 +252,7 @@ async fn list_whole(tx: &Txn, job: &mut Received, cargo: &Cargo) -> Result<bool>
         match flock.filter(is_ours) {
             Some(mut flock) => {
                 flock.put_snapshot(tx, label, &cargo.description, None);
+                Schedule::note_arrival(tx, &flock, label).await?;
                 mend::note(tx, &flock.key, Some(&label.name), true).await?;
                 flock.save(tx);
             }
