@@ -12,5 +12,5 @@ now dials before it tests the name, so that a slow look-up is not taken for a mi
 
 **Test.** `cases/wrong-node-whose-name-is-gone-counts-as-up.py`.
 
-**Cost.** A witness whose address is an IP address cannot tell the two faults apart, and still does not count. Counting it would
-take every named node down in an outage of DNS.
+**Cost.** The witness's own name proved [too little](hang-dns-outage-spares-only-catalog-nodes.md), and [some have none](wrong-only-named-node-counts-as-up.md).
+Other nodes' names have replaced it.

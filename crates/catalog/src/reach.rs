@@ -9,6 +9,9 @@ use tokio::time::timeout;
 
 const DIAL_TIMEOUT: Duration = Duration::from_secs(3);
 const LOOK_UP_TIMEOUT: Duration = Duration::from_secs(1);
+/// More than a site has voters, whose names alone may be in every node's hosts file.
+const NAMES_TRIED_MAX: usize = 8;
+const NAMES_PER_MISSING: usize = 5;
 
 /// Asks whether a new connection to this node can be opened. A witness that cannot look up its
 /// name does not say.
@@ -31,11 +34,19 @@ async fn can_dial(endpoint: &Endpoint, peer: &Peer) -> bool {
     matches!(timeout(DIAL_TIMEOUT, endpoint.connect(peer)).await, Ok(Ok(_)))
 }
 
-/// Whether the witness can look up its own name. One that has only an IP address cannot show this.
-async fn finds_names(endpoint: &Endpoint, witness: &Peer) -> bool {
-    let itself = DialBack(witness.clone());
-    witness.address.parse::<SocketAddr>().is_err()
-        && matches!(endpoint.call(witness, &itself, 2 * DIAL_TIMEOUT).await, Ok(Some(_)))
+/// Whether the witness can look up nearly all of the first few host names among `others`.
+async fn finds_names(endpoint: &Endpoint, witness: &Peer, others: &[Peer]) -> bool {
+    let named = others.iter().filter(|peer| peer.address.parse::<SocketAddr>().is_err());
+    let asks = Vec::from_iter(named.take(NAMES_TRIED_MAX).cloned().map(DialBack));
+    let mut missing = 0;
+    for ask in &asks {
+        let is_found = matches!(endpoint.call(witness, ask, 2 * DIAL_TIMEOUT).await, Ok(Some(_)));
+        missing += usize::from(!is_found);
+        if missing > asks.len() / NAMES_PER_MISSING {
+            return false;
+        }
+    }
+    true
 }
 
 /// True if no witness reached `me`, and at least two tried. One alone may itself be at fault.
@@ -43,14 +54,19 @@ async fn finds_names(endpoint: &Endpoint, witness: &Peer) -> bool {
 ///
 /// A witness counts only if it takes new connections itself. A fault that stops them everywhere is
 /// best ridden out on those that are open. Likewise, one that cannot look up `me` counts only if it
-/// finds other names.
-pub async fn is_shut_out(endpoint: &Endpoint, me: &Peer, witnesses: &[Peer]) -> bool {
+/// finds the names of `others`.
+pub async fn is_shut_out(
+    endpoint: &Endpoint,
+    me: &Peer,
+    witnesses: &[Peer],
+    others: &[Peer],
+) -> bool {
     let mut failures = 0;
     for witness in witnesses.iter().filter(|witness| witness.name != me.name) {
         let failed = match endpoint.call(witness, &DialBack(me.clone()), 2 * DIAL_TIMEOUT).await {
             Ok(Some(true)) => return false,
             Ok(Some(false)) => true,
-            Ok(None) => finds_names(endpoint, witness).await,
+            Ok(None) => finds_names(endpoint, witness, others).await,
             Err(_) => false,
         };
         if failed && can_dial(endpoint, witness).await {

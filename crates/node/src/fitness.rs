@@ -138,18 +138,20 @@ async fn watch_port(catalog: &Catalog, me: &Peer, fault: &Fault) {
     loop {
         sleep(if was_shut_out { TRIAL_PERIOD } else { DIAL_PERIOD }).await;
         // Nodes that are down are asked too: all may be, after a fault that shut every port.
-        let witnesses = {
+        let (witnesses, neighbours) = {
             let members = members.borrow();
             let mut others = Vec::from_iter(members.nodes().filter(|node| node.name != me.name));
             let after_me = others.partition_point(|node| node.name < me.name);
             others.rotate_left(after_me);
+            let neighbours = Vec::from_iter(others.iter().map(|node| node.peer()));
             others.sort_by_key(|node| !members.is_up(&node.name));
             // While it is refused it asks ever further away, in case its neighbours are at fault.
             let start = turn * WITNESSES % others.len().max(1);
             others.rotate_left(start);
-            Vec::from_iter(others.into_iter().take(WITNESSES).map(Node::peer))
+            (Vec::from_iter(others.into_iter().take(WITNESSES).map(Node::peer)), neighbours)
         };
-        let is_shut_out = catalog::reach::is_shut_out(catalog.endpoint(), me, &witnesses).await;
+        let is_shut_out =
+            catalog::reach::is_shut_out(catalog.endpoint(), me, &witnesses, &neighbours).await;
         let cause = format!("no other node can connect to {}; check the firewall", me.address);
         report(fault, (is_shut_out && was_shut_out).then_some(cause));
         (turn, was_shut_out) = (if is_shut_out { turn + 1 } else { 0 }, is_shut_out);
