@@ -485,6 +485,7 @@ fn the_sources_word_lets_a_move_pass_the_horizon_until_the_next_pruning() {
 
 #[test]
 fn a_promotion_that_outlived_its_flock_would_fence_the_only_writer() {
-    let sites = Sites { moves_max: 1, promotions_max: 2, rechecks: false, broken: Break::NoRetraction };
+    let sites =
+        Sites { moves_max: 1, promotions_max: 2, rechecks: false, broken: Break::NoRetraction };
     sites.checker().spawn_bfs().join().assert_any_discovery(STAYS);
 }
