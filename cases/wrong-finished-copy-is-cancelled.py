@@ -15,6 +15,8 @@ def trial(s, control):  # In the control the source hears at once.
     job = s.run("copy", "east:shop@one", "west", "--detach")["job"]
     need(lambda: s.run("job", "ls", "west")["jobs"], 60, "the offer")
     s.drop([] if control else [f"meta skgid {s.group('e1')} ip daddr {s.ip('w1')}"])
+    # The answer to a letter from before the cut could still bring the news.
+    need(lambda: control or s.run("job", "ls", "east")["jobs"][0]["stalled"], 60, "the stall")
     s.run("job", "limits", "west", "--copies", 1)
     need(lambda: s.run("job", "show", job)["state"] == "done", 60, "the copy")
     is_cancelled, said = s.attempt("job", "cancel", job)

@@ -12,4 +12,4 @@ site that is lost. To agree later, one site would have to take back an end that 
 
 **Test.** The case of this name.
 
-**Cost.** `job cancel` of a copy takes up to half a second longer while a site does not answer.
+**Cost.** `job cancel` of a copy takes up to 3 s longer while a site does not answer.

@@ -17,6 +17,8 @@ use crate::text::word;
 const POLL: Duration = Duration::from_secs(1);
 /// Once one site has answered, how long the others have.
 const GRACE: Duration = Duration::from_millis(500);
+/// The same before a copy is cancelled. A move's cancel races its hand-over, and does not wait.
+const CANCEL_GRACE: Duration = Duration::from_secs(3);
 
 /// The sites that may know a job. Any one that answers is enough.
 pub struct Sites(pub Vec<Client>);
@@ -125,7 +127,7 @@ impl Sites {
 
     /// Asks the source, or else the destination, which can give a job up by itself.
     pub async fn cancel(&self, id: &str) -> anyhow::Result<JobView> {
-        let grace = |job: &JobView| if job.kind == "copy" { GRACE } else { Duration::ZERO };
+        let grace = |job: &JobView| if job.kind == "copy" { CANCEL_GRACE } else { Duration::ZERO };
         let (teller, JobView { from, to, state, .. }) = self.look(id, "", grace).await?;
         // A source that has yet to hear would cancel a copy which is done.
         let first = if state == JobState::Done { teller.site() } else { &from };
