@@ -14,14 +14,9 @@ from sites_by_hand import main
 from verdict import (
     SetUpFailed,
     enter_namespace,
+    shell,
     until,
 )
-
-
-def shell(*words):
-    done = subprocess.run(list(map(str, words)), capture_output=True, text=True)
-    if done.returncode:
-        raise SetUpFailed(f"{words[0]}: {done.stderr.strip()}")
 
 
 def trial(sites, control):

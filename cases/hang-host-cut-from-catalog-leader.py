@@ -3,43 +3,29 @@
 import os
 import re
 import subprocess
-import time
 import urllib.request
 from pathlib import Path
 
 import nbd
 from cluster import cluster, noise, uris
+from own_firewall import GROUP, port, restart_marked, setting
 from verdict import CONTROL, enter_namespace, need, report
 
-HOST_GROUP, PATIENCE = 41999, 75
-
-
-def address(node, key):
-    return re.search(
-        rf'^{key} = "(.*)"', (Path(node["data_dir"]).parent / "node/node.toml").read_text(), re.M
-    )[1]
+PATIENCE = 75
 
 
 def leads(node):
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
     text = (
-        opener.open(f"http://{address(node, 'metrics_listen')}/metrics", timeout=10).read().decode()
+        opener.open(f"http://{setting(node, 'metrics_listen')}/metrics", timeout=10).read().decode()
     )
     return bool(re.search(r"^flockshift_catalog_leading(\{.*\})? 1", text, re.M))
 
 
 def main():
     with cluster("--nodes", 7, "--hosts", 1) as c:  # Five voters.
-        # The host runs under a group of its own, by which the firewall knows its packets.
         host = c.nodes("east", "host")[0]
-        c.kill(host)
-        subprocess.run(
-            [c.program, "dev", "start", host["name"], "--dir", c.home],
-            group=HOST_GROUP,
-            check=True,
-            capture_output=True,
-        )
-        time.sleep(2)
+        restart_marked(c, host)
         c.load("east", "f", {"v": {"a": noise(c.scratch / "a.raw", 8)}}, "s")
         disk = nbd.Disk(uris(c.run("launch", "east:f", "--disks-only"))["v", "a"], PATIENCE)
         disk.write(0, os.urandom(4096))
@@ -55,8 +41,7 @@ def main():
                 for n in c.nodes("east", "storage")
                 if n != leader and any(Path(n["data_dir"]).glob("journal/*.segment"))
             )
-        port = address(victim, "address").rsplit(":", 1)[1]
-        rules = f"table ip cut {{\n chain out {{\n type filter hook output priority 0\n meta skgid {HOST_GROUP} tcp dport {port} drop\n }}\n}}\n"
+        rules = f"table ip cut {{\n chain out {{\n type filter hook output priority 0\n meta skgid {GROUP} tcp dport {port(victim)} drop\n }}\n}}\n"
         subprocess.run(["nft", "-f", "-"], input=rules, text=True, check=True)
         written = 0
         try:

@@ -5,7 +5,7 @@ import time
 
 from partitioned_sites import ALL, put
 from sites_by_hand import main
-from stepped_clock import Clock
+from stepped_clock import restart_with_clocks
 from verdict import need, until
 
 HOUR_S, TIDY_PERIOD_S = 3600, 900
@@ -33,10 +33,7 @@ def trial(sites, control):  # In the control only east's clock is wrong.
     sites.site("east", {"e1": ALL})
     sites.site("west", {"w1": ALL})
     sites.run("site", "pair", "east", "west")
-    clocks = {name: Clock(sites.home / name) for name in sites.nodes}
-    for name, clock in clocks.items():
-        sites.stop(name)
-        sites.start(name, env=clock.env)
+    clocks = restart_with_clocks(sites)
     sites.settle("east")
     sites.settle("west")
     sites.load("east", "shop", {"a": os.urandom(1 << 20)})

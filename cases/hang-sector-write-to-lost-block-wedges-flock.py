@@ -3,10 +3,10 @@ need be by force, and restored to an undamaged snapshot."""
 
 import os
 import time
-from pathlib import Path
 
 from arriving_with_link_cut import outcome
 from cluster import cluster, noise, uris
+from lose_chunks import lose
 from nbd import Disk, NbdError
 from verdict import (
     CONTROL,
@@ -22,18 +22,6 @@ def launch(site) -> Disk:
     return Disk(uris(site.run("launch", "east:f", "--disks-only"))["vm", "d"], 20)
 
 
-def spoil(site, needle: bytes) -> int:
-    copies = 0
-    for node in site.nodes("east", "storage"):
-        for pack in Path(node["data_dir"], "store", "packs").iterdir():
-            if (at := pack.read_bytes().find(needle)) >= 0:
-                with open(pack, "r+b") as file:
-                    file.seek(at)
-                    file.write(bytes(len(needle)))
-                copies += 1
-    return copies
-
-
 def main() -> tuple[int, str]:
     with cluster("--nodes", 3, "--hosts", 1) as site:
         image, block = noise(site.scratch / "d.raw", 16), os.urandom(4096)
@@ -43,7 +31,7 @@ def main() -> tuple[int, str]:
         disk.close()
         site.run("stop", "east:f")
         time.sleep(3)
-        if spoil(site, block[100:200]) != 3:
+        if lose(site, "east", block[100:200]) != 3:
             return 2, "the chunk's three copies were not found"
         host = site.nodes("east", "host")[0]
         site.kill(host)  # Empties its cache.

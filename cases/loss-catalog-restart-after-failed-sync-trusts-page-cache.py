@@ -9,16 +9,10 @@ import subprocess
 import sys
 
 from sites_by_hand import main
-from verdict import SetUpFailed, enter_namespace, need, until
+from verdict import enter_namespace, need, shell, until
 
 VOTERS = ["c1", "c2", "c3"] if "--three" in sys.argv else ["c1"]
 TURNS = 8  # It depends on which pages the failed write held.
-
-
-def shell(*words):
-    done = subprocess.run(list(map(str, words)), capture_output=True, text=True)
-    if done.returncode:
-        raise SetUpFailed(f"{words[0]}: {done.stderr.strip()}")
 
 
 def trial(sites, control):

@@ -1,26 +1,22 @@
 """An export to a network share that runs out of room fails; one that succeeds is byte-identical and has its flock file.
 
-Needs root (for a small tmpfs), sshfs and openssh-sftp-server. No ssh is used: sshfs talks to sftp-server over a socket pair.
+Needs root (for a small tmpfs), sshfs and openssh-sftp-server.
 """
 
 import os
 import shutil
-import socket
 import subprocess
+from contextlib import ExitStack
 
+from network_share import shared
 from sites_by_hand import main
 from verdict import (
     SetUpFailed,
     require_root,
-    until,
 )
-
-SFTP_SERVER = "/usr/lib/openssh/sftp-server"
 
 
 def trial(sites, control):
-    if not shutil.which("sshfs") or not os.path.exists(SFTP_SERVER):
-        raise SetUpFailed("this needs sshfs and openssh-sftp-server")
     sites.site("east", {"e1": "catalog,link,storage"})
     image = os.urandom(32 << 20)
     sites.load("east", "shop", {"vm": image})
@@ -28,16 +24,9 @@ def trial(sites, control):
     server_disk.mkdir()
     share.mkdir()
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", server_disk], check=True)
-    near, far = socket.socketpair()
-    helpers = [
-        subprocess.Popen([SFTP_SERVER], stdin=far, stdout=far),
-        subprocess.Popen(
-            ["sshfs", "-f", "-o", "passive", f":{server_disk}", share], stdin=near, stdout=near
-        ),
-    ]
-    try:
-        if not until(lambda: os.path.ismount(share), 10):
-            raise SetUpFailed("sshfs did not mount")
+    with ExitStack() as mounts:
+        mounts.callback(subprocess.run, ["umount", "-l", server_disk], capture_output=True)
+        mounts.enter_context(shared(server_disk, share))
         seen, right = [], True
         for lacking_kib in (4, 64, 256):
             room = (64 << 20) if control else len(image) - (lacking_kib << 10)
@@ -68,12 +57,6 @@ def trial(sites, control):
             else:
                 seen.append("refused")
             shutil.rmtree(server_disk / name, ignore_errors=True)
-    finally:
-        subprocess.run(["umount", "-l", share], capture_output=True)
-        for helper in helpers:
-            helper.kill()
-            helper.wait()
-        subprocess.run(["umount", "-l", server_disk], capture_output=True)
     return (
         right,
         f"exports to a share {'with room' if control else 'that is 4, 64 and 256 KiB too small'}: {'; '.join(seen)}",

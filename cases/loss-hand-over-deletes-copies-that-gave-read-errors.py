@@ -2,9 +2,9 @@
 
 import os
 import signal
-import subprocess
 from pathlib import Path
 
+from read_errors import fail_pack_reads
 from sites_by_hand import main
 from verdict import need, until
 
@@ -15,14 +15,8 @@ NEW = ["new0", "new1", "new2"]
 
 
 def fail_reads(sites, name, error):
-    """Only reads of packs fail, as when a shared array or its path is away for a moment."""
     pid = sites.nodes[name]["process"].pid
-    command = ["strace", "-f", "-qq", "-o", sites.home / f"{name}.trace", "-p", str(pid)]
-    for pack in (sites.home / name / "data/store/packs").iterdir():
-        command += ["-P", pack]
-    tracer = subprocess.Popen(
-        [*command, "-e", "trace=pread64", "-e", f"inject=pread64:error={error}"]
-    )
+    tracer = fail_pack_reads(sites, name, error)
     need(lambda: "TracerPid:\t0" not in Path(f"/proc/{pid}/status").read_text(), 10, "strace")
     return tracer
 

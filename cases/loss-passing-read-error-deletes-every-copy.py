@@ -2,9 +2,9 @@
 
 import os
 import signal
-import subprocess
 import time
 
+from read_errors import fail_pack_reads
 from sites_by_hand import main
 from verdict import SetUpFailed
 
@@ -21,32 +21,8 @@ def trial(s, control):  # In the control the reads fail with ETIMEDOUT instead o
     s.settle("east")
     tracers = []
     try:
-        for name in (
-            STORES
-        ):  # Only reads of packs fail, as when a shared array or its path is away for a moment.
-            packs = [
-                word
-                for pack in (s.home / name / "data/store/packs").iterdir()
-                for word in ("-P", pack)
-            ]
-            tracers.append(
-                subprocess.Popen(
-                    [
-                        "strace",
-                        "-f",
-                        "-qq",
-                        "-o",
-                        s.home / f"{name}.trace",
-                        "-p",
-                        str(s.nodes[name]["process"].pid),
-                        *packs,
-                        "-e",
-                        "trace=pread64",
-                        "-e",
-                        f"inject=pread64:error={'ETIMEDOUT' if control else 'EIO'}",
-                    ]
-                )
-            )
+        for name in STORES:
+            tracers.append(fail_pack_reads(s, name, "ETIMEDOUT" if control else "EIO"))
         time.sleep(1.5)
         s.attempt("export", "east:f@one", s.home / "out", timeout=3)
     finally:

@@ -4,12 +4,12 @@ WHEN=1 fails only the first read instead, which keeps the files but has the writ
 
 import os
 import signal
-import subprocess
 import time
 from pathlib import Path
 
 from cluster import uris
 from nbd import Disk
+from read_errors import start_failing
 from sites_by_hand import main
 from verdict import until
 
@@ -29,39 +29,17 @@ def trial(s, control):  # In the control the reads fail with ETIMEDOUT instead o
     def segments():
         return [len(list((s.home / name / "data/journal").glob("*.segment"))) for name in STORES]
 
-    before, _tracers = segments(), []
+    before = segments()
     for name in STORES:
         if name not in HIT:
             s.start(name)
             continue
         (segment,) = (s.home / name / "data/journal").glob("*.segment")
-        s.nodes[name]["process"] = subprocess.Popen(
-            [
-                "strace",
-                "-D",
-                "-f",
-                "-qq",
-                "-o",
-                s.home / f"{name}.trace",
-                "-P",
-                segment,
-                "-e",
-                "trace=pread64,read",
-                "-e",
-                f"inject=pread64,read:error={'ETIMEDOUT' if control else 'EIO'}:when={WHEN}",
-                s.program,
-                "node",
-                "run",
-                "--dir",
-                s.home / name / "node",
-            ],
-            stdout=s.open_log(name),
-            stderr=subprocess.STDOUT,
-        )
+        error = f"{'ETIMEDOUT' if control else 'EIO'}:when={WHEN}"
+        s.nodes[name]["process"] = start_failing(s, name, segment, "pread64,read", error, "-D")
     time.sleep(3)
-    for (
-        name
-    ) in HIT:  # The fault ends. A node that has exited starts again, as under the packaged unit.
+    # The fault ends. A node that has exited starts again, as under the packaged unit.
+    for name in HIT:
         if s.exit_status(name) is None:
             tracer = int(
                 Path(f"/proc/{s.nodes[name]['process'].pid}/status")

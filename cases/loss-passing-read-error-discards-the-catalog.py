@@ -2,9 +2,9 @@
 
 import os
 import signal
-import subprocess
 import time
 
+from read_errors import start_failing
 from sites_by_hand import main
 from verdict import SetUpFailed, until
 
@@ -19,31 +19,9 @@ def trial(s, control):  # In the control the read fails with ETIMEDOUT instead o
     s.stop(*VOTERS, how=signal.SIGTERM)
     tracers = []
     for name in VOTERS:  # Only the first read of the file fails.
-        tracers.append(
-            subprocess.Popen(
-                [
-                    "strace",
-                    "-f",
-                    "-qq",
-                    "-o",
-                    s.home / f"{name}.trace",
-                    "-P",
-                    s.home / name / "data/catalog/catalog.redb",
-                    "-e",
-                    "trace=pread64",
-                    "-e",
-                    f"inject=pread64:error={'ETIMEDOUT' if control else 'EIO'}:when=1",
-                    s.program,
-                    "node",
-                    "run",
-                    "--dir",
-                    s.home / name / "node",
-                ],
-                stdout=s.open_log(name),
-                stderr=subprocess.STDOUT,
-                start_new_session=True,
-            )
-        )
+        file = s.home / name / "data/catalog/catalog.redb"
+        error = f"{'ETIMEDOUT' if control else 'EIO'}:when=1"
+        tracers.append(start_failing(s, name, file, "pread64", error, start_new_session=True))
     time.sleep(6)
     for tracer in tracers:
         if tracer.poll() is None:

@@ -1,29 +1,10 @@
 """A removed node that is started by mistake leaves the guests of the node that now uses its run folder."""
 
-import os
-import signal
 import time
-from pathlib import Path
 
-from real_guests import vm
+from real_guests import kill_qemus, vm
 from sites_by_hand import main
 from verdict import need, until
-
-
-def qemus(s):
-    found = []
-    for pid in filter(str.isdigit, os.listdir("/proc")):
-        try:
-            line = Path(f"/proc/{pid}/cmdline").read_bytes()
-        except OSError:
-            continue
-        if (
-            b"qemu-system" in line.split(b"\0")[0]
-            and f"{s.home}/".encode() in line
-            and b"virtio-blk" in line
-        ):
-            found.append(int(pid))
-    return found
 
 
 def trial(s, control):
@@ -54,8 +35,7 @@ def trial(s, control):
         )
     finally:
         s.stop(*s.nodes)
-        for pid in qemus(s):
-            os.kill(pid, signal.SIGKILL)
+        kill_qemus(s)
 
 
 main(trial)

@@ -4,7 +4,8 @@ import re
 import shutil
 
 from cluster import cluster
-from real_guests import console, kernel_module, load, vm
+from real_guests import console, load
+from uefi_guests import uefi_vm
 from verdict import (
     CONTROL,
     conclude,
@@ -31,20 +32,7 @@ echo ALL-SET
 def check():
     with cluster("--nodes", 3, "--hosts", 1, "--link", "200mbit") as c:
         variables = shutil.copy("/usr/share/OVMF/OVMF_VARS_4M.fd", c.scratch)
-        files = {"efivarfs.ko": kernel_module(c.scratch, "efivarfs")}
-        load(
-            c,
-            "east",
-            "f",
-            vm(
-                c.scratch,
-                "a",
-                script=SCRIPT,
-                files=files,
-                memory="256MiB",
-                more=f'firmware_vars = "{variables}"',
-            ),
-        )
+        load(c, "east", "f", uefi_vm(c.scratch, SCRIPT, variables))
         c.run("launch", "east:f")
         east = console(c, "east:f", "a")
         need(lambda: ("ALL-SET" if CONTROL else "SET 5.") in east(), 90, "the guest")

@@ -1,12 +1,10 @@
 """A libvirt domain that keeps its UEFI variables in a local file takes them along in a live move, also those set meanwhile."""
 
-import os
 import re
-import signal
 
 from cluster import cluster
-from own_libvirt import Libvirt
-from real_guests import kernel_module, load, qemus, vm
+from own_libvirt import at_both_sites
+from real_guests import kernel_module, load, vm
 from verdict import CONTROL, conclude, need, until
 
 # It sets one variable after another, until it has gone on at the destination for a while.
@@ -27,13 +25,11 @@ FIRMWARE = """<loader readonly='yes' type='pflash'>/usr/share/OVMF/OVMF_CODE_4M.
 
 def check():
     with cluster("--nodes", 3, "--hosts", 1, "--link", "100mbit") as c:
-        hosts = {}
-        try:
-            files = {"efivarfs.ko": kernel_module(c.scratch, "efivarfs")}
-            script = SCRIPT.format(count=3 if CONTROL else 1000)
-            load(c, "east", "f", vm(c.scratch, "a", script=script, files=files, memory="256MiB"))
-            for site in "east", "west":
-                host = hosts[site] = Libvirt(c, c.nodes(site, "host")[0], "f", ["a"])
+        files = {"efivarfs.ko": kernel_module(c.scratch, "efivarfs")}
+        script = SCRIPT.format(count=3 if CONTROL else 1000)
+        load(c, "east", "f", vm(c.scratch, "a", script=script, files=files, memory="256MiB"))
+        with at_both_sites(c, "f", ["a"]) as hosts:
+            for host in hosts.values():
                 domain = host.home / "default/f/a.xml"
                 xml = domain.read_text().replace("<kernel>", FIRMWARE.format(host.home))
                 domain.write_text(xml.replace(">128<", ">256<").replace("131080K", "262152K"))
@@ -50,11 +46,6 @@ def check():
                 f"the guest set {len(confirmed)} variables at east, and west's file lacks "
                 f"{lost or 'none'}; it {'goes on' if goes_on else 'sets no more'} there"
             )
-        finally:
-            for pid in qemus(c):
-                os.kill(pid, signal.SIGKILL)
-            for host in hosts.values():
-                host.close()
 
 
 conclude(check)

@@ -5,21 +5,13 @@ import re
 from pathlib import Path
 
 from cluster import cluster
-from real_guests import console, kernel_module, load, vm
+from real_guests import console, load
+from uefi_guests import SET_ONE, uefi_vm
 from verdict import (
     CONTROL,
     conclude,
     need,
 )
-
-SCRIPT = """
-mount -t sysfs sys /sys; insmod /efivarfs.ko; mount -t efivarfs none /sys/firmware/efi/efivars
-cd /sys/firmware/efi/efivars
-echo "HAS $(ls | grep -c ^Probe)."
-printf '\\007\\000\\000\\000a-value' > /value
-dd if=/value of=Probe-12345678-1234-1234-1234-123456789abc 2> /dev/null && echo SET
-echo ALL-DONE
-"""
 
 
 def check():
@@ -31,19 +23,11 @@ def check():
             # The right store, as it is read from a logical volume of one 4 MiB extent.
             "padded": fitting.ljust(4 << 20, b"\0"),
         }
-        files = {"efivarfs.ko": kernel_module(c.scratch, "efivarfs")}
         faults = []
         for name, store in stores.items():
             path = c.scratch / f"{name}.fd"
             path.write_bytes(fitting if CONTROL else store)
-            entry = vm(
-                c.scratch,
-                "a",
-                script=SCRIPT,
-                files=files,
-                memory="256MiB",
-                more=f'firmware_vars = "{path}"',
-            )
+            entry = uefi_vm(c.scratch, SET_ONE, path)
             try:
                 load(c, "east", name, entry)
                 c.run("launch", f"east:{name}")

@@ -10,7 +10,8 @@ import sys
 import tempfile
 
 from cluster import cluster
-from real_guests import console, kernel_module, load, shown, vm
+from real_guests import console, load, shown
+from uefi_guests import uefi_vm
 from verdict import (
     CONTROL,
     conclude,
@@ -38,20 +39,7 @@ done
 def check():
     with cluster("--nodes", 3, "--hosts", 1) as c:
         variables = shutil.copy("/usr/share/OVMF/OVMF_VARS_4M.fd", c.scratch)
-        files = {"efivarfs.ko": kernel_module(c.scratch, "efivarfs")}
-        load(
-            c,
-            "east",
-            "f",
-            vm(
-                c.scratch,
-                "a",
-                script=SCRIPT,
-                files=files,
-                memory="256MiB",
-                more=f'firmware_vars = "{variables}"',
-            ),
-        )
+        load(c, "east", "f", uefi_vm(c.scratch, SCRIPT, variables))
         # Another program fills the storage nodes' file system while the guest boots.
         free = shutil.disk_usage(c.scratch).free
         with open(c.scratch / "filler", "wb") as filler:

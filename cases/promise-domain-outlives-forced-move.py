@@ -1,12 +1,10 @@
 """A hooked guest that has left a host is destroyed there once libvirt answers, also if libvirt was restarting at that moment."""
 
-import os
-import signal
 import sys
 import time
 
 from cluster import cluster
-from own_libvirt import Libvirt
+from own_libvirt import at_both_sites
 from real_guests import load, qemus, vm
 from verdict import (
     CONTROL,
@@ -20,16 +18,13 @@ DOMAIN = "default:f:a"
 
 def check():
     with cluster("--nodes", 3, "--hosts", 1) as c:
-        hosts = {}
-        try:
-            load(
-                c,
-                "east",
-                "f",
-                vm(c.scratch, "a", script="sync; while sleep 0.2; do echo TICK; done"),
-            )
-            for site in "east", "west":
-                hosts[site] = Libvirt(c, c.nodes(site, "host")[0], "f", ["a"])
+        load(
+            c,
+            "east",
+            "f",
+            vm(c.scratch, "a", script="sync; while sleep 0.2; do echo TICK; done"),
+        )
+        with at_both_sites(c, "f", ["a"]) as hosts:
             east, west = hosts["east"], hosts["west"]
             c.run("launch", "east:f", "--disks-only")
             need(lambda: "FLOCK-READY" in east.console("a"), 90, "the guest")
@@ -58,11 +53,6 @@ def check():
                 False,
                 f"40 s after `move {how[0]}`, with libvirt back, the domain is {states}; its ticks meanwhile: {ticks}",
             )
-        finally:
-            for pid in qemus(c):
-                os.kill(pid, signal.SIGKILL)
-            for host in hosts.values():
-                host.close()
 
 
 conclude(check)

@@ -2,6 +2,7 @@
 
 from client_tools import finish, start
 from cluster import cluster
+from hooks import set_hooks
 from verdict import CONTROL, conclude, need
 
 # web never goes, and db needs a moment.
@@ -11,14 +12,9 @@ VM = '[[vm]]\nname = "{}"\nafter = {}\ndisks = [{{ name = "d", size = "1MiB" }}]
 
 def check():
     with cluster("--nodes", 3, "--hosts", 1, "--cache", "64MiB") as c:
-        hook, file = c.scratch / "stop", c.scratch / "f.toml"
-        hook.write_text(STOP.format(c.scratch))
-        hook.chmod(0o755)
+        file = c.scratch / "f.toml"
         (node,) = c.nodes("east", "host")
-        with open(c.home / node["name"] / "node/node.toml", "a") as settings:
-            settings.write(f'stop_hook = "{hook}"\n')
-        c.kill(node)
-        c.dev("start", node["name"])
+        set_hooks(c, node, stop=STOP.format(c.scratch))
         file.write_text('name = "f"\n' + VM.format("db", "[]") + VM.format("web", '["db"]'))
         c.run("import", file, "east")
         need(lambda: c.works("launch", "east:f", "--disks-only"), 60, "the launch")

@@ -1,29 +1,14 @@
 """A guest that `stop --force` ends is killed, at the latest once its agent has file descriptors again."""
 
-import os
 import resource
-import signal
 import time
-from pathlib import Path
 
-from real_guests import tiny
+from real_guests import kill_qemus, qemus, tiny
 from sites_by_hand import main
 from verdict import (
     SetUpFailed,
     until,
 )
-
-
-def qemus(sites):
-    found = []
-    for pid in filter(str.isdigit, os.listdir("/proc")):
-        try:
-            line = Path(f"/proc/{pid}/cmdline").read_bytes()
-        except OSError:
-            continue
-        if b"qemu-system" in line.split(b"\0")[0] and str(sites.home).encode() + b"/" in line:
-            found.append(int(pid))
-    return found
 
 
 def trial(sites, control):
@@ -64,8 +49,7 @@ disks = [{{ name = "root", image = "{guest}/root.raw" }}]
         )
     finally:
         sites.stop("h1")
-        for pid in qemus(sites):
-            os.kill(pid, signal.SIGKILL)
+        kill_qemus(sites)
 
 
 main(trial)

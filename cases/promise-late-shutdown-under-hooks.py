@@ -1,11 +1,10 @@
 """Under start and stop hooks, a guest that shuts down just after a move's --timeout is started again, by itself or by `launch`."""
 
-import os
-import signal
 import time
 
 from cluster import cluster
-from real_guests import load, qemus, shown, tiny, vm
+from hooks import set_hooks
+from real_guests import kill_qemus, load, qemus, shown, tiny, vm
 from verdict import (
     CONTROL,
     conclude,
@@ -32,16 +31,9 @@ sleep 10; sync; echo GOING-OFF; poweroff -f"""
 
 def check():
     with cluster("--nodes", 3, "--hosts", 1) as c:
-        for name, text in ("start", START), ("stop", STOP):
-            (c.scratch / name).write_text(text.format(c.scratch, c.home, tiny()))
-            (c.scratch / name).chmod(0o755)
+        start, stop = (text.format(c.scratch, c.home, tiny()) for text in (START, STOP))
         for node in c.nodes("east", "host") + c.nodes("west", "host"):
-            with open(c.home / node["name"] / "node/node.toml", "a") as settings:
-                settings.write(
-                    f'start_hook = "{c.scratch}/start"\nstop_hook = "{c.scratch}/stop"\n'
-                )
-            c.kill(node)
-            c.dev("start", node["name"])
+            set_hooks(c, node, start=start, stop=stop)
         try:
             load(c, "east", "f", vm(c.scratch, "a", script=SCRIPT))
             c.run("launch", "east:f", "--disks-only")
@@ -68,8 +60,7 @@ def check():
                 f"`show` says {shown(c, 'east:f', 'a')['state']}, and {len(qemus(c))} QEMUs run"
             )
         finally:
-            for pid in qemus(c):
-                os.kill(pid, signal.SIGKILL)
+            kill_qemus(c)
 
 
 conclude(check)

@@ -1,11 +1,9 @@
 """A libvirt domain that is suspended while its memory crosses is not moved, and stays suspended."""
 
-import os
-import signal
 import time
 
 from cluster import cluster
-from own_libvirt import Libvirt
+from own_libvirt import at_both_sites
 from real_guests import load, qemus, vm
 from verdict import (
     CONTROL,
@@ -18,11 +16,8 @@ DOMAIN = "default:f:a"
 
 def check():
     with cluster("--nodes", 3, "--hosts", 1, "--link", "50mbit") as c:
-        hosts = {}
-        try:
-            load(c, "east", "f", vm(c.scratch, "a", script="while sleep 0.2; do echo TICK; done"))
-            for site in "east", "west":
-                hosts[site] = Libvirt(c, c.nodes(site, "host")[0], "f", ["a"])
+        load(c, "east", "f", vm(c.scratch, "a", script="while sleep 0.2; do echo TICK; done"))
+        with at_both_sites(c, "f", ["a"]) as hosts:
             c.run("launch", "east:f", "--disks-only")
             need(lambda: "TICK" in hosts["east"].console("a"), 90, "the guest")
 
@@ -51,11 +46,6 @@ def check():
                 state == "paused" and not ticks,
                 f"the move {'succeeded' if moved else 'failed'}, and the suspended domain is {state} at {home} ({ticks} ticks in 3 s)",
             )
-        finally:
-            for pid in qemus(c):
-                os.kill(pid, signal.SIGKILL)
-            for host in hosts.values():
-                host.close()
 
 
 conclude(check)

@@ -3,17 +3,9 @@ or else the guest boots there with its variables."""
 
 from client_tools import attempt
 from cluster import cluster
-from real_guests import console, kernel_module, load, shown, vm
+from real_guests import console, load, shown
+from uefi_guests import SET_ONE, uefi_vm
 from verdict import CONTROL, conclude, need, until
-
-SCRIPT = """
-mount -t sysfs sys /sys; insmod /efivarfs.ko; mount -t efivarfs none /sys/firmware/efi/efivars
-cd /sys/firmware/efi/efivars
-echo "HAS $(ls | grep -c ^Probe)."
-printf '\\007\\000\\000\\000a-value' > /value
-dd if=/value of=Probe-12345678-1234-1234-1234-123456789abc 2> /dev/null && echo SET
-echo ALL-DONE
-"""
 
 
 def check():
@@ -25,20 +17,7 @@ def check():
             settings.write_text(settings.read_text().replace("OVMF_CODE_4M.fd", "OVMF_CODE.fd"))
         c.kill(host)
         c.dev("start", host["name"])
-        files = {"efivarfs.ko": kernel_module(c.scratch, "efivarfs")}
-        load(
-            c,
-            "east",
-            "f",
-            vm(
-                c.scratch,
-                "a",
-                script=SCRIPT,
-                files=files,
-                memory="256MiB",
-                more='firmware_vars = "/usr/share/OVMF/OVMF_VARS_4M.fd"',
-            ),
-        )
+        load(c, "east", "f", uefi_vm(c.scratch, SET_ONE, "/usr/share/OVMF/OVMF_VARS_4M.fd"))
         c.run("launch", "east:f")
         east = console(c, "east:f", "a")
         need(lambda: "SET" in east() and "FLOCK-READY" in east(), 60, "the guest")

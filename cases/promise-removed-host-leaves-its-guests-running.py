@@ -1,11 +1,9 @@
 """A host that returns after `node remove --force` ends its old guests, which run elsewhere now, before it exits."""
 
-import os
-import signal
 import time
 from pathlib import Path
 
-from real_guests import vm
+from real_guests import kill_qemus, qemus, vm
 from sites_by_hand import main
 from verdict import (
     SetUpFailed,
@@ -15,29 +13,12 @@ from verdict import (
 TICK = "while :; do echo TICK; busybox sleep 0.5; done"
 
 
-def qemus(s):
-    found = []
-    for pid in filter(str.isdigit, os.listdir("/proc")):
-        try:
-            line = Path(f"/proc/{pid}/cmdline").read_bytes()
-        except OSError:
-            continue
-        if (
-            b"qemu-system" in line.split(b"\0")[0]
-            and f"{s.home}/".encode() in line
-            and b"virtio-blk" in line
-        ):
-            found.append(int(pid))
-    return found
-
-
 def trial(s, control):
     try:
         return scenario(s, control)
     finally:
         s.stop(*s.nodes)
-        for pid in qemus(s):
-            os.kill(pid, signal.SIGKILL)
+        kill_qemus(s)
 
 
 def scenario(s, control):
@@ -61,7 +42,7 @@ def scenario(s, control):
         lambda: "FLOCK-READY" in Path(old["console"]).read_text(errors="replace") and ticks(old), 90
     ):
         raise SetUpFailed("the guest did not boot")
-    (first,), host = qemus(s), old["host"]
+    (first,), host = qemus(s, b"virtio-blk"), old["host"]
     # The agent is away, and the operator takes the machine for lost, as `status` and the alert advise.
     s.stop(host)
     until(lambda: not s.status("east")["healthy"], 20)
@@ -72,7 +53,7 @@ def scenario(s, control):
     if new["host"] == host or not until(lambda: ticks(new), 90):
         raise SetUpFailed("the guest did not boot elsewhere")
     s.start(host)
-    if until(lambda: first not in qemus(s), 30):
+    if until(lambda: first not in qemus(s, b"virtio-blk"), 30):
         return True, f"{host} ended its old guest"
     before = ticks(old), ticks(new)
     time.sleep(4)

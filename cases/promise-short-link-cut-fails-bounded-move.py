@@ -5,6 +5,7 @@ import time
 
 from client_tools import finish, start
 from cluster import cluster
+from hooks import set_hooks
 from two_sites import get
 from verdict import CONTROL, conclude, need
 
@@ -16,17 +17,12 @@ CUT_S = 5
 
 def check():
     with cluster("--nodes", 3, "--hosts", 1, "--rtt", "10ms", "--link", "10mbit") as c:
-        image, last, hook = (c.scratch / name for name in ("image", "last", "stop"))
+        image, last = c.scratch / "image", c.scratch / "last"
         image.write_bytes(os.urandom(4096).ljust(8 << 20, b"\0"))
         c.load("east", "shop", {"a": {"d": image}}, "base")
         last.write_bytes(written := os.urandom(3 << 20))
-        hook.write_text(STOP.format(last, len(written)))
-        hook.chmod(0o755)
         (node,) = c.nodes("east", "host")
-        with open(c.home / node["name"] / "node/node.toml", "a") as settings:
-            settings.write(f'stop_hook = "{hook}"\n')
-        c.kill(node)
-        c.dev("start", node["name"])
+        set_hooks(c, node, stop=STOP.format(last, len(written)))
         c.run("launch", "east:shop", "--disks-only")
         before = c.link_bytes()
 

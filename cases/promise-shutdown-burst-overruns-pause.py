@@ -3,6 +3,7 @@
 import os
 
 from cluster import cluster
+from hooks import set_hooks
 from two_sites import attempt, get
 from verdict import CONTROL, conclude, need
 
@@ -14,16 +15,11 @@ STOP = (
 
 def check():
     with cluster("--nodes", 3, "--hosts", 1, "--rtt", "10ms", "--link", "10mbit") as c:
-        image, burst, hook = (c.scratch / name for name in ("image", "burst", "stop"))
+        image, burst = c.scratch / "image", c.scratch / "burst"
         image.write_bytes(os.urandom(4096).ljust(30 << 20, b"\0"))
         c.load("east", "shop", {"a": {"d": image}}, "base")
-        hook.write_text(STOP.format(burst, 4096 if CONTROL else 30 << 20))
-        hook.chmod(0o755)
         (node,) = c.nodes("east", "host")
-        with open(c.home / node["name"] / "node/node.toml", "a") as settings:
-            settings.write(f'stop_hook = "{hook}"\n')
-        c.kill(node)
-        c.dev("start", node["name"])
+        set_hooks(c, node, stop=STOP.format(burst, 4096 if CONTROL else 30 << 20))
         c.run("launch", "east:shop", "--disks-only")
         flags = "--when", "complete", "--max-pause", "5s"
 

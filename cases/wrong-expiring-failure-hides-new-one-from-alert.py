@@ -11,7 +11,7 @@ from pathlib import Path
 
 from partitioned_sites import ALL
 from sites_by_hand import main
-from stepped_clock import Clock
+from stepped_clock import restart_with_clocks
 from verdict import Refused, need, skip, until
 
 WEEK_S, TIDY_PERIOD_S = 7 * 24 * 3600, 900
@@ -66,10 +66,7 @@ def trial(sites, control):  # In the control the first failure is only six days 
     sites.site("east", {"e1": ALL})
     sites.site("west", {"w1": ALL})
     sites.run("site", "pair", "east", "west")
-    clocks = {name: Clock(sites.home / name) for name in sites.nodes}
-    for name, clock in clocks.items():
-        sites.stop(name)
-        sites.start(name, env=clock.env)
+    clocks = restart_with_clocks(sites)
     for site in ("east", "west"):  # Two flocks of one name, so that copies fail.
         sites.settle(site)
         sites.load(site, "shop", {"a": os.urandom(1 << 20)})

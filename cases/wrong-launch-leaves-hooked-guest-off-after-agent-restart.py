@@ -5,7 +5,8 @@ import signal
 from pathlib import Path
 
 from cluster import cluster, noise
-from real_guests import qemus
+from hooks import set_hooks
+from real_guests import kill_qemus, qemus
 from verdict import CONTROL, conclude, need, until
 
 START = """#!/bin/sh
@@ -20,14 +21,8 @@ cd {0}; [ ! -e $2.pid ] || kill $(cat $2.pid)
 
 def check():
     with cluster("--nodes", 3, "--hosts", 1, "--cache", "64MiB") as c:
-        for name, text in ("start", START), ("stop", STOP):
-            (c.scratch / name).write_text(text.format(c.scratch))
-            (c.scratch / name).chmod(0o755)
         host = c.nodes("east", "host")[0]
-        with open(c.home / host["name"] / "node/node.toml", "a") as settings:
-            settings.write(f'start_hook = "{c.scratch}/start"\nstop_hook = "{c.scratch}/stop"\n')
-        c.kill(host)
-        c.dev("start", host["name"])
+        set_hooks(c, host, start=START.format(c.scratch), stop=STOP.format(c.scratch))
 
         def end_guest():
             pid = int((c.scratch / "a.pid").read_text())
@@ -56,8 +51,7 @@ def check():
             is_up = bool(until(boots, 25, pause=2))
             return is_up, f"{len(states)} launches said {set(states)}; a QEMU runs: {is_up}"
         finally:
-            for pid in qemus(c):
-                os.kill(pid, signal.SIGKILL)
+            kill_qemus(c)
 
 
 conclude(check)

@@ -1,11 +1,10 @@
 """Under start and stop hooks too, `move` leaves a guest off that had powered itself off."""
 
-import os
-import signal
 import time
 
 from cluster import cluster
-from real_guests import load, qemus, tiny, vm
+from hooks import set_hooks
+from real_guests import kill_qemus, load, tiny, vm
 from verdict import CONTROL, conclude, need, until
 
 START = """#!/bin/sh
@@ -23,16 +22,9 @@ OFF_ONCE = 'sleep 3; [ "$(cat /mnt/boots)" = 1 ] && sync && poweroff -f'
 
 def check():
     with cluster("--nodes", 3, "--hosts", 1, "--cache", "64MiB") as c:
-        for name, text in ("start", START), ("stop", STOP):
-            (c.scratch / name).write_text(text.format(c.scratch, c.home, tiny()))
-            (c.scratch / name).chmod(0o755)
+        start, stop = (text.format(c.scratch, c.home, tiny()) for text in (START, STOP))
         for node in c.nodes("east", "host") + c.nodes("west", "host"):
-            with open(c.home / node["name"] / "node/node.toml", "a") as settings:
-                settings.write(
-                    f'start_hook = "{c.scratch}/start"\nstop_hook = "{c.scratch}/stop"\n'
-                )
-            c.kill(node)
-            c.dev("start", node["name"])
+            set_hooks(c, node, start=start, stop=stop)
 
         def log(name):
             return (c.scratch / f"{name}.log").read_text(errors="replace")
@@ -56,8 +48,7 @@ def check():
                 f"b had powered off at east; at west it has {'' if booted else 'not '}booted",
             )
         finally:
-            for pid in qemus(c):
-                os.kill(pid, signal.SIGKILL)
+            kill_qemus(c)
 
 
 conclude(check)

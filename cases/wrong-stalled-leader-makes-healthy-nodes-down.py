@@ -14,16 +14,11 @@ from sites_by_hand import main
 from verdict import (
     SetUpFailed,
     require_root,
+    shell,
     until,
 )
 
 VOTERS = ["c1", "c2", "c3", "c4", "c5"]
-
-
-def shell(*words):
-    done = subprocess.run(list(map(str, words)), capture_output=True, text=True)
-    if done.returncode:
-        raise SetUpFailed(f"{words[0]}: {done.stderr.strip()}")
 
 
 def trial(sites, control):

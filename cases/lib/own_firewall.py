@@ -26,7 +26,7 @@ def await_health(c, site):
     raise RuntimeError(f"{site} did not become healthy")
 
 
-def mark(c, node):
+def restart_marked(c, node):
     """Restarts a node under a group of its own, by which the firewall knows its packets."""
     c.kill(node)
     subprocess.run(
@@ -36,6 +36,10 @@ def mark(c, node):
         capture_output=True,
     )
     time.sleep(2)
+
+
+def mark(c, node):
+    restart_marked(c, node)
     await_health(c, node["site"])
 
 

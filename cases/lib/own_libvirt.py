@@ -4,11 +4,13 @@ from __future__ import annotations
 
 import os
 import subprocess
+from collections.abc import Iterator
+from contextlib import contextmanager
 from pathlib import Path
 from typing import Any
 
 from cluster import Cluster
-from real_guests import tiny
+from real_guests import kill_qemus, tiny
 from verdict import (
     need,
 )
@@ -106,3 +108,17 @@ class Libvirt:
     def console(self, vm: str) -> str:
         file = self.folder / f"{vm}.console"
         return file.read_text(errors="replace") if file.exists() else ""
+
+
+@contextmanager
+def at_both_sites(c: Cluster, flock: str, vms: list[str]) -> Iterator[dict[str, Libvirt]]:
+    """The libvirt of each site's first host. Leaving ends them, and their guests."""
+    hosts = {}
+    try:
+        for site in "east", "west":
+            hosts[site] = Libvirt(c, c.nodes(site, "host")[0], flock, vms)
+        yield hosts
+    finally:
+        kill_qemus(c)
+        for host in hosts.values():
+            host.close()

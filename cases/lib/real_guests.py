@@ -3,12 +3,15 @@
 from __future__ import annotations
 
 import os
+import signal
 import subprocess
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 from typing import Any
 
 from cluster import Cluster
+from sites_by_hand import Sites
 
 
 def tiny() -> Path:
@@ -92,14 +95,21 @@ def console(c: Cluster, flock: str, name: str, *flags: str) -> Callable[[], str]
     return lambda: path.read_text(errors="replace") if path.exists() else ""
 
 
-def qemus(c: Cluster) -> list[int]:
-    """The process ids of the QEMUs that this cluster started."""
+def qemus(c: Cluster | Sites, having: bytes = b"") -> list[int]:
+    """The process ids of the QEMUs that this cluster started, with `having` in their command lines."""
+    folder = f"{c.scratch if isinstance(c, Cluster) else c.home}/".encode()
     found = []
     for pid in filter(str.isdigit, os.listdir("/proc")):
         try:
             line = Path(f"/proc/{pid}/cmdline").read_bytes()
         except OSError:
             continue
-        if b"qemu-system" in line.split(b"\0")[0] and str(c.scratch).encode() + b"/" in line:
+        if b"qemu-system" in line.split(b"\0")[0] and folder in line and having in line:
             found.append(int(pid))
     return found
+
+
+def kill_qemus(c: Cluster | Sites) -> None:
+    for pid in qemus(c):
+        with suppress(ProcessLookupError):
+            os.kill(pid, signal.SIGKILL)

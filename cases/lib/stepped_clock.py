@@ -36,3 +36,12 @@ class Clock:
         """How far ahead the time of day is, and how far the clock that timers use."""
         with open(self.file, "r+b") as file:
             file.write(struct.pack("qq", wall_s, timers_s))
+
+
+def restart_with_clocks(sites) -> dict[str, Clock]:
+    """Gives each node of sites made by hand its own."""
+    clocks = {name: Clock(sites.home / name) for name in sites.nodes}
+    for name, clock in clocks.items():
+        sites.stop(name)
+        sites.start(name, env=clock.env)
+    return clocks

@@ -45,6 +45,13 @@ def wait_for(what: str, holds: Callable[[], Any], seconds: float = 60, pause: fl
     return need(holds, seconds, what, pause)
 
 
+def shell(*words: object) -> None:
+    """Runs a command that the set-up needs."""
+    done = subprocess.run(list(map(str, words)), capture_output=True, text=True)
+    if done.returncode:
+        raise SetUpFailed(f"{words[0]}: {done.stderr.strip()}")
+
+
 def skip(why: str) -> NoReturn:
     print(why)
     sys.exit(SKIPPED)
