@@ -36,6 +36,12 @@ def trial(sites, control):
             if not node["up"] and node["name"] != victim
         ]
 
+    def unseat_c1():  # So that a node without the link role leads.
+        sites.stop("c1")
+        until(lambda: leader()[1] != "c1", 20)
+        sites.start("c1")
+        sites.settle("east")
+
     mounts = []
     try:
         for name in VOTERS[1:]:
@@ -58,17 +64,19 @@ def trial(sites, control):
         )
         if not until(lambda: sites.voters("c1") == VOTERS, 30):
             raise SetUpFailed("the five catalog nodes do not all vote")
-        sites.stop("c1")  # So that a node without the link role leads.
-        until(lambda: leader()[1] != "c1", 20)
-        sites.start("c1")
-        sites.settle("east")
+        unseat_c1()
         for flock in ("shop", "other"):
             sites.load("east", flock, {"vm": os.urandom(1 << 20)})
         host = sites.run("launch", "east:shop", "--disks-only")["vms"][0]["host"]
         time.sleep(3)
 
+        if leader()[1] == "c1":
+            unseat_c1()
         first = leader()
         victim = first[1]
+        # c1 has no disk of its own, and fsfreeze would stop the machine's.
+        if victim == "c1":
+            raise SetUpFailed("c1 keeps taking the lead")
         if control:
             sites.signal(victim, signal.SIGSTOP)
         else:
@@ -76,9 +84,11 @@ def trial(sites, control):
 
         def use(number):  # Ordinary commands. A stalled leader lasts for 4,096 catalog writes.
             deadline, count = time.time() + 70, 0
-            while leader() == first and time.time() < deadline:
+            # Four users make that many commands in 512 turns, at whatever pace the machine allows.
+            while leader() == first and time.time() < deadline and count < 512:
                 count += 1
-                sites.attempt("snapshot", f"east:other@s{number}-{count}", timeout=40)
+                if sites.attempt("snapshot", f"east:other@s{number}-{count}", timeout=40)[0]:
+                    deadline = time.time() + 70
                 sites.attempt("rm", f"east:other@s{number}-{count}", "--yes", timeout=40)
 
         users = [threading.Thread(target=use, args=(number,)) for number in range(4)]
