@@ -207,6 +207,30 @@ async fn many_readers_get_a_chunk_after_the_first_goes_away() {
     }
 }
 
+/// The crowd's own node cannot get the claim, so none of its trips brings anything to those that wait on it.
+#[tokio::test(flavor = "multi_thread")]
+async fn a_crowd_gets_a_chunk_that_a_paused_node_has_claimed() {
+    let Pair { east, mut west, wire } = Pair::start().await;
+    let root = store(&east, &noise(1, MIB)).await;
+    let shared = chunks_of(&east, root).await[0].chunk;
+    let transfer = west.transfer_from(&east, "job").await;
+    let source = west.link().source(&transfer, Class::Demand);
+    let reader = |_| {
+        let source = source.clone();
+        tokio::spawn(async move { source.get(&[shared]).await.map(|chunks| chunks[0].id()) })
+    };
+    let point = wire.bytes() + 1;
+    wire.cut_at(point);
+    let mut readers = vec![reader(0)];
+    until(async || wire.bytes() >= point).await;
+    west.pause_link_node((shared.prefix() % 2) as usize).await;
+    wire.heal();
+    readers.extend((0..100).map(reader));
+    for reader in readers {
+        assert_eq!(soon(reader).await.unwrap(), Ok(shared));
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_chunk_that_west_has_lost_is_fetched_again() {
     let Pair { east, west, .. } = Pair::start().await;

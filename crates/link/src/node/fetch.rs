@@ -16,6 +16,9 @@ use crate::{Class, LinkError, site_for};
 
 /// A round ends in nothing when a claim's holder fails, or another trip takes the claim first.
 const FRUITLESS_ROUNDS_MAX: u32 = 8;
+/// After this many, a guest asks for the claims itself. A trip of this node that was refused one
+/// tells nobody who has it, so those who wait on such trips would find out only one in each round.
+const FOLLOWING_ROUNDS_MAX: u32 = 2;
 
 /// What a set of chunks is for.
 #[derive(Clone)]
@@ -74,6 +77,9 @@ impl LinkNode {
         let (mut glances, mut never_asked) = (true, HashSet::new());
         while rounds.go_on(&wants)? {
             let mut flight = self.hurry(job, wants.clone());
+            if rounds.fruitless >= FOLLOWING_ROUNDS_MAX {
+                (flight.wants, flight.later) = (wants.clone(), Vec::new());
+            }
             let flown = async {
                 let found = match glances {
                     true => flight.claim().await.map(|()| Vec::new())?,
