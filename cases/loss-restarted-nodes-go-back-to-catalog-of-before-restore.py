@@ -1,4 +1,3 @@
-# Expected to fail
 """Writes flushed after a restore survive a restart of the whole site at which the lost voters come up too.
 
 docs/catalog.md says that those take the restored catalog whatever their folders hold. In the control they stay off.

@@ -1,4 +1,3 @@
-# Expected to fail
 """A catalog node that was removed as lost and returns confirms no change, since the restored site would lack it.
 
 In the control the change is asked for only once the node has had time to hear of its removal."""

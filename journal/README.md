@@ -52,6 +52,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Joined reads](joined-reads.md) | A transaction's joined reads share one request, which halves the move of a flock of 6,656 disks |
 | [A voter with an old or empty disk](voter-recovery.md) | It polls its peers before it votes, and doubts those that did not answer. Three simpler rules lose data in the model |
 | [Restored catalogs](restored-catalogs.md) | Every node keeps the paired sites' names, and a restore waits for a majority's lists |
+| [Returning voters](returning-voters.md) | Every node keeps the latest restore, and the first leader after an outage asks them all |
 | [A year of snapshots](a-year-of-snapshots.md) | Voters compress records in memory and stream backups: 0.8 GB at rest instead of 3 |
 | [Founding and joining a site](enrolment.md) | A site is founded once, offline. A removed node's key is revoked for good |
 

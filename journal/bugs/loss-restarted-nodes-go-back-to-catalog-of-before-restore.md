@@ -1,15 +1,18 @@
-# After a restart, nodes follow the catalog of before a restore
+# After a restart, nodes followed the catalog of before a restore
 
-**Open, and fixed in part.** Found by a tester of the fixes, a model. After a restore on one of five voters, the whole site restarts, and the other four come up first and elect a leader.
+Found by a tester of the fixes, a model. After a restore on one of five voters, the whole site restarted, and the other four came up first and elected a leader.
 The storage nodes followed it, and deleted every copy of the journals written since. 0.6.0 passes, probably because its nodes do not look for a catalog among the spares.
 
-**Cause.** A node forgets at a restart which term it had reached, and takes any leader while it knows none.
+**Cause.** A node forgot at a restart which term it had reached, and took any leader while it knew none.
 
-**Done so far.** A storage node keeps the latest restore that it has seen, and deletes no segment on the word of an earlier catalog. The segments now survive, and
-a `stop` succeeds where it reported lost writes. The case still fails: the disk is not served within 30 s. Whether the write can then be read was not checked, and no model covers the rule yet.
+**Fix.** Every node saves the latest restore that it has heard of, and its catalog client follows no leader of an earlier term. The node's voter and its
+journals go by that same number. [The design](../returning-voters.md) has the rest.
 
-**Left to try.** Following no leader from before the saved term, on every node. That also stops the old catalog's collection, but giving a restore up for the old voters then needs a step of its own.
+**Test.** The case of this name, also with `NEW=s1` and `NEW=c2`, and `crates/catalog/src/server/tests/restore_model.rs`.
 
-**Test.** `cases/loss-restarted-nodes-go-back-to-catalog-of-before-restore.py`, expected to fail.
+**Failed attempt.** At first only the janitor of journals heeded the restore. The segments survived, but no host served the disk. That check is gone.
 
-**Cost.** If a restore is given up, orphaned segments stay until the next one.
+**Wrong guess.** That the old catalog's terms stay below the restore's. Old voters take up the restored term as soon as it overrules them, and could then elect one of
+themselves above it. This was found by reading, and only the model shows it. Now no voter stands, or gets a vote, a million terms past its log.
+
+**Cost.** Going back to the old voters takes a backup of theirs and another restore. A restore is refused while the clock is behind the last one.

@@ -1,13 +1,16 @@
-# A catalog node that was given up for lost confirms changes until it hears of the restore
+# A catalog node that was given up for lost confirmed changes until it heard of the restore
 
-Open. It is what remains of [the second site](loss-removed-catalog-node-returns-as-second-site.md), which a tester, a
-model, found.
+It is what remained of [the second site](loss-removed-catalog-node-returns-as-second-site.md), which a tester, a model, found.
 
-**Cause.** Old voters that are a majority of their own catalog serve as soon as they start. They first ask another node
-after 5 s, and never hear if they can reach none. Their API confirms changes meanwhile, which the site then lacks. Their
-hosts get no journal, so no write to a disk is confirmed.
+**Cause.** Old voters that were a majority of their own catalog served as soon as they started, and first asked another node after 5 s. Their API confirmed
+changes meanwhile, which the site then lacked. A node that followed no leader at that moment had nothing to tell them.
 
-**Tried.** Asking nodes of every role, which ends it. Waiting for an answer before serving was not tried: a catalog must
-also start while all other nodes are down, so that could only shorten the time.
+**Fix.** A leader that no other has served since its start first asks every node of its catalog, and each answers with the latest restore that it knows of.
+A voter that knows of a later restore than its catalog's serves nothing. See [the design](../returning-voters.md).
 
-**Test.** `cases/loss-returning-catalog-node-confirms-before-it-hears.py`.
+**Test.** The case of this name, `cases/loss-returning-rack-confirms-flushes.py`, the catalog's `restore_model.rs`, and
+`a_voter_that_returns_serves_nothing_once_any_node_tells_it_of_a_restore`.
+
+**Left.** A node [that can reach nobody](loss-cut-off-catalog-node-confirms-after-restore.md), and [one on 0.6.0](loss-last-releases-catalog-node-confirms-after-restore.md).
+
+**Cost.** After an outage of the catalog, one connection from its leader to each node, and up to 3 s more if any node is silent.

@@ -22,6 +22,8 @@ pub const FIND_WAIT: Duration = Duration::from_millis(400);
 pub const CATCH_UP_WAIT: Duration = Duration::from_secs(1);
 pub const VOTERS_MAX: usize = 5;
 pub const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
+/// How often a node asks others whether the catalog has been restored.
+pub const SEEK_PERIOD: Duration = Duration::from_secs(5);
 
 /// One candidate's campaign, and its time as leader if it wins. Later ballots overrule earlier ones.
 #[derive(
@@ -30,6 +32,13 @@ pub const HEARTBEAT_PERIOD: Duration = Duration::from_secs(1);
 pub struct Ballot {
     pub term: u64,
     pub candidate: u64,
+}
+
+impl Ballot {
+    /// Whether a node that follows `known`, and knows of this restore, may follow this leader.
+    pub fn displaces(self, known: Option<Self>, restore: u64) -> bool {
+        self.term >= restore && Some(self) >= known
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -74,11 +83,11 @@ pub struct Sighting {
 
 rpc::method!(Find, "catalog.find.v1" -> Sighting);
 
-/// Asks a node of any role which leader it follows.
+/// Asks a node of any role which leader it follows, and for the latest restore that it knows of.
 #[derive(Serialize, Deserialize)]
 pub struct Following;
 
-rpc::method!(Following, "catalog.following.v1" -> Sighting);
+rpc::method!(Following, "catalog.following.v1" -> (Sighting, u64));
 
 /// Has a catalog node pass a call on to the leader, once. An error says what became of that call.
 #[derive(Serialize, Deserialize)]

@@ -142,24 +142,20 @@ impl Cluster {
 
     async fn run(&mut self, node: usize, endpoint: Endpoint, router: Router) {
         let (peer, stop) = (self.peer(node), CancellationToken::new());
+        let (dir, seeds) = (self.data_dir(node), self.seeds());
+        let client = Catalog::connect(endpoint.clone(), seeds.clone());
+        client.tell_who_leads(&router);
         let options = Options {
+            client: Some(client.clone()),
             reserve_bytes: 1 << 20,
             replace_after: Duration::from_secs(5),
             mark: Some(self.data_dir(node).with_extension("mark")),
             ..Options::default()
         };
-        let (dir, seeds) = (self.data_dir(node), self.seeds());
-        let server = start_with(
-            options,
-            &dir,
-            peer.clone(),
-            seeds.clone(),
-            endpoint.clone(),
-            &router,
-            stop.clone(),
-        );
+        let server =
+            start_with(options, &dir, peer.clone(), seeds, endpoint.clone(), &router, stop.clone());
         let server = server.await.unwrap();
-        Catalog::connect(endpoint.clone(), seeds).heartbeat(peer.name, stop.clone());
+        client.heartbeat(peer.name, stop.clone());
         self.nodes[node].running = Some(Running { endpoint, stop: stop.drop_guard(), server });
     }
 }

@@ -117,7 +117,7 @@ impl Folder {
         self.update(PLACE, |known| *known = Some((node.rack.clone(), node.weight)))
     }
 
-    /// The first term of the latest restored catalog that this node has followed, or 0.
+    /// The first term of the latest restored catalog that this node has heard of, or 0.
     pub(crate) fn restored(&self) -> anyhow::Result<u64> {
         self.json_or_default(RESTORED)
     }
@@ -185,6 +185,7 @@ impl Folder {
         if self.read(AUTHORITY)?.is_some_and(|earlier| earlier != ca_pem) {
             // What the node remembers is of another site.
             write(&self.catalog_mark(), "")?;
+            self.save_restored(0)?;
             self.save_json(PAIRED, &BTreeSet::<Name>::new())?;
             self.save_json(WITHDRAWALS, &BTreeMap::<String, Withdrawal>::new())?;
         }

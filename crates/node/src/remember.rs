@@ -15,6 +15,7 @@ use crate::revoke::Refused;
 
 pub(crate) fn start(folder: &Folder, catalog: &Catalog, me: Peer) {
     tokio::spawn(remember_voters(folder.clone(), catalog.clone()));
+    tokio::spawn(remember_restores(folder.clone(), catalog.clone()));
     tokio::spawn(remember_pairings(folder.clone(), catalog.clone()));
     tokio::spawn(remember_nodes(folder.clone(), catalog.clone(), me));
     tokio::spawn(remember_revocations(folder.clone(), catalog.clone()));
@@ -34,6 +35,25 @@ async fn remember_voters(folder: Folder, catalog: Catalog) {
             return;
         }
     }
+}
+
+/// Or else the node would follow the voters of before, if they came up first after a restart.
+async fn remember_restores(folder: Folder, catalog: Catalog) {
+    let mut latest = catalog.latest_restore();
+    loop {
+        if !save_restore(&folder, &catalog) {
+            tokio::time::sleep(Duration::from_secs(5)).await;
+        } else if latest.changed().await.is_err() {
+            return;
+        }
+    }
+}
+
+/// Returns whether it worked. A node whose disk is full must go on, since making room takes the catalog.
+fn save_restore(folder: &Folder, catalog: &Catalog) -> bool {
+    let latest = *catalog.latest_restore().borrow();
+    let saved = folder.save_restored(latest);
+    saved.inspect_err(|error| tracing::warn!("cannot record the last restore: {error:#}")).is_ok()
 }
 
 /// A backup from before a pairing cannot say where its flocks may have gone, so each node keeps
@@ -125,16 +145,9 @@ pub(crate) async fn recall(folder: Folder, catalog: Catalog, me: Name, journals:
     };
     loop {
         let last = restores.borrow_and_update().get(Restored::KEY).map(|last| last.number_floor);
-        if let Some(journals) = &journals {
-            journals.refuse_before(last.unwrap_or(0));
-            let latest = folder.restored().map(|saved| saved.max(last.unwrap_or(0)));
-            if let Err(error) = latest.and_then(|term| folder.save_restored(term)) {
-                tracing::warn!("cannot record the catalog's restore: {error:#}");
-            }
-        }
-        if let Some(term) = last.filter(|term| catalog.term() < *term) {
-            tokio::spawn(catalog.clone().reach_term(term));
-        }
+        catalog.note_restore(last.unwrap_or(0));
+        // Before the report, which lets flocks be written again.
+        save_restore(&folder, &catalog);
         if last.is_some()
             && let Err(error) = recall().await
         {

@@ -118,6 +118,10 @@ pub(crate) fn rebuild(
     ca_pem: &str,
     needs_admin: bool,
 ) -> anyhow::Result<Restoration> {
+    ensure!(
+        Timestamp::now().as_microsecond() as u64 > folder.restored()?,
+        "this machine's clock is behind the site's last restore; set the clock and try again"
+    );
     data::claim(settings, ca_pem)?;
     let (records, mut ever_paired) = (dump.records(), folder.ever_paired()?);
     // Flocks wait for a site whose pairing is about to be withdrawn, too.

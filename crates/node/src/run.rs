@@ -83,6 +83,9 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
     // The host agent must not take the connections that an exit drops for clients that have left.
     let _stopping = stop.clone().drop_guard();
     let mut vital = JoinSet::new();
+    let catalog = Catalog::connect(endpoint.clone(), seeds.clone()).also_asking(folder.spares()?);
+    catalog.note_restore(folder.restored()?);
+    catalog.tell_who_leads(&router);
     listen(&endpoint, bind_address(&settings.address)?, &router).await?;
     // The voters may all have moved since the catalog last met, this node among them.
     let known = seeds.iter().cloned().chain(folder.spares()?);
@@ -94,21 +97,18 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
         let (dir, mark, me) =
             (data::catalog_dir(&settings), folder.catalog_mark(), settings.peer());
         let server =
-            catalog::start(&dir, mark, me, seeds.clone(), endpoint.clone(), &router, stop.clone())
-                .await?;
+            catalog::start(&dir, mark, me, seeds, catalog.clone(), &router, stop.clone()).await?;
         vital.spawn(
             async move { server.stopped().await.context("this node's catalog has stopped") },
         );
     }
-    let catalog = Catalog::connect(endpoint.clone(), seeds).also_asking(folder.spares()?);
-    catalog.tell_who_leads(&router);
     remember::start(&folder, &catalog, settings.peer());
     let site = Site::connect(catalog.clone(), endpoint.clone());
     let mut node = Node { settings, site, router, stop, vital };
 
     let presented = Arc::new(Presented::new(&identity)?);
     let mut endpoints = vec![endpoint];
-    let storage = node.settings.has(Role::Storage).then(|| node.start_storage(&folder));
+    let storage = node.settings.has(Role::Storage).then(|| node.start_storage());
     let (disks, journals) = storage.transpose()?.unzip();
     let me = node.settings.name.clone();
     tokio::spawn(remember::recall(folder.clone(), catalog.clone(), me, journals));
@@ -146,10 +146,7 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
 }
 
 impl Node {
-    fn start_storage(
-        &self,
-        folder: &Folder,
-    ) -> anyhow::Result<(fitness::Disks, disk::journal::Journals)> {
+    fn start_storage(&self) -> anyhow::Result<(fitness::Disks, disk::journal::Journals)> {
         let Self { settings, site, router, stop, .. } = self;
         let (dir, me) = (&settings.data_dir, &settings.name);
         let options =
@@ -157,11 +154,10 @@ impl Node {
         let store = tokio::task::block_in_place(|| {
             Store::open_across(&data::store_dirs(settings), options)
         })?;
-        let (journals, restored) = (dir.join("journal"), folder.restored()?);
+        let journals = dir.join("journal");
         let journals =
             disk::journal::serve(&journals, me.clone(), site.clone(), router, stop.clone())
                 .with_context(|| format!("cannot open the journals in {}", journals.display()))?;
-        journals.refuse_before(restored);
         let storage = site::serve(site, me.clone(), store.clone(), dir, router, stop.clone())?;
         collect::start(site, storage, router, collect::Options::default(), stop.clone());
         let folders = settings.data_folders().into_iter().map(|folder| folder.data_dir).collect();

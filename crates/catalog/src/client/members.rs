@@ -7,14 +7,10 @@ use rpc::Connection;
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::mirror;
 use super::route::{PATIENCE, Route};
-use crate::protocol::{
-    Find, Following, HEARTBEAT_PERIOD, Heartbeat, Leader, Presence, PresenceDelta,
-};
+use super::{mirror, restores};
+use crate::protocol::{HEARTBEAT_PERIOD, Heartbeat, Leader, Presence, PresenceDelta};
 use crate::{Members, Node, Role};
-
-const SEEK_PERIOD: std::time::Duration = std::time::Duration::from_secs(5);
 
 pub fn follow(route: Arc<Route>) -> watch::Receiver<Arc<Members>> {
     let (sender, receiver) = watch::channel(Arc::default());
@@ -24,7 +20,7 @@ pub fn follow(route: Arc<Route>) -> watch::Receiver<Arc<Members>> {
             () = sender.closed() => {}
             () = keep_fresh(&route, &sender) => {}
             () = route.seek_direct_way() => {}
-            () = seek_restored(&route, &sender) => {}
+            () = restores::seek(&route, &sender) => {}
         }
     });
     receiver
@@ -72,31 +68,6 @@ async fn keep_fresh(route: &Arc<Route>, members: &watch::Sender<Arc<Members>>) {
         biased;
         () = records => {}
         () = presence => {}
-    }
-}
-
-/// A node that is down here may lead or follow a restored catalog, which overrules this one. It calls
-/// nobody here, and nobody looks for another leader while this catalog answers. If this node has been
-/// removed there, the refusal of its call stops it.
-async fn seek_restored(route: &Route, members: &watch::Sender<Arc<Members>>) {
-    for turn in 0.. {
-        sleep(SEEK_PERIOD).await;
-        let now = members.borrow().clone();
-        let down = now.nodes().filter(|node| !now.is_up(&node.name));
-        let (leaders, followers): (Vec<_>, Vec<_>) = down.partition(|node| node.has(Role::Catalog));
-        let in_turn =
-            |nodes: &[&Node]| nodes.get(turn % nodes.len().max(1)).map(|node| node.peer());
-        let ask_leader = async {
-            if let Some(peer) = in_turn(&leaders) {
-                route.ask_who_leads(&peer, &Find { known: None }).await;
-            }
-        };
-        let ask_follower = async {
-            if let Some(peer) = in_turn(&followers) {
-                route.ask_who_leads(&peer, &Following).await;
-            }
-        };
-        tokio::join!(biased; ask_leader, ask_follower);
     }
 }
 

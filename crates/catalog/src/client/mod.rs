@@ -4,6 +4,7 @@ mod detour;
 mod members;
 mod mirror;
 mod proviso;
+mod restores;
 mod route;
 mod txn;
 mod voters;
@@ -14,7 +15,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use format::Name;
 use futures::{Stream, TryStreamExt};
-use rpc::{Endpoint, Peer, Router};
+use rpc::{Endpoint, Peer};
 use tokio::sync::watch;
 use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
@@ -23,7 +24,7 @@ pub use self::mirror::Mirror;
 pub use self::proviso::provided;
 use self::route::{DEADLINE, Route};
 pub use self::txn::{Changed, Txn};
-use crate::protocol::{Commit, Following, Sighting};
+use crate::protocol::Commit;
 use crate::{CatalogError, Members, Record, dump};
 
 const CONFLICT_PAUSE_MAX: Duration = Duration::from_millis(128);
@@ -62,26 +63,11 @@ impl Catalog {
         &self.route.endpoint
     }
 
-    /// Tells nodes that ask which leader this client follows, so that they hear of a restore.
-    pub fn tell_who_leads(&self, router: &Router) {
-        router.handle_with(&self.route, |route, _, Following| async move {
-            let leader = route.leader.borrow().clone();
-            Sighting { leader, voters: route.voters.borrow().clone() }
-        });
-    }
-
-    /// The term of the leader that this client follows. It is below a restore's
+    /// This client will follow no leader of an earlier term. It is below a restore's
     /// [`crate::Restored::number_floor`] until the client has left the catalog of before.
     pub fn term(&self) -> u64 {
-        self.route.leader.borrow().as_ref().map_or(0, |leader| leader.ballot.term)
-    }
-
-    /// Looks for the leader until [`Self::term`] is at least this. A client whose leader came back
-    /// at the same address may otherwise never learn of its new term.
-    pub async fn reach_term(self, term: u64) {
-        while self.term() < term {
-            self.route.doubt(&self.route.current().await).await;
-        }
+        let term = self.route.leader.borrow().as_ref().map_or(0, |leader| leader.ballot.term);
+        term.max(*self.route.restore.borrow())
     }
 
     /// Sees every transaction acknowledged before the call.

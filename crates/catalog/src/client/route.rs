@@ -22,12 +22,16 @@ pub const PATIENCE: Duration = Duration::from_millis(400);
 pub const RETRY_PAUSE: Duration = Duration::from_millis(25);
 /// Keeps a search small in a site that gives every node the catalog role.
 const CANDIDATES_MAX: usize = 8;
-const FIND_TIMEOUT: Duration = Duration::from_secs(3);
+pub const FIND_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct Route {
     pub endpoint: Endpoint,
     seeds: Vec<Peer>,
     pub leader: watch::Sender<Option<Leader>>,
+    /// See [`super::Catalog::latest_restore`]. `leader` is never from before it.
+    pub restore: watch::Sender<u64>,
+    /// The term of the last leader that was passed over for that reason, so that it is logged once.
+    passed_over: AtomicU64,
     pub voters: watch::Sender<Voters>,
     /// The voters as a leader last gave them. Only these are fit to save: a rolled-back node's
     /// would undo the seeds' record of what it has forgotten.
@@ -50,6 +54,8 @@ impl Route {
             voter_peers: watch::Sender::new(seeds.clone()),
             seeds,
             leader: watch::Sender::new(None),
+            restore: watch::Sender::new(0),
+            passed_over: AtomicU64::new(0),
             voters: watch::Sender::new(Voters::default()),
             candidates: parking_lot::Mutex::default(),
             detour: Detour::default(),
@@ -168,16 +174,12 @@ impl Route {
         }
     }
 
-    /// Follows the leader that `peer` names, if that is a later one.
-    pub async fn ask_who_leads(&self, peer: &Peer, question: &impl Method<Reply = Sighting>) {
-        let sighting = self.endpoint.call(peer, question, FIND_TIMEOUT).await;
-        if let Ok(Sighting { leader: Some(leader), voters }) = sighting {
-            self.saw_voters(voters);
-            self.saw_leader(leader);
-        }
+    pub fn sighting(&self) -> Sighting {
+        let leader = self.leader.borrow().clone();
+        Sighting { leader, voters: self.voters.borrow().clone() }
     }
 
-    /// The last known leader, searching for as long as there has never been one.
+    /// The last known leader, searching for as long as there is none.
     pub async fn current(&self) -> Leader {
         loop {
             if let Some(leader) = self.leader.borrow().clone() {
@@ -261,10 +263,27 @@ impl Route {
         tokio::time::sleep_until(started + FIND_WAIT / 4).await;
     }
 
-    fn saw_leader(&self, seen: Leader) -> bool {
+    /// Returns whether this is news.
+    pub fn saw_restore(&self, restore: u64) -> bool {
+        let mut is_news = false;
+        // Under the leader's lock, so that no search slips an earlier leader in.
         self.leader.send_if_modified(|known| {
-            let newer =
-                known.as_ref().is_none_or(|known| seen.ballot >= known.ballot && seen != *known);
+            is_news = self.restore.send_if_modified(|latest| {
+                std::mem::replace(latest, restore.max(*latest)) < restore
+            });
+            known.take_if(|known| known.ballot.term < restore).is_some()
+        });
+        is_news
+    }
+
+    pub fn saw_leader(&self, seen: Leader) -> bool {
+        self.leader.send_if_modified(|known| {
+            let (restore, term) = (*self.restore.borrow(), seen.ballot.term);
+            if term < restore && self.passed_over.fetch_max(term, Ordering::Relaxed) < term {
+                tracing::warn!(leader = %seen.peer.name, "passing over a catalog from before the last restore");
+            }
+            let newer = seen.ballot.displaces(known.as_ref().map(|known| known.ballot), restore)
+                && known.as_ref() != Some(&seen);
             if newer {
                 *known = Some(seen);
             }

@@ -50,6 +50,13 @@ impl Nodes {
 }
 
 impl Voter {
+    /// As far as this node has applied its log.
+    pub(super) fn other_nodes(&self) -> Vec<Node> {
+        let mut nodes = Nodes::default();
+        nodes.refresh(self);
+        nodes.by_name.into_values().filter(|node| node.name != self.me.name).collect()
+    }
+
     /// Does the leader's work whenever this node leads.
     pub(super) async fn lead(self: &Arc<Self>) {
         let mut leader = self.leader.subscribe();

@@ -16,6 +16,7 @@ mod peers;
 mod presence;
 mod records;
 mod recovery;
+mod returning;
 mod roster;
 mod service;
 #[cfg(test)]
@@ -49,6 +50,7 @@ use self::peers::Network;
 use self::presence::Attendance;
 use self::recovery::{Gate, Position};
 use self::types::{Id, Raft, id_of, position_of};
+use crate::Catalog;
 use crate::protocol::{Leader, Presence};
 
 const HEARTBEAT_MS: u64 = 100;
@@ -68,6 +70,8 @@ pub struct Options {
     pub simulated_sync: Option<Duration>,
     /// The file of the [`Mark`].
     pub mark: Option<PathBuf>,
+    /// The node's own client, through which it hears of restores.
+    pub client: Option<Catalog>,
 }
 
 impl Default for Options {
@@ -79,6 +83,7 @@ impl Default for Options {
             checkpoint_entries: 2000,
             simulated_sync: None,
             mark: None,
+            client: None,
         }
     }
 }
@@ -117,17 +122,18 @@ impl Server {
 ///
 /// `seeds` must be the last [`crate::Catalog::voters`] that this node saved, outside `data_dir`.
 /// A site's first node starts with only itself. `mark` is a file outside `data_dir` too, by which a
-/// lone voter knows an old disk.
+/// lone voter knows an old disk. `client` is the node's own.
 pub async fn start(
     data_dir: &Path,
     mark: PathBuf,
     me: Peer,
     seeds: Vec<Peer>,
-    endpoint: Endpoint,
+    client: Catalog,
     router: &Router,
     stop: CancellationToken,
 ) -> Result<Server, StartError> {
-    let options = Options { mark: Some(mark), ..Options::default() };
+    let endpoint = client.endpoint().clone();
+    let options = Options { mark: Some(mark), client: Some(client), ..Options::default() };
     start_with(options, data_dir, me, seeds, endpoint, router, stop).await
 }
 
@@ -168,6 +174,10 @@ struct Voter {
     machine: Machine,
     reserve: Option<Arc<Reserve>>,
     leader: watch::Sender<Option<Leader>>,
+    /// See [`Catalog::latest_restore`].
+    restore: watch::Receiver<u64>,
+    /// See [`returning`].
+    has_asked: watch::Sender<bool>,
     commit_slots: Semaphore,
     attendance: Mutex<Attendance>,
     presence: watch::Sender<Presence>,
@@ -212,6 +222,8 @@ async fn run(
         raft: raft.await.map_err(io::Error::other)?,
         id,
         me,
+        restore: options.client.as_ref().map_or(watch::channel(0).1, Catalog::latest_restore),
+        has_asked: watch::Sender::new(false),
         options,
         endpoint,
         log,
@@ -244,6 +256,7 @@ impl Voter {
         let work = async {
             tokio::join!(
                 biased;
+                self.ask_whether_restored(),
                 self.rejoin(),
                 self.poll_while_stranded(),
                 self.watch_leader(),

@@ -13,6 +13,9 @@
 //!
 //! Every majority that includes this voter includes one who answered, so whatever its lost
 //! promises were counted towards is either in the reports or can never be completed.
+//!
+//! Voters from before a restore take up the restored catalog's term as soon as it overrules them.
+//! None votes for an old log under such a term, or the old catalog would outrank the restored one.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -28,6 +31,15 @@ use crate::protocol::Ballot;
 pub struct Position {
     pub ballot: Ballot,
     pub index: u64,
+}
+
+impl Position {
+    /// Whether `ballot` comes from a catalog that was restored after this log was written. A restore
+    /// sets the term to the time in microseconds, and no run of failed campaigns raises it as far.
+    pub fn predates_restore_in(self, ballot: Ballot) -> bool {
+        const CAMPAIGNS_MAX: u64 = 1_000_000;
+        ballot.term.saturating_sub(self.ballot.term) > CAMPAIGNS_MAX
+    }
 }
 
 /// What a node's Raft holds, whether or not it abstains.
@@ -171,7 +183,7 @@ impl Gate {
         if ballot == self.ballot_floor {
             // A former leader must not lead again under a ballot whose entries it has forgotten.
             Err(Refusal::Overruled(ballot))
-        } else if self.is_caught_up(log) {
+        } else if self.is_caught_up(log) && !log.predates_restore_in(ballot) {
             Ok(())
         } else {
             Err(Refusal::LogBehind)

@@ -109,6 +109,7 @@ impl Voter {
     async fn read(&self, Read { at, query }: Read) -> Result<Result<Page, Expired>, NotLeader> {
         METRICS.reads.inc();
         if at.is_none() {
+            self.leading()?;
             self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.map_err(|_| NotLeader)?;
         }
         let records = &mut self.machine.state.lock().records;

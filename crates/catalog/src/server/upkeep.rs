@@ -32,6 +32,7 @@ impl Voter {
     /// may then name a leader that has long been replaced, so this node names none.
     pub(super) async fn track_leader(&self) {
         let mut metrics = self.raft.server_metrics();
+        let (mut restore, mut has_asked) = (self.restore.clone(), self.has_asked.subscribe());
         loop {
             let seen = {
                 let metrics = metrics.borrow_watched();
@@ -41,6 +42,7 @@ impl Voter {
                 let peer = metrics.state.is_leader().then_some(&self.me).or(other);
                 peer.map(|peer| Leader { ballot: ballot_of(&metrics.vote), peer: peer.clone() })
             };
+            let seen = seen.filter(|leader| self.stands_by(leader.ballot));
             if *self.leader.borrow() != seen {
                 METRICS.leader_changes.inc_by(seen.is_some().into());
                 self.leader.send_replace(seen);
@@ -48,6 +50,8 @@ impl Voter {
             tokio::select! {
                 biased;
                 changed = metrics.changed() => if changed.is_err() { return },
+                Ok(()) = restore.changed() => {}
+                Ok(()) = has_asked.changed() => {}
                 () = self.core_stalls() => {
                     tracing::warn!("this catalog node has stalled; check its disk");
                     self.leader.send_replace(None);
@@ -78,7 +82,7 @@ impl Voter {
     /// The gate cannot do that alone: a log that names one voter wins without sending anything.
     pub(super) async fn rejoin(&self) {
         self.recover().await;
-        let mut metrics = self.raft.data_metrics();
+        let (mut metrics, mut votes) = (self.raft.data_metrics(), self.raft.server_metrics());
         while !self
             .gate
             .lock()
@@ -88,6 +92,18 @@ impl Voter {
             let _ = metrics.changed().await;
         }
         tracing::info!("caught up with the catalog");
+        loop {
+            self.allow_campaigns().await;
+            let _ = votes.changed().await;
+        }
+    }
+
+    /// A voter that has taken up a restored catalog's term must first get its log.
+    async fn allow_campaigns(&self) {
+        while self.standing().await.is_some_and(|(own, _)| own.log.predates_restore_in(own.vote)) {
+            self.raft.runtime_config().elect(false);
+            sleep(STAGGER).await;
+        }
         self.raft.runtime_config().elect(true);
     }
 
@@ -105,7 +121,7 @@ impl Voter {
             if stuck && behind {
                 self.recover().await;
                 if self.gate.lock().is_caught_up(standing.log) {
-                    self.raft.runtime_config().elect(true);
+                    self.allow_campaigns().await;
                 }
             }
         }
@@ -152,7 +168,10 @@ impl Voter {
             self.raft.voter_ids().filter(|&id| id < self.id && id != dead.ballot.candidate).count();
         sleep(STAGGER / 10 + STAGGER * rank as u32).await;
         let Some((standing, _)) = self.standing().await else { return };
-        if standing.vote == dead.ballot && self.gate.lock().is_caught_up(standing.log) {
+        if standing.vote == dead.ballot
+            && !standing.log.predates_restore_in(standing.vote)
+            && self.gate.lock().is_caught_up(standing.log)
+        {
             let _ = self.raft.trigger().elect(true).await;
         }
     }

@@ -1,5 +1,5 @@
 use catalog::testing::Cluster;
-use catalog::{Catalog, CatalogError, Dump, StartError, restore};
+use catalog::{Catalog, CatalogError, Dump, Node, Role, StartError, restore};
 
 use crate::{Count, Text, soon};
 
@@ -58,4 +58,21 @@ async fn a_restore_leaves_a_file_that_was_set_aside_where_it_is() {
     cluster.restart(0).await;
     assert_eq!(catalog.get::<Text>("lost").await, Ok(None));
     assert!(aside.exists());
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_that_returns_serves_nothing_once_any_node_tells_it_of_a_restore() {
+    let mut cluster = Cluster::start(1).await;
+    let (catalog, (endpoint, router, peer)) = (cluster.catalog(), cluster.listen("store").await);
+    catalog.put("store", &Node::new(peer, [Role::Storage])).await.unwrap();
+    let witness = Catalog::connect(endpoint, cluster.seeds());
+    witness.tell_who_leads(&router);
+    cluster.restart(0).await;
+    catalog.tick().await.unwrap();
+
+    cluster.stop(0).await;
+    witness.note_restore(1 << 50);
+    cluster.restart(0).await;
+    let (read, written) = tokio::join!(catalog.get::<Count>("fence"), catalog.tick());
+    assert!(read.is_err() && written.is_err(), "{read:?} {written:?}");
 }

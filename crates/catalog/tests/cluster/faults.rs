@@ -179,7 +179,8 @@ async fn a_lone_voter_starts_only_on_its_latest_disk() {
     fs::write(database(&cluster, 0), &disks[0]).unwrap();
     let (endpoint, router, _) = cluster.listen("catalog0").await;
     let (mark, me, stop) = (dir.with_extension("mark"), cluster.peer(0), Default::default());
-    let started = catalog::start(&dir, mark, me, cluster.seeds(), endpoint, &router, stop).await;
+    let own = catalog::Catalog::connect(endpoint, cluster.seeds());
+    let started = catalog::start(&dir, mark, me, cluster.seeds(), own, &router, stop).await;
     assert!(started.is_err_and(|error| error.to_string().contains("lacks changes")));
 
     fs::write(database(&cluster, 0), &disks[1]).unwrap();

@@ -5,10 +5,9 @@
 
 use std::collections::HashMap;
 use std::sync::Arc;
-use std::sync::atomic::Ordering::SeqCst;
 use std::time::{Duration, Instant};
 
-use catalog::{NodeState, Restored, Txn};
+use catalog::{NodeState, Txn};
 use format::Name;
 use site::{Reprieve, Site};
 
@@ -75,15 +74,8 @@ async fn tend(
     file: &SegmentFile,
 ) -> Result<Option<Segment>, DiskError> {
     let Label { disk, ticket, .. } = &file.label;
-    let read = |tx: Txn| async move {
-        tokio::try_join!(tx.get(disk), Reprieve::holds(&tx), tx.get::<Restored>(Restored::KEY))
-    };
-    let (record, is_reprieved, restored): (Option<DiskRecord>, _, _) =
-        nodes.catalog().transact(read).await?;
-    // Voters from before a restore can form a catalog of their own while the restored one is away.
-    if restored.map_or(0, |restored| restored.number_floor) < shelf.latest_restore.load(SeqCst) {
-        return Ok(None);
-    }
+    let read = |tx: Txn| async move { tokio::try_join!(tx.get(disk), Reprieve::holds(&tx)) };
+    let (record, is_reprieved): (Option<DiskRecord>, _) = nodes.catalog().transact(read).await?;
     let Some(record) = record.filter(|record| !record.journal.disowns(id, *ticket)) else {
         if is_reprieved {
             return Ok(None);

@@ -3,9 +3,9 @@
 use std::collections::{HashMap, HashSet};
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
 use std::{fs, io};
 
+use catalog::Catalog;
 use format::Name;
 use parking_lot::Mutex;
 use rpc::{Call, Method, Router};
@@ -28,10 +28,6 @@ pub(super) struct Shelf {
     /// Files whose headers gave an I/O error. That may pass, so each is tried again whenever it is
     /// asked for, and never called absent.
     unread: Mutex<HashSet<u64>>,
-    /// The first term of the catalog that this node follows, if that one was restored.
-    term_min: AtomicU64,
-    /// The highest that `term_min` has been. No catalog from before it can call a segment an orphan.
-    pub(super) latest_restore: AtomicU64,
 }
 
 /// A running journal service.
@@ -39,12 +35,6 @@ pub(super) struct Shelf {
 pub struct Journals(Arc<Shelf>);
 
 impl Journals {
-    /// Makes no more segments for nodes that follow a catalog from before this term.
-    pub fn refuse_before(&self, term: u64) {
-        self.0.term_min.store(term, SeqCst);
-        self.0.latest_restore.fetch_max(term, SeqCst);
-    }
-
     /// Has every segment here take no more entries. A writer that still holds its disk starts
     /// another, and any other finds that it is fenced. May block.
     pub fn close_all(&self) {
@@ -61,8 +51,12 @@ pub fn serve(
     stop: CancellationToken,
 ) -> io::Result<Journals> {
     let shelf = Arc::new(Shelf::open(dir)?);
-    route(router, &shelf, |shelf, request: Create| shelf.create(request));
-    route(router, &shelf, Shelf::create_in_term);
+    let state = (shelf.clone(), site.catalog().clone());
+    router
+        .handle_with(&state, |(shelf, catalog), _, request| create(shelf, catalog, request, None));
+    router.handle_with(&state, |(shelf, catalog), _, CreateInTerm { segment, label, term }| {
+        create(shelf, catalog, Create { segment, label }, Some(term))
+    });
     let appends = shelf.clone();
     router.handle(move |_: Call, Append { segment, position, bytes }| {
         let file = appends.get(segment);
@@ -82,6 +76,23 @@ pub fn serve(
     route(router, &shelf, |shelf, Delete { segment }| Ok(shelf.delete(segment)?));
     tokio::spawn(stop.run_until_cancelled_owned(janitor::run(shelf.clone(), me, site)));
     Ok(Journals(shelf))
+}
+
+/// Makes a segment, unless the caller follows a catalog from before a restore. The check comes last,
+/// so that a segment is either refused or seen by [`Journals::close_all`].
+async fn create(
+    shelf: Arc<Shelf>,
+    catalog: Catalog,
+    request: Create,
+    term: Option<u64>,
+) -> Result<(), Refusal> {
+    let (id, maker) = (request.segment, shelf.clone());
+    blocking(move || maker.create(request)).await?;
+    let restore = *catalog.latest_restore().borrow();
+    if term.is_none_or(|term| term >= restore) {
+        return Ok(());
+    }
+    blocking(move || Ok(shelf.delete(id)?)).await.and(Err(Refusal::Closed))
 }
 
 /// Answers `M` on a thread that may block.
@@ -144,17 +155,6 @@ impl Shelf {
         }
         let file = SegmentFile::create(self.path(segment), label)?;
         self.segments.lock().insert(segment, Arc::new(file));
-        Ok(())
-    }
-
-    /// The check comes last, so that a segment is either refused or seen by [`Journals::close_all`].
-    fn create_in_term(&self, request: CreateInTerm) -> Result<(), Refusal> {
-        let CreateInTerm { segment, label, term } = request;
-        self.create(Create { segment, label })?;
-        if term < self.term_min.load(SeqCst) {
-            self.delete(segment)?;
-            return Err(Refusal::Closed);
-        }
         Ok(())
     }
 

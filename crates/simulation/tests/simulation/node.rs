@@ -108,12 +108,12 @@ impl Plan {
         let (dir, endpoint) = (self.data_dir(me), self.endpoint(me)?);
         let seeds = self.seeds.borrow().clone();
         endpoint.listen("0.0.0.0:1", router.clone()).await?;
+        let catalog = Catalog::connect(endpoint.clone(), seeds.clone());
         if node.has(Role::Catalog) {
-            let (dir, seeds, endpoint) = (dir.join("catalog"), seeds.clone(), endpoint.clone());
+            let (dir, client) = (dir.join("catalog"), catalog.clone());
             let mark = self.data_dir(me).with_extension("mark");
-            catalog::start(&dir, mark, node.peer(), seeds, endpoint, router, stop.clone()).await?;
+            catalog::start(&dir, mark, node.peer(), seeds, client, router, stop.clone()).await?;
         }
-        let catalog = Catalog::connect(endpoint.clone(), seeds);
         let site = Site::connect(catalog.clone(), endpoint);
         if node.has(Role::Storage) {
             let options = store::Options { upkeep_thread: false, ..Default::default() };

@@ -4,5 +4,6 @@ mod history;
 mod model;
 mod presence;
 mod records;
+mod restore_model;
 mod roster;
 mod simulation;

@@ -1,0 +1,38 @@
+"""A rack that was given up for lost, with a voter, a host and two storage nodes, confirms nothing when it returns.
+
+The restored voter is down by then, and the other nodes have restarted. In the control the old voter stays off."""
+
+from lost_rack import SURVIVORS, LostRack
+from nbd import NbdError
+from partitioned_sites import get
+from sites_by_hand import main
+from verdict import need, until
+
+
+def trial(s, control):
+    def read():
+        try:
+            return get(s, "east:shop")
+        except (OSError, NbdError):
+            return None
+
+    rack = LostRack(s, ("s4", "s5"))
+    rack.restore(removed=("s4", "s5"))
+    s.stop(*SURVIVORS)
+    # They missed the removals, so that only their knowledge of the restore can stop the rack.
+    for name in ("s2", "s3"):
+        (s.home / name / "node/revoked-keys.json").unlink(missing_ok=True)
+        (s.home / name / "log").unlink()
+        s.start(name)
+    need(lambda: "started" in s.log("s2"), 60, "a node of the restored site")
+    for name in rack.names[control:]:
+        s.start(name)
+    if rack.confirms_a_flush(30) or rack.confirms_a_change(1):
+        return False, "the old catalog confirmed a flush or a change"
+    s.start("s1"), s.start("h2")
+    if not control and not until(lambda: s.voters("c1") == ["c1", "s1"], 60):
+        return False, "the old voter never took the restored catalog"
+    return (found := until(read, 60, 1)) == "new host", f"the disk has {found!r}"
+
+
+main(trial)
