@@ -33,9 +33,6 @@ def trial(sites, control):  # In the control the flock stays at west.
 
     if not until(lambda: not open_jobs(), 60):
         return False, f"still open: {[(job['kind'], job['step']) for job in open_jobs()]}"
-    # A late letter of the move back can fence the restored flock, which then takes a promotion.
-    if not control and sites.run("show", "east:shop")["state"] == "copy":
-        sites.run("promote", "east:shop@one", "--force")
     is_launched, reply = sites.attempt("launch", "east:shop", "--disks-only")
     return is_launched != control, f"every job ended; east launches it: {is_launched or reply}"
 

@@ -38,6 +38,15 @@ impl Record for Witness {
     const TABLE: &str = "restore_witness";
 }
 
+/// The backup was restored in a new folder, which knows no more than the backup, and no other node that
+/// the backup lists has reported yet. Keyed by the name of the node in that folder.
+#[derive(Serialize, Deserialize)]
+struct Unwitnessed {}
+
+impl Record for Unwitnessed {
+    const TABLE: &str = "restore_unwitnessed";
+}
+
 /// How a flock came to be confirmed, keyed by its path. A node that speaks up late can undo that.
 #[derive(Serialize, Deserialize)]
 struct Confirmed {
@@ -101,6 +110,13 @@ impl ForgottenSite {
             }
             if is_news {
                 doubt_again(&tx).await?;
+            }
+            if tx.get::<Witness>(me).await?.is_some_and(|listed| !listed.heard) {
+                for (node, _) in tx.list::<Unwitnessed>("").await? {
+                    if node != me.as_str() {
+                        tx.delete::<Unwitnessed>(&node);
+                    }
+                }
             }
             tx.put(me, &Witness { heard: true });
             Ok(())
@@ -177,8 +193,14 @@ fn awaited<'a>(witnesses: impl Iterator<Item = (&'a Node, bool)>) -> Vec<&'a Nod
 /// Edits a backup that is about to become a site's catalog. The caller also drops the hosts'
 /// assignments, so that no VM starts by itself.
 ///
-/// `ever_paired` must come from outside the backup, which may be older than a pairing.
-pub fn after_restore(dump: &mut Dump, me: &Name, ever_paired: &[Name]) -> Result<(), CatalogError> {
+/// `ever_paired` must come from outside the backup, which may be older than a pairing. `new_node` is
+/// the one that restores it, if that has no earlier folder to know them from.
+pub fn after_restore(
+    dump: &mut Dump,
+    me: &Name,
+    ever_paired: &[Name],
+    new_node: Option<&Name>,
+) -> Result<(), CatalogError> {
     sparing::note_backup(dump)?;
     let known = dump.list::<PairedSite>()?;
     for site in ever_paired.iter().filter(|site| known.iter().all(|known| known.1.name != **site)) {
@@ -194,6 +216,8 @@ pub fn after_restore(dump: &mut Dump, me: &Name, ever_paired: &[Name]) -> Result
     // These are of an earlier restore.
     dump.list::<Witness>()?.iter().for_each(|(node, _)| dump.delete::<Witness>(node));
     dump.list::<Confirmed>()?.iter().for_each(|(path, _)| dump.delete::<Confirmed>(path));
+    dump.list::<Unwitnessed>()?.iter().for_each(|(node, _)| dump.delete::<Unwitnessed>(node));
+    new_node.iter().for_each(|node| dump.put(node, &Unwitnessed {}));
     for (node, _) in dump.list::<Node>()? {
         dump.put(&node, &Witness { heard: false });
     }
@@ -262,6 +286,13 @@ pub async fn confirm(runner: &Runner, job: &Job) -> Result<()> {
                 if tx.get::<PairedSite>(&site).await?.is_none() {
                     return Err(Error::Unavailable(format!("site {site} has yet to be asked")));
                 }
+            }
+            if !tx.list::<Unwitnessed>("").await?.is_empty() {
+                return Err(Error::Unavailable(format!(
+                    "no node is left that knows which sites this one was paired with after the \
+                     backup; `site pair` any such site again, and `promote` {} if it did not move there",
+                    flock.key
+                )));
             }
             // A new term outranks any hand-over that the lost catalog had begun.
             let (before, schedule) =

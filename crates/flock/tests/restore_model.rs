@@ -1,10 +1,10 @@
 //! An exhaustive search of the hand-over when east's catalog is restored from a backup.
 //!
 //! The backup is taken at any moment and restored at any later one, once or twice. A letter or its
-//! answer may be lost, and west may act on an answer at any later time. Late letters are left to
-//! `handover_model.rs`, since none outlasts a restore.
+//! answer may be lost, and west may act on an answer at any later time. It may also repeat a notice
+//! under a term that has since ended. Other late letters are left to `handover_model.rs`.
 
-use flock::handover::{Arrival, Departure, Standing, Term};
+use flock::handover::{Arrival, Ask, Departure, Standing, Term};
 use format::Name;
 use stateright::{Checker, Model, Property};
 
@@ -26,6 +26,8 @@ enum Break {
     IgnoreUnsettledMoves,
     /// A destination keeps the term of a hand-over that it has refused.
     LearnUntakenTerms,
+    /// East is fenced by a letter that may be a repeat.
+    HeedRepeatedLetters,
 }
 
 /// One site's records. A move's departure is at one site and its arrival at the other.
@@ -44,6 +46,8 @@ struct State {
     moves: usize,
     /// An answer that west has yet to act on: the move, its arrival and east's term.
     late: Option<(usize, Arrival, Term)>,
+    /// The term in which west last gave the flock away.
+    ended: Option<Term>,
     backup: Option<Records>,
     restores: u64,
     /// The flock was at east in the backup, and with no move under way when the catalog was lost.
@@ -62,6 +66,7 @@ enum Action {
     Restore,
     Confirm,
     Notice,
+    RepeatNotice,
 }
 
 fn name(site: usize) -> Name {
@@ -97,6 +102,12 @@ impl Break {
         }
     }
 
+    fn read_repeatable(self, state: &mut State, site: usize, term: &Term) {
+        if !state.sites[site].is_unconfirmed || self == Self::HeedRepeatedLetters {
+            self.learn(state, site, term);
+        }
+    }
+
     fn trade_terms(self, state: &mut State, from: usize) {
         let terms = state.sites.clone().map(|records| records.standing.term);
         self.learn(state, 1 - from, &terms[from]);
@@ -122,7 +133,10 @@ impl Break {
             false => Arrival::answer(to.arrivals[id], &ask, &mut to.standing, !to.pruned[id]),
         };
         to.arrivals[id] = Some(arrival);
-        self.learn(state, 1 - from, term);
+        match ask {
+            Ask::Offer | Ask::Take(_) => self.learn(state, 1 - from, term),
+            Ask::Withdraw | Ask::Watch => self.read_repeatable(state, 1 - from, term),
+        }
         let answer = (id, arrival, state.sites[1 - from].standing.term.clone());
         // A runner gives up on one answer before it asks for the next.
         state.late.take_if(|late| from == WEST && late.0 == id);
@@ -150,12 +164,20 @@ impl Model for Break {
     fn init_states(&self) -> Vec<State> {
         let founded = Standing::founded(&name(EAST));
         let sites = [founded.clone(), Standing::heard_of(founded.term)].map(Records::new);
-        vec![State { sites, moves: 0, late: None, backup: None, restores: 0, is_owed: false }]
+        vec![State {
+            sites,
+            moves: 0,
+            late: None,
+            ended: None,
+            backup: None,
+            restores: 0,
+            is_owed: false,
+        }]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         actions.extend([Action::BackUp, Action::Restore, Action::Confirm, Action::Notice]);
-        actions.push(Action::HearLate);
+        actions.extend([Action::HearLate, Action::RepeatNotice]);
         for site in [EAST, WEST] {
             actions.push(Action::Begin(site));
             for id in 0..state.moves {
@@ -185,6 +207,9 @@ impl Model for Break {
                 let Records { standing, departures, .. } = &mut state.sites[site];
                 departures[id].as_mut()?.give(standing, &name(1 - site)).then_some(())?;
                 state.is_owed = false;
+                if site == WEST {
+                    state.ended = Some(before.sites[WEST].standing.term.clone());
+                }
             }
             Action::Refuse(site, id) => {
                 let arrival = state.sites[site].arrivals[id].as_mut();
@@ -221,6 +246,7 @@ impl Model for Break {
                     east.standing.promote_above(&name(EAST), 100 * before.restores);
                 }
             }
+            Action::RepeatNotice => self.read_repeatable(&mut state, EAST, before.ended.as_ref()?),
             Action::Notice => self.trade_terms(&mut state, EAST),
         }
         (state != *before).then_some(state)
@@ -256,6 +282,7 @@ fn each_guard_is_needed() {
         (Break::IgnoreUnsettledMoves, ONE_WRITER),
         (Break::HeedOwnTerms, COMES_BACK),
         (Break::LearnUntakenTerms, COMES_BACK),
+        (Break::HeedRepeatedLetters, COMES_BACK),
     ] {
         broken.checker().spawn_bfs().join().assert_any_discovery(property);
     }

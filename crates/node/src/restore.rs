@@ -128,9 +128,10 @@ pub(crate) fn rebuild(
     ever_paired.extend(paired_sites(&dump)?);
     let (credentials, token) = revoke_again(folder, &mut dump, needs_admin)?;
     let (grants, paired_sites) = (grants(&dump)?, paired_sites(&dump)?);
+    let new_node = folder.settings()?.is_none().then_some(&settings.name);
     catalog::restore(&data::catalog_dir(settings), settings.peer(), dump, |dump, floor| {
         site::after_restore(dump, floor)?;
-        flock::after_restore(dump, &settings.site, &Vec::from_iter(ever_paired))?;
+        flock::after_restore(dump, &settings.site, &Vec::from_iter(ever_paired), new_node)?;
         disk::after_restore(dump)?;
         host::after_restore(dump)
     })?;

@@ -111,25 +111,25 @@ impl DatabaseFile {
         let length = self.file.metadata()?.len();
         for start in (0..length).step_by(SETTLE_BYTES as usize) {
             let mut cached = vec![0; SETTLE_BYTES.min(length - start) as usize];
-            let is_read = self.file.read_exact_at(&mut cached, start).is_ok();
+            // By the block, and twice: what is dropped from the cache unread may be nowhere else.
+            let blocks = (start..).step_by(BLOCK_BYTES as usize);
+            let mut blocks = Vec::from_iter(blocks.zip(cached.chunks_mut(BLOCK_BYTES as usize)));
+            blocks.retain_mut(|(at, block)| {
+                (0..2).any(|_| self.file.read_exact_at(block, *at).is_ok())
+            });
             fadvise(&self.file, start, NonZeroU64::new(SETTLE_BYTES), Advice::DontNeed)?;
-            if is_read {
-                self.write_where_different(start, &cached)?;
-            }
+            blocks.iter().try_for_each(|(at, block)| self.write_if_different(*at, block))?;
         }
         self.file.sync_data()
     }
 
     /// Dropping the cache alone is not enough, since a page that was never written can be unreadable.
-    fn write_where_different(&self, start: u64, wanted: &[u8]) -> io::Result<()> {
-        let mut block = [0; BLOCK_BYTES as usize];
-        for (at, wanted) in (start..).step_by(block.len()).zip(wanted.chunks(block.len())) {
-            let stored = &mut block[..wanted.len()];
-            if self.file.read_exact_at(stored, at).is_err() || stored != wanted {
-                self.reserve.spend_on(BLOCK_BYTES, || self.file.write_all_at(wanted, at))?;
-            }
+    fn write_if_different(&self, at: u64, wanted: &[u8]) -> io::Result<()> {
+        let stored = &mut [0; BLOCK_BYTES as usize][..wanted.len()];
+        if self.file.read_exact_at(stored, at).is_ok() && stored == wanted {
+            return Ok(());
         }
-        Ok(())
+        self.reserve.spend_on(BLOCK_BYTES, || self.file.write_all_at(wanted, at))
     }
 }
 

@@ -1,5 +1,6 @@
 //! A catalog node's folder: creating a catalog in it, restoring one, and opening it.
 
+use std::collections::BTreeSet;
 use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
@@ -142,7 +143,7 @@ fn open_with(
         Ok(disk::open(file))
     };
     let unreadable = |number: usize| path.with_extension(format!("unreadable-{number}"));
-    let asides = (1..).take_while(|&number| unreadable(number).exists()).count();
+    let asides = unreadable_numbers(dir).map_err(io)?;
     let mut opened = attempt(&path)?;
     for _ in 0..READ_RETRIES {
         if opened.as_ref().is_err_and(DiskError::is_unreadable) {
@@ -153,15 +154,18 @@ fn open_with(
     if let Err(error) = &opened
         && (error.is_damage() || error.is_unreadable())
     {
-        let aside =
-            if error.is_damage() { path.with_extension("damaged") } else { unreadable(asides + 1) };
+        let aside = if error.is_damage() {
+            path.with_extension("damaged")
+        } else {
+            unreadable(asides.last().map_or(1, |last| last + 1))
+        };
         tracing::error!(%error, ?aside, "setting the catalog's file aside to copy from the others; if none has it, check the disk and restart this node");
         fs::rename(&path, aside).map_err(io)?;
         opened = attempt(&path)?;
     }
     let (mut database, mut contents) = opened.map_err(|error| storage_error(dir, error))?;
     // The fault may have passed, and may have struck every voter. To the recovery rule this is an old disk.
-    for aside in (1..=asides).rev().map(unreadable) {
+    for aside in asides.into_iter().rev().map(unreadable) {
         if earlier_files == Asides::TakeBack
             && contents.is_empty()
             && let Ok(earlier) = attempt(&aside)?
@@ -172,6 +176,14 @@ fn open_with(
         }
     }
     Ok((database, contents, reserve))
+}
+
+/// An operator may have deleted any of those files.
+fn unreadable_numbers(dir: &Path) -> io::Result<BTreeSet<usize>> {
+    let number = |entry: fs::DirEntry| {
+        entry.file_name().to_str()?.strip_prefix("catalog.unreadable-")?.parse().ok()
+    };
+    fs::read_dir(dir)?.filter_map(|entry| entry.map(number).transpose()).collect()
 }
 
 fn lock(dir: &Path, file: &File) -> Result<(), StartError> {

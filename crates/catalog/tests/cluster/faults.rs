@@ -192,8 +192,10 @@ async fn a_lone_voter_starts_only_on_its_latest_disk() {
 async fn a_file_that_was_unreadable_is_taken_back_by_a_voter_with_nothing_better() {
     let mut cluster = Cluster::start(1).await;
     increment(&cluster.catalog(), "a").await.unwrap();
-    cluster.stop(0).await;
-    fs::rename(database(&cluster, 0), cluster.data_dir(0).join("catalog.unreadable-1")).unwrap();
-    cluster.restart(0).await;
-    assert_eq!(cluster.catalog().get("a").await, Ok(Some(Count(1))));
+    for aside in ["catalog.unreadable-1", "catalog.unreadable-2"] {
+        cluster.stop(0).await;
+        fs::rename(database(&cluster, 0), cluster.data_dir(0).join(aside)).unwrap();
+        cluster.restart(0).await;
+        assert_eq!(cluster.catalog().get("a").await, Ok(Some(Count(1))));
+    }
 }

@@ -17,6 +17,7 @@ const NONE_DELETED: &str = "no segment is deleted between a restore and the firs
 enum Rules {
     All,
     NodesCloseNothing,
+    NodesMakeSegmentsForAnyHost,
     TwoNodesMayBeSilent,
     JanitorIgnoresTheReprieve,
     FoldDeletesABackupsSegments,
@@ -106,6 +107,12 @@ impl Model for Rules {
                 }
             });
         }
+        // Its own catalog has come back, and lists a new segment on any two nodes.
+        let makes = |heard: bool| !heard || *self == Self::NodesMakeSegmentsForAnyHost;
+        let open = now.heard.map(|heard| makes(heard).then_some(true));
+        when(is_lost && now.made.len() < SEGMENTS_MAX && open.iter().flatten().count() > 1, &|w| {
+            w.made.push(Made { ticket: 300, open, is_deleted: false });
+        });
         let silent = now.heard.iter().filter(|heard| !**heard).count();
         let silent_max = 1 + usize::from(*self == Self::TwoNodesMayBeSilent);
         when(is_lost && !now.is_confirmed && silent <= silent_max, &|w| {
@@ -145,6 +152,7 @@ fn a_restore_fences_the_old_host_and_deletes_nothing() {
     Rules::All.checker().spawn_bfs().join().assert_properties();
     for (rules, property) in [
         (Rules::NodesCloseNothing, ONE_WRITER),
+        (Rules::NodesMakeSegmentsForAnyHost, ONE_WRITER),
         (Rules::TwoNodesMayBeSilent, ONE_WRITER),
         (Rules::JanitorIgnoresTheReprieve, NONE_DELETED),
         (Rules::FoldDeletesABackupsSegments, NONE_DELETED),

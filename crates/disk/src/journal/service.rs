@@ -5,7 +5,6 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::{fs, io};
 
-use catalog::Catalog;
 use format::Name;
 use parking_lot::Mutex;
 use rpc::{Call, Method, Router};
@@ -52,10 +51,15 @@ pub fn serve(
 ) -> io::Result<Journals> {
     let shelf = Arc::new(Shelf::open(dir)?);
     let state = (shelf.clone(), site.catalog().clone());
-    router
-        .handle_with(&state, |(shelf, catalog), _, request| create(shelf, catalog, request, None));
     router.handle_with(&state, |(shelf, catalog), _, CreateInTerm { segment, label, term }| {
-        create(shelf, catalog, Create { segment, label }, Some(term))
+        let is_rightful = move || term >= *catalog.latest_restore().borrow();
+        blocking(move || shelf.create_if(Create { segment, label }, is_rightful))
+    });
+    // Release 0.6.0 sends no term, but its heartbeats show which catalog it follows.
+    router.handle_with(&state, |(shelf, catalog), Call { caller, .. }, request: Create| {
+        let (restore, members) = (catalog.latest_restore(), catalog.members());
+        let is_rightful = move || *restore.borrow() == 0 || members.borrow().is_running(&caller);
+        blocking(move || shelf.create_if(request, is_rightful))
     });
     let appends = shelf.clone();
     router.handle(move |_: Call, Append { segment, position, bytes }| {
@@ -76,23 +80,6 @@ pub fn serve(
     route(router, &shelf, |shelf, Delete { segment }| Ok(shelf.delete(segment)?));
     tokio::spawn(stop.run_until_cancelled_owned(janitor::run(shelf.clone(), me, site)));
     Ok(Journals(shelf))
-}
-
-/// Makes a segment, unless the caller follows a catalog from before a restore. The check comes last,
-/// so that a segment is either refused or seen by [`Journals::close_all`].
-async fn create(
-    shelf: Arc<Shelf>,
-    catalog: Catalog,
-    request: Create,
-    term: Option<u64>,
-) -> Result<(), Refusal> {
-    let (id, maker) = (request.segment, shelf.clone());
-    blocking(move || maker.create(request)).await?;
-    let restore = *catalog.latest_restore().borrow();
-    if term.is_none_or(|term| term >= restore) {
-        return Ok(());
-    }
-    blocking(move || Ok(shelf.delete(id)?)).await.and(Err(Refusal::Closed))
 }
 
 /// Answers `M` on a thread that may block.
@@ -155,6 +142,18 @@ impl Shelf {
         }
         let file = SegmentFile::create(self.path(segment), label)?;
         self.segments.lock().insert(segment, Arc::new(file));
+        Ok(())
+    }
+
+    /// Refuses a caller that follows a catalog from before a restore. The check comes last, so that
+    /// a segment is either refused or seen by [`Journals::close_all`].
+    fn create_if(&self, request: Create, is_rightful: impl Fn() -> bool) -> Result<(), Refusal> {
+        let segment = request.segment;
+        self.create(request)?;
+        if !is_rightful() {
+            self.delete(segment)?;
+            return Err(Refusal::Closed);
+        }
         Ok(())
     }
 

@@ -8,14 +8,16 @@ use site::{Damage, Reprieve};
 
 use super::unfolded::Unfoldable;
 use crate::flocks::{Once, optional_name};
-use crate::handover::{Standing, Term};
+use crate::handover::{Ask, Standing, Term};
 use crate::records::{
-    Flock, Halt, Job, Key, Outcome, Outgoing, Remnant, Rescue, Schedule, Task, random_id,
+    Flock, Halt, Job, Key, Label, Outcome, Outgoing, Remnant, Rescue, Schedule, Task, random_id,
 };
 use crate::runner::{Runner, interrupt};
 use crate::transfer::wire::{Body, Letter};
 use crate::transfer::{incoming, outgoing};
-use crate::{Error, Flocks, ForgottenSite, PromoteRequest, Restored, Result, retraction, vms};
+use crate::{
+    Description, Error, Flocks, ForgottenSite, PromoteRequest, Restored, Result, retraction, vms,
+};
 
 impl Flocks {
     /// Makes a committed snapshot the live flock, stopped. A job tells the other sites when it can.
@@ -31,7 +33,8 @@ impl Flocks {
             ));
         }
         let (key, name) = (&Key::new(project, flock), &optional_name(request.snapshot.as_ref())?);
-        let once = Once::new("promote", key, &request, request.request_id.as_ref())?;
+        let once =
+            Once::new("promote", key, &request, request.request_id.as_ref())?.despite_quota();
         let unfoldable = &match self.catalog().get::<Flock>(&key.path()).await? {
             Some(flock) if flock.live().is_err() && flock.arriving().is_none() => {
                 self.fold_stranded(key).await?
@@ -46,12 +49,16 @@ impl Flocks {
                     "{key} already lives at this site; `restore` it instead"
                 )));
             }
-            let name = &match name {
-                Some(name) => name.clone(),
+            let name = match name {
+                Some(name) => Some(name.clone()),
                 None => newest_complete(&tx, &flock).await?,
             };
-            let entry = flock.whole(Some(name))?;
-            let (id, description) = (entry.label.id.clone(), flock.contents(&tx, entry).await?);
+            let chosen = match name {
+                Some(name) => Some(contents(&tx, &flock, name).await?),
+                // A restored flock with no snapshot still has its present state.
+                None if flock.standing.live && flock.arriving().is_none() => None,
+                None => return Err(no_copy(key)),
+            };
             if let Some(id) = &flock.moving {
                 let text =
                     format!("{key} was promoted at site {} before the move was through", self.name);
@@ -62,22 +69,31 @@ impl Flocks {
             let mut flock = Flock::load(&tx, key).await?;
             // A hand-over from here that has had no answer is overruled by the new term.
             flock.moving = None;
-            flock.retain(&id);
-            let set_aside_as = self.set_aside(&tx, &mut flock).await?.map(|name| name.to_string());
+            chosen.iter().for_each(|(label, _)| flock.retain(&label.id));
+            let aside = self.set_aside(&tx, &mut flock).await?;
             let is_salvage = unfoldable.give_up(&tx, &mut flock).await?;
             flock.require_idle()?;
             let why = if is_salvage { Rescue::Salvaged } else { Rescue::BeforePromote };
-            let saved_as = flock.save_later_writes(&tx, why).await?.map(|name| name.to_string());
-            flock.set_disks(&tx, &description, None).await?;
+            let (name, saved_as) = match chosen {
+                Some((label, description)) => {
+                    let saved_as = flock.save_later_writes(&tx, why).await?;
+                    flock.set_disks(&tx, &description, None).await?;
+                    (label.name, saved_as.map(|name| name.to_string()))
+                }
+                None => (renew_disks(&tx, &mut flock, why).await?, None),
+            };
             let before = flock.standing.term.clone();
-            let job = self.raise_term(&tx, &mut flock, Some(name)).await?;
+            let job = self.raise_term(&tx, &mut flock, Some(&name)).await?;
             retraction::allow(&tx, &flock, before, job);
             flock.save(&tx);
+            // What is set aside only saves writes, so no quota has a say in it.
+            Box::pin(self.enforce_quota(&tx)).await?;
+            aside.iter().for_each(|aside| aside.save(&tx));
             Ok(Restored {
                 flock: key.to_string(),
                 snapshot: name.to_string(),
                 saved_as,
-                set_aside_as,
+                set_aside_as: aside.map(|aside| aside.key.to_string()),
             })
         })
         .await
@@ -85,7 +101,8 @@ impl Flocks {
 
     /// Stops a flock that is running on data that has not all arrived, and makes its disks a flock
     /// of their own. They cannot be saved as a snapshot without their source, which may yet return.
-    async fn set_aside(&self, tx: &Txn, flock: &mut Flock) -> Result<Option<Name>> {
+    /// The caller saves both.
+    async fn set_aside(&self, tx: &Txn, flock: &mut Flock) -> Result<Option<Flock>> {
         let Some(disks) =
             flock.disks.take_if(|disks| disks.arriving.is_some() && disks.mode.is_some())
         else {
@@ -110,8 +127,7 @@ impl Flocks {
         let mut job = Job::new(&self.name, &aside, Task::Stop(Halt::Force));
         job.seize(&mut aside);
         self.enqueue(tx, &job, None);
-        aside.save(tx);
-        Ok(Some(aside.key.name))
+        Ok(Some(aside))
     }
 
     /// Makes this site the flock's home, and returns a job to tell the others. The caller saves the flock.
@@ -128,6 +144,17 @@ impl Flocks {
         Ok(self.enqueue(tx, &Job { snapshot: snapshot.cloned(), ..job }, None))
     }
 
+    /// As [`Self::learn`]. A letter may be repeated for long under the term that it was first due in,
+    /// and a restored flock may have been away under that term and come back. So unless it is being
+    /// sent the flock, a restored site goes by the answers to its own letters.
+    pub(crate) async fn learn_from(&self, letter: &Letter) -> Result<Option<Flock>> {
+        let Letter { flock: key, lineage, term, body, .. } = letter;
+        if !matches!(body, Body::Job(job) if matches!(job.ask, Ask::Offer | Ask::Take(_))) {
+            return self.learn_unless(key, lineage, term, |flock| flock.standing.live).await;
+        }
+        self.learn(key, lineage, term).await
+    }
+
     /// Takes in a term from another site, and returns the flock if this site has it. If the term
     /// ends this site's tenure, the same transaction starts a job that fences the disks.
     pub(crate) async fn learn(
@@ -136,11 +163,21 @@ impl Flocks {
         lineage: &str,
         term: &Term,
     ) -> Result<Option<Flock>> {
+        self.learn_unless(key, lineage, term, |flock| flock.standing.is_own_past(term)).await
+    }
+
+    /// A flock from a backup passes the term over if that `may_be_past`.
+    async fn learn_unless(
+        &self,
+        key: &Key,
+        lineage: &str,
+        term: &Term,
+        may_be_past: impl Fn(&Flock) -> bool + Copy,
+    ) -> Result<Option<Flock>> {
         self.transact(|tx| async move {
             let mut flock = Flock::find_of(&tx, key, lineage).await?;
             let is_news = |flock: &&mut Flock| {
-                flock.standing.term < *term
-                    && !(flock.unconfirmed && flock.standing.is_own_past(term))
+                flock.standing.term < *term && !(flock.unconfirmed && may_be_past(flock))
             };
             if let Some(flock) = flock.as_mut().filter(is_news)
                 && (!flock.standing.is_untaken(term, &self.name) || Reprieve::holds(&tx).await?)
@@ -174,15 +211,31 @@ async fn end_move(tx: &Txn, id: &str, outcome: Outcome) -> Result<()> {
     Ok(())
 }
 
-async fn newest_complete(tx: &Txn, flock: &Flock) -> Result<Name> {
+async fn newest_complete(tx: &Txn, flock: &Flock) -> Result<Option<Name>> {
     let damage = tx.get::<Damage>(&flock.key.path()).await?.unwrap_or_default();
     let mut names = flock.history().map(|entry| &entry.label.name);
-    names.rfind(|name| !damage.snapshots.contains(name)).cloned().ok_or_else(|| {
-        Error::Conflict(format!(
-            "this site has no complete copy of {}; `show` lists its snapshots, so name one of those",
-            flock.key
-        ))
-    })
+    Ok(names.rfind(|name| !damage.snapshots.contains(name)).cloned())
+}
+
+fn no_copy(key: &Key) -> Error {
+    Error::Conflict(format!(
+        "this site has no complete copy of {key}; `show` lists its snapshots, so name one of those"
+    ))
+}
+
+async fn contents(tx: &Txn, flock: &Flock, name: Name) -> Result<(Label, Description)> {
+    let entry = flock.whole(Some(&name))?;
+    Ok((entry.label.clone(), flock.contents(tx, entry).await?))
+}
+
+/// Saves the present state, and replaces it with that snapshot. Disks that were mixed stay so.
+async fn renew_disks(tx: &Txn, flock: &mut Flock, why: Rescue) -> Result<Name> {
+    let was_mixed = flock.disks.as_ref().is_some_and(|disks| disks.is_mixed);
+    let name = flock.save_disks(tx, why).await?.ok_or_else(|| no_copy(&flock.key))?;
+    let (label, description) = contents(tx, flock, name).await?;
+    flock.set_disks(tx, &description, None).await?;
+    flock.disks.iter_mut().for_each(|disks| disks.is_mixed = was_mixed);
+    Ok(label.name)
 }
 
 /// Trades terms with every paired site. Succeeds once none is writing under an earlier one, and
@@ -244,4 +297,44 @@ pub async fn fence(runner: &Runner) -> Result<()> {
         Ok(())
     };
     runner.update(finish).await
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::samples::{West, cargo, flock, name};
+
+    /// West is the home of `shop`, which has no snapshot, as far as a restored backup knows.
+    async fn restored(is_mixed: bool) -> West {
+        let west = West::start().await;
+        let put = |tx: Txn| async move {
+            let mut shop = Flock { standing: Standing::founded(&name("west")), ..flock("shop") };
+            shop.set_disks(&tx, &cargo(0, None).description, None).await?;
+            shop.disks.iter_mut().for_each(|disks| disks.is_mixed = is_mixed);
+            Flock { unconfirmed: true, ..shop }.save(&tx);
+            Ok(())
+        };
+        west.flocks.transact(put).await.unwrap();
+        west
+    }
+
+    #[tokio::test]
+    async fn a_restored_flock_is_fenced_by_an_answer_and_not_by_a_repeated_letter() {
+        let (west, Flock { key, lineage, .. }) = (restored(false).await, flock("shop"));
+        let away = Term { promotions: 0, moves: 1, home: name("east") };
+        for body in [Body::Part { id: "the move back".into() }, Body::Notice] {
+            let letter = Letter::new(&west.flocks, &key, &lineage, &away, body);
+            assert!(west.flocks.learn_from(&letter).await.unwrap().unwrap().standing.live);
+        }
+        assert!(!west.flocks.learn(&key, &lineage, &away).await.unwrap().unwrap().standing.live);
+    }
+
+    #[tokio::test]
+    async fn a_restored_flock_with_no_snapshot_is_promoted_as_it_is() {
+        for is_mixed in [false, true] {
+            let west = restored(is_mixed).await;
+            assert_eq!(west.promote().await.starts_with("salvaged-"), is_mixed);
+            assert_eq!(west.shop().await.own_disks().unwrap().is_mixed, is_mixed);
+        }
+    }
 }

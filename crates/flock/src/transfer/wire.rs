@@ -350,7 +350,7 @@ async fn receive(flocks: &Flocks, letter: &Letter, call: &Call) -> Result<Answer
         flocks.adopt(&letter.flock, &letter.lineage, &letter.term, plan).await?;
     }
     // Last, so that the term is no older than the report. A hand-over has stored its own by now.
-    if let Some(flock) = flocks.learn(&letter.flock, &letter.lineage, &letter.term).await? {
+    if let Some(flock) = flocks.learn_from(letter).await? {
         answer.fencing = flock.disks.is_some() && !flock.standing.live;
         let (lineage, term) = (&letter.lineage, &flock.standing.term);
         // Such a letter may have been waiting here since before the link was lost. An earlier release

@@ -35,11 +35,11 @@ async fn a_voters_file_is_opened_and_its_log_replayed() {
     let (router, stop) = (Router::new(), CancellationToken::new());
     let me = Peer { name, address: endpoint.listen("127.0.0.1:0", router.clone()).await.unwrap() };
     let mark = dir.path().join("mark");
-    crate::start(dir.path(), mark, me.clone(), vec![me.clone()], endpoint.clone(), &router, stop)
+    let catalog = Catalog::connect(endpoint, vec![me.clone()]);
+    crate::start(dir.path(), mark, me.clone(), vec![me], catalog.clone(), &router, stop)
         .await
         .unwrap();
 
-    let catalog = Catalog::connect(endpoint, vec![me]);
     let node = tokio::time::timeout(Duration::from_secs(60), catalog.get::<Node>("east-1")).await;
     assert_eq!(node.unwrap().unwrap().unwrap().weight, 7);
     assert_eq!(catalog.list::<Restored>("").await, Ok(Vec::new()));

@@ -1,0 +1,38 @@
+"""A flock that has moved away does not launch at a one-node site that is rebuilt from a backup older than the pairing.
+
+One that stayed can be promoted. In the control the node keeps its own folder."""
+
+import os
+import shutil
+
+from partitioned_sites import ALL
+from sites_by_hand import main
+from verdict import need, until
+
+
+def trial(sites, control):
+    sites.site("east", {"e1": ALL})
+    sites.site("west", {"w1": ALL})
+    for flock in ("shop", "stayer"):
+        sites.load("east", flock, {"a": os.urandom(1 << 20)})
+    sites.run("site", "backup", "east", "backup.json")
+    sites.run("site", "pair", "east", "west")
+    job = sites.run("move", "east:shop", "west", "--disks-only", "--detach")["job"]
+    sites.run("job", "wait", job)
+    sites.stop("e1")
+    if control:
+        sites.restore("e1", "backup.json")
+    else:
+        shutil.rmtree(sites.home / "e1/node")
+        shutil.rmtree(sites.home / "e1/data/catalog")
+        sites.run("site", "init", "east", "--backup", "backup.json", *sites.options("e1"))
+    sites.start("e1")
+    need(lambda: sites.status("east"), 60, "the restored catalog")
+    if until(lambda: sites.run("launch", "east:shop", "--disks-only"), 15):
+        return False, "east launches it, and it lives at west too"
+    sites.run("promote", "east:stayer", "--force")
+    is_launched, reply = sites.attempt("launch", "east:stayer", "--disks-only")
+    return is_launched, f"only the promoted flock launches: {is_launched or reply}"
+
+
+main(trial)
