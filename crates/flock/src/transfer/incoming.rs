@@ -15,6 +15,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use super::dependents::depend;
 use super::prepare::{prepare, prewarm};
+use super::shortage::{self, Shortage};
 use super::{blur, dependents, given_up, hold, releases, room};
 use crate::handover::{Arrival, Ask};
 use crate::records::{
@@ -71,8 +72,7 @@ async fn receive(runner: &Runner) -> Result<()> {
             if !is_depended_on {
                 Box::pin(room::admit(runner, transfer, cargo)).await?;
             }
-            let pull = async |transfer| pull(runner, job, &transfer, cargo).await;
-            hold::until_intact(runner, transfer, pull).await?;
+            pull_while_room(runner, job, transfer, cargo).await?;
         }
         Ok(())
     });
@@ -131,6 +131,41 @@ async fn launch(runner: &Runner) -> Result<()> {
         save_or_close(&tx, &mut job).await
     };
     runner.update(record).await
+}
+
+/// If the site fills, the job waits for room where guests depend on it, or a move is copying first.
+/// Any other fails: a move would otherwise stop its guests for a site that cannot take them.
+async fn pull_while_room(
+    runner: &Runner,
+    job: &Received,
+    transfer: &Transfer,
+    cargo: &Cargo,
+) -> Result<()> {
+    let copies_first = job.task.arrival.is_some() && cargo.snapshot.is_some() && !cargo.urgent;
+    let mut shortage = Shortage::default();
+    loop {
+        let pull = async |transfer| pull(runner, job, &transfer, cargo).await;
+        let full = match hold::until_intact(runner, transfer, pull).await {
+            Err(full @ Error::Full(_)) => full,
+            pulled => return pulled,
+        };
+        shortage.note_failure();
+        loop {
+            let read = |tx, job| async move {
+                tokio::try_join!(dependents::exist(&tx, &job), dependents::have_disks(&tx, &job))
+            };
+            let (is_needed, has_guests) = runner.update(read).await?;
+            if !is_needed && !copies_first {
+                return Err(full);
+            }
+            let stalled = Some(full.to_string());
+            report(runner, job, |it| (it.stalled, it.is_depended_on) = (stalled, has_guests)).await;
+            tokio::time::sleep(shortage::LOOK_PERIOD).await;
+            if shortage.is_worth_a_try(runner.flocks.site.room().await) {
+                break;
+            }
+        }
+    }
 }
 
 /// Brings a whole round, and commits its snapshot if it has one. False if it must be walked again.

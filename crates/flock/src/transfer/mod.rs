@@ -27,6 +27,7 @@ mod recheck;
 pub mod releases;
 pub mod room;
 pub mod rounds;
+mod shortage;
 mod size;
 #[cfg(test)]
 mod size_tests;
