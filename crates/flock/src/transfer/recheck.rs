@@ -33,7 +33,7 @@ pub async fn answer(flocks: &Flocks, id: &str) -> Result<()> {
 }
 
 /// Ends a move that is still expected, or a copy that can never finish, once its source has no job
-/// to match it. Never returns.
+/// to match it. A move also ends once a third site is known to have the flock. Never returns.
 pub async fn watch(runner: &Runner) -> Result<()> {
     loop {
         tokio::time::sleep(PERIOD).await;
@@ -55,6 +55,12 @@ async fn look(runner: &Runner) -> Result<()> {
         let Some(flock) = job.find_flock(&tx).await?.filter(|_| is_in_doubt) else {
             return Ok(None);
         };
+        let home = &flock.standing.term.home;
+        if job.task.arrival.is_some() && ![&job.task.from, &flocks.name].contains(&home) {
+            let text = format!("{} went to site {home} before the move was through", job.flock);
+            incoming::abandon(&tx, id, Outcome::Failed(Error::Conflict(text))).await?;
+            return Ok(None);
+        }
         let (term, body) = (&flock.standing.term, Body::Recheck { id: id.clone() });
         Ok(Some((Letter::new(flocks, &job.flock, &job.lineage, term, body), job.task)))
     };
