@@ -146,6 +146,7 @@ pub(super) async fn act(
     let Some(before) = flock.zip(schedule) else { return Ok(None) };
     let (mut flock, mut schedule) = before.clone();
     notice::post(tx, &flock, Some(&before.1.plan), &std::mem::take(&mut schedule.untold));
+    follow_home(&mut schedule.plan, &flock);
     let mut rest = (None, None);
     if let Some(rule) = before.1.rule_at(&before.0, &flocks.name) {
         prune(tx, &mut flock, &schedule, rule, &flocks.name);
@@ -173,6 +174,18 @@ pub(super) async fn act(
     Ok(Some(Rest { flock, copy: rest.0, next_cut: rest.1, restored: schedule.plan.restored }))
 }
 
+/// Has a plan that came with its flock to a third site name that one, for the copies to go back to.
+fn follow_home(plan: &mut Plan, flock: &Flock) {
+    let home = &flock.standing.term.home;
+    if let Some(rule) = &mut plan.rule
+        && flock.live().is_ok()
+        && ![&rule.from, &rule.to].contains(&home)
+    {
+        rule.from = home.clone();
+        plan.version.1 += 1;
+    }
+}
+
 /// Whether a move is sending the flock anyway, so that a cut could only delay it. One that is queued
 /// or stalled may send nothing for hours.
 async fn is_leaving(tx: &Txn, flock: &Flock) -> Result<bool> {
@@ -190,10 +203,13 @@ fn slot(flock: &Flock, every: Duration, time: Timestamp) -> (i128, Duration) {
     (time.div_euclid(every), Duration::from_nanos((every - time.rem_euclid(every)) as u64))
 }
 
+fn own_snapshots(flock: &Flock) -> impl Iterator<Item = &Label> {
+    flock.committed().map(|entry| &entry.label).filter(|label| label.is_scheduled())
+}
+
 /// Deletes those of the schedule's own snapshots that no rule keeps.
 fn prune(tx: &Txn, flock: &mut Flock, schedule: &Schedule, rule: &Rule, me: &Name) {
-    let own: Vec<&Label> =
-        flock.committed().map(|entry| &entry.label).filter(|label| label.is_scheduled()).collect();
+    let own = Vec::from_iter(own_snapshots(flock));
     let doomed: BTreeSet<_> = rule.keep.doomed(&own, &schedule.vital(flock, me));
     flock.remove_snapshots(tx, |entry| {
         doomed.contains(&entry.label.id) && !schedule.plan.spares(&entry.label)
@@ -209,6 +225,24 @@ pub async fn displace(tx: &Txn, flock: &mut Flock, me: &Name) -> Result<()> {
         prune(tx, flock, schedule, rule, me);
     }
     Ok(())
+}
+
+/// Whether a copy of `label` needs no place in the quota of a former home, where saved writes may have
+/// taken the spare one. It must come alone, and have another snapshot pruned once it is here.
+pub async fn replaces_one(tx: &Txn, flock: &Flock, me: &Name, label: &Label) -> Result<bool> {
+    let has_saved_writes = flock.snapshots.iter().any(|entry| entry.label.saves_writes());
+    let is_alone = flock.snapshots.iter().all(|entry| entry.arriving.is_none());
+    if label.is_scheduled()
+        && has_saved_writes
+        && is_alone
+        && let Some(schedule) = &Schedule::find(tx, flock).await?
+        && let Some(rule) = schedule.rule_at(flock, me)
+    {
+        let own = Vec::from_iter(own_snapshots(flock).chain([label]));
+        let doomed: BTreeSet<_> = rule.keep.doomed(&own, &[&label.id].into());
+        return Ok(own.iter().any(|own| doomed.contains(&own.id) && !schedule.plan.spares(own)));
+    }
+    Ok(false)
 }
 
 /// Snapshots a stopped flock here and now, so that no command finds it busy. A running one takes

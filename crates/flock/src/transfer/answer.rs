@@ -12,6 +12,7 @@ use super::wire::{Body, JobLetter, Letter, Report, Want};
 use super::{given_up, live};
 use crate::commands::launch::choose_mode;
 use crate::handover::{Arrival, Ask, Standing};
+use crate::protect::scheduler;
 use crate::records::{
     Cargo, Flock, Horizon, Incoming, Job, Key, Label, Lane, Outcome, Placed, Reached, Remnant,
 };
@@ -351,7 +352,13 @@ pub async fn obstacle(
     {
         return Ok(Some(Error::Conflict(format!("at site {site}, {error}"))));
     }
-    let lack_of_room = || flocks.lack_of_room(tx, &key.project, flock.gain_from(cargo, is_move));
+    let mut gain = flock.gain_from(cargo, is_move);
+    if let (false, Some(label)) = (is_move, &cargo.snapshot)
+        && scheduler::replaces_one(tx, flock, site, label).await?
+    {
+        gain.snapshots = 0;
+    }
+    let lack_of_room = || flocks.lack_of_room(tx, &key.project, gain);
     if !is_move {
         return lack_of_room().await;
     }
