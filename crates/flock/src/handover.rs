@@ -28,6 +28,10 @@ impl Term {
         self.promotions > 0
     }
 
+    pub fn is_promotion(&self) -> bool {
+        self.promotions > 0 && self.moves == 0
+    }
+
     fn moved_to(&self, home: &Name) -> Self {
         Self { promotions: self.promotions, moves: self.moves + 1, home: home.clone() }
     }
@@ -51,6 +55,12 @@ impl Standing {
     /// A flock that another site has just told of.
     pub fn heard_of(term: Term) -> Self {
         Self { term, live: false }
+    }
+
+    /// Whether the flock lives elsewhere, and may have an earlier home that is not paired with that
+    /// site. If the earlier one is restored from a backup, only this site can tell it.
+    pub fn has_moved_on(&self) -> bool {
+        !self.live && self.term.moves > 1
     }
 
     /// Takes in a term that came with any message. Returns true if this site must stop writing.

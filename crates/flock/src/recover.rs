@@ -274,8 +274,9 @@ pub async fn confirm(runner: &Runner, job: &Job) -> Result<()> {
     };
     if let Some(flock) = runner.update(doubtful).await? {
         require_witnesses(runner.flocks.catalog()).await?;
-        let moves = tell_all(runner, job, &flock.standing.term).await?;
-        if let Some(id) = moves.iter().find(|id| flock.moving.as_ref() != Some(id)) {
+        let answers = tell_all(runner, job, &flock.standing.term).await?;
+        let mut moves = answers.iter().flat_map(|answer| &answer.moving);
+        if let Some(id) = moves.find(|id| flock.moving.as_ref() != Some(id)) {
             return Err(Error::Unavailable(format!("a paired site has yet to settle move {id}")));
         }
     }

@@ -9,11 +9,12 @@ use site::{Damage, Reprieve};
 use super::unfolded::Unfoldable;
 use crate::flocks::{Once, optional_name};
 use crate::handover::{Ask, Standing, Term};
+use crate::protect::notice::relay;
 use crate::records::{
     Flock, Halt, Job, Key, Label, Outcome, Outgoing, Remnant, Rescue, Schedule, Task, random_id,
 };
 use crate::runner::{Runner, interrupt};
-use crate::transfer::wire::{Body, Letter};
+use crate::transfer::wire::{Answer, Body, Letter};
 use crate::transfer::{incoming, outgoing};
 use crate::{
     Description, Error, Flocks, ForgottenSite, PromoteRequest, Restored, Result, retraction, vms,
@@ -188,12 +189,14 @@ impl Flocks {
                     self.enqueue(&tx, &job, None);
                 }
                 flock.save(&tx);
+                relay::pass_on(&tx, &self.name, key, lineage, term).await?;
             }
             if flock.is_none()
                 && term.must_be_remembered()
                 && tx.get::<Remnant>(lineage).await?.is_none_or(|known| known.0 < *term)
             {
                 tx.put(lineage, &Remnant(term.clone()));
+                relay::pass_on(&tx, &self.name, key, lineage, term).await?;
             }
             Ok(flock)
         })
@@ -239,8 +242,8 @@ async fn renew_disks(tx: &Txn, flock: &mut Flock, why: Rescue) -> Result<Name> {
 }
 
 /// Trades terms with every paired site. Succeeds once none is writing under an earlier one, and
-/// returns the moves of the flock that they have yet to settle.
-pub async fn tell_all(runner: &Runner, job: &Job, term: &Term) -> Result<Vec<String>> {
+/// returns their answers.
+pub async fn tell_all(runner: &Runner, job: &Job, term: &Term) -> Result<Vec<Answer>> {
     let flocks = &runner.flocks;
     let plan = flocks.plan(&job.flock, &job.lineage).await?;
     let letter =
@@ -251,15 +254,15 @@ pub async fn tell_all(runner: &Runner, job: &Job, term: &Term) -> Result<Vec<Str
             true => {
                 Err(Error::Unavailable(format!("site {site} is still saving its later writes")))
             }
-            false => Ok(answer.moving),
+            false => Ok(answer),
         }
     };
     let (paired, forgotten) = flocks.catalog().snapshot2::<PairedSite, ForgottenSite>().await?;
     let told =
         join_all(Vec::from_iter(paired.iter().map(|(_, site)| tell(site.name.clone())))).await;
-    let moves = told.into_iter().collect::<Result<Vec<_>>>()?;
+    let answers = told.into_iter().collect::<Result<Vec<_>>>()?;
     match forgotten.iter().find(|(name, _)| paired.iter().all(|(other, _)| other != name)) {
-        None => Ok(moves.into_iter().flatten().collect()),
+        None => Ok(answers),
         Some((site, _)) => Err(Error::Unavailable(format!(
             "this site was paired with {site}, which the restored backup does not know and which may \
              have the flock; `site pair` them again, or `promote` the flock if {site} is gone"
@@ -268,7 +271,9 @@ pub async fn tell_all(runner: &Runner, job: &Job, term: &Term) -> Result<Vec<Str
 }
 
 pub async fn announce(runner: &Runner, job: &Job, term: &Term) -> Result<()> {
-    tell_all(runner, job, term).await?;
+    if let Some(site) = tell_all(runner, job, term).await?.into_iter().find_map(|it| it.untold) {
+        return Err(Error::Unavailable(format!("a paired site has yet to tell site {site}")));
+    }
     let finish = |tx: Txn, mut job: Job| async move {
         job.finish(&tx, None, Outcome::Done);
         Ok(())

@@ -87,7 +87,8 @@ impl Record for Flock {
     const TABLE: &str = "flock";
 }
 
-/// The latest term of a promoted flock that this site does not hold, keyed by its lineage.
+/// The latest term of a flock that this site does not hold, and that was promoted or has moved on.
+/// Keyed by its lineage.
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Remnant(pub Term);
@@ -291,7 +292,7 @@ impl Flock {
         if self.disks.is_none() && self.snapshots.is_empty() && self.moving.is_none() {
             tx.delete::<Self>(&self.key.path());
             tx.delete::<Schedule>(&self.key.path());
-            if self.standing.term.must_be_remembered() {
+            if self.standing.term.must_be_remembered() || self.standing.has_moved_on() {
                 tx.put(&self.lineage, &Remnant(self.standing.term.clone()));
             }
         } else {

@@ -156,7 +156,7 @@ impl Want {
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Answer {
-    /// `None` if the site does not have the flock.
+    /// `None` if the site does not have the flock, and knows of no third site that does.
     pub term: Option<Term>,
     /// The site is no longer home, but has not finished fencing its disks.
     pub fencing: bool,
@@ -181,6 +181,9 @@ pub struct Answer {
     /// The site has a later term, which it will tell only in answer to a new [`Body::Notice`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub awaits_notice: bool,
+    /// For [`Body::Notice`]: a third site to which this one has yet to pass the term on.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub untold: Option<Name>,
 }
 
 /// The destination's record of a job. Everything in it is durable there.
@@ -366,6 +369,9 @@ async fn receive(flocks: &Flocks, letter: &Letter, call: &Call) -> Result<Answer
         let stand_in = retraction::finalise(flocks, lineage, term).await?;
         answer.plan.take_if(|_| stand_in.is_some());
         (answer.term, answer.moving) = (stand_in.or(Some(flock.standing.term)), flock.moving);
+    }
+    if letter.body == Body::Notice {
+        notice::relay::add_to(&mut answer, flocks, letter).await?;
     }
     Ok(answer)
 }
