@@ -34,6 +34,12 @@ async fn can_dial(endpoint: &Endpoint, peer: &Peer) -> bool {
     matches!(timeout(DIAL_TIMEOUT, endpoint.connect(peer)).await, Ok(Ok(_)))
 }
 
+/// Whether `witness` answers, and can open a connection to `peer`.
+pub async fn reaches(endpoint: &Endpoint, witness: &Peer, peer: &Peer) -> bool {
+    let answer = endpoint.call(witness, &DialBack(peer.clone()), 2 * DIAL_TIMEOUT).await;
+    matches!(answer, Ok(Some(true)))
+}
+
 /// Whether the witness can look up nearly all of the first few host names among `others`.
 async fn finds_names(endpoint: &Endpoint, witness: &Peer, others: &[Peer]) -> bool {
     let named = others.iter().filter(|peer| peer.address.parse::<SocketAddr>().is_err());

@@ -16,6 +16,7 @@ mod project;
 mod protect;
 mod records;
 mod recover;
+mod relief;
 mod reply;
 mod reprieve;
 mod request;

@@ -18,7 +18,7 @@ use crate::commands::{evacuate, launch, promote, snapshot, stop};
 use crate::flocks::heir;
 use crate::records::{Flock, Job, Kind, LIMITS_KEY, Lane, Outcome, Progress, Run, Task};
 use crate::transfer::{incoming, outgoing};
-use crate::{Error, Flocks, Limits, Result, recover, sparing, vms};
+use crate::{Error, Flocks, Limits, Result, recover, relief, sparing, vms};
 
 const RETRY_PAUSE_MIN: Duration = Duration::from_millis(25);
 const RETRY_PAUSE_MAX: Duration = Duration::from_secs(1);
@@ -106,23 +106,30 @@ pub struct Runner {
 }
 
 impl Runner {
-    /// The supervisor starts the job itself when it sees the new number.
-    async fn take_over(self) {
-        let this = &self;
-        let claim = |tx: Txn, _: Job| async move {
-            if let Some(run) = tx.get::<Run>(&this.id).await? {
+    /// That node's supervisor starts the job when it sees the new number.
+    pub async fn give_to(&self, node: &Name) -> Result<()> {
+        let give = |tx: Txn, _: Job| async move {
+            if let Some(run) = tx.get::<Run>(&self.id).await? {
                 let fence = tx.next_number(run.fence).await?;
-                tx.put(&this.id, &Run { runner: this.flocks.me.clone(), fence, ..run });
+                tx.put(&self.id, &Run { runner: node.clone(), fence, ..run });
             }
             Ok(())
         };
-        while self.update(claim).await.is_err() {
+        self.update(give).await
+    }
+
+    async fn take_over(self) {
+        while self.give_to(&self.flocks.me).await.is_err() {
             tokio::time::sleep(RETRY_PAUSE_MAX / 10).await;
         }
         tracing::info!(job = self.id, "took a job over");
     }
 
     async fn run(self) {
+        tokio::join!(self.take_steps(), relief::watch(&self));
+    }
+
+    async fn take_steps(&self) {
         let step = || async {
             match self.step().await {
                 Err(error) if !error.is_transient() => self.fail(error).await,

@@ -116,8 +116,10 @@ fn interrupt() -> anyhow::Result<impl Future<Output = ()>> {
         let mut first = Some(first);
         loop {
             tokio::select! { _ = interrupt.recv() => {}, _ = terminate.recv() => {} }
-            if first.take().is_none_or(|first| first.send(()).is_err()) {
-                std::process::exit(1);
+            match first.take() {
+                // A command that no longer listens is in its last step, which must not be cut short.
+                Some(first) => _ = first.send(()),
+                None => std::process::exit(1),
             }
         }
     });

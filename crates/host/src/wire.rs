@@ -38,6 +38,13 @@ pub struct Ping;
 
 rpc::method!(Ping, "host.ping.v1" -> ());
 
+impl crate::Hosts {
+    /// Whether this node's calls get through to `host`.
+    pub async fn answers(&self, host: &format::Name) -> bool {
+        self.call(host, &Ping, PATIENCE).await.is_ok()
+    }
+}
+
 /// Serves every VM's disks and makes its QEMU ready. Guests flagged `true` also begin to run.
 #[derive(Serialize, Deserialize)]
 pub struct Start(pub Vec<(VmId, bool)>);
