@@ -1,13 +1,35 @@
-# Three rare test failures whose causes were not found
+# Rare test failures
+
+These showed on a machine of 32 cores at loads of 80 to 290.
+
+## Causes that were found
+
+| Test | Seen | Cause | Remedy |
+|---|---|---|---|
+| `many_readers_get_a_chunk_after_the_first_goes_away` | A read failed in 2 runs of 150 | [A bug](bugs/wrong-crowd-is-told-that-every-fetch-failed.md) | With its fix, 600 runs passed |
+| `scattered_writes_replace_no_leaf_until_it_has_many` | Too few leaves were replaced in 1 run of 40 | Which patches are ripe depends on where in a round a background fold falls | Folds now fall between rounds. All of 150 runs replaced 298 leaves, where over 250 must be |
+| The case `wrong-stalled-leader-makes-healthy-nodes-down` | Its set-up failed 5 runs of 5 at a load of about 250 | It needs 4,096 catalog writes, and allowed 70 s for them | It counts commands, and gives up after 70 s without a snapshot |
+
+The first guess for the second was that cuts kept background folds from finishing. Only waiting for those still failed 3 runs of 150, with 230 or 231 leaves.
+
+The third had a worse fault, which was never seen to strike. Its first voter has no disk of its own, so if that had led again the case would have frozen the machine's file system.
+
+## Causes that were not
 
 | Test | Seen | Tried |
 |---|---|---|
-| `a_cancelled_job_leaves_the_flock_running_and_nothing_half_made` | Once in 35 runs, 117 kB outlived three cycles | 240 runs, half of them pinned four at a time to two cores, and 123 scripted cancels followed by a cut link. None failed, and in 48 that were watched nothing was stored after healing |
-| `a_cut_half_way_stalls_reads_and_resends_nothing_confirmed` | Now and then | 110 runs, 40 of them pinned two at a time to two cores. None failed |
-| `many_readers_get_a_chunk_after_the_first_goes_away` | Twice in 25 runs of its file, at a load of about 130. In the one that was read, 31 chunks crossed for 29 | 40 runs of it alone passed |
+| `a_cancelled_job_leaves_the_flock_running_and_nothing_half_made` | Once in 35 runs, 117 kB outlived three cycles | 300 runs, 120 of them pinned four at a time to two cores, and 123 scripted cancels followed by a cut link. None failed, and in 48 that were watched nothing was stored after healing |
+| `a_cut_half_way_stalls_reads_and_resends_nothing_confirmed` | Now and then | 150 runs, 40 of them pinned two at a time to two cores. None failed |
+| `a_move_with_time_to_spare_lands_complete_and_does_not_wait_it_out` | Under heavy load | 70 runs. None failed |
+| `many_readers_get_a_chunk_after_the_first_goes_away` | Once, 31 chunks crossed for 29 | It did not recur in 790 runs |
 
 In the scripted runs a cancelled job left 93 to 240 kB, and one cycle freed it. So 117 kB may be all of it, with no cycle sweeping, and not a late piece. The
-test now prints the site's status and a further cycle when it fails. One late path is still unchecked by reading: a miss that outlives its caller is stored with no look at the job's hold.
+test prints the site's status and a further cycle when it fails. One late path is still unchecked: a miss that outlives its caller is stored with no look at the job's hold.
 
-The second test has a guest read a whole arriving disk, so [the wait for slow pieces](bugs/promise-guest-reads-cross-twice.md) may bear on it. The third fits a
-guest's fetch going ahead after 300 ms without its claim. Neither was shown.
+The second test has a guest read a whole arriving disk, so [the wait for slow pieces](bugs/promise-guest-reads-cross-twice.md) may bear on it.
+
+By the code, the third hands over incomplete if a round takes over 4 s and gains nothing on those before, or if the last changes take 10 s. The manual allows both, and a stalled machine could cause either. The test prints the job when it fails.
+
+The fourth fits a guest's fetch going round a node that is silent for 0.3 s, which P6 allows. None of these was shown.
+
+A claim that goes unanswered cannot be what fails the case `promise-guest-reads-cross-twice` on `chunks_sent_again`, since such a fetch is not counted there.

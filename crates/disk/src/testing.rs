@@ -1,12 +1,15 @@
 //! A site with journal services, in this process. Every function panics on failure.
 
+use std::time::Duration;
+
 use bytes::Bytes;
 use format::{Name, Root};
 use link::Link;
 use site::Site;
 use site::testing::{Cluster, Node};
 
-use crate::{DiskState, Disks};
+use crate::upkeep::Chore;
+use crate::{DiskState, Disks, LiveDisk};
 
 /// Starts a node's journal service. Call it from a [`site::testing::Hook`].
 pub fn serve_journal(node: &Node) {
@@ -46,4 +49,11 @@ pub async fn state(site: &Site, id: &str) -> DiskState {
 pub async fn settled_bytes(site: &Site, id: &str) -> Bytes {
     let state = crate::fence(site, &Link::connect(site.clone()), id, None).await.unwrap();
     tree::read_blob(site, state.root).await.unwrap()
+}
+
+/// Waits until no fold is due in the background. A cut would make one give way.
+pub async fn finish_upkeep(disk: &LiveDisk) {
+    while matches!(disk.disk.state.lock().chore(), Some(Chore::Fold)) {
+        tokio::time::sleep(Duration::from_millis(5)).await;
+    }
 }

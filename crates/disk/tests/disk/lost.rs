@@ -9,7 +9,7 @@ use link::testing::Pair;
 use site::testing::Cluster;
 use tokio::time::timeout;
 
-use crate::{MIB, assert_same, eventually, noise};
+use crate::{MIB, assert_same, noise};
 
 const PATIENCE: Duration = Duration::from_secs(60);
 
@@ -56,14 +56,8 @@ async fn with_sectors(count: u64) -> (Pair, Disks, std::sync::Arc<LiveDisk>) {
     let pair = crate::patches::pair().await;
     let Pair { east, west, wire } = &pair;
     let root = testing::create(&east.site(), "d", noise(1, 48 * MIB)).await;
-    let (site, transfer) = (&west.site(), &west.transfer_from(east, "job").await);
-    let create =
-        |tx| async move { disk::create(&tx, "d", root, None, Some(transfer.clone())).await };
-    site.catalog().transact(create).await.unwrap();
-    let host = Disks::new(site.clone(), west.link(), "host".parse().unwrap(), 256 << 20);
-    let disk = host.attach("d").await.unwrap();
-    disk.read(0, 512).await.unwrap();
-    eventually("the top page", async || tree::patch_refs(site, root).await.is_ok()).await;
+    let transfer = &west.transfer_from(east, "job").await;
+    let (host, disk) = crate::patches::attach_arriving(west, root, transfer).await;
     wire.cut();
     let write = |block: u64| disk.write((8 << 20) + block * 4096, noise(block, 3584), false);
     try_join_all((0..count).map(write)).await.unwrap();

@@ -8,8 +8,8 @@ use bytes::Bytes;
 use disk::{Disks, LiveDisk, testing};
 use format::{FANOUT, Fingerprint, Page, Root, SPAN_BYTES};
 use futures::future::try_join_all;
-use link::testing::{Options, Pair};
-use link::{Progress, Wanted};
+use link::testing::{Options, Pair, Side};
+use link::{Progress, Transfer, Wanted};
 use rand::RngExt;
 use site::Site;
 use tokio::time::timeout;
@@ -86,6 +86,23 @@ pub async fn pair() -> Pair {
     Pair::with_options(Options { site, ..Options::default() }).await
 }
 
+/// Returns once the disk's top page has arrived.
+pub async fn attach_arriving(
+    west: &Side,
+    root: Root,
+    transfer: &Transfer,
+) -> (Disks, Arc<LiveDisk>) {
+    let site = &west.site();
+    let create =
+        |tx| async move { disk::create(&tx, "d", root, None, Some(transfer.clone())).await };
+    site.catalog().transact(create).await.unwrap();
+    let host = Disks::new(site.clone(), west.link(), "host".parse().unwrap(), 256 << 20);
+    let disk = host.attach("d").await.unwrap();
+    disk.read(0, 512).await.unwrap();
+    eventually("the top page", async || tree::patch_refs(site, root).await.is_ok()).await;
+    (host, disk)
+}
+
 async fn leaves_replaced(site: &Site, base: Root, root: Root) -> usize {
     let whole = 0..base.size;
     let [old, new] =
@@ -101,13 +118,18 @@ async fn scattered_writes_replace_no_leaf_until_it_has_many() {
     let disk = testing::host(&cluster, "host").attach("d").await.unwrap();
     let (hold, mut snapshots) = (site.open_hold("snapshot", "snapshot").await.unwrap(), Vec::new());
     for round in 0..30 {
+        // Which leaves are ripe depends on where folds fall. An open cut keeps them out of a round.
+        let open_cut = disk.hold_writes().release();
         model.scatter(&disk, round, 600).await;
+        drop(open_cut);
+        timeout(PATIENCE, testing::finish_upkeep(&disk)).await.unwrap();
         let root = disk.hold_writes().release().root(&hold).await.unwrap().root;
         snapshots.extend((round % 7 == 1).then(|| (root, model.clone())));
     }
     assert_eq!(leaves_replaced(&site, base, snapshots[0].0).await, 0);
     let last = snapshots.last().unwrap().0;
-    assert!(leaves_replaced(&site, base, last).await > 250);
+    let replaced = leaves_replaced(&site, base, last).await;
+    assert!(replaced > 250, "{replaced}");
     assert!(tree::patch_refs(&site, last).await.unwrap().len() < 24);
     for (root, model) in snapshots {
         model.check(&site, root).await;
@@ -167,15 +189,8 @@ async fn writes_to_part_of_a_block_that_has_not_arrived_hold_up_no_others() {
     let Pair { east, west, wire } = pair().await;
     let mut model = noise(1, 48 * MIB).to_vec();
     let root = testing::create(&east.site(), "d", model.clone()).await;
-    let (site, transfer) = (west.site(), &west.transfer_from(&east, "job").await);
-    let create =
-        |tx| async move { disk::create(&tx, "d", root, None, Some(transfer.clone())).await };
-    site.catalog().transact(create).await.unwrap();
-    let host = Disks::new(site.clone(), west.link(), "host".parse().unwrap(), 256 << 20);
-    let disk = host.attach("d").await.unwrap();
-    disk.read(0, 512).await.unwrap();
-    let site = &site;
-    eventually("the top page", async || tree::patch_refs(site, root).await.is_ok()).await;
+    let transfer = &west.transfer_from(&east, "job").await;
+    let (host, disk) = attach_arriving(&west, root, transfer).await;
 
     wire.cut();
     // Every other sector of 32 MiB, which is more than it takes to start a fold.
@@ -212,13 +227,7 @@ async fn a_cut_that_waits_for_the_rest_of_many_blocks_holds_up_no_write() {
     let mut model = noise(1, 48 * MIB).to_vec();
     let root = testing::create(&east.site(), "d", model.clone()).await;
     let (site, transfer) = (&west.site(), &west.transfer_from(&east, "job").await);
-    let create =
-        |tx| async move { disk::create(&tx, "d", root, None, Some(transfer.clone())).await };
-    site.catalog().transact(create).await.unwrap();
-    let host = Disks::new(site.clone(), west.link(), "host".parse().unwrap(), 256 << 20);
-    let disk = host.attach("d").await.unwrap();
-    disk.read(0, 512).await.unwrap();
-    eventually("the top page", async || tree::patch_refs(site, root).await.is_ok()).await;
+    let (host, disk) = attach_arriving(&west, root, transfer).await;
     let write = async |model: &mut [u8], offset: usize, data: Bytes| {
         model[offset..][..data.len()].copy_from_slice(&data);
         timeout(PATIENCE, disk.write(offset as u64, data, false)).await.unwrap().unwrap();

@@ -28,7 +28,7 @@ async fn a_move_with_time_to_spare_lands_complete_and_does_not_wait_it_out() -> 
     let command = "move east:flock1 west --disks-only --force --within 10h";
     refused(lab, format!("{command} --when complete"), "choose one").await?;
     let moved = run(lab, command).await?;
-    assert_eq!(moved["depends_on_source"], false);
+    assert_eq!(moved["depends_on_source"], false, "{moved}");
     check_without_link(lab, &moved, guest, &flock).await?;
     assert_eq!(snapshots(lab, "west:flock1").await?, [field(&moved, "snapshot")]);
     Ok(())
