@@ -2,7 +2,7 @@
 
 use std::collections::BTreeSet;
 use std::sync::Arc;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use bytes::Bytes;
 use format::Name;
@@ -16,6 +16,8 @@ use crate::agent::Host;
 use crate::moving::{Round, Route};
 
 const RETRY_PAUSE: Duration = Duration::from_millis(100);
+/// For a host of this site. A drain holds its flock's lock, so it must not wait out a cut.
+const NEIGHBOUR_PATIENCE: Duration = Duration::from_secs(10);
 
 /// A little less than a link node takes from one connection before it stops reading it. The rest is
 /// for guests' misses and last pages.
@@ -85,6 +87,7 @@ impl Carrier {
         let turn =
             self.host.berths.posting.0.acquire_many(if is_urgent { 0 } else { load.len() as u32 });
         let _turn = turn.await;
+        let began = Instant::now();
         loop {
             match self.post(load.clone(), is_urgent).await {
                 Ok(answer) => {
@@ -93,6 +96,16 @@ impl Carrier {
                     let (receipt, bytes) = (answer?, load.len() as u64);
                     let lacking = self.work(stage, move |_| referred.check(&receipt)).await;
                     return Ok(Landed { lacking, bytes });
+                }
+                Err(LinkError::Unavailable(cause))
+                    if self.site.is_none() && began.elapsed() > NEIGHBOUR_PATIENCE =>
+                {
+                    return Err(format!(
+                        "{me} cannot reach {to} ({cause}); let the hosts dial each other, or put \
+                         {to} in maintenance, and drain again",
+                        me = self.host.me,
+                        to = self.to,
+                    ));
                 }
                 Err(LinkError::Unavailable(cause)) => {
                     tracing::debug!(vm = %self.vm, cause, "a batch of memory will be sent again");
