@@ -264,8 +264,14 @@ async fn assign(runner: &Runner) -> Result<(Vec<Assignment>, bool)> {
             true => as_run(&tx, &flock, mode, homeless.into_iter()).await?,
             false => homeless.into_iter().filter_map(as_paused).collect(),
         };
+        let hosts = &runner.flocks.hosts;
+        let choose = async |earlier: &BTreeMap<Name, Name>| match job.task {
+            // Its hosts were asked before its guests stopped.
+            Task::Receive(_) => hosts.choose(&homeless, earlier).await,
+            _ => hosts.prefer_able(&homeless, earlier, mode).await,
+        };
         flock.hosts.extend(match berths.is_empty() {
-            true => match runner.flocks.hosts.choose(&homeless, &flock.hosts).await {
+            true => match choose(&flock.hosts).await {
                 Err(HostError::NoHosts) if may_return(runner, &job, &flock, &homeless) => {
                     BTreeMap::new()
                 }

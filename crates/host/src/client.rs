@@ -111,6 +111,19 @@ impl Hosts {
         }
     }
 
+    /// As [`choose_able`](Self::choose_able), but refuses no VM, and leaves that to its host.
+    pub async fn prefer_able(
+        &self,
+        vms: &[VmSpec],
+        earlier: &BTreeMap<Name, Name>,
+        mode: Mode,
+    ) -> Result<BTreeMap<Name, Name>, HostError> {
+        match self.choose_able(vms, earlier, mode).await? {
+            Ok(placed) => Ok(placed),
+            Err(_) => self.choose(vms, earlier).await,
+        }
+    }
+
     /// As [`choose`](Self::choose), for guests that come with their memory and so need all of it at
     /// once. `None` if that would promise more memory than some host has.
     pub async fn choose_with_room(
