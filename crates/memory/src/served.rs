@@ -3,6 +3,7 @@
 //! Much of a guest's memory is its page cache. The table takes a 256th of the guest's memory, forgets
 //! at random once full, and is only a hint: the destination checks what it finds at the place.
 
+use std::sync::OnceLock;
 use std::sync::atomic::{AtomicU64, Ordering::Relaxed};
 
 use serde::{Deserialize, Serialize};
@@ -12,6 +13,8 @@ use crate::{PAGE_BYTES, key};
 /// One cache line.
 const WAYS: usize = 8;
 const SLOTS_PER_PAGE: u64 = 2;
+/// 1 GiB, which is enough for a guest of 256 GiB.
+const BUCKETS_MAX: u64 = 1 << 24;
 /// A slot is a tag, a disk and a block. A tag is never zero, so zero is a free slot.
 const BLOCK_BITS: u32 = 34;
 const PLACE_BITS: u32 = BLOCK_BITS + 5;
@@ -23,12 +26,16 @@ pub struct Place {
     pub block: u64,
 }
 
-pub struct Served(Box<[[AtomicU64; WAYS]]>);
+pub struct Served {
+    buckets: u64,
+    /// Made at its first use, since a VM may ask for memory that no QEMU will give it.
+    table: OnceLock<Box<[[AtomicU64; WAYS]]>>,
+}
 
 impl Served {
     pub fn new(memory_bytes: u64) -> Self {
         let buckets = (memory_bytes / PAGE_BYTES as u64 * SLOTS_PER_PAGE).div_ceil(WAYS as u64);
-        Self((0..buckets.max(1)).map(|_| Default::default()).collect())
+        Self { buckets: buckets.clamp(1, BUCKETS_MAX), table: OnceLock::new() }
     }
 
     /// Notes the whole blocks among these bytes of a disk.
@@ -60,6 +67,8 @@ impl Served {
     }
 
     fn bucket(&self, key: u64) -> (&[AtomicU64; WAYS], u64) {
-        (&self.0[(key % self.0.len() as u64) as usize], key >> PLACE_BITS | 1)
+        let table =
+            self.table.get_or_init(|| (0..self.buckets).map(|_| Default::default()).collect());
+        (&table[(key % self.buckets) as usize], key >> PLACE_BITS | 1)
     }
 }
