@@ -10,4 +10,4 @@ signature (`agent/boot_disk.rs`). The destination of a live move does the same, 
 **Test.** `cases/promise-bios-skips-bootable-second-disk.py`, and `boot_disk::tests`.
 
 **Cost.** A BIOS guest with several disks starts after one more read, which waits up to 10 s on an arriving disk. A data disk
-on which a partitioning tool has left stub code counts as bootable, as it does for any BIOS.
+on which a partitioning tool has left stub code [still counted as bootable](promise-bios-boots-partitioned-data-disk.md).

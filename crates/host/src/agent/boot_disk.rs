@@ -8,6 +8,10 @@ pub const SECTOR: u64 = 512;
 /// The rest of the sector is the partition table and the signature.
 const CODE_BYTES: usize = 440;
 const SIGNATURE: [u8; 2] = [0x55, 0xaa];
+const PARTITION_ENTRIES: [usize; 4] = [446, 462, 478, 494];
+const ACTIVE: u8 = 0x80;
+/// How the code begins that GNU Parted puts on every disk.
+const PARTED: [u8; 9] = [0xfa, 0xb8, 0x00, 0x10, 0x8e, 0xd0, 0xbc, 0x00, 0xb0];
 /// A disk may have yet to arrive, which must not hold up a launch for long.
 const TIME_MAX: Duration = Duration::from_secs(10);
 
@@ -30,7 +34,19 @@ where
 
 /// A partition table has the signature too, but on a disk of data it comes with no code.
 fn is_bootable(sector: &[u8]) -> bool {
-    sector.ends_with(&SIGNATURE) && sector.iter().take(CODE_BYTES).any(|byte| *byte != 0)
+    sector.ends_with(&SIGNATURE)
+        && sector.iter().take(CODE_BYTES).any(|byte| *byte != 0)
+        && !is_dead_end(sector)
+}
+
+/// Whether it is code that tools put on disks of data too, and that has nothing to start. Only known
+/// code counts, since GRUB and others need no active partition.
+fn is_dead_end(sector: &[u8]) -> bool {
+    let says = |text: &str| sector.windows(text.len()).any(|bytes| bytes == text.as_bytes());
+    let is_microsofts = says("Invalid partition table") && says("Missing operating system");
+    let has_active = PARTITION_ENTRIES.iter().any(|at| sector.get(*at) >= Some(&ACTIVE));
+    (is_microsofts || sector.starts_with(&PARTED)) && !has_active
+        || says("This is not a bootable disk")
 }
 
 #[cfg(test)]
@@ -51,6 +67,26 @@ mod tests {
             ([&blank, &data, &blank], 0),
         ] {
             assert_eq!(find(&vm, async |i| disks[i].clone()).await, wanted);
+        }
+    }
+
+    #[test]
+    fn code_that_only_starts_an_active_partition_needs_one() {
+        let windows =
+            b"Invalid partition table\0Error loading operating system\0Missing operating system";
+        for (code, wanted) in [
+            (&PARTED[..], [false, true]),
+            (windows, [false, true]),
+            (b"This is not a bootable disk.", [false, false]),
+            (b"GRUB", [true, true]),
+        ] {
+            let found = [0, ACTIVE].map(|flag| {
+                let mut sector = code.to_vec();
+                sector.resize(510, 0);
+                sector[462] = flag;
+                is_bootable(&[&sector[..], &SIGNATURE].concat())
+            });
+            assert_eq!(found, wanted, "{code:?}");
         }
     }
 }
