@@ -1,4 +1,3 @@
-# Expected to fail
 """An idle guest of another hypervisor that obeys its stop hook is stopped, or else booted again, also if the agent has restarted under it."""
 
 import os

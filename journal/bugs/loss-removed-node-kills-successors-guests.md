@@ -15,5 +15,5 @@ which is wrong while two nodes use it. A lock on the folder, which is not held w
 **Test.** `cases/loss-removed-node-kills-successors-guests.py`.
 
 **Cost.** One small file for each launch. A launch that no agent of 0.7.0 has served names no owner. Its QEMU is known by
-its console's path, but one that a hook started is left running, with its disks fenced. A member that is started while
+its console's path, but one that a hook started [was left running](promise-removed-host-spares-hooked-guest-of-last-release.md). A member that is started while
 the other node's agent is down still takes the folder over, since that is just what a successor does.

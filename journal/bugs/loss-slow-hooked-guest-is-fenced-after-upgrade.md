@@ -8,5 +8,5 @@ Found by a tester, a model. The guest had been launched on 0.6.0, and took 24 s 
 
 **Test.** `cases/loss-slow-hooked-guest-is-fenced-after-upgrade.py`.
 
-**Cost.** If such a hypervisor has ended without ever dialling the new agent, the stop needs `--force`. If another client comes and goes
-first, a guest of 0.6.0 is no longer awaited, and a hypervisor that is no QEMU for 18 s only.
+**Cost.** It made [the stop of an idle guest fail](wrong-failed-stop-leaves-hooked-guest-off-as-running.md), and left
+[the same loss after another client's visit](loss-stop-fences-absent-guest-after-a-probe.md).

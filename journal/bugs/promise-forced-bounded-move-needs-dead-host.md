@@ -11,4 +11,4 @@ VMs keep their assignments, so they go on or boot if their host returns and the 
 
 **Test.** `cases/promise-forced-bounded-move-needs-dead-host.py`.
 
-**Cost.** A host that was only cut off ends its guests when it finds their disks fenced. If the move then fails, they need `launch`.
+**Cost.** A host that was only cut off ends its guests when it finds their disks fenced, and [boots them again](wrong-guest-of-fenced-host-stays-starting.md).

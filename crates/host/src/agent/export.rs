@@ -231,6 +231,7 @@ impl nbd::Export for Export {
     }
 
     async fn write(&self, offset: u64, data: Bytes, fua: bool) -> Result<(), Errno> {
+        self.pass.iter().for_each(Pass::note_write);
         self.throttle.brake().pass().await;
         self.note(offset, std::slice::from_ref(&data));
         let disk = self.admitted(data.len() as u64).await?;

@@ -29,7 +29,7 @@ use std::time::Duration;
 use catalog::{CatalogError, Mirror, Txn};
 use disk::Disks;
 use format::{Name, Root};
-use futures::future::join_all;
+use futures::future::{BoxFuture, join_all, try_join_all};
 use link::{Class, Link, Transfer};
 use parking_lot::Mutex;
 use rpc::{Identity, Router};
@@ -45,12 +45,15 @@ use self::throttle::Limiter;
 use self::vm::Vm;
 use crate::paths::{self, LaunchDir, RunDir};
 use crate::record::{HostFacts, Load, VmId};
+use crate::wire::Power;
 use crate::{Assignment, Config, HostError, qemu, sockets};
 
 const CONSOLES: &str = "consoles";
 const RETRY_PAUSE: Duration = Duration::from_millis(500);
 const SWEEP_CONSOLES_EVERY: Duration = Duration::from_secs(300);
 const SERVE_WAIT: Duration = Duration::from_secs(3);
+/// For another node with the same run folder to serve its launches again, if it is restarting.
+const CLAIM_WAIT: Duration = Duration::from_secs(20);
 
 /// Runs the agent of host `me` until `stop`. Guests outlive it, and the next agent adopts them.
 ///
@@ -135,9 +138,19 @@ pub async fn kill_guests(config: &Config, data_dir: &Path) -> io::Result<()> {
 /// Pulls the plug on the guests that `node` has run. Its run folder may be another node's by now.
 pub async fn end_guests(config: &Config, data_dir: &Path, node: &Identity) -> io::Result<()> {
     let (owner, consoles) = (Owner::new(node)?, std::path::absolute(data_dir)?.join(CONSOLES));
-    let mut launches = RunDir::create(config, data_dir)?.launches()?;
-    launches.retain(|dir| owner.owns(dir, &consoles));
-    kill_all(&launches).await
+    let launches = RunDir::create(config, data_dir)?.launches()?.into_iter();
+    let (own, others): (Vec<_>, _) = launches.partition(|dir| owner.owns(dir, &consoles));
+    kill_all(&own).await?;
+    let suspects = ownerless(others).await;
+    if !suspects.is_empty() {
+        tokio::time::sleep(CLAIM_WAIT).await;
+    }
+    kill_all(&ownerless(suspects).await).await
+}
+
+async fn ownerless(launches: Vec<LaunchDir>) -> Vec<LaunchDir> {
+    let verdicts = join_all(launches.iter().map(Owner::is_missing)).await;
+    launches.into_iter().zip(verdicts).filter_map(|(dir, is_so)| is_so.then_some(dir)).collect()
 }
 
 async fn kill_all(launches: &[LaunchDir]) -> io::Result<()> {
@@ -387,13 +400,17 @@ impl Agent {
 
     async fn supervise(self: Arc<Self>, vm: Arc<Vm>, loads: Mirror<Load>) {
         let console = paths::console(&self.host.consoles, &vm.assignment.id());
+        let mut fenced_while = None;
         tokio::select! {
             () = console::keep_small(&console) => {}
             () = self.follow_revisions(&vm, loads.clone()) => {}
             () = vm.freezer.tend() => {}
             () = vm.revive_if_late() => {}
             () = vm.ended.cancelled() => {}
-            () = vm.fenced() => tracing::warn!(vm = %vm.name(), "a disk was fenced, so its guest is ended"),
+            () = vm.fenced() => {
+                tracing::warn!(vm = %vm.name(), "a disk was fenced, so its guest is ended");
+                fenced_while = Some(vm.power());
+            }
             () = self.withdrawn(&vm.assignment, loads.clone()) => {}
         }
         // A stopping agent drops its disks too, and that is no reason to kill a guest.
@@ -401,7 +418,36 @@ impl Agent {
             let detached = vm.end().await;
             self.vms.lock().remove(&vm.assignment.id());
             vm.done.send_replace(Some(detached));
+            if let Some(power) = fenced_while {
+                persist(|| self.take_up_again(&vm.assignment, power)).await;
+            }
         }
+    }
+
+    /// Serves a launch again that was fenced for a forced cut, and has kept its place.
+    fn take_up_again(
+        self: &Arc<Self>,
+        vm: &Assignment,
+        power: Power,
+    ) -> BoxFuture<'_, Result<(), HostError>> {
+        let id = [vm.id()];
+        Box::pin(async move {
+            let Some(Some(vm)) = self.read(&id).await?.pop() else { return Ok(()) };
+            let disks = &vm.disks;
+            let read = |tx: Txn| async move {
+                try_join_all(Vec::from_iter(disks.iter().map(|id| disk::state(&tx, id)))).await
+            };
+            let states = self.host.site.catalog().transact(read).await?;
+            // Two agents of one name would otherwise take the disks from each other for ever.
+            let is_free = states.iter().flatten().all(|disk| disk.holder.is_none());
+            if !is_free || !self.host.berths.keeping(&vm.guest_id()).is_empty() {
+                return Ok(());
+            }
+            let vm = self.admit(vm, self.recovered().await?);
+            vm.inherit_power(power).await?;
+            persist(|| vm.resume()).await;
+            Ok(())
+        })
     }
 
     /// Returns once the catalog has confirmed that the assignment is gone. The mirror alone could

@@ -6,6 +6,7 @@ use std::path::Path;
 
 use rpc::{Identity, KeyId, NodeKey};
 use serde::{Deserialize, Serialize};
+use tokio::net::UnixStream;
 
 use super::process::Process;
 use crate::paths::{self, LaunchDir};
@@ -38,6 +39,15 @@ impl Owner {
     /// A launch of 0.6.0 or earlier names no owner, but its QEMU writes to that node's `consoles`.
     pub fn owns(&self, dir: &LaunchDir, consoles: &Path) -> bool {
         Self::of(dir).map_or_else(|| qemu::writes_in(dir, consoles), |owner| owner.key == self.key)
+    }
+
+    /// Whether it is a hooked launch that names no owner, and that no agent serves.
+    pub async fn is_missing(dir: &LaunchDir) -> bool {
+        dir.is_hooked()
+            && !dir.owner_file().exists()
+            && UnixStream::connect(dir.disk_socket())
+                .await
+                .is_err_and(|error| qemu::is_nobody_there(&error))
     }
 
     /// Whether the launch is that of another node, which is running.

@@ -1,5 +1,7 @@
 //! Which program is at the other end of a socket.
 
+use std::path::Path;
+
 use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
 
@@ -27,6 +29,15 @@ impl Process {
 
     pub fn this() -> Option<Self> {
         Self::find(rustix::process::getpid().as_raw_nonzero().get()).ok()
+    }
+
+    /// A QEMU that runs a guest, and whose command line names `socket`.
+    pub fn told_of(socket: &Path) -> Option<Self> {
+        let socket = socket.to_str()?;
+        procfs::process::all_processes().ok()?.flatten().find_map(|process| {
+            let qemu = Self::find(process.pid).ok().filter(|it| it.runs_guests)?;
+            process.cmdline().ok()?.iter().any(|word| word.contains(socket)).then_some(qemu)
+        })
     }
 
     fn find(pid: i32) -> procfs::ProcResult<Self> {

@@ -49,6 +49,9 @@ pub struct Vm {
     pub is_steered: bool,
     pub served: Arc<Served>,
     pub freezer: Freezer,
+    /// Held while the guest's memory is being sent. A second sender would spoil the first one's
+    /// record of the UEFI variables.
+    pub leaving: Arc<tokio::sync::Mutex<()>>,
     host: Arc<Host>,
     dir: LaunchDir,
     gate: Arc<Gate>,
@@ -98,6 +101,7 @@ impl Vm {
             is_steered,
             gate: Arc::new(Gate::new(dir.clone())),
             freezer: Freezer::new(dir.clone()),
+            leaving: Arc::default(),
             occupancy: Occupancy::default(),
             dir,
             disks: watch::Sender::new(None),
@@ -192,7 +196,7 @@ impl Vm {
     async fn start_again(self: &Arc<Self>, run: bool) -> Result<(), HostError> {
         // Its guest may have powered off, and a start hook does nothing to one that runs.
         let has_come = self.dir.has(Mark::Connected) || self.dir.has(Mark::Left);
-        if run && has_come && self.gate.vacant().now_or_never().is_some() {
+        if run && has_come && self.gate.is_vacant() {
             self.dir.set(Mark::Started, false);
         }
         self.start_now(run).await

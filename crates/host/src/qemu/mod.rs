@@ -25,7 +25,7 @@ pub use migration::Hardware;
 pub use outflow::Outflow;
 pub use tap::open_tap;
 
-fn is_nobody_there(error: &std::io::Error) -> bool {
+pub fn is_nobody_there(error: &std::io::Error) -> bool {
     use std::io::ErrorKind::{ConnectionRefused, NotFound};
     matches!(error.kind(), NotFound | ConnectionRefused)
 }

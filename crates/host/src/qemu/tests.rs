@@ -1,6 +1,6 @@
 use std::path::Path;
 use std::sync::Arc;
-use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
+use std::sync::atomic::{AtomicBool, AtomicU64, Ordering::SeqCst};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
@@ -23,6 +23,50 @@ const SIZE: usize = 1 << 20;
 struct Flaky {
     code: Vec<u8>,
     mended: Arc<AtomicBool>,
+}
+
+/// A blank disk that can grow, and knows whether it has been flushed since its last write.
+#[derive(Clone, Default)]
+struct Growing {
+    added_bytes: Arc<AtomicU64>,
+    is_dirty: Arc<AtomicBool>,
+}
+
+impl nbd::Exports for Growing {
+    type Export = Self;
+
+    fn names(&self) -> Vec<String> {
+        Vec::new()
+    }
+
+    fn open(&self, _: &str) -> Result<Self, String> {
+        Ok(self.clone())
+    }
+}
+
+impl nbd::Export for Growing {
+    fn size(&self) -> u64 {
+        SIZE as u64 + self.added_bytes.load(SeqCst)
+    }
+
+    async fn read(&self, _: u64, len: u32) -> Result<Vec<Piece>, Errno> {
+        Ok(vec![Piece::Data(vec![0; len as usize].into())])
+    }
+
+    async fn write(&self, _: u64, _: Bytes, fua: bool) -> Result<(), Errno> {
+        self.is_dirty.store(!fua, SeqCst);
+        Ok(())
+    }
+
+    async fn flush(&self) -> Result<(), Errno> {
+        self.is_dirty.store(false, SeqCst);
+        Ok(())
+    }
+}
+
+fn spec(size: u64) -> VmSpec {
+    let disks = vec![DiskSpec { name: "root".parse().unwrap(), size }];
+    VmSpec { memory_bytes: 32 << 20, ..VmSpec::new("vm".parse().unwrap(), disks) }
 }
 
 impl nbd::Exports for Flaky {
@@ -50,12 +94,20 @@ impl nbd::Export for Flaky {
     }
 }
 
-async fn boot(config: &crate::Config, dir: &LaunchDir, disk: Flaky) -> Guest {
+/// The guest is left paused.
+async fn spawn(
+    config: &crate::Config,
+    dir: &LaunchDir,
+    disk: impl nbd::Exports + Clone + Send + 'static,
+) -> Guest {
     let listener = crate::bind(&dir.disk_socket()).unwrap();
-    tokio::spawn(async move { nbd::serve(listener.accept().await?.0, &disk).await });
-    let disks = vec![DiskSpec { name: "root".parse().unwrap(), size: SIZE as u64 }];
+    tokio::spawn(async move {
+        while let (Ok((stream, _)), disk) = (listener.accept().await, disk.clone()) {
+            tokio::spawn(async move { nbd::serve(stream, &disk).await });
+        }
+    });
     let machine = Machine {
-        spec: &VmSpec { memory_bytes: 32 << 20, ..VmSpec::new("vm".parse().unwrap(), disks) },
+        spec: &spec(SIZE as u64),
         boot_disk: 0,
         network: false,
         kvm: false,
@@ -67,7 +119,11 @@ async fn boot(config: &crate::Config, dir: &LaunchDir, disk: Flaky) -> Guest {
         console: &dir.0.join("console"),
         dir,
     };
-    let guest = Guest::spawn(config, &machine).await.unwrap();
+    Guest::spawn(config, &machine).await.unwrap()
+}
+
+async fn boot(config: &crate::Config, dir: &LaunchDir, disk: Flaky) -> Guest {
+    let guest = spawn(config, dir, disk).await;
     guest.wish.send_replace(Wish::Run);
     guest
 }
@@ -160,6 +216,38 @@ async fn a_guest_pauses_on_a_disk_error_and_goes_on_when_it_clears() {
     let story = story.await;
     kill(&dir).await;
     assert_eq!(story, Ok((Phase::Stalled, Phase::Running)));
+}
+
+#[tokio::test]
+async fn a_flush_covers_writes_from_before_and_after_a_disk_grew() {
+    for config in [crate::Config::default(), newer_qemu()] {
+        let folder = tempfile::tempdir().unwrap();
+        let (dir, disk) = (LaunchDir(folder.path().into()), Growing::default());
+        let guest = spawn(&config, &dir, disk.clone()).await;
+        let story = timeout(Duration::from_secs(120), async {
+            let drives = guest.execute("query-block", serde_json::json!({})).await?;
+            let device = drives[0]["qdev"].as_str().unwrap_or_default();
+            // Through the device's backend, as the guest's requests go.
+            let is_dirty_after = async |request: &str| {
+                let line = format!("qemu-io -d {device} \"{request}\"");
+                let line = serde_json::json!({"command-line": line});
+                guest
+                    .execute("human-monitor-command", line)
+                    .await
+                    .map(|_| disk.is_dirty.load(SeqCst))
+            };
+            let mut seen = vec![is_dirty_after("write 0 4k").await?];
+            disk.added_bytes.store(SIZE as u64, SeqCst);
+            guest.fit(&spec(2 * SIZE as u64), &dir).await?;
+            for request in ["flush", "write 1M 4k", "flush"] {
+                seen.push(is_dirty_after(request).await?);
+            }
+            Ok::<_, std::io::Error>(seen)
+        });
+        let story = story.await;
+        kill(&dir).await;
+        assert_eq!(story.unwrap().unwrap(), [true, false, true, false]);
+    }
 }
 
 #[test]

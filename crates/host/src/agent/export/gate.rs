@@ -7,10 +7,13 @@
 use std::io;
 use std::path::PathBuf;
 use std::sync::Arc;
+use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
+use std::time::Duration;
 
 use format::Name;
 use parking_lot::Mutex;
 use tokio::sync::watch;
+use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::agent::process::Process;
@@ -19,6 +22,10 @@ use crate::paths::{self, LaunchDir, Mark};
 pub const STOPPING: &str = "this VM is being stopped";
 /// For clients that cannot be told apart, and so are never known to be off.
 const STRANGERS: &str = "strangers";
+/// For whoever was connected to an earlier agent that kept no tickets.
+const UNRECORDED: &str = "unrecorded";
+/// How long a relay may outlive the connection that it was started for.
+const RELAY_LINGER: Duration = Duration::from_secs(2);
 
 /// What a ticket says.
 type Holder = (Process, Name);
@@ -28,6 +35,10 @@ pub struct Gate {
     state: watch::Sender<GateState>,
     /// The tickets of an earlier agent's connections, until their holders dial again.
     expected: Mutex<Vec<(PathBuf, Option<Holder>)>>,
+    /// The process in the hypervisor file has dialled this agent.
+    has_met_hypervisor: AtomicBool,
+    has_sign_of_guest: AtomicBool,
+    made: Instant,
     dir: LaunchDir,
 }
 
@@ -41,23 +52,43 @@ struct GateState {
 impl Gate {
     pub fn new(dir: LaunchDir) -> Self {
         let state = GateState { shut: dir.has(Mark::Off), ..Default::default() };
-        let expected = live_tickets(&dir).unwrap_or_default().into();
-        Self { state: watch::Sender::new(state), expected, dir }
+        Self {
+            state: watch::Sender::new(state),
+            expected: held_tickets(&dir).unwrap_or_default().into(),
+            has_met_hypervisor: false.into(),
+            has_sign_of_guest: false.into(),
+            made: Instant::now(),
+            dir,
+        }
     }
 
     /// Must succeed before anyone enters. Unless the agent `knows_all` who came before, only an
-    /// earlier agent's tickets can tell, and it may have kept none.
-    pub fn keep_tickets(&self, knows_all: bool) -> io::Result<()> {
+    /// earlier agent's tickets can tell, and it may have kept none. Its client is then a `guess`.
+    pub fn keep_tickets(
+        &self,
+        knows_all: bool,
+        guess: impl FnOnce() -> Option<Holder>,
+    ) -> io::Result<()> {
         let folder = self.dir.tickets();
         if folder.exists() {
             return Ok(());
         }
         let draft = folder.with_extension("new");
         paths::create_private(&draft)?;
-        if !knows_all || self.state.borrow().was_used {
+        let was_used = self.state.borrow().was_used;
+        if !knows_all || was_used {
             std::fs::write(draft.join(STRANGERS), "")?;
         }
-        std::fs::rename(draft, folder)
+        let absent = (!was_used && self.dir.has(Mark::Connected)).then(guess);
+        if let Some(holder) = &absent {
+            let ticket = draft.join(UNRECORDED);
+            // An empty file fits on a full file system.
+            std::fs::write(&ticket, serde_json::json!(holder).to_string())
+                .or_else(|_| std::fs::write(&ticket, ""))?;
+        }
+        std::fs::rename(draft, &folder)?;
+        self.expected.lock().extend(absent.map(|holder| (folder.join(UNRECORDED), holder)));
+        Ok(())
     }
 
     /// Whether a client that has been in may dial again.
@@ -65,17 +96,48 @@ impl Gate {
         !live_tickets(&self.dir).is_ok_and(|tickets| tickets.is_empty())
     }
 
-    /// Whether a QEMU that has been in still runs, and has not asked to disconnect.
-    pub fn has_qemu(&self) -> bool {
+    /// Whether a QEMU that has been in still runs and has not asked to disconnect, or another
+    /// hypervisor still runs and has yet to dial this agent.
+    pub fn has_running_hypervisor(&self) -> bool {
         let mut holders = live_tickets(&self.dir).into_iter().flatten().filter_map(|it| it.1);
         holders.any(|(process, _)| process.qemu_since().is_some())
+            || !self.has_met_hypervisor.load(Relaxed)
+                && self.hypervisor().is_some_and(|it| self.absentees().contains(&it))
+    }
+
+    /// The running processes that an earlier agent hung up on, and that the guest may be in.
+    fn absentees(&self) -> Vec<Process> {
+        let holder = |(_, holder): &(_, Option<Holder>)| Some(holder.as_ref()?.0);
+        let mut all = Vec::from_iter(self.expected.lock().iter().filter_map(holder));
+        all.retain(|process| !process.has_ended());
+        self.hypervisor().filter(|it| all.contains(it)).map_or(all, |it| vec![it])
+    }
+
+    /// Those absentees that will not end just for having been hung up on, as a relay may.
+    pub async fn lasting_absentees(&self) -> Vec<Process> {
+        if self.absentees().iter().any(|process| process.qemu_since().is_none()) {
+            tokio::time::sleep_until(self.made + RELAY_LINGER).await;
+        }
+        self.absentees()
+    }
+
+    /// Whether some client of this agent may have been the guest, and not just an onlooker.
+    pub fn has_sign_of_guest(&self) -> bool {
+        self.has_sign_of_guest.load(Relaxed)
+    }
+
+    pub fn note_sign_of_guest(&self) {
+        self.has_sign_of_guest.store(true, Relaxed);
     }
 
     /// Whether a client is connected, or was when an earlier agent hung up and may be back.
     pub fn is_in_use(&self) -> bool {
         // Under the lock, so that nobody enters meanwhile.
         self.state.send_if_modified(|state| {
-            if state.connections == 0 && self.dir.has(Mark::Connected) && !self.may_be_dialled() {
+            if state.connections == 0
+                && self.dir.has(Mark::Connected)
+                && held_tickets(&self.dir).is_ok_and(|tickets| tickets.is_empty())
+            {
                 self.note_left();
             }
             false
@@ -91,8 +153,11 @@ impl Gate {
     /// Whether a hypervisor has come since the start hook began, and has ended. Other clients come
     /// and go, and say nothing of the guest.
     pub fn has_hypervisor_ended(&self) -> bool {
-        let noted = std::fs::read(self.dir.hypervisor_file()).unwrap_or_default();
-        serde_json::from_slice(&noted).is_ok_and(Process::has_ended) && !self.is_in_use()
+        self.hypervisor().is_some_and(Process::has_ended) && !self.is_in_use()
+    }
+
+    fn hypervisor(&self) -> Option<Process> {
+        serde_json::from_slice(&std::fs::read(self.dir.hypervisor_file()).ok()?).ok()
     }
 
     pub fn expect_hypervisor(&self) {
@@ -109,9 +174,8 @@ impl Gate {
         drop(self.state.subscribe().wait_for(|state| state.connections == 0).await);
     }
 
-    /// Whether this agent has let anyone in.
-    pub fn was_used(&self) -> bool {
-        self.state.borrow().was_used
+    pub fn is_vacant(&self) -> bool {
+        self.state.borrow().connections == 0
     }
 
     pub fn is_shut(&self) -> bool {
@@ -154,6 +218,10 @@ impl Gate {
             let noted = serde_json::json!(process).to_string();
             let _or_it_counts_as_on = std::fs::write(self.dir.hypervisor_file(), noted);
         }
+        if entered && process.is_some() && process == self.hypervisor() {
+            self.has_met_hypervisor.store(true, Relaxed);
+            self.note_sign_of_guest();
+        }
         let holder = process.map(|process| (process, disk.clone()));
         let pass = || Pass { gate: self.clone(), ticket: None, holder, stop: stop.clone() };
         entered.then(pass).ok_or_else(|| STOPPING.into())
@@ -172,6 +240,11 @@ fn live_tickets(dir: &LaunchDir) -> io::Result<Vec<(PathBuf, Option<Holder>)>> {
         }
     }
     Ok(live)
+}
+
+/// The live tickets, but for those of clients that hung up by themselves and cannot be followed.
+fn held_tickets(dir: &LaunchDir) -> io::Result<Vec<(PathBuf, Option<Holder>)>> {
+    Ok(live_tickets(dir)?.into_iter().filter(|(path, _)| !path.ends_with(STRANGERS)).collect())
 }
 
 /// One connection's stay.
@@ -203,6 +276,10 @@ impl Pass {
         })
     }
 
+    pub fn note_write(&self) {
+        self.gate.note_sign_of_guest();
+    }
+
     pub fn hand_in(&self) {
         let _or_the_socket_is_retired = self.ticket.as_ref().map(std::fs::remove_file);
     }
@@ -222,7 +299,15 @@ impl Drop for Pass {
         self.gate.state.send_modify(|state| {
             state.connections -= 1;
             let mut expected = self.gate.expected.lock();
-            expected.retain(|(_, holder)| holder.as_ref().is_some_and(|it| !it.0.is_off()));
+            expected.retain(|(path, holder)| match holder {
+                Some((process, _)) => !process.is_off(),
+                None if self.gate.has_sign_of_guest() => {
+                    let _or_the_next_agent_waits =
+                        std::fs::rename(path, path.with_file_name(STRANGERS));
+                    false
+                }
+                None => true,
+            });
             if state.connections == 0 && has_left && expected.is_empty() {
                 self.gate.note_left();
             }

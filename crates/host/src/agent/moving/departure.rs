@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use memory::{Packer, Parser, Record, SentFlash, Served};
-use tokio::sync::watch;
+use tokio::sync::{OwnedMutexGuard, watch};
 use tokio::time::{Instant, timeout};
 use tokio_util::task::AbortOnDropHandle;
 
@@ -65,6 +65,7 @@ impl Departure {
         served: Arc<Served>,
         flash: Arc<Flash>,
         hardware: Hardware,
+        turn: OwnedMutexGuard<()>,
     ) -> Self {
         let packer = Packer::new(served.clone());
         let _will_be_in_the_stream = flash.take_programmed();
@@ -72,6 +73,7 @@ impl Departure {
             (watch::channel(Wish::default()), watch::channel(State::default()));
         tokio::spawn(note_boot_files(host.clone(), held.berth.spec.clone(), served));
         tokio::spawn(held.void.clone().run_until_cancelled_owned(async move {
+            let _turn = turn;
             let sending = async {
                 let stream = guest.send().await.map_err(|error| error.to_string())?;
                 let carrier = carrier(wishes.clone()).await.ok_or(ENDED)?;

@@ -1,10 +1,12 @@
 //! The agent's answers to the steps of a live move.
 
 use std::sync::Arc;
+use std::time::Duration;
 
 use futures::future::{join, join_all};
 use link::Parcel;
 use rpc::{Method, Router};
+use tokio::time::timeout;
 
 use super::arrival::Arrival;
 use super::carrier::Carrier;
@@ -17,6 +19,11 @@ use crate::agent::vm::Vm;
 use crate::moving::{Confirm, Depart, Finish, Lateness, Prepare, Round, Sent, Tend, Visit};
 use crate::qemu::{Guest, Phase};
 use crate::{Hardware, HostError};
+
+/// For the berth of a job that has just ended to be found void.
+const TURN_WAIT: Duration = Duration::from_secs(2);
+const LEAVING: &str =
+    "another job is moving it live; wait for that job or cancel it, and try again";
 
 pub fn register(router: &Router, agent: &Arc<Agent>) {
     tend(router, agent, |agent, held, Depart| depart(agent, held));
@@ -99,6 +106,8 @@ fn departure(held: &Held) -> Result<&Departure, HostError> {
 async fn depart(agent: Arc<Agent>, held: Arc<Held>) -> Result<Hardware, HostError> {
     let (vm, guest) = running(&agent, &held)?;
     let begin = async || {
+        let turn = timeout(TURN_WAIT, vm.leaving.clone().lock_owned()).await;
+        let turn = turn.map_err(|_| held.fault(LEAVING))?;
         // The QEMU that takes it over will have the disks that the catalog has.
         agent.refit(&vm).await?;
         if !vm.freezer.thaws_in_time().await {
@@ -109,7 +118,7 @@ async fn depart(agent: Arc<Agent>, held: Arc<Held>) -> Result<Hardware, HostErro
             return Err(held.fault("it is stalled on a disk error; try again once it runs"));
         }
         let hardware = guest.describe().await.map_err(|cause| held.fault(cause))?;
-        Ok(Departure::begin(&agent.host, &held, guest, vm.served.clone(), flash, hardware))
+        Ok(Departure::begin(&agent.host, &held, guest, vm.served.clone(), flash, hardware, turn))
     };
     Ok(held.unless_void(held.departure.get_or_try_init(begin)).await?.hardware.clone())
 }

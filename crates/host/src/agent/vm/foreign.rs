@@ -2,10 +2,10 @@
 
 use std::time::Duration;
 
-use futures::FutureExt;
 use tokio::time::{Instant, timeout};
 
 use super::{RECONNECT_GRACE, Vm};
+use crate::agent::process::Process;
 use crate::paths::Mark;
 use crate::{HostError, hook};
 
@@ -54,7 +54,7 @@ impl Vm {
         }
         while self.expected_back.get().is_some_and(|until| Instant::now() < *until)
             && self.dir.has(Mark::Connected)
-            && self.gate.vacant().now_or_never().is_some()
+            && self.gate.is_vacant()
         {
             tokio::time::sleep(LOOK_EVERY).await;
         }
@@ -62,18 +62,32 @@ impl Vm {
     }
 
     /// A guest that an earlier agent hung up on dials again only when it next uses a disk, as it will
-    /// to shut down. Once some client has come and gone, the rest get only `grace` for that, unless
-    /// they are known to be running.
-    async fn await_absent_guest(&self, grace: Duration) {
-        let began = Instant::now();
+    /// to shut down. Once it seems to have come and gone, or the processes that were `asked` have
+    /// ended, whoever else is expected gets only a grace, which ends well before `deadline`.
+    async fn await_absent_guest(&self, asked: &[Process], deadline: Instant) {
+        let mut grace_end = None;
         loop {
             self.gate.vacant().await;
-            let is_awaited = !self.gate.was_used() || began.elapsed() < grace;
-            if !(self.gate.has_qemu() || is_awaited && self.gate.is_in_use()) {
-                return;
+            if !self.gate.has_running_hypervisor() {
+                let now = Instant::now();
+                let have_ended = !asked.is_empty() && asked.iter().all(|it| it.has_ended());
+                if have_ended || self.gate.has_sign_of_guest() {
+                    grace_end.get_or_insert(now + RECONNECT_GRACE.min((deadline - now) / 2));
+                }
+                if !self.gate.is_in_use() || grace_end.is_some_and(|end| end <= now) {
+                    return;
+                }
             }
             tokio::time::sleep(LOOK_EVERY).await;
         }
+    }
+
+    /// Whether a guest counts as on only because nothing shows that it is off.
+    pub(super) fn is_foreign_in_doubt(&self) -> bool {
+        !self.is_steered
+            && self.gate.is_vacant()
+            && self.gate.is_in_use()
+            && !self.gate.has_running_hypervisor()
     }
 
     fn in_use(&self) -> HostError {
@@ -88,6 +102,10 @@ impl Vm {
         };
         let deadline = Instant::now() + limit;
         let stop = async {
+            let asked = self.gate.lasting_absentees().await;
+            if !self.gate.is_vacant() {
+                self.gate.note_sign_of_guest();
+            }
             if self.dir.has(Mark::Started) || self.dir.has(Mark::Connected) {
                 let failed = |cause| HostError::HookFailed {
                     vm: self.name(),
@@ -96,10 +114,7 @@ impl Vm {
                 };
                 self.hook(program).run(&self.dir).await.map_err(failed)?;
             }
-            self.await_absent_guest(
-                RECONNECT_GRACE.min(deadline.duration_since(Instant::now()) / 2),
-            )
-            .await;
+            self.await_absent_guest(&asked, deadline).await;
             self.gate.shut_when_vacant().await;
             self.dir.set(Mark::Started, false);
             Ok(())
@@ -112,7 +127,11 @@ impl Vm {
     pub(super) async fn occupy(&self) -> Result<(), HostError> {
         self.occupancy.occupy(self.host.site.catalog(), &self.assignment).await?;
         let knows_all = self.occupancy.has_seen_every_writer();
-        self.gate.keep_tickets(knows_all).map_err(|error| self.did_not_start(error))
+        let guess = || {
+            let qemu = Process::told_of(&self.host.run_dir.socket(&self.assignment))?;
+            Some((qemu, self.assignment.spec.disks.first()?.name.clone()))
+        };
+        self.gate.keep_tickets(knows_all, guess).map_err(|error| self.did_not_start(error))
     }
 
     /// Leaves the socket to the next launch, unless a writer may yet dial it. The gate is shut.

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use super::Vm;
-use crate::paths::Mark;
+use crate::paths::{self, Mark};
 use crate::wire::Power;
 use crate::{Assignment, HostError};
 
@@ -14,6 +14,8 @@ use crate::{Assignment, HostError};
 /// it late, and is booted again.
 const LATE_POWER_OFF: Duration = Duration::from_secs(600);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Between runs of the start hook for a guest that may or may not have obeyed.
+const DOUBT_PAUSE: Duration = Duration::from_secs(10);
 
 impl Vm {
     pub fn power(&self) -> Power {
@@ -23,6 +25,19 @@ impl Vm {
             true => Power::Off,
             false => Power::On,
         }
+    }
+
+    /// Marks a new folder as the launch's last one was, unless the guest has been started since.
+    pub async fn inherit_power(&self, power: Power) -> Result<(), HostError> {
+        let mark = async {
+            if power != Power::On && !self.is_on() && !self.dir.has(Mark::Started) {
+                paths::create_private(&self.dir.0).map_err(|error| self.did_not_start(error))?;
+                self.dir.set(Mark::Off, true);
+                self.dir.set(Mark::Asked, power == Power::Asked);
+            }
+            Ok(())
+        };
+        self.exclusively(mark).await
     }
 
     /// Before the guest is asked to shut down.
@@ -81,7 +96,11 @@ impl Vm {
     /// Never returns.
     pub async fn revive_if_late(self: &Arc<Self>) {
         self.served().await;
-        let is_off = || !self.is_on() && (!self.is_steered || self.dir.has(Mark::Off));
+        // A start hook does nothing to a guest that runs.
+        let is_off = || {
+            self.is_foreign_in_doubt()
+                || !self.is_on() && (!self.is_steered || self.dir.has(Mark::Off))
+        };
         loop {
             match self.dir.age(Mark::Late) {
                 None => self.reprieved.notified().await,
@@ -101,6 +120,9 @@ impl Vm {
             };
             if was_off && let Err(error) = self.exclusively(revive).await {
                 tracing::warn!(%error, "cannot boot a guest that shut down late");
+            }
+            if was_off && self.dir.has(Mark::Late) && self.is_foreign_in_doubt() {
+                tokio::time::sleep(DOUBT_PAUSE).await;
             }
         }
     }

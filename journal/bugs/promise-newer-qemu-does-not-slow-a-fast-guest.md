@@ -1,0 +1,13 @@
+# Under QEMU 9 or later, a guest that outruns the link is not slowed
+
+**Open.** Known since 0.6.0, and reproduced by a model under QEMU 10.0. The live move fails and says why, and the guest runs on.
+
+**Is a promise broken?** Yes, one sentence. "The pause" in `docs/live.md` says that such guests are slowed by half, with no exception, though "What the
+hosts need" gives this one. No move is promised to succeed, and P8 holds, also if a disk error fails the move.
+
+**Cause.** QEMU's `auto-converge` [froze such a guest for good](../live-hold.md#from-qemu-9) when it was tried, since the agent does not read the stream between rounds.
+
+**Why it stays.** `dirty-limit` needs KVM's dirty ring, and pausing the guest in slices would end the stream. Reading the stream all the time means holding
+whatever the guest writes while the link is slow. A mistake in any of them risks a guest, where the bug costs a move.
+
+**Test.** `cases/promise-newer-qemu-does-not-slow-a-fast-guest.py`, expected to fail.
