@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A copy names the source's node that is down, and calls nothing lost, if the other node with its chunks was rolled back."""
 
 import os

@@ -249,7 +249,9 @@ pub(crate) async fn load(source: &dyn ChunkSource, blob: Root) -> Result<Profile
     }
     match tree::read_blob(source, blob).await {
         Ok(bytes) => Ok(Profile::decode(&bytes).unwrap_or_default()),
-        Err(ReadError::Malformed(_) | ReadError::Missing(_)) => Ok(Profile::default()),
+        Err(ReadError::Malformed(_) | ReadError::Missing(_) | ReadError::Unfound { .. }) => {
+            Ok(Profile::default())
+        }
         Err(error) => Err(error.into()),
     }
 }

@@ -118,7 +118,8 @@ impl Shared {
 impl Disks {
     /// `cache_bytes` bounds the one cache that this host's disks share.
     pub fn new(site: Site, link: Link, me: Name, cache_bytes: u64) -> Self {
-        Self { me, shared: Shared::new(site, link, cache_bytes) }
+        // Its reads are all tried again, so none need wait to be certain that a chunk is missing.
+        Self { me, shared: Shared::new(site.presuming(), link, cache_bytes) }
     }
 
     /// Reads a version of a disk that nobody has attached, through the cache. What the site lacks

@@ -34,6 +34,13 @@ pub enum DiskError {
     Missing(String),
 }
 
+impl DiskError {
+    /// Whether this quotes the text of [`Self::Full`]. Hosts send only that, in a form that 0.6.0 reads.
+    pub fn says_full(text: &str) -> bool {
+        text.contains("the disk is full on ")
+    }
+}
+
 impl From<CatalogError> for DiskError {
     fn from(error: CatalogError) -> Self {
         match error {
@@ -54,7 +61,9 @@ impl From<ReadError> for DiskError {
         match error {
             ReadError::Malformed(_) => Self::Damaged(error.to_string()),
             ReadError::Missing(_) => Self::Missing(error.to_string()),
-            ReadError::Unavailable(_) => Self::Unavailable(error.to_string()),
+            ReadError::Unavailable(_) | ReadError::Unfound { .. } => {
+                Self::Unavailable(error.to_string())
+            }
         }
     }
 }

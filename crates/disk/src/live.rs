@@ -347,7 +347,8 @@ impl Attached {
                 let reader = self.shared.reader(view.arriving.as_deref(), need);
                 let whole_root = view.arriving.is_none().then_some(view.root);
                 let (done, waited) = timed(cause, attempt(reader, view)).await;
-                if let (Err(ReadError::Missing(_)), Some(root)) = (&done, whole_root)
+                if let (Err(error), Some(root)) = (&done, whole_root)
+                    && error.absent().is_some()
                     && !std::mem::replace(&mut has_doubted, true)
                 {
                     self.shared.site.doubt(root.top.map(|top| top.page));

@@ -15,6 +15,22 @@ pub enum ReadError {
     Unavailable(String),
     #[error("{}", Malformed(*.0))]
     Malformed(Fingerprint),
+    /// It is probably missing. That is reason to look for it elsewhere, but not to call it lost.
+    #[error(
+        "chunk {id} is on no storage node that answers, but may be on {unheard}; start any that \
+         is down, or remove it if it is lost"
+    )]
+    Unfound { id: Fingerprint, unheard: String },
+}
+
+impl ReadError {
+    /// The chunk that is missing, or is presumed to be.
+    pub fn absent(&self) -> Option<Fingerprint> {
+        match self {
+            Self::Missing(id) | Self::Unfound { id, .. } => Some(*id),
+            Self::Unavailable(_) | Self::Malformed(_) => None,
+        }
+    }
 }
 
 impl From<Malformed> for ReadError {

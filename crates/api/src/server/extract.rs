@@ -93,7 +93,7 @@ impl From<CatalogError> for Problem {
 impl From<ReadError> for Problem {
     fn from(error: ReadError) -> Self {
         match error {
-            ReadError::Unavailable(_) => Code::Unavailable,
+            ReadError::Unavailable(_) | ReadError::Unfound { .. } => Code::Unavailable,
             ReadError::Missing(_) | ReadError::Malformed(_) => Code::Failed,
         }
         .because(error)

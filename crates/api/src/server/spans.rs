@@ -256,7 +256,9 @@ impl Intake {
                 leaves: leaves.into_iter().collect(),
                 pages: pages.into_iter().map(|(_, page)| page).collect(),
             }),
-            Err(ReadError::Missing(_) | ReadError::Malformed(_)) => Ok(Parent::default()),
+            Err(ReadError::Missing(_) | ReadError::Unfound { .. } | ReadError::Malformed(_)) => {
+                Ok(Parent::default())
+            }
             Err(error) => Err(error.into()),
         }
     }

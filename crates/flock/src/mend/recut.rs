@@ -95,7 +95,9 @@ async fn recut(site: &Site, donor: Root, places: Places, floor: u64) -> Result<P
 
 fn unless_lost<T>(read: Result<T, ReadError>) -> Result<Option<T>> {
     match read {
-        Err(ReadError::Missing(_) | ReadError::Malformed(_)) => Ok(None),
+        Err(ReadError::Missing(_) | ReadError::Unfound { .. } | ReadError::Malformed(_)) => {
+            Ok(None)
+        }
         read => Ok(Some(read?)),
     }
 }

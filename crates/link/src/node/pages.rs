@@ -130,7 +130,7 @@ impl LinkNode {
         ids: &[Fingerprint],
     ) -> Result<Vec<Chunk>, LinkError> {
         match self.pages.get(ids).await {
-            Err(ReadError::Missing(_)) => {
+            Err(ReadError::Missing(_) | ReadError::Unfound { .. }) => {
                 let sent = self.demand(job, ids).await?.into_iter();
                 let open =
                     |(id, packed): (_, Packed)| packed.open(id).map_err(|_| ReadError::Missing(id));

@@ -109,7 +109,9 @@ impl LinkNode {
         let (ids, pages) = (maps::ids(leaves), self.pages.for_class(errand.class));
         let (mut vouchers, read) = tokio::join!(self.vouchers(errand, leaves), pages.get(&ids));
         let read = match read {
-            Err(ReadError::Missing(_)) => self.read_pages(&errand.job, &ids).await?,
+            Err(ReadError::Missing(_) | ReadError::Unfound { .. }) => {
+                self.read_pages(&errand.job, &ids).await?
+            }
             read => read?,
         };
         let (mut wants, mut seen, mut alike) = (Vec::new(), HashSet::new(), BTreeSet::new());

@@ -105,7 +105,7 @@ async fn for_each_page(
         let pages: Vec<_> = match source.get(&ids).await {
             Ok(pages) => pages.into_iter().map(Some).collect(),
             // A candidate may have been deleted and collected since. The others still count.
-            Err(ReadError::Missing(_)) => {
+            Err(ReadError::Missing(_) | ReadError::Unfound { .. }) => {
                 let alone = ids.chunks(1).map(|id| async { source.get(id).await.ok()?.pop() });
                 join_all(Vec::from_iter(alone)).await
             }

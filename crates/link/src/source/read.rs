@@ -46,7 +46,7 @@ impl Source {
     pub(super) async fn read(&self, reading: Reading<'_>) -> Result<(Vec<Input>, Held), Refusal> {
         let top = reading.disk.and_then(|disk| Some(disk.root.top?.page));
         let read = timed(reading.class, "read", self.gather(reading)).await;
-        if let Err(ReadError::Missing(id)) = read {
+        if let Some(id) = read.as_ref().err().and_then(ReadError::absent) {
             // A top page is asked for by its fingerprint alone.
             self.site.doubt(top.or(id.is_page().then_some(id)));
         }

@@ -62,7 +62,7 @@ pub(super) enum Vote {
 }
 
 impl Vote {
-    fn is_gone(self) -> bool {
+    pub fn is_gone(self) -> bool {
         matches!(self, Self::Down | Self::Silent | Self::Failed)
     }
 
@@ -108,6 +108,8 @@ pub(super) struct Ballot {
     voters: usize,
     /// Whether [`Goal::Read`] and [`Goal::Seal`] may say no without having heard from everyone.
     pub presumes: bool,
+    /// Whether they may also take the word of holders that know they have lost copies.
+    pub believes_unsure: bool,
     /// For each owner, the stand-in that makes no quorum with it alone.
     rack_mates: [Option<u16>; COPIES],
 }
@@ -144,8 +146,18 @@ impl Ballot {
 
     fn blank(owners: Row, next: Row) -> Self {
         let votes = [(0, Vote::Unasked); 3 * COPIES];
-        let (stand_ins, needs_recount, presumes, rack_mates) = Default::default();
-        Self { owners, next, stand_ins, needs_recount, votes, voters: 0, presumes, rack_mates }
+        let (stand_ins, needs_recount, presumes, believes_unsure, rack_mates) = Default::default();
+        Self {
+            owners,
+            next,
+            stand_ins,
+            needs_recount,
+            votes,
+            voters: 0,
+            presumes,
+            believes_unsure,
+            rack_mates,
+        }
     }
 
     fn add(&mut self, member: usize, vote: Vote) {
@@ -209,6 +221,11 @@ impl Ballot {
         self.votes().filter(move |&(_, vote)| vote == wanted).map(|(member, _)| member)
     }
 
+    /// Those that have not denied having the chunk. A "no" is certain if there are none.
+    pub fn unheard(&self) -> impl Iterator<Item = (usize, Vote)> {
+        self.votes().filter(|(_, vote)| !vote.is_denial())
+    }
+
     pub fn step(&self, goal: Goal) -> Step {
         use Goal::{Confirm, Count, Glance, Look, Probe, Read, Seal, Store};
         use Vote::{Avoided, Down, Full, Late, No, Silent, Unasked, Unsure, Waiting, Yes};
@@ -262,7 +279,8 @@ impl Ballot {
     }
 
     /// Whether votes of this kind are a quorum of the owners and a quorum of the next owners.
-    /// Stand-ins can make up a quorum that has an owner in it.
+    /// Stand-ins can make up a quorum that has an owner in it. Once they are called, so can the holders
+    /// from the other side of a move, which keep a copy until every owner has it too.
     fn quorum(&self, counts: impl Fn(Vote) -> bool) -> bool {
         self.voters > 0
             && self.quorum_of(self.owners, &counts)
@@ -274,7 +292,10 @@ impl Ballot {
         let is_in_one_rack = |(owner, mate): (usize, Option<u16>)| {
             row.contains(owner) && is_counted(owner) && mate.is_some_and(|m| is_counted(m.into()))
         };
-        match (self.count(row, &counts), self.count(self.stand_ins(), &counts)) {
+        let stands_in = |&(member, vote): &(usize, Vote)| {
+            self.stand_ins.is_some() && !row.contains(member) && counts(vote)
+        };
+        match (self.count(row, &counts), self.votes().filter(stands_in).count()) {
             (0, _) => row.quorum() == 0,
             (1, 1) if self.owners.iter().zip(self.rack_mates).any(is_in_one_rack) => false,
             (owners, stand_ins) => owners + stand_ins >= row.quorum(),
@@ -304,7 +325,13 @@ impl Ballot {
                 || (self.votes().all(|(_, vote)| vote.is_denial() || vote.is_gone())
                     && !self.quorum_of(self.owners, |vote| vote != Vote::No))
         };
+        let seems_lost = || {
+            self.count(self.owners, Vote::is_denial) > 0
+                && self.unheard().all(|(_, vote)| vote.is_gone())
+                && !self.quorum_of(self.owners, Vote::is_gone)
+        };
         self.stand_ins.is_some_and(|stand_ins| match self.presumes {
+            true if self.believes_unsure && seems_lost() => true,
             true => self.is_denied() && is_presumed(stand_ins),
             false => self.votes().all(|(_, vote)| vote.is_denial()),
         })

@@ -5,7 +5,8 @@
 //! over, and any owner sweeps. The chunk may start as garbage from an earlier generation,
 //! and one owner may be full.
 //!
-//! The reader may presume, with or without racks, or be certain while a disk forgets the chunk.
+//! The reader may presume, with or without racks, or be certain while a disk forgets the chunk, or
+//! presume as a collection cycle does: only if the site has settled since a disk last forgot.
 //! Versions, which deal with disks that are wiped during a write, and the choice of marks have checks of their own.
 
 use stateright::{Checker, Model, Property};
@@ -26,6 +27,8 @@ enum Break {
     SweepStandIns,
     ConfirmInOneRack,
     PresumeOfAForgetfulDisk,
+    SettleAmongOwners,
+    TakeAnySettlementForTheSame,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -35,6 +38,10 @@ enum Setting {
     Racks,
     /// One node loses its copy without knowing it, and the reader does not presume.
     Forgetful,
+    /// As `Forgetful`, but the reader presumes if the site stays settled throughout its search.
+    Settling,
+    /// The partition is moving from owners 1 and 2 to the other two nodes, which leaves no stand-in.
+    Moving,
 }
 
 /// A node's copy. A sweep takes only a stale one: the writer's hold and then the marks keep the rest.
@@ -55,6 +62,9 @@ struct State {
     ballot: Ballot,
     pinned: bool,
     has_forgotten: bool,
+    is_settled: bool,
+    /// `is_settled` and `has_forgotten` when the reader began.
+    began_with: Option<(bool, bool)>,
     read: Option<Verdict>,
 }
 
@@ -68,28 +78,43 @@ enum Action {
     HandOver(usize),
     Sweep(usize),
     Forget(usize),
+    Settle,
 }
 
 struct Site(Option<Break>, Setting);
 
-fn fresh_ballot() -> Ballot {
-    let mut ballot = Ballot::blank(OWNERS.collect(), OWNERS.collect());
-    OWNERS.for_each(|owner| ballot.add(owner, Vote::Unasked));
-    ballot
-}
-
 impl Site {
+    fn stand_ins(&self) -> std::ops::Range<usize> {
+        if self.1 == Setting::Moving { NODES..NODES } else { STAND_INS }
+    }
+
+    fn ballot(&self) -> Ballot {
+        let next = if self.1 == Setting::Moving { [0, 3, 4] } else { [0, 1, 2] };
+        let mut ballot = Ballot::blank(OWNERS.collect(), next.into_iter().collect());
+        (0..self.stand_ins().start).for_each(|holder| ballot.add(holder, Vote::Unasked));
+        ballot
+    }
+
     fn step(&self, state: &mut State) -> Option<()> {
         let ballot = &mut state.ballot;
-        ballot.presumes =
-            self.1 != Setting::Forgetful || self.0 == Some(Break::PresumeOfAForgetfulDisk);
+        let is_rash = self.0 == Some(Break::PresumeOfAForgetfulDisk);
+        if state.pinned {
+            state.began_with.get_or_insert((state.is_settled, state.has_forgotten));
+        }
+        let stayed_settled = match self.0 {
+            Some(Break::TakeAnySettlementForTheSame) => state.is_settled,
+            _ => state.began_with.is_none_or(|then| then == (true, state.has_forgotten)),
+        };
+        ballot.presumes = is_rash
+            || (!matches!(self.1, Setting::Forgetful | Setting::Moving)
+                && state.began_with.is_none_or(|then| then.0));
         match ballot.step(state.goal) {
             Step::Wait => return None,
             Step::AskAll(vote) | Step::AskOne(vote) => {
                 ballot.clone().voters(vote).for_each(|node| ballot.set(node, Vote::Waiting));
             }
             Step::CallStandIns => {
-                ballot.add_stand_ins(STAND_INS.collect(), |n| !state.down[n]);
+                ballot.add_stand_ins(self.stand_ins().collect(), |n| !state.down[n]);
                 let is_lax = self.0 == Some(Break::ConfirmInOneRack) && !state.pinned;
                 if self.1 == Setting::Racks && !is_lax {
                     ballot.rack_mates = [Some(3), Some(4), None];
@@ -97,10 +122,13 @@ impl Site {
             }
             Step::Recount if self.0 == Some(Break::SkipTheRecount) => ballot.needs_recount = false,
             Step::Recount => ballot.recount(),
+            Step::Done(Verdict::No) if ballot.presumes && !stayed_settled && !is_rash => {
+                (state.began_with, state.ballot) = (Some((false, true)), self.ballot());
+            }
             Step::Done(verdict) if state.pinned => state.read = Some(verdict),
             Step::Done(verdict) => {
                 state.pinned = verdict == Verdict::Yes;
-                state.ballot = fresh_ballot();
+                state.ballot = self.ballot();
                 state.goal = match state.pinned {
                     false => Goal::Store,
                     true if self.0 == Some(Break::ReadAsALookUp) => Goal::Look,
@@ -129,7 +157,7 @@ impl State {
 
     /// What a writer would be told of the chunk if no node stopped or started meanwhile.
     fn confirmation(&self, site: &Site) -> Option<Verdict> {
-        let mut state = Self { goal: Goal::Confirm, ballot: fresh_ballot(), ..self.clone() };
+        let mut state = Self { goal: Goal::Confirm, ballot: site.ballot(), ..self.clone() };
         while state.read.is_none() {
             site.step(&mut state)?;
             for node in state.ballot.clone().voters(Vote::Waiting) {
@@ -161,9 +189,11 @@ impl Model for Site {
             copies: [copy, copy, copy, Copy::None, Copy::None],
             down: [false; NODES],
             goal: Goal::Confirm,
-            ballot: fresh_ballot(),
+            ballot: self.ballot(),
             pinned: false,
             has_forgotten: false,
+            is_settled: true,
+            began_with: None,
             read: None,
         };
         vec![start(Copy::None, None), start(Copy::Stale, None), start(Copy::None, Some(0))]
@@ -174,14 +204,16 @@ impl Model for Site {
             return;
         }
         actions.push(Action::Step);
+        actions.extend((self.1 == Setting::Settling).then_some(Action::Settle));
+        let forgets = matches!(self.1, Setting::Forgetful | Setting::Settling);
         for node in 0..NODES {
             actions.extend([Action::Answer, Action::Lag, Action::StopOrStart].map(|act| act(node)));
-            if self.1 == Setting::Forgetful && state.pinned && !state.has_forgotten {
+            if forgets && state.pinned && !state.has_forgotten {
                 actions.push(Action::Forget(node));
             }
             if !state.down[node] {
                 actions.push(Action::Sweep(node));
-                actions.extend(STAND_INS.contains(&node).then_some(Action::HandOver(node)));
+                actions.extend(self.stand_ins().contains(&node).then_some(Action::HandOver(node)));
                 let takers = OWNERS.filter(|&to| !state.down[to] && state.full != Some(to));
                 actions.extend(takers.map(|to| Action::Offer { from: node, to }));
             }
@@ -202,7 +234,18 @@ impl Model for Site {
                 last.ballot.vote(node).filter(|&vote| vote == Vote::Waiting)?;
                 state.ballot.set(node, Vote::Late);
             }
-            Action::Forget(node) => (state.copies[node], state.has_forgotten) = (Copy::None, true),
+            Action::Forget(node) => {
+                state.copies[node] = Copy::None;
+                (state.has_forgotten, state.is_settled) = (true, false);
+            }
+            Action::Settle => {
+                let mut asked =
+                    if self.0 == Some(Break::SettleAmongOwners) { OWNERS } else { 0..NODES };
+                let owes = |n: usize| OWNERS.into_iter().any(|to| last.copies[to] < last.copies[n]);
+                asked
+                    .all(|node| !last.down[node] && !owes(node))
+                    .then(|| state.is_settled = true)?;
+            }
             Action::StopOrStart(node) => state.down[node] ^= true,
             Action::Offer { from, to } => state.copies[to] = last.copies[to].max(last.copies[from]),
             Action::HandOver(node) => {
@@ -213,7 +256,7 @@ impl Model for Site {
                 state.copies[node] = Copy::None;
             }
             // Marks go only to owners, so a stand-in that swept would find its copy unmarked.
-            Action::Sweep(node) if STAND_INS.contains(&node) => {
+            Action::Sweep(node) if self.stand_ins().contains(&node) => {
                 (last.pinned && self.0 == Some(Break::SweepStandIns)).then_some(())?;
                 state.copies[node] = Copy::None;
             }
@@ -242,8 +285,7 @@ impl Model for Site {
                         |node: usize| !state.down[node] && state.copies[node] == Copy::Stamped;
                     let cannot_take_it = |node: usize| state.down[node] || state.full == Some(node);
                     let are_apart = |a: usize, b: usize| site.1 != Setting::Racks || a % 3 != b % 3;
-                    let has_partner =
-                        |a| STAND_INS.into_iter().any(|b| has_it(b) && are_apart(a, b));
+                    let has_partner = |a| site.stand_ins().any(|b| has_it(b) && are_apart(a, b));
                     let is_stored = OWNERS.into_iter().any(|a| has_it(a) && has_partner(a))
                         && OWNERS.into_iter().all(|owner| has_it(owner) || cannot_take_it(owner));
                     !(state.pinned && is_stored) || state.confirmation(site) == Some(Verdict::Yes)
@@ -263,11 +305,16 @@ const FOUND: &str = "a read never calls a confirmed chunk absent";
 
 #[test]
 fn two_nodes_down_stall_no_writer_and_hide_no_chunk() {
-    for setting in [Setting::Plain, Setting::Racks, Setting::Forgetful] {
+    for setting in [Setting::Plain, Setting::Racks, Setting::Forgetful, Setting::Settling] {
         let checker = Site(None, setting).checker().threads(2).spawn_dfs().join();
         checker.assert_properties();
         println!("{setting:?}: {} states", checker.unique_state_count());
     }
+}
+
+#[test]
+fn two_nodes_down_stall_no_writer_while_the_partition_moves() {
+    Site(None, Setting::Moving).checker().threads(2).spawn_dfs().join().assert_properties();
 }
 
 #[test]
@@ -279,6 +326,8 @@ fn each_guard_is_needed() {
         (Break::SweepStandIns, Setting::Plain, DURABLE),
         (Break::ConfirmInOneRack, Setting::Racks, FOUND),
         (Break::PresumeOfAForgetfulDisk, Setting::Forgetful, FOUND),
+        (Break::SettleAmongOwners, Setting::Settling, FOUND),
+        (Break::TakeAnySettlementForTheSame, Setting::Settling, FOUND),
     ] {
         let finish = stateright::HasDiscoveries::AnyFailures;
         let checker = Site(Some(guard), setting).checker().finish_when(finish).spawn_bfs().join();

@@ -90,6 +90,18 @@ fn a_slow_or_dead_third_holds_nothing_up() {
 }
 
 #[test]
+fn owners_that_lost_their_copies_are_believed_only_for_mending() {
+    let step = |votes: &[Vote], believes_unsure| {
+        Ballot { believes_unsure, ..ballot(votes) }.step(Goal::Read)
+    };
+    assert_eq!(step(&[Unsure, Unsure, Failed], true), Step::Done(Verdict::No));
+    assert_eq!(step(&[Unsure, Unsure, Failed], false), Step::Wait);
+    for votes in [&[Unsure, Failed, Failed][..], &[Unsure, Unsure, Late], &[Failed]] {
+        assert_eq!(step(votes, true), Step::Wait);
+    }
+}
+
+#[test]
 fn a_prompt_third_is_heard_before_a_chunk_is_called_absent() {
     assert_eq!(ballot(&[No, No, Waiting]).step(Goal::Confirm), Step::Wait);
     assert_eq!(ballot(&[No, Unasked, Unasked]).step(Goal::Read), Step::AskAll(Unasked));

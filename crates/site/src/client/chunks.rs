@@ -2,6 +2,8 @@
 //!
 //! Every method takes a batch of any size, in which fingerprints may repeat, and is safe to cancel.
 
+use std::time::Duration;
+
 use async_trait::async_trait;
 use catalog::Role;
 use format::{Chunk, Fingerprint, Packed};
@@ -25,6 +27,8 @@ const WINDOW_FINGERPRINTS: usize = 8192;
 const PACK_CHUNKS: usize = 32;
 /// Each attempt to copy a chunk to more nodes can be undone only by one more failure.
 const REPAIRS_MAX: usize = 4;
+/// How long a read that has failed takes to find out whether its chunk is absent.
+const SECOND_LOOK: Duration = Duration::from_secs(2);
 
 impl Site {
     /// Sends the chunks to all their holders, and returns once two have synced each, stamped `floor` or later.
@@ -170,6 +174,32 @@ impl Site {
         Ok(items)
     }
 
+    /// Reads every item or fails. It does not wait for nodes that are down and too few to have
+    /// confirmed a chunk, but names them in [`ReadError::Unfound`].
+    pub(super) async fn read_all(&self, items: &mut [Item]) -> Result<(), ReadError> {
+        let site = self.for_data();
+        if let Err(error) = site.settle_in_windows(Goal::Read, items).await {
+            // The wait may have been for one node, while the others had lost their copies.
+            let site = site.for_mending().with_patience(SECOND_LOOK.min(self.patience));
+            let again = Box::pin(site.settle_in_windows(Goal::Read, items)).await;
+            again.map_err(|_| unavailable(error))?;
+        }
+        let absent = items.iter().filter(|item| item.packed.is_none());
+        let Some(&Item { id, ref unheard, .. }) = absent.min_by_key(|item| item.unheard.len())
+        else {
+            return Ok(());
+        };
+        let looks_again = !self.presumes && !unheard.iter().any(|(_, vote)| vote.is_gone());
+        if unheard.is_empty()
+            || (looks_again
+                && Box::pin(self.with_patience(SECOND_LOOK).search(&[id])).await == Ok(vec![None]))
+        {
+            return Err(ReadError::Missing(id));
+        }
+        let unheard = Vec::from_iter(unheard.iter().map(|(name, _)| name.as_str())).join(" or ");
+        Err(ReadError::Unfound { id, unheard })
+    }
+
     pub(super) async fn settle_in_windows(
         &self,
         goal: Goal,
@@ -230,7 +260,8 @@ impl Site {
 }
 
 pub(super) fn item(id: Fingerprint, question: Question) -> Item {
-    Item { id, question, verdict: None, verifies: true, packed: None, chunk: None }
+    let unheard = Vec::new();
+    Item { id, question, verdict: None, verifies: true, packed: None, chunk: None, unheard }
 }
 
 fn unavailable(error: WriteError) -> ReadError {
@@ -240,8 +271,9 @@ fn unavailable(error: WriteError) -> ReadError {
 #[async_trait]
 impl ChunkSource for Site {
     async fn get(&self, ids: &[Fingerprint]) -> Result<Vec<Chunk>, ReadError> {
-        let found = self.for_data().search(ids).await?;
-        ids.iter().zip(found).map(|(&id, chunk)| chunk.ok_or(ReadError::Missing(id))).collect()
+        let mut items = Vec::from_iter(ids.iter().map(|&id| item(id, Question::Read)));
+        self.read_all(&mut items).await?;
+        Ok(items.into_iter().map(|item| item.chunk.expect("all were read")).collect())
     }
 }
 

@@ -45,6 +45,7 @@ pub struct Site {
     urgent: bool,
     hasty: bool,
     presumes: bool,
+    believes_unsure: bool,
     spans_racks: bool,
     linger_per_node: Duration,
     patience: Duration,
@@ -91,6 +92,7 @@ impl Site {
             urgent: true,
             hasty: false,
             presumes: false,
+            believes_unsure: false,
             spans_racks: false,
             linger_per_node: Duration::ZERO,
             patience: PATIENCE,
@@ -140,6 +142,12 @@ impl Site {
     /// and the pages of imports and folds may be in one rack.
     fn for_data(&self) -> Self {
         Self { spans_racks: false, ..self.presuming() }
+    }
+
+    /// As [`Site::presuming`], for choosing what to fetch again. One dead node does not hold that up
+    /// even if the others know that they have lost copies.
+    pub fn for_mending(&self) -> Self {
+        Self { believes_unsure: true, ..self.for_data() }
     }
 
     /// A handle whose calls fail after this long without progress, instead of 20 seconds.

@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use format::{Chunk, Fingerprint, Packed};
+use format::{Chunk, Fingerprint, Name, Packed};
 use tokio::sync::mpsc;
 use tokio::time::{Instant, sleep_until};
 use tree::WriteError;
@@ -30,6 +30,8 @@ pub(super) struct Item {
     pub packed: Option<Packed>,
     /// Present with `packed`, unless the reader does not verify.
     pub chunk: Option<Chunk>,
+    /// The nodes that a read passed over when it presumed the chunk absent.
+    pub unheard: Vec<(Name, Vote)>,
 }
 
 /// Settles every item, or fails once nothing has been settled for the site's patience.
@@ -129,7 +131,7 @@ impl<'a> Round<'a> {
         };
         let ballots = items.iter().map(|item| {
             let mut ballot = Ballot::new(goal, &view.layout, item.id, &mut first_vote);
-            ballot.presumes = site.presumes;
+            (ballot.presumes, ballot.believes_unsure) = (site.presumes, site.believes_unsure);
             ballot
         });
         let changed: Vec<usize> =
@@ -207,6 +209,11 @@ impl<'a> Round<'a> {
                 }
                 Step::Done(Verdict::Full) => return Err(self.full(&before)),
                 Step::Done(verdict) => {
+                    if (self.goal, verdict) == (Goal::Read, Verdict::No) {
+                        let name = |member: usize| self.view.remotes[member].name.clone();
+                        let unheard = before.unheard().map(|(member, vote)| (name(member), vote));
+                        self.items[item].unheard = unheard.collect();
+                    }
                     self.items[item].verdict = Some(verdict);
                     self.open -= 1;
                 }

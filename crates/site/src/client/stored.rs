@@ -4,7 +4,6 @@ use format::{Fingerprint, Packed};
 use tree::ReadError;
 
 use super::Site;
-use super::ballot::Goal;
 use super::chunks::item;
 use super::round::Item;
 use crate::wire::Question;
@@ -15,8 +14,7 @@ impl Site {
     pub async fn get_unverified(&self, ids: &[Fingerprint]) -> Result<Vec<Packed>, ReadError> {
         let unverified = |id: &Fingerprint| Item { verifies: false, ..item(*id, Question::Read) };
         let mut items = Vec::from_iter(ids.iter().map(unverified));
-        let read = self.for_data().settle_in_windows(Goal::Read, &mut items).await;
-        read.map_err(|error| ReadError::Unavailable(error.to_string()))?;
-        items.into_iter().map(|item| item.packed.ok_or(ReadError::Missing(item.id))).collect()
+        self.read_all(&mut items).await?;
+        Ok(items.into_iter().map(|item| item.packed.expect("all were read")).collect())
     }
 }

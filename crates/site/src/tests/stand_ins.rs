@@ -125,6 +125,11 @@ async fn assert_not_called_absent(cluster: &Cluster, stored: &[Chunk]) {
     let read = site.search(&ids(stored)).await;
     assert!(matches!(read, Err(ReadError::Unavailable(_))), "{read:?}");
     assert!(site.holds(&ids(stored)).await.is_err());
+    for site in [site.for_transfers(), site] {
+        let errors =
+            [site.get(&ids(stored)).await.err(), site.get_unverified(&ids(stored)).await.err()];
+        assert!(errors.iter().all(|e| matches!(e, Some(ReadError::Unfound { .. }))), "{errors:?}");
+    }
 }
 
 #[tokio::test(flavor = "multi_thread")]
