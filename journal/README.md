@@ -40,6 +40,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [What a chunk costs](transport-cost.md) | Calls are encrypted in one pass and answered from the disk's thread, which saves storage nodes a quarter to a third of their time. Fewer calls help only a large site |
 | [Earlier storage figures](storage-figures.md) | The index at 300 million entries, and imports beside borg, restic and casync, on releases up to 0.5.0 |
 | [Marks](marks.md) | Collection keeps sorted 8-byte prefixes for each cycle. A Bloom filter could not find absent chunks |
+| [Presuming a page absent](unsettled.md) | A cycle passes over nodes that are down only once every copy has reached its owners since the last restart or change of layout |
 | [Collection beside open transfers](overtaking-holds.md) | A stalled transfer or import keeps only its own data, and a transfer reserves room before it starts |
 | [Sweeping while behind](sweeping-while-behind.md) | A restarted node may sweep once it has its peers' stamps, so a full one can make room to catch up |
 

@@ -12,9 +12,7 @@ cycle began. Otherwise it waits for the rest, and the cycle fails.
 
 **Test.** `cases/promise-gc-sweeps-copy-after-rollback-and-death.py`.
 
-**What is left.** Owners do not catch up from stand-ins. A page that was confirmed on one owner and a stand-in is still missed if, before
-any other owner has it, that owner's disk is lost and the stand-in goes down. Waiting for every stand-in would let one dead node stop
-collection during every move.
+**What was left.** Owners do not catch up from stand-ins, which took [another fix](promise-gc-sweeps-copy-whose-page-is-on-a-stand-in.md).
 
 **Cost.** If a node restarts while another is down, and a transfer's maps have yet to arrive, cycles fail until the other is back or replaced.
 The same goes for one node down while a storage node runs 0.6.0.

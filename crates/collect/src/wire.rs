@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use catalog::Role;
-use format::Fingerprint;
+use format::{Fingerprint, Name};
 use rpc::{Method, Peer};
 use serde::{Deserialize, Serialize};
 use site::Site;
@@ -166,13 +166,26 @@ pub async fn require_every_node(site: &Site) -> Result<(), Fault> {
     let health = site.health().await.map_err(|e| Fault::Unreachable(e.to_string()))?;
     let mut stores = health.nodes.iter().filter(|node| node.roles.contains(&Role::Storage));
     match stores.find(|node| !node.up || node.catching_up || node.moving_partitions > 0) {
-        Some(node) => Err(Fault::Unreachable(format!(
-            "a page of an arriving flock may be on {}, which is down or catching up; \
-             start it, or remove it if it is lost",
-            node.name
-        ))),
+        Some(node) => Err(may_have_a_page(&node.name)),
         None => Ok(()),
     }
+}
+
+/// Any member of the layout may have been a stand-in under an earlier one.
+pub async fn require_members_up(site: &Site) -> Result<(), Fault> {
+    let layout = site.layout().await.map_err(|e| Fault::Unreachable(e.to_string()))?;
+    let members = site.catalog().members().borrow().clone();
+    for node in layout.members().iter().filter_map(|member| members.get(&member.name)) {
+        require_up(site, &node.peer()).await.map_err(|_| may_have_a_page(&node.name))?;
+    }
+    Ok(())
+}
+
+fn may_have_a_page(node: &Name) -> Fault {
+    Fault::Unreachable(format!(
+        "a page of an arriving flock may be on {node}, which is down or catching up; \
+         start it, or remove it if it is lost"
+    ))
 }
 
 /// Sends each node of the plan its parcel, unless that is empty.

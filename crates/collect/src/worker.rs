@@ -135,7 +135,7 @@ impl Worker {
         }
     }
 
-    /// Does not wait for nodes that are too few to have confirmed a page, so long as the owners that
+    /// Does not wait for nodes that are too few to have confirmed a page, so long as the nodes that
     /// deny it cannot have forgotten it.
     async fn read_arriving(
         &self,
@@ -146,7 +146,17 @@ impl Worker {
         // A transfer of an earlier release may have left both copies of a page in one rack.
         let has_earlier = self.site.catalog().members().borrow().nodes().any(Node::is_behind);
         let site = if has_earlier { self.site.presuming() } else { self.site.for_transfers() };
+        let settlement =
+            async || site.settlement().await.map_err(|e| Fault::Unreachable(e.to_string()));
+        let before = settlement().await?;
         let pages = self.read(&site, visits).await?;
+        if pages.iter().all(Option::is_some) {
+            return Ok(pages);
+        }
+        if before.is_none() || before != settlement().await? {
+            wire::require_members_up(&site).await?;
+            return self.read(&self.site, visits).await;
+        }
         let absent = visits.iter().zip(&pages).filter(|(_, page)| page.is_none());
         let keepers = Vec::from_iter(absent.map(|(visit, _)| plan.keepers(visit.page.prefix())));
         let request = &WasCaughtUp { cycle };

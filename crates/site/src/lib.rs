@@ -21,6 +21,7 @@ mod storage;
 pub mod testing;
 #[cfg(test)]
 mod tests;
+mod unsettled;
 mod wire;
 
 pub use admin::AdminError;

@@ -11,9 +11,9 @@ use catalog::{CatalogError, Mirror, Record, Txn};
 use format::{Fingerprint, Name, Root};
 use serde::{Deserialize, Serialize};
 
-use crate::Site;
 use crate::layout::{Layout, Partition, QUORUM};
 use crate::records::{Generation, HoldRecord, Pin};
+use crate::{Site, unsettled};
 
 /// The latest loss that the site has found or must assume.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -64,6 +64,13 @@ pub struct Damage {
     pub newest_examined: Option<Name>,
 }
 
+impl Damage {
+    /// Whether all that it lacks are boot profiles, which a restore spares until the first `gc`.
+    pub fn is_of_profiles_only(&self) -> bool {
+        self.snapshots.is_empty() && !self.present_state
+    }
+}
+
 impl Record for Damage {
     const TABLE: &str = "damage";
 }
@@ -108,8 +115,9 @@ pub(crate) async fn note_emptied(tx: &Txn, node: &Name) -> Result<(), CatalogErr
 
 /// Returns the floor of the latest loss, for [`doubt_restarts`].
 pub(crate) async fn note_restart(tx: &Txn, node: &Name) -> Result<u64, CatalogError> {
-    if layout_at_stake(tx, node).await?.is_some() {
+    if let Some(layout) = layout_at_stake(tx, node).await? {
         tx.put(node, &Restarted {});
+        unsettled::note(tx, &layout);
     }
     Ok(Loss::read(tx).await?.floor)
 }
@@ -146,14 +154,18 @@ pub(crate) async fn note_caught_up(tx: &Txn, node: &Name) -> Result<(), CatalogE
     Ok(())
 }
 
-/// Records a [`Loss`] if a new layout gives up on all but one of a partition's owners.
+/// Takes in a new layout, and records a [`Loss`] if it gives up on all but one of a partition's owners.
 pub(crate) async fn note_layout(tx: &Txn, old: &Layout, new: &Layout) -> Result<(), CatalogError> {
     let is_stripped = |partition| {
         let kept = new.owners(partition).len();
         kept < QUORUM && kept < old.owners(partition).len()
     };
-    if Partition::all().any(is_stripped) && holds_data(tx).await? {
-        Loss::record(tx).await?;
+    if holds_data(tx).await? {
+        unsettled::note(tx, old);
+        unsettled::note(tx, new);
+        if Partition::all().any(is_stripped) {
+            Loss::record(tx).await?;
+        }
     }
     Ok(())
 }

@@ -286,6 +286,27 @@ async fn an_absent_page_that_the_source_did_not_send_stops_the_sweep_while_a_nod
 }
 
 #[tokio::test(flavor = "multi_thread", worker_threads = 2)]
+async fn a_node_that_is_down_stops_no_sweep_once_the_site_has_settled_after_a_restart() {
+    let mut cluster = cluster(4).await;
+    let site = &cluster.site();
+    site.open_hold("job", Hold::TRANSFER).await.unwrap();
+    let disk = Disk::write(&tree::Memory::default(), 1).await.unwrap();
+    let pin = Pin { roots: vec![disk.root], covered_by: Some("job".into()) };
+    site.catalog().put(&format!("{}job/0", Pin::SENT), &pin).await.unwrap();
+    cluster.stop(3).await;
+    cluster.restart(2).await;
+    eventually("the restart is noted", async || site.settlement().await.unwrap().is_none()).await;
+    let error = collect::run_cycle(site).await.unwrap_err().to_string();
+    assert!(error.contains("node3"), "{error}");
+
+    cluster.restart(3).await;
+    cluster.settled().await;
+    eventually("the site settles", async || site.settlement().await.unwrap().is_some()).await;
+    cluster.stop(3).await;
+    cycles(site, 1).await;
+}
+
+#[tokio::test(flavor = "multi_thread", worker_threads = 2)]
 async fn abandoned_holds_are_closed_but_a_transfers_never_is() {
     let cluster = cluster(3).await;
     let site = &cluster.site();

@@ -141,6 +141,7 @@ pub fn serve_with(
     service.spawn(upkeep::report_emptiness(Arc::clone(&service), blank));
     service.spawn(upkeep::follow_restores(Arc::clone(&service)));
     service.spawn(upkeep::run(Arc::clone(&service)));
+    service.spawn(crate::unsettled::run(site.clone(), me.clone()));
     service.spawn(planner::run(site.clone(), me, settings));
     Ok(Storage(service))
 }

@@ -1,0 +1,100 @@
+//! Whether one node that is down may have the only copy of a confirmed chunk that a search can find.
+//!
+//! A chunk is confirmed on two nodes, of which one may be a stand-in. If the other starts on an empty
+//! or older disk, or leaves the layout, no owner need know of the copy that is left. The same holds
+//! if a new layout chooses other stand-ins. That ends once every node has passed on all that it has.
+
+use std::time::Duration;
+
+use catalog::{CatalogError, Record, Role, Txn};
+use format::Name;
+use rpc::Backoff;
+use serde::{Deserialize, Serialize};
+
+use crate::Site;
+use crate::layout::{COPIES, Layout};
+use crate::wire::Report;
+
+const KEY: &str = "copies";
+const POLL_MIN: Duration = Duration::from_millis(50);
+const POLL_MAX: Duration = Duration::from_secs(2);
+
+#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+struct Unsettled {
+    /// New with each cause, so that a look from before it settles nothing.
+    cause: u64,
+    is_over: bool,
+}
+
+impl Record for Unsettled {
+    const TABLE: &str = "unsettled";
+}
+
+/// Takes in that a member of `layout` has started, or that it is beginning or ending.
+pub(crate) fn note(tx: &Txn, layout: &Layout) {
+    // With no stand-ins, an owner knows by itself whether it has caught up from every other node.
+    if layout.members.len() > COPIES {
+        tx.put(KEY, &Unsettled { cause: rand::random(), is_over: false });
+    }
+}
+
+/// The first live storage node says when it is over. Any other could do so as safely.
+pub(crate) async fn run(site: Site, me: Name) {
+    let mut records = site.catalog().mirror::<Unsettled>("").await;
+    let is_due = |record: Option<&Unsettled>| record.is_some_and(|record| !record.is_over);
+    while records.wait_for(|records| is_due(records.get(KEY))).await.is_ok() {
+        let mut backoff = Backoff::new(POLL_MIN, POLL_MAX);
+        while is_due(records.borrow().get(KEY)) {
+            if site.members().up_with_role(Role::Storage).next().is_some_and(|n| n.name == me)
+                && let Err(error) = settle(&site).await
+            {
+                tracing::debug!(%error, "cannot tell if copies are in place; trying again");
+            }
+            tokio::time::sleep(backoff.next_pause()).await;
+        }
+    }
+}
+
+async fn settle(site: &Site) -> Result<(), CatalogError> {
+    let (layouts, records) = site.catalog().snapshot2::<Layout, Unsettled>().await?;
+    let Some(((_, layout), (_, seen))) = layouts.into_iter().zip(records).next() else {
+        return Ok(());
+    };
+    let names = || layout.members.iter().map(|member| &member.name);
+    if layout.is_moving() || !names().all(|name| site.members().is_up(name)) {
+        return Ok(());
+    }
+    // Flushing costs the nodes calls, so it comes last. It is done twice, since a chore can move once
+    // to a node that has answered from one that has not.
+    for flush in [false, true, true] {
+        let owes_nothing = |Report { layout: version, work, .. }: &&Report| {
+            *version == layout.version
+                && work.repair_partitions + work.outgoing_partitions == 0
+                && (work.repair_chunks == 0 || !flush)
+        };
+        let reports = site.inspect(names(), flush).await;
+        if reports.values().filter(owes_nothing).count() < layout.members.len() {
+            return Ok(());
+        }
+    }
+    let end = |tx: Txn| async move {
+        if tx.get(KEY).await? == Some(seen) {
+            tx.put(KEY, &Unsettled { is_over: true, ..seen });
+        }
+        Ok(())
+    };
+    site.catalog().transact(end).await
+}
+
+impl Site {
+    /// None until every copy has reached its owners since a storage node last started, or the layout
+    /// last changed. Unless it gives the same number before and after a [presuming](Site::presuming)
+    /// search, that can miss a chunk that a stand-in helped to confirm.
+    pub async fn settlement(&self) -> Result<Option<u64>, CatalogError> {
+        let record = self.catalog().get::<Unsettled>(KEY).await?;
+        let settled = record.map_or(Some(0), |record| record.is_over.then_some(record.cause));
+        // A move that began in an empty site has no record.
+        let is_moving = self.views().borrow().as_ref().is_none_or(|view| view.layout.is_moving());
+        Ok(settled.filter(|_| !is_moving))
+    }
+}
