@@ -1,4 +1,4 @@
-# Expected to fail
+# Takes 2 minutes
 """A chunk that is known to be lost is fetched from the paired site, also while one storage node is down."""
 
 import time

@@ -7,7 +7,7 @@ Found by the tester "recovery", a model.
 **Cause.** The fix for lost profiles caused it. A survey ran before the newer nodes had joined again, and dropped each profile
 that it could not find.
 
-**Fix.** No profile is dropped between a restore and the first `gc`. Until then a missing one counts as damage.
+**Fix.** No profile is dropped between a restore and the first `gc`. A missing one counted as damage until then, [which misled](wrong-restore-tells-operator-to-remove-a-sound-flock.md).
 
 **Test.** `cases/promise-restore-drops-intact-boot-profiles.py`.
 

@@ -4,7 +4,7 @@
 
 mod recut;
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::time::{Duration, Instant};
 
 use catalog::Txn;
@@ -18,7 +18,7 @@ use tokio::time::{sleep, timeout};
 
 use crate::flocks::heir;
 use crate::records::{Flock, Key, random_id};
-use crate::{Error, Flocks, Result};
+use crate::{Description, Error, Flocks, Result};
 
 /// Damage that stays is looked at again after this many times as long as the last look took.
 const REST_FACTOR: u32 = 10;
@@ -159,40 +159,87 @@ impl Seen {
 }
 
 /// Surveys every flock after a new loss, and then mends those that are damaged.
+///
+/// Only a record needs certainty, which a node that is down can deny. So a flock that cannot be
+/// examined is mended all the same, and holds up no other.
 async fn pass(flocks: &Flocks, loss: Loss, seen: &mut Seen) -> Result<()> {
     let catalog = flocks.catalog();
     seen.forget_unless_since(loss);
-    if loss.surveyed < loss.floor {
-        survey_new(flocks, seen).await?;
-        let done = |tx: Txn| async move {
-            let now = Loss::read(&tx).await?;
-            tx.put(Loss::KEY, &Loss { surveyed: now.surveyed.max(loss.floor), ..now });
-            Ok(())
-        };
-        flocks.transact(done).await?;
-    }
-    let mut paths = Vec::new();
-    for (path, damage) in catalog.list::<Damage>("").await? {
-        for (_, site) in catalog.list::<PairedSite>("").await? {
-            let broken = stream::iter(examine(flocks, &path).await?.1);
-            let fetches = broken.map(|root| fetch(flocks, &site.name, root, &path, &damage));
-            fetches
-                .buffer_unordered(FETCHES_AT_ONCE)
-                .collect::<Vec<_>>()
-                .await
-                .into_iter()
-                .collect::<Result<()>>()?;
-            // That names data by its place, so it needs the other site to have the very same map.
-            while let lost = flocks.lost_below(&examine(flocks, &path).await?.1).await?
-                && flocks.link.fetch_lost(&site.name, &lost, repair_floor(flocks).await?).await
-            {
+    let mut outcome = survey_loss(flocks, loss, seen).await;
+    let mut due = BTreeMap::from_iter(catalog.list::<Damage>("").await?);
+    if outcome.is_err() {
+        for (path, flock) in catalog.list::<Flock>("").await? {
+            if !seen.flocks.contains(&(path.clone(), flock.lineage)) {
+                due.entry(path).or_default();
             }
         }
-        recut::from_equal_disks(flocks, &path, &examine(flocks, &path).await?.1, &mut seen.donors)
-            .await?;
-        paths.push(path);
     }
-    record_afresh(flocks, &paths, seen).await
+    let (mut whole, mut rest) = (Vec::new(), Vec::new());
+    for (path, damage) in due {
+        match mend_flock(flocks, &path, &damage, seen).await {
+            Err(error) => outcome = Err(error),
+            Ok(_) if damage == Damage::default() => {}
+            Ok(true) => whole.push(path),
+            Ok(false) => rest.push(path),
+        }
+    }
+    for paths in [whole, rest].iter().filter(|paths| !paths.is_empty()) {
+        record_afresh(flocks, paths, seen).await?;
+    }
+    outcome
+}
+
+async fn survey_loss(flocks: &Flocks, loss: Loss, seen: &mut Seen) -> Result<()> {
+    if loss.surveyed >= loss.floor {
+        return Ok(());
+    }
+    survey_new(flocks, seen).await?;
+    let done = |tx: Txn| async move {
+        let now = Loss::read(&tx).await?;
+        tx.put(Loss::KEY, &Loss { surveyed: now.surveyed.max(loss.floor), ..now });
+        Ok(())
+    };
+    flocks.transact(done).await
+}
+
+/// Returns whether the flock is whole now.
+async fn mend_flock(flocks: &Flocks, path: &str, damage: &Damage, seen: &mut Seen) -> Result<bool> {
+    let roots = states(flocks, path).await?.into_iter().flat_map(|state| state.1).collect();
+    let broken = fetch_from_paired_sites(flocks, path, damage, roots).await?;
+    recut::from_equal_disks(flocks, path, &broken, &mut seen.donors).await?;
+    Ok(flocks.presumed_broken(broken).await?.is_empty())
+}
+
+/// Returns those of a flock's `roots` that still seem to lack chunks.
+async fn fetch_from_paired_sites(
+    flocks: &Flocks,
+    path: &str,
+    damage: &Damage,
+    roots: Vec<Root>,
+) -> Result<Vec<Root>> {
+    // What has been deleted meanwhile must not be stored or stamped again.
+    let still_broken = async |mut roots: Vec<Root>| {
+        let kept = states(flocks, path).await?.into_iter().flat_map(|state| state.1);
+        let kept: HashSet<_> = kept.collect();
+        roots.retain(|root| kept.contains(root));
+        flocks.presumed_broken(roots).await
+    };
+    let mut broken = still_broken(roots).await?;
+    for (_, site) in flocks.catalog().list::<PairedSite>("").await? {
+        let fetches = stream::iter(broken.clone());
+        let fetches = fetches.map(|root| fetch(flocks, &site.name, root, path, damage));
+        let fetched: Vec<_> = fetches.buffer_unordered(FETCHES_AT_ONCE).collect().await;
+        fetched.into_iter().collect::<Result<()>>()?;
+        // That names data by its place, so it needs the other site to have the very same map.
+        loop {
+            broken = still_broken(broken).await?;
+            let lost = flocks.lost_below(&broken).await?;
+            if !flocks.link.fetch_lost(&site.name, &lost, repair_floor(flocks).await?).await {
+                break;
+            }
+        }
+    }
+    Ok(broken)
 }
 
 /// Replaces these flocks' records of damage, or deletes them.
@@ -200,22 +247,31 @@ async fn record_afresh(flocks: &Flocks, paths: &[String], seen: &mut Seen) -> Re
     let mut left = Vec::new();
     for path in paths {
         let recorded = flocks.catalog().get::<Damage>(path).await?;
-        left.push((examine(flocks, path).await?.0, path, recorded));
+        left.push((examine(flocks, path, Profiles::DropUnlessReprieved).await?, path, recorded));
     }
     seen.forget_unless_since(flocks.catalog().get(Loss::KEY).await?.unwrap_or_default());
     // Before any record goes: what was deleted may have been cloned first.
     survey_new(flocks, seen).await?;
     for (damage, path, recorded) in &left {
-        // A record that has changed meanwhile comes from a later look than this one.
-        let replace = |tx: Txn| async move {
-            match tx.get::<Damage>(path).await? == *recorded {
-                true => save(&tx, path, damage).await,
-                false => Ok(()),
-            }
-        };
-        flocks.transact(replace).await?;
+        replace(flocks, path, recorded.as_ref(), damage).await?;
     }
     Ok(())
+}
+
+/// A record that is no longer as `recorded` comes from a later look than this one, and stays.
+async fn replace(
+    flocks: &Flocks,
+    path: &str,
+    recorded: Option<&Damage>,
+    damage: &Damage,
+) -> Result<()> {
+    let replace = |tx: Txn| async move {
+        match tx.get::<Damage>(path).await?.as_ref() == recorded {
+            true => save(&tx, path, damage).await,
+            false => Ok(()),
+        }
+    };
+    flocks.transact(replace).await
 }
 
 /// Records the damage of each flock that has not been looked at. None is taken off the list here.
@@ -223,7 +279,8 @@ async fn survey_new(flocks: &Flocks, seen: &mut Seen) -> Result<()> {
     for (path, flock) in flocks.catalog().list::<Flock>("").await? {
         let id = (path, flock.lineage);
         if !seen.flocks.contains(&id) {
-            let (path, (damage, _)) = (&id.0, &examine(flocks, &id.0).await?);
+            let (path, damage) =
+                (&id.0, &examine(flocks, &id.0, Profiles::DropUnlessReprieved).await?);
             if *damage != Damage::default() {
                 flocks.transact(|tx| async move { save(&tx, path, damage).await }).await?;
             }
@@ -240,17 +297,28 @@ async fn repair_floor(flocks: &Flocks) -> Result<u64> {
 }
 
 /// Records a loss if a snapshot or present state that a reader doubts is damaged, and was not known to be.
+/// Where that cannot be told the doubt stays, and the paired sites are asked for what seems lost.
 async fn look_into(flocks: &Flocks, doubted: &[Fingerprint]) -> Result<()> {
+    let mut outcome = Ok(());
     for (_, flock) in flocks.catalog().list::<Flock>("").await? {
         let states = states(flocks, &flock.key.path()).await?;
         let mut roots: Vec<_> = states.iter().flat_map(|state| state.1.clone()).collect();
         roots.retain(|root| root.top.is_some_and(|top| doubted.contains(&top.page)));
-        let broken = flocks.broken(roots).await?;
+        let broken = match flocks.broken(roots.clone()).await {
+            Ok(broken) => broken,
+            Err(error) => {
+                let (path, damage) = (flock.key.path(), Damage::default());
+                outcome =
+                    fetch_from_paired_sites(flocks, &path, &damage, roots).await.and(Err(error));
+                continue;
+            }
+        };
         for name in lacking(&states, &broken) {
             let key = &flock.key;
             flocks.transact(|tx| async move { note(&tx, key, name, false).await }).await?;
         }
     }
+    outcome?;
     for top in doubted {
         flocks.site.settle_doubt(*top).await?;
     }
@@ -282,8 +350,31 @@ fn lacking<'a>(states: &'a [State], broken: &[Root]) -> Vec<Option<&'a Name>> {
     states.iter().filter(lacks).map(|state| state.0.as_ref()).collect()
 }
 
-/// What is damaged in the flock at `path`, and the roots at fault.
-async fn examine(flocks: &Flocks, path: &str) -> Result<(Damage, Vec<Root>)> {
+impl Flocks {
+    /// Drops the lost boot profiles that a restore has spared until `gc`, since a cycle stops at them.
+    pub async fn drop_spared_profiles(&self) -> Result<()> {
+        if self.catalog().get::<Reprieve>(Reprieve::KEY).await?.is_none() {
+            return Ok(());
+        }
+        for (path, recorded) in &self.catalog().list::<Damage>("").await? {
+            let damage = examine(self, path, Profiles::Drop).await?;
+            replace(self, path, Some(recorded), &damage).await?;
+        }
+        Ok(())
+    }
+}
+
+/// What becomes of boot profiles that lack chunks.
+#[derive(Clone, Copy, PartialEq)]
+enum Profiles {
+    Drop,
+    /// After a restore, their chunks may be on nodes that have yet to join again.
+    DropUnlessReprieved,
+}
+
+/// What is damaged in the flock at `path`. A profile that is spared is among the roots at fault, but
+/// damages no snapshot or state.
+async fn examine(flocks: &Flocks, path: &str, profiles: Profiles) -> Result<Damage> {
     let before = states(flocks, path).await?;
     let mut broken =
         flocks.broken(before.iter().flat_map(|state| state.1.clone()).collect()).await?;
@@ -291,38 +382,39 @@ async fn examine(flocks: &Flocks, path: &str) -> Result<(Damage, Vec<Root>)> {
     let mut needed = HashSet::new();
     for name in lacking(&before, &broken) {
         let broken = &broken;
-        let left = flocks
-            .transact(|tx| async move { drop_profiles(&tx, path, name, broken).await })
+        let mut left = flocks
+            .transact(|tx| async move { drop_profiles(&tx, path, name, broken, profiles).await })
             .await?;
-        mark(&mut damage, name, !left.iter().any(|root| broken.contains(root)));
-        needed.extend(left);
+        needed.extend(left.roots());
+        left.vms.iter_mut().flat_map(|vm| &mut vm.disks).for_each(|image| image.profile = None);
+        mark(&mut damage, name, !left.roots().iter().any(|root| broken.contains(root)));
     }
     broken.retain(|root| needed.contains(root));
     damage.roots = broken.iter().copied().take(RECORDED_ROOTS_MAX).collect();
     if damage.present_state {
         damage.newest_examined = before.into_iter().rev().find_map(|state| state.0);
     }
-    Ok((damage, broken))
+    Ok(damage)
 }
 
 /// Takes `broken` boot profiles out of a snapshot, or else the present state. They are only hints,
-/// and no import could bring one back. Returns the roots that it had besides.
+/// and no import could bring one back. Returns what is left.
 async fn drop_profiles(
     tx: &Txn,
     path: &str,
     name: Option<&Name>,
     broken: &[Root],
-) -> Result<Vec<Root>> {
-    let Some(mut flock) = tx.get::<Flock>(path).await? else { return Ok(Vec::new()) };
+    profiles: Profiles,
+) -> Result<Description> {
+    let Some(mut flock) = tx.get::<Flock>(path).await? else { return Ok(Description::default()) };
     let entry = flock.committed().find(|entry| Some(&entry.label.name) == name).cloned();
     let known = match (&entry, &flock.disks) {
         (Some(entry), _) => flock.contents(tx, entry).await?,
         (None, Some(disks)) if name.is_none() => disks.describe(tx).await?,
-        _ => return Ok(Vec::new()),
+        _ => return Ok(Description::default()),
     };
-    // After a restore, chunks may be on nodes that have yet to join again.
-    if tx.get::<Reprieve>(Reprieve::KEY).await?.is_some() {
-        return Ok(known.roots());
+    if profiles == Profiles::DropUnlessReprieved && Reprieve::holds(tx).await? {
+        return Ok(known);
     }
     let mut kept = known.clone();
     for vm in &mut kept.vms {
@@ -338,7 +430,7 @@ async fn drop_profiles(
     if let Some(entry) = entry.filter(|_| kept != known) {
         flock.put_snapshot(tx, &entry.label, &kept, None);
     }
-    Ok(kept.roots())
+    Ok(kept)
 }
 
 /// Brings what `root` lacks from the site `from`, as far as that site has it, for the flock at `path`.
@@ -418,6 +510,12 @@ pub async fn require_undamaged(tx: &Txn, key: &Key, snapshot: Option<&Name>) -> 
     if !damage.roots.is_empty() {
         let (description, _) = Flock::load(tx, key).await?.state(tx, snapshot).await?;
         is_derived = description.roots().iter().any(|root| damage.roots.contains(root));
+    }
+    if is_derived && damage.is_of_profiles_only() {
+        return Err(Error::Conflict(format!(
+            "a boot profile of {key} has been missing since the catalog was restored; join again \
+             any node that may have it, or run `gc`, which drops it"
+        )));
     }
     let what = match snapshot {
         None if is_derived || damage.present_state => key.to_string(),

@@ -80,6 +80,9 @@ async fn gc(
     _: NoOptions,
 ) -> Reply<Collected> {
     caller.whole_site(Role::Operator)?;
+    if let Err(error) = api.flocks.drop_spared_profiles().await {
+        tracing::warn!(%error, "could not drop the boot profiles that are lost");
+    }
     reply(collect::run_cycle(&api.site).await.map_err(|error| Code::Failed.because(error)))
 }
 

@@ -19,7 +19,8 @@ impl Flocks {
     ) -> Result<()> {
         // First, so that whatever has been looked at by now is among the damage below.
         let is_behind = crate::mend::is_behind(self).await?;
-        let (losses, damage) = self.catalog().snapshot2::<Loss, Damage>().await?;
+        let (losses, mut damage) = self.catalog().snapshot2::<Loss, Damage>().await?;
+        damage.retain(|(_, damage)| !damage.is_of_profiles_only());
         health.damaged = damage.iter().flat_map(|(flock, damage)| names(flock, damage)).collect();
         let mut lost: Vec<_> =
             damage.iter().map(|(flock, damage)| describe(flock, damage)).collect();
@@ -150,9 +151,10 @@ fn names(flock: &str, damage: &Damage) -> Vec<String> {
 }
 
 fn describe(flock: &str, damage: &Damage) -> String {
+    let cure = if damage.present_state { "`restore` a whole snapshot, or " } else { "" };
     format!(
         "{}: damaged, because every copy of some chunks is lost; they are fetched from a paired \
-         site that has them, or else import the same images again, or `rm` what is damaged",
+         site that has them, or else import the same images again, or {cure}`rm` what is damaged",
         names(flock, damage).join(", ")
     )
 }

@@ -40,8 +40,16 @@ struct LookUp(Check);
 
 rpc::method!(LookUp, "flock.look-up.v1" -> Result<Checked>);
 
+/// As [`LookUp`], at [`Depth::Presumed`]. Release 0.6.0 does not know it.
+#[derive(Serialize, Deserialize)]
+struct Presume(Check);
+
+rpc::method!(Presume, "flock.presume.v1" -> Result<Checked>);
+
 #[derive(Clone, Copy, PartialEq)]
 enum Depth {
+    /// As `Index`, without waiting for nodes that are too few to have confirmed a chunk.
+    Presumed,
     Index,
     Bytes,
 }
@@ -69,12 +77,16 @@ pub fn serve(flocks: &Flocks, router: &Router) {
     router.handle_with(&flocks.site.bulk(), |site, _, LookUp(request)| async move {
         check(&site, &request.pages, Depth::Index).await
     });
+    router.handle_with(&flocks.site.bulk(), |site, _, Presume(request)| async move {
+        check(&site, &request.pages, Depth::Presumed).await
+    });
 }
 
 async fn check(site: &Site, ids: &[Fingerprint], depth: Depth) -> Result<Checked> {
+    let site = &if depth == Depth::Presumed { site.for_mending() } else { site.clone() };
     let found = match depth {
         Depth::Bytes => site.find(ids).await?,
-        Depth::Index => site.search(ids).await?,
+        Depth::Index | Depth::Presumed => site.search(ids).await?,
     };
     let pages: Vec<_> = found.iter().map(|chunk| Page::decode(chunk.as_ref()?).ok()).collect();
     let mut sizes: BTreeMap<_, _> = ids.iter().map(|id| (*id, 0)).collect();
@@ -84,7 +96,7 @@ async fn check(site: &Site, ids: &[Fingerprint], depth: Depth) -> Result<Checked
     let all: Vec<_> = sizes.keys().copied().collect();
     let (copies, misfits) = match depth {
         Depth::Bytes => count_copies(site, ids, &pages).await?,
-        Depth::Index => {
+        Depth::Index | Depth::Presumed => {
             let counts = site.holds(&all).await?.into_iter().map(u8::from);
             (all.into_iter().zip(counts).collect(), HashSet::new())
         }
@@ -247,20 +259,29 @@ impl Flocks {
     }
 
     /// Those of `roots` that lack a chunk, by the storage nodes' indexes. No data is read.
-    pub(crate) async fn broken(&self, mut roots: Vec<Root>) -> Result<Vec<Root>> {
+    pub(crate) async fn broken(&self, roots: Vec<Root>) -> Result<Vec<Root>> {
+        self.broken_at(roots, Depth::Index).await
+    }
+
+    /// As [`Self::broken`], but a node that is down may have the chunk. Enough to fetch it again.
+    pub(crate) async fn presumed_broken(&self, roots: Vec<Root>) -> Result<Vec<Root>> {
+        self.broken_at(roots, Depth::Presumed).await
+    }
+
+    async fn broken_at(&self, mut roots: Vec<Root>, depth: Depth) -> Result<Vec<Root>> {
         roots.sort_unstable_by_key(|root| root.top.map(|top| top.page));
         roots.dedup();
         let tops = roots.iter().filter_map(|root| Some(root.top?.page)).collect();
-        let damaged = self.damaged_pages(tops, Depth::Index, &mut Verified::default()).await?;
+        let damaged = self.damaged_pages(tops, depth, &mut Verified::default()).await?;
         roots.retain(|root| root.top.is_some_and(|top| damaged.contains(&top.page)));
         Ok(roots)
     }
 
-    /// The pages and chunks below `roots` that no node has, as far as the maps can be read.
+    /// The pages and chunks below `roots` that are presumed lost, as far as the maps can be read.
     pub(crate) async fn lost_below(&self, roots: &[Root]) -> Result<Vec<Fingerprint>> {
         let tops = roots.iter().filter_map(|root| Some(root.top?.page)).collect();
-        let damaged = self.damaged_pages(tops, Depth::Index, &mut Verified::default()).await?;
-        let (site, mut lost) = (self.site.bulk(), BTreeSet::new());
+        let damaged = self.damaged_pages(tops, Depth::Presumed, &mut Verified::default()).await?;
+        let (site, mut lost) = (self.site.bulk().for_mending(), BTreeSet::new());
         for ids in Vec::from_iter(damaged).chunks(PAGES_PER_CALL) {
             let mut chunks = Vec::new();
             for (id, found) in ids.iter().zip(site.search(ids).await?) {
@@ -331,6 +352,9 @@ impl Flocks {
         let reply = match peer.filter(|peer| peer.name != self.me) {
             Some(peer) if depth == Depth::Index => {
                 self.site.endpoint().call(&peer, &LookUp(call.clone()), CALL_TIMEOUT).await.ok()
+            }
+            Some(peer) if depth == Depth::Presumed => {
+                self.site.endpoint().call(&peer, &Presume(call.clone()), CALL_TIMEOUT).await.ok()
             }
             Some(peer) => self.site.endpoint().call(&peer, &call, CALL_TIMEOUT).await.ok(),
             None => None,
