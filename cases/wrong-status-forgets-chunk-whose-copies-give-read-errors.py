@@ -3,36 +3,16 @@
 Needs cc."""
 
 import os
-import subprocess
 
+import bad_sectors
 from sites_by_hand import main
 from verdict import need, until
 
-# A read of one of the listed places, each an inode and an offset, fails as on a bad sector.
-SOURCE = r"""
-#include <errno.h>
-#include <stdio.h>
-#include <sys/stat.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-ssize_t pread64(int fd, void *into, size_t bytes, long at) {
-    FILE *list = fopen(SECTORS, "r");
-    struct stat file;
-    long inode, offset, is_bad = 0;
-    fstat(fd, &file);
-    while (list && fscanf(list, "%ld %ld", &inode, &offset) == 2)
-        is_bad |= inode == file.st_ino && at <= offset && offset < at + (long)bytes;
-    if (list) fclose(list);
-    return is_bad ? (errno = EIO, -1) : syscall(SYS_pread64, fd, into, bytes, at);
-}
-"""
 STORES = [f"s{n}" for n in range(int(os.environ.get("STORES", "3")))]
 
 
 def trial(sites, control):  # In the control the copies are zeroed instead.
-    sectors, library = sites.home / "sectors", sites.home / "sectors.so"
-    build = ["cc", "-shared", "-fPIC", f'-DSECTORS="{sectors}"', "-o", library, "-xc", "-"]
-    subprocess.run(build, input=SOURCE, text=True, check=True)
+    sectors, library = bad_sectors.prepare(sites)
     sites.found("east", "c", "catalog,link")
     for name in STORES:
         sites.join("east", name, "storage", start=False)

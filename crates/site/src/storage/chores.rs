@@ -51,6 +51,8 @@ pub(super) enum Lag {
 #[derive(Default)]
 struct PeerChores {
     pulls: BTreeMap<Partition, (Serial, Lag)>,
+    /// Pulls that have failed, and wait until the others have been tried.
+    put_off: BTreeSet<Partition>,
     invites: BTreeMap<Partition, Serial>,
     owed: VecDeque<(Serial, Entry)>,
 }
@@ -290,8 +292,11 @@ impl Chores {
     pub fn next(&self, peer: &Name, pulling: bool) -> Option<(Task, Serial)> {
         let chores = self.peers.get(peer)?;
         let task = if pulling {
-            let lag = chores.lag()?;
-            let pulls = chores.pulls.iter().filter(|(_, pull)| pull.1 == lag);
+            let is_all_put_off = chores.is_all_put_off();
+            let due =
+                chores.pulls.iter().filter(|(p, _)| is_all_put_off || !chores.put_off.contains(p));
+            let lag = due.clone().map(|(_, pull)| pull.1).max()?;
+            let pulls = due.filter(|(_, pull)| pull.1 == lag);
             Task::Pull(
                 pulls.map(|(&partition, _)| partition).take(PULL_PARTITIONS_MAX).collect(),
                 lag,
@@ -311,6 +316,7 @@ impl Chores {
         match task {
             Task::Pull(partitions, _) => {
                 for partition in partitions {
+                    chores.put_off.remove(partition);
                     if chores.pulls.get(partition).is_some_and(|&(noted, _)| noted <= begun) {
                         chores.pulls.remove(partition);
                     }
@@ -327,6 +333,22 @@ impl Chores {
         if chores.is_empty() {
             self.peers.remove(peer);
         }
+    }
+
+    /// Puts a pull that failed behind the others, which one unreadable chunk must not hold up.
+    pub fn put_off(&mut self, peer: &Name, partitions: &[Partition]) {
+        let Some(chores) = self.peers.get_mut(peer) else { return };
+        if chores.is_all_put_off() {
+            chores.put_off.clear();
+        }
+        chores.put_off.extend(partitions);
+    }
+
+    /// Has the peer compare the partitions of these chunks, in place of an offer that cannot succeed.
+    pub fn invite_for(&mut self, peer: &Name, entries: &[Entry]) {
+        self.serial += 1;
+        let Some(chores) = self.peers.get_mut(peer) else { return };
+        chores.invites.extend(entries.iter().map(|entry| (Partition::of(entry.id), self.serial)));
     }
 
     /// Ends a pull that took all the peer's stamps but not all its chunks, which stay to be pulled.
@@ -430,6 +452,10 @@ impl Chores {
 impl PeerChores {
     fn is_empty(&self) -> bool {
         self.pulls.is_empty() && self.invites.is_empty() && self.owed.is_empty()
+    }
+
+    fn is_all_put_off(&self) -> bool {
+        self.pulls.keys().all(|partition| self.put_off.contains(partition))
     }
 
     fn is_behind(&self, partition: Partition) -> bool {

@@ -34,6 +34,18 @@ fn entries(count: usize) -> impl Iterator<Item = Entry> {
 }
 
 #[test]
+fn a_pull_that_keeps_failing_holds_up_no_other_and_is_not_forgotten() {
+    let (mut chores, peer, bad) = (started(0, false), name(1), Partition::of_prefix(0));
+    for _ in 0..2 * PARTITIONS / PULL_PARTITIONS_MAX {
+        match chores.next(&peer, true).unwrap() {
+            (Task::Pull(some, _), _) if some.contains(&bad) => chores.put_off(&peer, &some),
+            (task, begun) => chores.finish(&peer, &task, begun),
+        }
+    }
+    assert_eq!(chores.peers[&peer].pulls.len(), PULL_PARTITIONS_MAX);
+}
+
+#[test]
 fn no_counts_only_after_catching_up_and_a_blank_disk_may_leave_nobody_out() {
     let partition = Partition::of_prefix(0);
     for blank in [true, false] {

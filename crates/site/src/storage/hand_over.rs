@@ -91,12 +91,14 @@ impl Service {
             let takers = layout.holders(partition).filter(|name| is_up(name)).cloned();
             (partition, (digest, Vec::from_iter(takers)))
         };
-        let offers: Offered = waiting.iter().map(offer).collect();
+        let mut offers: Offered = waiting.iter().map(offer).collect();
         waiting
             .retain(|(partition, _)| self.offered.lock().get(partition) != offers.get(partition));
         for part in waiting.chunks(PARTITIONS_AT_ONCE) {
-            self.offer_strays(layout, part, is_up).await?;
-            self.offered.lock().extend(part.iter().map(offer));
+            if let Err(error) = self.offer_strays(layout, part, is_up).await {
+                part.iter().for_each(|(partition, _)| _ = offers.remove(partition));
+                outcome = Err(error);
+            }
         }
         *self.offered.lock() = offers;
         outcome
@@ -109,12 +111,19 @@ impl Service {
         digests: &[(Partition, Digest)],
         is_up: impl Fn(&Name) -> bool,
     ) -> Result<(), String> {
-        let mut list = list_of(digests);
+        let (mut list, mut outcome) = (list_of(digests), Ok(()));
         while let Some(entries) = self.next_entries(&mut list).await? {
             let offers = by_holder(layout, &entries).filter(|(holder, _)| is_up(holder));
-            try_join_all(offers.map(|(holder, entries)| self.offer(holder, entries))).await?;
+            let offers = offers.map(|(holder, entries)| self.offer(holder, entries));
+            if let Err(error) = try_join_all(offers).await {
+                outcome = Err(error);
+                // A copy that cannot be read is no reason to keep the later ones back.
+                if !entries.iter().any(|entry| self.store.gave_read_error(entry.id)) {
+                    break;
+                }
+            }
         }
-        Ok(())
+        outcome
     }
 
     /// Deletes each chunk that all its holders have already. Full nodes lack a few of each other's

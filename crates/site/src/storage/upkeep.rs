@@ -252,12 +252,20 @@ impl Service {
         let Some((task, begun)) = self.chores.lock().next(peer, pulling) else { return Ok(()) };
         match &task {
             Task::Pull(partitions, lag) => {
-                if self.pull(peer, partitions, *lag).await? == Pulled::Stamps {
+                let pulled = self.pull(peer, partitions, *lag).await;
+                let pulled =
+                    pulled.inspect_err(|_| self.chores.lock().put_off(peer, partitions))?;
+                if pulled == Pulled::Stamps {
                     self.chores.lock().finish_stamps(peer, partitions, begun);
                     return Ok(());
                 }
             }
-            Task::Offer(entries) => self.offer(peer, entries.clone()).await?,
+            Task::Offer(entries) => {
+                let (unreadable, rest): (Vec<Entry>, _) =
+                    entries.iter().partition(|entry| self.store.gave_read_error(entry.id));
+                self.offer(peer, rest).await?;
+                self.chores.lock().invite_for(peer, &unreadable);
+            }
             Task::Invite(partitions) => self.invite(peer, partitions.clone()).await?,
         }
         self.chores.lock().finish(peer, &task, begun);
