@@ -59,11 +59,9 @@ impl Site {
     /// Leaves out the members that do not answer.
     async fn fills(&self, layout: &Layout, wanted: Vec<Member>, heavy: HeavyRack) -> Vec<Fill> {
         let reports = self.inspect(wanted.iter().map(|member| &member.name), false).await;
-        let present = layout.clone();
-        let plan = move || replan(Some(&present), wanted, 0, heavy).unwrap_or(present);
-        let planned = crate::blocking(plan).await;
+        let planned = plan(layout, wanted, heavy).await;
         let owned = shares(&planned.owners, planned.members.len());
-        let due = shares(planned.next.as_ref().unwrap_or(&planned.owners), planned.members.len());
+        let due = next_shares(&planned);
         let answered = || {
             let members = planned.members.iter().enumerate();
             members.filter_map(|(at, member)| Some((at, member, reports.get(&member.name)?)))
@@ -79,6 +77,17 @@ impl Site {
         });
         fills.collect()
     }
+}
+
+/// The layout that would follow this one.
+pub(crate) async fn plan(layout: &Layout, wanted: Vec<Member>, heavy: HeavyRack) -> Layout {
+    let present = layout.clone();
+    crate::blocking(move || replan(Some(&present), wanted, 0, heavy).unwrap_or(present)).await
+}
+
+/// How many partitions each member has once the move, if any, is over.
+pub(crate) fn next_shares(layout: &Layout) -> Vec<u64> {
+    shares(layout.next.as_ref().unwrap_or(&layout.owners), layout.members.len())
 }
 
 /// How many partitions each member has.

@@ -8,10 +8,10 @@ use catalog::{CatalogError, Node, NodeState, Role};
 use format::Name;
 use serde::{Deserialize, Serialize};
 
-use crate::balance::heavy_rack;
+use crate::balance::{HeavyRack, heavy_rack};
 use crate::layout::{COPIES, Layout, Member, PARTITIONS, Partition, QUORUM};
 use crate::wire::{Inspect, Report};
-use crate::{Loss, Site};
+use crate::{Loss, Site, fill};
 
 /// Longer than a node waits for its peers before it reports.
 const INSPECT_TIMEOUT: Duration = Duration::from_secs(4);
@@ -168,13 +168,13 @@ impl Site {
             .flat_map(|partition| layout.holder_positions(partition))
             .for_each(|holder| shares[holder] += 1);
         // A heavy rack takes over what the other racks have no room for.
-        let has_heavy_rack = heavy_rack(&layout.members).is_some();
-        let total: u64 = layout.members.iter().map(|member| member.weight).sum();
-        let by_weight = |member: &Member| {
-            let fair = (COPIES * PARTITIONS) as u64 * member.weight / total.max(1);
-            (has_heavy_rack && fair > 0).then_some(fair.min(PARTITIONS as u64))
-        };
-        let ask = async |member: &Member, share: u64| {
+        let mut dues = shares.clone();
+        if heavy_rack(&layout.members).is_some() {
+            let planned = fill::plan(&layout, layout.members.clone(), HeavyRack::ByWeight).await;
+            let by_weight = dues.iter_mut().zip(fill::next_shares(&planned));
+            by_weight.filter(|(_, share)| *share > 0).for_each(|(due, share)| *due = share);
+        }
+        let ask = async |member: &Member, (share, due): (u64, u64)| {
             let name = &member.name;
             let reports =
                 tokio::time::timeout(ROOM_TIMEOUT, self.inspect([name].into_iter(), false))
@@ -182,10 +182,10 @@ impl Site {
                     .ok()?;
             let report = reports.get(name)?;
             let free = if report.full { 0 } else { report.free_bytes };
-            let due = by_weight(member).unwrap_or(share);
             let leaving = report.live_bytes / share.max(1) * share.saturating_sub(due);
             (free + leaving).saturating_mul(PARTITIONS as u64).checked_div(due)
         };
+        let shares = shares.into_iter().zip(dues);
         let asks: Vec<_> =
             layout.members.iter().zip(shares).map(|(member, share)| ask(member, share)).collect();
         let mut rooms: Vec<u64> =
