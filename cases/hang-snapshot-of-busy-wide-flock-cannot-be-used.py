@@ -1,5 +1,5 @@
 # Takes 3 minutes.
-"""A snapshot of a flock with thousands of disks can be exported while its guests write a little.
+"""A snapshot of a flock with thousands of disks can be exported, and the flock verified, while its guests write a little.
 
 The flock is within the documented limits, and each disk takes one write in half a minute. The control
 exports an idle twin under the same load.
@@ -52,11 +52,15 @@ def scenario():
                 name, began = "east:idle@base" if CONTROL else "east:busy@base", time.monotonic()
                 _, error = attempt(c, "export", name, c.scratch / "out", "--vm", "v0", timeout=30)
                 took = time.monotonic() - began
+                _, unverified = attempt(c, "verify", name.removesuffix("@base"), timeout=30)
+                verifying = time.monotonic() - began - took
             finally:
                 over.set()
         if error:
             return False, f"`export {name} --vm v0` had failed after {took:.0f} s: {error[-60:]}"
-        return True, f"the export took {took:.1f} s"
+        if unverified:
+            return False, f"`verify` had failed after {verifying:.0f} s: {unverified[-60:]}"
+        return True, f"the export took {took:.1f} s, and `verify` {verifying:.1f} s"
 
 
 conclude(scenario)

@@ -1,5 +1,6 @@
 //! `export`: keeping one state of a flock readable while a client fetches it.
 
+use catalog::Txn;
 use format::Name;
 
 use super::lease::{Lease, Purpose, ended};
@@ -7,6 +8,9 @@ use crate::commands::snapshot::Awaited;
 use crate::flocks::Once;
 use crate::records::{Flock, Key, random_id};
 use crate::{Description, Error, Flocks, Result};
+
+/// Any fold of a disk that a transaction has read makes it start over.
+const VMS_PINNED_AT_ONCE: usize = 32;
 
 /// A snapshot that stays readable, even if it is deleted, until the export ends. Deleting the whole
 /// flock ends it.
@@ -73,8 +77,16 @@ impl Flocks {
         snapshot: Option<&Name>,
         one_cut: bool,
     ) -> Result<Export> {
-        self.transact(|tx| async move {
-            let flock = Flock::load(&tx, key).await?;
+        let open = |tx| async move {
+            let mut flock = Flock::load(&tx, key).await?;
+            let mut later = Vec::new();
+            if let Some(disks) = flock.disks.as_mut().filter(|disks| disks.mode.is_some())
+                && flock.standing.live
+                && snapshot.is_none()
+                && !one_cut
+            {
+                later = disks.vms.split_off(disks.vms.len().min(VMS_PINNED_AT_ONCE));
+            }
             let (description, entry) = flock.state(&tx, snapshot).await?;
             let snapshot = entry.map(|entry| entry.label.name);
             match &snapshot {
@@ -87,10 +99,33 @@ impl Flocks {
                 None => flock.require_whole()?,
             }
             let purpose = Purpose::Export { snapshot, description: description.clone() };
-            as_export(Lease::open(&tx, random_id(), key, purpose, Some(&description)))
-        })
-        .await
+            let lease = Lease::open(&tx, random_id(), key, purpose, Some(&description));
+            Ok((lease, Vec::from_iter(later.into_iter().map(|vm| vm.name))))
+        };
+        let (lease, later) = &self.transact(open).await?;
+        let mut export = as_export(lease.clone())?;
+        for vms in later.chunks(VMS_PINNED_AT_ONCE) {
+            match self.transact(|tx| async move { pin_vms(&tx, lease, vms).await }).await {
+                Ok(part) => export.description.vms.extend(part.vms),
+                Err(error) => {
+                    _ = self.export_end(&key.project, &export.id).await;
+                    return Err(error);
+                }
+            }
+        }
+        Ok(export)
     }
+}
+
+/// Adds the present disks of these VMs to what the lease keeps.
+async fn pin_vms(tx: &Txn, lease: &Lease, vms: &[Name]) -> Result<Description> {
+    let flock = Flock::load(tx, &lease.flock).await?;
+    flock.require_whole()?;
+    let mut disks = flock.live()?.clone();
+    disks.vms.retain(|vm| vms.contains(&vm.name));
+    let part = disks.describe(tx).await?;
+    lease.pin_also(tx, &part).await?;
+    Ok(part)
 }
 
 fn as_export(lease: Lease) -> Result<Export> {

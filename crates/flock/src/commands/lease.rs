@@ -74,6 +74,14 @@ impl Lease {
         lease
     }
 
+    /// Keeps more than the lease was opened with.
+    pub(super) async fn pin_also(&self, tx: &Txn, more: &Description) -> Result<()> {
+        let mut pin = tx.get::<Pin>(&self.pin_key()).await?.ok_or_else(|| ended(&self.id))?;
+        pin.roots.extend(more.roots());
+        tx.put(&self.pin_key(), &pin);
+        Ok(())
+    }
+
     pub async fn add_tally(tx: &Txn, id: &str, key: &str) -> Result<()> {
         let mut lease = tx.get::<Self>(id).await?.ok_or_else(|| ended(id))?;
         lease.tallies.push(key.into());
