@@ -138,9 +138,29 @@ async fn the_alert_rules_fire_on_a_troubled_site() -> Result<()> {
         "count by (alertname) (ALERTS{alertstate='firing', alertname!='FlockshiftSpaceLow'})";
     let check = json!({ "expr": expr, "eval_time": "13h", "exp_samples": firing });
     let test = json!({ "interval": "1m", "input_series": Vec::from_iter(series), "promql_expr_test": [check] });
+    let tests = [test, space_test(&metrics, 14, true), space_test(&metrics, 16, false)];
     std::fs::write(
         lab.dir().join("test.yml"),
-        json!({ "rule_files": [rules], "tests": [test] }).to_string(),
+        json!({ "rule_files": [rules], "tests": tests }).to_string(),
     )?;
     run(lab.dir(), "promtool test rules test.yml").map(drop)
+}
+
+/// The site's own series, with this much of west-1 free and half of each other node that is up.
+fn space_test(metrics: &str, free_percent: u32, fires: bool) -> Value {
+    let series = metrics.lines().filter_map(|line| {
+        let (series, value) = line.rsplit_once(' ')?;
+        let percent = match series.split_once('{')?.0 {
+            "flockshift_status_node_capacity_bytes" => 100,
+            "flockshift_status_node_free_bytes" if series.contains("\"west-1\"") => free_percent,
+            "flockshift_status_node_free_bytes" => 50,
+            _ => return None,
+        };
+        let value = if value.parse() == Ok(0.0) { 0 } else { percent };
+        Some(json!({ "series": series, "values": format!("{value}x20") }))
+    });
+    let expr = "count(ALERTS{alertstate='firing', alertname='FlockshiftSpaceLow'})";
+    let firing = Vec::from_iter(fires.then(|| json!({ "labels": "{}", "value": 1 })));
+    let check = json!({ "expr": expr, "eval_time": "20m", "exp_samples": firing });
+    json!({ "interval": "1m", "input_series": Vec::from_iter(series), "promql_expr_test": [check] })
 }
