@@ -5,6 +5,7 @@ Found by a tester, a model. In a site of four storage nodes, snapshots then fail
 **Cause.** The only stand-in became a new owner of the moving partitions, and so counted for nothing in the old owners' quorum.
 
 **Fix.** Once stand-ins are called, any holder outside a quorum's row counts as one. It keeps its copy until every owner has it, as a stand-in does.
+The model then found the same stall in look-ups, which waited for a stand-in's denial.
 
 **Not chosen.** Counting such holders always. With every node up, a confirmed chunk could then be denied by two old owners, and be sent again.
 

@@ -292,10 +292,7 @@ impl Ballot {
         let is_in_one_rack = |(owner, mate): (usize, Option<u16>)| {
             row.contains(owner) && is_counted(owner) && mate.is_some_and(|m| is_counted(m.into()))
         };
-        let stands_in = |&(member, vote): &(usize, Vote)| {
-            self.stand_ins.is_some() && !row.contains(member) && counts(vote)
-        };
-        match (self.count(row, &counts), self.votes().filter(stands_in).count()) {
+        match (self.count(row, &counts), self.count_standing_in(row, &counts)) {
             (0, _) => row.quorum() == 0,
             (1, 1) if self.owners.iter().zip(self.rack_mates).any(is_in_one_rack) => false,
             (owners, stand_ins) => owners + stand_ins >= row.quorum(),
@@ -339,8 +336,13 @@ impl Ballot {
 
     /// Whether every node that answers lacks it, in a site where a stand-in could take a new copy.
     fn is_out_of_reach(&self) -> bool {
-        self.count(self.stand_ins(), Vote::is_denial) > 0
+        self.count_standing_in(self.owners, Vote::is_denial) > 0
             && self.votes().all(|(_, vote)| vote.is_denial() || vote.is_gone())
+    }
+
+    fn count_standing_in(&self, row: Row, counts: impl Fn(Vote) -> bool) -> usize {
+        let others = self.votes().filter(|&(member, vote)| !row.contains(member) && counts(vote));
+        if self.stand_ins.is_some() { others.count() } else { 0 }
     }
 
     fn all(&self, row: Row, holds: impl Fn(Vote) -> bool) -> bool {

@@ -49,14 +49,24 @@ fn no_combination_of_votes_gives_an_unfounded_verdict_or_a_dead_end() {
             let count = |part: &[Vote], wanted| part.iter().filter(|&&vote| vote == wanted).count();
             let (old, new) = (&votes[..holders.min(3)], &votes[holders.saturating_sub(3)..]);
             let confirmed = count(old, Yes) >= holders.min(2) && count(new, Yes) >= holders.min(2);
+            let is_made_up = count(old, Yes) > 0 && count(new, Yes) > 0 && count(&votes, Yes) >= 2;
             let absent = count(old, No) >= holders.min(2)
                 || count(&votes, No) + count(&votes, Unsure) == holders;
+            // A receiver stands in, and could take a new copy.
+            let is_out_of_reach = votes[old.len()..].iter().any(|vote| matches!(vote, No | Unsure))
+                && votes.iter().all(|vote| matches!(vote, No | Unsure | Down | Silent | Failed));
 
             use Goal::{Confirm, Glance, Look, Probe, Read, Seal, Store};
             for goal in [Read, Look, Store, Confirm, Seal, Glance, Probe] {
                 match (goal, ballot(&votes).step(goal)) {
                     (Read | Look, Step::Done(Verdict::Yes)) => assert!(votes.contains(&Yes)),
-                    (_, Step::Done(Verdict::Yes)) => assert!(confirmed, "{goal:?} {votes:?}"),
+                    (_, Step::Done(Verdict::Yes)) => {
+                        // Only once stand-ins are called may one side of a move help the other.
+                        let uncalled = Ballot { stand_ins: None, ..ballot(&votes) }.step(goal);
+                        let was_helped = is_made_up && uncalled != Step::Done(Verdict::Yes);
+                        assert!(confirmed || was_helped, "{goal:?} {votes:?}");
+                    }
+                    (Look | Confirm, Step::Done(Verdict::No)) if is_out_of_reach => {}
                     (Read | Look | Confirm | Seal | Glance, Step::Done(Verdict::No)) => {
                         assert!(absent && !votes.contains(&Yes), "{goal:?} {votes:?}");
                     }
