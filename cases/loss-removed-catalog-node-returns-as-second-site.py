@@ -15,6 +15,9 @@ from verdict import need, until
 def trial(s, control):
     def write_at_old_host():
         (uri,) = uris(s.run("--config", old, "show", "east:shop", timeout=5)).values()
+        # Until its key is revoked, the old API can follow the restored catalog and name the rightful host.
+        if uri in uris(s.run("show", "east:shop")).values():
+            return None
         try:
             disk = Disk(uri, timeout=5)
             disk.write(0, b"old host".ljust(4096, b"."))

@@ -15,4 +15,4 @@ journals go by that same number. [The design](../returning-voters.md) has the re
 **Wrong guess.** That the old catalog's terms stay below the restore's. Old voters take up the restored term as soon as it overrules them, and could then elect one of
 themselves above it. This was found by reading, and only the model shows it. Now no voter stands, or gets a vote, a million terms past its log.
 
-**Cost.** Going back to the old voters takes a backup of theirs and another restore. A restore is refused while the clock is behind the last one.
+**Cost.** Going back to the old voters takes a backup of theirs and another restore.

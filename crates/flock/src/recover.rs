@@ -38,13 +38,23 @@ impl Record for Witness {
     const TABLE: &str = "restore_witness";
 }
 
-/// The backup was restored in a new folder, which knows no more than the backup, and no other node that
-/// the backup lists has reported yet. Keyed by the name of the node in that folder.
+/// The nodes of the backup whose names no other machine has taken. One of them must report, since a
+/// new folder knows no more than the backup.
 #[derive(Serialize, Deserialize)]
-struct Unwitnessed {}
+struct Elders {
+    nodes: BTreeSet<String>,
+}
 
-impl Record for Unwitnessed {
-    const TABLE: &str = "restore_unwitnessed";
+impl Record for Elders {
+    const TABLE: &str = "restore_elders";
+}
+
+impl Elders {
+    const KEY: &str = "site";
+
+    fn are_silent(&self, witnesses: &[(String, Witness)]) -> bool {
+        !witnesses.iter().any(|(node, witness)| witness.heard && self.nodes.contains(node))
+    }
 }
 
 /// How a flock came to be confirmed, keyed by its path. A node that speaks up late can undo that.
@@ -87,6 +97,17 @@ impl ForgottenSite {
         Ok(catalog.get::<Witness>(me).await?.is_some_and(|witness| witness.heard))
     }
 
+    /// For a node that joins with a key that the catalog does not have under its name.
+    pub async fn note_new_machine(tx: &Txn, node: &Name) -> Result<(), CatalogError> {
+        if tx.get::<Witness>(node).await?.is_some_and(|witness| !witness.heard)
+            && let Some(mut elders) = tx.get::<Elders>(Elders::KEY).await?
+        {
+            elders.nodes.remove(node.as_str());
+            tx.put(Elders::KEY, &elders);
+        }
+        Ok(())
+    }
+
     /// Records those of the sites that the node `me` of site `home` has seen paired, and the catalog has not.
     pub async fn report(
         catalog: &Catalog,
@@ -110,13 +131,6 @@ impl ForgottenSite {
             }
             if is_news {
                 doubt_again(&tx).await?;
-            }
-            if tx.get::<Witness>(me).await?.is_some_and(|listed| !listed.heard) {
-                for (node, _) in tx.list::<Unwitnessed>("").await? {
-                    if node != me.as_str() {
-                        tx.delete::<Unwitnessed>(&node);
-                    }
-                }
             }
             tx.put(me, &Witness { heard: true });
             Ok(())
@@ -194,7 +208,7 @@ fn awaited<'a>(witnesses: impl Iterator<Item = (&'a Node, bool)>) -> Vec<&'a Nod
 /// assignments, so that no VM starts by itself.
 ///
 /// `ever_paired` must come from outside the backup, which may be older than a pairing. `new_node` is
-/// the one that restores it, if that has no earlier folder to know them from.
+/// the one that restores it, if its folder is newer than the backup.
 pub fn after_restore(
     dump: &mut Dump,
     me: &Name,
@@ -213,11 +227,17 @@ pub fn after_restore(
         dump.put(&job.id, &job);
         dump.put(&job.id, &unassigned());
     }
+    let names = dump.list::<Node>()?.into_iter().map(|(name, _)| name);
+    let nodes = names.filter(|name| new_node.is_none_or(|new| new.as_str() != name)).collect();
+    // A backup that was taken while flocks waited for the elders knows no more than the one before.
+    let is_waiting = dump.list::<Flock>()?.iter().any(|(_, flock)| flock.unconfirmed);
+    let witnesses = dump.list()?;
+    let earlier =
+        dump.get::<Elders>(Elders::KEY)?.filter(|it| is_waiting && it.are_silent(&witnesses));
+    dump.put(Elders::KEY, &earlier.unwrap_or(Elders { nodes }));
     // These are of an earlier restore.
-    dump.list::<Witness>()?.iter().for_each(|(node, _)| dump.delete::<Witness>(node));
+    witnesses.iter().for_each(|(node, _)| dump.delete::<Witness>(node));
     dump.list::<Confirmed>()?.iter().for_each(|(path, _)| dump.delete::<Confirmed>(path));
-    dump.list::<Unwitnessed>()?.iter().for_each(|(node, _)| dump.delete::<Unwitnessed>(node));
-    new_node.iter().for_each(|node| dump.put(node, &Unwitnessed {}));
     for (node, _) in dump.list::<Node>()? {
         dump.put(&node, &Witness { heard: false });
     }
@@ -280,6 +300,8 @@ pub async fn confirm(runner: &Runner, job: &Job) -> Result<()> {
             return Err(Error::Unavailable(format!("a paired site has yet to settle move {id}")));
         }
     }
+    // Outside the transaction, which each late report would otherwise start over.
+    let witnesses = &runner.flocks.catalog().list("").await?;
     let finish = |tx: Txn, mut job: Job| async move {
         let mut flock = doubtful(tx.clone(), job.clone()).await?;
         if let Some(flock) = &mut flock {
@@ -288,7 +310,9 @@ pub async fn confirm(runner: &Runner, job: &Job) -> Result<()> {
                     return Err(Error::Unavailable(format!("site {site} has yet to be asked")));
                 }
             }
-            if !tx.list::<Unwitnessed>("").await?.is_empty() {
+            if let Some(elders) = tx.get::<Elders>(Elders::KEY).await?
+                && elders.are_silent(witnesses)
+            {
                 return Err(Error::Unavailable(format!(
                     "no node is left that knows which sites this one was paired with after the \
                      backup; `site pair` any such site again, and `promote` {} if it did not move there",

@@ -136,8 +136,11 @@ async fn record(tx: Txn, mut node: Node, public_pem: &str, key: &KeyId) -> Resul
     if Revoked::includes(&tx, key).await? {
         return Err(Code::Conflict.because(KEY_REVOKED));
     }
+    let is_same = enrolment.as_ref().is_some_and(|old| old.public_pem == public_pem);
+    if !is_same {
+        flock::ForgottenSite::note_new_machine(&tx, name).await?;
+    }
     if let Some(known) = known {
-        let is_same = enrolment.as_ref().is_some_and(|old| old.public_pem == public_pem);
         if !is_same && !Enrolment::is_revoked(&tx, enrolment.as_ref()).await? {
             return Err(Code::Conflict.because(format!(
                 "another machine is node {name}; choose another --name, or `node remove` it"

@@ -78,7 +78,7 @@ pub fn init_from_backup(
     // Refuses a configuration that cannot take the site, before there is a catalog.
     with_site(config, &settings, Token::generate().secret)?;
     let cert_pem = restore::enrol(&folder, &mut dump, &authority, node.clone())?;
-    let mut done = restore::rebuild(&folder, &settings, dump, ca_pem, true)?;
+    let mut done = restore::rebuild(&folder, &settings, dump, ca_pem, restore::Listing::Absent)?;
     let token = done.token.take().context("the restore made no admin credential")?;
     folder.save_place(&node)?;
     folder::write(&config.with_file_name(ca_file(&settings)), ca_pem)?;

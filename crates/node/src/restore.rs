@@ -49,25 +49,40 @@ pub fn restore(folder: &Folder, backup: &Path) -> anyhow::Result<Restoration> {
     let (mut dump, authority) = read(backup)?;
     let ca_pem = folder.identity(&earlier)?.ca_pem;
     ensure!(authority.0.cert_pem == ca_pem, "{} is a backup of another site", backup.display());
+    let listing = Listing::of(&dump, folder, &earlier.name)?;
     if earlier.has(Role::Catalog) {
-        let needs_admin = !is_catalog_node_in(&dump, folder, &earlier.name)?;
-        let done = rebuild(folder, &earlier, dump, &ca_pem, needs_admin)?;
+        let done = rebuild(folder, &earlier, dump, &ca_pem, listing)?;
         folder.save_seeds(&[earlier.peer()])?;
         return Ok(done);
     }
     let settings = earlier.able_to_lead()?;
     let (rack, weight) = folder.place()?.unwrap_or((String::new(), 1));
     let cert_pem = enrol(folder, &mut dump, &authority, settings.record(rack, weight))?;
-    let done = rebuild(folder, &settings, dump, &ca_pem, true)?;
+    let done = rebuild(folder, &settings, dump, &ca_pem, listing)?;
     folder.save(&settings, &cert_pem, &ca_pem, &[settings.peer()])?;
     Ok(Restoration { has_new_roles: true, ..done })
 }
 
-/// If not, an earlier restore may have made it one, because those of the backup were lost.
-fn is_catalog_node_in(dump: &Dump, folder: &Folder, name: &Name) -> anyhow::Result<bool> {
-    let own_pem = folder.key()?.public_pem;
-    let is_same = dump.get::<Enrolment>(name)?.is_none_or(|known| known.public_pem == own_pem);
-    Ok(is_same && dump.get::<Node>(name)?.is_some_and(|known| known.has(Role::Catalog)))
+/// What a backup says of the node that restores it.
+#[derive(PartialEq)]
+pub(crate) enum Listing {
+    /// Or its name was another machine's.
+    Absent,
+    /// An earlier restore may have made it a catalog node, because those of the backup were lost.
+    OtherNode,
+    CatalogNode,
+}
+
+impl Listing {
+    fn of(dump: &Dump, folder: &Folder, name: &Name) -> anyhow::Result<Self> {
+        let own_pem = folder.key()?.public_pem;
+        let is_same = dump.get::<Enrolment>(name)?.is_none_or(|known| known.public_pem == own_pem);
+        Ok(match dump.get::<Node>(name)?.filter(|_| is_same) {
+            None => Self::Absent,
+            Some(known) if known.has(Role::Catalog) => Self::CatalogNode,
+            Some(_) => Self::OtherNode,
+        })
+    }
 }
 
 pub(crate) fn read(backup: &Path) -> anyhow::Result<(Dump, SiteAuthority)> {
@@ -116,20 +131,17 @@ pub(crate) fn rebuild(
     settings: &Settings,
     mut dump: Dump,
     ca_pem: &str,
-    needs_admin: bool,
+    listing: Listing,
 ) -> anyhow::Result<Restoration> {
-    ensure!(
-        Timestamp::now().as_microsecond() as u64 > folder.restored()?,
-        "this machine's clock is behind the site's last restore; set the clock and try again"
-    );
     data::claim(settings, ca_pem)?;
     let (records, mut ever_paired) = (dump.records(), folder.ever_paired()?);
     // Flocks wait for a site whose pairing is about to be withdrawn, too.
     ever_paired.extend(paired_sites(&dump)?);
-    let (credentials, token) = revoke_again(folder, &mut dump, needs_admin)?;
+    let (credentials, token) = revoke_again(folder, &mut dump, listing != Listing::CatalogNode)?;
     let (grants, paired_sites) = (grants(&dump)?, paired_sites(&dump)?);
-    let new_node = folder.settings()?.is_none().then_some(&settings.name);
-    catalog::restore(&data::catalog_dir(settings), settings.peer(), dump, |dump, floor| {
+    let new_node = (listing == Listing::Absent).then_some(&settings.name);
+    let dir = data::catalog_dir(settings);
+    catalog::restore(&dir, settings.peer(), dump, folder.restored()?, |dump, floor| {
         site::after_restore(dump, floor)?;
         flock::after_restore(dump, &settings.site, &Vec::from_iter(ever_paired), new_node)?;
         disk::after_restore(dump)?;

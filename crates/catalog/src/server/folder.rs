@@ -55,24 +55,25 @@ pub fn bootstrap(data_dir: &Path, first: Peer, records: Dump) -> Result<(), Star
 ///
 /// That number is the time in microseconds, which no counter outruns. The new catalog's term and
 /// revision start from it too, so it overrules whatever is left of the old one, and transactions
-/// and mirrors that began there start again.
+/// and mirrors that began there start again. If the clock is behind `last_restore`, which is a
+/// [`crate::Catalog::latest_restore`], the number is far above that instead.
 pub fn restore(
     data_dir: &Path,
     first: Peer,
     mut backup: Dump,
+    last_restore: u64,
     adjust: impl FnOnce(&mut Dump, u64) -> Result<(), CatalogError>,
 ) -> Result<(), StartError> {
     let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
     if now <= backup.revision() {
         return Err(StartError::ClockBehind);
     }
-    backup.put(Restored::KEY, &Restored { number_floor: now });
-    adjust(&mut backup, now)?;
-    create(
-        data_dir,
-        Asides::Leave,
-        first_updates(first, &backup, now, Fates::forgotten_before(now)),
-    )
+    // The time in milliseconds is more than a counter gains in years, and still orders two restores.
+    let floor = if now > last_restore { now } else { last_restore + now / 1000 };
+    backup.put(Restored::KEY, &Restored { number_floor: floor });
+    adjust(&mut backup, floor)?;
+    let updates = first_updates(first, &backup, floor, Fates::forgotten_before(floor));
+    create(data_dir, Asides::Leave, updates)
 }
 
 /// A checkpoint at term and revision `start`, as if all that came before had been purged.

@@ -8,6 +8,7 @@ use tokio::time::sleep;
 
 use super::Voter;
 use super::presence::TICK;
+use super::types::position_of;
 use crate::Catalog;
 use crate::protocol::{Ballot, SEEK_PERIOD};
 
@@ -45,7 +46,10 @@ impl Voter {
                 && self.raft.ensure_linearizable(ReadPolicy::ReadIndex).await.is_ok()
             {
                 client.ask_about_restores(&self.other_nodes()).await;
-                self.has_asked.send_replace(client.term() <= elected.current_term);
+                // A node of 0.6.0 shows a restore only by its leader's term.
+                let heard = Ballot { term: client.term(), candidate: 0 };
+                let own = position_of(elected.last_applied.as_ref());
+                self.has_asked.send_replace(!own.predates_restore_in(heard));
             }
             sleep(TICK).await;
         }

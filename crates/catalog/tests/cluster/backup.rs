@@ -29,11 +29,11 @@ async fn a_restore_overrules_old_disks_and_never_repeats_a_number() {
         for node in 0..3 {
             cluster.stop(node).await;
         }
-        let refused = restore(&cluster.data_dir(1), cluster.peer(1), backup(), |_, _| Ok(()));
+        let refused = restore(&cluster.data_dir(1), cluster.peer(1), backup(), 0, |_, _| Ok(()));
         assert!(matches!(refused, Err(StartError::Exists(_))));
 
         cluster.wipe(1).await;
-        restore(&cluster.data_dir(1), cluster.peer(1), backup(), |_, _| Ok(())).unwrap();
+        restore(&cluster.data_dir(1), cluster.peer(1), backup(), 0, |_, _| Ok(())).unwrap();
         for node in [1, 0, 2] {
             cluster.restart(node).await;
         }
@@ -54,7 +54,7 @@ async fn a_restore_leaves_a_file_that_was_set_aside_where_it_is() {
     cluster.stop(0).await;
     let aside = dir.join("catalog.unreadable-1");
     std::fs::rename(dir.join("catalog.redb"), &aside).unwrap();
-    restore(&dir, cluster.peer(0), backup, |_, _| Ok(())).unwrap();
+    restore(&dir, cluster.peer(0), backup, 0, |_, _| Ok(())).unwrap();
     cluster.restart(0).await;
     assert_eq!(catalog.get::<Text>("lost").await, Ok(None));
     assert!(aside.exists());
