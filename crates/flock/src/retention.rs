@@ -1,6 +1,6 @@
 //! Which snapshots pruning keeps. No I/O.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
@@ -10,6 +10,8 @@ use crate::records::Label;
 const DAY_S: i64 = 24 * 3600;
 /// 1 January 1970 was a Thursday.
 const FIRST_MONDAY_S: i64 = 4 * DAY_S;
+/// Clocks that differ by no more than this only disagree on when a day ends.
+const SKEW_MAX_S: i64 = 2 * 3600;
 
 /// A snapshot stays if any of these rules keeps it.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize, ToSchema)]
@@ -40,53 +42,55 @@ impl Keep {
     /// One that was made to save writes stays, and so does one whose day is not known if days count.
     /// Neither takes another's place.
     fn verdicts(self, labels: &[&Label]) -> Vec<bool> {
-        let mut calendars = [(DAY_S, self.daily), (7 * DAY_S, self.weekly)]
-            .map(|(period_s, count)| (period_s, count as usize, Periods::default()));
-        let (mut kept, mut newer) = (vec![true; labels.len()], 0);
-        for (at, label) in
-            labels.iter().enumerate().rev().filter(|(_, label)| !label.saves_writes())
-        {
-            let is_undated = labels[..at].last().is_some_and(|last| label.has_borrowed_time(last));
-            kept[at] = newer < self.last;
-            for (period_s, count, seen) in &mut calendars {
-                let period = (label.created.as_second() - FIRST_MONDAY_S).div_euclid(*period_s);
-                kept[at] |= match is_undated {
-                    true => *count > 0,
-                    false => seen.rank(period).is_some_and(|rank| rank < *count),
-                };
+        let (mut kept, mut dated) = (vec![true; labels.len()], Vec::new());
+        let plain = labels.iter().enumerate().rev().filter(|(_, label)| !label.saves_writes());
+        for (newer, (at, label)) in plain.enumerate() {
+            kept[at] = newer < self.last as usize;
+            match labels[..at].last().is_some_and(|last| label.has_borrowed_time(last)) {
+                true => kept[at] |= self.daily > 0 || self.weekly > 0,
+                false => dated.push((at, label.created.as_second() - FIRST_MONDAY_S)),
             }
-            newer += 1;
+        }
+        for (period_s, count) in [(DAY_S, self.daily), (7 * DAY_S, self.weekly)] {
+            newest_of_periods(&dated, period_s, count as usize).for_each(|at| kept[at] = true);
         }
         kept
     }
 }
 
-/// The days or weeks of the snapshots that have been seen, from the newest snapshot back.
-#[derive(Default)]
-struct Periods {
-    newest: Option<i64>,
-    previous: Option<i64>,
-    seen: BTreeSet<i64>,
-    /// Those that take a place. One that is out of order may come from a wrong clock, and takes none.
-    counted: BTreeSet<i64>,
-}
-
-impl Periods {
-    /// How many periods have a better claim than this one, unless the next snapshot is of it too.
-    /// A period that comes back after another keeps a snapshot of each visit, since either may be real.
-    fn rank(&mut self, period: i64) -> Option<usize> {
-        if self.previous.replace(period) == Some(period) {
-            return None;
+/// The snapshots that stand for the latest `count` days or weeks. `dated` has each one's place and
+/// time, from the newest back.
+///
+/// Dates that are out of order do not say which of them is wrong. So a period that comes back after
+/// a later one keeps a snapshot of its first visit and of its last, and takes no older period's
+/// place. That at most doubles the periods, however long a clock stays wrong.
+fn newest_of_periods(
+    dated: &[(usize, i64)],
+    period_s: i64,
+    count: usize,
+) -> impl Iterator<Item = usize> {
+    let (mut seen, mut in_order) = (BTreeSet::new(), BTreeMap::new());
+    let (mut visits, mut kept) = (BTreeMap::new(), BTreeMap::new());
+    for &(at, time) in dated {
+        let [period, newest] = [time, dated[0].1].map(|time| time.div_euclid(period_s));
+        let agrees = |other: &i64, end: &mut i64| *other >= period || time - *end <= SKEW_MAX_S;
+        visits.retain(agrees);
+        if visits.contains_key(&period) {
+            continue;
         }
-        if period > *self.newest.get_or_insert(period) {
-            return Some(self.counted.len());
+        visits.insert(period, time);
+        let rank = if period > newest {
+            seen.len()
+        } else {
+            in_order.retain(agrees);
+            in_order.extend(seen.insert(period).then_some((period, time)));
+            in_order.range(period + 1..).count().max(seen.range(period + 1..).count() / 2)
+        };
+        if rank < count {
+            kept.entry(period).or_insert([at; 2])[1] = at;
         }
-        self.counted.retain(|other| *other >= period);
-        if self.seen.insert(period) {
-            self.counted.insert(period);
-        }
-        Some(self.counted.range(period + 1..).count())
     }
+    kept.into_values().flatten()
 }
 
 #[cfg(test)]
@@ -170,6 +174,25 @@ mod tests {
             }
         }
         assert!(verdicts(&[11, 12, 13, 14, 12], 7)[1]);
+    }
+
+    #[test]
+    fn clocks_that_keep_differing_keep_a_bounded_number() {
+        for (skew_h, most) in [(2, 3), (9, 12), (24, 12), (50, 12)] {
+            let hours = (0..500).map(|hour| hour + hour % 2 * skew_h);
+            let times = Vec::from_iter(
+                hours.map(|hour| format!("06-{:02}T{:02}", 1 + hour / 24, hour % 24)),
+            );
+            let labels = made(&Vec::from_iter(times.iter().map(|time| (&**time, "snap"))));
+            for end in 100..labels.len() {
+                let count = kept(&labels[..end], 0, 3).into_iter().filter(|kept| *kept).count();
+                // Days that are later than the newest snapshot's take no place.
+                assert!(
+                    (3..=most + skew_h / 24 + 1).contains(&count),
+                    "{count} of {end}, {skew_h} h apart"
+                );
+            }
+        }
     }
 
     #[test]
