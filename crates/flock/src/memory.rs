@@ -4,12 +4,12 @@ use std::collections::BTreeMap;
 use std::time::{Duration, Instant};
 
 use format::Name;
-use host::{Assignment, Berth, HostError, Route};
+use host::{Berth, HostError, Route};
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::runner::Runner;
 use crate::transfer::rounds::{self, Next};
-use crate::{Error, Flocks, Result, vms};
+use crate::{Error, Flocks, Result};
 
 pub const NO_ROOM: &str =
     "the hosts have too little memory that is not promised to other VMs; add a host, or stop some";
@@ -62,12 +62,12 @@ async fn rehearse(flocks: &Flocks, berths: &[Berth]) -> Duration {
     HAND_OVER_TIME + 2 * began.elapsed()
 }
 
-/// Ends the launches, which pauses their guests, and waits until the other hosts have loaded them.
+/// Awaits the launches' `ending`, which pauses their guests, and then waits until the other hosts have loaded them.
 /// Fails if that takes more than its [`patience`].
 pub async fn pause(
     runner: &Runner,
     berths: &[Berth],
-    assigned: &[Assignment],
+    ending: impl Future<Output = Result<()>>,
     max_pause: Duration,
 ) -> Result<u64> {
     let overdue = tokio::time::sleep(patience(max_pause));
@@ -75,7 +75,7 @@ pub async fn pause(
     let finishing = tokio::spawn(async move { hosts.finish_sending(&berths).await });
     let finishing = AbortOnDropHandle::new(finishing);
     // Not bounded, since the guests can go on at neither end before it.
-    vms::take_away(runner, assigned).await?;
+    ending.await?;
     tokio::select! {
         biased;
         Ok(sent) = finishing => Ok(sent.map_err(lost)?.bytes),

@@ -23,6 +23,8 @@ use crate::{Description, DiskView, Error, Flocks, Image, Result, VmView, memory,
 /// How long a graceful halt, or a guest that has just arrived, waits for a host that does not answer, as during its restart.
 const HOST_PATIENCE: Duration = Duration::from_secs(20);
 const HOST_RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// How long paused guests wait for folds that they can do without.
+const PASSING_PATIENCE: Duration = Duration::from_secs(2);
 const SHUTDOWN_TIMEOUT_DEFAULT: Duration = Duration::from_secs(120);
 const SHUTDOWN_TIMEOUT_MAX: Duration = Duration::from_secs(24 * 3600);
 
@@ -319,6 +321,19 @@ fn may_return(runner: &Runner, job: &Job, flock: &Flock, vms: &[VmSpec]) -> bool
 
 /// Takes VMs from their hosts, keeping every write that was acknowledged.
 async fn withdraw(runner: &Runner, vms: &[Assignment]) -> Result<()> {
+    unassign(runner, vms).await?;
+    Ok(runner.flocks.hosts.release(vms).await?)
+}
+
+/// Ends launches whose disks are about to be attached again at this site. Whoever attaches them takes
+/// over their journals, so a fold that is slow or fails holds nothing up.
+pub async fn pass_on(runner: &Runner, vms: &[Assignment]) -> Result<()> {
+    unassign(runner, vms).await?;
+    _ = tokio::time::timeout(PASSING_PATIENCE, runner.flocks.hosts.release(vms)).await;
+    Ok(())
+}
+
+async fn unassign(runner: &Runner, vms: &[Assignment]) -> Result<()> {
     let unassign = |tx: Txn, job: Job| async move {
         let (_, _, assigned) = read(&tx, &job).await?;
         let is_meant = |now: &&Assignment| {
@@ -327,8 +342,7 @@ async fn withdraw(runner: &Runner, vms: &[Assignment]) -> Result<()> {
         assigned.iter().filter(is_meant).for_each(|vm| host::unassign(&tx, vm));
         Ok(())
     };
-    runner.update(unassign).await?;
-    Ok(runner.flocks.hosts.release(vms).await?)
+    runner.update(unassign).await
 }
 
 /// Stops the VMs. On success every disk is fenced and folded, so its root holds all its writes.

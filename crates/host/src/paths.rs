@@ -160,7 +160,7 @@ impl LaunchDir {
         // Looking needs no descriptor, as reading does.
         let Ok(boot) = std::fs::read(&path) else { return path.exists() };
         // An agent that died while writing a mark left it empty.
-        matches!(mark, Mark::Off | Mark::Asked) || boot.is_empty() || boot == *BOOT_ID
+        matches!(mark, Mark::Off | Mark::Asked | Mark::Ran) || boot.is_empty() || boot == *BOOT_ID
     }
 
     /// `None` if the mark is not set.
@@ -211,6 +211,8 @@ pub enum Mark {
     Begun,
     /// The guest came from another host, and has yet to be announced.
     Arrived,
+    /// The guest has run under the present launch, so it is owed no memory from an earlier one.
+    Ran,
     /// The guest should have gone on from its memory, but that was lost.
     Rebooted,
     /// The guest has been asked to freeze its file systems, and has not confirmed a thaw.
@@ -231,6 +233,7 @@ impl Mark {
             Self::Connected => "connected",
             Self::Begun => "begun",
             Self::Arrived => "arrived",
+            Self::Ran => "ran",
             Self::Rebooted => "rebooted",
             Self::Frozen => "frozen",
             Self::Asked => "asked",

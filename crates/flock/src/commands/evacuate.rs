@@ -187,6 +187,6 @@ async fn carry(runner: &Runner, host: &Name) -> Result<()> {
     memory::send(&runner.flocks, &leaving, &route, PAUSE_AIM).await?;
     let is_leaving = |vm: &&Assignment| hardware.contains_key(&vm.spec.name);
     let paused = Vec::from_iter(running.iter().filter(is_leaving).cloned());
-    memory::pause(runner, &leaving, &paused, PAUSE_MAX).await?;
+    memory::pause(runner, &leaving, vms::pass_on(runner, &paused), PAUSE_MAX).await?;
     hosts.confirm_loaded(&landing).await.map_err(memory::lost)
 }

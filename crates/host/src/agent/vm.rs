@@ -390,6 +390,7 @@ impl Vm {
         let _turn = self.busy.lock().await;
         let (guest, doorway) = (self.guest.lock().take(), self.doorway.lock().take());
         let berths = self.host.berths.keeping(&self.assignment.guest_id());
+        self.dir.set(Mark::Ran, false);
         let mut is_gone = false;
         match guest.filter(|_| !berths.is_empty()) {
             Some(guest) => moving::park(guest, doorway, &berths).await,

@@ -64,7 +64,8 @@ impl Vm {
     pub(super) async fn start_qemu(self: &Arc<Self>, run: bool) -> Result<(), HostError> {
         let revised = self.revised();
         let spec = &revised.spec;
-        let has_lost_memory = self.awaits_guest();
+        let has_powered_off = self.dir.has(Mark::Ran) && self.dir.has(Mark::Off);
+        let has_lost_memory = self.awaits_guest() && !has_powered_off;
         let running = self.guest();
         let boot_file = |blob: Option<Root>| {
             let blob =
@@ -117,7 +118,12 @@ impl Vm {
             biased;
             phase = guest.reach(is_ready) => match phase {
                 Phase::Gone(Some(cause)) => Err(self.did_not_start(cause)),
-                _ => Ok(()),
+                _ => {
+                    if run {
+                        self.dir.set(Mark::Ran, true);
+                    }
+                    Ok(())
+                }
             },
             () = flash.stalled() => Ok(()),
         }
