@@ -109,9 +109,17 @@ impl Site {
                      reaches the site; join and start another first"
                 )));
             }
-            if !force && layout.is_some_and(|layout| layout.position(name).is_some()) {
+            if !force && layout.as_ref().is_some_and(|layout| layout.position(name).is_some()) {
                 return Err(AdminError::Refused(format!(
                     "{name} still keeps data; drain it and wait for that to finish, or use --force if it is lost for good"
+                )));
+            }
+            let is_given_up = node.has(Role::Storage) && node.state != NodeState::Draining;
+            if let Some(layout) = layout.filter(|_| !force && is_given_up)
+                && crate::loss::may_need_absentees(&tx, &layout).await?
+            {
+                return Err(AdminError::Refused(format!(
+                    "{name} may have the last copies of some chunks; start it, wait until `status` shows no repair or damage, or use --force if it is lost for good"
                 )));
             }
             if votes {

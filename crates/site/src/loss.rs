@@ -170,6 +170,43 @@ pub(crate) async fn note_layout(tx: &Txn, old: &Layout, new: &Layout) -> Result<
     Ok(())
 }
 
+/// Those of the `overdue` nodes that may be given up, in order. Any other may have the last copy of
+/// a chunk, because the owners that would remain have not caught up.
+pub(crate) async fn dispensable(tx: &Txn, overdue: &[Name]) -> Result<Vec<Name>, CatalogError> {
+    let (layout, restarted, emptied) = futures::try_join!(
+        tx.get::<Layout>(Layout::KEY),
+        tx.list::<Restarted>(""),
+        tx.list::<Emptied>("")
+    )?;
+    let Some(layout) = layout else { return Ok(Vec::new()) };
+    let is_emptied = |node: &Name| emptied.iter().any(|(name, _)| name == node.as_str());
+    let is_behind = |node: &Name| restarted.iter().any(|(name, _)| name == node.as_str());
+    let mut gone = Vec::new();
+    for dead in overdue {
+        let is_covered = |partition| {
+            let owners = layout.owners(partition).iter().map(|owner| &layout.members[owner].name);
+            let left =
+                owners.filter(|&name| name != dead && !gone.contains(name) && !is_emptied(name));
+            let left = Vec::from_iter(left);
+            left.len() >= QUORUM || left.into_iter().any(|name| !is_behind(name))
+        };
+        let owns = |partition: &Partition| {
+            layout.position(dead).is_some_and(|at| layout.owners(*partition).contains(at))
+        };
+        if layout.held_by(dead).into_iter().filter(owns).all(is_covered) {
+            gone.push(dead.clone());
+        }
+    }
+    Ok(gone)
+}
+
+/// Whether a node that the layout has given up may have a chunk that is needed and is nowhere else.
+pub(crate) async fn may_need_absentees(tx: &Txn, layout: &Layout) -> Result<bool, CatalogError> {
+    let (loss, is_damaged) = futures::try_join!(Loss::read(tx), has_any::<Damage>(tx))?;
+    let is_short = |partition| layout.owners(partition).len() < layout.next_owners(partition).len();
+    Ok(is_damaged || loss.surveyed < loss.floor || Partition::all().any(is_short))
+}
+
 /// None if the node has nothing to lose, as in a new site, whose nodes all start empty.
 async fn layout_at_stake(tx: &Txn, node: &Name) -> Result<Option<Layout>, CatalogError> {
     let layout = tx.get::<Layout>(Layout::KEY).await?;

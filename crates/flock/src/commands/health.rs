@@ -24,6 +24,11 @@ impl Flocks {
         health.damaged = damage.iter().flat_map(|(flock, damage)| names(flock, damage)).collect();
         let mut lost: Vec<_> =
             damage.iter().map(|(flock, damage)| describe(flock, damage)).collect();
+        let is_away =
+            |node: &site::NodeHealth| !node.up && node.roles.contains(&catalog::Role::Storage);
+        if !lost.is_empty() && health.nodes.iter().any(is_away) {
+            lost.push("a storage node that is down may have those chunks; start it before you `rm` anything".into());
+        }
         if losses.iter().any(|(_, loss)| loss.surveyed < loss.floor) || is_behind {
             lost.push("chunks may have been lost; wait while the snapshots are checked".into());
         }

@@ -71,14 +71,21 @@ impl Planner {
             .nodes()
             .filter(|node| !members.is_up(&node.name) && node.state != NodeState::Maintenance);
         self.outages.observe(now, down.map(|node| &node.name));
-        let overdue = self.outages.overdue(now, grace);
+        let mut wake = vec![self.outages.next_due(now, grace)];
+        let mut overdue = self.outages.overdue(now, grace);
+        overdue.retain(|name| layout.as_ref().is_some_and(|it| it.position(name).is_some()));
+        if !overdue.is_empty() {
+            let all = &std::mem::take(&mut overdue);
+            let choose = |tx| async move { crate::loss::dispensable(&tx, all).await };
+            overdue = self.site.catalog().transact(choose).await?;
+            wake.push((overdue.len() < all.len()).then_some(now + POLL_MAX));
+        }
         let wanted = wanted_members(
             layout.as_deref(),
             members.nodes(),
             |name| members.is_up(name),
             &overdue,
         );
-        let mut wake = vec![self.outages.next_due(now, grace)];
 
         if layout.as_ref().is_none_or(|layout| layout.members != wanted) {
             let pressing = is_pressing(layout.as_deref(), &wanted);

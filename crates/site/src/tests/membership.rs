@@ -84,6 +84,41 @@ async fn a_dead_node_is_replaced_and_let_back_in() {
 }
 
 #[tokio::test(flavor = "multi_thread")]
+async fn two_owners_are_not_both_given_up_while_the_third_is_behind() {
+    let mut cluster = impatient_cluster(5).await;
+    let (site, stored) = (cluster.site(), chunks(1, 300));
+    let layout = site.fresh_layout().await.unwrap().unwrap();
+    let owners = Vec::from_iter(layout.owners(Partition::of(stored[0].id())).iter());
+    let [late, one, other] = owners[..] else { panic!("{owners:?}") };
+    site.open_hold("writer", "import").await.unwrap();
+    for node in [late, one, other] {
+        site.set_maintenance(&cluster.name(node), true).await.unwrap();
+    }
+    cluster.stop(late).await;
+    cluster.client("writer").put(stored.clone(), 2).await.unwrap();
+    cluster.stop(one).await;
+    cluster.stop(other).await;
+    cluster.restart(late).await;
+    eventually("it has started", async || cluster.node(late).storage.started_in().is_some()).await;
+    for node in [late, one, other] {
+        site.set_maintenance(&cluster.name(node), false).await.unwrap();
+    }
+    let members = async || [is_member(&cluster, one).await, is_member(&cluster, other).await];
+    eventually("one is out", async || members().await != [true; 2]).await;
+    tokio::time::sleep(4 * cluster.options.settings.replace_after).await;
+    assert_ne!(members().await, [false; 2]);
+    assert!(site.with_patience(SHORT_PATIENCE).search(&ids(&stored)).await.is_err());
+    for node in [one, other] {
+        let removed = site.remove(&cluster.name(node), false, &[]).await;
+        assert!(matches!(removed, Err(AdminError::Refused(_))), "{removed:?}");
+    }
+
+    cluster.restart(one).await;
+    cluster.restart(other).await;
+    assert_fully_stored(&cluster, &ids(&stored), 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
 async fn a_node_in_maintenance_is_not_replaced() {
     let mut cluster = impatient_cluster(6).await;
     let site = cluster.site();
