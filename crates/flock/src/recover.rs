@@ -178,9 +178,12 @@ fn unassigned() -> Run {
 
 async fn require_witnesses(catalog: &Catalog) -> Result<()> {
     let (witnesses, nodes) = catalog.snapshot2::<Witness, Node>().await?;
-    let nodes = BTreeMap::from_iter(nodes);
+    let (nodes, elders) = (BTreeMap::from_iter(nodes), catalog.get::<Elders>(Elders::KEY).await?);
+    let is_elder =
+        |node: &Node| elders.as_ref().is_none_or(|it| it.nodes.contains(node.name.as_str()));
     let witnesses = witnesses.iter().filter_map(|(name, one)| Some((nodes.get(name)?, one.heard)));
-    let awaited = Vec::from_iter(awaited(witnesses).into_iter().map(|node| node.name.as_str()));
+    let awaited =
+        Vec::from_iter(awaited(witnesses, is_elder).into_iter().map(|node| node.name.as_str()));
     if awaited.is_empty() {
         return Ok(());
     }
@@ -193,9 +196,12 @@ async fn require_witnesses(catalog: &Catalog) -> Result<()> {
 
 /// The silent nodes, if they are too many. A host from before the restore can go on writing to any
 /// two storage nodes, or to a site's only one.
-fn awaited<'a>(witnesses: impl Iterator<Item = (&'a Node, bool)>) -> Vec<&'a Node> {
+fn awaited<'a>(
+    witnesses: impl Iterator<Item = (&'a Node, bool)>,
+    is_elder: impl Fn(&Node) -> bool,
+) -> Vec<&'a Node> {
     let (heard, mut silent): (Vec<_>, Vec<_>) = witnesses.partition(|(_, heard)| *heard);
-    if silent.len() < heard.len() {
+    if silent.len() < heard.iter().filter(|(node, _)| is_elder(node)).count() {
         silent.retain(|(node, _)| node.has(Role::Storage));
         if silent.len() == 1 && heard.iter().any(|(node, _)| node.has(Role::Storage)) {
             silent.clear();

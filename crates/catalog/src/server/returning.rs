@@ -18,7 +18,8 @@ impl Voter {
         if ballot.term < *self.restore.borrow() {
             tracing::warn!(
                 "this node's catalog is from before a restore, so it serves nothing until it has \
-                 copied the restored one; start the restored catalog's nodes"
+                 copied the restored one; start the restored catalog's nodes, or if this one is the \
+                 later and a clock was wrong, repeat `site restore` here"
             );
             return false;
         }

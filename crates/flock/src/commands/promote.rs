@@ -147,10 +147,16 @@ impl Flocks {
 
     /// As [`Self::learn`]. A letter may be repeated for long under the term that it was first due in,
     /// and a restored flock may have been away under that term and come back. So unless it is being
-    /// sent the flock, a restored site goes by the answers to its own letters.
+    /// sent the flock or told of a promotion, a restored site goes by the answers to its own letters.
     pub(crate) async fn learn_from(&self, letter: &Letter) -> Result<Option<Flock>> {
         let Letter { flock: key, lineage, term, body, .. } = letter;
-        if !matches!(body, Body::Job(job) if matches!(job.ask, Ask::Offer | Ask::Take(_))) {
+        let must_heed = match body {
+            Body::Job(job) => matches!(job.ask, Ask::Offer | Ask::Take(_)),
+            // Its sender takes the answer to mean that this site has given way.
+            Body::Notice => term.is_promotion(),
+            _ => false,
+        };
+        if !must_heed {
             return self.learn_unless(key, lineage, term, |flock| flock.standing.live).await;
         }
         self.learn(key, lineage, term).await
@@ -332,6 +338,14 @@ mod tests {
             assert!(west.flocks.learn_from(&letter).await.unwrap().unwrap().standing.live);
         }
         assert!(!west.flocks.learn(&key, &lineage, &away).await.unwrap().unwrap().standing.live);
+    }
+
+    #[tokio::test]
+    async fn a_restored_flock_gives_way_to_a_promotion_that_it_is_told_of() {
+        let (west, Flock { key, lineage, .. }) = (restored(false).await, flock("shop"));
+        let promoted = Term { promotions: 1, moves: 0, home: name("east") };
+        let letter = Letter::new(&west.flocks, &key, &lineage, &promoted, Body::Notice);
+        assert!(!west.flocks.learn_from(&letter).await.unwrap().unwrap().standing.live);
     }
 
     #[tokio::test]

@@ -1,0 +1,48 @@
+# Expected to fail
+"""A site that is rebuilt with a right clock serves, or the rebuild is refused, though its last restore had a clock an hour ahead.
+
+In the control that clock was right too."""
+
+import os
+import shutil
+import time
+from unittest.mock import patch
+
+from partitioned_sites import ALL
+from sites_by_hand import main
+from stepped_clock import Clock
+from verdict import until
+
+
+def trial(sites, control):
+    sites.site("east", {"e1": ALL, "s1": "storage", "s2": "storage"})
+    sites.run("site", "backup", "east", "backup.json")
+    sites.stop("e1")
+    clock = Clock(sites.home)
+    clock.set(0 if control else 3600)
+    with patch.dict(os.environ, clock.env):
+        sites.restore("e1", "backup.json")
+    sites.start("e1")
+    sites.settle("east")
+    sites.stop(*sites.nodes)
+    shutil.rmtree(sites.home / "e1/node")
+    shutil.rmtree(sites.home / "e1/data/catalog")
+    if not sites.attempt("site", "init", "east", "--backup", "backup.json", *sites.options("e1"))[
+        0
+    ]:
+        return True, "the rebuild was refused"
+    sites.start("e1")
+    until(lambda: sites.status("east"), 30)
+    sites.start("s1"), sites.start("s2")
+    time.sleep(15)
+    if until(lambda: sites.status("east")["healthy"], 40, 1):
+        return True, "the site is healthy"
+    is_up, said = sites.attempt("status", "east")
+    sites.stop("e1")
+    sites.restore("e1", "backup.json")
+    sites.start("e1")
+    sites.settle("east")
+    return False, f"it took another restore; status said: {said['problems'] if is_up else said}"
+
+
+main(trial)

@@ -1,0 +1,49 @@
+"""A promotion that a restored home has been told of stands, also if a third site is slow to answer that home.
+
+In the control the third site is not paused, and the promotion comes before the home's other nodes start."""
+
+import signal
+import time
+
+from partitioned_sites import ALL, get, jobs_end, put
+from sites_by_hand import main
+from verdict import need, until
+
+
+def trial(sites, control):
+    def state(site):
+        return sites.run("show", f"{site}:shop")["state"]
+
+    def has_east_answered():
+        (job,) = (it for it in sites.run("job", "ls", "west")["jobs"] if it["kind"] == "promote")
+        return job["ended"] or "yet to tell site north" in str(job["error"])
+
+    sites.site("east", {"e1": ALL, "e2": "host"})
+    sites.site("west", {"w1": ALL})
+    sites.site("north", {"n1": ALL})
+    sites.run("site", "pair", "east", "west")
+    sites.run("site", "pair", "east", "north")
+    sites.load("east", "shop", {"vm": b"imported".ljust(1 << 20, b".")})
+    sites.run("copy", "east:shop@one", "west")
+    jobs_end(sites, "east")
+    sites.run("site", "backup", "east", "backup.json")
+    sites.stop("e1", "e2")
+    sites.restore("e1", "backup.json")
+    sites.start("e1")
+    need(lambda: state("east"), 60, "the restored catalog")
+    if not control:
+        sites.signal("n1", signal.SIGSTOP)
+        sites.start("e2")
+        time.sleep(1)  # East has west's answer, and waits up to 3 s for north's.
+    sites.run("promote", "west:shop", "--force")
+    need(has_east_answered, 40, "east to be told")
+    sites.run("launch", "west:shop", "--disks-only")
+    put(sites, "west:shop", "at west")
+    sites.start("e2") if control else sites.signal("n1", signal.SIGCONT)
+    if not until(lambda: state("west") == "copy", 25, 1):
+        return True, f"west has it as {state('west')}, and east as {state('east')}"
+    need(lambda: sites.run("launch", "east:shop", "--disks-only"), 20, "the launch", 1)
+    return False, f"west was fenced, and east runs it with {get(sites, 'east:shop')!r}"
+
+
+main(trial)
