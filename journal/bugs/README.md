@@ -11,20 +11,25 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A node with several disks aborted when no thread could start](crash-node-with-several-disks-aborts-at-task-limit.md)
 - [One unreadable sector kept a node from starting](crash-unreadable-sector-keeps-node-down.md)
 - [A lone voter with a full `--dir` stopped](crash-upgraded-lone-voter-dies-on-full-disk.md)
+- [One VM with far too much memory killed every host's agent](crash-vm-with-huge-memory-kills-every-host.md)
 - [Adding nodes did not relieve a full site](hang-adding-nodes-does-not-relieve-full-site.md)
 - [An arriving disk stalled after its agent restarted](hang-arriving-disk-stalls-after-agent-restart.md)
 - [A backup was useless once the catalog nodes' machines were lost](hang-backup-useless-once-catalog-machines-are-lost.md)
 - [A drain that was called off left the site full](hang-called-off-drain-leaves-site-full.md)
 - [An outage of the catalog filled the site with journals](hang-catalog-outage-fills-site-with-journals.md)
 - [A copy did not commit while its clones were being replaced](hang-copy-never-commits-while-clones-come-and-go.md)
+- [A site took itself down while only its catalog nodes' names resolved](hang-dns-outage-spares-only-catalog-nodes.md)
 - [An outage of DNS made a site take itself down](hang-dns-outage-takes-the-whole-site-down.md)
+- [A drain between hosts that were cut apart locked the flock](hang-drain-between-cut-hosts-locks-the-flock.md)
 - [A drain filled the other nodes and never ended](hang-drain-fills-the-other-nodes.md)
 - [A drain just after a voter's death stopped the catalog](hang-drain-just-after-voters-death.md)
+- [Drains and launches kept choosing a host that could not run the guest](hang-drain-keeps-choosing-host-that-cannot-run-guest.md)
 - [Disks refused writes for ever after the site had been full](hang-enospc-outlasts-a-full-disk.md)
 - [An export waited for ever if its caller had locked the folder](hang-export-waits-for-lock-on-its-folder.md)
 - [A fence never ended after a later promotion](hang-fence-job-never-ends-after-promote.md)
 - [A guest that was slow to freeze stayed frozen after a live move](hang-frozen-after-live-move.md)
 - [A node that restarted while a peer was down never swept](hang-full-site-with-a-node-down-stays-full.md)
+- [A catalog file that was set aside was not taken back if an earlier one had been deleted](hang-gap-hides-unreadable-catalog-file.md)
 - [Collection failed during an upgrade while a flock was arriving](hang-gc-fails-during-upgrade-while-data-arrives.md)
 - [A node that could not dial out failed every cycle](hang-gc-fails-while-a-node-cannot-dial-out.md)
 - [A cut between two storage nodes failed every cycle](hang-gc-fails-while-two-nodes-are-cut-apart.md)
@@ -40,6 +45,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An import that read only zeros was ended as idle](hang-import-of-long-zero-run-is-ended-as-idle.md)
 - [An import hung with one node full and one dead](hang-import-with-one-full-and-one-dead-node.md)
 - [The last link node could be removed](hang-last-link-node-removed.md)
+- [A flock that had moved away and back since the backup was a copy at both sites](hang-late-letter-fences-restored-flock.md)
 - [VMs were placed on a host that the link node could not reach](hang-launch-goes-to-host-cut-from-leader.md)
 - [A leader behind a shut port stopped the site](hang-leader-that-accepts-no-connections.md)
 - [A link node that was cut off from its own site stalled moves to it](hang-link-node-cut-from-own-site.md)
@@ -47,14 +53,20 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A link node without a route stalled a third of guests' reads](hang-link-node-loses-its-route-to-the-source.md)
 - [A link node presented the certificate of its old address](hang-link-node-presents-certificate-of-old-address.md)
 - [A lone voter never started again after a repeated join](hang-lone-voter-joined-again-never-restarts.md)
+- [A lone voter that was knowingly started on an old disk never served](hang-lone-voter-on-old-disk-never-serves.md)
 - [A lost boot profile kept a flock from moving](hang-lost-boot-profile-blocks-moves-for-good.md)
-- [A lost chunk is not fetched while one of its owners is down](hang-lost-chunk-is-not-fetched-while-a-node-is-down.md)
+- [A lost chunk was not fetched while one of its owners was down](hang-lost-chunk-is-not-fetched-while-a-node-is-down.md)
 - [A queued move outlived a promotion](hang-move-outlives-promote-unguarded.md)
 - [A move left its flock at neither site](hang-move-strands-flock-at-neither-site.md)
+- [A cut between one link node and one host stranded moved flocks](hang-move-strands-flock-if-one-link-node-cannot-reach-host.md)
 - [A move to a site whose hosts were in maintenance left the flock down](hang-move-to-site-with-hosts-in-maintenance.md)
-- [Moves are refused after the clocks have been ahead for a week](hang-moves-refused-after-clocks-were-ahead-for-a-week.md)
+- [Moves were refused after the clocks had been ahead for a week](hang-moves-refused-after-clocks-were-ahead-for-a-week.md)
+- [No restore could follow one made with a clock far ahead](hang-no-way-back-from-restore-with-clock-ahead.md)
 - [One project's bad maps took every copy slot](hang-one-projects-bad-map-blocks-all-copies.md)
+- [Link nodes on either side of midnight filled a snapshot quota](hang-one-skewed-link-node-ends-pruning-and-protection.md)
+- [A lost site's move kept the promoted home from moving the flock](hang-overruled-move-from-lost-site-blocks-the-new-home.md)
 - [A site lost track of its pair's link nodes](hang-paired-site-loses-replaced-link-node.md)
+- [Nodes took an earlier site's restore into a site that was founded again](hang-refounded-site-never-repairs-journals.md)
 - [After a restore, a flock whose move had been refused was a copy at both sites](hang-refused-move-strands-restored-flock.md)
 - [Repeating `node join` marked an old node as upgraded](hang-rejoin-marks-old-node-upgraded.md)
 - [A renumbered site never came back](hang-renumbered-site-never-comes-back.md)
@@ -65,6 +77,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restore took back a catalog file that had been set aside](hang-restore-takes-back-unreadable-catalog.md)
 - [A node named as its site kept every restored flock waiting](hang-restore-with-node-named-as-site.md)
 - [The old voters never met the restored catalog](hang-restored-catalog-never-overrules-old-voters.md)
+- [A restored flock with no snapshot could not be promoted](hang-restored-clone-cannot-be-promoted.md)
 - [A restored destination waited for a move that had ended](hang-restored-destination-awaits-ended-move.md)
 - [A restored flock whose root had been collected was stuck for good](hang-restored-flock-stuck-for-good.md)
 - [A restored move waits for ever for a destination that took it long ago](hang-restored-move-was-long-since-taken.md)
@@ -81,13 +94,19 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`stop --vm` of an arriving flock kept its lock until the link was back](hang-stop-vm-of-arriving-flock-locks-it.md)
 - [Connections without a token use up a node's descriptors](hang-strangers-use-up-a-link-nodes-descriptors.md)
 - [A copy with 1,000 clones could not commit](hang-thousand-clones-block-the-copys-commit.md)
+- [One unreadable chunk stopped the repair of others](hang-unreadable-chunk-stops-repair-of-others.md)
 - [Guests of an arriving flock stall while only one site has left 0.5.0](hang-upgrade-stalls-arriving-flock.md)
+- [`verify` of a wide flock did not begin while its guests wrote](hang-verify-of-busy-wide-flock.md)
 - [A snapshot that waited for the link blocked `stop` and `launch`](hang-waiting-snapshot-blocks-stop-and-launch.md)
+- [Writes stopped once one of two dead nodes was given up](hang-writes-stop-once-one-of-two-dead-nodes-is-given-up.md)
 - [Writes to an arriving disk stalled with one node down](hang-writes-to-arriving-disk-stall-with-one-node-down.md)
 - [Audit entries were filed under the wrong project](leak-audit-files-entries-under-wrong-project.md)
 - [The audit log missed refusals, and names sent in arrays](leak-audit-misses-requests.md)
 - [A role sent as an object was missing from the audit log](leak-audit-misses-words-sent-as-objects.md)
+- [A removed machine can get back in with the authority's key](leak-authority-key-outlasts-removal.md)
 - [An error in the client configuration printed the token](leak-config-error-prints-token.md)
+- [A host does not keep projects' guests wholly apart](leak-guest-sends-from-another-projects-address.md)
+- [An import unpacked a private image for all to read](leak-import-unpacks-private-disk-for-all-to-read.md)
 - [A guest that was off booted on a revoked network](leak-launch-reconnects-revoked-network.md)
 - [A read of an arriving disk tells whether the destination holds given bytes](leak-read-time-tells-what-others-store.md)
 - [Removing a node revoked the key that the backup knew](leak-removed-node-serves-on-after-restore.md)
@@ -99,6 +118,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A revoked token finished a request that it had begun](leak-revoked-token-finishes-held-request.md)
 - [The error for a full site revealed other projects' data](leak-too-full-error-reveals-other-projects-data.md)
 - [After a failed sync, the catalog built on pages that no disk held](loss-catalog-restart-after-failed-sync-trusts-page-cache.md)
+- [A clock that was behind cost a real day its snapshot](loss-clock-behind-takes-a-real-days-place.md)
+- [A lost catalog node that returns and can reach nobody confirms changes](loss-cut-off-catalog-node-confirms-after-restore.md)
 - [Damage to a journal's last entry passed for a tear](loss-damaged-journal-tail-drops-flushed-write.md)
 - [A dead client's write landed on a later client's flushed one](loss-dead-clients-write-overwrites-flushed-write.md)
 - [A drain killed a guest whose network had been revoked](loss-drain-after-network-change.md)
@@ -113,6 +134,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A hand-over deleted the copies that gave a passing read error](loss-hand-over-deletes-copies-that-gave-read-errors.md)
 - [Two forced removals in a row recorded no loss](loss-import-after-two-forced-removals-is-unreadable.md)
 - [An import trusted seals over stores that had gone back](loss-import-trusts-seals-of-rolled-back-stores.md)
+- [A lost catalog node that returns on 0.6.0 confirms changes](loss-last-releases-catalog-node-confirms-after-restore.md)
+- [A lost host on 0.6.0 wrote on after a restore](loss-last-releases-host-writes-on-after-restore.md)
 - [A move after a restore let the schedule prune the lost work](loss-move-after-restore-prunes-lost-work.md)
 - [A move deleted the snapshot that a copy had confirmed](loss-move-deletes-snapshot-that-copy-confirmed.md)
 - [An old backup took back a flock that had moved](loss-old-backup-takes-back-a-moved-flock.md)
@@ -120,6 +143,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A link node of 0.6.0 cancelled a copy under its clones](loss-old-link-node-cancels-copy-under-clones.md)
 - [A machine that took a host name from 0.6.0 gave out a retired socket](loss-older-host-name-admits-old-hypervisor.md)
 - [Restoring one backup deleted a newer one's journal](loss-older-restore-deletes-newer-backups-journal.md)
+- [One Ctrl-C left a folder with neither export](loss-one-ctrl-c-leaves-folder-with-neither-export.md)
 - [A passing read error deleted every copy](loss-passing-read-error-deletes-every-copy.md)
 - [A passing read error deleted sound journal segments](loss-passing-read-error-deletes-journal-segments.md)
 - [One passing read error set the only catalog aside](loss-passing-read-error-discards-the-catalog.md)
@@ -127,6 +151,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A misspelt rule pruned what it was meant to keep](loss-protect-ignores-unknown-keep-key.md)
 - [`prune` deleted the writes that `restore --vm` had saved](loss-prune-deletes-writes-saved-by-restore-vm.md)
 - [`prune` deleted what the schedule kept](loss-prune-for-the-others-deletes-schedules-history.md)
+- [One read error after a failed sync cost the catalog its cached pages](loss-read-error-after-failed-sync-drops-catalog-pages.md)
 - [A read error during a replay lost chunks](loss-read-error-in-replay-drops-chunks.md)
 - [A refused `rm` deleted the flock later](loss-refused-rm-acts-later.md)
 - [Removing drained nodes dropped a dead host's journals](loss-remove-drops-dead-hosts-journal.md)
@@ -135,25 +160,34 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A drained and removed node still had its vote](loss-removed-voter-still-needed.md)
 - [A machine that joined under a new name gave out a retired socket](loss-renamed-host-admits-old-hypervisor.md)
 - [A restart after a failed sync trusted the page cache](loss-restart-after-failed-sync-trusts-page-cache.md)
-- [After a restart, nodes follow the catalog of before a restore](loss-restarted-nodes-go-back-to-catalog-of-before-restore.md)
+- [After a restart, nodes followed the catalog of before a restore](loss-restarted-nodes-go-back-to-catalog-of-before-restore.md)
 - [After a restore of the catalog, a disk that had grown could never be folded](loss-restore-after-resize-drops-new-writes.md)
 - [A restore ended copies that could have finished](loss-restore-ends-copy-that-could-finish.md)
 - [A restore of the catalog on a full site dropped flushed writes](loss-restore-on-full-site-drops-journal.md)
+- [A restore revived a flock that had moved on to a third site](loss-restore-revives-flock-that-moved-on.md)
 - [A restored snapshot stayed at one copy](loss-restored-snapshot-keeps-one-copy.md)
-- [A catalog node that was given up for lost confirms changes until it hears of the restore](loss-returning-catalog-node-confirms-before-it-hears.md)
+- [A catalog node that was given up for lost confirmed changes until it heard of the restore](loss-returning-catalog-node-confirms-before-it-hears.md)
+- [A rack that was given up for lost came back as a second site](loss-returning-rack-confirms-flushes.md)
 - [A schedule pruned the standby's copies of work that a restore had lost](loss-schedule-prunes-newer-copies-after-restore.md)
+- [A second client can pass for a guest whose hypervisor is not known](loss-second-client-passes-for-unknown-hypervisor.md)
 - [A lone voter came back with an old disk unnoticed](loss-single-voter-rolled-back.md)
 - [After an upgrade, a plain move fenced a hooked guest that was slow to shut down](loss-slow-hooked-guest-is-fenced-after-upgrade.md)
+- [A flock whose source is lost while it arrives cannot be completed](loss-source-lost-while-flock-arrives.md)
 - [After a restore, the standby pruned by a rule that the home had lost](loss-standby-prunes-by-lost-rule-after-restore.md)
+- [A look at its disk let `stop` fence a guest that was shutting down](loss-stop-fences-absent-guest-after-a-probe.md)
 - [After an agent's restart, a plain stop under hooks fenced a guest that was shutting down](loss-stop-hook-is-not-awaited-after-agent-restart.md)
 - [A live move lost the UEFI variables that were set meanwhile](loss-uefi-variables-in-live-move.md)
 - [A live move lost UEFI variables that libvirt kept in a local file](loss-uefi-variables-in-local-nvram.md)
 - [UEFI variables of another size were silently not kept](loss-uefi-variables-of-another-size.md)
 - [A full site left a hole in the UEFI variables](loss-uefi-variables-on-full-site.md)
+- [A drain during a live move lost UEFI variables](loss-uefi-variables-when-drain-meets-live-move.md)
 - [An update shrank a disk that its guest had lengthened](loss-update-drops-lengthened-last-sector.md)
 - [A VHD lost the end of its disk](loss-vhd-import-drops-end-of-disk.md)
 - [A misdated snapshot took a real day's place](loss-wrong-date-takes-a-real-days-place.md)
+- [At the advised quota, a promoted flock was never copied back](promise-advised-quota-ends-protection-after-fail-over.md)
+- [The advised quota refused the promotion of an arriving flock](promise-advised-quota-refuses-promotion-of-arriving-flock.md)
 - [A block that had arrived waited on somebody else's read](promise-arrived-block-waits-on-anothers-read.md)
+- [A data disk that Parted had partitioned counted as bootable](promise-bios-boots-partitioned-data-disk.md)
 - [A BIOS guest booted only from its first disk](promise-bios-skips-bootable-second-disk.md)
 - [A copy stayed `cancelled` at its source and `done` at its destination](promise-cancel-under-clone-with-link-cut.md)
 - [A late offer brought back a deleted flock](promise-cancelled-copy-revives-deleted-flock.md)
@@ -161,8 +195,9 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A cancelled move left its flock down while hosts were in maintenance](promise-cancelled-move-stays-down-in-maintenance.md)
 - [A promotion that showed as cancelled still fenced the old home](promise-cancelled-promotion-still-fences-home.md)
 - [A change gave up on a slow stop](promise-change-gives-up-on-a-slow-stop.md)
+- [A move with `--when complete` failed when its destination filled](promise-complete-move-fails-when-site-fills.md)
 - [A copy failed because an earlier one was cancelled](promise-copy-retried-across-cut-link-fails.md)
-- [A copy that is refused for lack of room leaves its snapshot](promise-copy-to-full-site-leaves-snapshots.md)
+- [A copy that was refused for lack of room left its snapshot](promise-copy-to-full-site-leaves-snapshots.md)
 - [A copy to a site that is lost for good keeps its data](promise-copy-to-lost-site-keeps-its-data.md)
 - [A credential's token was lost with the reply](promise-credential-in-doubt-gives-no-request-id.md)
 - [A live move's pause has no bound once the flock is handed over](promise-cut-after-hand-over-overruns-pause.md)
@@ -175,6 +210,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Some exports did not import again](promise-export-does-not-import-again.md)
 - [An export failed under a folder that cannot be listed](promise-export-fails-in-write-only-folder.md)
 - [An export failed on a share with no hard links](promise-export-fails-on-share-without-hard-links.md)
+- [The export of a VM with many added disks did not import again](promise-export-of-grown-vm-does-not-import-again.md)
 - [A failed export stayed failed under its request id](promise-failed-export-stays-failed-under-its-request-id.md)
 - [A failed job printed no `code`](promise-failed-job-json-has-no-code.md)
 - [A failed stop left a guest off if its host was away](promise-failed-stop-leaves-guest-of-absent-host-off.md)
@@ -191,8 +227,10 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A nearly full site kept deleted space](promise-full-site-keeps-deleted-space.md)
 - [A full run folder kept hypervisors out](promise-full-socket-folder-refuses-hypervisors.md)
 - [Collection swept an open copy's chunks after a rollback and a death](promise-gc-sweeps-copy-after-rollback-and-death.md)
+- [Collection swept an open copy's chunks when a stand-in had confirmed its page](promise-gc-sweeps-copy-whose-page-is-on-a-stand-in.md)
 - [Giving up a move ended the flock's schedule](promise-giving-up-a-move-ends-the-schedule.md)
 - [Guests' reads crossed the link twice](promise-guest-reads-cross-twice.md)
+- [A guest that obeyed a failed `stop` unseen was not booted again](promise-guest-that-obeys-unseen-stays-off.md)
 - [A heavy rack took all three copies](promise-heavy-rack-takes-all-three-copies.md)
 - [Blocks that the destination holds in another order cross again](promise-held-blocks-cross-again.md)
 - [An import that was in doubt gave no request id](promise-import-in-doubt-gives-no-request-id.md)
@@ -212,19 +250,25 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`--max-pause` was ignored with a host down](promise-max-pause-ignored-with-host-down.md)
 - [A move went to hosts whose firmware did not fit](promise-move-ignores-other-firmware.md)
 - [A network revoked during a move left the guest at neither site](promise-move-loses-guest-to-network-revoked-meanwhile.md)
+- [A move that was stalled on a full site flooded the link](promise-move-stalled-on-full-site-floods-the-link.md)
 - [Names in some scripts were refused](promise-names-in-some-scripts-are-refused.md)
 - [Writes sent before `NBD_CMD_DISC` were dropped](promise-nbd-disconnect-drops-outstanding-writes.md)
+- [Under QEMU 9 or later, a guest that outruns the link is not slowed](promise-newer-qemu-does-not-slow-a-fast-guest.md)
+- [Write-zeroes with `NO_HOLE` sets no space aside](promise-no-hole-sets-no-space-aside.md)
+- [Over a one-way link, an old home on 0.6.0 was never fenced](promise-one-way-link-never-fences-last-release.md)
 - [Over a one-way link, the old home was never fenced](promise-one-way-link-never-fences-old-home.md)
 - [An overridden `stop` booted guests again under a forced one](promise-overridden-stop-reboots-guests-of-forced-stop.md)
 - [Padded chunks passed the disk quota](promise-padded-chunks-pass-disk-quota.md)
 - [A project can fill the site with data that it has deleted](promise-project-fills-the-site-with-deleted-data.md)
 - [A promotion at a restored site lost to an earlier one](promise-promote-after-restore-is-undone.md)
+- [A promotion was done without the old home having been told](promise-promotion-is-done-without-telling-the-home.md)
 - [A promotion left the paused guests of an unanswered live move](promise-promotion-leaves-qemu-of-unanswered-move.md)
 - [A queued move stopped its flock's schedule](promise-queued-move-stops-the-schedule.md)
 - [A command that a quota refuses left a snapshot](promise-quota-refusal-leaves-snapshots.md)
 - [A quota refused `rm`](promise-quota-refuses-rm-of-arriving-round.md)
 - [Reads waited half a minute when UDP stopped](promise-reads-stall-when-udp-stops.md)
 - [After a host's reboot, a moved VM that had gained a disk ignored `after`](promise-reboot-ignores-after-once-disk-was-added.md)
+- [A rebuilt site took a new folder's word on its pairings](promise-rebuilt-site-takes-new-folders-word.md)
 - [A refused request for a credential acted later](promise-refused-credential-acts-later.md)
 - [A refused launch of one VM stopped all snapshots](promise-refused-launch-stops-snapshots.md)
 - [A refused move filled its destination](promise-refused-move-fills-the-destination.md)
@@ -232,6 +276,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Importing again does not mend a chunk that an update partly replaced](promise-reimport-does-not-mend-partly-replaced-chunk.md)
 - [A new address took effect before the node listened there](promise-rejoin-address-acts-at-once.md)
 - [A removed host left its guests running](promise-removed-host-leaves-its-guests-running.md)
+- [A removed host left its hooked guests of 0.6.0 running](promise-removed-host-spares-hooked-guest-of-last-release.md)
 - [A repeated request id took a second snapshot](promise-request-id-acts-twice.md)
 - [A restore dropped boot profiles that were whole](promise-restore-drops-intact-boot-profiles.md)
 - [Nodes that joined after a backup were never asked about pairings](promise-restore-older-than-pairing-gives-two-writers.md)
@@ -240,11 +285,15 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A repeated `import --update` sent everything again](promise-resumed-update-sends-everything-again.md)
 - [An export that moved to another node took two snapshots](promise-retried-export-takes-two-snapshots.md)
 - [A hypervisor with no connection at the stop wrote into the next launch](promise-returning-hypervisor-is-second-writer.md)
+- [After a move to the standby, copies went to a site that the flock had left earlier](promise-schedule-copies-to-site-that-the-flock-left-earlier.md)
 - [A short cut of the link failed a move with `--max-pause`](promise-short-link-cut-fails-bounded-move.md)
 - [A burst of writes during the shutdown overran `--max-pause`](promise-shutdown-burst-overruns-pause.md)
 - [A credential of the whole site can flood its own entries out of the audit log](promise-site-credential-floods-out-its-audit-entries.md)
+- [A one-node site rebuilt from a backup older than its pairing launched a flock that had moved](promise-site-rebuilt-from-old-backup-gives-two-writers.md)
+- [A site with one big node admitted a move that could not fit](promise-site-with-one-big-node-admits-move-that-cannot-fit.md)
 - [Scheduled snapshots stopped at the advised quota](promise-snapshots-stop-at-advised-quota.md)
 - [Sound downloads were called damaged](promise-sound-downloads-are-called-damaged.md)
+- [`stop` fails for a hypervisor that had ended unseen](promise-stop-fails-for-hypervisor-that-ended-unseen.md)
 - [`stop` lost the order of `after` across a stopped VM](promise-stop-order-lost-across-stopped-vm.md)
 - [A stopped `--disks-only` flock was booted after a move](promise-stopped-disks-only-flock-boots-after-move.md)
 - [A storm of launches fought over one record](promise-storm-of-launches-fights-over-one-record.md)
@@ -265,22 +314,27 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A cancelled copy later showed as `done`](wrong-cancel-undone.md)
 - [A restore left disks of different instants, and said nothing](wrong-catalog-restore-mixes-cuts.md)
 - [A clone of a damaged snapshot was not listed](wrong-clone-of-damaged-snapshot-not-listed.md)
-- [A copy calls a chunk lost after a rollback and a death](wrong-copy-calls-chunk-lost-after-rollback-and-death.md)
+- [A copy called a chunk lost after a rollback and a death](wrong-copy-calls-chunk-lost-after-rollback-and-death.md)
 - [A dry run refused a copy that worked](wrong-copy-dry-run-refuses-copy-that-passes.md)
 - [`copy --dry-run` passed a copy that the snapshot quota refused](wrong-copy-dry-run-skips-snapshot-quota.md)
+- [A crowd of readers was told that every fetch had failed](wrong-crowd-is-told-that-every-fetch-failed.md)
 - [A cut-short image imported as whole](wrong-cut-short-image-imports-as-whole.md)
 - [A credential of project `default` was refused networks](wrong-default-projects-credential-refused-networks.md)
 - [An added disk never reached a guest that was being resumed](wrong-disk-add-never-reaches-resumed-guest.md)
 - [A drain booted another host's VM, and reported its memory lost](wrong-drain-boots-other-vm-and-reports-it-lost.md)
+- [A drain during a live move failed with QEMU's own words](wrong-drain-during-live-move-gives-raw-error.md)
 - [`drain --wait` went by other hosts' drains](wrong-drain-reports-other-hosts-drain.md)
 - [A drain reported success after losing its guest](wrong-drain-succeeds-with-guest-lost.md)
 - [An old failure that expired hid a new one from the alert](wrong-expiring-failure-hides-new-one-from-alert.md)
 - [A failed move started VMs that `stop --force` had ended](wrong-failed-move-relaunches-flock-stopped-by-force.md)
 - [A failed scheduled snapshot raised no alert](wrong-failed-scheduled-snapshot-raises-no-alert.md)
-- [A failed `stop` leaves a hooked guest off, and calls it running](wrong-failed-stop-leaves-hooked-guest-off-as-running.md)
+- [A failed `stop` left a hooked guest off, and called it running](wrong-failed-stop-leaves-hooked-guest-off-as-running.md)
+- [A copy that had been shown as done could still be cancelled](wrong-finished-copy-is-cancelled.md)
+- [A full site gave the code `failed`](wrong-full-site-gives-code-failed.md)
 - [`gc` reported a loss when nodes could not answer](wrong-gc-reports-loss-on-full-disks.md)
 - [`gc` reported a loss when nodes were only down](wrong-gc-reports-loss-while-nodes-are-down.md)
 - [A grown disk stayed full](wrong-grown-disk-stays-full.md)
+- [The guests of a host that a forced move had fenced stayed `starting`](wrong-guest-of-fenced-host-stays-starting.md)
 - [An import committed a map that could not be read](wrong-import-commits-unreadable-map.md)
 - [An interrupted `export --force` mixed two snapshots](wrong-interrupted-export-force-mixes-cuts.md)
 - [Two `job limits` commands undid each other](wrong-job-limits-lose-a-change.md)
@@ -300,6 +354,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A host with a dead data disk counted as down](wrong-ok-to-stop-passes-host-with-dead-disk.md)
 - [`ok-to-stop` passed the only link node that the other site could dial](wrong-ok-to-stop-passes-last-link-node-that-can-be-dialled.md)
 - [`ok-to-stop` passed the only link node that reached the other site](wrong-ok-to-stop-passes-last-link-node-with-a-route.md)
+- [One Ctrl-C failed an import that had committed](wrong-one-ctrl-c-fails-import-that-committed.md)
+- [A site's only named node counted as up once its name was gone](wrong-only-named-node-counts-as-up.md)
 - [The page said that nothing was left of a failed move whose flock was still arriving](wrong-page-shows-nothing-left-of-failed-move.md)
 - [`pause_ms` left out the time for which the hand-over was held up](wrong-pause-leaves-out-held-up-hand-over.md)
 - [After a clock step, `promote` took an older snapshot](wrong-promote-after-clock-step-takes-older-snapshot.md)
@@ -309,6 +365,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [The home reported a copy that its restored standby no longer had](wrong-protection-names-copy-that-restored-standby-lost.md)
 - [`protection` named a copy that had failed](wrong-protection-names-copy-that-standby-lacks.md)
 - [`protection` named a copy that had been deleted](wrong-protection-reports-copy-deleted-before-protect.md)
+- [After a restore, `status` advised removing a sound flock](wrong-restore-tells-operator-to-remove-a-sound-flock.md)
 - [A flock restored to a damaged snapshot could be moved](wrong-restore-to-damaged-snapshot-moves.md)
 - [A promoted site's schedule did not copy its own snapshot](wrong-schedule-skips-own-snapshot-after-failover.md)
 - [A second restore unmarked a flock whose disks were of different instants](wrong-second-restore-unmarks-mixed-flock.md)
@@ -316,16 +373,17 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored flock pinned chunks that had been collected](wrong-snapshot-after-restore-unreadable.md)
 - [After a restore, a sound snapshot counts as damaged](wrong-sound-snapshot-borrows-lost-profile-after-restore.md)
 - [A copy's source called a page lost that was in one rack](wrong-source-calls-page-in-one-rack-lost.md)
-- [The source's web page overstates what has arrived of like disks](wrong-source-page-overstates-what-has-arrived.md)
+- [The source's web page overstated what had arrived of like disks](wrong-source-page-overstates-what-has-arrived.md)
 - [A sparse file in a POSIX tar imported scrambled](wrong-sparse-tar-imports-scrambled.md)
 - [A leader with a stalled disk kept its followers](wrong-stalled-leader-makes-healthy-nodes-down.md)
 - [A standby kept the schedule of a deleted flock](wrong-standby-keeps-schedule-of-deleted-flock.md)
 - [A fenced site promoted its own snapshot over the new home's copy](wrong-standby-offers-fenced-sites-snapshot.md)
+- [A standby whose clock was behind called a new copy late](wrong-standby-with-slow-clock-calls-copy-late.md)
 - [`status` was ok although no copy of a chunk could be read](wrong-status-forgets-chunk-whose-copies-give-read-errors.md)
 - [A node with a dead disk counted as healthy](wrong-status-healthy-with-dead-disk.md)
 - [`status` lags behind a damaged flock by minutes](wrong-status-lags-behind-a-damaged-flock.md)
 - [Status was ok with VMs left on a removed host](wrong-status-ok-with-vms-on-removed-host.md)
-- [`status` does not name a link node that has lost its route](wrong-status-omits-link-node-with-no-route.md)
+- [`status` did not name a link node that had lost its route](wrong-status-omits-link-node-with-no-route.md)
 - [`stop` counted a client that had gone](wrong-stop-counts-a-dead-client.md)
 - [A stored chunk was reported absent when failures overlapped](wrong-stored-chunk-reported-absent.md)
 - [A restored flock was cloned and exported from an old snapshot](wrong-unconfirmed-flock-gives-old-snapshot.md)
