@@ -66,7 +66,9 @@ pub async fn upload(
     let progress = Arc::<Progress>::default();
     let import =
         image::import(client, file, folder, request, addition, progress.clone(), interrupt()?);
-    let committed = watch("importing", &progress, import).await?;
+    let committed = watch("importing", &progress, import).await;
+    image::wind_up().await;
+    let committed = committed?;
     progress.notices.lock().iter().for_each(|notice| eprintln!("{notice}"));
     Ok((committed, progress.transferred.get()))
 }

@@ -22,6 +22,7 @@ use bytes::Bytes;
 use serde::{Deserialize, Serialize};
 
 pub(crate) use self::qemu::qemu_img;
+pub use self::qemu::wind_up;
 use crate::Error;
 
 /// A disk as its guest sees it. Methods may block, and are called from many threads at once.

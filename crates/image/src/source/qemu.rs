@@ -10,7 +10,7 @@ use bytes::Bytes;
 use tokio::net::UnixStream;
 use tokio::process::Command;
 use tokio::runtime::Handle;
-use tokio::sync::OnceCell;
+use tokio::sync::{OnceCell, RwLock};
 
 use super::layer::{Layer, folder_of, image_options, open_named};
 use super::raw::Raw;
@@ -122,14 +122,26 @@ pub(crate) async fn qemu_img(args: impl IntoIterator<Item = &OsStr>) -> io::Resu
     run(Command::new("qemu-img").args(args)).await
 }
 
+/// Shared by the servers that are starting. One that has never had a client would never exit.
+static STARTING: RwLock<()> = RwLock::const_new(());
+
+/// Call this before the process exits, since the threads of an import that has failed may still be
+/// starting servers. It waits for those, and lets no other start.
+pub async fn wind_up() {
+    std::mem::forget(STARTING.write().await);
+}
+
 /// Serves the image at `path`, which must be absolute so that QEMU sees no protocol in it.
 /// The server exits when the client disconnects, even if that is because this process died.
 async fn serve(path: &Path, formats: &[Format]) -> io::Result<nbd::Client> {
+    let _starting = STARTING.read().await;
     let folder = super::private_folder()?;
     let socket = folder.path().join("nbd");
     let mut command = Command::new("qemu-nbd");
     command.args(["--fork", "--read-only", "--image-opts", "--socket"]).arg(&socket);
     command.arg(image_options(path, formats));
+    // A terminal's Ctrl-C would kill the parent, and leave the server that it has forked.
+    command.process_group(0);
     // A qcow2's data file is looked for in the current folder.
     command.current_dir(folder_of(path));
     // Before release 7.2.5 the server keeps these open, so a pipe would never end.
