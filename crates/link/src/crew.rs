@@ -38,12 +38,14 @@ pub struct Crew {
     failed_at: Arc<Mutex<HashMap<Name, Instant>>>,
     pulses: Arc<Mutex<HashMap<Name, Pulse>>>,
     pub stranded: Stranded,
+    /// See [`crate::Link::is_cut`].
+    pub cut_off: Arc<Mutex<HashMap<Name, bool>>>,
 }
 
 impl Crew {
     pub fn new(site: Site, tuning: &'static Tuning) -> Crew {
-        let (failed_at, pulses, stranded) = Default::default();
-        Crew { site, tuning, failed_at, pulses, stranded }
+        let (failed_at, pulses, stranded, cut_off) = Default::default();
+        Crew { site, tuning, failed_at, pulses, stranded, cut_off }
     }
 
     /// The link nodes worth calling, in order of name; or all of them, if none seems so.

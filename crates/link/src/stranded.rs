@@ -93,6 +93,14 @@ impl Crew {
         endpoint.call_on(LANE, node, &ask, ANSWER_TIME_MAX).await.ok()
     }
 
+    pub async fn is_reached_by_another(&self, me: &Name, site: &Name) -> bool {
+        let nodes = self.nodes().await.unwrap_or_default();
+        let others = nodes.iter().filter(|node| node.name != *me);
+        join_all(Vec::from_iter(others.map(|node| self.reaches(node, site))))
+            .await
+            .contains(&Some(true))
+    }
+
     async fn is_stranded(&self, node: &Peer, site: &Name) -> bool {
         let reaches = async |node: &Peer| self.reaches(node, site).await;
         if reaches(node).await != Some(false) {
@@ -109,6 +117,11 @@ impl Crew {
 }
 
 impl Link {
+    /// At a link node, whether it has lately found that none of this site's reaches `site`.
+    pub fn is_cut(&self, site: &Name) -> bool {
+        self.crew.cut_off.lock().get(site) == Some(&true)
+    }
+
     /// Each link node that does not reach a site which another does, with that site. Nothing crosses
     /// the link for this.
     pub async fn lost_routes(&self) -> BTreeSet<(Name, Name)> {

@@ -87,9 +87,7 @@ impl Flocks {
         let (mut problems, mut causes) = (Vec::new(), Vec::new());
         for (stalled, job) in &jobs {
             let silence = partner(job).filter(|site| silent.contains(site));
-            let silence =
-                silence.map(|site| format!("site {site} does not answer; check the link"));
-            let Some(cause) = stalled.clone().or(silence) else { continue };
+            let Some(cause) = stalled.clone().or(silence.map(describe_silence)) else { continue };
             if self.has_vms_waiting(job).await? {
                 let (id, flock) = (&job.id, job.flock.path());
                 problems.push(format!(
@@ -136,12 +134,16 @@ impl Flocks {
 }
 
 /// The other site of a transfer that has not ended.
-fn partner(job: &Job) -> Option<&Name> {
+pub(super) fn partner(job: &Job) -> Option<&Name> {
     match &job.task {
         Task::Send(task) if job.outcome.is_none() => Some(&task.to),
         Task::Receive(task) if job.outcome.is_none() => Some(&task.from),
         _ => None,
     }
+}
+
+pub(super) fn describe_silence(site: &Name) -> String {
+    format!("site {site} does not answer; check the link")
 }
 
 fn describe_route((node, site): &(Name, Name)) -> String {

@@ -7,6 +7,7 @@ use catalog::Txn;
 use format::Name;
 use site::Hold;
 
+use super::health::{describe_silence, partner};
 use crate::handover::{Arrival, Departure};
 use crate::records::{
     Incoming, Job, LIMITS_KEY, Outcome, Outgoing, Placed, Progress, Reached, Remnant, Run, Step,
@@ -162,7 +163,10 @@ impl Flocks {
         .await
     }
 
-    fn view(&self, job: &Job, progress: Progress, run: Option<&Run>) -> JobView {
+    fn view(&self, job: &Job, mut progress: Progress, run: Option<&Run>) -> JobView {
+        // A job that only waits has no failure of its own to show.
+        let cut_off = partner(job).filter(|site| self.link.is_cut(site));
+        progress.stalled = progress.stalled.or(cut_off.map(describe_silence));
         let Summary { kind, step, offered, launched, whole } = summarise(&job.task);
         let has_begun = !matches!(&job.task, Task::Send(outgoing) if outgoing.round == 0);
         // Data goes on crossing for a move whose VMs did not start, though that has failed.

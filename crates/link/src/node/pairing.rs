@@ -18,6 +18,7 @@ use crate::schedule::{LANES, Parts};
 use crate::{Class, LinkError, PairedSite, room};
 
 const RATE_AGE_MAX: Duration = Duration::from_millis(250);
+const CUT_AFTER: Duration = Duration::from_secs(5);
 
 /// What one link node keeps for one paired site.
 pub struct Pairing {
@@ -146,9 +147,24 @@ impl LinkNode {
         tokio::spawn(pairing.unpaired.clone().run_until_cancelled_owned(async move {
             // Waits out the update that is adding this pairing, and its list of link nodes.
             _ = node.pairing(&running.from).await;
-            tokio::join!(node.dispatch(&running), node.follow_roster(&running));
+            tokio::join!(
+                node.dispatch(&running),
+                node.follow_roster(&running),
+                node.watch_for_cut(&running)
+            );
         }));
         pairing
+    }
+
+    /// Keeps [`crate::Link::is_cut`] up to date.
+    async fn watch_for_cut(&self, Pairing { from, remotes, .. }: &Pairing) {
+        loop {
+            let is_cut = remotes.have_been_down_for(CUT_AFTER)
+                && !self.crew.is_reached_by_another(&self.me, from).await
+                && remotes.have_been_down_for(CUT_AFTER);
+            self.crew.cut_off.lock().insert(from.clone(), is_cut);
+            tokio::time::sleep(super::UPKEEP_EVERY).await;
+        }
     }
 
     /// The bytes a second that the link has lately carried, or zero if that is not known. Only the

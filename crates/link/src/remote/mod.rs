@@ -286,6 +286,13 @@ impl Remotes {
         self.list.lock().iter().all(|remote| remote.is_down())
     }
 
+    /// Whether all are down, and none has been heard for `time`.
+    pub fn have_been_down_for(&self, time: Duration) -> bool {
+        let is_gone =
+            |remote: &Arc<Remote>| remote.is_down() && remote.health.lock().heard.elapsed() > time;
+        self.list.lock().iter().all(is_gone)
+    }
+
     /// Whether any answers a probe now.
     pub async fn is_any_heard(&self) -> bool {
         let list = self.list.lock().clone();
