@@ -9,4 +9,4 @@ every node up.
 
 **Test.** The case of this name.
 
-**Cost.** An outage of DNS takes a site's only named node down. That is one failure, which the site rides out.
+**Cost.** An outage of DNS takes a site's only named node down, [if the site can spare it](hang-dns-outage-takes-down-only-named-host.md).

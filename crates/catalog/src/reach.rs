@@ -40,8 +40,8 @@ pub async fn reaches(endpoint: &Endpoint, witness: &Peer, peer: &Peer) -> bool {
     matches!(answer, Ok(Some(true)))
 }
 
-/// Whether the witness can look up nearly all of the first few host names among `others`.
-async fn finds_names(endpoint: &Endpoint, witness: &Peer, others: &[Peer]) -> bool {
+/// Whether the witness can look up nearly all of the first few host names among `others`, if there are any.
+async fn finds_names(endpoint: &Endpoint, witness: &Peer, others: &[Peer]) -> Option<bool> {
     let named = others.iter().filter(|peer| peer.address.parse::<SocketAddr>().is_err());
     let asks = Vec::from_iter(named.take(NAMES_TRIED_MAX).cloned().map(DialBack));
     let mut missing = 0;
@@ -49,10 +49,10 @@ async fn finds_names(endpoint: &Endpoint, witness: &Peer, others: &[Peer]) -> bo
         let is_found = matches!(endpoint.call(witness, ask, 2 * DIAL_TIMEOUT).await, Ok(Some(_)));
         missing += usize::from(!is_found);
         if missing > asks.len() / NAMES_PER_MISSING {
-            return false;
+            return Some(false);
         }
     }
-    true
+    (!asks.is_empty()).then_some(true)
 }
 
 /// True if no witness reached `me`, and at least two tried. One alone may itself be at fault.
@@ -60,19 +60,20 @@ async fn finds_names(endpoint: &Endpoint, witness: &Peer, others: &[Peer]) -> bo
 ///
 /// A witness counts only if it takes new connections itself. A fault that stops them everywhere is
 /// best ridden out on those that are open. Likewise, one that cannot look up `me` counts only if it
-/// finds the names of `others`.
+/// finds the names of `others`. If they have none, it counts only against a node that `is_spare`.
 pub async fn is_shut_out(
     endpoint: &Endpoint,
     me: &Peer,
     witnesses: &[Peer],
     others: &[Peer],
+    is_spare: bool,
 ) -> bool {
     let mut failures = 0;
     for witness in witnesses.iter().filter(|witness| witness.name != me.name) {
         let failed = match endpoint.call(witness, &DialBack(me.clone()), 2 * DIAL_TIMEOUT).await {
             Ok(Some(true)) => return false,
             Ok(Some(false)) => true,
-            Ok(None) => finds_names(endpoint, witness, others).await,
+            Ok(None) => finds_names(endpoint, witness, others).await.unwrap_or(is_spare),
             Err(_) => false,
         };
         if failed && can_dial(endpoint, witness).await {

@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use catalog::{Catalog, CatalogError, Node, Txn};
+use catalog::{Catalog, CatalogError, Members, Node, Txn};
 use rpc::Peer;
 use store::Store;
 use tokio::sync::watch;
@@ -150,12 +150,20 @@ async fn watch_port(catalog: &Catalog, me: &Peer, fault: &Fault) {
             others.rotate_left(start);
             (Vec::from_iter(others.into_iter().take(WITNESSES).map(Node::peer)), neighbours)
         };
+        let is_spare = is_spare(&members.borrow(), me);
         let is_shut_out =
-            catalog::reach::is_shut_out(catalog.endpoint(), me, &witnesses, &neighbours).await;
+            catalog::reach::is_shut_out(catalog.endpoint(), me, &witnesses, &neighbours, is_spare)
+                .await;
         let cause = format!("no other node can connect to {}; check the firewall", me.address);
         report(fault, (is_shut_out && was_shut_out).then_some(cause));
         (turn, was_shut_out) = (if is_shut_out { turn + 1 } else { 0 }, is_shut_out);
     }
+}
+
+/// Whether two other nodes that are up have each of this one's roles.
+fn is_spare(members: &Members, me: &Peer) -> bool {
+    let others = |role| members.up_with_role(role).filter(|node| node.name != me.name).count();
+    members.get(&me.name).is_some_and(|node| node.roles.iter().all(|role| others(*role) >= 2))
 }
 
 #[cfg(test)]
