@@ -114,6 +114,13 @@ fn is_worth_reporting(job: &Received, asked: &JobLetter) -> bool {
         }
 }
 
+/// Whether the letter is about a copy that has ended here, so that an answer starts nothing.
+pub async fn has_ended(flocks: &Flocks, letter: &Letter) -> Result<bool> {
+    let Body::Job(asked) = &letter.body else { return Ok(false) };
+    let job = flocks.catalog().get::<Job>(&asked.id).await?;
+    Ok(!asked.is_move && job.is_some_and(|job| job.outcome.is_some()))
+}
+
 pub async fn part(flocks: &Flocks, letter: &Letter, id: &str) -> Result<()> {
     flocks
         .transact(|tx| async move {

@@ -40,7 +40,7 @@ use format::Name;
 use jiff::Timestamp;
 use link::PairedSite;
 
-use self::wire::Want;
+use self::wire::{Report, Want};
 use crate::commands::jobs::cannot_cancel;
 use crate::flocks::{Once, optional_name};
 use crate::handover::{Ask, Departure};
@@ -259,7 +259,7 @@ pub async fn cancel(flocks: &Flocks, job: &Job<Outgoing>) -> Result<()> {
     });
     match exchange::send(flocks, &letter.await?, to).await {
         // The job's runner hears the same report next, and acts on it.
-        Ok(report) if report.outcome.is_some() => Ok(()),
+        Ok(Report { outcome: Some(outcome), .. }) => stop_offering(flocks, id, &outcome).await,
         Ok(_) => Err(cannot_cancel(id, incoming::IN_USE)),
         // The data stays pinned until the destination is reached and says that it needs no more.
         Err(_) if flocks.transact(give_up).await? => Ok(()),
@@ -267,4 +267,17 @@ pub async fn cancel(flocks: &Flocks, job: &Job<Outgoing>) -> Result<()> {
             "job {id} has handed the flock over, and only site {to} knows whether it has taken it: {error}"
         ))),
     }
+}
+
+/// For a copy that its destination has ended. Between releases, an offer would never be answered.
+async fn stop_offering(flocks: &Flocks, id: &str, outcome: &Outcome) -> Result<()> {
+    let record = |tx: Txn| async move {
+        let mut job = Job::<Outgoing>::load(&tx, id).await?;
+        if job.task.moving.is_none() && job.outcome.is_none() {
+            job.task.ending.get_or_insert(outcome.clone());
+            job.save(&tx);
+        }
+        Ok(())
+    };
+    flocks.transact(record).await
 }

@@ -46,7 +46,7 @@ struct PostOffer(Bytes);
 
 rpc::method!(PostOffer, "flock.offer.v2" -> Result<Bytes>);
 
-/// An offer from release 0.6.0, which is answered only with why it must wait.
+/// An offer from release 0.6.0, which is answered with why it must wait, unless its copy has ended.
 #[derive(Serialize, Deserialize)]
 struct EarlierOffer(Bytes);
 
@@ -322,7 +322,8 @@ async fn receive(flocks: &Flocks, letter: &Letter, call: &Call) -> Result<Answer
     let mut answer = Answer::default();
     let handled = match &letter.body {
         _ if letter.is_offer()
-            && let Err(held) = releases::require_both_upgraded(flocks, &letter.from, call) =>
+            && let Err(held) = releases::require_both_upgraded(flocks, &letter.from, call)
+            && !answer::has_ended(flocks, letter).await? =>
         {
             Err(held)
         }
