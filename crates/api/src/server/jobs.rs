@@ -90,17 +90,32 @@ async fn show_job(
     reply(job.map(|job| job_for(&caller, job)))
 }
 
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+struct Seen {
+    /// The destination shows this copy as done. A source at which it is stalled ends it the same way,
+    /// and refuses the cancel.
+    #[serde(default)]
+    done: bool,
+}
+
 /// Cancels a job.
 #[utoipa::path(post, path = "/v1/jobs/{id}/cancel", tag = "jobs",
-    params(("id" = String, Path), Scope), responses((status = OK, body = JobView)))]
+    params(("id" = String, Path), Seen, Scope), responses((status = OK, body = JobView)))]
 async fn cancel_job(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
+    Query(Seen { done }): Query<Seen>,
     NoOptions(request): NoOptions,
 ) -> Reply<JobView> {
     let project = caller.projects(Role::Operator)?;
-    let cancel = || async { Ok(api.flocks.job_cancel(project, &id).await?) };
+    let cancel = || async {
+        if done {
+            api.flocks.job_end_as_done(project, &id).await?;
+        }
+        Ok(api.flocks.job_cancel(project, &id).await?)
+    };
     let what = ("cancel", project, &id);
     let job = once_answering(&api, request.request_id.as_deref(), what, cancel).await;
     reply(job.map(|job| job_for(&caller, job)))

@@ -47,17 +47,16 @@ impl Sites {
     }
 
     pub async fn show(&self, id: &str) -> Result<JobView, ClientError> {
-        Ok(self.look(id, "", |_| GRACE).await?.1)
+        self.look(id, "", |_| GRACE).await
     }
 
     /// Asks every site at once. `grace` says how long the rest may take after the first answer.
-    /// Returns the freshest view, after the site that gave it.
     async fn look(
         &self,
         id: &str,
         query: &str,
         grace: impl Fn(&JobView) -> Duration,
-    ) -> Result<(&Client, JobView), ClientError> {
+    ) -> Result<JobView, ClientError> {
         let route = &format!("/v1/jobs/{id}{query}");
         let mut asks: FuturesUnordered<_> = self
             .0
@@ -75,7 +74,7 @@ impl Sites {
                     }
                     let best =
                         views.into_iter().max_by_key(|(site, job)| freshness(job, site.site()));
-                    return Ok(best.expect("one site answered"));
+                    return Ok(best.expect("one site answered").1);
                 }
                 Err(error) => errors.push(error),
             }
@@ -105,7 +104,7 @@ impl Sites {
                 () => POLL / 20,
             };
             let look = self.look(id, &query, grace);
-            let (_, job) = match left {
+            let job = match left {
                 None => look.await?,
                 Some(left) => match tokio::time::timeout(left + 8 * POLL, look).await {
                     Ok(job) => job?,
@@ -128,13 +127,13 @@ impl Sites {
     /// Asks the source, or else the destination, which can give a job up by itself.
     pub async fn cancel(&self, id: &str) -> anyhow::Result<JobView> {
         let grace = |job: &JobView| if job.kind == "copy" { CANCEL_GRACE } else { Duration::ZERO };
-        let (teller, JobView { from, to, state, .. }) = self.look(id, "", grace).await?;
+        let JobView { from, to, state, .. } = self.look(id, "", grace).await?;
         // A source that has yet to hear would cancel a copy which is done.
-        let first = if state == JobState::Done { teller.site() } else { &from };
+        let query = if state == JobState::Done { "?done=true" } else { "" };
         let client = |name: &str| self.0.iter().find(|client| client.site() == name);
-        let route = format!("/v1/jobs/{id}/cancel");
+        let route = format!("/v1/jobs/{id}/cancel{query}");
         let mut unreachable = None;
-        for site in client(first).into_iter().chain(to.as_deref().and_then(client)) {
+        for site in client(&from).into_iter().chain(to.as_deref().and_then(client)) {
             match site.post(&route, &Empty {}).await {
                 Err(error) if error.code() == Code::Unavailable => unreachable = Some(error),
                 answer => return Ok(answer?),
