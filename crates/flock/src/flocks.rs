@@ -1,5 +1,6 @@
 //! The handle that commands hang from, and what they all share.
 
+mod clock;
 mod peers;
 mod queue;
 
@@ -55,6 +56,7 @@ pub fn start(
     commands::verify::serve(&flocks, router);
     transfer::wire::serve(&flocks, wan);
     transfer::map::serve(&flocks, wan);
+    clock::serve(router);
     queue::serve(&flocks, wan);
     crate::reprieve::serve(&flocks, wan);
     crate::sparing::serve(&flocks, wan);

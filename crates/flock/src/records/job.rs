@@ -216,6 +216,9 @@ pub struct Incoming {
     pub dependents: Option<BTreeSet<Name>>,
     /// When the source began to stop the guests, by this site's clock.
     pub stopped: Option<Timestamp>,
+    /// The link node whose clock that was.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub timed_by: Option<Name>,
     pub launched: Option<Result<()>>,
     /// The source has ended its side, so this record may be pruned.
     pub parted: bool,

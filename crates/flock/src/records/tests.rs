@@ -100,6 +100,7 @@ fn the_first_releases_records_and_letters_open() {
         target: Some("s1".into()),
         dependents: Some([name("shop")].into()),
         stopped: Some(time()),
+        timed_by: None,
         launched: Some(Ok(())),
         parted: false,
         ending: None,

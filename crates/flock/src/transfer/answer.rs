@@ -209,6 +209,7 @@ async fn apply(
             job.task.disks_only = asked.disks_only;
             job.task.memory_bytes = asked.memory_bytes;
             job.task.stopped = stopped_at(asked).into_iter().chain(asked.stopped).min();
+            job.task.timed_by = Some(flocks.me.clone());
             job.save(tx);
             let cargo = job.cargo(tx).await?;
             let networks =
@@ -311,6 +312,7 @@ async fn open(
         target: None,
         dependents: Some(Default::default()),
         stopped: None,
+        timed_by: None,
         launched: None,
         parted: false,
         ending: None,

@@ -52,7 +52,7 @@ async fn receive(runner: &Runner) -> Result<()> {
     tracing::debug!(job = job.id, reached = ?job.task.reached, ?job.task.arrival, "receiving");
     let launching = async {
         match is_launching(&job.task) {
-            true => runner.persist(|| launch(runner)).await,
+            true => runner.persist(|| launch(runner, &job.task)).await,
             false => Ok(()),
         }
     };
@@ -99,8 +99,11 @@ pub fn is_settled(task: &Incoming) -> bool {
         && !is_launching(task)
 }
 
-async fn launch(runner: &Runner) -> Result<()> {
-    let launched = &match vms::launch(runner, &[]).await {
+async fn launch(runner: &Runner, task: &Incoming) -> Result<()> {
+    let lead = async { runner.flocks.clock_lead(task.timed_by.as_ref()?).await };
+    let launching = async { (vms::launch(runner, &[]).await, Timestamp::now()) };
+    let ((launched, began), lead) = tokio::join!(Box::pin(launching), Box::pin(lead));
+    let launched = &match launched {
         Err(error) if error.is_transient() => return Err(error),
         launched => launched.and_then(|started| started),
     };
@@ -119,8 +122,9 @@ async fn launch(runner: &Runner) -> Result<()> {
         }
         job.task.launched = Some(launched.clone().map(|vms| tx.put(&job.id, &Placed(vms))));
         let stopped = job.task.stopped.filter(|_| launched.is_ok());
-        job.downtime_s =
-            stopped.map(|stopped| Timestamp::now().duration_since(stopped).as_secs_f64());
+        job.downtime_s = stopped.map(|stopped| {
+            (began.duration_since(stopped) + lead.unwrap_or_default()).as_secs_f64().max(0.)
+        });
         if let Err(error) = launched {
             let (key, site) = (&job.flock, &runner.flocks.name);
             let text = format!(
