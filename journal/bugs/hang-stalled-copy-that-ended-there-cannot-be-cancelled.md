@@ -4,7 +4,7 @@ Found by a tester, a model. The first fix for [cancelling a finished copy](wrong
 
 **Cause.** The cancel went only to the destination, which refused it, so nothing reached the source.
 
-**Fix.** It goes to the source, with `done=true`. A source at which the copy is stalled ends it as `done`. It keeps the data and goes on writing to the destination, so a wrong word loses nothing.
+**Fix.** It goes to the source, with `done` set. A source at which the copy is stalled ends it as `done`. It keeps the data and goes on writing to the destination, so a wrong word loses nothing.
 
 **Test.** The case of this name.
 

@@ -12,10 +12,10 @@ use utoipa_axum::routes;
 
 use super::Api;
 use super::auth::{Caller, Scope};
-use super::extract::{Json, NoOptions, Path, Query, Reply, reply};
+use super::extract::{Json, MayBeEmpty, Path, Query, Reply, reply};
 use super::once::{once, once_answering};
 use super::paging::{Listed, Listing};
-use crate::{Empty, LimitsRequest, Role};
+use crate::{CancelRequest, Empty, LimitsRequest, Role};
 
 const WAIT_MS_MAX: u64 = 60_000;
 
@@ -90,28 +90,19 @@ async fn show_job(
     reply(job.map(|job| job_for(&caller, job)))
 }
 
-#[derive(Deserialize, IntoParams)]
-#[into_params(parameter_in = Query)]
-struct Seen {
-    /// The destination shows this copy as done. A source at which it is stalled ends it the same way,
-    /// and refuses the cancel.
-    #[serde(default)]
-    done: bool,
-}
-
 /// Cancels a job.
 #[utoipa::path(post, path = "/v1/jobs/{id}/cancel", tag = "jobs",
-    params(("id" = String, Path), Seen, Scope), responses((status = OK, body = JobView)))]
+    params(("id" = String, Path), Scope), request_body = Option<CancelRequest>,
+    responses((status = OK, body = JobView)))]
 async fn cancel_job(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
-    Query(Seen { done }): Query<Seen>,
-    NoOptions(request): NoOptions,
+    MayBeEmpty(request): MayBeEmpty<CancelRequest>,
 ) -> Reply<JobView> {
     let project = caller.projects(Role::Operator)?;
     let cancel = || async {
-        if done {
+        if request.done {
             api.flocks.job_end_as_done(project, &id).await?;
         }
         Ok(api.flocks.job_cancel(project, &id).await?)

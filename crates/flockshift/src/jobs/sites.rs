@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::anyhow;
-use api::{Client, ClientError, Code, Empty};
+use api::{CancelRequest, Client, ClientError, Code};
 use flock::{JobList, JobState, JobView, Until};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -129,12 +129,12 @@ impl Sites {
         let grace = |job: &JobView| if job.kind == "copy" { CANCEL_GRACE } else { Duration::ZERO };
         let JobView { from, to, state, .. } = self.look(id, "", grace).await?;
         // A source that has yet to hear would cancel a copy which is done.
-        let query = if state == JobState::Done { "?done=true" } else { "" };
+        let request = CancelRequest { done: state == JobState::Done, request_id: None };
         let client = |name: &str| self.0.iter().find(|client| client.site() == name);
-        let route = format!("/v1/jobs/{id}/cancel{query}");
+        let route = format!("/v1/jobs/{id}/cancel");
         let mut unreachable = None;
         for site in client(&from).into_iter().chain(to.as_deref().and_then(client)) {
-            match site.post(&route, &Empty {}).await {
+            match site.post(&route, &request).await {
                 Err(error) if error.code() == Code::Unavailable => unreachable = Some(error),
                 answer => return Ok(answer?),
             }
