@@ -1,7 +1,7 @@
 //! Compares samples of many disks with many candidates, reading each page once for them all and
 //! each level of the maps in one go.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
 use foldhash::HashMap;
 use format::{Chunk, Extent, FANOUT, Fingerprint, Root};
@@ -71,7 +71,8 @@ async fn leaves(source: &dyn ChunkSource, candidates: &[(Root, BTreeSet<u64>)]) 
     let height = candidates.iter().map(|(root, _)| root.level()).max().unwrap_or(0);
     let mut visits = Vec::new();
     for level in (0..=height).rev() {
-        let (mut next, width) = (HashMap::<_, Vec<_>>::default(), FANOUT.pow(level.into()));
+        // In order, so that a simulation replays.
+        let (mut next, width) = (BTreeMap::<_, Vec<_>>::new(), FANOUT.pow(level.into()));
         let mut visit = |page, position: u64, holder: usize| {
             if candidates[holder].1.range(position * width..(position + 1) * width).next().is_some()
             {
