@@ -1,10 +1,12 @@
 """A drain whose two hosts cannot reach each other fails or can be called off, so the flock's snapshots go on."""
 
+import os
 import re
+import signal
 from pathlib import Path
 
 from partitioned_sites import main
-from real_guests import vm
+from real_guests import qemus, vm
 from verdict import need, until
 
 
@@ -40,6 +42,10 @@ def trial(sites, control):
         )
     finally:
         sites.attempt("stop", "east:shop", "--force")
+        until(lambda: not qemus(sites), 30)
+        for pid in qemus(sites):
+            print("a QEMU outlived `stop --force` by 30 s")
+            os.kill(pid, signal.SIGKILL)
 
 
 main(trial)

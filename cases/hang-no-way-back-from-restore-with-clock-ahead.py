@@ -32,6 +32,9 @@ def trial(sites, control):
     sites.run("stop", "east:shop", "--force")
     sites.settle("east")
     sites.stop(*NODES)
+    for name in NODES if os.environ.get("FORGET") else ():
+        for file in "node/restored.json", "node/catalog-mark", "data/catalog/catalog.redb":
+            (sites.home / name / file).unlink(missing_ok=True)
     sites.restore("c1", "backup.json")
     for name in NODES:
         sites.start(name)

@@ -4,6 +4,7 @@ import lzma
 import os
 import signal
 import subprocess
+import time
 
 from client_tools import finish, start
 from cluster import cluster
@@ -17,8 +18,7 @@ def check():
         part = b"secret! " * (1 << 20)
         # The control's image needs no unpacking.
         image = c.scratch / ("db.raw" if CONTROL else "db.raw.xz")
-        zeros = lzma.compress(bytes(8 << 20)) * 20000  # They take minutes, and no room.
-        image.write_bytes(part if CONTROL else lzma.compress(part) + zeros)
+        image.write_bytes(part if CONTROL else lzma.compress(part) * 60)
         image.chmod(0o600)
         file = c.scratch / "shop.toml"
         file.write_text(
@@ -44,10 +44,10 @@ def check():
             ).stdout
             for copy in copies()
         ]
-        # If the first has no effect, the user presses it again.
+        # The first has no visible effect, so the user presses it again.
         for _ in range(2):
             importing.send_signal(signal.SIGINT)
-            until(lambda: importing.poll() is not None, 15, 0.1)
+            time.sleep(0.25)
         finish(importing)
         return not any(
             read

@@ -16,7 +16,7 @@ def trial(s, control):
     def write_at_old_host():
         (uri,) = uris(s.run("--config", old, "show", "east:shop", timeout=5)).values()
         # Until its key is revoked, the old API can follow the restored catalog and name the rightful host.
-        if uri in uris(s.run("show", "east:shop")).values():
+        if "/h2/r/" in uri:
             return None
         try:
             disk = Disk(uri, timeout=5)

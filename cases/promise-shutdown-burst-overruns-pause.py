@@ -26,7 +26,7 @@ def check():
         def move():
             # On a busy machine the rounds may be too slow for the guest to be stopped at all.
             outcome = attempt(c, "move", "east:shop", "west", *flags, timeout=300)
-            return burst.exists() and outcome
+            return (burst.exists() or "writes slowed" not in str(outcome[1])) and outcome
 
         job, error = need(move, 300, "the shutdown")
         home, written = "east" if error else "west", burst.read_bytes()

@@ -112,6 +112,17 @@ async fn leaves_replaced(site: &Site, base: Root, root: Root) -> usize {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn scattered_writes_replace_no_leaf_until_it_has_many() {
+    let replaced = scatter_in_rounds(false).await;
+    assert!(replaced > 250, "{replaced}");
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn scattered_writes_read_back_wherever_folds_fall() {
+    scatter_in_rounds(true).await;
+}
+
+/// Checks the snapshots of some rounds, and returns how many leaves the last has replaced.
+async fn scatter_in_rounds(may_fold_in_round: bool) -> usize {
     let cluster = testing::cluster(3).await;
     let site = cluster.site();
     let (mut model, base) = Model::create(&site, FANOUT + 44).await;
@@ -119,21 +130,23 @@ async fn scattered_writes_replace_no_leaf_until_it_has_many() {
     let (hold, mut snapshots) = (site.open_hold("snapshot", "snapshot").await.unwrap(), Vec::new());
     for round in 0..30 {
         // Which leaves are ripe depends on where folds fall. An open cut keeps them out of a round.
-        let open_cut = disk.hold_writes().release();
+        let open_cut = (!may_fold_in_round).then(|| disk.hold_writes().release());
         model.scatter(&disk, round, 600).await;
         drop(open_cut);
-        timeout(PATIENCE, testing::finish_upkeep(&disk)).await.unwrap();
+        if !may_fold_in_round {
+            timeout(PATIENCE, testing::finish_upkeep(&disk)).await.unwrap();
+        }
         let root = disk.hold_writes().release().root(&hold).await.unwrap().root;
         snapshots.extend((round % 7 == 1).then(|| (root, model.clone())));
     }
     assert_eq!(leaves_replaced(&site, base, snapshots[0].0).await, 0);
     let last = snapshots.last().unwrap().0;
     let replaced = leaves_replaced(&site, base, last).await;
-    assert!(replaced > 250, "{replaced}");
     assert!(tree::patch_refs(&site, last).await.unwrap().len() < 24);
     for (root, model) in snapshots {
         model.check(&site, root).await;
     }
+    replaced
 }
 
 #[tokio::test(flavor = "multi_thread")]
