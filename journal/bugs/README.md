@@ -16,9 +16,11 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An arriving disk stalled after its agent restarted](hang-arriving-disk-stalls-after-agent-restart.md)
 - [A backup was useless once the catalog nodes' machines were lost](hang-backup-useless-once-catalog-machines-are-lost.md)
 - [A drain that was called off left the site full](hang-called-off-drain-leaves-site-full.md)
+- [A copy between releases could not be cancelled](hang-cancel-of-copy-between-releases-never-ends.md)
 - [An outage of the catalog filled the site with journals](hang-catalog-outage-fills-site-with-journals.md)
 - [A copy did not commit while its clones were being replaced](hang-copy-never-commits-while-clones-come-and-go.md)
 - [A site took itself down while only its catalog nodes' names resolved](hang-dns-outage-spares-only-catalog-nodes.md)
+- [An outage of DNS took down a site's only host](hang-dns-outage-takes-down-only-named-host.md)
 - [An outage of DNS made a site take itself down](hang-dns-outage-takes-the-whole-site-down.md)
 - [A drain between hosts that were cut apart locked the flock](hang-drain-between-cut-hosts-locks-the-flock.md)
 - [A drain filled the other nodes and never ended](hang-drain-fills-the-other-nodes.md)
@@ -35,6 +37,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A cut between two storage nodes failed every cycle](hang-gc-fails-while-two-nodes-are-cut-apart.md)
 - [With a rack down, an open copy failed every cycle](hang-gc-fails-with-a-rack-down-and-a-copy-open.md)
 - [In a site of few racks, an open copy fails cycles while a rack is down](hang-gc-fails-with-a-rack-down-in-a-small-site.md)
+- [Collection is refused after a forgotten restore whose clock was ahead](hang-gc-refused-after-forgotten-restore-with-clock-ahead.md)
 - [One stalled disk stopped all collection](hang-gc-waits-for-one-stalled-disk.md)
 - [A move that its source had forgotten never ended](hang-ghost-move-after-restore.md)
 - [A guest stayed frozen when its mark could not be written](hang-guest-stays-frozen-when-mark-is-not-written.md)
@@ -66,6 +69,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Link nodes on either side of midnight filled a snapshot quota](hang-one-skewed-link-node-ends-pruning-and-protection.md)
 - [A lost site's move kept the promoted home from moving the flock](hang-overruled-move-from-lost-site-blocks-the-new-home.md)
 - [A site lost track of its pair's link nodes](hang-paired-site-loses-replaced-link-node.md)
+- [A rebuilt site is overruled by an earlier restore whose clock was ahead](hang-rebuilt-site-is-overruled-by-earlier-restore.md)
 - [Nodes took an earlier site's restore into a site that was founded again](hang-refounded-site-never-repairs-journals.md)
 - [After a restore, a flock whose move had been refused was a copy at both sites](hang-refused-move-strands-restored-flock.md)
 - [Repeating `node join` marked an old node as upgraded](hang-rejoin-marks-old-node-upgraded.md)
@@ -81,6 +85,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored destination waited for a move that had ended](hang-restored-destination-awaits-ended-move.md)
 - [A restored flock whose root had been collected was stuck for good](hang-restored-flock-stuck-for-good.md)
 - [A restored move waits for ever for a destination that took it long ago](hang-restored-move-was-long-since-taken.md)
+- [With the link cut, very many scattered writes stall an arriving disk](hang-scattered-writes-stall-arriving-disk.md)
 - [Scheduled copies were refused after the clocks had been ahead](hang-schedule-refused-after-clocks-are-corrected.md)
 - [A schedule was stuck on the copy of a damaged snapshot](hang-schedule-stuck-on-damaged-snapshot.md)
 - [A second restore on the surviving node left no admin token](hang-second-restore-locks-admin-out.md)
@@ -89,6 +94,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An old snapshot of a wide flock could not be used while its guests wrote](hang-snapshot-of-busy-wide-flock-cannot-be-used.md)
 - [Snapshots failed for good after `launch --vm` overtook a stop](hang-snapshots-fail-after-launch-vm.md)
 - [A source's link node that was cut off from its own site stalled guests' reads](hang-source-link-node-cut-from-own-site.md)
+- [A copy that had finished unheard could not be ended at its source](hang-stalled-copy-that-ended-there-cannot-be-cancelled.md)
 - [A standby chose a snapshot that could never arrive](hang-standby-prefers-copy-that-will-never-arrive.md)
 - [`stop` of an arriving flock waited for a cut link](hang-stop-of-arriving-flock-waits-for-cut-link.md)
 - [`stop --vm` of an arriving flock kept its lock until the link was back](hang-stop-vm-of-arriving-flock-locks-it.md)
@@ -108,6 +114,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A host does not keep projects' guests wholly apart](leak-guest-sends-from-another-projects-address.md)
 - [An import unpacked a private image for all to read](leak-import-unpacks-private-disk-for-all-to-read.md)
 - [A guest that was off booted on a revoked network](leak-launch-reconnects-revoked-network.md)
+- [An interrupted import left `qemu-nbd` locking an image](leak-one-ctrl-c-leaves-qemu-nbd-locking-the-image.md)
 - [A read of an arriving disk tells whether the destination holds given bytes](leak-read-time-tells-what-others-store.md)
 - [Removing a node revoked the key that the backup knew](leak-removed-node-serves-on-after-restore.md)
 - [A replaced site went on reading](leak-replaced-site-keeps-reading.md)
@@ -176,6 +183,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [After a restore, the standby pruned by a rule that the home had lost](loss-standby-prunes-by-lost-rule-after-restore.md)
 - [A look at its disk let `stop` fence a guest that was shutting down](loss-stop-fences-absent-guest-after-a-probe.md)
 - [After an agent's restart, a plain stop under hooks fenced a guest that was shutting down](loss-stop-hook-is-not-awaited-after-agent-restart.md)
+- [After ten minutes the layout gave up the last copies](loss-ten-minutes-down-gives-up-the-last-copies.md)
 - [A live move lost the UEFI variables that were set meanwhile](loss-uefi-variables-in-live-move.md)
 - [A live move lost UEFI variables that libvirt kept in a local file](loss-uefi-variables-in-local-nvram.md)
 - [UEFI variables of another size were silently not kept](loss-uefi-variables-of-another-size.md)
@@ -204,6 +212,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A disk could not be added just after a cancelled live move](promise-disk-add-after-cancelled-live-move.md)
 - [A domain outlived its move when libvirt was restarting](promise-domain-outlives-forced-move.md)
 - [A drain left one copy of every chunk](promise-drain-leaves-too-few-copies.md)
+- [With the link cut, a drain paused a guest of an arriving flock for 22 s](promise-drain-pauses-arriving-guest-past-its-bound.md)
 - [`move --dry-run` passed options that the move refused](promise-dry-run-passes-a-refused-move.md)
 - [An earlier promotion, of a flock since deleted, fenced a later one](promise-earlier-promotion-beats-later.md)
 - [An empty site with a small rack refused a copy](promise-empty-site-with-small-rack-refuses-copy.md)
@@ -253,6 +262,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A move that was stalled on a full site flooded the link](promise-move-stalled-on-full-site-floods-the-link.md)
 - [Names in some scripts were refused](promise-names-in-some-scripts-are-refused.md)
 - [Writes sent before `NBD_CMD_DISC` were dropped](promise-nbd-disconnect-drops-outstanding-writes.md)
+- [A node with a new folder counted towards the majority of witnesses](promise-new-folder-counts-as-witness.md)
 - [Under QEMU 9 or later, a guest that outruns the link is not slowed](promise-newer-qemu-does-not-slow-a-fast-guest.md)
 - [Write-zeroes with `NO_HOLE` sets no space aside](promise-no-hole-sets-no-space-aside.md)
 - [Over a one-way link, an old home on 0.6.0 was never fenced](promise-one-way-link-never-fences-last-release.md)
@@ -263,6 +273,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A promotion at a restored site lost to an earlier one](promise-promote-after-restore-is-undone.md)
 - [A promotion was done without the old home having been told](promise-promotion-is-done-without-telling-the-home.md)
 - [A promotion left the paused guests of an unanswered live move](promise-promotion-leaves-qemu-of-unanswered-move.md)
+- [A copy that queues and is then refused for lack of room leaves its snapshot](promise-queued-copy-to-full-site-leaves-snapshot.md)
 - [A queued move stopped its flock's schedule](promise-queued-move-stops-the-schedule.md)
 - [A command that a quota refuses left a snapshot](promise-quota-refusal-leaves-snapshots.md)
 - [A quota refused `rm`](promise-quota-refuses-rm-of-arriving-round.md)
@@ -282,6 +293,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Nodes that joined after a backup were never asked about pairings](promise-restore-older-than-pairing-gives-two-writers.md)
 - [A second restore fenced flocks with their own term](promise-restore-twice-strands-flocks.md)
 - [`restore --vm` was refused after a VM that it started after was removed](promise-restore-vm-refused-after-vm-rm.md)
+- [A restored site undid a promotion that it had been told of](promise-restored-site-undoes-promotion-that-it-was-told-of.md)
 - [A repeated `import --update` sent everything again](promise-resumed-update-sends-everything-again.md)
 - [An export that moved to another node took two snapshots](promise-retried-export-takes-two-snapshots.md)
 - [A hypervisor with no connection at the stop wrote into the next launch](promise-returning-hypervisor-is-second-writer.md)
@@ -313,6 +325,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`bytes_remaining` fell to nothing while data was missing](wrong-bytes-remaining-falls-to-nothing.md)
 - [A cancelled copy later showed as `done`](wrong-cancel-undone.md)
 - [A restore left disks of different instants, and said nothing](wrong-catalog-restore-mixes-cuts.md)
+- [A clean boot after a live move reported lost memory](wrong-clean-boot-after-live-move-reports-lost-memory.md)
 - [A clone of a damaged snapshot was not listed](wrong-clone-of-damaged-snapshot-not-listed.md)
 - [A copy called a chunk lost after a rollback and a death](wrong-copy-calls-chunk-lost-after-rollback-and-death.md)
 - [A dry run refused a copy that worked](wrong-copy-dry-run-refuses-copy-that-passes.md)
@@ -321,6 +334,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A cut-short image imported as whole](wrong-cut-short-image-imports-as-whole.md)
 - [A credential of project `default` was refused networks](wrong-default-projects-credential-refused-networks.md)
 - [An added disk never reached a guest that was being resumed](wrong-disk-add-never-reaches-resumed-guest.md)
+- [`downtime_s` was off by the skew between link nodes](wrong-downtime-is-off-by-skew-of-link-nodes.md)
 - [A drain booted another host's VM, and reported its memory lost](wrong-drain-boots-other-vm-and-reports-it-lost.md)
 - [A drain during a live move failed with QEMU's own words](wrong-drain-during-live-move-gives-raw-error.md)
 - [`drain --wait` went by other hosts' drains](wrong-drain-reports-other-hosts-drain.md)
@@ -371,6 +385,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A second restore unmarked a flock whose disks were of different instants](wrong-second-restore-unmarks-mixed-flock.md)
 - [A repeated `site init` ignored a new rack, weight or file](wrong-site-init-ignores-new-rack-and-config.md)
 - [A restored flock pinned chunks that had been collected](wrong-snapshot-after-restore-unreadable.md)
+- [A snapshot is called lost while nodes that were given up have it](wrong-snapshot-called-lost-while-given-up-nodes-have-it.md)
 - [After a restore, a sound snapshot counts as damaged](wrong-sound-snapshot-borrows-lost-profile-after-restore.md)
 - [A copy's source called a page lost that was in one rack](wrong-source-calls-page-in-one-rack-lost.md)
 - [The source's web page overstated what had arrived of like disks](wrong-source-page-overstates-what-has-arrived.md)
@@ -386,9 +401,11 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`status` did not name a link node that had lost its route](wrong-status-omits-link-node-with-no-route.md)
 - [`stop` counted a client that had gone](wrong-stop-counts-a-dead-client.md)
 - [A stored chunk was reported absent when failures overlapped](wrong-stored-chunk-reported-absent.md)
+- [Several nodes whose names are gone count as up](wrong-two-nodes-whose-names-are-gone-count-as-up.md)
 - [A restored flock was cloned and exported from an old snapshot](wrong-unconfirmed-flock-gives-old-snapshot.md)
 - [An upgrade sorted a newer snapshot first](wrong-upgrade-sorts-newer-snapshot-first.md)
 - [`verify` passed a map that could not be read](wrong-verify-passes-map-with-wrong-lengths.md)
 - [`verify` reports a loss because one link node is cut off](wrong-verify-reports-loss-from-cut-off-link-node.md)
 - [A VMDK's extents were skipped or doubled](wrong-vmdk-extents-are-skipped.md)
 - [A VMDK snapshot imported without its parent](wrong-vmdk-snapshot-imports-without-parent.md)
+- [A job that only waited did not show a cut link](wrong-waiting-job-hides-cut-link.md)
