@@ -6,10 +6,10 @@ loses the guest's cache. Waiting in vain fails the `stop`. The agent errs toward
 
 | What it knows | The `stop` |
 |---|---|
-| A QEMU with a [ticket](who-may-dial-again.md) runs, or the start hook's hypervisor runs and has not dialled this agent | Waits |
+| A QEMU with a [ticket](who-may-dial-again.md) runs, or the only process that was hung up on is the start hook's, runs, and has not dialled this agent | Waits |
 | Every client that was hung up on has come back and left, or was a QEMU and has ended | Goes on |
-| The absent processes that ran when the stop hook began have ended | Goes on after a grace |
-| A client has written, was the start hook's hypervisor, or was connected when the stop hook began | Goes on after a grace, or at once if no absent process is known |
+| All that were hung up on ran when the stop hook began, and have ended | Goes on after a grace |
+| A client has written or flushed, was the only one that was hung up on, or was connected when the stop hook began | Goes on after a grace, or at once if no absent process is known |
 | Nothing | Waits |
 
 The grace is 18 s, or half of the time that is left. A process counts as having run only from 2 s after the agent's start,

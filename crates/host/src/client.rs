@@ -23,8 +23,8 @@ use crate::record::{HostFacts, Load, Speed, VmId};
 use crate::spec::waves_from;
 use crate::wire::{self, PATIENCE, Power, Report};
 use crate::{
-    Assignment, Berth, CutDisk, DiskStatus, HostError, Mode, VmSpec, VmState, VmStatus, paths,
-    unassign,
+    Assignment, Berth, CutDisk, DiskStatus, Hardware, HostError, Mode, VmSpec, VmState, VmStatus,
+    paths, unassign,
 };
 
 /// For calls that have a safe way to go on without the host.
@@ -131,9 +131,20 @@ impl Hosts {
         vms: &[VmSpec],
         earlier: &BTreeMap<Name, Name>,
         leaving: Option<&Name>,
+        hardware: &BTreeMap<Name, Hardware>,
     ) -> Result<Option<BTreeMap<Name, Name>>, HostError> {
         let mut hosts = self.candidates().await?;
         hosts.retain(|host| Some(&host.name) != leaving);
+        if hardware.values().any(|it| it.is_hooked) {
+            let facts = BTreeMap::from_iter(self.site.catalog().list::<HostFacts>("").await?);
+            let has_hook = |host: &Candidate| {
+                facts.get(host.name.as_str()).is_some_and(|it| !it.lacks_qemu_hook)
+            };
+            // If none has, the one that is chosen says so.
+            if hosts.iter().any(has_hook) {
+                hosts.retain(has_hook);
+            }
+        }
         let has_room = |placed: &BTreeMap<Name, Name>| {
             hosts.iter().all(|host| {
                 let own = vms.iter().filter(|vm| placed[&vm.name] == host.name);

@@ -126,6 +126,9 @@ pub(crate) struct HostFacts {
     /// The machine's boot in which its agent last started. Release 0.6.0 does not say.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub boot: Option<String>,
+    /// Release 0.6.0 does not say this either.
+    #[serde(default)]
+    pub lacks_qemu_hook: bool,
 }
 
 impl Record for HostFacts {

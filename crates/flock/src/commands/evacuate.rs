@@ -165,7 +165,7 @@ async fn carry(runner: &Runner, host: &Name) -> Result<()> {
             let mode = running.first().map_or(Mode::DisksOnly, |vm| vm.mode);
             let able =
                 hosts.prefer_able(&specs, &Default::default(), mode).await.unwrap_or_default();
-            let chosen = hosts.choose_with_room(&specs, &able, Some(host)).await?;
+            let chosen = hosts.choose_with_room(&specs, &able, Some(host), hardware).await?;
             let chosen = chosen.ok_or_else(|| Error::Conflict(memory::NO_ROOM.into()))?;
             let disks = flock.live()?.states(&tx).await?;
             for Assignment { spec, disks: ids, mode, .. } in running.iter().cloned() {

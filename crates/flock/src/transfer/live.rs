@@ -185,7 +185,7 @@ pub async fn prepare(
         let network = !cargo.isolated && !job.task.disks_only;
         let specs = vms::as_run(&tx, &flock, Mode::Qemu { network }, cargo.description.specs());
         let specs = specs.await?;
-        let hosts = flocks.hosts.choose_with_room(&specs, &flock.hosts, None).await?;
+        let hosts = flocks.hosts.choose_with_room(&specs, &flock.hosts, None, hardware).await?;
         let hosts = hosts.ok_or_else(|| here(memory::NO_ROOM))?;
         for (spec, vm) in specs.into_iter().zip(&cargo.description.vms) {
             let hardware = hardware.get(&spec.name).cloned();

@@ -243,10 +243,12 @@ impl nbd::Export for Export {
     }
 
     async fn zero(&self, offset: u64, len: u32, fua: bool) -> Result<(), Errno> {
+        self.pass.iter().for_each(Pass::note_write);
         self.admitted(0).await?.zero(offset, len.into(), fua).await.map_err(errno)
     }
 
     async fn flush(&self) -> Result<(), Errno> {
+        self.pass.iter().for_each(Pass::note_write);
         self.disk()?.flush().await.map_err(errno)
     }
 

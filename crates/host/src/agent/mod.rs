@@ -216,6 +216,7 @@ impl Host {
             retires_sockets: true,
             stops_guests: self.config.stop_hook.is_some() || self.config.qemu_hook.is_some(),
             boot: Some(paths::boot()),
+            lacks_qemu_hook: self.config.qemu_hook.is_none(),
         };
         sockets::introduce(self.site.catalog(), &self.me, facts).await
     }
@@ -419,18 +420,18 @@ impl Agent {
             self.vms.lock().remove(&vm.assignment.id());
             vm.done.send_replace(Some(detached));
             if let Some(power) = fenced_while {
-                persist(|| self.take_up_again(&vm.assignment, power)).await;
+                persist(|| self.take_up_again(&vm, power)).await;
             }
         }
     }
 
     /// Serves a launch again that was fenced for a forced cut, and has kept its place.
-    fn take_up_again(
-        self: &Arc<Self>,
-        vm: &Assignment,
+    fn take_up_again<'a>(
+        self: &'a Arc<Self>,
+        fenced: &'a Vm,
         power: Power,
-    ) -> BoxFuture<'_, Result<(), HostError>> {
-        let id = [vm.id()];
+    ) -> BoxFuture<'a, Result<(), HostError>> {
+        let id = [fenced.assignment.id()];
         Box::pin(async move {
             let Some(Some(vm)) = self.read(&id).await?.pop() else { return Ok(()) };
             let disks = &vm.disks;
@@ -444,6 +445,7 @@ impl Agent {
                 return Ok(());
             }
             let vm = self.admit(vm, self.recovered().await?);
+            vm.inherit_clients(fenced);
             vm.inherit_power(power).await?;
             persist(|| vm.resume()).await;
             Ok(())

@@ -36,6 +36,7 @@ use crate::{Assignment, HostError, Mode, VmState, bind_for_group};
 
 /// A little over the longest that QEMU waits between attempts to reconnect.
 const RECONNECT_GRACE: Duration = Duration::from_secs(18);
+const CUT_OFF: &str = "its disks were fenced under its hypervisor, which now gets errors; destroy that guest, and `launch` it";
 
 pub type Disks = Arc<[(Name, Arc<LiveDisk>)]>;
 
@@ -55,6 +56,8 @@ pub struct Vm {
     host: Arc<Host>,
     dir: LaunchDir,
     gate: Arc<Gate>,
+    /// The launch's gate before its disks were fenced. Whoever is still inside gets only errors.
+    fenced_gate: OnceLock<Arc<Gate>>,
     occupancy: Occupancy,
     /// Set when the disks are attached and the sockets are listening.
     disks: watch::Sender<Option<Disks>>,
@@ -102,6 +105,7 @@ impl Vm {
             gate: Arc::new(Gate::new(dir.clone())),
             freezer: Freezer::new(dir.clone()),
             leaving: Arc::default(),
+            fenced_gate: OnceLock::new(),
             occupancy: Occupancy::default(),
             dir,
             disks: watch::Sender::new(None),
@@ -195,7 +199,9 @@ impl Vm {
 
     async fn start_again(self: &Arc<Self>, run: bool) -> Result<(), HostError> {
         // Its guest may have powered off, and a start hook does nothing to one that runs.
-        let has_come = self.dir.has(Mark::Connected) || self.dir.has(Mark::Left);
+        let has_come = self.dir.has(Mark::Connected)
+            || self.dir.has(Mark::Left)
+            || self.fenced_gate.get().is_some();
         if run && has_come && self.gate.is_vacant() {
             self.dir.set(Mark::Started, false);
         }
@@ -316,13 +322,15 @@ impl Vm {
     async fn start_now(self: &Arc<Self>, run: bool) -> Result<(), HostError> {
         self.take_over().await;
         self.inherit_lateness();
-        let was_on = self.is_on();
+        let (was_on, was_in_doubt) = (self.is_on(), self.is_foreign_in_doubt());
+        let had_left = self.gate.has_sign_of_guest();
         let started = match self.is_steered {
             true => self.start_qemu(run).await,
             false => self.start_foreign(run).await,
         };
         if run && !started.as_ref().is_err_and(HostError::is_transient) {
-            self.reprieve(was_on);
+            let has_booted = was_in_doubt && (had_left || !self.gate.is_vacant());
+            self.reprieve(was_on && !has_booted);
         }
         let lost = self.dir.has(Mark::Rebooted).then(|| crate::MEMORY_LOST.into());
         *self.error.lock() = started.as_ref().err().map(ToString::to_string).or(lost);
@@ -414,7 +422,8 @@ impl Vm {
 
     pub fn report(&self) -> Report {
         let phase = self.guest.lock().as_ref().map(|guest| guest.phase.borrow().clone());
-        let mut error = self.error.lock().clone();
+        let is_cut_off = self.fenced_gate.get().is_some_and(|gate| !gate.is_vacant());
+        let mut error = self.error.lock().clone().or(is_cut_off.then(|| CUT_OFF.into()));
         let state = match phase {
             Some(Phase::Gone(fault)) => {
                 error = error.or(fault);

@@ -35,7 +35,9 @@ pub struct Gate {
     state: watch::Sender<GateState>,
     /// The tickets of an earlier agent's connections, until their holders dial again.
     expected: Mutex<Vec<(PathBuf, Option<Holder>)>>,
-    /// The process in the hypervisor file has dialled this agent.
+    /// Whose those tickets were, also once they have been taken up.
+    hung_up_on: Mutex<Vec<Option<Process>>>,
+    /// The only absentee has dialled this agent.
     has_met_hypervisor: AtomicBool,
     has_sign_of_guest: AtomicBool,
     made: Instant,
@@ -52,9 +54,12 @@ struct GateState {
 impl Gate {
     pub fn new(dir: LaunchDir) -> Self {
         let state = GateState { shut: dir.has(Mark::Off), ..Default::default() };
+        let expected = held_tickets(&dir).unwrap_or_default();
+        let holders = Vec::from_iter(expected.iter().map(|(_, holder)| process_of(holder)));
         Self {
             state: watch::Sender::new(state),
-            expected: held_tickets(&dir).unwrap_or_default().into(),
+            expected: expected.into(),
+            hung_up_on: holders.into(),
             has_met_hypervisor: false.into(),
             has_sign_of_guest: false.into(),
             made: Instant::now(),
@@ -87,6 +92,7 @@ impl Gate {
                 .or_else(|_| std::fs::write(&ticket, ""))?;
         }
         std::fs::rename(draft, &folder)?;
+        self.hung_up_on.lock().extend(absent.iter().map(process_of));
         self.expected.lock().extend(absent.map(|holder| (folder.join(UNRECORDED), holder)));
         Ok(())
     }
@@ -102,15 +108,20 @@ impl Gate {
         let mut holders = live_tickets(&self.dir).into_iter().flatten().filter_map(|it| it.1);
         holders.any(|(process, _)| process.qemu_since().is_some())
             || !self.has_met_hypervisor.load(Relaxed)
-                && self.hypervisor().is_some_and(|it| self.absentees().contains(&it))
+                && self.hypervisor().is_some_and(|it| self.absentees() == [it])
     }
 
-    /// The running processes that an earlier agent hung up on, and that the guest may be in.
+    /// The processes that an earlier agent hung up on, and that the guest may be in. None if one is
+    /// unknown or has ended, since the guest may have been behind that.
     fn absentees(&self) -> Vec<Process> {
-        let holder = |(_, holder): &(_, Option<Holder>)| Some(holder.as_ref()?.0);
-        let mut all = Vec::from_iter(self.expected.lock().iter().filter_map(holder));
-        all.retain(|process| !process.has_ended());
-        self.hypervisor().filter(|it| all.contains(it)).map_or(all, |it| vec![it])
+        let mut all = self.hung_up_on.lock().clone();
+        match self.hypervisor().filter(|it| it.runs_guests && all.contains(&Some(*it))) {
+            Some(qemu) => all = vec![Some(qemu)],
+            None => all.retain(|process| !process.is_some_and(Process::is_off)),
+        }
+        all.dedup();
+        let running = all.into_iter().map(|process| process.filter(|it| !it.has_ended()));
+        running.collect::<Option<_>>().unwrap_or_default()
     }
 
     /// Those absentees that will not end just for having been hung up on, as a relay may.
@@ -213,12 +224,15 @@ impl Gate {
             }
             !state.shut
         });
-        let is_hypervisor = |it: &Process| it.runs_guests || !self.dir.has(Mark::Started);
+        // Tools such as libguestfs look at a disk through a QEMU of their own.
+        let is_taken = || self.hypervisor().is_some_and(|it| self.absentees().contains(&it));
+        let is_hypervisor =
+            |it: &Process| it.runs_guests && !is_taken() || !self.dir.has(Mark::Started);
         if let Some(process) = process.filter(|it| entered && is_hypervisor(it)) {
             let noted = serde_json::json!(process).to_string();
             let _or_it_counts_as_on = std::fs::write(self.dir.hypervisor_file(), noted);
         }
-        if entered && process.is_some() && process == self.hypervisor() {
+        if entered && process.is_some_and(|it| self.absentees() == [it]) {
             self.has_met_hypervisor.store(true, Relaxed);
             self.note_sign_of_guest();
         }
@@ -226,6 +240,10 @@ impl Gate {
         let pass = || Pass { gate: self.clone(), ticket: None, holder, stop: stop.clone() };
         entered.then(pass).ok_or_else(|| STOPPING.into())
     }
+}
+
+fn process_of(holder: &Option<Holder>) -> Option<Process> {
+    holder.as_ref().map(|(process, _)| *process)
 }
 
 /// Removes those that are void.

@@ -90,6 +90,12 @@ impl Vm {
             && !self.gate.has_running_hypervisor()
     }
 
+    /// Keeps an eye on the hypervisor of the `fenced` launch that this one goes on from.
+    pub fn inherit_clients(&self, fenced: &Self) {
+        let older = fenced.fenced_gate.get().filter(|gate| !gate.is_vacant());
+        self.fenced_gate.get_or_init(|| older.unwrap_or(&fenced.gate).clone());
+    }
+
     fn in_use(&self) -> HostError {
         HostError::InUse { vm: self.name(), host: self.host.me.clone() }
     }
