@@ -98,6 +98,12 @@ impl Attached {
             Goal::Detach => return Ok(Vec::new()),
         };
         let unreadable = pending.unreadable(&self.shared.reader(None, Need::Ahead)).await;
+        if unreadable.iter().any(|(_, error)| error.absent().is_some()) {
+            let state = self.state.lock();
+            if state.arriving.is_none() {
+                self.shared.site.doubt(state.root.top.map(|top| top.page));
+            }
+        }
         let mut blocks = Vec::from_iter(unreadable.into_iter().map(|(block, _)| block));
         let end = {
             let state = &mut *self.state.lock();
