@@ -25,6 +25,7 @@ const PLACES_PER_CALL: usize = 16;
 const PAGES_PER_CALL: usize = 64;
 const CALLS_PER_NODE: usize = 4;
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
+const BRIEF_SEARCH: Duration = Duration::from_secs(2);
 const RENEW_PERIOD: Duration = Duration::from_secs(600);
 
 #[derive(Clone, Serialize, Deserialize)]
@@ -159,9 +160,11 @@ async fn require_missing(site: &Site, ids: &[Fingerprint]) -> Result<()> {
         let members = site.catalog().members().borrow().clone();
         members.with_role(Role::Storage).count() > members.up_with_role(Role::Storage).count() + 1
     };
-    if ids.is_empty() || are_several_down() {
+    if ids.is_empty() {
         return Ok(());
     }
+    // Just after the catalog has started, nodes that answer still count as down.
+    let site = if are_several_down() { site.with_patience(BRIEF_SEARCH) } else { site.clone() };
     match site.search(ids).await {
         Ok(found) if found.iter().all(Option::is_none) => Ok(()),
         Ok(_) => Err(Error::Unavailable("some storage nodes did not answer; verify again".into())),
