@@ -18,4 +18,3 @@ The first version of the fix had that second flaw.
 chunks that are only on the same two nodes, since the one that is down sweeps nothing.
 
 **Cost.** If a node is down before the site has settled, and a transfer's maps have yet to arrive, cycles fail until it is back or replaced.
-A site does not settle while a full node lacks copies.

@@ -2,22 +2,25 @@
 //!
 //! A chunk is confirmed on two nodes, of which one may be a stand-in. If the other starts on an empty
 //! or older disk, or leaves the layout, no owner need know of the copy that is left. The same holds
-//! if a new layout chooses other stand-ins. That ends once every node has passed on all that it has.
+//! if a new layout chooses other stand-ins. That ends once every node has passed on all that it has,
+//! except to nodes that are full: those need collection most.
 
 use std::time::Duration;
 
-use catalog::{CatalogError, Record, Role, Txn};
+use catalog::{CatalogError, Node, Record, Role, Txn};
 use format::Name;
+use futures::future::join_all;
 use rpc::Backoff;
 use serde::{Deserialize, Serialize};
 
 use crate::Site;
 use crate::layout::{COPIES, Layout};
-use crate::wire::Report;
+use crate::wire::{HasPassedOn, Report};
 
 const KEY: &str = "copies";
 const POLL_MIN: Duration = Duration::from_millis(50);
 const POLL_MAX: Duration = Duration::from_secs(2);
+const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
 struct Unsettled {
@@ -64,16 +67,22 @@ async fn settle(site: &Site) -> Result<(), CatalogError> {
     if layout.is_moving() || !names().all(|name| site.members().is_up(name)) {
         return Ok(());
     }
-    // Flushing costs the nodes calls, so it comes last. It is done twice, since a chore can move once
-    // to a node that has answered from one that has not.
-    for flush in [false, true, true] {
-        let owes_nothing = |Report { layout: version, work, .. }: &&Report| {
-            *version == layout.version
-                && work.repair_partitions + work.outgoing_partitions == 0
-                && (work.repair_chunks == 0 || !flush)
-        };
-        let reports = site.inspect(names(), flush).await;
-        if reports.values().filter(owes_nothing).count() < layout.members.len() {
+    let reports = site.inspect(names(), false).await;
+    let full = reports.iter().filter(|(_, report)| report.full).map(|(name, _)| name.clone());
+    let request = &HasPassedOn { layout: layout.version, full: full.collect() };
+    // The question costs the nodes calls, so it is not put while they are plainly at work.
+    let is_at_work =
+        |Report { work, .. }: &Report| work.repair_partitions + work.outgoing_partitions > 0;
+    if request.full.is_empty() && reports.values().any(is_at_work) {
+        return Ok(());
+    }
+    let ask = async |name: &Name| {
+        let Some(peer) = site.members().get(name).map(Node::peer) else { return false };
+        site.endpoint().call(&peer, request, CALL_TIMEOUT).await.unwrap_or(false)
+    };
+    // Twice, since a chore can move once to a node that has answered from one that has not.
+    for _ in 0..2 {
+        if join_all(Vec::from_iter(names().map(ask))).await.contains(&false) {
             return Ok(());
         }
     }

@@ -239,4 +239,13 @@ pub(crate) struct IsInStep;
 
 rpc::method!(IsInStep, "site.in_step.v1" -> bool);
 
+/// Asks whether a node has passed on all that it has under this layout, except to those that are `full`.
+#[derive(Serialize, Deserialize)]
+pub(crate) struct HasPassedOn {
+    pub layout: u64,
+    pub full: Vec<Name>,
+}
+
+rpc::method!(HasPassedOn, "site.passed-on.v1" -> bool);
+
 rpc::method!(Inspect, "site.inspect.v1" -> Report);

@@ -241,7 +241,11 @@ impl Model for Site {
             Action::Settle => {
                 let mut asked =
                     if self.0 == Some(Break::SettleAmongOwners) { OWNERS } else { 0..NODES };
-                let owes = |n: usize| OWNERS.into_iter().any(|to| last.copies[to] < last.copies[n]);
+                let owes = |n: usize| {
+                    OWNERS
+                        .into_iter()
+                        .any(|to| last.copies[to] < last.copies[n] && last.full != Some(to))
+                };
                 asked
                     .all(|node| !last.down[node] && !owes(node))
                     .then(|| state.is_settled = true)?;

@@ -12,8 +12,8 @@ use super::Service;
 use crate::layout::Partition;
 use crate::metrics::METRICS;
 use crate::wire::{
-    Answer, Ask, AskClaiming, ENTRIES_MAX, Holder, Inspect, IsInStep, Question, READS_MAX, Report,
-    Version,
+    Answer, Ask, AskClaiming, ENTRIES_MAX, HasPassedOn, Holder, Inspect, IsInStep, List, Question,
+    READS_MAX, Report, Version,
 };
 
 /// Reads that one thread does in turn. A batch is split up so that a cold disk gets several at once.
@@ -319,6 +319,20 @@ impl Service {
         let up_to = self.flush(is_up).await;
         let chores = self.chores.lock();
         chores.is_in_step(is_up) && !chores.awaits_live_peer(up_to, is_up)
+    }
+
+    pub(super) async fn has_passed_on(self: Arc<Self>, _: Call, request: HasPassedOn) -> bool {
+        let has_room = |name: &Name| !request.full.contains(name);
+        let up_to = self.flush(has_room).await;
+        let (layout, strays) = {
+            let chores = self.chores.lock();
+            let layout = chores.layout().filter(|layout| {
+                layout.version == request.layout && chores.owes_only_the_full(up_to, has_room)
+            });
+            (layout.cloned(), Vec::from_iter(chores.strays.iter().copied()))
+        };
+        let Some(layout) = layout else { return false };
+        self.offer_list(&layout, List { partitions: strays, after: None }, has_room).await.is_ok()
     }
 
     pub(super) async fn inspect(self: Arc<Self>, _: Call, request: Inspect) -> Report {

@@ -441,6 +441,13 @@ impl Chores {
             && !self.peers.iter().any(|(name, chores)| compares(chores) && is_up(name))
     }
 
+    /// Whether every copy that is still due, up to `up_to`, is due to a node that has no room.
+    pub fn owes_only_the_full(&self, up_to: Serial, has_room: impl Fn(&Name) -> bool) -> bool {
+        let lacks = !self.damaged.is_empty() || self.peers.values().any(|it| !it.pulls.is_empty());
+        let invites = self.peers.iter().any(|(name, it)| !it.invites.is_empty() && has_room(name));
+        !((lacks && has_room(&self.me)) || invites || self.awaits_live_peer(up_to, has_room))
+    }
+
     /// Whether a peer that is up has yet to acknowledge a write listed at or before `up_to`.
     pub fn awaits_live_peer(&self, up_to: Serial, is_up: impl Fn(&Name) -> bool) -> bool {
         self.peers.iter().any(|(name, chores)| {

@@ -111,7 +111,16 @@ impl Service {
         digests: &[(Partition, Digest)],
         is_up: impl Fn(&Name) -> bool,
     ) -> Result<(), String> {
-        let (mut list, mut outcome) = (list_of(digests), Ok(()));
+        self.offer_list(layout, list_of(digests), is_up).await
+    }
+
+    pub(super) async fn offer_list(
+        self: &Arc<Self>,
+        layout: &Layout,
+        mut list: List,
+        is_up: impl Fn(&Name) -> bool,
+    ) -> Result<(), String> {
+        let mut outcome = Ok(());
         while let Some(entries) = self.next_entries(&mut list).await? {
             let offers = by_holder(layout, &entries).filter(|(holder, _)| is_up(holder));
             let offers = offers.map(|(holder, entries)| self.offer(holder, entries));

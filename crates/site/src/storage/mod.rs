@@ -132,6 +132,7 @@ pub fn serve_with(
     });
     router.handle_with(&service, Service::inspect);
     router.handle_with(&service, Service::is_in_step);
+    router.handle_with(&service, Service::has_passed_on);
     router.handle_with(&service, Service::compare);
     router.handle_with(&service, Service::list);
     router.handle_with(&service, Service::lend);
