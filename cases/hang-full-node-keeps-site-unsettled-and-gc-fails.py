@@ -10,6 +10,10 @@ from sites_by_hand import main
 from verdict import need
 
 
+def free_bytes(s, name):
+    return next(node["free_bytes"] for node in s.status("west")["nodes"] if node["name"] == name)
+
+
 def trial(s, control):
     s.site("east", {"e": "catalog,link,storage"})
     s.found("west", "w", "catalog,link")
@@ -21,7 +25,8 @@ def trial(s, control):
     s.load("west", "gone", {"vm": os.urandom(16 << 20)})
     s.settle("west")
     s.load("west", "big", {"vm": os.urandom(48 << 20)})
-    need(lambda: "full on s2" in str(s.status("west")["problems"]), 30, "s2 to fill")
+    # It refuses batches that do not fit, so it need not fill to the last chunk.
+    need(lambda: free_bytes(s, "s2") < 8 << 20, 30, "s2 to fill")
     if not control:
         s.stop("s3"), s.start("s3")
     time.sleep(30)

@@ -20,6 +20,8 @@ use crate::wire::{HasPassedOn, Report};
 const KEY: &str = "copies";
 const POLL_MIN: Duration = Duration::from_millis(50);
 const POLL_MAX: Duration = Duration::from_secs(2);
+/// A node with less refuses a whole fetch of repair, though it may not call itself full.
+const ROOM_BYTES_MIN: u64 = 9 << 20;
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
@@ -68,7 +70,8 @@ async fn settle(site: &Site) -> Result<(), CatalogError> {
         return Ok(());
     }
     let reports = site.inspect(names(), false).await;
-    let full = reports.iter().filter(|(_, report)| report.full).map(|(name, _)| name.clone());
+    let full = reports.iter().filter(|(_, report)| report.free_bytes < ROOM_BYTES_MIN);
+    let full = full.map(|(name, _)| name.clone());
     let request = &HasPassedOn { layout: layout.version, full: full.collect() };
     // The question costs the nodes calls, so it is not put while they are plainly at work.
     let is_at_work =

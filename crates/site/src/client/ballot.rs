@@ -322,6 +322,9 @@ impl Ballot {
                 || (self.votes().all(|(_, vote)| vote.is_denial() || vote.is_gone())
                     && !self.quorum_of(self.owners, |vote| vote != Vote::No))
         };
+        // One of them may have stood in for an owner.
+        let has_heard_receivers =
+            || self.unheard().all(|(member, vote)| self.owners.contains(member) || vote.is_gone());
         let seems_lost = || {
             self.count(self.owners, Vote::is_denial) > 0
                 && self.unheard().all(|(_, vote)| vote.is_gone())
@@ -329,7 +332,7 @@ impl Ballot {
         };
         self.stand_ins.is_some_and(|stand_ins| match self.presumes {
             true if self.believes_unsure && seems_lost() => true,
-            true => self.is_denied() && is_presumed(stand_ins),
+            true => self.is_denied() && is_presumed(stand_ins) && has_heard_receivers(),
             false => self.votes().all(|(_, vote)| vote.is_denial()),
         })
     }

@@ -66,7 +66,13 @@ fn no_combination_of_votes_gives_an_unfounded_verdict_or_a_dead_end() {
                         let was_helped = is_made_up && uncalled != Step::Done(Verdict::Yes);
                         assert!(confirmed || was_helped, "{goal:?} {votes:?}");
                     }
-                    (Look | Confirm, Step::Done(Verdict::No)) if is_out_of_reach => {}
+                    (Look | Confirm, Step::Done(Verdict::No)) if is_out_of_reach => {
+                        let uncalled = Ballot { stand_ins: None, ..ballot(&votes) }.step(goal);
+                        assert!(
+                            absent || uncalled != Step::Done(Verdict::No),
+                            "{goal:?} {votes:?}"
+                        );
+                    }
                     (Read | Look | Confirm | Seal | Glance, Step::Done(Verdict::No)) => {
                         assert!(absent && !votes.contains(&Yes), "{goal:?} {votes:?}");
                     }
@@ -109,6 +115,12 @@ fn owners_that_lost_their_copies_are_believed_only_for_mending() {
     for votes in [&[Unsure, Failed, Failed][..], &[Unsure, Unsure, Late], &[Failed]] {
         assert_eq!(step(votes, true), Step::Wait);
     }
+}
+
+#[test]
+fn a_receiver_is_heard_before_a_chunk_is_presumed_absent() {
+    assert_eq!(ballot(&[No, No, Down, Avoided]).step(Goal::Read), Step::AskAll(Avoided));
+    assert_eq!(ballot(&[No, No, Down, Unsure]).step(Goal::Read), Step::Done(Verdict::No));
 }
 
 #[test]
