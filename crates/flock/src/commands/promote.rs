@@ -250,6 +250,15 @@ async fn renew_disks(tx: &Txn, flock: &mut Flock, why: Rescue) -> Result<Name> {
 /// Trades terms with every paired site. Succeeds once none is writing under an earlier one, and
 /// returns their answers.
 pub async fn tell_all(runner: &Runner, job: &Job, term: &Term) -> Result<Vec<Answer>> {
+    tell_all_but(runner, job, term, None).await
+}
+
+async fn tell_all_but(
+    runner: &Runner,
+    job: &Job,
+    term: &Term,
+    but: Option<Name>,
+) -> Result<Vec<Answer>> {
     let flocks = &runner.flocks;
     let plan = flocks.plan(&job.flock, &job.lineage).await?;
     let letter =
@@ -264,8 +273,9 @@ pub async fn tell_all(runner: &Runner, job: &Job, term: &Term) -> Result<Vec<Ans
         }
     };
     let (paired, forgotten) = flocks.catalog().snapshot2::<PairedSite, ForgottenSite>().await?;
-    let told =
-        join_all(Vec::from_iter(paired.iter().map(|(_, site)| tell(site.name.clone())))).await;
+    let sites = paired.iter().map(|(_, site)| site.name.clone());
+    let sites = Vec::from_iter(sites.filter(|site| Some(site) != but.as_ref()));
+    let told = join_all(sites.into_iter().map(tell)).await;
     let answers = told.into_iter().collect::<Result<Vec<_>>>()?;
     match forgotten.iter().find(|(name, _)| paired.iter().all(|(other, _)| other != name)) {
         None => Ok(answers),
@@ -277,7 +287,16 @@ pub async fn tell_all(runner: &Runner, job: &Job, term: &Term) -> Result<Vec<Ans
 }
 
 pub async fn announce(runner: &Runner, job: &Job, term: &Term) -> Result<()> {
-    if let Some(site) = tell_all(runner, job, term).await?.into_iter().find_map(|it| it.untold) {
+    let read = |tx: Txn, job: Job| async move {
+        Ok(match job.find_flock(&tx).await? {
+            Some(flock) => Some(flock.standing.term),
+            None => tx.get::<Remnant>(&job.lineage).await?.map(|last| last.0),
+        })
+    };
+    // A later home knows of this term, and after a restore would take it for news.
+    let later = runner.update(read).await?.filter(|present| present > term);
+    let answers = tell_all_but(runner, job, term, later.map(|term| term.home)).await?;
+    if let Some(site) = answers.into_iter().find_map(|it| it.untold) {
         return Err(Error::Unavailable(format!("a paired site has yet to tell site {site}")));
     }
     let finish = |tx: Txn, mut job: Job| async move {

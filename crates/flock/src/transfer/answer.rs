@@ -12,6 +12,7 @@ use super::wire::{Body, JobLetter, Letter, Report, Want};
 use super::{given_up, live};
 use crate::commands::launch::choose_mode;
 use crate::handover::{Arrival, Ask, Standing};
+use crate::protect::notice::relay;
 use crate::protect::scheduler;
 use crate::records::{
     Cargo, Flock, Horizon, Incoming, Job, Key, Label, Lane, Outcome, Placed, Reached, Remnant,
@@ -162,6 +163,10 @@ async fn apply(
         Some(flock) => flock,
         None => {
             let known = tx.get::<Remnant>(&letter.lineage).await?.map(|known| known.0);
+            if known.as_ref() < Some(&letter.term) {
+                relay::pass_on(tx, &flocks.name, &letter.flock, &letter.lineage, &letter.term)
+                    .await?;
+            }
             let term = known.into_iter().fold(letter.term.clone(), Ord::max);
             Flock::new(letter.flock.clone(), letter.lineage.clone(), Standing::heard_of(term))
         }
