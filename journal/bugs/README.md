@@ -12,6 +12,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [One unreadable sector kept a node from starting](crash-unreadable-sector-keeps-node-down.md)
 - [A lone voter with a full `--dir` stopped](crash-upgraded-lone-voter-dies-on-full-disk.md)
 - [One VM with far too much memory killed every host's agent](crash-vm-with-huge-memory-kills-every-host.md)
+- [The simulation of hand-overs did not always replay](flaky-simulation-does-not-replay.md)
 - [Adding nodes did not relieve a full site](hang-adding-nodes-does-not-relieve-full-site.md)
 - [An arriving disk stalled after its agent restarted](hang-arriving-disk-stalls-after-agent-restart.md)
 - [A backup was useless once the catalog nodes' machines were lost](hang-backup-useless-once-catalog-machines-are-lost.md)
@@ -20,16 +21,20 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An outage of the catalog filled the site with journals](hang-catalog-outage-fills-site-with-journals.md)
 - [A copy did not commit while its clones were being replaced](hang-copy-never-commits-while-clones-come-and-go.md)
 - [A site took itself down while only its catalog nodes' names resolved](hang-dns-outage-spares-only-catalog-nodes.md)
+- [An outage of DNS took down the only active host](hang-dns-outage-takes-down-only-active-host.md)
 - [An outage of DNS took down a site's only host](hang-dns-outage-takes-down-only-named-host.md)
 - [An outage of DNS made a site take itself down](hang-dns-outage-takes-the-whole-site-down.md)
 - [A drain between hosts that were cut apart locked the flock](hang-drain-between-cut-hosts-locks-the-flock.md)
 - [A drain filled the other nodes and never ended](hang-drain-fills-the-other-nodes.md)
 - [A drain just after a voter's death stopped the catalog](hang-drain-just-after-voters-death.md)
 - [Drains and launches kept choosing a host that could not run the guest](hang-drain-keeps-choosing-host-that-cannot-run-guest.md)
+- [Every drain of a hooked guest chose a host with no QEMU hook](hang-drain-keeps-choosing-host-without-qemu-hook.md)
 - [Disks refused writes for ever after the site had been full](hang-enospc-outlasts-a-full-disk.md)
 - [An export waited for ever if its caller had locked the folder](hang-export-waits-for-lock-on-its-folder.md)
 - [A fence never ended after a later promotion](hang-fence-job-never-ends-after-promote.md)
+- [A lost chunk that a fold missed was not fetched while a node was down](hang-fold-does-not-fetch-lost-chunk-while-a-node-is-down.md)
 - [A guest that was slow to freeze stayed frozen after a live move](hang-frozen-after-live-move.md)
+- [A full node kept a site from settling, and cycles failed](hang-full-node-keeps-site-unsettled-and-gc-fails.md)
 - [A node that restarted while a peer was down never swept](hang-full-site-with-a-node-down-stays-full.md)
 - [A catalog file that was set aside was not taken back if an earlier one had been deleted](hang-gap-hides-unreadable-catalog-file.md)
 - [Collection failed during an upgrade while a flock was arriving](hang-gc-fails-during-upgrade-while-data-arrives.md)
@@ -65,10 +70,12 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A move to a site whose hosts were in maintenance left the flock down](hang-move-to-site-with-hosts-in-maintenance.md)
 - [Moves were refused after the clocks had been ahead for a week](hang-moves-refused-after-clocks-were-ahead-for-a-week.md)
 - [No restore could follow one made with a clock far ahead](hang-no-way-back-from-restore-with-clock-ahead.md)
+- [An old promotion's job fenced a restored flock](hang-old-promotion-fences-restored-flock.md)
 - [One project's bad maps took every copy slot](hang-one-projects-bad-map-blocks-all-copies.md)
 - [Link nodes on either side of midnight filled a snapshot quota](hang-one-skewed-link-node-ends-pruning-and-protection.md)
 - [A lost site's move kept the promoted home from moving the flock](hang-overruled-move-from-lost-site-blocks-the-new-home.md)
 - [A site lost track of its pair's link nodes](hang-paired-site-loses-replaced-link-node.md)
+- [A promotion's job waits for a lost site two pairings away](hang-promotion-waits-for-ever-for-partners-lost-partner.md)
 - [A rebuilt site is overruled by an earlier restore whose clock was ahead](hang-rebuilt-site-is-overruled-by-earlier-restore.md)
 - [Nodes took an earlier site's restore into a site that was founded again](hang-refounded-site-never-repairs-journals.md)
 - [After a restore, a flock whose move had been refused was a copy at both sites](hang-refused-move-strands-restored-flock.md)
@@ -94,7 +101,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An old snapshot of a wide flock could not be used while its guests wrote](hang-snapshot-of-busy-wide-flock-cannot-be-used.md)
 - [Snapshots failed for good after `launch --vm` overtook a stop](hang-snapshots-fail-after-launch-vm.md)
 - [A source's link node that was cut off from its own site stalled guests' reads](hang-source-link-node-cut-from-own-site.md)
-- [A copy that had finished unheard could not be ended at its source](hang-stalled-copy-that-ended-there-cannot-be-cancelled.md)
+- [A copy that has finished unheard cannot be cancelled](hang-stalled-copy-that-ended-there-cannot-be-cancelled.md)
+- [With a stand-in down, a write to a lost block wedged its flock](hang-stand-in-down-wedges-stop-over-lost-block.md)
 - [A standby chose a snapshot that could never arrive](hang-standby-prefers-copy-that-will-never-arrive.md)
 - [`stop` of an arriving flock waited for a cut link](hang-stop-of-arriving-flock-waits-for-cut-link.md)
 - [`stop --vm` of an arriving flock kept its lock until the link was back](hang-stop-vm-of-arriving-flock-locks-it.md)
@@ -111,6 +119,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A role sent as an object was missing from the audit log](leak-audit-misses-words-sent-as-objects.md)
 - [A removed machine can get back in with the authority's key](leak-authority-key-outlasts-removal.md)
 - [An error in the client configuration printed the token](leak-config-error-prints-token.md)
+- [A caller could have a copy called done that never arrived](leak-copy-called-done-pins-its-data-for-good.md)
+- [A copy that a cancel ended as done stayed pinned](leak-copy-ended-as-done-is-pinned-for-good-after-restore.md)
 - [A host does not keep projects' guests wholly apart](leak-guest-sends-from-another-projects-address.md)
 - [An import unpacked a private image for all to read](leak-import-unpacks-private-disk-for-all-to-read.md)
 - [A guest that was off booted on a revoked network](leak-launch-reconnects-revoked-network.md)
@@ -182,6 +192,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A flock whose source is lost while it arrives cannot be completed](loss-source-lost-while-flock-arrives.md)
 - [After a restore, the standby pruned by a rule that the home had lost](loss-standby-prunes-by-lost-rule-after-restore.md)
 - [A look at its disk let `stop` fence a guest that was shutting down](loss-stop-fences-absent-guest-after-a-probe.md)
+- [A QEMU that only read a disk passed for its hypervisor](loss-stop-fences-guest-after-a-read-only-appliance.md)
+- [A reader's exit let `stop` fence a guest behind a relay](loss-stop-fences-guest-once-an-earlier-reader-ends.md)
 - [After an agent's restart, a plain stop under hooks fenced a guest that was shutting down](loss-stop-hook-is-not-awaited-after-agent-restart.md)
 - [After ten minutes the layout gave up the last copies](loss-ten-minutes-down-gives-up-the-last-copies.md)
 - [A live move lost the UEFI variables that were set meanwhile](loss-uefi-variables-in-live-move.md)
@@ -273,6 +285,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A promotion at a restored site lost to an earlier one](promise-promote-after-restore-is-undone.md)
 - [A promotion was done without the old home having been told](promise-promotion-is-done-without-telling-the-home.md)
 - [A promotion left the paused guests of an unanswered live move](promise-promotion-leaves-qemu-of-unanswered-move.md)
+- [A promotion that came with a copy was not passed on](promise-promotion-that-comes-with-a-copy-is-not-passed-on.md)
 - [A copy that queues and is then refused for lack of room leaves its snapshot](promise-queued-copy-to-full-site-leaves-snapshot.md)
 - [A queued move stopped its flock's schedule](promise-queued-move-stops-the-schedule.md)
 - [A command that a quota refuses left a snapshot](promise-quota-refusal-leaves-snapshots.md)
@@ -306,7 +319,9 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Scheduled snapshots stopped at the advised quota](promise-snapshots-stop-at-advised-quota.md)
 - [Sound downloads were called damaged](promise-sound-downloads-are-called-damaged.md)
 - [`stop` fails for a hypervisor that had ended unseen](promise-stop-fails-for-hypervisor-that-ended-unseen.md)
+- [`stop` failed for a guest behind a relay that flushed but did not write](promise-stop-fails-for-relayed-guest-that-only-flushes.md)
 - [`stop` lost the order of `after` across a stopped VM](promise-stop-order-lost-across-stopped-vm.md)
+- [`stop` waited for a monitor that had connected during the start hook](promise-stop-waits-for-start-hooks-sidecar.md)
 - [A stopped `--disks-only` flock was booted after a move](promise-stopped-disks-only-flock-boots-after-move.md)
 - [A storm of launches fought over one record](promise-storm-of-launches-fights-over-one-record.md)
 - [A move handed over across a cut link after a takeover](promise-takeover-hands-over-across-cut-link.md)
@@ -343,12 +358,14 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A failed move started VMs that `stop --force` had ended](wrong-failed-move-relaunches-flock-stopped-by-force.md)
 - [A failed scheduled snapshot raised no alert](wrong-failed-scheduled-snapshot-raises-no-alert.md)
 - [A failed `stop` left a hooked guest off, and called it running](wrong-failed-stop-leaves-hooked-guest-off-as-running.md)
+- [A finished copy was cancelled just after a cut](wrong-finished-copy-is-cancelled-before-it-stalls.md)
 - [A copy that had been shown as done could still be cancelled](wrong-finished-copy-is-cancelled.md)
 - [A full site gave the code `failed`](wrong-full-site-gives-code-failed.md)
 - [`gc` reported a loss when nodes could not answer](wrong-gc-reports-loss-on-full-disks.md)
 - [`gc` reported a loss when nodes were only down](wrong-gc-reports-loss-while-nodes-are-down.md)
 - [A grown disk stayed full](wrong-grown-disk-stays-full.md)
 - [The guests of a host that a forced move had fenced stayed `starting`](wrong-guest-of-fenced-host-stays-starting.md)
+- [A fenced host's hooked guest hung, and showed as `serving`](wrong-hooked-guest-of-fenced-host-hangs-as-serving.md)
 - [An import committed a map that could not be read](wrong-import-commits-unreadable-map.md)
 - [An interrupted `export --force` mixed two snapshots](wrong-interrupted-export-force-mixes-cuts.md)
 - [Two `job limits` commands undid each other](wrong-job-limits-lose-a-change.md)
@@ -381,6 +398,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`protection` named a copy that had been deleted](wrong-protection-reports-copy-deleted-before-protect.md)
 - [After a restore, `status` advised removing a sound flock](wrong-restore-tells-operator-to-remove-a-sound-flock.md)
 - [A flock restored to a damaged snapshot could be moved](wrong-restore-to-damaged-snapshot-moves.md)
+- [After a failed `stop`, a hooked guest was booted at every power-off](wrong-revived-guest-is-booted-at-every-power-off.md)
 - [A promoted site's schedule did not copy its own snapshot](wrong-schedule-skips-own-snapshot-after-failover.md)
 - [A second restore unmarked a flock whose disks were of different instants](wrong-second-restore-unmarks-mixed-flock.md)
 - [A repeated `site init` ignored a new rack, weight or file](wrong-site-init-ignores-new-rack-and-config.md)
@@ -405,6 +423,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored flock was cloned and exported from an old snapshot](wrong-unconfirmed-flock-gives-old-snapshot.md)
 - [An upgrade sorted a newer snapshot first](wrong-upgrade-sorts-newer-snapshot-first.md)
 - [`verify` passed a map that could not be read](wrong-verify-passes-map-with-wrong-lengths.md)
+- [`verify` reported a loss just after the catalog had restarted](wrong-verify-reports-loss-after-catalog-restart.md)
 - [`verify` reports a loss because one link node is cut off](wrong-verify-reports-loss-from-cut-off-link-node.md)
 - [A VMDK's extents were skipped or doubled](wrong-vmdk-extents-are-skipped.md)
 - [A VMDK snapshot imported without its parent](wrong-vmdk-snapshot-imports-without-parent.md)

@@ -1,11 +1,12 @@
-# A copy that had finished unheard could not be ended at its source
+# A copy that has finished unheard cannot be cancelled
 
-Found by a tester, a model. The first fix for [cancelling a finished copy](wrong-finished-copy-is-cancelled.md) caused it. The job kept its place in the quota for as long as the link was cut.
+**Open.** Found by a tester of the fixes, a model. It is the price of [not cancelling a finished copy](wrong-finished-copy-is-cancelled.md).
+While the source cannot hear the destination, the job stays `stalled` there and keeps its place in `--jobs`. It ends when the link is back.
 
-**Cause.** The cancel went only to the destination, which refused it, so nothing reached the source.
+**Cause.** The command line sees that the copy is done, and sends the cancel only to the site that says so.
 
-**Fix.** It goes to the source, with `done` set. A source at which the copy is stalled ends it as `done`. It keeps the data and goes on writing to the destination, so a wrong word loses nothing.
+**Tried, and undone.** The command line told the source that the copy was done. A caller's word is no proof: it
+[made jobs `done` falsely](leak-copy-called-done-pins-its-data-for-good.md), [pinned data for good](leak-copy-ended-as-done-is-pinned-for-good-after-restore.md)
+and [brought the wrong label back](wrong-finished-copy-is-cancelled-before-it-stalls.md). Those were worse than the wait.
 
-**Test.** The case of this name.
-
-**Cost.** One optional parameter. A source on 0.6.0, or one that has yet to notice the cut, still cancels the copy.
+**Test.** The case of this name, which is expected to fail.

@@ -10,7 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use catalog::{Catalog, CatalogError, Members, Node, Txn};
+use catalog::{Catalog, CatalogError, Members, Node, NodeState, Txn};
 use rpc::Peer;
 use store::Store;
 use tokio::sync::watch;
@@ -160,9 +160,10 @@ async fn watch_port(catalog: &Catalog, me: &Peer, fault: &Fault) {
     }
 }
 
-/// Whether two other nodes that are up have each of this one's roles.
+/// Whether two other nodes that are up and active have each of this one's roles.
 fn is_spare(members: &Members, me: &Peer) -> bool {
-    let others = |role| members.up_with_role(role).filter(|node| node.name != me.name).count();
+    let takes_work = |node: &&Node| node.name != me.name && node.state == NodeState::Active;
+    let others = |role| members.up_with_role(role).filter(takes_work).count();
     members.get(&me.name).is_some_and(|node| node.roles.iter().all(|role| others(*role) >= 2))
 }
 

@@ -10,7 +10,7 @@ use utoipa_axum::routes;
 
 use super::Api;
 use super::auth::{Caller, Scope};
-use super::extract::{Bulk, Json, MayBeEmpty, Path, Reply, at_most, postcard_reply, reply};
+use super::extract::{Bulk, Json, NoOptions, Path, Reply, at_most, postcard_reply, reply};
 use super::once::once_answering;
 use super::signer::Signer;
 use crate::wire::{self, ExportBegun, Grant, Granted};
@@ -97,7 +97,7 @@ async fn end_export(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
-    _: MayBeEmpty,
+    _: NoOptions,
 ) -> Reply<Empty> {
     reply(api.flocks.export_end(&caller.project(Role::Operator)?, &id).await.map(|()| Empty {}))
 }

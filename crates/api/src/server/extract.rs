@@ -12,7 +12,7 @@ use serde::de::DeserializeOwned;
 use tree::{ReadError, WriteError};
 
 use super::Api;
-pub use super::body::{Json, MayBeEmpty};
+pub use super::body::{Json, NoOptions};
 use crate::{Code, Problem};
 
 #[derive(FromRequestParts)]

@@ -13,7 +13,7 @@ use utoipa_axum::routes;
 
 use super::Api;
 use super::auth::{Caller, Scope};
-use super::extract::{Bulk, Json, MayBeEmpty, Path, Reply, at_most, postcard_reply, reply};
+use super::extract::{Bulk, Json, NoOptions, Path, Reply, at_most, postcard_reply, reply};
 use super::once::{attempt, once};
 use super::signer::Signer;
 use super::spans::Intake;
@@ -192,7 +192,7 @@ async fn abort(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
-    _: MayBeEmpty,
+    _: NoOptions,
 ) -> Reply<Empty> {
     reply(api.flocks.import_abort(&caller.project(Role::Operator)?, &id).await.map(|()| Empty {}))
 }
@@ -204,7 +204,7 @@ async fn abort_all(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     Path(flock): Path<Name>,
-    MayBeEmpty(request): MayBeEmpty,
+    NoOptions(request): NoOptions,
 ) -> Reply<Empty> {
     let project = caller.project(Role::Operator)?;
     let end = async { Ok(api.flocks.end_imports(&project, &flock).await?) };

@@ -12,10 +12,10 @@ use utoipa_axum::routes;
 
 use super::Api;
 use super::auth::{Caller, Scope};
-use super::extract::{Json, MayBeEmpty, Path, Query, Reply, reply};
+use super::extract::{Json, NoOptions, Path, Query, Reply, reply};
 use super::once::{once, once_answering};
 use super::paging::{Listed, Listing};
-use crate::{CancelRequest, Empty, LimitsRequest, Role};
+use crate::{Empty, LimitsRequest, Role};
 
 const WAIT_MS_MAX: u64 = 60_000;
 
@@ -92,21 +92,15 @@ async fn show_job(
 
 /// Cancels a job.
 #[utoipa::path(post, path = "/v1/jobs/{id}/cancel", tag = "jobs",
-    params(("id" = String, Path), Scope), request_body = Option<CancelRequest>,
-    responses((status = OK, body = JobView)))]
+    params(("id" = String, Path), Scope), responses((status = OK, body = JobView)))]
 async fn cancel_job(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
     Path(id): Path<String>,
-    MayBeEmpty(request): MayBeEmpty<CancelRequest>,
+    NoOptions(request): NoOptions,
 ) -> Reply<JobView> {
     let project = caller.projects(Role::Operator)?;
-    let cancel = || async {
-        if request.done {
-            api.flocks.job_end_as_done(project, &id).await?;
-        }
-        Ok(api.flocks.job_cancel(project, &id).await?)
-    };
+    let cancel = || async { Ok(api.flocks.job_cancel(project, &id).await?) };
     let what = ("cancel", project, &id);
     let job = once_answering(&api, request.request_id.as_deref(), what, cancel).await;
     reply(job.map(|job| job_for(&caller, job)))

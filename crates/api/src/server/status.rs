@@ -12,7 +12,7 @@ use utoipa_axum::routes;
 
 use super::Api;
 use super::auth::Caller;
-use super::extract::{MayBeEmpty, Reply, reply};
+use super::extract::{NoOptions, Reply, reply};
 use crate::{ClassUse, Code, Collected, LinkStatus, Pair, Problem, Role, Status, Urls};
 
 pub fn routes() -> OpenApiRouter<Api> {
@@ -77,7 +77,7 @@ pub async fn status(api: &Api) -> Result<Status, Problem> {
 async fn gc(
     State(api): State<Api>,
     Extension(caller): Extension<Caller>,
-    _: MayBeEmpty,
+    _: NoOptions,
 ) -> Reply<Collected> {
     caller.whole_site(Role::Operator)?;
     if let Err(error) = api.flocks.drop_spared_profiles().await {

@@ -132,21 +132,6 @@ impl Flocks {
         }
     }
 
-    /// Ends a copy from here on the caller's word that its destination has finished it. Its data is
-    /// kept, and it is followed, until the destination says so itself.
-    pub async fn job_end_as_done(&self, project: Option<&Name>, id: &str) -> Result<()> {
-        self.transact(|tx| async move {
-            let (mut job, progress) = (load(&tx, project, id).await?, tx.get(id).await?);
-            let is_copy = matches!(job.task, Task::Send(Outgoing { moving: None, round: 1.., .. }));
-            if is_copy && self.view(&job, progress.unwrap_or_default(), None).stalled {
-                job.conclude(Outcome::Done);
-                job.save(&tx);
-            }
-            Ok(())
-        })
-        .await
-    }
-
     /// What an incoming job is bringing and the hold that it arrives under.
     pub async fn job_images(
         &self,

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use anyhow::anyhow;
-use api::{CancelRequest, Client, ClientError, Code};
+use api::{Client, ClientError, Code, Empty};
 use flock::{JobList, JobState, JobView, Until};
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
@@ -47,16 +47,17 @@ impl Sites {
     }
 
     pub async fn show(&self, id: &str) -> Result<JobView, ClientError> {
-        self.look(id, "", |_| GRACE).await
+        Ok(self.look(id, "", |_| GRACE).await?.1)
     }
 
     /// Asks every site at once. `grace` says how long the rest may take after the first answer.
+    /// Returns the freshest view, after the site that gave it.
     async fn look(
         &self,
         id: &str,
         query: &str,
         grace: impl Fn(&JobView) -> Duration,
-    ) -> Result<JobView, ClientError> {
+    ) -> Result<(&Client, JobView), ClientError> {
         let route = &format!("/v1/jobs/{id}{query}");
         let mut asks: FuturesUnordered<_> = self
             .0
@@ -74,7 +75,7 @@ impl Sites {
                     }
                     let best =
                         views.into_iter().max_by_key(|(site, job)| freshness(job, site.site()));
-                    return Ok(best.expect("one site answered").1);
+                    return Ok(best.expect("one site answered"));
                 }
                 Err(error) => errors.push(error),
             }
@@ -104,7 +105,7 @@ impl Sites {
                 () => POLL / 20,
             };
             let look = self.look(id, &query, grace);
-            let job = match left {
+            let (_, job) = match left {
                 None => look.await?,
                 Some(left) => match tokio::time::timeout(left + 8 * POLL, look).await {
                     Ok(job) => job?,
@@ -127,14 +128,14 @@ impl Sites {
     /// Asks the source, or else the destination, which can give a job up by itself.
     pub async fn cancel(&self, id: &str) -> anyhow::Result<JobView> {
         let grace = |job: &JobView| if job.kind == "copy" { CANCEL_GRACE } else { Duration::ZERO };
-        let JobView { from, to, state, .. } = self.look(id, "", grace).await?;
+        let (teller, JobView { from, to, state, .. }) = self.look(id, "", grace).await?;
         // A source that has yet to hear would cancel a copy which is done.
-        let request = CancelRequest { done: state == JobState::Done, request_id: None };
+        let first = if state == JobState::Done { teller.site() } else { &from };
         let client = |name: &str| self.0.iter().find(|client| client.site() == name);
         let route = format!("/v1/jobs/{id}/cancel");
         let mut unreachable = None;
-        for site in client(&from).into_iter().chain(to.as_deref().and_then(client)) {
-            match site.post(&route, &request).await {
+        for site in client(first).into_iter().chain(to.as_deref().and_then(client)) {
+            match site.post(&route, &Empty {}).await {
                 Err(error) if error.code() == Code::Unavailable => unreachable = Some(error),
                 answer => return Ok(answer?),
             }
