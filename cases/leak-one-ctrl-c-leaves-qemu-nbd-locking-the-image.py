@@ -13,6 +13,7 @@ from sites_by_hand import main
 from verdict import shell, until
 
 VMS, TRIES = 30, 40
+SIGNAL = signal.Signals[os.environ.get("SIGNAL", "SIGINT")]
 
 
 def trial(s, control):  # In the control the imports run to their end.
@@ -43,7 +44,7 @@ def trial(s, control):  # In the control the imports run to their end.
                 if not control:
                     until(servers, 2, 0.001)
                     time.sleep(random.uniform(0, 0.05))
-                    os.killpg(running.pid, signal.SIGINT)  # As a terminal does.
+                    os.killpg(running.pid, SIGNAL)  # As a terminal does.
         time.sleep(5)
         left, locked = servers(), [image.name for image in images if is_locked(image)]
         return not left, f"{TRIES} imports left {len(left)} qemu-nbd; QEMU cannot open {locked}"

@@ -23,7 +23,8 @@ def trial(s, control):  # In the control the source hears at once.
     s.heal()
     jobs_end(s, "east")
     ends = [s.run("job", "ls", site)["jobs"][0]["state"] for site in ("east", "west")]
-    return ends == ["done"] * 2, f"the sites say {ends}; the cancel: {is_cancelled or said}"
+    is_right = ends == ["done"] * 2 and "already ended" in said
+    return is_right, f"the sites say {ends}; the cancel: {is_cancelled or said}"
 
 
 main(trial)

@@ -122,6 +122,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A caller could have a copy called done that never arrived](leak-copy-called-done-pins-its-data-for-good.md)
 - [A copy that a cancel ended as done stayed pinned](leak-copy-ended-as-done-is-pinned-for-good-after-restore.md)
 - [A host does not keep projects' guests wholly apart](leak-guest-sends-from-another-projects-address.md)
+- [A hang-up left `qemu-nbd` locking an image](leak-hang-up-leaves-qemu-nbd-locking-the-image.md)
 - [An import unpacked a private image for all to read](leak-import-unpacks-private-disk-for-all-to-read.md)
 - [A guest that was off booted on a revoked network](leak-launch-reconnects-revoked-network.md)
 - [An interrupted import left `qemu-nbd` locking an image](leak-one-ctrl-c-leaves-qemu-nbd-locking-the-image.md)

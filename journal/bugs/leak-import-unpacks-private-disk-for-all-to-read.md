@@ -6,6 +6,6 @@ Found by a tester, a model. Any local account could read the temporary copy of a
 
 **Fix.** The folder has mode 0700, as has that of `qemu-nbd`'s socket. An interruption deletes it at any step.
 
-**Not chosen.** Catching SIGHUP too, since a handler would undo `nohup`. A killed import still leaves its copy, which only its owner can read.
+**Left.** A killed import still leaves its copy, which only its owner can read.
 
 **Test.** The case of this name. **Cost.** None.

@@ -109,10 +109,11 @@ impl Export {
     }
 }
 
-/// Completes at the first Ctrl-C or SIGTERM, so that the command can tidy up. A second one ends it.
+/// Completes at the first Ctrl-C, SIGTERM or hang-up, so that the command can tidy up. A second one ends it.
 fn interrupt() -> anyhow::Result<impl Future<Output = ()>> {
     let mut interrupt = signal(SignalKind::interrupt())?;
     let mut terminate = signal(SignalKind::terminate())?;
+    let hang_up = (!ignores_hang_up()).then(|| signal(SignalKind::hangup())).transpose()?;
     let (first, asked) = tokio::sync::oneshot::channel();
     tokio::spawn(async move {
         let mut first = Some(first);
@@ -125,7 +126,17 @@ fn interrupt() -> anyhow::Result<impl Future<Output = ()>> {
             }
         }
     });
-    Ok(async { drop(asked.await) })
+    // A terminal and its shell each send a hang-up, so none counts as a second signal.
+    Ok(async {
+        tokio::select! { _ = asked => {}, Some(()) = async { hang_up?.recv().await } => {} }
+    })
+}
+
+/// As under `nohup`, which a handler would undo.
+fn ignores_hang_up() -> bool {
+    let status = std::fs::read_to_string("/proc/self/status").unwrap_or_default();
+    let mask = status.lines().find_map(|line| line.strip_prefix("SigIgn:"));
+    mask.and_then(|mask| u64::from_str_radix(mask.trim(), 16).ok()).is_none_or(|mask| mask & 1 != 0)
 }
 
 async fn watch<T>(message: &str, progress: &Progress, work: impl Future<Output = T>) -> T {
