@@ -49,7 +49,7 @@ impl Guest {
         Ok(drive.and_then(|drive| drive.get("inserted")).cloned())
     }
 
-    async fn human(&self, line: &str) -> io::Result<String> {
+    pub(super) async fn human(&self, line: &str) -> io::Result<String> {
         let said = self.execute("human-monitor-command", json!({"command-line": line})).await?;
         Ok(said.as_str().unwrap_or_default().to_owned())
     }

@@ -13,6 +13,7 @@ use super::qmp::Qmp;
 
 const LATCH: &str = "flockshift-latch";
 const CATCH: &str = "flockshift-catch";
+const HANDLE: &str = "flockshift-handle";
 
 impl Guest {
     /// Before the guest's memory leaves. A disk that is added after that was never let go of.
@@ -21,6 +22,7 @@ impl Guest {
             // They are there already if an earlier move failed.
             _ = self.execute("blockdev-add", catch(false)).await;
             _ = self.execute("blockdev-add", latch()).await;
+            self.fit_handle().await?;
             self.execute("blockdev-reopen", json!({"options": [catch(false)]})).await?;
         }
         Ok(())
@@ -31,6 +33,19 @@ impl Guest {
         if self.is_hooked {
             self.execute("blockdev-add", catch(true)).await?;
             self.execute("blockdev-add", latch()).await?;
+            self.fit_handle().await?;
+        }
+        Ok(())
+    }
+
+    /// Where a disk was given by `-drive`, QEMU 10.0 neither lets go of nor takes back a node that is
+    /// below no drive. So the latch gets a drive, which no device uses. QMP has no command for that.
+    async fn fit_handle(&self) -> io::Result<()> {
+        let disks = self.execute("query-block", json!({})).await?;
+        let is_drive = |disk: &Value| disk["device"] != "" && disk["inserted"].is_object();
+        if disks.as_array().is_some_and(|disks| disks.iter().any(is_drive)) {
+            let drive = format!("if=none,id={HANDLE},driver=blkdebug,image={LATCH},readonly=on");
+            _ = self.human(&format!("drive_add 0 {drive}")).await;
         }
         Ok(())
     }
@@ -50,6 +65,8 @@ impl Guest {
 
 /// Does nothing if there is no latch.
 pub(super) async fn remove(qmp: &mut Qmp) -> io::Result<()> {
+    let delete = json!({"command-line": format!("drive_del {HANDLE}")});
+    _ = qmp.call("human-monitor-command", delete).await?;
     for node in [LATCH, CATCH] {
         _ = qmp.call("blockdev-del", json!({"node-name": node})).await?;
     }
