@@ -18,7 +18,7 @@ use site::Hold;
 use crate::handover::Arrival;
 use crate::records::{Cargo, Disks, Flock, Halt, Incoming, Job, Task, random_id};
 use crate::runner::Runner;
-use crate::{Description, DiskView, Error, Flocks, Image, Result, VmView, memory, network};
+use crate::{Description, DiskView, Error, Flocks, Image, Result, VmView, memory, network, relief};
 
 /// How long a graceful halt, or a guest that has just arrived, waits for a host that does not answer, as during its restart.
 const HOST_PATIENCE: Duration = Duration::from_secs(20);
@@ -458,7 +458,11 @@ async fn shut_down(runner: &Runner, vms: &[Assignment], timeout: Duration) -> Re
             },
         };
         let deadline = *deadline.get_or_insert(Instant::now() + HOST_PATIENCE.min(timeout));
-        if !error.is_transient() || Instant::now() >= deadline {
+        let is_last = Instant::now() >= deadline;
+        if error.is_transient() && by_liveness(runner, vms).1.is_empty() {
+            relief::seek(runner).await;
+        }
+        if !error.is_transient() || is_last {
             hosts.undo_shut_down(&by_liveness(runner, vms).0).await;
             runner.persist(|| reprieve(runner, vms, true)).await?;
             return Err(Error::from(error).given_up());
@@ -525,7 +529,7 @@ async fn cut_as(runner: &Runner, patience: Duration, manner: Manner) -> Result<C
             Err(error) if error.is_transient() && goes_on() => {
                 tokio::time::sleep(HOST_RETRY_PAUSE).await;
             }
-            Err(error) => return Err(error.given_up()),
+            Err(error) => return relief::or_seek(runner, Err(error.given_up())).await,
         }
     }
 }

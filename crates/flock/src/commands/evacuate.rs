@@ -12,7 +12,7 @@ use host::{Assignment, Berth, Landing, Mode, Route, VmState, VmStatus};
 
 use crate::records::{Evacuation, Flock, Job, Outcome};
 use crate::runner::Runner;
-use crate::{Error, Flocks, Result, memory, vms};
+use crate::{Error, Flocks, Result, memory, relief, vms};
 
 const PAUSE_AIM: Duration = Duration::from_secs(1);
 /// Nobody has asked for a bound, and a failure would cost the guests a second pause.
@@ -156,7 +156,9 @@ async fn carry(runner: &Runner, host: &Name) -> Result<()> {
     if leaving.is_empty() {
         return Ok(());
     }
-    let hardware = &hosts.depart(&leaving).await.map_err(memory::lost)?;
+    let departed = hosts.depart(&leaving).await.map_err(memory::lost);
+    let are_paused = running.len() < leaving.len();
+    let hardware = &if are_paused { departed? } else { relief::or_seek(runner, departed).await? };
     let late = &hosts.lateness(&leaving).await;
     let reserve = |tx: Txn, job: Evacuating| async move {
         let flock = job.locked_flock(&tx).await?;
@@ -182,9 +184,10 @@ async fn carry(runner: &Runner, host: &Name) -> Result<()> {
         Ok(Vec::from_iter(berths.into_iter().filter(|berth| berth.landing.is_some())))
     };
     let landing = runner.update(reserve).await?;
-    hosts.prepare(&landing).await.map_err(memory::lost)?;
+    relief::or_seek(runner, hosts.prepare(&landing).await.map_err(memory::lost)).await?;
     let route = Route { site: None, hosts: memory::hosts(&landing) };
-    memory::send(&runner.flocks, &leaving, &route, PAUSE_AIM).await?;
+    let sent = memory::send(&runner.flocks, &leaving, &route, PAUSE_AIM).await;
+    relief::or_seek(runner, sent).await?;
     let is_leaving = |vm: &&Assignment| hardware.contains_key(&vm.spec.name);
     let paused = Vec::from_iter(running.iter().filter(is_leaving).cloned());
     memory::pause(runner, &leaving, vms::pass_on(runner, &paused), PAUSE_MAX).await?;

@@ -17,7 +17,7 @@ use super::{exchange, incoming};
 use crate::handover::Arrival;
 use crate::records::{Flock, Incoming, Job, Key, Live, Outcome, Outgoing, Step};
 use crate::runner::Runner;
-use crate::{Error, Flocks, Result, memory, vms};
+use crate::{Error, Flocks, Result, memory, relief, vms};
 
 /// A host that takes longer to say that it has its guests is taken to have lost them.
 const CONFIRM_TIME_MAX: Duration = Duration::from_secs(2);
@@ -88,7 +88,8 @@ pub struct Departing {
 
 async fn copy_rounds(runner: &Runner, live: &Live, share: Duration) -> Result<()> {
     let flocks = &runner.flocks;
-    let Departing { berths, hardware, flock, to } = depart(runner).await?;
+    let Departing { berths, hardware, flock, to } =
+        relief::or_seek(runner, depart(runner).await).await?;
     let tell = async |late| {
         let body = Body::Berths { id: runner.id.clone(), hardware: hardware.clone(), late };
         let letter = Letter::new(flocks, &flock.key, &flock.lineage, &flock.standing.term, body);
@@ -97,7 +98,7 @@ async fn copy_rounds(runner: &Runner, live: &Live, share: Duration) -> Result<()
     let route = Route { hosts: tell(BTreeMap::new()).await?.hosts, site: Some(to.clone()) };
     let (sent, usage) =
         tokio::join!(memory::send(flocks, &berths, &route, share), flocks.link.usage());
-    let memory_bytes = sent?;
+    let memory_bytes = relief::or_seek(runner, sent).await?;
     // Only now, since a `stop` may fail while memory crosses.
     let late = flocks.hosts.lateness(&berths).await;
     if !late.is_empty() {
