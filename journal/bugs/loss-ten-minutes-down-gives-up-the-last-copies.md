@@ -11,7 +11,7 @@ A plain `node remove` refuses a storage node that was not drained, until its cop
 
 **Test.** `two_owners_are_not_both_given_up_while_the_third_is_behind` in `crates/site/src/tests/membership.rs`.
 
-**Cost.** If a node restarts while two that share a partition with it are down, only one is replaced by itself. The move waits until the
-other is back or is removed by force.
+**Cost.** If a node restarts while two that share a partition with it are down,
+[neither is replaced by itself](hang-restart-beside-two-dead-nodes-ends-repair-and-sweeping.md).
 
 **What is left.** [An owner that was paused or cut off](wrong-snapshot-called-lost-while-given-up-nodes-have-it.md) is not known to be behind.

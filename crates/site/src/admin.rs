@@ -90,6 +90,9 @@ impl Site {
     ) -> Result<(), AdminError> {
         let votes =
             !force && self.catalog().ask_voters().await?.iter().any(|one| one.name == *name);
+        // A drain that began or ended while the node was down has moved nothing off it.
+        let is_empty = !force
+            && self.inspect([name].into_iter(), false).await.values().any(|it| it.chunks == 0);
         let remove = |tx: Txn| async move {
             let (nodes, layout) =
                 futures::try_join!(tx.list::<Node>(""), tx.get::<Layout>(Layout::KEY))?;
@@ -114,7 +117,8 @@ impl Site {
                     "{name} still keeps data; drain it and wait for that to finish, or use --force if it is lost for good"
                 )));
             }
-            let is_given_up = node.has(Role::Storage) && node.state != NodeState::Draining;
+            let is_drained = node.state == NodeState::Draining && is_empty;
+            let is_given_up = node.has(Role::Storage) && !is_drained;
             if let Some(layout) = layout.filter(|_| !force && is_given_up)
                 && crate::loss::may_need_absentees(&tx, &layout).await?
             {

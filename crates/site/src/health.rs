@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
-use catalog::{CatalogError, Node, NodeState, Role};
+use catalog::{CatalogError, Members, Node, NodeState, Role};
 use format::Name;
 use serde::{Deserialize, Serialize};
 
@@ -209,10 +209,36 @@ impl Site {
         // After the reports, since a node records a loss before it counts a chunk as lost.
         let has_lost = reports.values().any(|report| report.work.lost_chunks > 0)
             && self.catalog().get::<Loss>(Loss::KEY).await?.is_some_and(|l| l.surveyed < l.floor);
-        let mut health = assess(layout.as_ref(), &nodes, is_up, &reports, &unready?, has_lost);
+        let awaited = match &layout {
+            Some(layout) => self.irreplaceable(layout, &nodes, &members).await?,
+            None => Vec::new(),
+        };
+        let mut health =
+            assess(layout.as_ref(), &nodes, is_up, &reports, &unready?, has_lost, &awaited);
         // As the leader has just given them.
         health.count_seats(&self.catalog().voters().borrow());
         Ok((layout, health))
+    }
+
+    /// The members that are down, and that the planner will keep however long that lasts.
+    async fn irreplaceable(
+        &self,
+        layout: &Layout,
+        nodes: &[Node],
+        members: &Members,
+    ) -> Result<Vec<Name>, CatalogError> {
+        let is_up = |name: &Name| members.is_up(name);
+        let may_expire = |node: &&Node| {
+            !is_up(&node.name)
+                && node.state != NodeState::Maintenance
+                && layout.position(&node.name).is_some()
+        };
+        let down = &Vec::from_iter(nodes.iter().filter(may_expire).map(|node| node.name.clone()));
+        let choose = |tx| async move { crate::loss::dispensable(&tx, members, down).await };
+        let gone =
+            if down.is_empty() { Vec::new() } else { self.catalog().transact(choose).await? };
+        let kept = crate::plan::wanted_members(Some(layout), nodes.iter(), is_up, &gone);
+        Ok(kept.into_iter().map(|member| member.name).filter(|name| !is_up(name)).collect())
     }
 
     /// The reports of those of the nodes that are up and answer.
@@ -245,6 +271,7 @@ fn assess(
     reports: &BTreeMap<Name, Report>,
     unready_voters: &[Name],
     has_lost: bool,
+    awaited: &[Name],
 ) -> Health {
     let layout_version = layout.map_or(0, Layout::version);
     let mut owned = BTreeMap::<&Name, u64>::new();
@@ -288,9 +315,14 @@ fn assess(
     if layout.is_none() {
         problems.push("no storage node has started yet".into());
     } else if fewest < copies || repair_chunks + repair_partitions > 0 {
-        problems.push(format!(
-            "some chunks may have fewer than {copies} copies; repair runs by itself"
-        ));
+        let repair = match awaited {
+            [] => "runs by itself".into(),
+            _ => format!(
+                "waits for {}: start each, or use `node remove --force` if it is lost for good",
+                Vec::from_iter(awaited.iter().map(Name::as_str)).join(", ")
+            ),
+        };
+        problems.push(format!("some chunks may have fewer than {copies} copies; repair {repair}"));
     }
     let healthy = problems.is_empty();
     let full = names(&described, |node| node.full);

@@ -7,7 +7,7 @@
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
-use catalog::{CatalogError, Mirror, Record, Txn};
+use catalog::{CatalogError, Members, Mirror, Record, Txn};
 use format::{Fingerprint, Name, Root};
 use serde::{Deserialize, Serialize};
 
@@ -170,9 +170,13 @@ pub(crate) async fn note_layout(tx: &Txn, old: &Layout, new: &Layout) -> Result<
     Ok(())
 }
 
-/// Those of the `overdue` nodes that may be given up, in order. Any other may have the last copy of
-/// a chunk, because the owners that would remain have not caught up.
-pub(crate) async fn dispensable(tx: &Txn, overdue: &[Name]) -> Result<Vec<Name>, CatalogError> {
+/// Those of the `down` nodes that may be given up, in order. Any other may have the last copy of
+/// a chunk, because the other owners are down too or have not caught up.
+pub(crate) async fn dispensable(
+    tx: &Txn,
+    members: &Members,
+    down: &[Name],
+) -> Result<Vec<Name>, CatalogError> {
     let (layout, restarted, emptied) = futures::try_join!(
         tx.get::<Layout>(Layout::KEY),
         tx.list::<Restarted>(""),
@@ -181,23 +185,19 @@ pub(crate) async fn dispensable(tx: &Txn, overdue: &[Name]) -> Result<Vec<Name>,
     let Some(layout) = layout else { return Ok(Vec::new()) };
     let is_emptied = |node: &Name| emptied.iter().any(|(name, _)| name == node.as_str());
     let is_behind = |node: &Name| restarted.iter().any(|(name, _)| name == node.as_str());
-    let mut gone = Vec::new();
-    for dead in overdue {
+    let is_dispensable = |dead: &&Name| {
         let is_covered = |partition| {
             let owners = layout.owners(partition).iter().map(|owner| &layout.members[owner].name);
             let left =
-                owners.filter(|&name| name != dead && !gone.contains(name) && !is_emptied(name));
-            let left = Vec::from_iter(left);
+                Vec::from_iter(owners.filter(|name| members.is_up(name) && !is_emptied(name)));
             left.len() >= QUORUM || left.into_iter().any(|name| !is_behind(name))
         };
         let owns = |partition: &Partition| {
             layout.position(dead).is_some_and(|at| layout.owners(*partition).contains(at))
         };
-        if layout.held_by(dead).into_iter().filter(owns).all(is_covered) {
-            gone.push(dead.clone());
-        }
-    }
-    Ok(gone)
+        layout.held_by(dead).into_iter().filter(owns).all(is_covered)
+    };
+    Ok(down.iter().filter(is_dispensable).cloned().collect())
 }
 
 /// Whether a node that the layout has given up may have a chunk that is needed and is nowhere else.

@@ -76,7 +76,7 @@ impl Planner {
         overdue.retain(|name| layout.as_ref().is_some_and(|it| it.position(name).is_some()));
         if !overdue.is_empty() {
             let all = &std::mem::take(&mut overdue);
-            let choose = |tx| async move { crate::loss::dispensable(&tx, all).await };
+            let choose = |tx| async move { crate::loss::dispensable(&tx, members, all).await };
             overdue = self.site.catalog().transact(choose).await?;
             wake.push((overdue.len() < all.len()).then_some(now + POLL_MAX));
         }

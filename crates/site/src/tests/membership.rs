@@ -9,6 +9,11 @@ async fn is_member(cluster: &Cluster, node: usize) -> bool {
     cluster.site().fresh_layout().await.unwrap().unwrap().position(&cluster.name(node)).is_some()
 }
 
+async fn seen_down(cluster: &Cluster, nodes: &[usize]) {
+    let is_up = |&node: &usize| cluster.site().members().is_up(&cluster.name(node));
+    eventually("they count as down", async || !nodes.iter().any(is_up)).await;
+}
+
 async fn impatient_cluster(nodes: usize) -> Cluster {
     let settings =
         Settings { replace_after: Duration::from_millis(500), ..Options::default().settings };
@@ -103,10 +108,12 @@ async fn two_owners_are_not_both_given_up_while_the_third_is_behind() {
     for node in [late, one, other] {
         site.set_maintenance(&cluster.name(node), false).await.unwrap();
     }
+    seen_down(&cluster, &[one, other]).await;
     let members = async || [is_member(&cluster, one).await, is_member(&cluster, other).await];
-    eventually("one is out", async || members().await != [true; 2]).await;
     tokio::time::sleep(4 * cluster.options.settings.replace_after).await;
-    assert_ne!(members().await, [false; 2]);
+    assert_eq!(members().await, [true; 2]);
+    let problems = site.health().await.unwrap().problems.join("\n");
+    assert!(problems.contains("repair waits for") && !problems.contains("by itself"), "{problems}");
     assert!(site.with_patience(SHORT_PATIENCE).search(&ids(&stored)).await.is_err());
     for node in [one, other] {
         let removed = site.remove(&cluster.name(node), false, &[]).await;
@@ -116,6 +123,46 @@ async fn two_owners_are_not_both_given_up_while_the_third_is_behind() {
     cluster.restart(one).await;
     cluster.restart(other).await;
     assert_fully_stored(&cluster, &ids(&stored), 2).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn two_owners_are_not_given_up_while_the_third_is_off_for_maintenance() {
+    let mut cluster = impatient_cluster(5).await;
+    let site = cluster.site();
+    let layout = site.fresh_layout().await.unwrap().unwrap();
+    let owners = Vec::from_iter(layout.owners(Partition::of_prefix(0)).iter());
+    for &node in &owners {
+        site.set_maintenance(&cluster.name(node), true).await.unwrap();
+        cluster.stop(node).await;
+    }
+    seen_down(&cluster, &owners).await;
+    for &node in &owners[1..] {
+        site.set_maintenance(&cluster.name(node), false).await.unwrap();
+    }
+    tokio::time::sleep(4 * cluster.options.settings.replace_after).await;
+    for node in owners {
+        assert!(is_member(&cluster, node).await);
+    }
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn draining_a_node_that_was_given_up_frees_it_only_once_it_has_handed_over() {
+    let mut cluster = impatient_cluster(5).await;
+    let (site, name) = (cluster.site(), cluster.name(4));
+    site.put(chunks(u64::MAX, 300), 2).await.unwrap();
+    cluster.stop(4).await;
+    eventually("it is out", async || !is_member(&cluster, 4).await).await;
+    let damage = |tx: catalog::Txn| async move {
+        tx.put("flock", &crate::Damage { present_state: true, ..Default::default() });
+        Ok::<_, catalog::CatalogError>(())
+    };
+    site.catalog().transact(damage).await.unwrap();
+    site.drain(&name).await.unwrap();
+    let removed = site.remove(&name, false, &[]).await;
+    assert!(matches!(removed, Err(AdminError::Refused(_))), "{removed:?}");
+
+    cluster.restart(4).await;
+    eventually("it can go", async || site.remove(&name, false, &[]).await.is_ok()).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
