@@ -29,8 +29,7 @@ pub enum DiskError {
     /// Retrying will not help.
     #[error("{0}")]
     Damaged(String),
-    /// No node that answers has a chunk, and the text names any that may. Retrying helps only once one
-    /// has come back, or the chunk is mended.
+    /// No node has a chunk. Retrying helps only once one has come back, or the chunk is mended.
     #[error("{0}")]
     Missing(String),
 }
@@ -61,8 +60,10 @@ impl From<ReadError> for DiskError {
     fn from(error: ReadError) -> Self {
         match error {
             ReadError::Malformed(_) => Self::Damaged(error.to_string()),
-            ReadError::Missing(_) | ReadError::Unfound { .. } => Self::Missing(error.to_string()),
-            ReadError::Unavailable(_) => Self::Unavailable(error.to_string()),
+            ReadError::Missing(_) => Self::Missing(error.to_string()),
+            ReadError::Unavailable(_) | ReadError::Unfound { .. } => {
+                Self::Unavailable(error.to_string())
+            }
         }
     }
 }

@@ -3,6 +3,7 @@
 use futures::FutureExt;
 use link::Link;
 use site::{Hold, Site};
+use tree::ReadError;
 
 use crate::disks::{Need, Shared};
 use crate::draft::Draft;
@@ -108,15 +109,15 @@ async fn settle(
     let damaged = |cause| {
         shared.site.doubt(parent.root.top.map(|top| top.page));
         DiskError::Damaged(format!(
-            "the last writes to disk {id} lie over data that is lost or out of reach ({cause}); \
-             `stop` the flock again once that is mended, or `restore` a snapshot"
+            "the last writes to disk {id} lie over data that is lost ({cause}); `stop` the flock \
+             again once that is mended, or `restore` a snapshot"
         ))
     };
     let (mut folded, mut lost) = (fold(empty.pending(&entries)?).await, None);
     if let Err(DiskError::Missing(cause)) = folded {
         let mut pending = empty.pending(&entries)?;
         for (block, error) in pending.unreadable(reader).await {
-            if error.absent().is_some() {
+            if let ReadError::Missing(_) = error {
                 pending.leave_out(&block);
             }
         }

@@ -10,13 +10,12 @@ use std::time::{Duration, Instant};
 use catalog::{Mirror, Node, Role, Txn};
 use format::Name;
 use futures::{FutureExt, TryFutureExt};
-use jiff::Timestamp;
 use parking_lot::Mutex;
 use tokio_util::task::AbortOnDropHandle;
 
 use crate::commands::{evacuate, launch, promote, snapshot, stop};
 use crate::flocks::heir;
-use crate::records::{Flock, Job, Kind, LIMITS_KEY, Lane, Outcome, Progress, Run, Task};
+use crate::records::{Flock, Job, Kind, LIMITS_KEY, Lane, Outcome, Progress, Reading, Run, Task};
 use crate::transfer::{incoming, outgoing};
 use crate::{Error, Flocks, Limits, Result, recover, relief, sparing, vms};
 
@@ -102,7 +101,7 @@ pub struct Runner {
     /// When a move's destination last told this runner that it expects the flock.
     pub heard: Mutex<Option<Instant>>,
     /// When the last letter that was answered left, and when it arrived by its destination's clock.
-    pub delivery: Mutex<Option<(Instant, Timestamp)>>,
+    pub delivery: Mutex<Option<(Instant, Reading)>>,
 }
 
 impl Runner {

@@ -120,6 +120,9 @@ pub struct Outgoing {
     pub ending: Option<Outcome>,
 }
 
+/// A time, and the link node whose clock it is by.
+pub type Reading = (Timestamp, Name);
+
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct Move {
     pub departure: Departure,
@@ -149,7 +152,7 @@ pub struct Move {
     pub stopped: Option<Timestamp>,
     /// The same moment as the destination would date it, from a letter that is not held up.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub stopped_there: Option<Timestamp>,
+    pub stopped_there: Option<Reading>,
     pub launched: bool,
     /// The destination had all of the flock when it launched it.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]

@@ -47,7 +47,7 @@ pub(super) async fn answer(
     asked: &JobLetter,
     mut may_found: bool,
 ) -> Result<Report> {
-    let (id, received) = (&asked.id, Some(Timestamp::now()));
+    let (id, received) = (&asked.id, Timestamp::now());
     if matches!(asked.ask, Ask::Take(_)) && asked.memory_bytes.is_some() {
         Box::pin(live::refuse_if_lost(flocks, letter, id)).await?;
     }
@@ -96,7 +96,7 @@ pub(super) async fn answer(
                 closed,
                 deleted,
                 progress,
-                received,
+                received: Some((received, flocks.me.clone())),
             })
         })
         .await
@@ -195,7 +195,9 @@ async fn apply(
         return Received::load(tx, id).await.map(recorded);
     }
     if job.outcome.is_some() || job.task.arrival == Some(Arrival::Taken) {
-        correct_downtime(tx, &mut job, asked);
+        if job.task.timed_by.as_ref().is_none_or(|node| *node == flocks.me) {
+            correct_downtime(tx, &mut job, asked);
+        }
         return Ok(recorded(job));
     }
     // A snapshot that has begun to arrive may have been launched, so it finishes before the next.
@@ -213,8 +215,11 @@ async fn apply(
         (Ask::Take(_), _) => {
             job.task.disks_only = asked.disks_only;
             job.task.memory_bytes = asked.memory_bytes;
-            job.task.stopped = stopped_at(asked).into_iter().chain(asked.stopped).min();
-            job.task.timed_by = Some(flocks.me.clone());
+            // Only readings of one clock can be compared.
+            let is_mine = asked.stopped.as_ref().is_none_or(|(_, node)| *node == flocks.me);
+            let own = stopped_at(asked).filter(|_| is_mine).map(|time| (time, flocks.me.clone()));
+            (job.task.stopped, job.task.timed_by) =
+                own.into_iter().chain(asked.stopped.clone()).min().unzip();
             job.save(tx);
             let cargo = job.cargo(tx).await?;
             let networks =

@@ -12,7 +12,8 @@ use super::rounds::{self, Next};
 use super::wire::{self, Body, JobLetter, Letter, Report, Want};
 use crate::handover::{Arrival, Ask, Departure};
 use crate::records::{
-    Cargo, Flock, Job, Live, Move, Outcome, Outgoing, Placed, Reached, Run, Schedule, Slowed, Step,
+    Cargo, Flock, Job, Live, Move, Outcome, Outgoing, Placed, Reached, Reading, Run, Schedule,
+    Slowed, Step,
 };
 use crate::runner::Runner;
 use crate::{Error, Flocks, Result, When};
@@ -53,7 +54,7 @@ pub async fn letter(
         round: task.round,
         cargo: if is_news { Some(job.cargo(tx).await?) } else { None },
         down_for: task.moving.as_ref().and_then(down_for),
-        stopped: task.moving.as_ref().and_then(|moving| moving.stopped_there),
+        stopped: task.moving.as_ref().and_then(|moving| moving.stopped_there.clone()),
         memory_bytes: live.map(|live| live.memory_bytes),
         until,
         ending: task.ending.clone(),
@@ -69,9 +70,9 @@ fn down_for(moving: &Move) -> Option<SignedDuration> {
 }
 
 /// Reckons [`Move::stopped_there`] from the last letter that was answered.
-pub fn stopped_there(runner: &Runner, moving: &Move) -> Option<Timestamp> {
-    let (sent, received) = (*runner.delivery.lock())?;
-    received.checked_add(sent.elapsed()).ok()?.checked_sub(down_for(moving)?).ok()
+pub fn stopped_there(runner: &Runner, moving: &Move) -> Option<Reading> {
+    let (sent, (received, node)) = runner.delivery.lock().clone()?;
+    Some((received.checked_add(sent.elapsed()).ok()?.checked_sub(down_for(moving)?).ok()?, node))
 }
 
 pub async fn send(flocks: &Flocks, letter: &Letter, to: &Name) -> Result<Report> {
@@ -83,7 +84,7 @@ pub async fn send(flocks: &Flocks, letter: &Letter, to: &Name) -> Result<Report>
 async fn send_for(runner: &Runner, letter: &Letter, to: &Name) -> Result<Report> {
     let sent = Instant::now();
     let report = send(&runner.flocks, letter, to).await?;
-    *runner.delivery.lock() = report.received.map(|received| (sent, received));
+    *runner.delivery.lock() = report.received.clone().map(|received| (sent, received));
     *runner.heard.lock() = (report.arrival == Some(Arrival::Expected)).then(Instant::now);
     Ok(report)
 }

@@ -308,13 +308,13 @@ async fn stop(runner: &Runner, moving: &Move) -> Result<()> {
     if heard.is_none_or(|at| at.elapsed() > HEARD_AGE_MAX) && !is_expected().await {
         return go_to(runner, Step::Restarting).await;
     }
-    let stopped_there = exchange::stopped_there(runner, moving);
+    let stopped_there = &exchange::stopped_there(runner, moving);
     let record = |tx: Txn, mut job: Sent| async move {
         let (mut flock, sent) = tokio::try_join!(job.locked_flock(&tx), job.cargo(&tx))?;
         let description = flock.live()?.describe(&tx).await?;
         let is_kept = sent.snapshot.is_some_and(|label| flock.entry_by_id(&label.id).is_some());
         if let Some(moving) = &mut job.task.moving {
-            (moving.live, moving.stopped_there) = (live.clone(), stopped_there);
+            (moving.live, moving.stopped_there) = (live.clone(), stopped_there.clone());
         }
         let is_sent =
             is_kept && sent.off == flock.off() && sent.description.same_content(&description);

@@ -20,7 +20,7 @@ use serde::{Deserialize, Serialize};
 use super::{answer, estimate, given_up, live, recheck, releases, room};
 use crate::handover::{Arrival, Ask, Term};
 use crate::protect::notice;
-use crate::records::{Cargo, Key, Outcome, Plan, Progress, Reached};
+use crate::records::{Cargo, Key, Outcome, Plan, Progress, Reached, Reading};
 use crate::{Error, Estimated, Flocks, Result, VmView, retraction};
 
 const JSON_BYTES_MAX: u64 = 32 << 20;
@@ -123,7 +123,7 @@ pub struct JobLetter {
     pub down_for: Option<SignedDuration>,
     /// See [`crate::records::Move::stopped_there`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub stopped: Option<Timestamp>,
+    pub stopped: Option<Reading>,
     pub until: Want,
     /// Present for a live move: what its memory has cost so far.
     #[serde(default, skip_serializing_if = "Option::is_none")]
@@ -204,7 +204,7 @@ pub struct Report {
     pub progress: Progress,
     /// When the letter came, by the destination's clock.
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub received: Option<Timestamp>,
+    pub received: Option<Reading>,
 }
 
 impl Letter {
