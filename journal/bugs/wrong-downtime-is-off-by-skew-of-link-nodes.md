@@ -6,6 +6,8 @@ Found by a tester, a model. With one clock 30 s ahead, moves of 0.1 s gave -29.9
 
 **Fix.** The job records whose clock dated the stop. The runner reads that clock while it launches, and allows for the difference.
 
+**Failed attempt.** At first the corrections for a held-up hand-over still compared readings of different nodes, and the case failed now and then. Each reading now names its node.
+
 **Test.** The case of this name.
 
 **Cost.** One call within the site. If that node has just failed, the launch is recorded up to 2 s later, and the skew stays in the figure.
