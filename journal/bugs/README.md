@@ -83,6 +83,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A renumbered site never came back](hang-renumbered-site-never-comes-back.md)
 - [A lost site's copies kept their places in the queue](hang-replaced-sites-copies-block-the-queue.md)
 - [A restart beside two dead nodes ended repair and sweeping](hang-restart-beside-two-dead-nodes-ends-repair-and-sweeping.md)
+- [A full node that has restarted fails collection beside a dead node](hang-restarted-full-node-fails-gc-beside-dead-node.md)
 - [A restore forgot the new addresses of running nodes](hang-restore-forgets-new-addresses.md)
 - [Nobody found a catalog that was restored on a spare](hang-restore-on-spare-is-never-found.md)
 - [A restored site freed nothing while its paired site ran 0.6.0](hang-restore-stops-collection-while-peer-is-older.md)
@@ -264,6 +265,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [With the command line of 0.6.0, a refused request id stays refused](promise-last-releases-command-stays-refused.md)
 - [The command line of 0.5.0 cannot export a disk that a later release has written to](promise-last-releases-export-fails.md)
 - [A libvirt guest runs at both sites if its latch is deleted](promise-latch-can-be-deleted-through-monitor.md)
+- [A libvirt guest that obeys a failed stop late can stay off](promise-late-libvirt-guest-is-left-off.md)
 - [A drain or live move forgot that a guest might still shut down](promise-late-shutdown-forgotten-by-live-move.md)
 - [A guest under hooks that shut down late was never started again](promise-late-shutdown-under-hooks.md)
 - [libvirt rejected a disk whose name was not ASCII](promise-libvirt-rejects-disk-name.md)
@@ -403,11 +405,13 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [The home reported a copy that its restored standby no longer had](wrong-protection-names-copy-that-restored-standby-lost.md)
 - [`protection` named a copy that had failed](wrong-protection-names-copy-that-standby-lacks.md)
 - [`protection` named a copy that had been deleted](wrong-protection-reports-copy-deleted-before-protect.md)
+- [A restart forgets that a hooked guest was cut off](wrong-restart-forgets-cut-off-guest-and-launch-leaves-it-off.md)
 - [After a restore, `status` advised removing a sound flock](wrong-restore-tells-operator-to-remove-a-sound-flock.md)
 - [A flock restored to a damaged snapshot could be moved](wrong-restore-to-damaged-snapshot-moves.md)
 - [After a failed `stop`, a hooked guest was booted at every power-off](wrong-revived-guest-is-booted-at-every-power-off.md)
 - [A promoted site's schedule did not copy its own snapshot](wrong-schedule-skips-own-snapshot-after-failover.md)
 - [A second restore unmarked a flock whose disks were of different instants](wrong-second-restore-unmarks-mixed-flock.md)
+- [`show` says to destroy a sound guest](wrong-show-says-to-destroy-a-sound-guest.md)
 - [A repeated `site init` ignored a new rack, weight or file](wrong-site-init-ignores-new-rack-and-config.md)
 - [A restored flock pinned chunks that had been collected](wrong-snapshot-after-restore-unreadable.md)
 - [A snapshot is called lost while nodes that were given up have it](wrong-snapshot-called-lost-while-given-up-nodes-have-it.md)

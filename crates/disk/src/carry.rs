@@ -172,7 +172,11 @@ impl Attached {
             let mut backoff = Backoff::default();
             let root = &loop {
                 match self.add_to(root, left_out, hold).await {
-                    Err(error @ (DiskError::Unavailable(_) | DiskError::Missing(_))) => {
+                    Err(
+                        error @ (DiskError::Unavailable(_)
+                        | DiskError::Missing(_)
+                        | DiskError::Unfound(_)),
+                    ) => {
                         catalog.transact(|tx| async move { hold.require(&tx).await }).await?;
                         backoff.after(&self.lease.disk, "completing a cut", &error).await;
                     }

@@ -32,6 +32,9 @@ pub enum DiskError {
     /// No node has a chunk. Retrying helps only once one has come back, or the chunk is mended.
     #[error("{0}")]
     Missing(String),
+    /// As `Missing`, but a node that is silent may have the chunk, so no write may be given up for it.
+    #[error("{0}")]
+    Unfound(String),
 }
 
 impl DiskError {
@@ -61,9 +64,8 @@ impl From<ReadError> for DiskError {
         match error {
             ReadError::Malformed(_) => Self::Damaged(error.to_string()),
             ReadError::Missing(_) => Self::Missing(error.to_string()),
-            ReadError::Unavailable(_) | ReadError::Unfound { .. } => {
-                Self::Unavailable(error.to_string())
-            }
+            ReadError::Unfound { .. } => Self::Unfound(error.to_string()),
+            ReadError::Unavailable(_) => Self::Unavailable(error.to_string()),
         }
     }
 }

@@ -47,7 +47,9 @@ pub async fn fence(
             Err(error) => Err(error),
         };
         match settled {
-            Err(error @ DiskError::Unavailable(_)) if attempts < ATTEMPTS_MAX => {
+            Err(error @ (DiskError::Unavailable(_) | DiskError::Unfound(_)))
+                if attempts < ATTEMPTS_MAX =>
+            {
                 backoff.after(id, "fencing", &error).await;
             }
             settled => return settled,

@@ -357,7 +357,11 @@ impl Attached {
                     tracing::debug!(disk = self.lease.disk, ?range, cause, ?waited, "a slow read");
                 }
                 match done.map_err(DiskError::from) {
-                    Err(error @ (DiskError::Unavailable(_) | DiskError::Missing(_))) => {
+                    Err(
+                        error @ (DiskError::Unavailable(_)
+                        | DiskError::Missing(_)
+                        | DiskError::Unfound(_)),
+                    ) => {
                         backoff.after(&self.lease.disk, "a read", &error).await;
                     }
                     done => return done,

@@ -139,7 +139,7 @@ impl Attached {
             while let Err(error) = self.fold(Goal::Background).await {
                 let full = matches!(error, DiskError::Full(_)).then(|| error.clone());
                 self.site_full.send_replace(full);
-                if matches!(error, DiskError::Missing(_))
+                if matches!(error, DiskError::Missing(_) | DiskError::Unfound(_))
                     && !self.folding.has_met_loss.swap(true, Relaxed)
                 {
                     self.shared.site.doubt(self.state.lock().root.top.map(|top| top.page));

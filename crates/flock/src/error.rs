@@ -119,9 +119,10 @@ impl From<DiskError> for Error {
         let text = error.to_string();
         match error {
             DiskError::Full { .. } => Self::Full(text),
-            DiskError::Unavailable(_) | DiskError::Missing(_) | DiskError::Superseded(_) => {
-                Self::Unavailable(text)
-            }
+            DiskError::Unavailable(_)
+            | DiskError::Missing(_)
+            | DiskError::Unfound(_)
+            | DiskError::Superseded(_) => Self::Unavailable(text),
             _ => Self::Failed(text),
         }
     }

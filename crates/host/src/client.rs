@@ -467,7 +467,9 @@ impl HostError {
             DiskError::Refused { .. } | DiskError::Superseded { .. } => {
                 Self::NotAssigned { vm: vm.clone() }
             }
-            DiskError::Unavailable { .. } => Self::Unavailable(format!("VM {vm}: {error}")),
+            DiskError::Unavailable(_) | DiskError::Unfound(_) => {
+                Self::Unavailable(format!("VM {vm}: {error}"))
+            }
             _ => Self::Disk { vm: vm.clone(), cause: error.to_string() },
         }
     }
