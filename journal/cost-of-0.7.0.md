@@ -30,3 +30,19 @@ The same on 7cf2c10, with `bench/disk-io.sh` for the last row.
 | Writes of 4 KiB with a flush over existing data, a second | 742, 772, 664 | 568, 612, 530 |
 
 By the medians, a first move runs 9% later and the storm 11%, and flushed writes are 12% and 23% fewer.
+
+## After the fixes to restores and absent chunks
+
+The same on 1dbf63a. Its second run waited 23 s in all for a processor, and no other run over 5 s.
+
+| | 0.6.0 | With the fixes |
+|---|--:|--:|
+| A first move, until running, s | 3.08, 3.02, 3.32 | 3.26, 3.48, 3.20 |
+| A repeat move, until running, s | 0.91, 0.82, 0.85 | 0.88, 0.90, 0.78 |
+| A storm of 50 clones, until running, s | 1.67, 1.65, 1.66 | 1.68, 1.99, 1.71 |
+| The storm, until complete, s | 3.02, 2.89, 2.88 | 3.55, 3.41, 3.13 |
+| Writes of 4 KiB with a flush, a second | 713, 685, 677 | 674, 558, 646 |
+| A snapshot of a busy disk, ms | 42, 46, 45 | 38, 48, 44 |
+| A live move's pause, ms | 201, 190, 204 | 194, 214, 196 |
+
+By the medians, a first move runs 6% later, the storm completes 18% later, and flushed writes are 6% fewer.

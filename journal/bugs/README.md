@@ -230,6 +230,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A domain outlived its move when libvirt was restarting](promise-domain-outlives-forced-move.md)
 - [A guest whose QEMU hook used `-drive` could not move live](promise-drain-fails-for-hook-that-uses-drive.md)
 - [A drain left one copy of every chunk](promise-drain-leaves-too-few-copies.md)
+- [A drain that changes its runner fails if a VM is off](promise-drain-on-cut-off-runner-fails-for-a-vm-that-is-off.md)
 - [With the link cut, a drain paused a guest of an arriving flock for 22 s](promise-drain-pauses-arriving-guest-past-its-bound.md)
 - [`move --dry-run` passed options that the move refused](promise-dry-run-passes-a-refused-move.md)
 - [An earlier promotion, of a flock since deleted, fenced a later one](promise-earlier-promotion-beats-later.md)
