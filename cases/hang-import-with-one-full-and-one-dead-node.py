@@ -7,7 +7,7 @@ from cluster import noise
 from storage_site import main
 from verdict import (
     SetUpFailed,
-    need,
+    until,
 )
 
 
@@ -28,7 +28,9 @@ def test(s, control):
         s.try_import(next(names), s.home / "small.raw")
         return room < 2048
 
-    need(top_up, 40, "e5 to be full")
+    # Each reaches e5 only by chance, so it can take over twenty.
+    if not any(until(top_up, 0) for _ in range(100)):
+        raise SetUpFailed("e5 did not fill")
 
     s.stop("e2")
     if control:

@@ -9,6 +9,7 @@ These showed on a machine of 32 cores at loads of 80 to 290.
 | `many_readers_get_a_chunk_after_the_first_goes_away` | A read failed in 2 runs of 150 | [A bug](bugs/wrong-crowd-is-told-that-every-fetch-failed.md) | With its fix, 600 runs passed |
 | `scattered_writes_replace_no_leaf_until_it_has_many` | Too few leaves were replaced in 1 run of 40 | Which patches are ripe depends on where in a round a background fold falls | Folds now fall between rounds. All of 150 runs replaced 298 leaves, where over 250 must be |
 | The case `wrong-stalled-leader-makes-healthy-nodes-down` | Its set-up failed 5 runs of 5 at a load of about 250 | It needs 4,096 catalog writes, and allowed 70 s for them | It counts commands, and gives up after 70 s without a snapshot |
+| The case `hang-import-with-one-full-and-one-dead-node` | Its set-up failed 2 runs of 60 | It fills a node by a random number of steps, each of about 2 s, and allowed 40 s | It counts steps |
 
 The first guess for the second was that cuts kept background folds from finishing. Only waiting for those still failed 3 runs of 150, with 230 or 231 leaves.
 
