@@ -1,21 +1,15 @@
 """A BIOS guest boots from its first bootable disk, also after `disk rm` and `disk add` have replaced its root disk."""
 
+from bios_disks import image, printing
 from cluster import cluster
 from real_guests import console, shown
 from verdict import CONTROL, conclude, need, until
-
-# mov dx, 0x3f8; for each letter: mov al, letter; out dx, al; then halt for ever.
-BOOT_SECTOR = (
-    b"\xba\xf8\x03"
-    + b"".join(b"\xb0%c\xee" % letter for letter in b"BOOTED\n")
-    + b"\xfa\xf4\xeb\xfd"
-)
 
 
 def check():
     with cluster("--nodes", 3, "--hosts", 1, "--rtt", "20ms", "--cache", "64MiB") as c:
         root, file = c.scratch / "root.raw", c.scratch / "f.toml"
-        root.write_bytes((BOOT_SECTOR.ljust(510, b"\0") + b"\x55\xaa").ljust(8 << 20, b"\0"))
+        root.write_bytes(image(printing(b"BOOTED")))
         data = "" if CONTROL else ', { name = "data", size = "8MiB" }'
         file.write_text(
             f'name = "f"\n[[vm]]\nname = "a"\nmemory = "64MiB"\ndisks = [{{ name = "root", image = "root.raw" }}{data}]\n'
