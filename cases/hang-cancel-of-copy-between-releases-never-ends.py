@@ -4,15 +4,12 @@ import os
 import time
 
 from cluster import binary, old_release
-from partitioned_sites import ALL
 from sites_by_hand import main
 from verdict import need
 
 
 def trial(s, control):  # In the control both sites are upgraded.
-    s.site("east", {"e1": ALL})
-    s.site("west", {"w1": ALL})
-    s.run("site", "pair", "east", "west")
+    s.found_pair()
     s.load("east", "shop", {"a": os.urandom(32 << 20)})
     s.run("link", "cap", "east", "west", "1mbit")
     job = s.run("copy", "east:shop@one", "west", "--detach")["job"]

@@ -6,21 +6,15 @@ In the control no node is down."""
 import os
 
 from cluster import cluster
-from lose_chunks import lose
+from lose_chunks import launch_over_unnoticed_loss
 from nbd import Disk
-from two_sites import make, uri
-from verdict import CONTROL, conclude, need, until
+from two_sites import uri
+from verdict import CONTROL, conclude, until
 
 
 def check():
     with cluster("--nodes", 3, "--hosts", 1, "--link-nodes", 1, "--rtt", "5ms") as c:
-        image = make(c, mib=1)["a"]["d"].read_bytes()
-        c.run("copy", "east:shop@base", "west")
-        need(lambda: c.run("status", "east")["healthy"], 30, "three copies")
-        need(lambda: lose(c, "east", image[70000:70100]) == 3, 20, "their loss")
-        if not CONTROL:
-            c.kill(min(c.nodes("east", "storage"), key=lambda node: len(node["roles"])))
-        need(lambda: c.works("launch", "east:shop", "--disks-only"), 60, "the launch")
+        launch_over_unnoticed_loss(c, kill_owner=not CONTROL)
         disk = Disk(uri(c, "east:shop"), 120)
         disk.write(17 * 4096, os.urandom(512))
         disk.flush()

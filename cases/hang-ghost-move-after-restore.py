@@ -8,13 +8,9 @@ from verdict import (
     until,
 )
 
-ALL = "catalog,link,storage,host"
-
 
 def trial(sites, control):
-    sites.site("east", {"e1": ALL})
-    sites.site("west", {"w1": ALL})
-    sites.run("site", "pair", "east", "west")
+    sites.found_pair()
     sites.load("east", "shop", {"a": os.urandom(16 << 20)})
     sites.run("site", "backup", "east", "backup.json")
     sites.run("link", "cap", "east", "west", "8mbit")
@@ -22,10 +18,8 @@ def trial(sites, control):
         sites.run("move", "east:shop", "west", "--disks-only", "--when", "complete", "--detach")
         if not until(lambda: sites.run("job", "ls", "west")["jobs"], 20):
             raise SetUpFailed("the move did not reach west")
-    sites.stop("e1")  # East loses its catalog while the move is under way.
-    sites.restore("e1", "backup.json")
-    sites.start("e1")
-    sites.settle("east")
+    # East loses its catalog while the move is under way.
+    sites.restart_restored("e1", "backup.json")
     sites.run("link", "cap", "east", "west", "off")
 
     def jobs():

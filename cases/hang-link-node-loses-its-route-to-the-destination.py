@@ -4,7 +4,6 @@ import time
 
 import own_firewall
 from cluster import cluster
-from own_firewall import port
 from two_sites import jobs, make
 from verdict import CONTROL, enter_namespace, report
 
@@ -19,11 +18,8 @@ def main():
             make(c, f"f{n}", 1)
         if CONTROL:
             c.kill(c.nodes(victim["site"], "link")[-1])  # Marking it gave it a new process.
-        else:  # Its interface to the other site goes down. Its own site still reaches it.
-            own_firewall.drop(
-                [port(n, "wan_address") for n in c.nodes("west", "link")],
-                [port(victim, "wan_listen")],
-            )
+        else:
+            own_firewall.cut_from_other_site(c, victim, "west")
         time.sleep(8)
         for n in range(FLOCKS):
             c.run("move", f"east:f{n}", "west", "--disks-only", "--detach")

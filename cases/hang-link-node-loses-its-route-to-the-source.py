@@ -7,7 +7,6 @@ from concurrent.futures import ThreadPoolExecutor
 import own_firewall
 from cluster import cluster
 from nbd import Disk
-from own_firewall import port
 from two_sites import jobs, make, uri
 from verdict import (
     CONTROL,
@@ -32,11 +31,8 @@ def main():
         address = uri(c, "west:shop")
         if CONTROL:
             c.kill(c.nodes(victim["site"], "link")[-1])  # Marking it gave it a new process.
-        else:  # Its interface to the other site goes down. Its own site still reaches it.
-            own_firewall.drop(
-                [port(n, "wan_address") for n in c.nodes("east", "link")],
-                [port(victim, "wan_listen")],
-            )
+        else:
+            own_firewall.cut_from_other_site(c, victim, "east")
         time.sleep(8)
         moves = [
             c.run("move", f"east:small{n}", "west", "--force", "--detach")["job"] for n in range(6)

@@ -2,7 +2,6 @@
 
 import os
 
-from partitioned_sites import ALL
 from sites_by_hand import main
 from stepped_clock import Clock
 from verdict import need
@@ -18,9 +17,7 @@ def trial(sites, control):
     def has_no_job():
         return not sites.run("job", "ls", "west")["jobs"]
 
-    sites.site("east", {"e1": ALL})
-    sites.site("west", {"w1": ALL})
-    sites.run("site", "pair", "east", "west")
+    sites.found_pair()
     clocks = {name: Clock(sites.home / name) for name in sites.nodes}
     for name, clock in clocks.items():
         sites.stop(name)

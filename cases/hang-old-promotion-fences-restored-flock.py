@@ -2,8 +2,9 @@
 
 The third site never had the flock. In the control it is up, so the promotion's job has ended."""
 
-from partitioned_sites import ALL, jobs_end
+from partitioned_sites import jobs_end
 from sites_by_hand import main
+from three_sites import copy_and_back_up
 from verdict import need, until
 
 
@@ -11,15 +12,7 @@ def trial(sites, control):
     def state(site):
         return sites.run("show", f"{site}:shop")["state"]
 
-    sites.site("east", {"e1": ALL, "e2": "host"})
-    sites.site("west", {"w1": ALL})
-    sites.site("north", {"n1": ALL})
-    sites.run("site", "pair", "east", "west")
-    sites.run("site", "pair", "west", "north")
-    sites.load("east", "shop", {"vm": b"imported".ljust(1 << 20, b".")})
-    sites.run("copy", "east:shop@one", "west")
-    jobs_end(sites, "east")
-    sites.run("site", "backup", "east", "backup.json")
+    copy_and_back_up(sites, partner_of_north="west")
     if not control:
         sites.stop("n1")
     sites.run("promote", "west:shop", "--force")

@@ -10,9 +10,7 @@ ALL = "catalog,link,storage,host"
 
 
 def trial(sites, control):
-    sites.site("east", {"e1": ALL})
-    sites.site("west", {"w1": ALL})
-    sites.run("site", "pair", "east", "west")
+    sites.found_pair()
     sites.run("job", "limits", "west", "--copies", "1")  # With the default, it takes 32 copies.
     sites.load("east", "big", {"a": os.urandom(32 << 20)})
     sites.run("link", "cap", "east", "west", "8mbit")

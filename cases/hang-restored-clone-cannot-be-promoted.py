@@ -3,15 +3,13 @@
 import os
 import time
 
-from partitioned_sites import ALL, get, put
+from partitioned_sites import get, put
 from sites_by_hand import main
 from verdict import need, until
 
 
 def trial(sites, control):  # In the control the clone has a snapshot.
-    sites.site("east", {"e1": ALL})
-    sites.site("west", {"w1": ALL})
-    sites.run("site", "pair", "east", "west")
+    sites.found_pair()
     sites.load("east", "template", {"a": os.urandom(1 << 20)})
     sites.run("launch", "east:template@one", "--as", "shop", "--disks-only")
     put(sites, "east:shop", "a year of work")

@@ -3,7 +3,6 @@
 import os
 import time
 
-from partitioned_sites import ALL
 from sites_by_hand import main
 from verdict import (
     SetUpFailed,
@@ -12,9 +11,7 @@ from verdict import (
 
 
 def trial(sites, control):
-    sites.site("east", {"e1": ALL})
-    sites.site("west", {"w1": ALL})
-    sites.run("site", "pair", "east", "west")
+    sites.found_pair()
     sites.load("east", "shop", {"a": os.urandom(16 << 20)})
     sites.run("launch", "east:shop", "--disks-only")
     if control:
@@ -30,10 +27,7 @@ def trial(sites, control):
         "job", "wait", sites.run("move", "west:shop", "east", "--detach")["job"]
     )  # The flock is home again.
     time.sleep(2)
-    sites.stop("w1")
-    sites.restore("w1", "backup.json")
-    sites.start("w1")
-    sites.settle("west")
+    sites.restart_restored("w1", "backup.json")
     sites.run("link", "cap", "east", "west", "off")
 
     def still_open():

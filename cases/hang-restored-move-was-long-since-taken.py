@@ -3,15 +3,13 @@
 import os
 import signal
 
-from partitioned_sites import ALL, put
+from partitioned_sites import put
 from sites_by_hand import main
 from verdict import need, until
 
 
 def trial(sites, control):  # In the control the flock stays at west.
-    sites.site("east", {"e1": ALL})
-    sites.site("west", {"w1": ALL})
-    sites.run("site", "pair", "east", "west")
+    sites.found_pair()
     sites.load("east", "shop", {"vm": os.urandom(4 << 20)})
     sites.run("launch", "east:shop", "--disks-only")
     sites.signal("w1", signal.SIGSTOP)

@@ -3,7 +3,7 @@
 import os
 import time
 
-from partitioned_sites import ALL, put
+from partitioned_sites import put
 from sites_by_hand import main
 from stepped_clock import restart_with_clocks
 from verdict import need, until
@@ -30,9 +30,7 @@ def trial(sites, control):  # In the control only east's clock is wrong.
                 return False
         return True
 
-    sites.site("east", {"e1": ALL})
-    sites.site("west", {"w1": ALL})
-    sites.run("site", "pair", "east", "west")
+    sites.found_pair()
     clocks = restart_with_clocks(sites)
     sites.settle("east")
     sites.settle("west")

@@ -14,22 +14,16 @@ STORES = ["s1", "s2", "s3"]
 
 
 def trial(s, control):  # In the control every copy can be read.
-    sectors, library = bad_sectors.prepare(s)
-    s.found("east", "c", "catalog,link")
-    for name in STORES:
-        s.join("east", name, "storage", start=False)
-        s.start(name, env={"LD_PRELOAD": str(library)})
-    s.settle("east")
+    sectors = bad_sectors.found(s, STORES)
     s.signal("s3", signal.SIGSTOP)
     s.stop("c"), s.start("c")  # So that no write waits in a socket of that node.
     need(lambda: sum(not n["up"] for n in s.status("east")["nodes"]) == 1, 60, "s3 to be down")
     image = os.urandom(1 << 20)
     s.load("east", "bad", {"vm": image})
     s.load("east", "good", {"vm": os.urandom(200 << 20)})  # More chunks than one offer holds.
-    packs = [pack for name in STORES for pack in (s.home / name / "data/store/packs").iterdir()]
-    places = [(pack, at) for pack in packs if (at := pack.read_bytes().find(image[:64])) >= 0]
+    places = bad_sectors.places_of(s, STORES, image[:64])
     if not control:
-        sectors.write_text("".join(f"{pack.stat().st_ino} {at}\n" for pack, at in places))
+        bad_sectors.spoil(sectors, places)
     s.stop("c"), s.start("c")
     s.signal("s3", signal.SIGCONT)
 

@@ -7,7 +7,7 @@ import time
 import urllib.error
 import urllib.request
 
-from partitioned_sites import ALL, main
+from partitioned_sites import main
 from verdict import need, until
 
 
@@ -27,9 +27,7 @@ def trial(s, control):  # The control cancels without `done`.
         freed += s.run("gc", "east")["bytes_freed"]
         return freed > 7 << 20
 
-    s.site("east", {"e1": ALL})
-    s.site("west", {"w1": ALL})
-    s.run("site", "pair", "east", "west")
+    s.found_pair()
     token = s.run(
         "credential", "create", "east", "p", "--role", "operator", "--project", "default"
     )["token"]

@@ -3,7 +3,7 @@
 import os
 import time
 
-from partitioned_sites import ALL, main
+from partitioned_sites import main
 from verdict import need, until
 
 
@@ -13,9 +13,7 @@ def trial(s, control):  # The control leaves the cancel out.
         freed += s.run("gc", "east")["bytes_freed"]
         return freed > 7 << 20
 
-    s.site("east", {"e1": ALL})
-    s.site("west", {"w1": ALL})
-    s.run("site", "pair", "east", "west")
+    s.found_pair()
     s.load("east", "shop", {"a": os.urandom(8 << 20)})
     s.run("site", "backup", "west", s.home / "backup")
     s.run("job", "limits", "west", "--copies", 0)

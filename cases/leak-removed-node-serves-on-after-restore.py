@@ -25,10 +25,7 @@ def trial(sites, control):
     sites.settle("east")
     if control:
         sites.run("site", "backup", "east", "backup.json")
-    sites.stop("e1")
-    sites.restore("e1", "backup.json")
-    sites.start("e1")
-    sites.settle("east")
+    sites.restart_restored("e1", "backup.json")
     print(
         "step 4, node join ->",
         sites.attempt("node", "join", "--token", sites.token("east"), *sites.options("e2"))[1],

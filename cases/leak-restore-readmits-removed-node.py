@@ -21,10 +21,7 @@ def trial(sites, control):
         raise SetUpFailed("e2 did not exit when it was removed")
     if control:
         sites.run("site", "backup", "east", "backup.json")
-    sites.stop("e1")
-    sites.restore("e1", "backup.json")
-    sites.start("e1")
-    sites.settle("east")
+    sites.restart_restored("e1", "backup.json")
     print(
         "step 4, node remove --force ->",
         sites.attempt("node", "remove", "east", "e2", "--force")[1],

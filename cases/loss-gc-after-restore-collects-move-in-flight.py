@@ -10,13 +10,9 @@ from verdict import (
     until,
 )
 
-ALL = "catalog,link,storage,host"
-
 
 def trial(sites, control):
-    sites.site("east", {"e1": ALL})
-    sites.site("west", {"w1": ALL})
-    sites.run("site", "pair", "east", "west")
+    sites.found_pair()
     sites.load("east", "shop", {"a": os.urandom(16 << 20)})
     sites.run("site", "backup", "east", "backup.json")
     disk, image = (
@@ -30,10 +26,7 @@ def trial(sites, control):
     sites.run("move", "east:shop", "west", "--disks-only")
 
     # East loses its catalog, but no chunk. Steps 1 to 6 of the manual follow.
-    sites.stop("e1")
-    sites.restore("e1", "backup.json")
-    sites.start("e1")
-    sites.settle("east")
+    sites.restart_restored("e1", "backup.json")
     until(lambda: all(job["ended"] for job in sites.run("job", "ls", "east")["jobs"]), 15)
     sites.run("verify", "east:shop@one")
     if not sites.run("show", "west:shop")["depends_on_source"]:

@@ -3,7 +3,7 @@
 import os
 import subprocess
 
-from partitioned_sites import ALL, connect
+from partitioned_sites import connect
 from sites_by_hand import main
 from stepped_clock import Clock
 from verdict import SetUpFailed, until
@@ -21,9 +21,7 @@ def trial(sites, control):
     def has_arrived():
         return not sites.run("show", "west:shop")["depends_on_source"]
 
-    sites.site("east", {"e1": ALL})
-    sites.site("west", {"w1": ALL})
-    sites.run("site", "pair", "east", "west")
+    sites.found_pair()
     sites.run("site", "backup", "east", "backup.json")
     image = os.urandom(16 << 20)
     sites.load("east", "shop", {"a": image})

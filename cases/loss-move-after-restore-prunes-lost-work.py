@@ -3,15 +3,13 @@
 import time
 from contextlib import suppress
 
-from partitioned_sites import ALL, put, text_of
+from partitioned_sites import put, text_of
 from sites_by_hand import main
 from verdict import need, until
 
 
 def trial(sites, control):
-    sites.site("east", {"e1": ALL})
-    sites.site("west", {"w1": ALL})
-    sites.run("site", "pair", "east", "west")
+    sites.found_pair()
     sites.load("east", "shop", {"a": bytes(1 << 20)})
 
     def work(text):
@@ -32,10 +30,7 @@ def trial(sites, control):
     sites.run("site", "backup", "east", "backup.json")
     work("tuesday")
     need(lambda: "tuesday" in held(), 30, "the copy of the new work")
-    sites.stop("e1")
-    sites.restore("e1", "backup.json")
-    sites.start("e1")
-    sites.settle("east")
+    sites.restart_restored("e1", "backup.json")
     time.sleep(12)
     before = held()
     if not control:

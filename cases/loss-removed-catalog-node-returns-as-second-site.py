@@ -6,10 +6,11 @@ import os
 import re
 
 from cluster import uris
+from lost_rack import restore_on_s1
 from nbd import Disk
-from partitioned_sites import get, jobs_end, put
+from partitioned_sites import get, put
 from sites_by_hand import main
-from verdict import need, until
+from verdict import until
 
 
 def trial(s, control):
@@ -41,21 +42,8 @@ def trial(s, control):
     old = s.home / "old.toml"
     old.write_text(s.config.read_text())
 
-    s.stop("c1", "h1")  # Their rack is given up for lost. The rest is as docs/catalog.md says.
-    s.stop("s1")
-    s.run("site", "restore", "backup.json", "--dir", s.home / "s1/node")
-    s.nodes["s1"]["roles"], s.nodes["c1"]["roles"] = "catalog,link,storage", "catalog"
-    s.list_urls("east")
-    s.start("s1")
-    token = need(lambda: s.token("east"), 60, "the restored catalog")
-    for name in ("s2", "s3", "h2"):
-        s.stop(name)
-        s.rejoin(name, token)
-        s.start(name)
-    s.run("node", "remove", "east", "c1", "--force")
-    jobs_end(s, "east")
-    need(lambda: s.run("launch", "east:shop", "--disks-only"), 60, "the launch", 1)
-    put(s, "east:shop", "new host")
+    s.stop("c1", "h1")  # Their rack is given up for lost.
+    restore_on_s1(s, removed=("c1",))
 
     for name in ["h1"] if control else ["c1", "h1"]:
         s.start(name)

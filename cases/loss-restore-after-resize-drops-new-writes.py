@@ -31,10 +31,7 @@ def trial(sites, control):
     if not control:
         sites.run("disk", "resize", "east:shop", "a", "root", "64MiB")
     write(sites.run("show", "east:shop"), (8 if control else 40) * MIB, os.urandom(4096))
-    sites.stop("e1")
-    sites.restore("e1", "backup.json")
-    sites.start("e1")
-    sites.settle("east")
+    sites.restart_restored("e1", "backup.json")
     if not until(lambda: all(job["ended"] for job in sites.run("job", "ls", "east")["jobs"]), 40):
         raise SetUpFailed("the confirm job did not end")
 

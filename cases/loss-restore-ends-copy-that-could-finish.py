@@ -4,7 +4,7 @@ import os
 import sys
 import time
 
-from partitioned_sites import ALL, main
+from partitioned_sites import main
 from verdict import SetUpFailed, until
 
 FLOCKS = ["f1", "f2", "f3", "f4"]
@@ -13,9 +13,7 @@ SILENT = "--refusing" not in sys.argv
 
 
 def trial(sites, control):  # In the control the source is down as long, but keeps its catalog.
-    sites.site("east", {"e1": ALL})
-    sites.site("west", {"w1": ALL})
-    sites.run("site", "pair", "east", "west")
+    sites.found_pair()
     for flock in FLOCKS:
         sites.load("east", flock, {"a": os.urandom(1 << 20)})
     sites.run("link", "cap", "east", "west", "1mbit")

@@ -3,15 +3,13 @@
 import time
 from contextlib import suppress
 
-from partitioned_sites import ALL, put, text_of
+from partitioned_sites import put, text_of
 from sites_by_hand import main
 from verdict import SetUpFailed, until
 
 
 def trial(sites, control):
-    sites.site("east", {"e1": ALL})
-    sites.site("west", {"w1": ALL})
-    sites.run("site", "pair", "east", "west")
+    sites.found_pair()
     sites.load("east", "shop", {"a": bytes(1 << 20)})
     sites.run("launch", "east:shop", "--disks-only")
     put(sites, "east:shop", "monday")
@@ -38,10 +36,7 @@ def trial(sites, control):
         raise SetUpFailed("the standby did not get the new work")
     if control:
         sites.run("site", "backup", "east", "backup.json")
-    sites.stop("e1")
-    sites.restore("e1", "backup.json")
-    sites.start("e1")
-    sites.settle("east")
+    sites.restart_restored("e1", "backup.json")
     time.sleep(6)
     print("three intervals later the standby's newest copy holds", newest())
     time.sleep(30)  # Nobody launches the flock, or runs gc.

@@ -9,8 +9,6 @@ from verdict import (
     until,
 )
 
-ALL = "catalog,link,storage,host"
-
 
 def kept(sites, site):
     return [
@@ -25,19 +23,14 @@ def rule(sites, site):
 
 
 def trial(sites, control):
-    sites.site("east", {"e1": ALL})
-    sites.site("west", {"w1": ALL})
-    sites.run("site", "pair", "east", "west")
+    sites.found_pair()
     sites.load("east", "shop", {"a": os.urandom(1 << 20)})
     sites.run("protect", "east:shop", "west", "--every", "1s", "--keep-last", "100")
     sites.run("site", "backup", "east", "backup.json")
     if not control:
         sites.run("protect", "east:shop", "west", "--every", "1s", "--keep-last", "2")
     time.sleep(4)
-    sites.stop("e1")
-    sites.restore("e1", "backup.json")
-    sites.start("e1")
-    sites.settle("east")
+    sites.restart_restored("e1", "backup.json")
     if not until(lambda: len(kept(sites, "east")) >= 12, 60):
         raise SetUpFailed("the schedule did not go on")
     east, west = kept(sites, "east"), kept(sites, "west")

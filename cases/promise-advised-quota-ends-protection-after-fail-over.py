@@ -3,7 +3,7 @@
 import os
 import time
 
-from partitioned_sites import ALL, main, put
+from partitioned_sites import main, put
 from verdict import need, until
 
 KEEP = 3
@@ -13,9 +13,7 @@ def trial(sites, control):  # The control has room for one snapshot more than is
     def protection(site):
         return sites.run("show", f"{site}:shop")["protection"]
 
-    sites.site("east", {"e1": ALL})
-    sites.site("west", {"w1": ALL})
-    sites.run("site", "pair", "east", "west")
+    sites.found_pair()
     sites.load("east", "shop", {"a": os.urandom(1 << 20)})
     sites.run("rm", "east:shop@one", "--yes")
     sites.run("launch", "east:shop", "--disks-only")

@@ -2,15 +2,12 @@
 
 import os
 
-from partitioned_sites import ALL
 from sites_by_hand import main
 from verdict import SetUpFailed
 
 
 def trial(sites, control):  # In the control there is no quota.
-    sites.site("east", {"e1": ALL})
-    sites.site("west", {"w1": ALL})
-    sites.run("site", "pair", "east", "west")
+    sites.found_pair()
     sites.load("east", "shop", {"a": os.urandom(16 << 20)}, "monday")
     used = sites.run("project", "ls", "east")["projects"][0]["usage"]
     for site in () if control else ("east", "west"):

@@ -2,16 +2,14 @@
 
 from client_tools import finish, start
 from cluster import cluster
-from real_guests import console, load, shown, vm
+from deaf_guest import launch_quick_and_deaf
+from real_guests import shown
 from verdict import CONTROL, conclude, need, until
 
 
 def check():
     with cluster("--nodes", 3, "--hosts", 1, "--cache", "64MiB") as c:
-        load(c, "east", "f", vm(c.scratch, "quick"), vm(c.scratch, "deaf", "flock=deaf"))
-        c.run("launch", "east:f")
-        quick, deaf = console(c, "east:f", "quick"), console(c, "east:f", "deaf")
-        need(lambda: "FLOCK-READY" in quick() and "FLOCK-READY" in deaf(), 120, "the guests")
+        quick = launch_quick_and_deaf(c)
         stop = start(c, "stop", "east:f", "--timeout", "40s")
         need(lambda: shown(c, "east:f", "quick")["state"] == "off", 40, "one to shut down")
         (host,) = c.nodes("east", "host")

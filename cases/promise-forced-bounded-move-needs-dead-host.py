@@ -3,22 +3,15 @@
 import os
 
 from cluster import cluster
-from two_sites import attempt, get, put
-from verdict import CONTROL, conclude, need
+from two_sites import attempt, get, launch_on_two_hosts, put
+from verdict import CONTROL, conclude
 
 BOUND_S = 8
 
 
 def check():
     with cluster("--nodes", 3, "--hosts", 2, "--rtt", "10ms", "--link", "10mbit") as c:
-        images = {vm: {"d": c.scratch / f"{vm}.raw"} for vm in "ab"}
-        for disks in images.values():
-            disks["d"].write_bytes(os.urandom(4096).ljust(16 << 20, b"\0"))
-        c.load("east", "shop", images, "base")
-        hosts = {
-            it["name"]: it["host"] for it in c.run("launch", "east:shop", "--disks-only")["vms"]
-        }
-        need(lambda: hosts["a"] != hosts["b"], 0, "the VMs on different hosts")
+        hosts = launch_on_two_hosts(c)
         # Either would take longer than the bound.
         written = {vm: os.urandom(12 << 20) for vm in "ab"}
         for vm, data in written.items():

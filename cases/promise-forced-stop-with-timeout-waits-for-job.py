@@ -2,16 +2,13 @@
 
 from client_tools import attempt, finish, start
 from cluster import cluster
-from real_guests import console, load, vm
+from deaf_guest import launch_quick_and_deaf
 from verdict import CONTROL, conclude, need
 
 
 def check():
     with cluster("--nodes", 3, "--hosts", 1, "--cache", "64MiB") as c:
-        load(c, "east", "f", vm(c.scratch, "quick"), vm(c.scratch, "deaf", "flock=deaf"))
-        c.run("launch", "east:f")
-        quick, deaf = console(c, "east:f", "quick"), console(c, "east:f", "deaf")
-        need(lambda: "FLOCK-READY" in quick() and "FLOCK-READY" in deaf(), 120, "the guests")
+        quick = launch_quick_and_deaf(c)
         patient = start(c, "stop", "east:f", "--timeout", "1h")
         need(lambda: "FLOCK-OFF" in quick(), 120, "the first `stop` to begin")
         flags = () if CONTROL else ("--timeout", "2s")

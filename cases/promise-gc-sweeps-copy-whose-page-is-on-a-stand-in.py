@@ -3,22 +3,16 @@
 
 With --swap the stand-in loses its disk, and the owner is down."""
 
-import os
-import re
 import shutil
 import signal
 import sys
 
+from one_page_copy import copy_a_part, freed_by_cycles, has_page, pair_and_probe
 from sites_by_hand import main
 from verdict import need
 
 # Each is in the rack of its first letter. a1 and a2 share no partition, so neither catches up from the other.
 PAIR, LATE = ["a1", "a2"], ["b", "c", "d"]
-
-
-def has_page(s, name):
-    packs = b"".join(p.read_bytes() for p in (s.home / name).glob("data/store/packs/*"))
-    return any(it[31] & 1 for it in re.findall(rb"FSP1...\x01(.{32})", packs, re.S))
 
 
 def trial(s, control):  # In the control no disk is lost.
@@ -33,11 +27,7 @@ def trial(s, control):  # In the control no disk is lost.
     for name in PAIR + LATE:
         s.join("west", name, "storage", more=["--rack", name[0]])
     s.settle("west")
-    s.run("site", "pair", "east", "west")
-    image = {"vm": os.urandom(4 << 20)}  # Its map is one page.
-    s.load("east", "f", image)
-    s.load("west", "probe", image)
-    s.settle("west")
+    image = pair_and_probe(s)
     stand_in, owner = sorted(PAIR, key=lambda name: has_page(s, name))
     s.run("rm", "west:probe", "--yes")
     for _ in range(4):
@@ -51,9 +41,7 @@ def trial(s, control):  # In the control no disk is lost.
     s.stop("w"), s.start("w")  # So that no write waits in a socket of theirs.
     wait_until_down(*LATE)
     before = s.status("west")["stored_bytes"]
-    s.run("link", "cap", "east", "west", "1mbit")
-    s.run("copy", "east:f@one", "west", "--detach")
-    need(lambda: s.status("west")["stored_bytes"] > before + (1 << 20), 90, "a part of the copy")
+    copy_a_part(s, before)
     lost, down = (stand_in, owner) if "--swap" in sys.argv else (owner, stand_in)
     # The link node too, or it would still deliver the page to the owners that were late.
     s.stop("e", "w", lost, down)
@@ -65,12 +53,7 @@ def trial(s, control):  # In the control no disk is lost.
         s.signal(name, signal.SIGCONT)
     wait_until_down(down)
     s.run("rm", "west:half", "--yes")
-    freed = 0
-    for _ in range(5):
-        worked, report = s.attempt("gc", "west", timeout=300)
-        if not worked:
-            break
-        freed += report["bytes_freed"]
+    freed = freed_by_cycles(s)
     s.start(down)
     s.settle("west")
     freed += sum(s.run("gc", "west")["bytes_freed"] for _ in range(3))

@@ -13,9 +13,7 @@ MIB = 16
 
 
 def trial(s, control):
-    s.site("east", {"e1": "catalog,link,storage,host"})
-    s.site("west", {"w1": "catalog,link,storage,host"})
-    s.run("site", "pair", "east", "west")
+    s.found_pair()
     s.load("east", "shop", {"db": os.urandom(MIB << 20)})
     s.run("protect", "east:shop", "west", "--every", "15m")
     if not until(lambda: s.run("show", "east:shop")["protection"]["snapshot"], 60):

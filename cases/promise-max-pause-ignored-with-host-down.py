@@ -4,7 +4,7 @@
 import os
 
 from cluster import cluster
-from two_sites import attempt, get, put
+from two_sites import attempt, get, launch_on_two_hosts, put
 from verdict import (
     CONTROL,
     report,
@@ -15,15 +15,7 @@ def main():
     with cluster(
         "--nodes", 3, "--hosts", 2, "--link-nodes", 1, "--rtt", "10ms", "--link", "10mbit"
     ) as c:
-        images = {vm: {"d": c.scratch / f"{vm}.raw"} for vm in "ab"}
-        for disks in images.values():
-            disks["d"].write_bytes(os.urandom(4096).ljust(16 << 20, b"\0"))
-        c.load("east", "shop", images, "base")
-        hosts = {
-            vm["name"]: vm["host"] for vm in c.run("launch", "east:shop", "--disks-only")["vms"]
-        }
-        if hosts["a"] == hosts["b"]:
-            return 2, "both VMs are on one host"
+        hosts = launch_on_two_hosts(c)
         data = os.urandom(12 << 20)
         put(
             c, "east:shop", data, vm="b"

@@ -10,8 +10,6 @@ from verdict import (
     until,
 )
 
-ALL = "catalog,link,storage,host"
-
 
 def write(sites, flock, text):
     disk = Disk(*uris(sites.run("show", flock)).values(), timeout=20)
@@ -25,9 +23,7 @@ def idle(sites, site):
 
 
 def trial(sites, control):
-    sites.site("east", {"e1": ALL})
-    sites.site("west", {"w1": ALL})
-    sites.run("site", "pair", "east", "west")
+    sites.found_pair()
     sites.load("east", "shop", {"a": os.urandom(1 << 20)})
     sites.run("copy", "east:shop@one", "west")
     sites.run("site", "backup", "east", "backup.json")

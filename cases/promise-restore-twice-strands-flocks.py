@@ -8,8 +8,6 @@ from verdict import (
     until,
 )
 
-ALL = "catalog,link,storage,host"
-
 
 def restore(sites, backup):
     sites.stop("e1")
@@ -26,9 +24,7 @@ def restore(sites, backup):
 
 
 def trial(sites, control):
-    sites.site("east", {"e1": ALL})
-    sites.site("west", {"w1": ALL})
-    sites.run("site", "pair", "east", "west")
+    sites.found_pair()
     sites.load("east", "shop", {"a": os.urandom(2 << 20)})
     sites.run("copy", "east:shop@one", "west")  # The standby copy.
     sites.run("site", "backup", "east", "older.json")

@@ -5,8 +5,9 @@ In the control the third site is not paused, and the promotion comes before the 
 import signal
 import time
 
-from partitioned_sites import ALL, get, jobs_end, put
+from partitioned_sites import get, put
 from sites_by_hand import main
+from three_sites import copy_and_back_up
 from verdict import need, until
 
 
@@ -18,15 +19,7 @@ def trial(sites, control):
         (job,) = (it for it in sites.run("job", "ls", "west")["jobs"] if it["kind"] == "promote")
         return job["ended"] or "yet to tell site north" in str(job["error"])
 
-    sites.site("east", {"e1": ALL, "e2": "host"})
-    sites.site("west", {"w1": ALL})
-    sites.site("north", {"n1": ALL})
-    sites.run("site", "pair", "east", "west")
-    sites.run("site", "pair", "east", "north")
-    sites.load("east", "shop", {"vm": b"imported".ljust(1 << 20, b".")})
-    sites.run("copy", "east:shop@one", "west")
-    jobs_end(sites, "east")
-    sites.run("site", "backup", "east", "backup.json")
+    copy_and_back_up(sites, partner_of_north="east")
     sites.stop("e1", "e2")
     sites.restore("e1", "backup.json")
     sites.start("e1")

@@ -13,9 +13,7 @@ KEEP = 3
 
 
 def trial(s, control):
-    s.site("east", {"e1": "catalog,link,storage,host"})
-    s.site("west", {"w1": "catalog,link,storage,host"})
-    s.run("site", "pair", "east", "west")
+    s.found_pair()
     quota = KEEP + 2
     s.run("project", "set", "east", "default", "--snapshots", quota)
     s.load("east", "shop", {"db": os.urandom(1 << 20)})

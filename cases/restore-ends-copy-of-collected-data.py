@@ -2,15 +2,13 @@
 
 import os
 
-from partitioned_sites import ALL, jobs_end
+from partitioned_sites import jobs_end
 from sites_by_hand import main
 from verdict import need, until
 
 
 def trial(sites, control):  # In the control the source keeps the snapshot, and the copy finishes.
-    sites.site("east", {"e1": ALL})
-    sites.site("west", {"w1": ALL})
-    sites.run("site", "pair", "east", "west")
+    sites.found_pair()
     sites.load("east", "shop", {"a": os.urandom(32 << 20)})
     sites.run("link", "cap", "east", "west", "1mbit")
     job = sites.run("copy", "east:shop@one", "west", "--detach")["job"]

@@ -3,7 +3,7 @@
 import os
 
 from cluster import old_release
-from partitioned_sites import ALL, connect
+from partitioned_sites import connect
 from sites_by_hand import main
 from verdict import SetUpFailed, need, until
 
@@ -12,9 +12,7 @@ OLD = old_release("06ac382")
 
 def trial(sites, control):  # The control runs no `gc`.
     new, sites.program = sites.program, OLD
-    sites.site("east", {"e1": ALL})
-    sites.site("west", {"w1": ALL})
-    sites.run("site", "pair", "east", "west")
+    sites.found_pair()
     sites.run("site", "backup", "east", "backup.json")
     image = os.urandom(32 << 20)
     sites.load("east", "shop", {"a": image})

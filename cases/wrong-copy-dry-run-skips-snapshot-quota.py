@@ -13,10 +13,7 @@ from verdict import (
 def trial(is_control):
     with cluster("--nodes", 3, "--hosts", 1, "--rtt", "10ms") as c:
         acme = as_project(c, "acme")
-        file = c.scratch / "shop.toml"
-        file.write_text(
-            f'name = "shop"\n[[vm]]\nname = "db"\ndisks = [{{ name = "d", image = "{noise(c.scratch / "d.raw", 4)}" }}]\n'
-        )
+        file = c.flock_file("east", "shop", {"db": {"d": noise(c.scratch / "d.raw", 4)}})
         must(acme("import", file, "east"))
         uri = uris(must(acme("launch", "east:shop", "--disks-only")))["db", "d"]
         subprocess.run(

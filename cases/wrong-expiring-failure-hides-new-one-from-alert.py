@@ -9,7 +9,6 @@ import urllib.parse
 import urllib.request
 from pathlib import Path
 
-from partitioned_sites import ALL
 from sites_by_hand import main
 from stepped_clock import restart_with_clocks
 from verdict import Refused, need, skip, until
@@ -63,9 +62,7 @@ def trial(sites, control):  # In the control the first failure is only six days 
 
     if not shutil.which("prometheus"):
         skip("this case needs Prometheus")
-    sites.site("east", {"e1": ALL})
-    sites.site("west", {"w1": ALL})
-    sites.run("site", "pair", "east", "west")
+    sites.found_pair()
     clocks = restart_with_clocks(sites)
     for site in ("east", "west"):  # Two flocks of one name, so that copies fail.
         sites.settle(site)

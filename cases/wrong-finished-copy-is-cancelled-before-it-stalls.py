@@ -3,7 +3,7 @@
 import os
 import time
 
-from partitioned_sites import ALL, main
+from partitioned_sites import main
 from verdict import need
 
 
@@ -11,9 +11,7 @@ def trial(s, control):  # The control waits until the source shows the job as st
     def view(site):
         return s.run("job", "ls", site)["jobs"][0]
 
-    s.site("east", {"e1": ALL})
-    s.site("west", {"w1": ALL})
-    s.run("site", "pair", "east", "west")
+    s.found_pair()
     s.load("east", "shop", {"a": os.urandom(1 << 20)})
     s.run("job", "limits", "west", "--copies", 0)
     job = s.run("copy", "east:shop@one", "west", "--detach")["job"]

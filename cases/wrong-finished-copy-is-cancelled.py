@@ -2,14 +2,12 @@
 
 import os
 
-from partitioned_sites import ALL, jobs_end, main
+from partitioned_sites import jobs_end, main
 from verdict import need
 
 
 def trial(s, control):  # In the control the source hears at once.
-    s.site("east", {"e1": ALL})
-    s.site("west", {"w1": ALL})
-    s.run("site", "pair", "east", "west")
+    s.found_pair()
     s.load("east", "shop", {"a": os.urandom(1 << 20)})
     s.run("job", "limits", "west", "--copies", 0)
     job = s.run("copy", "east:shop@one", "west", "--detach")["job"]

@@ -1,12 +1,12 @@
 """While a moved flock runs on data that has not arrived, `/metrics` says so, also if its first launch had failed."""
 
 import contextlib
-import os
 import re
 import ssl
 import tomllib
 import urllib.request
 
+from failed_launch import move_and_launch
 from sites_by_hand import main
 from verdict import (
     SetUpFailed,
@@ -33,20 +33,7 @@ def raised(sites, name):
 
 
 def trial(sites, control):
-    hook, fault = sites.home / "start.sh", sites.home / "fault"
-    hook.write_text(f"#!/bin/sh\ntest ! -e {fault}\n")
-    hook.chmod(0o755)
-    sites.site("east", {"e1": "catalog,link,storage,host"})
-    sites.found("west", "w1", "catalog,link,storage,host", more=["--start-hook", hook])
-    sites.settle("west")
-    sites.run("site", "pair", "east", "west")
-    sites.load("east", "shop", {"a": os.urandom(64 << 20)})
-    sites.run("link", "cap", "east", "west", "2mbit")
-    if not control:
-        fault.touch()  # The VM does not start at the first try.
-    print("move ->", str(sites.attempt("move", "east:shop", "west", "--disks-only")[1])[:200])
-    fault.unlink(missing_ok=True)
-    sites.run("launch", "west:shop", "--disks-only")
+    move_and_launch(sites, "2mbit", fail_first=not control)
     shown = sites.run("show", "west:shop")
     if (shown["state"], shown["depends_on_source"]) != ("running", True):
         raise SetUpFailed(f"the flock is not running on arriving data: {shown}")

@@ -4,19 +4,13 @@ Needs root."""
 
 import os
 
-from partitioned_sites import ALL, connect, main
+from partitioned_sites import connect, main
+from two_link_nodes import Reader, found, judge_stop
 from verdict import need
 
 
 def trial(sites, control):
-    def reads(mib):
-        try:
-            return disk.read(mib << 20, 4096) == image[mib << 20 :][:4096]
-        except OSError:
-            return False
-
-    sites.site("east", {"e1": ALL})
-    sites.site("west", {"w1": "catalog,link", "w2": "catalog,link", "w3": "catalog,storage,host"})
+    found(sites)
     if not control:
         # As a firewall does that lets w2 out, but was never opened for it.
         syn = "tcp flags & (syn | ack) == syn"
@@ -26,18 +20,10 @@ def trial(sites, control):
     sites.load("west", "shop", {"a": image})
     sites.run("link", "cap", "west", "east", "1mbit")
     sites.run("move", "west:shop", "east", "--disks-only")
-    disk = connect(sites, "east:shop", 60)
-    need(lambda: all(map(reads, range(48, 64))), 60, "reads through w1")
+    reader = Reader(connect(sites, "east:shop", 60), image)
+    need(lambda: all(map(reader.reads, range(48, 64))), 60, "reads through w1")
 
-    may_stop, said = sites.attempt("node", "ok-to-stop", "west", "w1")
-    if not may_stop:
-        return not control, f"ok-to-stop refused: {said}"
-    sites.stop("w1")
-    disk.sock.settimeout(30)
-    has_read = reads(40)
-    return has_read, (
-        f"w1 was safe to stop; the next read {'worked' if has_read else 'had no answer in 30 s'}"
-    )
+    return judge_stop(sites, reader, control)
 
 
 main(trial)

@@ -4,7 +4,7 @@ In the control only the standby loses the chunk."""
 
 import os
 
-from partitioned_sites import ALL, jobs_end
+from partitioned_sites import jobs_end
 from sites_by_hand import main
 from verdict import need, until
 
@@ -21,9 +21,7 @@ def trial(s, control):
     def protection():
         return s.run("show", "east:shop")["protection"]
 
-    s.site("east", {"e1": ALL})
-    s.site("west", {"w1": ALL})
-    s.run("site", "pair", "east", "west")
+    s.found_pair()
     image = {"a": os.urandom(1 << 20)}
     s.load("east", "shop", image)
     s.run("protect", "east:shop", "west", "--every", "24h")

@@ -26,9 +26,7 @@ def trial(sites, control):  # In the control the backup is taken after the copy.
         named = protection()["snapshot"]
         return not named or sites.run("verify", f"west:shop@{named}")["ok"]
 
-    sites.site("east", {"e1": ALL})
-    sites.site("west", {"w1": ALL})
-    sites.run("site", "pair", "east", "west")
+    sites.found_pair()
     sites.load("east", "shop", {"a": os.urandom(1 << 20)})
     sites.run("site", "backup", "west", "backup.json")
     sites.run("protect", "east:shop", "west", "--every", "24h")

@@ -3,7 +3,6 @@
 import os
 import re
 
-from partitioned_sites import ALL
 from sites_by_hand import main
 from verdict import SetUpFailed, need
 from web_page import page
@@ -16,9 +15,7 @@ def trial(sites, control):  # In the control the disks have nothing in common.
         shown = need(lambda: re.search(r"(\d+)% <progress", page(sites, site)), 60, "the page")
         return int(shown[1])
 
-    sites.site("east", {"e1": ALL})
-    sites.site("west", {"w1": ALL})
-    sites.run("site", "pair", "east", "west")
+    sites.found_pair()
     base = os.urandom(SIZE)
     sites.load("east", "shop", {vm: os.urandom(SIZE) if control else base for vm in "abcd"})
     sites.run("link", "cap", "east", "west", "1mbit")

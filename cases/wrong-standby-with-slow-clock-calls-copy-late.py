@@ -4,7 +4,6 @@ import os
 import re
 
 from api_calls import Api
-from partitioned_sites import ALL
 from sites_by_hand import main
 from stepped_clock import Clock
 from verdict import need
@@ -17,9 +16,7 @@ def trial(sites, control):  # In the control the standby's clock is right.
         metrics = Api(sites.home, "west").ok("GET", "/metrics").decode()
         return int(re.search(r"protection_age_seconds\{.*\} (\d+)", metrics)[1])
 
-    sites.site("east", {"e1": ALL})
-    sites.site("west", {"w1": ALL})
-    sites.run("site", "pair", "east", "west")
+    sites.found_pair()
     (sites.home / "config.toml").symlink_to(sites.config)
     clocks = {name: Clock(sites.home / name) for name in sites.nodes}
     # No clock goes back before its node's certificate.

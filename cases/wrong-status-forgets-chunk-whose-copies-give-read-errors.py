@@ -12,23 +12,17 @@ STORES = [f"s{n}" for n in range(int(os.environ.get("STORES", "3")))]
 
 
 def trial(sites, control):  # In the control the copies are zeroed instead.
-    sectors, library = bad_sectors.prepare(sites)
-    sites.found("east", "c", "catalog,link")
-    for name in STORES:
-        sites.join("east", name, "storage", start=False)
-        sites.start(name, env={"LD_PRELOAD": str(library)})
-    sites.settle("east")
+    sectors = bad_sectors.found(sites, STORES)
     image = os.urandom(4 << 20)
     sites.load("east", "f", {"vm": image})
     sites.settle("east")
-    packs = [pack for name in STORES for pack in (sites.home / name / "data/store/packs").iterdir()]
-    places = [(pack, at) for pack in packs if (at := pack.read_bytes().find(image[:64])) >= 0]
+    places = bad_sectors.places_of(sites, STORES, image[:64])
     for pack, at in places if control else ():
         with open(pack, "r+b") as file:
             file.seek(at)
             file.write(bytes(64))
     if not control:
-        sectors.write_text("".join(f"{pack.stat().st_ino} {at}\n" for pack, at in places))
+        bad_sectors.spoil(sectors, places)
 
     need(lambda: not sites.attempt("verify", "east:f@one")[0], 0, "verify to fail")
     forgot = until(lambda: (now := sites.status("east"))["healthy"] and now, 30, 1)

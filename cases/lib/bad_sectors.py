@@ -28,3 +28,24 @@ def prepare(sites):
     build = ["cc", "-shared", "-fPIC", f'-DSECTORS="{sectors}"', "-o", library, "-xc", "-"]
     subprocess.run(build, input=SOURCE, text=True, check=True)
     return sectors, library
+
+
+def found(sites, stores):
+    """Founds east with these storage nodes under the library. Returns the file that lists the places."""
+    sectors, library = prepare(sites)
+    sites.found("east", "c", "catalog,link")
+    for name in stores:
+        sites.join("east", name, "storage", start=False)
+        sites.start(name, env={"LD_PRELOAD": str(library)})
+    sites.settle("east")
+    return sectors
+
+
+def places_of(sites, stores, needle):
+    """Each pack of these nodes that has these bytes, with their offset."""
+    packs = [pack for name in stores for pack in (sites.home / name / "data/store/packs").iterdir()]
+    return [(pack, at) for pack in packs if (at := pack.read_bytes().find(needle)) >= 0]
+
+
+def spoil(sectors, places):
+    sectors.write_text("".join(f"{pack.stat().st_ino} {at}\n" for pack, at in places))

@@ -88,13 +88,17 @@ class Cluster:
         if wipe:
             shutil.rmtree(node["data_dir"])
 
-    def load(self, site: str, flock: str, vms: Vms, snapshot: str) -> None:
+    def flock_file(self, site: str, flock: str, vms: Vms) -> Path:
         lines = [f'name = "{flock}"']
         for vm, disks in vms.items():
             listed = ", ".join(f'{{ name = "{d}", image = "{p}" }}' for d, p in disks.items())
             lines += ["[[vm]]", f'name = "{vm}"', f"disks = [{listed}]"]
         file = self.scratch / f"{site}-{flock}.toml"
         file.write_text("\n".join(lines) + "\n")
+        return file
+
+    def load(self, site: str, flock: str, vms: Vms, snapshot: str) -> None:
+        file = self.flock_file(site, flock, vms)
         update = ["--update"] if (site, flock) in self.imported else []
         self.run("import", file, site, "--snapshot", snapshot, *update)
         self.imported.add((site, flock))

@@ -4,7 +4,8 @@ import time
 from pathlib import Path
 
 from cluster import cluster
-from verdict import CONTROL, report
+from two_sites import make
+from verdict import CONTROL, need, report
 
 
 def lose(c, site: str, needle: bytes) -> int:
@@ -18,6 +19,18 @@ def lose(c, site: str, needle: bytes) -> int:
                     file.write(bytes(len(needle)))
                 places += 1
     return places
+
+
+def launch_over_unnoticed_loss(c, kill_owner: bool) -> bytes:
+    """Launches east:shop, whose block 17 only west still has. Returns its image."""
+    image = make(c, mib=1)["a"]["d"].read_bytes()
+    c.run("copy", "east:shop@base", "west")
+    need(lambda: c.run("status", "east")["healthy"], 30, "three copies")
+    need(lambda: lose(c, "east", image[70000:70100]) == 3, 20, "their loss")
+    if kill_owner:
+        c.kill(min(c.nodes("east", "storage"), key=lambda node: len(node["roles"])))
+    need(lambda: c.works("launch", "east:shop", "--disks-only"), 60, "the launch")
+    return image
 
 
 def damaged_after(c, site: str, seconds: float) -> list[str]:

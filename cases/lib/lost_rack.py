@@ -11,6 +11,25 @@ from verdict import need, until
 SURVIVORS = ("s1", "s2", "s3", "h2")
 
 
+def restore_on_s1(s: Sites, removed: tuple[str, ...]) -> None:
+    """As docs/catalog.md says. The flock then runs on h2."""
+    s.stop("s1")
+    s.run("site", "restore", "backup.json", "--dir", s.home / "s1/node")
+    s.nodes["s1"]["roles"], s.nodes["c1"]["roles"] = "catalog,link,storage", "catalog"
+    s.list_urls("east")
+    s.start("s1")
+    token = need(lambda: s.token("east"), 60, "the restored catalog")
+    for name in SURVIVORS[1:]:
+        s.stop(name)
+        s.rejoin(name, token)
+        s.start(name)
+    for name in removed:
+        s.run("node", "remove", "east", name, "--force")
+    jobs_end(s, "east")
+    need(lambda: s.run("launch", "east:shop", "--disks-only"), 60, "the launch", 1)
+    put(s, "east:shop", "new host")
+
+
 class LostRack:
     def __init__(self, s: Sites, stores: tuple[str, ...] = ()) -> None:
         """The rack has the voter c1, the host h1 of the flock `shop`, and these storage nodes."""
@@ -27,23 +46,9 @@ class LostRack:
         s.stop(*self.names)
 
     def restore(self, removed: tuple[str, ...]) -> None:
-        """As docs/catalog.md says. The flock then runs on h2."""
+        """Returns once the keys of these nodes are revoked."""
         s = self.s
-        s.stop("s1")
-        s.run("site", "restore", "backup.json", "--dir", s.home / "s1/node")
-        s.nodes["s1"]["roles"], s.nodes["c1"]["roles"] = "catalog,link,storage", "catalog"
-        s.list_urls("east")
-        s.start("s1")
-        token = need(lambda: s.token("east"), 60, "the restored catalog")
-        for name in SURVIVORS[1:]:
-            s.stop(name)
-            s.rejoin(name, token)
-            s.start(name)
-        for name in removed:
-            s.run("node", "remove", "east", name, "--force")
-        jobs_end(s, "east")
-        need(lambda: s.run("launch", "east:shop", "--disks-only"), 60, "the launch", 1)
-        put(s, "east:shop", "new host")
+        restore_on_s1(s, removed)
         keys = s.home / "s1/node/revoked-keys.json"
         need(
             lambda: (

@@ -1,8 +1,10 @@
 """Sites whose nodes have host names, in an /etc/hosts of the case's own. Needs a mount namespace."""
 
+import os
 import subprocess
 
 from sites_by_hand import Sites
+from verdict import until
 
 
 class NamedSites(Sites):
@@ -33,3 +35,15 @@ class NamedSites(Sites):
 
     def down(self, site):
         return [node["name"] for node in self.status(site)["nodes"] if not node["up"]]
+
+
+def judge_outage(sites: NamedSites, is_out: bool) -> tuple[bool, str]:
+    """While no name resolves, no node of east may count as down, and a flock must launch."""
+    sites.load("east", "shop", {"a": os.urandom(1 << 20)})
+    sites.run("launch", "east:shop", "--disks-only")
+    sites.run("stop", "east:shop")
+    if is_out:
+        sites.resolve_only([])
+    gone = until(lambda: sites.down("east"), 25, 1)
+    launched, said = sites.attempt("launch", "east:shop", "--disks-only", timeout=30)
+    return launched and not gone, f"every node runs; down: {gone}; launch: {launched or said}"

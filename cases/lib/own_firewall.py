@@ -69,5 +69,10 @@ def cut_from_its_site(c, node, wan_too=False):
     drop(out, into)
 
 
+def cut_from_other_site(c, node, other):
+    """As if the marked node's interface to the other site were down. Its own site still reaches it."""
+    drop([port(n, "wan_address") for n in c.nodes(other, "link")], [port(node, "wan_listen")])
+
+
 def heal():
     subprocess.run(["nft", "delete", "table", "ip", "cut"], check=True)

@@ -105,6 +105,12 @@ class Sites:
         self.list_urls(site)
         self.settle(site)
 
+    def found_pair(self) -> None:
+        """Founds east on e1 and west on w1, each with every role, and pairs them."""
+        for site, name in ("east", "e1"), ("west", "w1"):
+            self.site(site, {name: "catalog,link,storage,host"})
+        self.run("site", "pair", "east", "west")
+
     def list_urls(self, site: str) -> None:
         def api(node: dict) -> str:
             host, port = node["address"].split(":")
@@ -185,6 +191,13 @@ class Sites:
         """Step 2 of docs/catalog.md, "Backup and restore"."""
         (Path(self.nodes[name]["data"][0]) / "catalog/catalog.redb").unlink(missing_ok=True)
         self.run("site", "restore", backup, "--dir", self.home / name / "node")
+
+    def restart_restored(self, name: str, backup: Path) -> None:
+        """Kills the node, restores its catalog, starts it and waits for its site."""
+        self.stop(name)
+        self.restore(name, backup)
+        self.start(name)
+        self.settle(self.nodes[name]["site"])
 
     def load(
         self,

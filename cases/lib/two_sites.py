@@ -6,12 +6,24 @@ import os
 
 from cluster import Cluster, noise, uris
 from nbd import Disk
+from verdict import need
 
 
 def make(c: Cluster, flock="shop", mib=4, vms=("a",), site="east", snapshot="base"):
     images = {vm: {"d": noise(c.scratch / f"{flock}-{vm}.raw", mib)} for vm in vms}
     c.load(site, flock, images, snapshot)
     return images
+
+
+def launch_on_two_hosts(c: Cluster) -> dict[str, str]:
+    """Launches east:shop, whose VMs `a` and `b` have nearly empty disks. Returns the host of each."""
+    images = {vm: {"d": c.scratch / f"{vm}.raw"} for vm in "ab"}
+    for disks in images.values():
+        disks["d"].write_bytes(os.urandom(4096).ljust(16 << 20, b"\0"))
+    c.load("east", "shop", images, "base")
+    hosts = {it["name"]: it["host"] for it in c.run("launch", "east:shop", "--disks-only")["vms"]}
+    need(lambda: hosts["a"] != hosts["b"], 0, "the VMs on different hosts")
+    return hosts
 
 
 def attempt(c: Cluster, *words, timeout=120):
