@@ -1,4 +1,6 @@
-"""A restored destination ends a copy that its source has since ended and collected."""
+"""A restored destination ends a copy that its source has since ended and collected.
+
+In the control the source keeps the snapshot, so all of it arrives, and the copy ends as it did at its source."""
 
 import os
 
@@ -7,7 +9,7 @@ from sites_by_hand import main
 from verdict import need, until
 
 
-def trial(sites, control):  # In the control the source keeps the snapshot, and the copy finishes.
+def trial(sites, control):
     sites.found_pair()
     sites.load("east", "shop", {"a": os.urandom(32 << 20)})
     sites.run("link", "cap", "east", "west", "1mbit")
@@ -30,7 +32,7 @@ def trial(sites, control):  # In the control the source keeps the snapshot, and 
         return next(one for one in sites.run("job", "ls", "west")["jobs"] if one["job"] == job)
 
     until(lambda: copy()["ended"], 90)
-    return copy()["state"] == ("done" if control else "failed"), f"the copy is {copy()}"
+    return copy()["state"] == ("cancelled" if control else "failed"), f"the copy is {copy()}"
 
 
 main(trial)
