@@ -55,6 +55,9 @@ pub struct Node {
     /// The node says that it cannot store chunks or journals, though its other roles may work.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub store_has_failed: bool,
+    /// The node says that others cannot look up its host name. Only `status` goes by this.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub name_is_gone: bool,
 }
 
 impl Record for Node {
@@ -76,6 +79,7 @@ impl Node {
             state: NodeState::Active,
             release: Release::CURRENT.number(),
             store_has_failed: false,
+            name_is_gone: false,
         }
     }
 

@@ -55,30 +55,40 @@ async fn finds_names(endpoint: &Endpoint, witness: &Peer, others: &[Peer]) -> Op
     (!asks.is_empty()).then_some(true)
 }
 
-/// True if no witness reached `me`, and at least two tried. One alone may itself be at fault.
-/// They are asked in turn, so a node that can be reached costs one connection.
+/// What the witnesses made of a node that none of them reached.
+#[derive(Default)]
+pub struct Findings {
+    /// At least two tried. One alone may itself be at fault.
+    pub is_shut_out: bool,
+    /// One could not look up its name, whether or not that counts against it.
+    pub name_is_gone: bool,
+}
+
+/// The witnesses are asked in turn, so a node that can be reached costs one connection.
 ///
 /// A witness counts only if it takes new connections itself. A fault that stops them everywhere is
 /// best ridden out on those that are open. Likewise, one that cannot look up `me` counts only if it
 /// finds the names of `others`. If they have none, it counts only against a node that `is_spare`.
-pub async fn is_shut_out(
+pub async fn check(
     endpoint: &Endpoint,
     me: &Peer,
     witnesses: &[Peer],
     others: &[Peer],
     is_spare: bool,
-) -> bool {
-    let mut failures = 0;
+) -> Findings {
+    let (mut failures, mut name_is_gone) = (0, false);
     for witness in witnesses.iter().filter(|witness| witness.name != me.name) {
-        let failed = match endpoint.call(witness, &DialBack(me.clone()), 2 * DIAL_TIMEOUT).await {
-            Ok(Some(true)) => return false,
+        let answer = endpoint.call(witness, &DialBack(me.clone()), 2 * DIAL_TIMEOUT).await;
+        let failed = match answer {
+            Ok(Some(true)) => return Findings::default(),
             Ok(Some(false)) => true,
             Ok(None) => finds_names(endpoint, witness, others).await.unwrap_or(is_spare),
-            Err(_) => false,
+            Err(_) => continue,
         };
-        if failed && can_dial(endpoint, witness).await {
-            failures += 1;
+        if can_dial(endpoint, witness).await {
+            failures += usize::from(failed);
+            name_is_gone |= answer == Ok(None);
         }
     }
-    failures >= 2
+    Findings { is_shut_out: failures >= 2, name_is_gone }
 }

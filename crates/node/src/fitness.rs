@@ -10,6 +10,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
+use catalog::reach::{self, Findings};
 use catalog::{Catalog, CatalogError, Members, Node, NodeState, Txn};
 use rpc::Peer;
 use store::Store;
@@ -35,15 +36,17 @@ pub(crate) struct Disks {
 /// Sends heartbeats whenever the node can be reached, and says whether it can store.
 pub(crate) async fn run(catalog: Catalog, me: Peer, disks: Option<Disks>) {
     let (disk, port) = (Fault::default(), Fault::default());
+    let name_is_gone = watch::Sender::new(false);
     let watch_disks = async {
         if let Some(disks) = disks {
-            tokio::join!(watch_disks(disks, &disk), publish(&catalog, &me, disk.subscribe()));
+            watch_disks(disks, &disk).await;
         }
     };
     tokio::join!(
         beat(&catalog, &me, port.subscribe()),
         watch_disks,
-        watch_port(&catalog, &me, &port)
+        watch_port(&catalog, &me, &port, &name_is_gone),
+        publish(&catalog, &me, disk.subscribe(), name_is_gone.subscribe())
     );
 }
 
@@ -57,14 +60,22 @@ async fn beat(catalog: &Catalog, me: &Peer, mut port: watch::Receiver<Option<Str
 }
 
 /// Keeps watch on the record, since a join, a restore or an earlier release may rewrite it.
-async fn publish(catalog: &Catalog, me: &Peer, mut disk: watch::Receiver<Option<String>>) {
+async fn publish(
+    catalog: &Catalog,
+    me: &Peer,
+    mut disk: watch::Receiver<Option<String>>,
+    mut name: watch::Receiver<bool>,
+) {
     let mut members = catalog.members_loaded().await;
     loop {
         let store_has_failed = disk.borrow_and_update().is_some();
-        let differs = move |node: &Node| node.store_has_failed != store_has_failed;
+        let name_is_gone = *name.borrow_and_update();
+        let differs = move |node: &Node| {
+            (node.store_has_failed, node.name_is_gone) != (store_has_failed, name_is_gone)
+        };
         let record = |tx: Txn| async move {
             if let Some(node) = tx.get::<Node>(&me.name).await?.filter(differs) {
-                tx.put(&me.name, &Node { store_has_failed, ..node });
+                tx.put(&me.name, &Node { store_has_failed, name_is_gone, ..node });
             }
             Ok::<_, CatalogError>(())
         };
@@ -72,6 +83,7 @@ async fn publish(catalog: &Catalog, me: &Peer, mut disk: watch::Receiver<Option<
         if !is_due || catalog.transact(record).await.is_ok() {
             tokio::select! {
                 _ = disk.changed() => {}
+                _ = name.changed() => {}
                 Ok(()) = members.changed() => {}
             }
         }
@@ -132,11 +144,16 @@ impl Trial {
     }
 }
 
-async fn watch_port(catalog: &Catalog, me: &Peer, fault: &Fault) {
+async fn watch_port(
+    catalog: &Catalog,
+    me: &Peer,
+    fault: &Fault,
+    name_is_gone: &watch::Sender<bool>,
+) {
     let members = catalog.members_loaded().await;
-    let (mut turn, mut was_shut_out) = (0, false);
+    let (mut turn, mut last) = (0, Findings::default());
     loop {
-        sleep(if was_shut_out { TRIAL_PERIOD } else { DIAL_PERIOD }).await;
+        sleep(if last.is_shut_out { TRIAL_PERIOD } else { DIAL_PERIOD }).await;
         // Nodes that are down are asked too: all may be, after a fault that shut every port.
         let (witnesses, neighbours) = {
             let members = members.borrow();
@@ -151,12 +168,11 @@ async fn watch_port(catalog: &Catalog, me: &Peer, fault: &Fault) {
             (Vec::from_iter(others.into_iter().take(WITNESSES).map(Node::peer)), neighbours)
         };
         let is_spare = is_spare(&members.borrow(), me);
-        let is_shut_out =
-            catalog::reach::is_shut_out(catalog.endpoint(), me, &witnesses, &neighbours, is_spare)
-                .await;
+        let now = reach::check(catalog.endpoint(), me, &witnesses, &neighbours, is_spare).await;
         let cause = format!("no other node can connect to {}; check the firewall", me.address);
-        report(fault, (is_shut_out && was_shut_out).then_some(cause));
-        (turn, was_shut_out) = (if is_shut_out { turn + 1 } else { 0 }, is_shut_out);
+        report(fault, (now.is_shut_out && last.is_shut_out).then_some(cause));
+        name_is_gone.send_replace(now.name_is_gone && last.name_is_gone);
+        (turn, last) = (if now.is_shut_out { turn + 1 } else { 0 }, now);
     }
 }
 

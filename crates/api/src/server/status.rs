@@ -68,8 +68,25 @@ pub async fn status(api: &Api) -> Result<Status, Problem> {
     let vms = host::vm_counts(api.site.catalog()).await?;
     health.nodes.iter_mut().for_each(|node| node.vms = vms.get(&node.name).copied().unwrap_or(0));
     api.flocks.add_problems(&mut health, &lost_routes).await?;
+    add_lost_names(&mut health, &api.site.catalog().members().borrow());
     let imports = api.flocks.open_imports().await?;
     Ok(Status { site: api.name.to_string(), health, link, imports, collection: collection? })
+}
+
+/// Such nodes may count as up, since an outage of DNS is best ridden out on open connections.
+fn add_lost_names(health: &mut site::Health, members: &catalog::Members) {
+    let nameless = members.nodes().filter(|it| it.name_is_gone && members.is_running(&it.name));
+    let names = Vec::from_iter(nameless.map(|node| node.name.as_str())).join(", ");
+    if names.is_empty() {
+        return;
+    }
+    if health.state == site::State::Ok {
+        health.state = site::State::Degraded;
+    }
+    health.problems.push(format!(
+        "{names}: the host name does not resolve, so only open connections work; mend DNS or the \
+         hosts files before you restart any node"
+    ));
 }
 
 /// Runs one whole collection cycle.
