@@ -11,4 +11,4 @@ before the upgrade and returned after a restore. That host and the flock's new o
 
 **Wrong guess.** That the segment's ticket could decide, if a restore drew new ones. A rightful writer whose journal was repaired learns its new ticket only by making a segment under the old.
 
-**Cost.** In a site that was ever restored, a host on 0.6.0 starts no segment while it shows as down. One that leaves the restored catalog shows as up for as much as 4 s more.
+**Cost.** A host that leaves the restored catalog still shows as up for a while, which took [another fix](loss-last-releases-host-leaves-restored-catalog.md).

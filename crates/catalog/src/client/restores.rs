@@ -6,14 +6,15 @@
 use std::pin::pin;
 use std::sync::Arc;
 
+use format::Name;
 use futures::future::join_all;
-use rpc::Router;
+use rpc::{Router, RpcError};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::Catalog;
 use super::route::{FIND_TIMEOUT, Route};
-use crate::protocol::{Find, Following, SEEK_PERIOD};
+use crate::protocol::{AwaitHeartbeat, Find, Following, HEARTBEAT_WAIT, SEEK_PERIOD};
 use crate::{Members, Node, Restored, Role};
 
 impl Catalog {
@@ -33,6 +34,18 @@ impl Catalog {
         router.handle_with(&self.route, |route, _, Following| async move {
             (route.sighting(), *route.restore.borrow())
         });
+    }
+
+    /// Whether this client's leader gets a heartbeat from the node within the next few seconds. That
+    /// process then never follows a catalog from before the latest restore, whatever its release.
+    pub async fn is_followed_by(&self, name: &Name) -> bool {
+        let Some(leader) = self.route.leader.borrow().clone() else { return false };
+        let ask = AwaitHeartbeat(name.clone());
+        match self.endpoint().call(&leader.peer, &ask, 2 * HEARTBEAT_WAIT).await {
+            // Release 0.6.0 can only say what it has heard lately.
+            Err(RpcError::Refused(_)) => self.members().borrow().is_running(name),
+            answer => matches!(answer, Ok(Ok(true))),
+        }
     }
 
     /// Returns once a leader has served this client, and has said whether its catalog was restored.

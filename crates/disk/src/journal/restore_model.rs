@@ -1,7 +1,8 @@
 //! An exhaustive search of a journal under restores of the catalog.
 //!
-//! The host of the lost catalog never hears of the restore, and writes for as long as its segment
-//! takes entries. Any backup may be restored, and then any other. [`Chain`] is the code that ships.
+//! The host of the lost catalog writes for as long as its segment takes entries. It may follow the
+//! restored catalog for a while, and go back to its own at a restart.
+//! Any backup may be restored, and then any other. [`Chain`] is the code that ships.
 
 use stateright::{Checker, Model, Property};
 
@@ -18,6 +19,7 @@ enum Rules {
     All,
     NodesCloseNothing,
     NodesMakeSegmentsForAnyHost,
+    NodesGoByAnEarlierHeartbeat,
     TwoNodesMayBeSilent,
     JanitorIgnoresTheReprieve,
     FoldDeletesABackupsSegments,
@@ -38,6 +40,8 @@ struct World {
     backups: Vec<Chain>,
     restores: u64,
     heard: [bool; NODES],
+    /// An earlier process of the old host sent the restored catalog a heartbeat.
+    has_visited: bool,
     is_confirmed: bool,
     is_reprieved: bool,
     deleted_early: bool,
@@ -107,8 +111,10 @@ impl Model for Rules {
                 }
             });
         }
+        when(is_lost, &|w| w.has_visited = true);
         // Its own catalog has come back, and lists a new segment on any two nodes.
-        let makes = |heard: bool| !heard || *self == Self::NodesMakeSegmentsForAnyHost;
+        let is_fooled = now.has_visited && *self == Self::NodesGoByAnEarlierHeartbeat;
+        let makes = |heard: bool| !heard || is_fooled || *self == Self::NodesMakeSegmentsForAnyHost;
         let open = now.heard.map(|heard| makes(heard).then_some(true));
         when(is_lost && now.made.len() < SEGMENTS_MAX && open.iter().flatten().count() > 1, &|w| {
             w.made.push(Made { ticket: 300, open, is_deleted: false });
@@ -153,6 +159,7 @@ fn a_restore_fences_the_old_host_and_deletes_nothing() {
     for (rules, property) in [
         (Rules::NodesCloseNothing, ONE_WRITER),
         (Rules::NodesMakeSegmentsForAnyHost, ONE_WRITER),
+        (Rules::NodesGoByAnEarlierHeartbeat, ONE_WRITER),
         (Rules::TwoNodesMayBeSilent, ONE_WRITER),
         (Rules::JanitorIgnoresTheReprieve, NONE_DELETED),
         (Rules::FoldDeletesABackupsSegments, NONE_DELETED),
