@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A restore brings collection back, also if no node remembers an earlier one whose clock was far ahead."""
 
 import os

@@ -10,4 +10,4 @@ Found by a tester, a model. The next restore, with a right clock, left a voter t
 
 **Test.** The case of this name.
 
-**Cost.** The site's numbers stay ahead of the clock, so backups taken since are still refused until it has caught up.
+**Cost.** The site's numbers stay ahead of the clock, so backups taken since needed [another fix](hang-backup-refused-after-restore-with-clock-ahead.md).

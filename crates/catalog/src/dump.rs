@@ -1,6 +1,7 @@
 //! A whole catalog as one JSON document: a backup, or a new site's first records.
 
 use std::collections::BTreeMap;
+use std::time::SystemTime;
 
 use bytes::Bytes;
 use serde::ser::Error;
@@ -18,7 +19,14 @@ use crate::{CatalogError, Record};
 pub struct Dump {
     format: Format,
     revision: u64,
+    /// When it was taken, by [`clock_us`]. Earlier releases do not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub(crate) taken_us: Option<u64>,
     tables: BTreeMap<String, BTreeMap<String, Value>>,
+}
+
+pub(crate) fn clock_us() -> u64 {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64
 }
 
 #[derive(Clone, Debug)]
@@ -103,10 +111,9 @@ impl Text {
     pub fn of(&mut self, page: &Page) -> Bytes {
         let mut text = Vec::new();
         if !std::mem::replace(&mut self.has_begun, true) {
-            let (format, revision) = (json!(Format::One), page.revision);
-            text.extend(
-                format!(r#"{{"format":{format},"revision":{revision},"tables":{{"#).bytes(),
-            );
+            let (format, revision, now) = (json!(Format::One), page.revision, clock_us());
+            let head = format!(r#""format":{format},"revision":{revision},"taken_us":{now}"#);
+            text.extend(format!(r#"{{{head},"tables":{{"#).bytes());
         }
         for (path, row) in &page.rows {
             let (table, key) = path.split_once('/').unwrap_or((path, ""));

@@ -25,7 +25,7 @@ use tokio_util::sync::CancellationToken;
 
 pub use crate::coordinator::run_cycle;
 pub use crate::cycle::Cycle;
-pub use crate::records::{Report, Status, status};
+pub use crate::records::{Report, Status, stamp_ahead_of, status};
 
 #[derive(Clone, Debug)]
 pub struct Options {

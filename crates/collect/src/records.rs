@@ -91,6 +91,11 @@ impl Record for Ahead {
     const TABLE: &str = "collect_ahead";
 }
 
+/// The highest stamp for which the backup's catalog refused to collect, or 0.
+pub fn stamp_ahead_of(backup: &catalog::Dump) -> Result<u64, CatalogError> {
+    Ok(backup.list::<Ahead>()?.iter().map(|(_, ahead)| ahead.stamp).max().unwrap_or(0))
+}
+
 impl Ahead {
     /// Forgets the nodes that have left the site, and all that a restore has overtaken.
     pub async fn require_none(tx: &catalog::Txn) -> Result<(), crate::Error> {

@@ -16,6 +16,7 @@ use jiff::Timestamp;
 use link::PairedSite;
 use rpc::KeyId;
 use serde::Serialize;
+use store::Store;
 
 use crate::certificate::SiteAuthority;
 use crate::enrol::Enrolment;
@@ -141,7 +142,12 @@ pub(crate) fn rebuild(
     let (grants, paired_sites) = (grants(&dump)?, paired_sites(&dump)?);
     let new_node = (listing == Listing::Absent).then_some(&settings.name);
     let dir = data::catalog_dir(settings);
-    catalog::restore(&dir, settings.peer(), dump, folder.restored()?, |dump, floor| {
+    // Stamps start from a restore's number too, and outlast every other record of it.
+    let stores = data::store_dirs(settings);
+    let stamps = stores.iter().map(|dir| Store::highest_stamp_in(dir));
+    let last_restore =
+        stamps.fold(folder.restored()?.max(collect::stamp_ahead_of(&dump)?), u64::max);
+    catalog::restore(&dir, settings.peer(), dump, last_restore, |dump, floor| {
         site::after_restore(dump, floor)?;
         flock::after_restore(dump, &settings.site, &Vec::from_iter(ever_paired), new_node)?;
         disk::after_restore(dump)?;

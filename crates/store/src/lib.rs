@@ -289,6 +289,13 @@ impl Store {
         self.disks.all.iter().map(|node| node.ledger.lock().highest_stamp).fold(0, u64::max)
     }
 
+    /// The same for one folder of a store that is not open, as far as that can be read. It writes nothing.
+    pub fn highest_stamp_in(dir: &Path) -> u64 {
+        let packs = Some(dir.join("packs")).filter(|packs| packs.exists());
+        let packs = packs.and_then(|packs| pack::Packs::open(&packs).ok());
+        packs.and_then(|packs| recover::highest_stamp(&packs, |_| Ok(())).ok()).unwrap_or(0)
+    }
+
     /// Checks every pack now, and returns the number of copies that were lost.
     pub fn scrub(&self) -> Result<u64> {
         let before = *self.losses().borrow();

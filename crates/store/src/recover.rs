@@ -15,7 +15,7 @@ use crate::index::Index;
 use crate::ledger::Ledger;
 use crate::log::Log;
 use crate::node::{Node, checkpoint_is_due};
-use crate::pack::{Packs, Place, Position};
+use crate::pack::{Gap, Packs, Place, Position};
 use crate::recent::Latest;
 use crate::record::{Kind, Record};
 use crate::space::Space;
@@ -110,10 +110,17 @@ fn ledger_for_rebuild(packs: &Packs, gaps: &Gaps) -> Result<Ledger> {
         // The log is whole, as it is in a store that has yet to make its first checkpoint.
         return Ok(Ledger::default());
     }
+    let highest_stamp = highest_stamp(packs, |gap| gaps.note(gap))?;
+    let mut ledger = Ledger::default();
+    (ledger.highest_stamp, ledger.rebuild_stamp) = (highest_stamp, highest_stamp);
+    Ok(ledger)
+}
+
+/// Reads only the newest packs, since each starts with the highest stamp of those before it.
+pub fn highest_stamp(packs: &Packs, note: impl Fn(Gap) -> Result<()>) -> Result<u64> {
     let (mut highest_stamp, mut covers_earlier_packs) = (0, false);
-    for pack in numbers.into_iter().rev() {
-        let note = |gap| gaps.note(gap);
-        packs.scan_to(Position { pack, offset: 0 }, u32::MAX, note, |records| {
+    for pack in packs.numbers().into_iter().rev() {
+        packs.scan_to(Position { pack, offset: 0 }, u32::MAX, &note, |records| {
             for (record, _) in records {
                 highest_stamp = highest_stamp.max(record.entry.stamp);
                 covers_earlier_packs |= record.kind == Kind::Start;
@@ -124,9 +131,7 @@ fn ledger_for_rebuild(packs: &Packs, gaps: &Gaps) -> Result<Ledger> {
             break;
         }
     }
-    let mut ledger = Ledger::default();
-    (ledger.highest_stamp, ledger.rebuild_stamp) = (highest_stamp, highest_stamp);
-    Ok(ledger)
+    Ok(highest_stamp)
 }
 
 fn replay(node: &Node) -> Result<()> {

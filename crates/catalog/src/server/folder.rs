@@ -5,7 +5,7 @@ use std::fs::{self, File, TryLockError};
 use std::io;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::time::{Duration, Instant, SystemTime};
+use std::time::{Duration, Instant};
 
 use redb::Database;
 use rpc::Peer;
@@ -15,6 +15,7 @@ use super::disk::{self, Contents, DiskError, Head, Image, Update};
 use super::file::{self, DatabaseFile, Reserve};
 use super::records::{Fates, Stored};
 use super::types::{LogId, Membership, Vote, id_of};
+use crate::dump::clock_us;
 use crate::{CatalogError, Dump, Restored};
 
 const DATABASE: &str = "catalog.redb";
@@ -56,7 +57,7 @@ pub fn bootstrap(data_dir: &Path, first: Peer, records: Dump) -> Result<(), Star
 /// That number is the time in microseconds, which no counter outruns. The new catalog's term and
 /// revision start from it too, so it overrules whatever is left of the old one, and transactions
 /// and mirrors that began there start again. If the clock is behind `last_restore`, which is a
-/// [`crate::Catalog::latest_restore`], the number is far above that instead.
+/// [`crate::Catalog::latest_restore`], or behind the backup's own last restore, the number is far above that instead.
 pub fn restore(
     data_dir: &Path,
     first: Peer,
@@ -64,12 +65,15 @@ pub fn restore(
     last_restore: u64,
     adjust: impl FnOnce(&mut Dump, u64) -> Result<(), CatalogError>,
 ) -> Result<(), StartError> {
-    let now = SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default().as_micros() as u64;
-    if now <= backup.revision() {
-        return Err(StartError::ClockBehind);
-    }
+    let in_backup = backup.get::<Restored>(Restored::KEY)?.map_or(0, |it| it.number_floor);
+    let (now, last_restore) = (clock_us(), last_restore.max(in_backup));
     // The time in milliseconds is more than a counter gains in years, and still orders two restores.
     let floor = if now > last_restore { now } else { last_restore + now / 1000 };
+    // The revision is ahead of a right clock too, if that of the backup's last restore was.
+    let reached = backup.taken_us.unwrap_or(u64::MAX).min(backup.revision());
+    if now <= reached || floor <= backup.revision() {
+        return Err(StartError::ClockBehind);
+    }
     backup.put(Restored::KEY, &Restored { number_floor: floor });
     adjust(&mut backup, floor)?;
     let updates = first_updates(first, &backup, floor, Fates::forgotten_before(floor));
