@@ -5,7 +5,8 @@ nodes that do not answer are too few to have confirmed it. That is false if the 
 layout, or is no longer a stand-in.
 
 One catalog record now says that this may be so. A storage node writes it when it starts, and so does each change of layout. The first
-live storage node marks it as over once every member has reported that it owes no copy to any other that has room. A site of up to three storage nodes has
+live storage node marks it as over once every member has reported that it owes no copy to any other that has room. The record names those that have none, until they have caught up, and
+their denials [count only beside another owner's](bugs/promise-gc-sweeps-copy-whose-owners-are-full.md). A site of up to three storage nodes has
 no stand-ins, and never has the record.
 
 | Option | Why it lost |

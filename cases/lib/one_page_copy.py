@@ -6,10 +6,21 @@ import re
 from sites_by_hand import Sites
 from verdict import need
 
+COPY = ("copy", "east:f@one")
 
-def has_page(s: Sites, name: str) -> bool:
-    packs = b"".join(p.read_bytes() for p in (s.home / name).glob("data/store/packs/*"))
-    return any(it[31] & 1 for it in re.findall(rb"FSP1...\x01(.{32})", packs, re.S))
+
+def has_page(s, name):
+    return any(page_offset(pack) is not None for pack in packs(s, name))
+
+
+def packs(s, name):
+    return (s.home / name).glob("data/store/packs/*")
+
+
+def page_offset(pack):
+    """Where the fingerprint of the pack's last page ends."""
+    found = re.finditer(rb"FSP1...\x01(.{32})", pack.read_bytes(), re.S)
+    return max((it.end() for it in found if it[1][31] & 1), default=None)
 
 
 def pair_and_probe(s: Sites) -> dict[str, bytes]:
@@ -22,10 +33,10 @@ def pair_and_probe(s: Sites) -> dict[str, bytes]:
     return image
 
 
-def copy_a_part(s: Sites, before: int) -> None:
+def copy_a_part(s: Sites, before: int, command=COPY) -> None:
     """`before` is how many bytes west stores now."""
     s.run("link", "cap", "east", "west", "1mbit")
-    s.run("copy", "east:f@one", "west", "--detach")
+    s.run(*command, "west", "--detach")
     need(lambda: s.status("west")["stored_bytes"] > before + (1 << 20), 90, "a part of the copy")
 
 

@@ -1,5 +1,7 @@
 """Gives nodes of sites made by hand a small tmpfs each."""
 
+import os
+import shutil
 import subprocess
 
 
@@ -8,6 +10,13 @@ def own_disk(sites, name, mib):
     data.mkdir(parents=True)
     subprocess.run(["mount", "-t", "tmpfs", "-o", f"size={mib}m", "tmpfs", data], check=True)
     return data
+
+
+def fill_up(data):
+    """Leaves room for marks but not for chunks, until the file that it returns is deleted."""
+    with open(data / "filler", "wb") as filler:
+        os.posix_fallocate(filler.fileno(), 0, shutil.disk_usage(data).free - (4 << 20))
+    return data / "filler"
 
 
 def unmounting(trial):

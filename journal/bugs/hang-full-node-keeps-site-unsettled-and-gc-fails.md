@@ -8,5 +8,5 @@ Found by a tester of the fixes, a model. The fix of `promise-gc-sweeps-copy-whos
 
 **Test.** `cases/hang-full-node-keeps-site-unsettled-and-gc-fails.py`.
 
-**Cost.** With two of a page's owners full, a site can settle while one node has its only copy, if another's disk was lost too. The model does not cover
-that. A site with a storage node of 0.6.0 does not settle, nor one in which a node lacks a chunk that no other can read.
+**Cost.** With two of a page's owners full, a site can settle while one node has its only copy, which took
+[another fix](promise-gc-sweeps-copy-whose-owners-are-full.md). A site with a storage node of 0.6.0 does not settle, nor one in which a node lacks a chunk that no other can read.

@@ -1,9 +1,12 @@
-# A full node that has restarted fails collection beside a dead node
+# A full node that had restarted failed collection beside a dead node
 
-**Open.** Found by a tester of the fixes, a model. It also takes a stalled copy.
+Found by a tester of the fixes, a model. It also took a stalled copy.
 
-**Cause.** By the code, a full node cannot catch up until there is room, so its word that a page is absent does not count. The walk then needs every node.
+**Cause.** A full node cannot catch up until there is room, so its word that a page is absent did not count. The walk then needed every node.
 
-**Not tried.** Counting its word for pages that were offered after its restart.
+**Fix.** Once [the site has settled](../unsettled.md), each owner with room has whatever the full node can have forgotten. So a cycle counts the full node's denial
+[beside that of such an owner](promise-gc-sweeps-copy-whose-owners-are-full.md), unless it has lost that page since its start. A site of three storage nodes records no restarts, and is as it was.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name. In `ballot_model.rs`, `Settling` lets the node that forgot be among the full.
+
+**Cost.** None beyond that of the other fix.

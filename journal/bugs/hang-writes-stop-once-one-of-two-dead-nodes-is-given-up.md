@@ -11,5 +11,5 @@ The model then found the same stall in look-ups, which waited for a stand-in's d
 
 **Test.** `cases/hang-writes-stop-once-one-of-two-dead-nodes-is-given-up.py`, and the setting `Moving` of `ballot_model.rs`.
 
-**Cost.** A reader that presumes can miss such a chunk while both its nodes are down, and tries again. Collection
+**Cost.** A reader that presumes [must wait](wrong-chunk-presumed-absent-during-a-move.md) while both of such a chunk's nodes may be down. Collection
 [presumes nothing during a move](../unsettled.md).

@@ -8,12 +8,12 @@ use format::{Chunk, Fingerprint, Page};
 use futures::future::join_all;
 use parking_lot::Mutex;
 use rpc::Router;
-use site::{Site, Standing, Storage};
+use site::{Settlement, Site, Standing, Storage};
 use store::{Freed, Marked, Marking, Missing};
 
 use crate::plan::Plan;
 use crate::wire::{
-    self, Begin, Deliver, End, Fault, Ping, Reach, Reseal, Save, Visit, Walk, WasCaughtUp,
+    self, Begin, Deliver, End, Fault, Ping, Reach, Reseal, Save, StandsBy, Visit, Walk, WasCaughtUp,
 };
 
 /// Pages read before their marks are sent. At 1,024 chunks a page, a parcel stays under 12 MiB.
@@ -51,6 +51,7 @@ pub fn serve(site: Site, storage: Storage, router: &Router) {
     router.handle_with(worker, |worker, _, WasCaughtUp { cycle }| async move {
         Ok(worker.part(cycle)?.was_caught_up)
     });
+    router.handle_with(worker, |worker, _, request| blocking(move || worker.stands_by(request)));
     router.handle_with(worker, |worker, _, request| blocking(move || worker.begin(request)));
     router.handle_with(worker, |worker, _, request| blocking(move || worker.accept(request)));
     router.handle_with(worker, |worker, _, request| async move { worker.walk(request).await });
@@ -62,7 +63,18 @@ pub fn serve(site: Site, storage: Storage, router: &Router) {
 async fn blocking<T: Send + 'static>(
     work: impl FnOnce() -> Result<T, Fault> + Send + 'static,
 ) -> Result<T, Fault> {
-    rpc::spawn_blocking(work).await.map_err(|error| Fault::Unreachable(error.to_string()))?
+    rpc::spawn_blocking(work).await.map_err(unreachable)?
+}
+
+fn unreachable(error: impl ToString) -> Fault {
+    Fault::Unreachable(error.to_string())
+}
+
+/// Puts what was `found` in the gaps, in order.
+fn fill(mut pages: Vec<Option<Chunk>>, found: Vec<Option<Chunk>>) -> Vec<Option<Chunk>> {
+    let gaps = pages.iter_mut().filter(|page| page.is_none());
+    gaps.zip(found).for_each(|(page, found)| *page = found);
+    pages
 }
 
 impl Worker {
@@ -87,6 +99,11 @@ impl Worker {
             marked: None.into(),
         }));
         Ok(self.storage.store().highest_stamp())
+    }
+
+    fn stands_by(&self, StandsBy { cycle, denied }: StandsBy) -> Result<bool, Fault> {
+        // A node answers searches at once, but has no standing until the catalog knows of its start.
+        Ok(self.part(cycle)?.standing.is_some() && self.storage.stands_by(&denied)?)
     }
 
     fn accept(&self, Deliver { cycle, reach, data, pages, visits }: Deliver) -> Result<(), Fault> {
@@ -146,25 +163,20 @@ impl Worker {
         // A transfer of an earlier release may have left both copies of a page in one rack.
         let has_earlier = self.site.catalog().members().borrow().nodes().any(Node::is_behind);
         let site = if has_earlier { self.site.presuming() } else { self.site.for_transfers() };
-        let settlement =
-            async || site.settlement().await.map_err(|e| Fault::Unreachable(e.to_string()));
+        let settlement = async || site.settlement().await.map_err(unreachable);
         let before = settlement().await?;
-        let pages = self.read(&site, visits).await?;
+        let (pages, is_founded) = match &before {
+            Some(before) => self.presume(&site, before, cycle, plan, visits).await?,
+            None => (self.read(&site, visits).await?, false),
+        };
         if pages.iter().all(Option::is_some) {
             return Ok(pages);
         }
-        if before.is_none() || before != settlement().await? {
+        let after = settlement().await?;
+        if !before.is_some_and(|before| before.has_lasted_until(after.as_ref())) {
             wire::require_members_up(&site).await?;
             return self.read(&self.site, visits).await;
         }
-        let absent = visits.iter().zip(&pages).filter(|(_, page)| page.is_none());
-        let keepers = Vec::from_iter(absent.map(|(visit, _)| plan.keepers(visit.page.prefix())));
-        let request = &WasCaughtUp { cycle };
-        let deniers = BTreeSet::from_iter(keepers.iter().copied().flatten());
-        let asks = deniers.into_iter().map(|&at| wire::call(&self.site, &plan.nodes[at], request));
-        let answers = join_all(Vec::from_iter(asks)).await;
-        let is_founded = keepers.iter().all(|keepers| keepers.len() > 1)
-            && answers.iter().all(|answer| matches!(answer, Ok(true)));
         if is_founded {
             return Ok(pages);
         }
@@ -176,24 +188,60 @@ impl Worker {
         pages
     }
 
+    /// Also says whether no node that denied a page can have forgotten it, if the settlement lasts.
+    async fn presume(
+        &self,
+        site: &Site,
+        settlement: &Settlement,
+        cycle: u64,
+        plan: &Plan,
+        visits: &[Visit],
+    ) -> Result<(Vec<Option<Chunk>>, bool), Fault> {
+        let (pages, absent) = self.read_here(visits).await?;
+        let (found, denials) = site.search_since(settlement, &absent).await.map_err(unreachable)?;
+        let pages = fill(pages, found);
+
+        let absent = visits.iter().zip(&pages).filter(|(_, page)| page.is_none());
+        let keepers = Vec::from_iter(absent.map(|(visit, _)| plan.keepers(visit.page.prefix())));
+        let owners = BTreeSet::from_iter(keepers.iter().copied().flatten());
+        let owners = owners.into_iter().map(|&at| &plan.nodes[at]);
+        let request = &WasCaughtUp { cycle };
+        let owners = owners.filter(|owner| !settlement.excuses(&owner.name));
+        let caught_up = Vec::from_iter(owners.map(|owner| wire::call(site, owner, request)));
+        let stands_by = async |(name, denied)| {
+            let Some(node) = plan.nodes.iter().find(|node| node.name == name) else {
+                return Ok(false);
+            };
+            wire::call(site, node, &StandsBy { cycle, denied }).await
+        };
+        let stand_by = Vec::from_iter(denials.into_iter().map(stands_by));
+        let (caught_up, stand_by) = futures::join!(join_all(caught_up), join_all(stand_by));
+        let is_founded = keepers.iter().all(|keepers| keepers.len() > 1)
+            && caught_up.iter().chain(&stand_by).all(|answer| matches!(answer, Ok(true)));
+        Ok((pages, is_founded))
+    }
+
     /// Reads pages from this node's store, or from another copy where that fails.
     async fn read(&self, site: &Site, visits: &[Visit]) -> Result<Vec<Option<Chunk>>, Fault> {
+        let (pages, absent) = self.read_here(visits).await?;
+        Ok(fill(pages, site.search(&absent).await.map_err(unreachable)?))
+    }
+
+    /// Also names those that are not here.
+    async fn read_here(
+        &self,
+        visits: &[Visit],
+    ) -> Result<(Vec<Option<Chunk>>, Vec<Fingerprint>), Fault> {
         let (store, ids) = (self.storage.store().clone(), visits.iter().map(|visit| visit.page));
         let wanted: Vec<_> = ids.clone().collect();
-        let mut pages: Vec<_> = blocking(move || {
+        let pages: Vec<_> = blocking(move || {
             let copies = store.get(&wanted).unwrap_or_else(|_| vec![None; wanted.len()]);
             Ok(copies.into_iter().zip(wanted).map(|(copy, id)| copy?.open(id).ok()).collect())
         })
         .await?;
         let absent: Vec<_> =
             ids.zip(&pages).filter(|(_, page)| page.is_none()).map(|(id, _)| id).collect();
-        let found = site.search(&absent).await.map_err(|e| Fault::Unreachable(e.to_string()))?;
-        pages
-            .iter_mut()
-            .filter(|page| page.is_none())
-            .zip(found)
-            .for_each(|(page, found)| *page = found);
-        Ok(pages)
+        Ok((pages, absent))
     }
 
     fn save(&self, Save { cycle, plan }: Save) -> Result<Missing, Fault> {

@@ -33,6 +33,7 @@ pub use plan::Settings;
 pub use records::{Generation, Hold, HoldError, HoldRecord, Pin};
 pub use restored::{Reprieve, after_restore};
 pub use storage::{CAUGHT_UP_FILE, Standing, Storage, serve, serve_with};
+pub use unsettled::Settlement;
 pub use wire::Holder;
 
 /// Runs disk or CPU work off the async threads. It starts at once and cannot be cancelled.

@@ -3,7 +3,8 @@
 //! A chunk is confirmed on two nodes, of which one may be a stand-in. If the other starts on an empty
 //! or older disk, or leaves the layout, no owner need know of the copy that is left. The same holds
 //! if a new layout chooses other stand-ins. That ends once every node has passed on all that it has,
-//! except to nodes that are full: those need collection most.
+//! except to nodes that are full: those need collection most. The record names them until they
+//! have had room for what they lack.
 
 use std::time::Duration;
 
@@ -24,11 +25,33 @@ const POLL_MAX: Duration = Duration::from_secs(2);
 const ROOM_BYTES_MIN: u64 = 9 << 20;
 const CALL_TIMEOUT: Duration = Duration::from_secs(60);
 
-#[derive(Clone, Copy, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
 struct Unsettled {
     /// New with each cause, so that a look from before it settles nothing.
     cause: u64,
     is_over: bool,
+    /// The nodes that it ended without.
+    #[serde(default)]
+    full: Vec<Name>,
+}
+
+/// Every owner that had room has each chunk that was confirmed before the last cause.
+pub struct Settlement {
+    cause: u64,
+    pub(crate) full: Vec<Name>,
+    /// False in a site that has shrunk since.
+    notes_restarts: bool,
+}
+
+impl Settlement {
+    pub fn has_lasted_until(&self, now: Option<&Self>) -> bool {
+        now.is_some_and(|now| now.cause == self.cause)
+    }
+
+    /// Whether [`Site::search_since`] is right even if this node has not caught up.
+    pub fn excuses(&self, node: &Name) -> bool {
+        self.notes_restarts && self.full.contains(node)
+    }
 }
 
 impl Record for Unsettled {
@@ -37,16 +60,21 @@ impl Record for Unsettled {
 
 /// Takes in that a member of `layout` has started, or that it is beginning or ending.
 pub(crate) fn note(tx: &Txn, layout: &Layout) {
-    // With no stand-ins, an owner knows by itself whether it has caught up from every other node.
-    if layout.members.len() > COPIES {
-        tx.put(KEY, &Unsettled { cause: rand::random(), is_over: false });
+    if is_noted(layout) {
+        tx.put(KEY, &Unsettled { cause: rand::random(), is_over: false, full: Vec::new() });
     }
+}
+
+/// With no stand-ins, an owner knows by itself whether it has caught up from every other node.
+fn is_noted(layout: &Layout) -> bool {
+    layout.members.len() > COPIES
 }
 
 /// The first live storage node says when it is over. Any other could do so as safely.
 pub(crate) async fn run(site: Site, me: Name) {
     let mut records = site.catalog().mirror::<Unsettled>("").await;
-    let is_due = |record: Option<&Unsettled>| record.is_some_and(|record| !record.is_over);
+    let is_due =
+        |record: Option<&Unsettled>| record.is_some_and(|it| !it.is_over || !it.full.is_empty());
     while records.wait_for(|records| is_due(records.get(KEY))).await.is_ok() {
         let mut backoff = Backoff::new(POLL_MIN, POLL_MAX);
         while is_due(records.borrow().get(KEY)) {
@@ -70,12 +98,20 @@ async fn settle(site: &Site) -> Result<(), CatalogError> {
         return Ok(());
     }
     let reports = site.inspect(names(), false).await;
-    let full = reports.iter().filter(|(_, report)| report.free_bytes < ROOM_BYTES_MIN);
-    let full = full.map(|(name, _)| name.clone());
-    let request = &HasPassedOn { layout: layout.version, full: full.collect() };
-    // The question costs the nodes calls, so it is not put while they are plainly at work.
     let is_at_work =
         |Report { work, .. }: &Report| work.repair_partitions + work.outgoing_partitions > 0;
+    // Nodes that are full and lack nothing need no excuse.
+    let is_any_due = reports.values().any(|it| is_at_work(it) || it.work.repair_chunks > 0);
+    let full = reports.iter().filter(|(_, it)| is_any_due && it.free_bytes < ROOM_BYTES_MIN);
+    let full = full.map(|(name, _)| name.clone());
+    let request = &HasPassedOn { layout: layout.version, full: full.collect() };
+    // One that has filled since the site settled has all that it was due then.
+    let full = request.full.iter().filter(|name| !seen.is_over || seen.full.contains(name));
+    let ended = &Unsettled { cause: seen.cause, is_over: true, full: full.cloned().collect() };
+    if seen.is_over && ended.full.len() == seen.full.len() {
+        return Ok(());
+    }
+    // The question costs the nodes calls, so it is not put while they are plainly at work.
     if request.full.is_empty() && reports.values().any(is_at_work) {
         return Ok(());
     }
@@ -89,9 +125,10 @@ async fn settle(site: &Site) -> Result<(), CatalogError> {
             return Ok(());
         }
     }
+    let seen = &seen;
     let end = |tx: Txn| async move {
-        if tx.get(KEY).await? == Some(seen) {
-            tx.put(KEY, &Unsettled { is_over: true, ..seen });
+        if tx.get(KEY).await?.as_ref() == Some(seen) {
+            tx.put(KEY, ended);
         }
         Ok(())
     };
@@ -100,13 +137,14 @@ async fn settle(site: &Site) -> Result<(), CatalogError> {
 
 impl Site {
     /// None until every copy has reached its owners since a storage node last started, or the layout
-    /// last changed. Unless it gives the same number before and after a [presuming](Site::presuming)
-    /// search, that can miss a chunk that a stand-in helped to confirm.
-    pub async fn settlement(&self) -> Result<Option<u64>, CatalogError> {
+    /// last changed. Unless it lasts throughout [`Site::search_since`], that can miss a chunk
+    /// that a stand-in helped to confirm.
+    pub async fn settlement(&self) -> Result<Option<Settlement>, CatalogError> {
         let record = self.catalog().get::<Unsettled>(KEY).await?;
-        let settled = record.map_or(Some(0), |record| record.is_over.then_some(record.cause));
+        let Unsettled { cause, is_over, full } =
+            record.unwrap_or(Unsettled { cause: 0, is_over: true, full: Vec::new() });
         // A move that began in an empty site has no record.
-        let is_moving = self.views().borrow().as_ref().is_none_or(|view| view.layout.is_moving());
-        Ok(settled.filter(|_| !is_moving))
+        let view = self.views().borrow().clone().filter(|view| is_over && !view.layout.is_moving());
+        Ok(view.map(|view| Settlement { cause, full, notes_restarts: is_noted(&view.layout) }))
     }
 }

@@ -112,6 +112,8 @@ pub(super) struct Ballot {
     pub believes_unsure: bool,
     /// For each owner, the stand-in that makes no quorum with it alone.
     rack_mates: [Option<u16>; COPIES],
+    /// See [`Ballot::excuse`].
+    excused: Row,
 }
 
 impl Ballot {
@@ -157,6 +159,7 @@ impl Ballot {
             presumes,
             believes_unsure,
             rack_mates,
+            excused: Row::EMPTY,
         }
     }
 
@@ -187,6 +190,13 @@ impl Ballot {
         }
     }
 
+    /// Names the owners that were full when the site settled. Each other owner has whatever was
+    /// confirmed before a disk can have forgotten it, so one of those must deny the chunk. The excused
+    /// then speak only of what was confirmed since, and need not have caught up for that.
+    pub fn excuse(&mut self, was_full: impl Fn(usize) -> bool) {
+        self.excused = self.owners.iter().filter(|&owner| was_full(owner)).collect();
+    }
+
     /// Forgets the holders' denials, so that they are asked again.
     pub fn recount(&mut self) {
         self.needs_recount = false;
@@ -201,6 +211,8 @@ impl Ballot {
         // A node is never sure of a partition that it does not own.
         if vote.is_denial() && self.stand_ins().contains(member) {
             (vote, self.needs_recount) = (Vote::No, true);
+        } else if vote.is_denial() && self.excused.contains(member) {
+            vote = Vote::No;
         }
         for slot in
             self.votes[..self.voters].iter_mut().filter(|slot| usize::from(slot.0) == member)
@@ -316,24 +328,33 @@ impl Ballot {
     /// Whether it was never confirmed, or every copy is lost. It is presumed so if those that have
     /// not said no are too few to have confirmed it.
     fn is_absent(&self) -> bool {
-        let excused = |vote: Vote| vote.is_gone() && self.no_holder_has_it();
+        let is_needless = |vote: Vote| vote.is_gone() && self.no_holder_has_it();
         let is_presumed = |stand_ins| {
-            self.all(stand_ins, |vote| vote == Vote::No || excused(vote))
+            self.all(stand_ins, |vote| vote == Vote::No || is_needless(vote))
                 || (self.votes().all(|(_, vote)| vote.is_denial() || vote.is_gone())
                     && !self.quorum_of(self.owners, |vote| vote != Vote::No))
         };
         // One of them may have stood in for an owner.
-        let has_heard_receivers =
-            || self.unheard().all(|(member, vote)| self.owners.contains(member) || vote.is_gone());
+        let has_heard_receivers = || {
+            self.unheard().all(|(member, vote)| self.owners.contains(member) || vote.is_gone())
+                && !self.quorum(|vote| !vote.is_denial())
+        };
+        let rests_on_the_excused = || {
+            let [all, excused] =
+                [self.owners, self.excused].map(|it| self.count(it, Vote::is_denial));
+            excused > 0 && excused == all
+        };
         let seems_lost = || {
             self.count(self.owners, Vote::is_denial) > 0
                 && self.unheard().all(|(_, vote)| vote.is_gone())
                 && !self.quorum_of(self.owners, Vote::is_gone)
         };
         self.stand_ins.is_some_and(|stand_ins| match self.presumes {
+            _ if self.unheard().next().is_none() => true,
+            true if rests_on_the_excused() => false,
             true if self.believes_unsure && seems_lost() => true,
             true => self.is_denied() && is_presumed(stand_ins) && has_heard_receivers(),
-            false => self.votes().all(|(_, vote)| vote.is_denial()),
+            false => false,
         })
     }
 

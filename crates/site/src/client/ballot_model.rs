@@ -6,7 +6,8 @@
 //! and one owner may be full.
 //!
 //! The reader may presume, with or without racks, or be certain while a disk forgets the chunk, or
-//! presume as a collection cycle does: only if the site has settled since a disk last forgot.
+//! presume as a collection cycle does: only if the site has settled since a disk last forgot, which
+//! it may do while any of the owners are full.
 //! Versions, which deal with disks that are wiped during a write, and the choice of marks have checks of their own.
 
 use stateright::{Checker, Model, Property};
@@ -29,6 +30,8 @@ enum Break {
     PresumeOfAForgetfulDisk,
     SettleAmongOwners,
     TakeAnySettlementForTheSame,
+    TakeTheWordOfTheFull,
+    BelieveADamagedNode,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -40,8 +43,12 @@ enum Setting {
     Forgetful,
     /// As `Forgetful`, but the reader presumes if the site stays settled throughout its search.
     Settling,
+    /// As `Settling`, but the node finds its copy damaged, which does not unsettle the site.
+    Damaged,
     /// The partition is moving from owners 1 and 2 to the other two nodes, which leaves no stand-in.
-    Moving,
+    Moving {
+        presumes: bool,
+    },
 }
 
 /// A node's copy. A sweep takes only a stale one: the writer's hold and then the marks keep the rest.
@@ -62,9 +69,11 @@ struct State {
     ballot: Ballot,
     pinned: bool,
     has_forgotten: bool,
-    is_settled: bool,
-    /// `is_settled` and `has_forgotten` when the reader began.
-    began_with: Option<(bool, bool)>,
+    damaged: Option<usize>,
+    /// The owners that the site has settled without, if it has.
+    settlement: Option<Row>,
+    /// `settlement`, and whether a node had restarted, when the reader began.
+    began_with: Option<(Option<Row>, bool)>,
     read: Option<Verdict>,
 }
 
@@ -78,18 +87,22 @@ enum Action {
     HandOver(usize),
     Sweep(usize),
     Forget(usize),
-    Settle,
+    Settle { full: Row },
 }
 
 struct Site(Option<Break>, Setting);
 
 impl Site {
+    fn is_moving(&self) -> bool {
+        matches!(self.1, Setting::Moving { .. })
+    }
+
     fn stand_ins(&self) -> std::ops::Range<usize> {
-        if self.1 == Setting::Moving { NODES..NODES } else { STAND_INS }
+        if self.is_moving() { NODES..NODES } else { STAND_INS }
     }
 
     fn ballot(&self) -> Ballot {
-        let next = if self.1 == Setting::Moving { [0, 3, 4] } else { [0, 1, 2] };
+        let next = if self.is_moving() { [0, 3, 4] } else { [0, 1, 2] };
         let mut ballot = Ballot::blank(OWNERS.collect(), next.into_iter().collect());
         (0..self.stand_ins().start).for_each(|holder| ballot.add(holder, Vote::Unasked));
         ballot
@@ -98,16 +111,25 @@ impl Site {
     fn step(&self, state: &mut State) -> Option<()> {
         let ballot = &mut state.ballot;
         let is_rash = self.0 == Some(Break::PresumeOfAForgetfulDisk);
-        if state.pinned {
-            state.began_with.get_or_insert((state.is_settled, state.has_forgotten));
+        let has_restarted = state.has_forgotten && state.damaged.is_none();
+        if state.pinned
+            && let (Some(full), _) =
+                *state.began_with.get_or_insert((state.settlement, has_restarted))
+            && self.0 != Some(Break::TakeTheWordOfTheFull)
+        {
+            ballot.excuse(|owner| full.contains(owner));
         }
         let stayed_settled = match self.0 {
-            Some(Break::TakeAnySettlementForTheSame) => state.is_settled,
-            _ => state.began_with.is_none_or(|then| then == (true, state.has_forgotten)),
+            Some(Break::TakeAnySettlementForTheSame) => state.settlement.is_some(),
+            _ => state.began_with.is_none_or(|then| then.0.is_some() && then.1 == has_restarted),
         };
+        let has_denied = |node| ballot.vote(node).is_some_and(Vote::is_denial);
+        let is_founded = stayed_settled
+            && (self.0 == Some(Break::BelieveADamagedNode)
+                || !state.damaged.is_some_and(has_denied));
         ballot.presumes = is_rash
-            || (!matches!(self.1, Setting::Forgetful | Setting::Moving)
-                && state.began_with.is_none_or(|then| then.0));
+            || (!matches!(self.1, Setting::Forgetful | Setting::Moving { presumes: false })
+                && state.began_with.is_none_or(|then| then.0.is_some()));
         match ballot.step(state.goal) {
             Step::Wait => return None,
             Step::AskAll(vote) | Step::AskOne(vote) => {
@@ -122,8 +144,8 @@ impl Site {
             }
             Step::Recount if self.0 == Some(Break::SkipTheRecount) => ballot.needs_recount = false,
             Step::Recount => ballot.recount(),
-            Step::Done(Verdict::No) if ballot.presumes && !stayed_settled && !is_rash => {
-                (state.began_with, state.ballot) = (Some((false, true)), self.ballot());
+            Step::Done(Verdict::No) if ballot.presumes && !is_founded && !is_rash => {
+                (state.began_with, state.ballot) = (Some((None, true)), self.ballot());
             }
             Step::Done(verdict) if state.pinned => state.read = Some(verdict),
             Step::Done(verdict) => {
@@ -149,7 +171,9 @@ impl State {
                 self.copies[node] = Copy::Stamped;
                 Vote::Yes
             }
-            (_, Copy::None) if STAND_INS.contains(&node) => Vote::Unsure,
+            (_, Copy::None) if STAND_INS.contains(&node) || self.damaged == Some(node) => {
+                Vote::Unsure
+            }
             (_, Copy::None) => Vote::No,
             _ => Vote::Yes,
         }
@@ -192,11 +216,14 @@ impl Model for Site {
             ballot: self.ballot(),
             pinned: false,
             has_forgotten: false,
-            is_settled: true,
+            damaged: None,
+            settlement: Some(Row::EMPTY),
             began_with: None,
             read: None,
         };
-        vec![start(Copy::None, None), start(Copy::Stale, None), start(Copy::None, Some(0))]
+        let excused = if self.1 == Setting::Damaged { 0..1 } else { 0..0 };
+        let full = State { settlement: Some(excused.collect()), ..start(Copy::None, Some(0)) };
+        vec![start(Copy::None, None), start(Copy::Stale, None), full]
     }
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
@@ -204,8 +231,11 @@ impl Model for Site {
             return;
         }
         actions.push(Action::Step);
-        actions.extend((self.1 == Setting::Settling).then_some(Action::Settle));
-        let forgets = matches!(self.1, Setting::Forgetful | Setting::Settling);
+        if self.1 == Setting::Settling && state.settlement.is_none() {
+            // Owners 1 and 2 are alike, and owner 0 is like them unless it was full from the start.
+            actions.extend((0..=COPIES).map(|full| Action::Settle { full: (0..full).collect() }));
+        }
+        let forgets = matches!(self.1, Setting::Forgetful | Setting::Settling | Setting::Damaged);
         for node in 0..NODES {
             actions.extend([Action::Answer, Action::Lag, Action::StopOrStart].map(|act| act(node)));
             if forgets && state.pinned && !state.has_forgotten {
@@ -235,20 +265,24 @@ impl Model for Site {
                 state.ballot.set(node, Vote::Late);
             }
             Action::Forget(node) => {
-                state.copies[node] = Copy::None;
-                (state.has_forgotten, state.is_settled) = (true, false);
+                (state.copies[node], state.has_forgotten) = (Copy::None, true);
+                match self.1 {
+                    Setting::Damaged if last.copies[node] == Copy::None => return None,
+                    Setting::Damaged => state.damaged = Some(node),
+                    _ => state.settlement = None,
+                }
             }
-            Action::Settle => {
+            Action::Settle { full } => {
                 let mut asked =
                     if self.0 == Some(Break::SettleAmongOwners) { OWNERS } else { 0..NODES };
                 let owes = |n: usize| {
                     OWNERS
                         .into_iter()
-                        .any(|to| last.copies[to] < last.copies[n] && last.full != Some(to))
+                        .any(|to| last.copies[to] < last.copies[n] && !full.contains(to))
                 };
                 asked
                     .all(|node| !last.down[node] && !owes(node))
-                    .then(|| state.is_settled = true)?;
+                    .then(|| state.settlement = Some(full))?;
             }
             Action::StopOrStart(node) => state.down[node] ^= true,
             Action::Offer { from, to } => state.copies[to] = last.copies[to].max(last.copies[from]),
@@ -307,18 +341,35 @@ impl Model for Site {
 const DURABLE: &str = "a confirmed chunk has two stamped copies";
 const FOUND: &str = "a read never calls a confirmed chunk absent";
 
+fn check(setting: Setting) {
+    let checker = Site(None, setting).checker().threads(2).spawn_dfs().join();
+    checker.assert_properties();
+    println!("{setting:?}: {} states", checker.unique_state_count());
+}
+
 #[test]
 fn two_nodes_down_stall_no_writer_and_hide_no_chunk() {
-    for setting in [Setting::Plain, Setting::Racks, Setting::Forgetful, Setting::Settling] {
-        let checker = Site(None, setting).checker().threads(2).spawn_dfs().join();
-        checker.assert_properties();
-        println!("{setting:?}: {} states", checker.unique_state_count());
-    }
+    [Setting::Plain, Setting::Racks, Setting::Forgetful].into_iter().for_each(check);
 }
 
 #[test]
 fn two_nodes_down_stall_no_writer_while_the_partition_moves() {
-    Site(None, Setting::Moving).checker().threads(2).spawn_dfs().join().assert_properties();
+    check(Setting::Moving { presumes: false });
+}
+
+#[test]
+fn two_nodes_down_hide_no_chunk_from_one_who_presumes_while_the_partition_moves() {
+    check(Setting::Moving { presumes: true });
+}
+
+#[test]
+fn a_cycle_misses_no_page_that_a_disk_has_forgotten_however_many_owners_are_full() {
+    check(Setting::Settling);
+}
+
+#[test]
+fn a_cycle_misses_no_page_of_which_a_copy_is_damaged() {
+    check(Setting::Damaged);
 }
 
 #[test]
@@ -332,6 +383,8 @@ fn each_guard_is_needed() {
         (Break::PresumeOfAForgetfulDisk, Setting::Forgetful, FOUND),
         (Break::SettleAmongOwners, Setting::Settling, FOUND),
         (Break::TakeAnySettlementForTheSame, Setting::Settling, FOUND),
+        (Break::TakeTheWordOfTheFull, Setting::Settling, FOUND),
+        (Break::BelieveADamagedNode, Setting::Damaged, FOUND),
     ] {
         let finish = stateright::HasDiscoveries::AnyFailures;
         let checker = Site(Some(guard), setting).checker().finish_when(finish).spawn_bfs().join();

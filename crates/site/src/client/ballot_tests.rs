@@ -39,6 +39,46 @@ fn stand_ins_are_not_called_for_owners_that_are_only_slow() {
     assert_eq!(uncalled(&[No, No, Down]).step(Goal::Confirm), Step::Done(Verdict::No));
 }
 
+/// Whether this verdict is sound, worked out without the ballot. Only once stand-ins are called may
+/// one side of a move help the other.
+fn is_founded(
+    goal: Goal,
+    verdict: Verdict,
+    votes: &[Vote],
+    is_called: bool,
+    presumes: bool,
+) -> bool {
+    let needed = votes.len().min(2);
+    let (old, new) = (&votes[..votes.len().min(3)], &votes[votes.len().saturating_sub(3)..]);
+    let count = |part: &[Vote], is: fn(&Vote) -> bool| part.iter().filter(|vote| is(vote)).count();
+    let are_quorum = |is| match is_called {
+        true => count(old, is) > 0 && count(new, is) > 0 && count(votes, is) >= needed,
+        false => count(old, is) >= needed && count(new, is) >= needed,
+    };
+    let denies = |vote: &Vote| matches!(vote, No | Unsure);
+    let is_over = |vote: &Vote| matches!(vote, No | Unsure | Down | Silent | Failed);
+    let receivers = &votes[old.len()..];
+    let is_certain = votes.iter().all(denies);
+    let is_denied = is_certain || count(old, |vote| *vote == No) >= needed;
+    match (goal, verdict) {
+        (Goal::Read | Goal::Look, Verdict::Yes) => votes.contains(&Yes),
+        (_, Verdict::Yes) => are_quorum(|vote| *vote == Yes),
+        (Goal::Probe, _) => votes.iter().any(denies),
+        _ if votes.contains(&Yes) => false,
+        (Goal::Read | Goal::Seal, _) if is_certain || !presumes => is_called && is_certain,
+        (Goal::Read | Goal::Seal, _) => {
+            let may_have_confirmed = are_quorum(|vote| !matches!(vote, No | Unsure));
+            is_called && is_denied && receivers.iter().all(is_over) && !may_have_confirmed
+        }
+        // A receiver stands in, and could take a new copy.
+        (Goal::Look | Goal::Confirm, _) => {
+            is_denied || (is_called && receivers.iter().any(denies) && votes.iter().all(is_over))
+        }
+        (Goal::Glance, _) => is_denied,
+        (Goal::Store | Goal::Count, _) => false,
+    }
+}
+
 #[test]
 fn no_combination_of_votes_gives_an_unfounded_verdict_or_a_dead_end() {
     for holders in 1..=5 {
@@ -46,36 +86,26 @@ fn no_combination_of_votes_gives_an_unfounded_verdict_or_a_dead_end() {
             let votes: Vec<Vote> = (0..holders)
                 .map(|at| VOTES[code / VOTES.len().pow(at as u32) % VOTES.len()])
                 .collect();
-            let count = |part: &[Vote], wanted| part.iter().filter(|&&vote| vote == wanted).count();
-            let (old, new) = (&votes[..holders.min(3)], &votes[holders.saturating_sub(3)..]);
-            let confirmed = count(old, Yes) >= holders.min(2) && count(new, Yes) >= holders.min(2);
-            let is_made_up = count(old, Yes) > 0 && count(new, Yes) > 0 && count(&votes, Yes) >= 2;
-            let absent = count(old, No) >= holders.min(2)
-                || count(&votes, No) + count(&votes, Unsure) == holders;
-            // A receiver stands in, and could take a new copy.
-            let is_out_of_reach = votes[old.len()..].iter().any(|vote| matches!(vote, No | Unsure))
-                && votes.iter().all(|vote| matches!(vote, No | Unsure | Down | Silent | Failed));
+            let is_final = votes.iter().all(|it| matches!(it, Yes | No | Unsure | Silent | Failed));
 
             use Goal::{Confirm, Glance, Look, Probe, Read, Seal, Store};
             for goal in [Read, Look, Store, Confirm, Seal, Glance, Probe] {
-                match (goal, ballot(&votes).step(goal)) {
-                    (Read | Look, Step::Done(Verdict::Yes)) => assert!(votes.contains(&Yes)),
-                    (_, Step::Done(Verdict::Yes)) => {
-                        // Only once stand-ins are called may one side of a move help the other.
-                        let uncalled = Ballot { stand_ins: None, ..ballot(&votes) }.step(goal);
-                        let was_helped = is_made_up && uncalled != Step::Done(Verdict::Yes);
-                        assert!(confirmed || was_helped, "{goal:?} {votes:?}");
-                    }
-                    (Look | Confirm, Step::Done(Verdict::No)) if is_out_of_reach => {
-                        let uncalled = Ballot { stand_ins: None, ..ballot(&votes) }.step(goal);
+                for (is_called, presumes) in [(false, true), (true, true), (true, false)] {
+                    let stand_ins = is_called.then_some(Row::EMPTY);
+                    let step = Ballot { stand_ins, presumes, ..ballot(&votes) }.step(goal);
+                    for verdict in [Verdict::Yes, Verdict::No] {
+                        let is_sound = is_founded(goal, verdict, &votes, is_called, presumes);
+                        let is_given = step == Step::Done(verdict);
+                        // Once nobody is left to hear, a sound verdict is also owed.
+                        let may_wait =
+                            !(is_final && is_called) || (goal, verdict) == (Probe, Verdict::No);
                         assert!(
-                            absent || uncalled != Step::Done(Verdict::No),
-                            "{goal:?} {votes:?}"
+                            is_given == is_sound || (is_sound && may_wait),
+                            "{step:?} for {goal:?} {votes:?} {is_called} {presumes}"
                         );
                     }
-                    (Read | Look | Confirm | Seal | Glance, Step::Done(Verdict::No)) => {
-                        assert!(absent && !votes.contains(&Yes), "{goal:?} {votes:?}");
-                    }
+                }
+                match (goal, ballot(&votes).step(goal)) {
                     (_, Step::AskAll(vote) | Step::AskOne(vote)) => assert!(votes.contains(&vote)),
                     // A put is never answered with a no, and a read never with "full".
                     (Store, Step::Wait) if votes.contains(&No) || votes.contains(&Unsure) => {}

@@ -6,6 +6,7 @@ mod claims;
 mod lobby;
 mod remote;
 mod round;
+mod settled;
 mod stored;
 
 use std::sync::Arc;
@@ -47,6 +48,8 @@ pub struct Site {
     presumes: bool,
     believes_unsure: bool,
     spans_racks: bool,
+    /// The nodes that the site has settled without.
+    excused: Option<Arc<[Name]>>,
     linger_per_node: Duration,
     patience: Duration,
 }
@@ -94,6 +97,7 @@ impl Site {
             presumes: false,
             believes_unsure: false,
             spans_racks: false,
+            excused: None,
             linger_per_node: Duration::ZERO,
             patience: PATIENCE,
         }

@@ -132,6 +132,9 @@ impl<'a> Round<'a> {
         let ballots = items.iter().map(|item| {
             let mut ballot = Ballot::new(goal, &view.layout, item.id, &mut first_vote);
             (ballot.presumes, ballot.believes_unsure) = (site.presumes, site.believes_unsure);
+            if let Some(excused) = &site.excused {
+                ballot.excuse(|owner| excused.contains(&view.remotes[owner].name));
+            }
             ballot
         });
         let changed: Vec<usize> =

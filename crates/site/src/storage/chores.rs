@@ -64,6 +64,8 @@ pub(super) struct Chores {
     position: Option<usize>,
     /// The node has never caught up on this disk, so it may be a wiped one.
     pub blank: bool,
+    /// It has lost more copies since it started than it could list.
+    pub has_lost_track: bool,
     serial: Serial,
     peers: BTreeMap<Name, PeerChores>,
     /// Written since the last tick, and during the tick before. The wait lets the writer's own third copy land.
@@ -84,6 +86,7 @@ impl Chores {
             layout: None,
             position: None,
             blank,
+            has_lost_track: false,
             serial: 0,
             peers: BTreeMap::new(),
             young: Vec::new(),
@@ -214,6 +217,7 @@ impl Chores {
     /// `overflowed` means that there were more than `ids`.
     pub fn note_damage(&mut self, ids: Vec<Fingerprint>, overflowed: bool) {
         if overflowed || self.damaged.len() + self.lost.len() + ids.len() > LOST_MAX {
+            self.has_lost_track = true;
             self.start_over();
         } else {
             self.damaged.extend(ids);
@@ -227,7 +231,7 @@ impl Chores {
     }
 
     /// Makes the next [`Chores::adopt`] compare everything, as after a restart.
-    fn start_over(&mut self) {
+    pub fn start_over(&mut self) {
         self.layout = None;
     }
 

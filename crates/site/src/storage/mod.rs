@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::time::Duration;
 
-use format::Name;
+use format::{Fingerprint, Name};
 use parking_lot::{Mutex, RwLock};
 use rpc::{Method, Router};
 use store::Store;
@@ -155,6 +155,16 @@ impl Storage {
     /// Whether the node has copied everything that its peers had when it started or gained a partition.
     pub fn caught_up(&self) -> bool {
         self.0.chores.lock().is_caught_up()
+    }
+
+    /// Whether the node lacks these chunks, and has not lost a copy of one since it started. It blocks.
+    pub fn stands_by(&self, denied: &[Fingerprint]) -> store::Result<bool> {
+        self.0.collect_damage();
+        let chores = self.0.chores.lock();
+        let may_have_lost = chores.has_lost_track || denied.iter().any(|&id| chores.is_missing(id));
+        drop(chores);
+        // Second, since a lost copy is struck off the list only once it is back.
+        Ok(!may_have_lost && self.0.store.entries(denied)?.iter().all(Option::is_none))
     }
 
     /// None until the node's copies have the other owners' stamps. It may still lack chunks.

@@ -87,7 +87,7 @@ pub(super) async fn follow_restores(service: Arc<Service>) {
         let floor = restores.borrow_and_update().get(Restored::KEY).map(|last| last.number_floor);
         service.restored_at.store(floor.unwrap_or(0), Relaxed);
         if service.has_void_marks() {
-            service.chores.lock().note_damage(Vec::new(), true);
+            service.chores.lock().start_over();
             service.chores_added.notify_one();
         }
         if restores.changed().await.is_err() {
