@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """`launch` boots a hooked guest that a fence had cut off and that was then destroyed, also if its agent has restarted meanwhile."""
 
 import os

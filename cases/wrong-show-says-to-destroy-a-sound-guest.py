@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """Once a cut-off guest has been destroyed and launched, `show` no longer says to destroy it, also if an idle reader was cut off too."""
 
 import os

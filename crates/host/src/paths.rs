@@ -155,6 +155,11 @@ impl LaunchDir {
         self.0.join(format!("tickets-{}", boot()))
     }
 
+    /// Where the tickets go of the connections that a fence leaves with only errors.
+    pub fn cut_off_tickets(&self) -> PathBuf {
+        self.0.join(format!("cut-off-{}", boot()))
+    }
+
     pub fn has(&self, mark: Mark) -> bool {
         let path = self.0.join(mark.file_name());
         // Looking needs no descriptor, as reading does.
@@ -223,6 +228,8 @@ pub enum Mark {
     Late,
     /// Someone else's hypervisor has hung up since it was last told to start the guest.
     Left,
+    /// The disks were fenced under someone else's hypervisor, which may then end unseen.
+    Fenced,
 }
 
 impl Mark {
@@ -239,6 +246,7 @@ impl Mark {
             Self::Asked => "asked",
             Self::Late => "late",
             Self::Left => "left",
+            Self::Fenced => "fenced",
         }
     }
 }

@@ -416,7 +416,7 @@ impl Agent {
         }
         // A stopping agent drops its disks too, and that is no reason to kill a guest.
         if !self.host.stop.is_cancelled() {
-            let detached = vm.end().await;
+            let detached = vm.end(fenced_while.is_some()).await;
             self.vms.lock().remove(&vm.assignment.id());
             vm.done.send_replace(Some(detached));
             if let Some(power) = fenced_while {
@@ -433,7 +433,10 @@ impl Agent {
     ) -> BoxFuture<'a, Result<(), HostError>> {
         let id = [fenced.assignment.id()];
         Box::pin(async move {
-            let Some(Some(vm)) = self.read(&id).await?.pop() else { return Ok(()) };
+            let Some(Some(vm)) = self.read(&id).await?.pop() else {
+                fenced.forget_clients();
+                return Ok(());
+            };
             let disks = &vm.disks;
             let read = |tx: Txn| async move {
                 try_join_all(Vec::from_iter(disks.iter().map(|id| disk::state(&tx, id)))).await
@@ -445,7 +448,6 @@ impl Agent {
                 return Ok(());
             }
             let vm = self.admit(vm, self.recovered().await?);
-            vm.inherit_clients(fenced);
             vm.inherit_power(power).await?;
             persist(|| vm.resume()).await;
             Ok(())

@@ -56,8 +56,6 @@ pub struct Vm {
     host: Arc<Host>,
     dir: LaunchDir,
     gate: Arc<Gate>,
-    /// The launch's gate before its disks were fenced. Whoever is still inside gets only errors.
-    fenced_gate: OnceLock<Arc<Gate>>,
     occupancy: Occupancy,
     /// Set when the disks are attached and the sockets are listening.
     disks: watch::Sender<Option<Disks>>,
@@ -87,7 +85,8 @@ impl Vm {
     ) -> Self {
         let dir = host.run_dir.launch(&assignment.guest_id());
         // A launch stays what it was, even if the host has been given a QEMU hook since.
-        let was_foreign = dir.has(Mark::Started) || dir.has(Mark::Connected);
+        let was_foreign =
+            [Mark::Started, Mark::Connected, Mark::Fenced].iter().any(|it| dir.has(*it));
         let is_steered = assignment.mode != Mode::DisksOnly
             || dir.is_hooked()
             || (host.config.qemu_hook.is_some() && !was_foreign);
@@ -105,7 +104,6 @@ impl Vm {
             gate: Arc::new(Gate::new(dir.clone())),
             freezer: Freezer::new(dir.clone()),
             leaving: Arc::default(),
-            fenced_gate: OnceLock::new(),
             occupancy: Occupancy::default(),
             dir,
             disks: watch::Sender::new(None),
@@ -199,9 +197,8 @@ impl Vm {
 
     async fn start_again(self: &Arc<Self>, run: bool) -> Result<(), HostError> {
         // Its guest may have powered off, and a start hook does nothing to one that runs.
-        let has_come = self.dir.has(Mark::Connected)
-            || self.dir.has(Mark::Left)
-            || self.fenced_gate.get().is_some();
+        let has_come =
+            self.dir.has(Mark::Connected) || self.dir.has(Mark::Left) || self.dir.has(Mark::Fenced);
         if run && has_come && self.gate.is_vacant() {
             self.dir.set(Mark::Started, false);
         }
@@ -393,7 +390,9 @@ impl Vm {
     }
 
     /// Kills the guest, or pauses it if a berth keeps it, and detaches the disks. Returns whether every disk was detached cleanly.
-    pub async fn end(&self) -> bool {
+    ///
+    /// A launch that `is_fenced` may be served again, so what is known of another hypervisor stays.
+    pub async fn end(&self, is_fenced: bool) -> bool {
         self.ended.cancel();
         let _turn = self.busy.lock().await;
         let (guest, doorway) = (self.guest.lock().take(), self.doorway.lock().take());
@@ -408,7 +407,9 @@ impl Vm {
         if self.gate.shut_for_good() && self.occupancy.has_seen_every_writer() {
             let _or_the_socket_is_retired = self.vacate(true).await;
         }
-        if berths.is_empty() {
+        if is_fenced && !self.is_steered {
+            self.gate.cut_off();
+        } else if berths.is_empty() {
             qemu::clear_away(&self.dir, is_gone, &self.host.stop);
         }
         let Some(disks) = self.disks() else { return false };
@@ -422,7 +423,7 @@ impl Vm {
 
     pub fn report(&self) -> Report {
         let phase = self.guest.lock().as_ref().map(|guest| guest.phase.borrow().clone());
-        let is_cut_off = self.fenced_gate.get().is_some_and(|gate| !gate.is_vacant());
+        let is_cut_off = self.gate.has_cut_off_client() && !self.dir.has(Mark::Off);
         let mut error = self.error.lock().clone().or(is_cut_off.then(|| CUT_OFF.into()));
         let state = match phase {
             Some(Phase::Gone(fault)) => {

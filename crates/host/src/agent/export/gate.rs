@@ -3,9 +3,11 @@
 //! Each connection has a ticket, a file that outlives the agent. It is handed in by asking to
 //! disconnect, and is void once its QEMU has ended. A client that merely hangs up may have lost its
 //! connection and be about to dial again, so its ticket keeps the socket from the next launch.
+//!
+//! A fence sets the tickets of the open connections aside, until those close or a guest is back.
 
 use std::io;
-use std::path::PathBuf;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering::Relaxed};
 use std::time::Duration;
@@ -40,6 +42,8 @@ pub struct Gate {
     /// The only absentee has dialled this agent.
     has_met_hypervisor: AtomicBool,
     has_sign_of_guest: AtomicBool,
+    /// The folder is now that of the launch's next gate.
+    is_cut_off: AtomicBool,
     made: Instant,
     dir: LaunchDir,
 }
@@ -62,6 +66,7 @@ impl Gate {
             hung_up_on: holders.into(),
             has_met_hypervisor: false.into(),
             has_sign_of_guest: false.into(),
+            is_cut_off: false.into(),
             made: Instant::now(),
             dir,
         }
@@ -99,13 +104,14 @@ impl Gate {
 
     /// Whether a client that has been in may dial again.
     pub fn may_be_dialled(&self) -> bool {
-        !live_tickets(&self.dir).is_ok_and(|tickets| tickets.is_empty())
+        !live_tickets(&self.dir.tickets()).is_ok_and(|tickets| tickets.is_empty())
     }
 
     /// Whether a QEMU that has been in still runs and has not asked to disconnect, or another
     /// hypervisor still runs and has yet to dial this agent.
     pub fn has_running_hypervisor(&self) -> bool {
-        let mut holders = live_tickets(&self.dir).into_iter().flatten().filter_map(|it| it.1);
+        let mut holders =
+            live_tickets(&self.dir.tickets()).into_iter().flatten().filter_map(|it| it.1);
         holders.any(|(process, _)| process.qemu_since().is_some())
             || !self.has_met_hypervisor.load(Relaxed)
                 && self.hypervisor().is_some_and(|it| self.absentees() == [it])
@@ -199,6 +205,56 @@ impl Gate {
         !self.state.borrow().was_used
     }
 
+    /// Leaves the folder to the next gate, after a fence. Whoever is inside gets only errors from now
+    /// on, but a client that has yet to dial again has noticed nothing, and is still expected.
+    pub fn cut_off(&self) {
+        // Under the lock, so that nobody leaves meanwhile.
+        self.state.send_modify(|_| {
+            self.is_cut_off.store(true, Relaxed);
+            self.dir.set(Mark::Fenced, true);
+            self.dir.set(Mark::Started, false);
+            let expected = self.expected.lock();
+            let held = held_tickets(&self.dir).unwrap_or_default();
+            for (ticket, _) in
+                held.iter().filter(|it| expected.iter().all(|(path, _)| *path != it.0))
+            {
+                if let Err(error) = self.set_aside(ticket) {
+                    tracing::warn!(%error, "cannot record that a client was cut off");
+                }
+            }
+            if expected.is_empty() {
+                self.dir.set(Mark::Connected, false);
+            }
+        });
+    }
+
+    fn set_aside(&self, ticket: &Path) -> io::Result<()> {
+        std::fs::write(self.dir.tickets().join(STRANGERS), "")?;
+        paths::create_private(&self.dir.cut_off_tickets())?;
+        std::fs::rename(ticket, self.aside(ticket))
+    }
+
+    fn aside(&self, ticket: &Path) -> PathBuf {
+        self.dir.cut_off_tickets().join(ticket.file_name().unwrap_or_default())
+    }
+
+    /// Whether a client that a fence has cut off may still be there, and may be the guest.
+    pub fn has_cut_off_client(&self) -> bool {
+        live_tickets(&self.dir.cut_off_tickets()).is_ok_and(|tickets| !tickets.is_empty())
+    }
+
+    /// A client acts as the guest would, so those that were cut off no longer matter. Only the start
+    /// hook's QEMU outweighs another QEMU among them.
+    fn supersede_cut_off(&self, client: Option<Process>) {
+        let Ok(tickets) = live_tickets(&self.dir.cut_off_tickets()) else { return };
+        let mut holders = tickets.iter().filter_map(|(_, holder)| process_of(holder));
+        let has_rival = holders.any(|it| it.runs_guests && Some(it) != client);
+        let is_hooks = client.is_some_and(|it| it.runs_guests) && !self.dir.has(Mark::Started);
+        if !self.is_cut_off.load(Relaxed) && (is_hooks || !has_rival) {
+            let _or_they_still_count = std::fs::remove_dir_all(self.dir.cut_off_tickets());
+        }
+    }
+
     /// Shuts the gate at a moment when nobody is inside.
     pub async fn shut_when_vacant(&self) {
         let shut = |state: &mut GateState| {
@@ -231,13 +287,20 @@ impl Gate {
         if let Some(process) = process.filter(|it| entered && is_hypervisor(it)) {
             let noted = serde_json::json!(process).to_string();
             let _or_it_counts_as_on = std::fs::write(self.dir.hypervisor_file(), noted);
+            self.supersede_cut_off(Some(process));
         }
         if entered && process.is_some_and(|it| self.absentees() == [it]) {
             self.has_met_hypervisor.store(true, Relaxed);
             self.note_sign_of_guest();
         }
         let holder = process.map(|process| (process, disk.clone()));
-        let pass = || Pass { gate: self.clone(), ticket: None, holder, stop: stop.clone() };
+        let pass = || Pass {
+            gate: self.clone(),
+            ticket: None,
+            holder,
+            has_written: false.into(),
+            stop: stop.clone(),
+        };
         entered.then(pass).ok_or_else(|| STOPPING.into())
     }
 }
@@ -247,9 +310,9 @@ fn process_of(holder: &Option<Holder>) -> Option<Process> {
 }
 
 /// Removes those that are void.
-fn live_tickets(dir: &LaunchDir) -> io::Result<Vec<(PathBuf, Option<Holder>)>> {
+fn live_tickets(folder: &Path) -> io::Result<Vec<(PathBuf, Option<Holder>)>> {
     let mut live = Vec::new();
-    for entry in dir.tickets().read_dir()? {
+    for entry in folder.read_dir()? {
         let path = entry?.path();
         let holder = std::fs::read(&path).ok().and_then(|text| serde_json::from_slice(&text).ok());
         match holder {
@@ -262,7 +325,10 @@ fn live_tickets(dir: &LaunchDir) -> io::Result<Vec<(PathBuf, Option<Holder>)>> {
 
 /// The live tickets, but for those of clients that hung up by themselves and cannot be followed.
 fn held_tickets(dir: &LaunchDir) -> io::Result<Vec<(PathBuf, Option<Holder>)>> {
-    Ok(live_tickets(dir)?.into_iter().filter(|(path, _)| !path.ends_with(STRANGERS)).collect())
+    Ok(live_tickets(&dir.tickets())?
+        .into_iter()
+        .filter(|(path, _)| !path.ends_with(STRANGERS))
+        .collect())
 }
 
 /// One connection's stay.
@@ -270,6 +336,7 @@ pub(super) struct Pass {
     gate: Arc<Gate>,
     ticket: Option<PathBuf>,
     holder: Option<Holder>,
+    has_written: AtomicBool,
     stop: CancellationToken,
 }
 
@@ -296,6 +363,9 @@ impl Pass {
 
     pub fn note_write(&self) {
         self.gate.note_sign_of_guest();
+        if !self.has_written.swap(true, Relaxed) {
+            self.gate.supersede_cut_off(process_of(&self.holder));
+        }
     }
 
     pub fn hand_in(&self) {
@@ -316,6 +386,11 @@ impl Drop for Pass {
         }
         self.gate.state.send_modify(|state| {
             state.connections -= 1;
+            if self.gate.is_cut_off.load(Relaxed) {
+                let ticket = self.ticket.as_ref().filter(|_| has_left);
+                let _or_superseded = ticket.map(|it| std::fs::remove_file(self.gate.aside(it)));
+                return;
+            }
             let mut expected = self.gate.expected.lock();
             expected.retain(|(path, holder)| match holder {
                 Some((process, _)) => !process.is_off(),

@@ -7,7 +7,7 @@ use tokio::time::{Instant, timeout};
 use super::{RECONNECT_GRACE, Vm};
 use crate::agent::process::Process;
 use crate::paths::Mark;
-use crate::{HostError, hook};
+use crate::{HostError, hook, qemu};
 
 /// Lets a client that has just hung up be seen to have gone.
 const HANG_UP_GRACE: Duration = Duration::from_secs(2);
@@ -90,10 +90,11 @@ impl Vm {
             && !self.gate.has_running_hypervisor()
     }
 
-    /// Keeps an eye on the hypervisor of the `fenced` launch that this one goes on from.
-    pub fn inherit_clients(&self, fenced: &Self) {
-        let older = fenced.fenced_gate.get().filter(|gate| !gate.is_vacant());
-        self.fenced_gate.get_or_init(|| older.unwrap_or(&fenced.gate).clone());
+    /// For a fenced launch that will not be served again.
+    pub fn forget_clients(&self) {
+        if !self.is_steered {
+            qemu::clear_away(&self.dir, true, &self.host.stop);
+        }
     }
 
     fn in_use(&self) -> HostError {
