@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """Under the packaged start and stop hooks, a guest that obeys a failed `stop` late is booted again, also if libvirt lists it for a moment longer."""
 
 import time

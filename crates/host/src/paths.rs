@@ -230,6 +230,8 @@ pub enum Mark {
     Left,
     /// The disks were fenced under someone else's hypervisor, which may then end unseen.
     Fenced,
+    /// A start hook's guest has obeyed a shut-down that failed, and nobody has connected since.
+    Owed,
 }
 
 impl Mark {
@@ -247,6 +249,7 @@ impl Mark {
             Self::Late => "late",
             Self::Left => "left",
             Self::Fenced => "fenced",
+            Self::Owed => "owed",
         }
     }
 }

@@ -407,6 +407,7 @@ impl Agent {
             () = self.follow_revisions(&vm, loads.clone()) => {}
             () = vm.freezer.tend() => {}
             () = vm.revive_if_late() => {}
+            () = vm.boot_while_owed() => {}
             () = vm.ended.cancelled() => {}
             () = vm.fenced() => {
                 tracing::warn!(vm = %vm.name(), "a disk was fenced, so its guest is ended");

@@ -71,6 +71,7 @@ pub struct Vm {
     /// Until when a client of the previous agent may still be on its way back.
     expected_back: OnceLock<Instant>,
     reprieved: Notify,
+    owed: Notify,
     pub ended: CancellationToken,
     pub throttles: Arc<Throttles>,
     /// Set once everything is let go, to whether the disks were detached cleanly.
@@ -114,6 +115,7 @@ impl Vm {
             earlier,
             expected_back: OnceLock::new(),
             reprieved: Notify::new(),
+            owed: Notify::new(),
             ended,
             done: watch::Sender::new(None),
             host,
@@ -197,8 +199,8 @@ impl Vm {
 
     async fn start_again(self: &Arc<Self>, run: bool) -> Result<(), HostError> {
         // Its guest may have powered off, and a start hook does nothing to one that runs.
-        let has_come =
-            self.dir.has(Mark::Connected) || self.dir.has(Mark::Left) || self.dir.has(Mark::Fenced);
+        let signs = [Mark::Connected, Mark::Left, Mark::Fenced, Mark::Owed];
+        let has_come = signs.into_iter().any(|mark| self.dir.has(mark));
         if run && has_come && self.gate.is_vacant() {
             self.dir.set(Mark::Started, false);
         }
@@ -321,6 +323,9 @@ impl Vm {
         self.inherit_lateness();
         let (was_on, was_in_doubt) = (self.is_on(), self.is_foreign_in_doubt());
         let had_left = self.gate.has_sign_of_guest();
+        if run && (!was_on || was_in_doubt && had_left) {
+            self.owe_boot_if_it_obeyed();
+        }
         let started = match self.is_steered {
             true => self.start_qemu(run).await,
             false => self.start_foreign(run).await,
@@ -357,6 +362,7 @@ impl Vm {
 
     pub async fn shut_down(self: &Arc<Self>, limit: Duration) -> Result<(), HostError> {
         let shut_down = async {
+            let is_owed = self.late_for().is_some() || self.is_owed_boot();
             // There is no folder yet if the host has just rebooted and is about to boot the guest.
             let noted = paths::create_private(&self.dir.0).and_then(|()| self.note_asked());
             noted.map_err(|error| HostError::Unavailable(error.to_string()))?;
@@ -366,7 +372,7 @@ impl Vm {
                 true => self.shut_down_qemu(limit).await,
                 false => self.shut_down_foreign(limit).await,
             };
-            gone.inspect_err(|_| self.reprieve(may_obey))?;
+            gone.inspect_err(|_| self.reprieve(may_obey || is_owed))?;
             if !self.is_steered {
                 self.vacate(false).await?;
             }

@@ -183,6 +183,12 @@ impl Gate {
         }
     }
 
+    /// Sets [`Mark::Owed`] until someone enters, unless someone is inside.
+    pub fn owe_boot(&self) {
+        let state = self.state.borrow();
+        self.dir.set(Mark::Owed, state.connections == 0);
+    }
+
     pub fn open(&self) {
         self.state.send_modify(|state| state.shut = false);
     }
@@ -277,6 +283,7 @@ impl Gate {
                 state.connections += 1;
                 state.was_used = true;
                 self.dir.set(Mark::Connected, true);
+                self.dir.set(Mark::Owed, false);
             }
             !state.shut
         });

@@ -25,7 +25,8 @@ impl Vm {
             self.dir.set(Mark::Left, false);
             if let Some(program) = &self.host.config.start_hook {
                 let ran = self.hook(program).run_within(hook::START_TIME_MAX, &self.dir).await;
-                ran.map_err(|cause| self.did_not_start(cause))?;
+                ran.inspect_err(|_| self.dir.set(Mark::Owed, false))
+                    .map_err(|cause| self.did_not_start(cause))?;
             }
             self.dir.set(Mark::Started, true);
         }

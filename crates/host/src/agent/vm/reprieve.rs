@@ -16,6 +16,8 @@ const LATE_POWER_OFF: Duration = Duration::from_secs(600);
 const LOOK_EVERY: Duration = Duration::from_secs(1);
 /// Between runs of the start hook for a guest that may or may not have obeyed.
 const DOUBT_PAUSE: Duration = Duration::from_secs(10);
+/// The least between runs of a start hook that has brought no client. Each pause is as long as all before it.
+const OWED_PAUSE_MIN: Duration = Duration::from_secs(5);
 
 impl Vm {
     pub fn power(&self) -> Power {
@@ -45,6 +47,7 @@ impl Vm {
         if self.power() == Power::On {
             self.dir.try_set(Mark::Asked, true)?;
         }
+        self.dir.try_set(Mark::Owed, false)?;
         self.dir.try_set(Mark::Late, false)
     }
 
@@ -91,6 +94,44 @@ impl Vm {
             true => self.guest().is_some(),
             false => self.gate.is_in_use(),
         }
+    }
+
+    /// For a guest that is off, and is to run.
+    pub(super) fn owe_boot_if_it_obeyed(&self) {
+        let has_obeyed = self.dir.has(Mark::Asked) || self.dir.has(Mark::Late);
+        if has_obeyed && !self.is_steered && self.host.config.start_hook.is_some() {
+            self.gate.owe_boot();
+            self.owed.notify_one();
+        }
+    }
+
+    /// A start hook does nothing while its hypervisor still lists the guest that has just gone, so
+    /// only a client shows that the boot took place. Never returns.
+    pub async fn boot_while_owed(self: &Arc<Self>) {
+        self.served().await;
+        loop {
+            let Some(age) = self.dir.age(Mark::Owed).filter(|age| *age < LATE_POWER_OFF) else {
+                self.owed.notified().await;
+                continue;
+            };
+            if tokio::time::timeout(age.max(OWED_PAUSE_MIN), self.owed.notified()).await.is_ok() {
+                continue;
+            }
+            let boot = async {
+                if !self.is_owed_boot() {
+                    return Ok(());
+                }
+                self.dir.set(Mark::Started, false);
+                self.start_now(true).await
+            };
+            if let Err(error) = self.exclusively(boot).await {
+                tracing::warn!(%error, "cannot boot a guest again after a failed shut-down");
+            }
+        }
+    }
+
+    pub(super) fn is_owed_boot(&self) -> bool {
+        self.dir.age(Mark::Owed).is_some_and(|age| age < LATE_POWER_OFF)
     }
 
     /// Never returns.
