@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A drain moves a flock's running guests although one link node cannot reach the drained host, also if another VM of the flock is off.
 
 In the control nothing is cut. With --all-on no guest powers off."""

@@ -1,9 +1,11 @@
-# A drain that changes its runner fails if a VM is off
+# A drain that changed its runner failed if a VM was off
 
-**Open.** Found by a tester of the fixes, a model. With one link node cut from the host, 6 of 10 drains failed. The guests ran on.
+Found by a tester of the fixes, a model. With one link node cut from the host, 6 of 10 drains failed. The guests ran on.
 
-**Cause.** By the code, `carry` takes a VM whose state is unknown for running, and [the next runner](promise-stop-and-snapshot-fail-on-cut-off-runner.md) inherits that list.
+**Cause.** `carry` took a VM whose state is unknown for running, and [the next runner](promise-stop-and-snapshot-fail-on-cut-off-runner.md) inherited its berth.
 
-**Not tried.** Looking for a better runner before the list is made.
+**Fix.** The job looks for a better runner before it opens any berth.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.
+
+**Cost.** One transaction, and a ping of each of the flock's hosts.

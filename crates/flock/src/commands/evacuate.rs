@@ -134,9 +134,14 @@ async fn carry(runner: &Runner, host: &Name) -> Result<()> {
     let hosts = &runner.flocks.hosts;
     let read = |tx: Txn, job: Evacuating| async move {
         let assigned = host::assignments(&tx, &job.flock.path()).await?;
-        Ok(Vec::from_iter(assigned.into_iter().filter(|vm| vm.host == *host)))
+        let has_begun = !host::berths(&tx, &job.id).await?.is_empty();
+        Ok((Vec::from_iter(assigned.into_iter().filter(|vm| vm.host == *host)), has_begun))
     };
-    let here = runner.update(read).await?;
+    let (here, has_begun) = runner.update(read).await?;
+    // Every later runner inherits the berths, and only the host knows which guests need one.
+    if !has_begun {
+        relief::seek(runner).await;
+    }
     let states = here.iter().zip(hosts.status(&here).await);
     let running = states.filter(|(_, status)| match status.state {
         VmState::Off | VmState::Serving => false,

@@ -25,7 +25,7 @@ use crate::records::{
     Cargo, Flock, Halt, Job, Key, Label, Lane, Live, Move, Outcome, Outgoing, Reached, Step,
 };
 use crate::runner::Runner;
-use crate::{Description, Error, Result, When, memory, vms};
+use crate::{Description, Error, Result, When, memory, relief, vms};
 
 /// How long a cut is tried again for a snapshot that the job cannot do without.
 const CUT_PATIENCE: Duration = Duration::from_secs(20);
@@ -159,6 +159,8 @@ async fn begin(runner: &Runner, moving: Option<&Move>) -> Result<()> {
     }
     let flock = runner.lock().await?;
     if let Some(moving) = moving.filter(|it| it.live.is_some() && it.rounds.is_empty()) {
+        // Every later runner inherits the berths, and only the hosts know which guests need one.
+        relief::seek(runner).await;
         stop_powered_off(runner, moving).await?;
     }
     // No cut can be made without every host, so a forced move sends what has been folded. Such rounds
