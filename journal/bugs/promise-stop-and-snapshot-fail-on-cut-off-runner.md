@@ -13,4 +13,4 @@ Searching in `Runner::fail` would have been one call. It lost because jobs with 
 
 **Cost.** An ordinary failure of such a step costs one more transaction, and a ping of each host. One for a host that is up but that no link node reaches comes up to 20 s later.
 
-**Left as it was.** A failure while guests are paused resumes them at once. By reading, `--force --timeout` on such a runner forces the guests that it could not ask.
+**Left as it was.** A failure while guests are paused resumes them at once. `--force --timeout` has [a fix of its own](promise-forced-stop-on-cut-off-runner-asks-no-guest.md).

@@ -380,8 +380,12 @@ pub async fn ask(runner: &Runner, how: Halt, assigned: &[Assignment]) -> Result<
                 done = shut_down(runner, assigned, timeout) => done?,
             },
             Halt::AskThenForce(timeout) => {
+                // No guest is forced that another runner could have asked, in its turn.
+                relief::seek(runner).await;
                 let (reachable, _) = by_liveness(runner, assigned);
-                runner.flocks.hosts.ask_to_shut_down(&reachable, timeout).await;
+                if !runner.flocks.hosts.ask_to_shut_down(&reachable, timeout).await {
+                    relief::seek(runner).await;
+                }
             }
             Halt::Force => {}
         }

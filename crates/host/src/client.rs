@@ -31,6 +31,7 @@ use crate::{
 const SHORT_PATIENCE: Duration = Duration::from_millis(1500);
 /// For a host to say how the last step of a shut-down went.
 const ASKING_SLACK: Duration = Duration::from_secs(3);
+const ASKING_PAUSE: Duration = Duration::from_millis(250);
 
 /// What a host should load ahead of one VM's launch.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -267,16 +268,37 @@ impl Hosts {
 
     /// As [`shut_down`](Self::shut_down), but goes on past guests that stay, and starts none again.
     /// Each step of the order gets an equal share of the time left, so that a deaf guest does not
-    /// use up the time of those that must wait for it.
-    pub async fn ask_to_shut_down(&self, vms: &[Assignment], timeout: Duration) {
-        let began = Instant::now();
+    /// use up the time of those that must wait for it. Returns whether all have gone.
+    pub async fn ask_to_shut_down(&self, vms: &[Assignment], timeout: Duration) -> bool {
+        let (began, mut have_gone) = (Instant::now(), true);
         for (later_steps, wave) in start_order(vms).iter().enumerate().rev() {
             let timeout = timeout.saturating_sub(began.elapsed()) / (later_steps as u32 + 1);
             // The request may queue behind the shut-down of a job that was overridden.
             let slack = if later_steps == 0 { ASKING_SLACK } else { Duration::ZERO };
-            let asking = self.ask(wave, |vms| wire::ShutDown { vms, timeout });
-            if !matches!(tokio::time::timeout(timeout + slack, asking).await, Ok(Ok(_))) {
+            let deadline = Instant::now() + timeout;
+            let shares = by_host(wave.iter().copied(), |vm| vm.host.clone());
+            let asking =
+                Vec::from_iter(shares.iter().map(|(host, vms)| self.urge(host, vms, deadline)));
+            let answers = tokio::time::timeout_at(deadline + slack, join_all(asking)).await;
+            if !answers.is_ok_and(|answers| answers.iter().all(|have_gone| *have_gone)) {
                 tracing::info!("a guest will be stopped by force");
+                have_gone = false;
+            }
+        }
+        have_gone
+    }
+
+    /// Whether one host's guests have shut down. A host that is up is asked until it answers.
+    async fn urge(&self, host: &Name, vms: &[&Assignment], deadline: Instant) -> bool {
+        let members = self.site.catalog().members_loaded().await;
+        loop {
+            let timeout = deadline.saturating_duration_since(Instant::now());
+            match self.ask(vms, |vms| wire::ShutDown { vms, timeout }).await {
+                Err(HostError::Unreachable { .. }) => tokio::time::sleep(ASKING_PAUSE).await,
+                answer => return answer.is_ok(),
+            }
+            if Instant::now() >= deadline || !members.borrow().is_running(host) {
+                return false;
             }
         }
     }
