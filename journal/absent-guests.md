@@ -28,7 +28,8 @@ agent then runs the start hook every 11 s. That hook must do nothing to a guest 
 | Take no unknown client for the guest | No guest behind a relay could be stopped without `--force` after a restart |
 | A hook that says whether the guest runs | It would be exact, but hosts that follow 0.6.0's manual have none |
 
-Two cases stay open, one for each kind of wrong guess: [a second client that writes](bugs/loss-second-client-passes-for-unknown-hypervisor.md),
-and [a hypervisor that ended before the `stop`](bugs/promise-stop-fails-for-hypervisor-that-ended-unseen.md).
+Both kinds of wrong guess remain. The agent stops too soon after [a second client that writes](bugs/loss-second-client-passes-for-unknown-hypervisor.md).
+It waits in vain for a hypervisor that ended [before the `stop`](bugs/promise-stop-fails-for-hypervisor-that-ended-unseen.md),
+[behind a relay](bugs/promise-stop-fails-for-idle-guest-behind-relay.md) or [during the upgrade](bugs/promise-stop-fails-for-qemu-that-ended-during-upgrade.md).
 
 With no stop hook nothing has changed. Nobody asks the guest to shut down, and the manual promises a wait of 18 s and no more.

@@ -1,9 +1,16 @@
-# A libvirt guest that obeys a failed stop late can stay off
+# A libvirt guest that obeyed a failed stop late could stay off
 
-**Open.** Found by a tester of the fixes, a model. It happened in 5 of about 28 late shutdowns, where an ended QEMU lingered for 1 to 2 s.
+Found by a tester of the fixes, a model. It happened in 5 of about 28 late shutdowns, where an ended QEMU lingered for 1 to 2 s.
 
-**Cause.** The agent runs the start hook once, and the hook does nothing while libvirt still lists the domain.
+**Cause.** The agent ran the start hook once, and the hook does nothing while libvirt still lists the domain.
 
-**Not tried.** Running the hook again until a hypervisor has dialled.
+**Fix.** The boot stays owed, by a mark, until a client connects. The hook is run again after 5 s, and then at doubling intervals for ten minutes. A hook that fails, or another
+`stop`, ends that. The same holds for a guest that obeyed in time while another did not.
 
-**Test.** The case of this name, which is expected to fail.
+Waiting in the packaged hook lost: it would mend no operator's own hook.
+
+**Test.** The case of this name, and `the_start_hook_is_repeated_until_a_guest_that_obeyed_late_is_back`, which needs no race.
+
+**Cost.** Up to seven more runs of the start hook.
+
+**Left as it was.** Any client counts. Counting only writers would boot a guest that only reads once too often.

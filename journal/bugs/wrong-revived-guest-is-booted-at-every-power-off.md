@@ -8,4 +8,4 @@ Found by a tester of the fixes, a model. It had been booted again already, and w
 
 **Test.** `cases/wrong-revived-guest-is-booted-at-every-power-off.py`.
 
-**Cost.** A hypervisor that first dials after its hook has ended can get one boot too many.
+**Cost.** A hypervisor that first dials after its hook has ended can get [one boot too many](promise-guest-behind-relay-is-booted-once-too-often.md).

@@ -1,9 +1,11 @@
-# `show` says to destroy a sound guest
+# `show` said to destroy a sound guest
 
-**Open.** Found by a tester of the fixes, a model. The advice for [a fenced guest](wrong-hooked-guest-of-fenced-host-hangs-as-serving.md) stays on its successor while any client from before the fence is connected.
+Found by a tester of the fixes, a model. The advice for [a fenced guest](wrong-hooked-guest-of-fenced-host-hangs-as-serving.md) stayed on its successor while any client from before the fence was connected.
 
-**Cause.** The agent counts every such client as the guest.
+**Cause.** The agent counted every such client as the guest.
 
-**Not tried.** Dropping the advice once the new launch has a writer.
+**Fix.** The advice ends once [a client acts as the guest would](../fenced-guests.md).
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.
+
+**Cost.** If the hung hypervisor is no QEMU, a second client that writes ends the advice too soon.

@@ -2,6 +2,7 @@
 
 mod foreign;
 mod guests;
+mod hooked;
 mod records;
 mod sockets;
 
