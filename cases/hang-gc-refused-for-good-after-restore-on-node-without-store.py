@@ -28,11 +28,12 @@ def trial(s, control):
     s.load("east", "lost", {"a": os.urandom(1 << 20)})
     s.run("gc", "east")
     restore("first.json")
-    if not s.attempt("gc", "east")[0]:
+    first = s.attempt("gc", "east")
+    if not first[0]:
         s.run("site", "backup", "east", "second.json")
         restore("second.json")
     cycles = [s.attempt("gc", "east") for _ in range(3)]
-    freed = sum(said["bytes_freed"] for worked, said in cycles if worked)
+    freed = sum(said["bytes_freed"] for worked, said in [first, *cycles] if worked)
     return freed >= 1 << 20 and s.export("east:kept@one") == kept, f"gc: {cycles[0][1]}"
 
 
