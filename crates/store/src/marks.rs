@@ -27,7 +27,7 @@ const MAGIC: [u8; 4] = *b"FSM1";
 const MISSING_PREFIXES_MAX: usize = 4096;
 const RESEAL_PAGES: usize = 16_384;
 
-/// Marked chunks that this node does not hold.
+/// Marked chunks that this node does not hold, or cannot read.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Missing {
     /// The first few thousand, ascending.
@@ -178,8 +178,14 @@ impl Share {
         File::open(&dir)?.sync_all()?;
 
         let (mut marks, mut missing) = (Cursor::new(self.prefixes.keys()), Missing::default());
+        // An error that has passed must not be taken for a loss.
+        _ = self.node.retry_unreadable();
+        let unreadable = self.node.unreadable.lock().clone();
         self.node.index.scan(&(0..=u64::MAX), |batch| {
-            for (id, _) in batch {
+            for (id, slot) in batch {
+                if unreadable.get(id) == Some(&slot.place) {
+                    continue;
+                }
                 if marks.seek(id.prefix(), |skipped| missing.note(skipped))? {
                     marks.keys.next();
                 }

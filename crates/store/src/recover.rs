@@ -73,6 +73,7 @@ fn open_once(dir: &Path, options: &Options, losses: &Sender<u64>) -> Result<Node
     let used = node.ledger.lock().packs.clone();
     let short = used.into_iter().filter(|(pack, used)| node.packs.bytes(*pack) < used.end);
     node.drop_unreadable(&short.map(|(pack, _)| pack).collect())?;
+    node.recall_unreadable()?;
     Ok(node)
 }
 

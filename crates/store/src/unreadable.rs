@@ -2,8 +2,13 @@
 //!
 //! A bad sector and a moment without the device look the same, and the second can strike every copy
 //! at once. So such a copy is reported for repair and never vouched for, but only new bytes replace it.
+//!
+//! The file `unreadable` lists their fingerprints for the next start. A disk that cannot write it must
+//! still serve its other chunks, so errors there are passed over, and each retry puts the file right.
 
 use std::collections::BTreeSet;
+use std::fs::{self, File};
+use std::io::{self, Write};
 
 use format::Fingerprint;
 use rand::seq::SliceRandom;
@@ -13,6 +18,7 @@ use crate::node::{LOST_IDS_MAX, Node};
 use crate::pack::Place;
 use crate::{Error, Result};
 
+const FILE: &str = "unreadable";
 pub const RETRY_FAILURES_MAX: usize = 3;
 
 impl Node {
@@ -25,10 +31,58 @@ impl Node {
         if unreadable.len() >= LOST_IDS_MAX {
             return Err(Error::Failed("its disk gives I/O errors".into()));
         }
-        if unreadable.insert(id, place) != Some(place) {
+        let is_new = unreadable.insert(id, place) != Some(place);
+        drop(unreadable);
+        if is_new {
+            _ = self.list_as_unreadable(id);
             tracing::warn!(%id, pack = place.pack, offset = place.offset, "cannot read a copy");
             self.report_lost(id);
         }
+        Ok(())
+    }
+
+    fn list_as_unreadable(&self, id: Fingerprint) -> io::Result<()> {
+        File::options()
+            .append(true)
+            .create(true)
+            .open(self.dir.join(FILE))?
+            .write_all(id.as_bytes())
+    }
+
+    /// Also syncs what has been appended, for which no read should wait.
+    fn save_unreadable(&self) -> io::Result<()> {
+        let ids = BTreeSet::from_iter(self.unreadable.lock().keys().copied());
+        let path = self.dir.join(FILE);
+        if ids.is_empty() {
+            return fs::remove_file(path);
+        }
+        if ids == self.listed_as_unreadable() {
+            File::open(path)?.sync_data()?;
+        } else {
+            let mut file = tempfile::NamedTempFile::new_in(&self.dir)?;
+            file.write_all(&Vec::from_iter(ids.iter().flat_map(|id| *id.as_bytes())))?;
+            file.as_file().sync_data()?;
+            file.persist(path)?;
+        }
+        File::open(&self.dir)?.sync_all()
+    }
+
+    fn listed_as_unreadable(&self) -> BTreeSet<Fingerprint> {
+        let bytes = fs::read(self.dir.join(FILE)).unwrap_or_default();
+        bytes.as_chunks().0.iter().copied().map(Fingerprint::from_bytes).collect()
+    }
+
+    /// Sets aside what the last process had, and reports those that still do not read.
+    pub fn recall_unreadable(&self) -> Result<()> {
+        for id in self.listed_as_unreadable().into_iter().take(LOST_IDS_MAX) {
+            if let Some(slot) = self.index.get(id)? {
+                self.unreadable.lock().insert(id, slot.place);
+            }
+        }
+        // If this fails they stay aside, which is no reason not to start.
+        _ = self.retry_unreadable();
+        let left = Vec::from_iter(self.unreadable.lock().keys().copied());
+        left.into_iter().for_each(|id| self.report_lost(id));
         Ok(())
     }
 
@@ -68,6 +122,7 @@ impl Node {
                 None => failures += 1,
             }
         }
+        _ = self.save_unreadable();
         Ok(())
     }
 
