@@ -2,7 +2,7 @@
 //!
 //! Updates are written in the order they were queued, and all that queue up during one fsync
 //! share the next. A crash therefore leaves some prefix of them, with every confirmed one in it.
-//! The file is read only at start.
+//! After the start, only the pages that an update changes are read.
 
 use std::io;
 use std::time::Duration;
@@ -16,6 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
+use super::checked::Checked;
 use super::mark::Mark;
 use super::metrics::METRICS;
 use super::records::{Fates, Key, Stored};
@@ -52,6 +53,8 @@ pub struct Contents {
     pub purged: Option<LogId>,
     pub log: Vec<Entry>,
     pub image: Image,
+    /// Whether this is empty only because a file that was set aside could not be read.
+    pub lacks_a_file: bool,
 }
 
 impl Contents {
@@ -113,7 +116,7 @@ fn failed(error: impl Into<redb::Error>) -> DiskError {
 pub fn open(backend: impl StorageBackend) -> Result<(Database, Contents), DiskError> {
     let mut builder = Database::builder();
     builder.set_cache_size(CACHE_BYTES).set_check_integrity_on_open(true);
-    let database = builder.create_with_backend(backend).map_err(failed)?;
+    let database = builder.create_with_backend(Checked::new(backend)).map_err(failed)?;
     let contents = read(&database)?;
     Ok((database, contents))
 }
@@ -133,6 +136,7 @@ fn read(database: &Database) -> Result<Contents, DiskError> {
         purged: meta_value(&meta, "purged")?,
         log: Vec::new(),
         image: Image { head: meta_value(&meta, "head")?.unwrap_or_default(), rows: Vec::new() },
+        lacks_a_file: false,
     };
     for item in tx.open_table(LOG).map_err(failed)?.iter().map_err(failed)? {
         contents.log.push(postcard::from_bytes(item.map_err(failed)?.1.value())?);

@@ -148,7 +148,6 @@ fn open_with(
         Ok(disk::open(file))
     };
     let unreadable = |number: usize| path.with_extension(format!("unreadable-{number}"));
-    let asides = unreadable_numbers(dir).map_err(io)?;
     let mut opened = attempt(&path)?;
     for _ in 0..READ_RETRIES {
         if opened.as_ref().is_err_and(DiskError::is_unreadable) {
@@ -162,7 +161,7 @@ fn open_with(
         let aside = if error.is_damage() {
             path.with_extension("damaged")
         } else {
-            unreadable(asides.last().map_or(1, |last| last + 1))
+            unreadable(unreadable_numbers(dir).map_err(io)?.last().map_or(1, |last| last + 1))
         };
         tracing::error!(%error, ?aside, "setting the catalog's file aside to copy from the others; if none has it, check the disk and restart this node");
         fs::rename(&path, aside).map_err(io)?;
@@ -170,14 +169,18 @@ fn open_with(
     }
     let (mut database, mut contents) = opened.map_err(|error| storage_error(dir, error))?;
     // The fault may have passed, and may have struck every voter. To the recovery rule this is an old disk.
-    for aside in asides.into_iter().rev().map(unreadable) {
-        if earlier_files == Asides::TakeBack
-            && contents.is_empty()
-            && let Ok(earlier) = attempt(&aside)?
-            && !earlier.1.is_empty()
-        {
-            fs::rename(&aside, &path).and_then(|()| sync()).map_err(io)?;
-            (database, contents) = earlier;
+    for aside in unreadable_numbers(dir).map_err(io)?.into_iter().rev().map(unreadable) {
+        // An older file must not take the place of one that cannot be read.
+        if earlier_files == Asides::Leave || !contents.is_empty() || contents.lacks_a_file {
+            break;
+        }
+        match attempt(&aside)? {
+            Ok(earlier) if earlier.1.is_empty() => {}
+            Ok(earlier) => {
+                fs::rename(&aside, &path).and_then(|()| sync()).map_err(io)?;
+                (database, contents) = earlier;
+            }
+            Err(_) => contents.lacks_a_file = true,
         }
     }
     Ok((database, contents, reserve))

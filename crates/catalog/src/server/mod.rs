@@ -1,5 +1,6 @@
 //! A node with the catalog role.
 
+mod checked;
 mod disk;
 mod file;
 mod folder;
@@ -215,7 +216,7 @@ async fn run(
     let writing = tokio::spawn(writer.run(options.simulated_sync, mark, close_disk.clone()));
     let log = Log::new(disk.clone(), contents.vote, contents.purged, contents.log);
     let machine = Machine::new(disk, contents.image);
-    let (id, gate) = (id_of(&me.name), Arc::new(Mutex::new(Gate::default())));
+    let (id, gate) = (id_of(&me.name), Arc::new(Mutex::new(Gate::new(contents.lacks_a_file))));
     let network = Network { me: me.clone(), endpoint: endpoint.clone(), gate: gate.clone() };
     let raft = Raft::new(id, Arc::new(options.raft()), network, log.clone(), machine.clone());
     let voter = Arc::new(Voter {

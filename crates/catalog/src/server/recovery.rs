@@ -14,6 +14,9 @@
 //! Every majority that includes this voter includes one who answered, so whatever its lost
 //! promises were counted towards is either in the reports or can never be completed.
 //!
+//! A voter that has set its file aside as unreadable may yet get it back. So it also abstains while
+//! most voters are empty or silent, since that file may then have the only copy of an entry.
+//!
 //! Voters from before a restore take up the restored catalog's term as soon as it overrules them.
 //! None votes for an old log under such a term, or the old catalog would outrank the restored one.
 
@@ -88,9 +91,14 @@ pub struct Gate {
     voter: bool,
     doubts: BTreeMap<Id, u64>,
     tickets: u64,
+    pub lacks_a_file: bool,
 }
 
 impl Gate {
+    pub fn new(lacks_a_file: bool) -> Self {
+        Self { lacks_a_file, ..Self::default() }
+    }
+
     /// Call this *before* reading the standing for a report, and check a request with the gate
     /// again *after* Raft has handled it. Then each promise is either reported or withheld.
     pub fn doubt(&mut self, me: Id, absent: &BTreeSet<Id>) {
@@ -136,12 +144,19 @@ impl Gate {
         let best = standings().max_by_key(|standing| standing.log).unwrap_or(own);
         // A disk from the site's first minutes says that there is nobody to ask.
         let alone = best.voters.iter().flatten().all(|&voter| voter == me);
+        let is_without_file = self.lacks_a_file && own.log == Position::default();
         let mut missing = BTreeSet::new();
         for voters in
             best.voters.iter().chain(alone.then_some(seeds).filter(|seeds| !seeds.is_empty()))
         {
             let unheard = || voters.iter().copied().filter(|voter| !reports.contains_key(voter));
             if unheard().count() > voters.len() / 2 && unheard().any(|voter| voter != me) {
+                return Verdict::Wait;
+            }
+            let blank = voters.iter().filter(|voter| {
+                reports.get(voter).is_none_or(|report| report.standing.log == Position::default())
+            });
+            if is_without_file && blank.count() > voters.len() / 2 {
                 return Verdict::Wait;
             }
             missing.extend(unheard().filter(|&voter| voter != me));

@@ -199,3 +199,26 @@ async fn a_file_that_was_unreadable_is_taken_back_by_a_voter_with_nothing_better
         assert_eq!(cluster.catalog().get("a").await, Ok(Some(Count(1))));
     }
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn most_voters_wait_for_their_newest_files_until_those_are_deleted() {
+    let mut cluster = Cluster::start(3).await;
+    let catalog = cluster.catalog();
+    increment(&catalog, "n").await.unwrap();
+    let leader = cluster.leader().await;
+    let others = [(leader + 1) % 3, (leader + 2) % 3];
+    for node in others {
+        cluster.stop(node).await;
+        let dir = cluster.data_dir(node);
+        fs::rename(database(&cluster, node), dir.join("catalog.unreadable-1")).unwrap();
+        fs::write(dir.join("catalog.unreadable-2"), [0x5a; 8192]).unwrap();
+    }
+    for node in [leader, others[0], others[1]] {
+        cluster.restart(node).await;
+    }
+    let answer = tokio::time::timeout(Duration::from_secs(4), catalog.get::<Count>("n")).await;
+    assert!(answer.is_err(), "voters without their newest files answered {answer:?}");
+    fs::remove_file(cluster.data_dir(others[0]).join("catalog.unreadable-2")).unwrap();
+    cluster.restart(others[0]).await;
+    assert_eq!(increment(&catalog, "n").await, Ok(2));
+}

@@ -1,0 +1,49 @@
+"""Three voters, whose files give a read error that passes."""
+
+import os
+import signal
+import time
+
+import bad_sectors
+from verdict import need, until
+
+VOTERS = ["c0", "c1", "c2"]
+
+
+class Voters:
+    def __init__(self, s):
+        self.s = s
+        self.sectors, self.library = bad_sectors.prepare(s)
+        s.site("east", {**{name: "catalog,link" for name in VOTERS}, "s1": "storage"})
+        need(lambda: s.voters("s1") == VOTERS, 30, "three voters")
+        self.load("early")
+
+    def load(self, flock):
+        self.s.load("east", flock, {"vm": os.urandom(1 << 20)})
+
+    def folder(self, name):
+        return self.s.home / name / "data/catalog"
+
+    def restart_with_passing_error(self, *names):
+        def asides():
+            return {f.stat().st_ino for n in names for f in self.folder(n).glob("*unreadable*")}
+
+        self.s.stop(*names, how=signal.SIGTERM)
+        inodes = {(self.folder(name) / "catalog.redb").stat().st_ino for name in names}
+        self.sectors.write_text("".join(f"{inode} 0\n" for inode in inodes))
+        for name in names:
+            self.s.start(name, env={"LD_PRELOAD": str(self.library)})
+        time.sleep(2 * len(names))
+        need(lambda: inodes <= asides(), 60, "the files to be set aside", 1)
+        self.sectors.write_text("")
+
+    def verdict(self, flock):
+        """Whether `flock` is there once all have been restarted, as their logs advise."""
+        s = self.s
+        until(lambda: s.run("status", "east", timeout=5)["healthy"], 10)
+        s.stop(*VOTERS, how=signal.SIGTERM)
+        for name in VOTERS:
+            s.start(name)
+        s.settle("east")
+        worked, said = s.attempt("export", f"east:{flock}@one", s.home / "out")
+        return worked, f"the site is healthy; export of the confirmed snapshot: {said}"
