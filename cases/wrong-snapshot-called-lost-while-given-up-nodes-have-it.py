@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 # Takes 12 minutes
 """A snapshot is not called lost while two nodes that are down have it, also if its third owner was only paused when it was written."""
 
@@ -16,14 +15,23 @@ def trial(s, control):  # In the control the third owner is not paused.
         s.signal("s1", signal.SIGSTOP)
     s.stop("head"), s.start("head")  # So that no write waits in a socket of that node.
     until(lambda: s.status("east"), 60)
-    s.load("east", "shop", {"db": os.urandom(8 << 20)})
+    images = {"db": os.urandom(8 << 20)}
+    s.load("east", "shop", images)
     s.status("east")
     s.stop("s2", "s4", "head"), s.start("head")
     s.signal("s1", signal.SIGCONT)
     time.sleep(610)
     damaged = until(lambda: s.status("east")["damaged"], 60, 1)
     removed = [name for name in ("s2", "s4") if s.attempt("node", "remove", "east", name)[0]]
-    return not damaged, f"called lost: {damaged}; removed without --force: {removed}"
+    status = s.status("east")
+    saw = f"called lost: {damaged}; removed without --force: {removed}; {status['problems']}"
+    if damaged or control:
+        return not damaged, saw
+    if removed or status["state"] != "at_risk":
+        return False, saw
+    s.start("s2"), s.start("s4")
+    is_mended = until(lambda: s.status("east")["healthy"], 120, 1)
+    return bool(is_mended) and s.export("east:shop@one") == images, saw
 
 
 main(trial)

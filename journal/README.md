@@ -38,6 +38,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Placement](placement.md) | A stored table of 4,096 partitions. Rendezvous hashing would have left 15 to 39% of the disks unusable |
 | [Replication](replication.md) | One version number for the site keeps a wiped node's acknowledgement from counting. Health is the sum of the nodes' backlogs |
 | [Two of three owners down](stand-ins.md) | The client writes to one owner and one of three fixed stand-ins, with no change of layout |
+| [Nodes that are given up](given-up-nodes.md) | The layout remembers what each may have. Such a chunk is out of reach, and lost only once the node has answered or is removed |
 | [Lost chunks](lost-chunks.md) | A loss voids every seal, so nothing vouches for missing data. A reader only raises a doubt, which is then checked |
 | [What a chunk costs](transport-cost.md) | Calls are encrypted in one pass and answered from the disk's thread, which saves storage nodes a quarter to a third of their time. Fewer calls help only a large site |
 | [Earlier storage figures](storage-figures.md) | The index at 300 million entries, and imports beside borg, restic and casync, on releases up to 0.5.0 |

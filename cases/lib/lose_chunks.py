@@ -21,14 +21,19 @@ def lose(c, site: str, needle: bytes) -> int:
     return places
 
 
-def launch_over_unnoticed_loss(c, kill_owner: bool) -> bytes:
-    """Launches east:shop, whose block 17 only west still has. Returns its image."""
+def lose_unnoticed(c, kill_owner: bool) -> bytes:
+    """Makes east:shop, whose block 17 only west still has. Returns its image."""
     image = make(c, mib=1)["a"]["d"].read_bytes()
     c.run("copy", "east:shop@base", "west")
     need(lambda: c.run("status", "east")["healthy"], 30, "three copies")
     need(lambda: lose(c, "east", image[70000:70100]) == 3, 20, "their loss")
     if kill_owner:
         c.kill(min(c.nodes("east", "storage"), key=lambda node: len(node["roles"])))
+    return image
+
+
+def launch_over_unnoticed_loss(c, kill_owner: bool) -> bytes:
+    image = lose_unnoticed(c, kill_owner)
     need(lambda: c.works("launch", "east:shop", "--disks-only"), 60, "the launch")
     return image
 

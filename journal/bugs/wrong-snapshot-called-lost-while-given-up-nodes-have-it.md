@@ -1,11 +1,19 @@
-# A snapshot is called lost while nodes that were given up have it
+# A snapshot was called lost while nodes that were given up had it
 
-**Open.** Found by a model, while fixing [the same for an owner that restarted](loss-ten-minutes-down-gives-up-the-last-copies.md).
+Found by a model, while fixing [the same for an owner that restarted](loss-ten-minutes-down-gives-up-the-last-copies.md).
 
-**Cause.** An owner that was paused or cut off does not know what it missed. Only the other two do, and they are down. After ten minutes
-both are given up, and the survey names the snapshot as damaged. `status` then says to start them first, and a plain `node remove` refuses them.
+**Cause.** An owner that was paused or cut off does not know what it missed. Only the other two did, and they were down. After ten minutes
+both were given up, and no read asked them any more. So the survey named the snapshot as damaged. By the code, a fence took such a chunk
+for certainly lost too, which let `restore` give up writes over it.
 
-**Why it was left.** Never giving up two owners of a partition would leave a site with two dead nodes unrepaired, which the manual rules out.
-The planner's memory of outages does not serve, since the paused node may be the planner. Not tried: a catalog record of every outage.
+**Fix.** [The layout remembers what such a node may have](../given-up-nodes.md). Reads, exports and fences name the node. `status` says
+`at_risk` and names the snapshot and the nodes, and lists it as damaged only once they have answered or are removed. That does not depend
+on the order in which owners die, restart and are given up.
 
-**Test.** `cases/wrong-snapshot-called-lost-while-given-up-nodes-have-it.py`, expected to fail.
+**Test.** The case of this name, and `crates/flock/src/mend/tests.rs`.
+
+**Cost.** A real loss in a dead node's partitions is listed under `damaged`, and writes over it can be given up, only after
+`node remove --force`. Each absentee adds about 700 bytes to the layout, and its return one more version.
+
+**What is left**, from reading the code. A boot profile that is out of reach is still dropped. `gc` still says that such a chunk was found
+on no node. With several nodes down, `verify` still names disks that it cannot read as damaged, whether or not the nodes were given up.

@@ -108,8 +108,9 @@ async fn settle(
         sink.finish().await?;
         Ok((root, end))
     };
+    let doubt = || shared.site.doubt(parent.root.top.map(|top| top.page));
     let damaged = |cause| {
-        shared.site.doubt(parent.root.top.map(|top| top.page));
+        doubt();
         DiskError::Damaged(format!(
             "the last writes to disk {id} lie over data that is lost ({cause}); `stop` the flock \
              again once that is mended, or `restore` a snapshot"
@@ -124,6 +125,9 @@ async fn settle(
             }
         }
         (folded, lost) = (fold(pending).await, Some(cause));
+    }
+    if matches!(folded, Err(DiskError::Unfound(_))) && parent.arriving.is_none() {
+        doubt();
     }
     let (root, end) = folded.map_err(|error| match error {
         DiskError::Missing(cause) => damaged(cause),

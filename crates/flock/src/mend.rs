@@ -3,6 +3,8 @@
 //! One link node does this. It needs nothing from its memory, so any other can take over.
 
 mod recut;
+#[cfg(test)]
+mod tests;
 
 use std::collections::{BTreeMap, HashSet};
 use std::time::{Duration, Instant};
@@ -304,8 +306,8 @@ async fn look_into(flocks: &Flocks, doubted: &[Fingerprint]) -> Result<()> {
         let states = states(flocks, &flock.key.path()).await?;
         let mut roots: Vec<_> = states.iter().flat_map(|state| state.1.clone()).collect();
         roots.retain(|root| root.top.is_some_and(|top| doubted.contains(&top.page)));
-        let broken = match flocks.broken(roots.clone()).await {
-            Ok(broken) => broken,
+        let (broken, lost) = match flocks.broken_and_lost(roots.clone()).await {
+            Ok(found) => found,
             Err(error) => {
                 let (path, damage) = (flock.key.path(), Damage::default());
                 outcome =
@@ -313,9 +315,12 @@ async fn look_into(flocks: &Flocks, doubted: &[Fingerprint]) -> Result<()> {
                 continue;
             }
         };
+        let lost = lacking(&states, &lost);
         for name in lacking(&states, &broken) {
-            let key = &flock.key;
-            flocks.transact(|tx| async move { note(&tx, key, name, false).await }).await?;
+            let (key, finding) = (&flock.key, Finding::of(true, lost.contains(&name)));
+            flocks
+                .transact(|tx| async move { note_finding(&tx, key, name, finding).await })
+                .await?;
         }
     }
     outcome?;
@@ -376,8 +381,8 @@ enum Profiles {
 /// damages no snapshot or state.
 async fn examine(flocks: &Flocks, path: &str, profiles: Profiles) -> Result<Damage> {
     let before = states(flocks, path).await?;
-    let mut broken =
-        flocks.broken(before.iter().flat_map(|state| state.1.clone()).collect()).await?;
+    let (mut broken, lost) =
+        flocks.broken_and_lost(before.iter().flat_map(|state| state.1.clone()).collect()).await?;
     let mut damage = Damage::default();
     let mut needed = HashSet::new();
     for name in lacking(&before, &broken) {
@@ -387,7 +392,8 @@ async fn examine(flocks: &Flocks, path: &str, profiles: Profiles) -> Result<Dama
             .await?;
         needed.extend(left.roots());
         left.vms.iter_mut().flat_map(|vm| &mut vm.disks).for_each(|image| image.profile = None);
-        mark(&mut damage, name, !left.roots().iter().any(|root| broken.contains(root)));
+        let has_any = |roots: &[Root]| left.roots().iter().any(|root| roots.contains(root));
+        mark(&mut damage, name, Finding::of(has_any(broken), has_any(&lost)));
     }
     broken.retain(|root| needed.contains(root));
     damage.roots = broken.iter().copied().take(RECORDED_ROOTS_MAX).collect();
@@ -478,11 +484,39 @@ async fn fetch(
     Ok(())
 }
 
+#[derive(Clone, Copy, PartialEq)]
+enum Finding {
+    Whole,
+    /// See [`Damage::out_of_reach`].
+    OutOfReach,
+    Lost,
+}
+
+impl Finding {
+    fn of(is_broken: bool, is_certain: bool) -> Self {
+        match (is_broken, is_certain) {
+            (false, _) => Self::Whole,
+            (true, false) => Self::OutOfReach,
+            (true, true) => Self::Lost,
+        }
+    }
+}
+
 /// Takes in that a snapshot, or else the present state, has just been found whole or damaged.
 pub async fn note(tx: &Txn, key: &Key, snapshot: Option<&Name>, is_whole: bool) -> Result<()> {
+    note_finding(tx, key, snapshot, Finding::of(!is_whole, true)).await
+}
+
+async fn note_finding(
+    tx: &Txn,
+    key: &Key,
+    snapshot: Option<&Name>,
+    finding: Finding,
+) -> Result<()> {
+    let is_whole = finding == Finding::Whole;
     let known = tx.get::<Damage>(&key.path()).await?.unwrap_or_default();
     let mut damage = known.clone();
-    mark(&mut damage, snapshot, is_whole);
+    mark(&mut damage, snapshot, finding);
     if is_whole && damage != known {
         // Any of them may be what has been mended.
         damage.roots.clear();
@@ -496,8 +530,10 @@ pub async fn note(tx: &Txn, key: &Key, snapshot: Option<&Name>, is_whole: bool) 
 /// Makes a new clone as damaged as what it was made from.
 pub async fn inherit(tx: &Txn, from: &Key, snapshot: Option<&Name>, clone: &Key) -> Result<()> {
     let known = tx.get::<Damage>(&from.path()).await?.unwrap_or_default();
-    if snapshot.map_or(known.present_state, |name| known.snapshots.contains(name)) {
-        tx.put(&clone.path(), &Damage { snapshots: Vec::new(), present_state: true, ..known });
+    if known.lists(snapshot) {
+        let out_of_reach = known.is_out_of_reach(snapshot).then_some(None).into_iter().collect();
+        let damage = Damage { snapshots: Vec::new(), present_state: true, out_of_reach, ..known };
+        tx.put(&clone.path(), &damage);
     }
     Ok(())
 }
@@ -522,13 +558,27 @@ pub async fn require_undamaged(tx: &Txn, key: &Key, snapshot: Option<&Name>) -> 
         Some(name) if is_derived || damage.snapshots.contains(name) => format!("{key}@{name}"),
         _ => return Ok(()),
     };
+    let is_unexamined = !damage.lists(snapshot) && !damage.out_of_reach.is_empty();
+    if is_unexamined || damage.is_out_of_reach(snapshot) {
+        return Err(Error::Conflict(format!(
+            "{what} lacks chunks that may be on a storage node that was given up; mend it as \
+             `status` says, or send another snapshot"
+        )));
+    }
     Err(Error::Conflict(format!(
         "{what} is damaged, because every copy of some chunks is lost; mend it as `status` says, \
          or send another snapshot"
     )))
 }
 
-fn mark(damage: &mut Damage, snapshot: Option<&Name>, is_whole: bool) {
+fn mark(damage: &mut Damage, snapshot: Option<&Name>, finding: Finding) {
+    match finding {
+        // It may be known to have lost a chunk of another disk.
+        Finding::OutOfReach if damage.lists(snapshot) => {}
+        Finding::OutOfReach => _ = damage.out_of_reach.insert(snapshot.cloned()),
+        Finding::Whole | Finding::Lost => _ = damage.out_of_reach.remove(&snapshot.cloned()),
+    }
+    let is_whole = finding == Finding::Whole;
     match snapshot {
         None => {
             damage.present_state = !is_whole;

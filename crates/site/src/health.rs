@@ -345,6 +345,7 @@ fn assess(
         repair_chunks,
         repair_partitions,
         rebalancing: layout.is_some_and(|layout| layout.is_moving() || layout.members != wanted)
+            || layout.is_some_and(|it| it.absentees.keys().any(|name| reports.contains_key(name)))
             || sum(|node| node.moving_partitions) > 0,
         layout_version,
         nodes: described,

@@ -3,6 +3,7 @@
 //! The layout is an explicit table with one row for each partition. While data moves there are two
 //! tables: the *owners*, who have it, and the *next* owners. A write then needs a quorum in both.
 
+use std::collections::BTreeMap;
 use std::ops::RangeInclusive;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
@@ -12,6 +13,7 @@ use serde::{Deserialize, Serialize};
 use xxhash_rust::xxh3::xxh3_64_with_seed;
 
 use crate::balance::HeavyRack;
+use crate::loss::absent::Partitions;
 
 const PARTITION_BITS: u32 = 12;
 /// Enough that each of 500 nodes has about 25, and so is within 4% of its fair share.
@@ -148,6 +150,9 @@ pub struct Layout {
     pub(crate) owners: Table,
     #[serde(default)]
     pub(crate) next: Option<Table>,
+    /// What each node held or stood in for when it was given up, until it has handed that over.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    pub(crate) absentees: BTreeMap<Name, Partitions>,
 }
 
 impl Record for Layout {
@@ -248,7 +253,8 @@ impl Layout {
         let kept: Vec<Member> =
             self.members.iter().filter(|member| member.weight > 0).cloned().collect();
         let owners = self.renumber(self.next.as_ref().unwrap_or(&self.owners), &kept);
-        Self { version: self.version + 1, members: kept, owners, next: None }
+        let absentees = self.absentees.clone();
+        Self { version: self.version + 1, members: kept, owners, next: None, absentees }
     }
 
     /// Rewrites one of this layout's tables for another list of members, leaving out nodes that are not on it.

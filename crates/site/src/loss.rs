@@ -4,6 +4,8 @@
 //! loss voids them all, by moving the generation past the highest. Writers then look for each chunk
 //! again, until a collection cycle has found all of them and resealed the maps.
 
+pub(crate) mod absent;
+
 use std::collections::BTreeSet;
 use std::ops::ControlFlow;
 
@@ -62,9 +64,22 @@ pub struct Damage {
     /// The newest snapshot when the present state was found damaged. A later one may be damaged too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub newest_examined: Option<Name>,
+    /// Those of the snapshots, or with None the present state, that lack only chunks which a node that
+    /// was given up may have. They are as unfit for use, but are not known to be lost.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub out_of_reach: BTreeSet<Option<Name>>,
 }
 
 impl Damage {
+    /// Whether the snapshot, or else the present state, lacks chunks.
+    pub fn lists(&self, snapshot: Option<&Name>) -> bool {
+        snapshot.map_or(self.present_state, |name| self.snapshots.contains(name))
+    }
+
+    pub fn is_out_of_reach(&self, snapshot: Option<&Name>) -> bool {
+        self.out_of_reach.contains(&snapshot.cloned())
+    }
+
     /// Whether all that it lacks are boot profiles, which a restore spares until the first `gc`.
     pub fn is_of_profiles_only(&self) -> bool {
         self.snapshots.is_empty() && !self.present_state

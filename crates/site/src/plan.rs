@@ -133,6 +133,7 @@ pub(crate) fn replan(
             owners: balance(&members, &empty, &empty, heavy),
             members,
             next: None,
+            absentees: BTreeMap::new(),
         });
     };
     let owners = layout.renumber(&layout.owners, &members);
@@ -147,7 +148,7 @@ pub(crate) fn replan(
         return None;
     }
     let next = Some(next);
-    Some(Layout { version, members, owners, next })
+    Some(Layout { version, members, owners, next, absentees: layout.absentees.clone() })
 }
 
 #[cfg(test)]

@@ -1,9 +1,10 @@
 //! What a map needs from whatever holds its chunks.
 
+use std::collections::BTreeSet;
 use std::sync::Arc;
 
 use async_trait::async_trait;
-use format::{Chunk, Fingerprint, Malformed, Page};
+use format::{Chunk, Fingerprint, Malformed, Name, Page};
 use serde::{Deserialize, Serialize};
 
 #[derive(Debug, Clone, PartialEq, Eq, thiserror::Error, Serialize, Deserialize)]
@@ -24,6 +25,12 @@ pub enum ReadError {
 }
 
 impl ReadError {
+    /// For a chunk that every node has denied, but for those that are `unheard`.
+    pub fn missing_unless_on(id: Fingerprint, unheard: &BTreeSet<Name>) -> Self {
+        let unheard = Vec::from_iter(unheard.iter().map(Name::as_str)).join(" or ");
+        if unheard.is_empty() { Self::Missing(id) } else { Self::Unfound { id, unheard } }
+    }
+
     /// The chunk that is missing, or is presumed to be.
     pub fn absent(&self) -> Option<Fingerprint> {
         match self {

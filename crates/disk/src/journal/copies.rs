@@ -1,5 +1,7 @@
 //! How many copies of each journal are within reach, for `status`, `ok-to-stop` and `node remove`.
 
+use std::collections::BTreeSet;
+
 use catalog::{CatalogError, NodeState, Record, Role};
 use format::Name;
 use futures::{StreamExt, stream};
@@ -46,7 +48,8 @@ pub async fn health(site: &Site) -> Result<Health, CatalogError> {
         }
     }
     let takers = members.with_role(Role::Storage).filter(|node| node.state == NodeState::Active);
-    let full_count = takers.count().min(COPIES);
+    let takers = Vec::from_iter(takers.map(|node| &node.name));
+    let full_count = takers.len().min(COPIES);
     let is_short = |copies: &Copies| copies.sound.len() < full_count;
     let is_leaving =
         |name: &Name| members.get(name).is_some_and(|node| node.state == NodeState::Draining);
@@ -59,9 +62,20 @@ pub async fn health(site: &Site) -> Result<Health, CatalogError> {
         return Ok(health);
     };
     health.healthy = false;
+    // A new segment needs nodes enough to take it, and a copy to be made from.
+    let are_too_few = takers.iter().filter(|name| members.is_up(name)).count() < full_count;
+    let sources = short.iter().filter(|copies| copies.sound.is_empty()).flat_map(|it| &it.listed);
+    let awaited = takers.into_iter().filter(|_| are_too_few).chain(sources);
+    let awaited = awaited.filter(|name| members.get(name).is_some() && !members.is_up(name));
+    let repair = match &Vec::from_iter(BTreeSet::from_iter(awaited.map(Name::as_str)))[..] {
+        [] => "runs by itself, unless `stop` says that they are gone".into(),
+        names => format!(
+            "waits for {}: start each, or replace it if it is lost for good",
+            names.join(", ")
+        ),
+    };
     health.problems.push(format!(
-        "recent writes to {} have fewer than {full_count} copies; repair runs by itself, \
-         unless `stop` says that they are gone",
+        "recent writes to {} have fewer than {full_count} copies; repair {repair}",
         name_disks(&short)
     ));
     health.state = match health.state {

@@ -21,14 +21,19 @@ impl Flocks {
         let is_behind = crate::mend::is_behind(self).await?;
         let (losses, mut damage) = self.catalog().snapshot2::<Loss, Damage>().await?;
         damage.retain(|(_, damage)| !damage.is_of_profiles_only());
-        health.damaged = damage.iter().flat_map(|(flock, damage)| names(flock, damage)).collect();
+        health.damaged =
+            damage.iter().flat_map(|(flock, damage)| names(flock, damage, false)).collect();
         let mut lost: Vec<_> =
-            damage.iter().map(|(flock, damage)| describe(flock, damage)).collect();
+            damage.iter().filter_map(|(flock, damage)| describe(flock, damage)).collect();
         let is_away =
             |node: &site::NodeHealth| !node.up && node.roles.contains(&catalog::Role::Storage);
         if !lost.is_empty() && health.nodes.iter().any(is_away) {
             lost.push("a storage node that is down may have those chunks; start it before you `rm` anything".into());
         }
+        let absentees = &self.site.absentees().all();
+        lost.extend(
+            damage.iter().filter_map(|(flock, it)| describe_out_of_reach(flock, it, absentees)),
+        );
         if losses.iter().any(|(_, loss)| loss.surveyed < loss.floor) || is_behind {
             lost.push("chunks may have been lost; wait while the snapshots are checked".into());
         }
@@ -152,16 +157,31 @@ fn describe_route((node, site): &(Name, Name)) -> String {
     )
 }
 
-fn names(flock: &str, damage: &Damage) -> Vec<String> {
-    let snapshots = damage.snapshots.iter().map(|name| format!("{flock}@{name}"));
-    snapshots.chain(damage.present_state.then(|| flock.to_owned())).collect()
+fn names(flock: &str, damage: &Damage, out_of_reach: bool) -> Vec<String> {
+    let states = damage.snapshots.iter().map(Some).chain(damage.present_state.then_some(None));
+    let meant = states.filter(|state| damage.is_out_of_reach(*state) == out_of_reach);
+    meant.map(|state| state.map_or(flock.to_owned(), |name| format!("{flock}@{name}"))).collect()
 }
 
-fn describe(flock: &str, damage: &Damage) -> String {
+fn describe_out_of_reach(flock: &str, damage: &Damage, nodes: &BTreeSet<Name>) -> Option<String> {
+    let names = Some(names(flock, damage, true).join(", ")).filter(|names| !names.is_empty())?;
+    if nodes.is_empty() {
+        return Some(format!(
+            "{names}: some chunks were out of reach; wait while they are checked"
+        ));
+    }
+    Some(format!(
+        "{names}: some chunks are out of reach, and may be on {}; start each and wait, or use \
+         `node remove --force` if it is lost for good",
+        Vec::from_iter(nodes.iter().map(Name::as_str)).join(" or ")
+    ))
+}
+
+fn describe(flock: &str, damage: &Damage) -> Option<String> {
+    let names = Some(names(flock, damage, false).join(", ")).filter(|names| !names.is_empty())?;
     let cure = if damage.present_state { "`restore` a whole snapshot, or " } else { "" };
-    format!(
-        "{}: damaged, because every copy of some chunks is lost; they are fetched from a paired \
-         site that has them, or else import the same images again, or {cure}`rm` what is damaged",
-        names(flock, damage).join(", ")
-    )
+    Some(format!(
+        "{names}: damaged, because every copy of some chunks is lost; they are fetched from a paired \
+         site that has them, or else import the same images again, or {cure}`rm` what is damaged"
+    ))
 }

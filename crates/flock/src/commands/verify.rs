@@ -15,6 +15,7 @@ use futures::{StreamExt, stream};
 use rpc::Router;
 use serde::{Deserialize, Serialize};
 use site::Site;
+use tree::ReadError;
 
 use crate::flocks::heir;
 use crate::records::Key;
@@ -52,6 +53,8 @@ enum Depth {
     /// As `Index`, without waiting for nodes that are too few to have confirmed a chunk.
     Presumed,
     Index,
+    /// As `Index`, passing what a node that was given up may have.
+    Proven,
     Bytes,
 }
 
@@ -85,9 +88,11 @@ pub fn serve(flocks: &Flocks, router: &Router) {
 
 async fn check(site: &Site, ids: &[Fingerprint], depth: Depth) -> Result<Checked> {
     let site = &if depth == Depth::Presumed { site.for_mending() } else { site.clone() };
+    let absentees = site.absentees();
+    let is_excused = |id| depth == Depth::Proven && !absentees.that_may_have(id).is_empty();
     let found = match depth {
         Depth::Bytes => site.find(ids).await?,
-        Depth::Index | Depth::Presumed => site.search(ids).await?,
+        Depth::Index | Depth::Presumed | Depth::Proven => site.search(ids).await?,
     };
     let pages: Vec<_> = found.iter().map(|chunk| Page::decode(chunk.as_ref()?).ok()).collect();
     let mut sizes: BTreeMap<_, _> = ids.iter().map(|id| (*id, 0)).collect();
@@ -97,7 +102,7 @@ async fn check(site: &Site, ids: &[Fingerprint], depth: Depth) -> Result<Checked
     let all: Vec<_> = sizes.keys().copied().collect();
     let (copies, misfits) = match depth {
         Depth::Bytes => count_copies(site, ids, &pages).await?,
-        Depth::Index | Depth::Presumed => {
+        Depth::Index | Depth::Presumed | Depth::Proven => {
             let counts = site.holds(&all).await?.into_iter().map(u8::from);
             (all.into_iter().zip(counts).collect(), HashSet::new())
         }
@@ -110,13 +115,15 @@ async fn check(site: &Site, ids: &[Fingerprint], depth: Depth) -> Result<Checked
         let uncounted = copies.iter().filter(|(_, count)| **count == 0).map(|(id, _)| id);
         require_missing(site, &Vec::from_iter(unread.chain(uncounted).copied())).await?;
     }
-    let judge = |page: Option<Page>| match page {
+    let passes = |extent: &Extent| is_good(extent) || is_excused(extent.chunk);
+    let judge = |(at, page): (usize, Option<Page>)| match page {
         Some(page @ Page::Branch(_)) => Found::Branch(page.children().into_iter().collect()),
-        Some(page) if page.extents().iter().all(is_good) => Found::Whole,
+        Some(page) if page.extents().iter().all(passes) => Found::Whole,
+        None if found[at].is_none() && is_excused(ids[at]) => Found::Whole,
         _ => Found::Damaged,
     };
     let mut checked = Checked {
-        pages: pages.into_iter().map(judge).collect(),
+        pages: pages.into_iter().enumerate().map(judge).collect(),
         bytes: sizes.values().sum(),
         ..Checked::default()
     };
@@ -165,8 +172,18 @@ async fn require_missing(site: &Site, ids: &[Fingerprint]) -> Result<()> {
     }
     // Just after the catalog has started, nodes that answer still count as down.
     let site = if are_several_down() { site.with_patience(BRIEF_SEARCH) } else { site.clone() };
+    let absentees = site.absentees();
     match site.search(ids).await {
-        Ok(found) if found.iter().all(Option::is_none) => Ok(()),
+        Ok(found) if found.iter().all(Option::is_none) => {
+            let errors = ids
+                .iter()
+                .map(|&id| ReadError::missing_unless_on(id, &absentees.that_may_have(id)));
+            let is_unfound = |error: &ReadError| matches!(error, ReadError::Unfound { .. });
+            match errors.min_by_key(is_unfound) {
+                Some(surest) if is_unfound(&surest) && !are_several_down() => Err(surest.into()),
+                _ => Ok(()),
+            }
+        }
         Ok(_) => Err(Error::Unavailable("some storage nodes did not answer; verify again".into())),
         Err(_) if are_several_down() => Ok(()),
         Err(error) => Err(error.into()),
@@ -271,6 +288,18 @@ impl Flocks {
         self.broken_at(roots, Depth::Presumed).await
     }
 
+    /// As [`Self::broken`], and then those of them that lack a chunk which no node that was given up
+    /// can have either.
+    pub(crate) async fn broken_and_lost(&self, roots: Vec<Root>) -> Result<(Vec<Root>, Vec<Root>)> {
+        let absentees = self.site.absentees();
+        let broken = self.broken(roots).await?;
+        let lost = match absentees.all().is_empty() {
+            true => broken.clone(),
+            false => self.broken_at(broken.clone(), Depth::Proven).await?,
+        };
+        Ok((broken, lost))
+    }
+
     async fn broken_at(&self, mut roots: Vec<Root>, depth: Depth) -> Result<Vec<Root>> {
         roots.sort_unstable_by_key(|root| root.top.map(|top| top.page));
         roots.dedup();
@@ -352,7 +381,7 @@ impl Flocks {
     /// Has some link node do the check, or this one if that node does not answer.
     async fn deal(&self, call: Check, depth: Depth) -> Result<(Check, Checked)> {
         let peer = heir(&self.members(), &call.pages[0].to_string()).map(|node| node.peer());
-        let reply = match peer.filter(|peer| peer.name != self.me) {
+        let reply = match peer.filter(|peer| peer.name != self.me && depth != Depth::Proven) {
             Some(peer) if depth == Depth::Index => {
                 self.site.endpoint().call(&peer, &LookUp(call.clone()), CALL_TIMEOUT).await.ok()
             }

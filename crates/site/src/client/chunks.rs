@@ -122,7 +122,8 @@ impl Site {
     }
 
     /// As [`Site::find`], for chunks that should be here. None means that the chunk was never
-    /// confirmed, or that no good copy is left. It waits for nodes that are down and may have one.
+    /// confirmed, or that no good copy is left but on [absentees](Site::absentees). It waits for
+    /// other nodes that are down and may have one.
     pub async fn search(&self, ids: &[Fingerprint]) -> Result<Vec<Option<Chunk>>, ReadError> {
         let items = self.ask(Goal::Read, ids, Question::Read).await.map_err(unavailable)?;
         Ok(items.into_iter().map(|item| item.chunk).collect())
@@ -175,9 +176,9 @@ impl Site {
     }
 
     /// Reads every item or fails. It does not wait for nodes that are down and too few to have
-    /// confirmed a chunk, but names them in [`ReadError::Unfound`].
+    /// confirmed a chunk, or that were given up, but names them in [`ReadError::Unfound`].
     pub(super) async fn read_all(&self, items: &mut [Item]) -> Result<(), ReadError> {
-        let site = self.for_data();
+        let (site, absentees) = (self.for_data(), self.absentees());
         if let Err(error) = site.settle_in_windows(Goal::Read, items).await {
             // The wait may have been for one node, while the others had lost their copies.
             let site = site.for_mending().with_patience(SECOND_LOOK.min(self.patience));
@@ -185,19 +186,20 @@ impl Site {
             again.map_err(|_| unavailable(error))?;
         }
         let absent = items.iter().filter(|item| item.packed.is_none());
-        let Some(&Item { id, ref unheard, .. }) = absent.min_by_key(|item| item.unheard.len())
+        let absent = absent.map(|item| (item, absentees.that_may_have(item.id)));
+        let Some((&Item { id, ref unheard, .. }, mut names)) =
+            absent.min_by_key(|(item, names)| item.unheard.len() + names.len())
         else {
             return Ok(());
         };
         let looks_again = !self.presumes && !unheard.iter().any(|(_, vote)| vote.is_gone());
-        if unheard.is_empty()
+        let is_denied = unheard.is_empty()
             || (looks_again
-                && Box::pin(self.with_patience(SECOND_LOOK).search(&[id])).await == Ok(vec![None]))
-        {
-            return Err(ReadError::Missing(id));
+                && Box::pin(self.with_patience(SECOND_LOOK).search(&[id])).await == Ok(vec![None]));
+        if !is_denied {
+            names.extend(unheard.iter().map(|(name, _)| name.clone()));
         }
-        let unheard = Vec::from_iter(unheard.iter().map(|(name, _)| name.as_str())).join(" or ");
-        Err(ReadError::Unfound { id, unheard })
+        Err(ReadError::missing_unless_on(id, &names))
     }
 
     pub(super) async fn settle_in_windows(

@@ -19,6 +19,8 @@ const POLL_MIN: Duration = Duration::from_millis(50);
 const POLL_MAX: Duration = Duration::from_secs(5);
 /// How often a site with a heavy rack looks at how full the other racks are.
 const RACK_PERIOD: Duration = Duration::from_secs(10);
+/// How often a node that was given up, and is back, is asked whether it has handed over.
+const ABSENTEE_PERIOD: Duration = Duration::from_millis(500);
 
 pub(super) async fn run(site: Site, me: Name, settings: Settings) {
     let (mut views, mut membership) = (site.views(), site.catalog().members());
@@ -109,6 +111,13 @@ impl Planner {
             }
         }
 
+        if let Some(layout) = layout.as_ref().filter(|layout| !layout.is_moving())
+            && layout.absentees.keys().any(|name| members.is_up(name))
+        {
+            self.forget_absentees_that_handed_over(layout).await?;
+            wake.push(Some(Instant::now() + ABSENTEE_PERIOD));
+        }
+
         if let Some(layout) = layout.filter(|layout| layout.is_moving()) {
             self.moving.take_if(|(version, _)| *version != layout.version);
             let since = self.moving.get_or_insert((layout.version, now)).1;
@@ -140,14 +149,16 @@ impl Planner {
         let (layout, nodes) = catalog.snapshot2::<Layout, Node>().await?;
         let layout = layout.into_iter().next().map(|(_, layout)| layout);
         let version = layout.as_ref().map(Layout::version);
-        let nodes = nodes.iter().map(|(_, node)| node);
-        let wanted = wanted_members(layout.as_ref(), nodes, |name| members.is_up(name), &overdue);
+        let nodes = Vec::from_iter(nodes.into_iter().map(|(_, node)| node));
+        let wanted =
+            wanted_members(layout.as_ref(), nodes.iter(), |name| members.is_up(name), &overdue);
         let heavy = match &layout {
             Some(layout) => self.site.judge_heavy_rack(layout, &wanted).await,
             None => HeavyRack::Capped,
         };
         let planned = crate::blocking(move || {
-            replan(layout.as_ref(), wanted, version.unwrap_or(0) + 1, heavy)
+            let planned = replan(layout.as_ref(), wanted, version.unwrap_or(0) + 1, heavy)?;
+            Some(layout.iter().fold(planned, |planned, old| planned.noting_absentees(old, &nodes)))
         });
         match planned.await {
             Some(planned) => self.publish(version, &planned).await,
@@ -172,6 +183,17 @@ impl Planner {
             self.publish(Some(layout.version), &layout.finish_move()).await?;
         }
         Ok(())
+    }
+
+    /// A node that has chunks only of its own partitions is asked by every read that could need it.
+    async fn forget_absentees_that_handed_over(&self, layout: &Layout) -> Result<(), CatalogError> {
+        let mut next = layout.clone();
+        for (name, report) in self.site.inspect(layout.absentees.keys(), false).await {
+            if report.layout == layout.version && report.work.outgoing_partitions == 0 {
+                next.absentees.remove(&name);
+            }
+        }
+        if next == *layout { Ok(()) } else { self.publish(Some(layout.version), &next).await }
     }
 
     async fn publish(&self, replaces: Option<u64>, layout: &Layout) -> Result<(), CatalogError> {
