@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A fail-over between two sites ends, or can be ended, although the old home was once paired with a site that is lost.
 
 North never had the flock, and the promoted site is not paired with it. In the control it is up."""

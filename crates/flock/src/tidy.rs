@@ -8,6 +8,7 @@ use format::Name;
 use jiff::{SignedDuration, Timestamp};
 
 use crate::commands::lease::{self, Lease, Purpose};
+use crate::commands::promote::PartnersTold;
 use crate::flocks::heir;
 use crate::records::{
     Horizon, Incoming, Job, Outcome, Placed, Progress, Receipt, Run, SCHEDULED, Task, is_scheduled,
@@ -93,5 +94,6 @@ async fn delete_job(tx: &Txn, job: &Job) -> Result<()> {
     tx.delete::<Job>(&job.id);
     tx.delete::<Progress>(&job.id);
     tx.delete::<Placed>(&job.id);
+    tx.delete::<PartnersTold>(&job.id);
     Ok(())
 }

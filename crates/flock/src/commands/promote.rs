@@ -1,9 +1,10 @@
 //! `promote`, and the fencing of the site that was home before.
 
-use catalog::Txn;
+use catalog::{Record, Txn};
 use format::Name;
 use futures::future::join_all;
 use link::PairedSite;
+use serde::{Deserialize, Serialize};
 use site::{Damage, Reprieve};
 
 use super::unfolded::Unfoldable;
@@ -19,6 +20,14 @@ use crate::transfer::{incoming, outgoing};
 use crate::{
     Description, Error, Flocks, ForgottenSite, PromoteRequest, Restored, Result, retraction, vms,
 };
+
+/// Keyed by a promotion's job that has told every paired site. Those pass the term on without it.
+#[derive(Serialize, Deserialize)]
+pub struct PartnersTold {}
+
+impl Record for PartnersTold {
+    const TABLE: &str = "job_partners_told";
+}
 
 impl Flocks {
     /// Makes a committed snapshot the live flock, stopped. A job tells the other sites when it can.
@@ -132,13 +141,17 @@ impl Flocks {
     }
 
     /// Makes this site the flock's home, and returns a job to tell the others. The caller saves the flock.
+    /// With no `snapshot`, the paired sites have confirmed that it was the home already.
     pub(crate) async fn raise_term(
         &self,
         tx: &Txn,
         flock: &mut Flock,
         snapshot: Option<&Name>,
     ) -> Result<String> {
+        flock.unconfirmed &= snapshot.is_some();
+        let was = sure_standing(flock);
         flock.standing.promote_above(&self.name, tx.next_number(0).await?);
+        relay::update(tx, &flock.lineage, |it| it.promote(was, &flock.standing.term)).await?;
         flock.unconfirmed = false;
         let job = Job::new(&self.name, flock, Task::Announce(flock.standing.term.clone()));
         Schedule::take_over(tx, flock).await?;
@@ -189,25 +202,32 @@ impl Flocks {
             if let Some(flock) = flock.as_mut().filter(is_news)
                 && (!flock.standing.is_untaken(term, &self.name) || Reprieve::holds(&tx).await?)
             {
+                let was = Some(sure_standing(flock));
                 if flock.standing.learn(term) {
                     let mut job = Job::new(&self.name, flock, Task::Fence);
                     job.seize(flock);
                     self.enqueue(&tx, &job, None);
                 }
                 flock.save(&tx);
-                relay::pass_on(&tx, &self.name, key, lineage, term).await?;
+                relay::pass_on(&tx, &self.name, key, lineage, term, was).await?;
             }
             if flock.is_none()
                 && term.must_be_remembered()
-                && tx.get::<Remnant>(lineage).await?.is_none_or(|known| known.0 < *term)
+                && let was = tx.get(lineage).await?.map(|Remnant(term)| Standing::heard_of(term))
+                && was.as_ref().is_none_or(|was| was.term < *term)
             {
                 tx.put(lineage, &Remnant(term.clone()));
-                relay::pass_on(&tx, &self.name, key, lineage, term).await?;
+                relay::pass_on(&tx, &self.name, key, lineage, term, was).await?;
             }
             Ok(flock)
         })
         .await
     }
+}
+
+/// A flock from a backup may have moved away since.
+fn sure_standing(flock: &Flock) -> Standing {
+    Standing { live: flock.standing.live && !flock.unconfirmed, ..flock.standing.clone() }
 }
 
 /// Ends a move to or from this site, unless it has handed the flock over from here.
@@ -295,11 +315,22 @@ pub async fn announce(runner: &Runner, job: &Job, term: &Term) -> Result<()> {
     };
     // A later home knows of this term, and after a restore would take it for news.
     let later = runner.update(read).await?.filter(|present| present > term);
-    let answers = tell_all_but(runner, job, term, later.map(|term| term.home)).await?;
-    if let Some(site) = answers.into_iter().find_map(|it| it.untold) {
-        return Err(Error::Unavailable(format!("a paired site has yet to tell site {site}")));
+    tell_all_but(runner, job, term, later.clone().map(|term| term.home)).await?;
+    if let Some(site) = Box::pin(relay::canvass(&runner.flocks, job, term, later)).await? {
+        let note = |tx: Txn, job: Job| async move {
+            if tx.get::<PartnersTold>(&job.id).await?.is_none() {
+                tx.put(&job.id, &PartnersTold {});
+            }
+            Ok(())
+        };
+        runner.update(note).await?;
+        return Err(Error::Unavailable(format!(
+            "site {site} has yet to answer that it does not run the flock; if it is lost for good, \
+             cancel this job"
+        )));
     }
     let finish = |tx: Txn, mut job: Job| async move {
+        relay::update(&tx, &job.lineage, |it| it.settle(term)).await?;
         job.finish(&tx, None, Outcome::Done);
         Ok(())
     };

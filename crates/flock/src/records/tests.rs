@@ -168,6 +168,7 @@ fn the_first_releases_records_and_letters_open() {
             trial: None,
             plan: None,
             holds: None,
+            route: None,
             from: name("east"),
             flock,
             lineage,

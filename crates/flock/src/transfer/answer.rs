@@ -164,7 +164,8 @@ async fn apply(
         None => {
             let known = tx.get::<Remnant>(&letter.lineage).await?.map(|known| known.0);
             if known.as_ref() < Some(&letter.term) {
-                relay::pass_on(tx, &flocks.name, &letter.flock, &letter.lineage, &letter.term)
+                let was = known.clone().map(Standing::heard_of);
+                relay::pass_on(tx, &flocks.name, &letter.flock, &letter.lineage, &letter.term, was)
                     .await?;
             }
             let term = known.into_iter().fold(letter.term.clone(), Ord::max);

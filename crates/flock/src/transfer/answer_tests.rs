@@ -17,6 +17,7 @@ impl West {
             trial: None,
             plan: None,
             holds: None,
+            route: None,
             from: name("east"),
             flock: shop.key,
             lineage: shop.lineage,

@@ -18,6 +18,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 use super::{answer, estimate, given_up, live, recheck, releases, room};
+use crate::canvass::Testimony;
 use crate::handover::{Arrival, Ask, Term};
 use crate::protect::notice;
 use crate::records::{Cargo, Key, Outcome, Plan, Progress, Reached, Reading};
@@ -68,6 +69,9 @@ pub struct Letter {
     /// After a deletion, the ids of all the flock's snapshots that the sender still has.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub holds: Option<BTreeSet<String>>,
+    /// For a [`Body::Notice`] that asks for a [`Testimony`]: the sites that it has yet to be forwarded to.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub route: Option<Vec<Name>>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Serialize, Deserialize)]
@@ -181,9 +185,12 @@ pub struct Answer {
     /// The site has a later term, which it will tell only in answer to a new [`Body::Notice`].
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub awaits_notice: bool,
-    /// For [`Body::Notice`]: a third site to which this one has yet to pass the term on.
+    /// From the site at the end of a letter's [route](Letter::route).
     #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub untold: Option<Name>,
+    pub testimony: Option<Box<Testimony>>,
+    /// From any other on it: the answer of the next.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub forwarded: Option<Box<Answer>>,
 }
 
 /// The destination's record of a job. Everything in it is durable there.
@@ -218,6 +225,7 @@ impl Letter {
             trial: None,
             plan: None,
             holds: None,
+            route: None,
         }
     }
 
@@ -244,11 +252,10 @@ impl Letter {
             Body::Estimate(_) => ESTIMATE_TIMEOUT,
             Body::Admit(_) => ADMIT_TIMEOUT,
             Body::Berths { .. } => BERTHS_TIMEOUT,
-            Body::Notice
-            | Body::Part { .. }
-            | Body::Recheck { .. }
-            | Body::Ending { .. }
-            | Body::Measure(_) => Duration::ZERO,
+            Body::Notice => CALL_TIMEOUT * self.route.iter().flatten().count() as u32,
+            Body::Part { .. } | Body::Recheck { .. } | Body::Ending { .. } | Body::Measure(_) => {
+                Duration::ZERO
+            }
         };
         let timeout =
             CALL_TIMEOUT + waiting + Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_S_MIN);
@@ -319,6 +326,9 @@ async fn require_sender(flocks: &Flocks, call: &Call, from: &Name) -> Result<()>
 }
 
 async fn receive(flocks: &Flocks, letter: &Letter, call: &Call) -> Result<Answer> {
+    if let Some([next, rest @ ..]) = letter.route.as_deref() {
+        return Box::pin(notice::relay::forward(flocks, letter, next, rest)).await;
+    }
     let mut answer = Answer::default();
     let handled = match &letter.body {
         _ if letter.is_offer()

@@ -1,23 +1,60 @@
 //! Carrying terms between sites that are paired with this one, and perhaps not with each other.
+//!
+//! Notices spread a promotion whatever becomes of its site. Its job learns how far that has got by a
+//! [`Canvass`], whose letters the sites in between forward.
 
-use catalog::Txn;
+use catalog::{Record, Txn};
 use format::Name;
 use link::PairedSite;
 
 use super::{Notice, key};
-use crate::handover::Term;
-use crate::records::{Key, Remnant, random_id};
-use crate::transfer::wire::{Answer, Letter};
-use crate::{Flocks, Result};
+use crate::canvass::{Canvass, Succession, Testimony};
+use crate::handover::{Standing, Term};
+use crate::records::{Flock, Job, Key, Remnant, random_id};
+use crate::transfer::wire::{Answer, Body, Letter};
+use crate::{Flocks, ForgottenSite, Result};
 
-/// Has the other paired sites told of a term that is news to site `me`, if it is a promotion.
-pub async fn pass_on(tx: &Txn, me: &Name, flock: &Key, lineage: &str, term: &Term) -> Result<()> {
-    if !term.is_promotion() || term.home == *me {
-        return Ok(());
+/// Keyed by the flock's lineage.
+impl Record for Succession {
+    const TABLE: &str = "flock_succession";
+}
+
+pub async fn update(tx: &Txn, lineage: &str, change: impl FnOnce(&mut Succession)) -> Result<()> {
+    let before: Succession = tx.get(lineage).await?.unwrap_or_default();
+    let mut after = before.clone();
+    change(&mut after);
+    if after != before {
+        tx.put(lineage, &after);
     }
-    for to in others(tx, &term.home).await? {
-        let (key, flock, term) = (key(&to, lineage), flock.clone(), term.clone());
-        let plan = tx.get::<Notice>(&key).await?.and_then(|unsent| unsent.plan);
+    Ok(())
+}
+
+/// For a term that is news to site `me`, which knew of the flock what `was` says. If it is a promotion,
+/// the other paired sites are told.
+pub async fn pass_on(
+    tx: &Txn,
+    me: &Name,
+    flock: &Key,
+    lineage: &str,
+    term: &Term,
+    was: Option<Standing>,
+) -> Result<()> {
+    if let Some(was) = was.filter(|was| Succession::overrules(term, &was.term)) {
+        update(tx, lineage, |it| it.overruled = Some(was)).await?;
+    }
+    if term.is_promotion() && term.home != *me {
+        for (_, site) in tx.list::<PairedSite>("").await? {
+            post(tx, site.name, flock, lineage, term).await?;
+        }
+    }
+    Ok(())
+}
+
+async fn post(tx: &Txn, to: Name, flock: &Key, lineage: &str, term: &Term) -> Result<()> {
+    let (key, flock, term) = (key(&to, lineage), flock.clone(), term.clone());
+    let unsent = tx.get::<Notice>(&key).await?;
+    if to != term.home && unsent.as_ref().is_none_or(|unsent| unsent.term < term) {
+        let plan = unsent.and_then(|unsent| unsent.plan);
         tx.put(&key, &Notice { id: random_id(), to, flock, lineage: lineage.into(), term, plan });
     }
     Ok(())
@@ -25,23 +62,84 @@ pub async fn pass_on(tx: &Txn, me: &Name, flock: &Key, lineage: &str, term: &Ter
 
 /// Adds what this site knows of third sites to its answer to a notice.
 pub async fn add_to(answer: &mut Answer, flocks: &Flocks, letter: &Letter) -> Result<()> {
+    let (Letter { flock, lineage, term, .. }, held) = (letter, &answer.term);
     let read = |tx: Txn| async move {
-        let mut untold = None;
-        for site in others(&tx, &letter.from).await? {
-            let unsent = tx.get::<Notice>(&key(&site, &letter.lineage)).await?;
-            untold = untold.or(unsent.filter(|it| it.term >= letter.term).map(|it| it.to));
+        let remnant = tx.get(lineage).await?.map(|Remnant(term)| term);
+        if letter.route.is_none() {
+            return Ok((None, remnant));
         }
-        Ok((untold, tx.get::<Remnant>(&letter.lineage).await?))
+        if let Some(present) = held.as_ref().or(remnant.as_ref()) {
+            update(&tx, lineage, |it| it.note_rival(term, present)).await?;
+        }
+        Ok((Some(testify(&tx, flock, lineage).await?), remnant))
     };
-    let (untold, remnant) = flocks.transact(read).await?;
+    let (testimony, remnant) = flocks.transact(read).await?;
     // A flock that was deleted at its home here has no writer left to fence another for.
     let is_elsewhere = |term: &Term| term.home != flocks.name && term.home != letter.from;
-    answer.term = answer.term.take().or(remnant.map(|last| last.0).filter(is_elsewhere));
-    answer.untold = untold;
+    answer.term = answer.term.take().or(remnant.filter(is_elsewhere));
+    answer.testimony = testimony.map(Box::new);
     Ok(())
 }
 
-async fn others(tx: &Txn, but: &Name) -> Result<Vec<Name>> {
-    let paired = tx.list::<PairedSite>("").await?;
-    Ok(paired.into_iter().map(|(_, site)| site.name).filter(|name| name != but).collect())
+async fn testify(tx: &Txn, key: &Key, lineage: &str) -> Result<Testimony> {
+    let (paired, forgotten, succession) =
+        tokio::try_join!(tx.list::<PairedSite>(""), tx.list::<ForgottenSite>(""), tx.get(lineage))?;
+    let partners = paired.iter().map(|it| &it.0).chain(forgotten.iter().map(|it| &it.0));
+    let partners = partners.map(Name::new).collect::<Result<_, _>>()?;
+    let snapshots = Flock::find_of(tx, key, lineage).await?.into_iter().flat_map(|it| it.snapshots);
+    let holders = snapshots.flat_map(|entry| entry.shared).collect();
+    Ok(Testimony { succession: succession.unwrap_or_default(), partners, holders })
+}
+
+/// Sends a letter on to site `next`. It is not meant for this site, which takes nothing in from it.
+pub async fn forward(
+    flocks: &Flocks,
+    letter: &Letter,
+    next: &Name,
+    rest: &[Name],
+) -> Result<Answer> {
+    let Letter { flock, lineage, term, .. } = letter;
+    let sent = routed(flocks, flock, lineage, term, rest).send(flocks, next).await;
+    // The job may end without that site, and this one may have had the term by way of a later move.
+    if rest.is_empty() && sent.as_ref().is_err_and(|error| error.is_transient()) {
+        let tell = |tx| async move { post(&tx, next.clone(), flock, lineage, term).await };
+        flocks.transact(tell).await?;
+    }
+    Ok(Answer { forwarded: Some(Box::new(sent?)), ..Answer::default() })
+}
+
+fn routed(flocks: &Flocks, flock: &Key, lineage: &str, term: &Term, rest: &[Name]) -> Letter {
+    Letter { route: Some(rest.into()), ..Letter::new(flocks, flock, lineage, term, Body::Notice) }
+}
+
+/// The answer of the site at the end of `route`, if it can be had.
+async fn visit(flocks: &Flocks, job: &Job, term: &Term, route: &[Name]) -> Option<Answer> {
+    let (first, rest) = route.split_first()?;
+    let answer = routed(flocks, &job.flock, &job.lineage, term, rest).send(flocks, first).await;
+    rest.iter().try_fold(answer.ok()?, |answer, _| answer.forwarded.map(|inner| *inner))
+}
+
+/// Tells every site that can be reached of the promotion `term`, and names one that its job must wait
+/// for. The home of a `later` term is told that one instead.
+pub async fn canvass(
+    flocks: &Flocks,
+    job: &Job,
+    term: &Term,
+    mut later: Option<Term>,
+) -> Result<Option<Name>> {
+    let own = flocks.transact(|tx| async move { testify(&tx, &job.flock, &job.lineage).await });
+    let mut canvass = Canvass::new(term, own.await?);
+    while let Some(mut route) = canvass.next_route() {
+        let told = later.as_ref().filter(|it| route.last() == Some(&it.home)).unwrap_or(term);
+        let Some(answer) = visit(flocks, job, told, &route).await else { continue };
+        if answer.fencing {
+            return Ok(route.pop());
+        }
+        if let Some(news) = answer.term.filter(|it| it > later.as_ref().unwrap_or(term)) {
+            flocks.learn(&job.flock, &job.lineage, later.insert(news)).await?;
+        }
+        // Release 0.6.0 gives none.
+        canvass.hear(&route, *answer.testimony.unwrap_or_default());
+    }
+    Ok(canvass.awaited().cloned())
 }

@@ -1,0 +1,26 @@
+"""Sites of one node each, of which only neighbours are paired."""
+
+from itertools import pairwise
+
+from partitioned_sites import ALL, jobs_end
+
+
+def chain(sites, *names: str) -> None:
+    """The node of site `east` is `east1`."""
+    for name in names:
+        sites.site(name, {f"{name}1": ALL})
+    for pair in pairwise(names):
+        sites.run("site", "pair", *pair)
+
+
+def spread(sites, *names: str) -> None:
+    """Launches the flock `shop` at the first site, and copies it from each to the next."""
+    sites.load(names[0], "shop", {"vm": b"imported".ljust(1 << 20, b".")})
+    sites.run("launch", f"{names[0]}:shop", "--disks-only")
+    for source, target in pairwise(names):
+        sites.run("copy", f"{source}:shop@one", target)
+        jobs_end(sites, source)
+
+
+def promotion(sites, site: str) -> dict:
+    return next(job for job in sites.run("job", "ls", site)["jobs"] if job["kind"] == "promote")

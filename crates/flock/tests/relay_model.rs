@@ -1,0 +1,309 @@
+//! An exhaustive search of promotions among four sites that are not all paired with each other.
+//!
+//! Copies, moves, deletions and two promotions happen in any order, also in the middle of a job's
+//! canvass. Any visit may fail, a notice may come at any later time, and fencing takes time. A move is
+//! one step here, since `handover_model.rs` searches its parts.
+
+use std::collections::BTreeSet;
+
+use flock::canvass::{Canvass, Succession, Testimony};
+use flock::handover::{Departure, Standing, Term};
+use format::Name;
+use stateright::{Checker, HasDiscoveries, Model, Property};
+
+const SITES: [&str; 4] = ["a", "b", "c", "d"];
+const CHAIN: Pairings = &[(0, 1), (1, 2), (2, 3)];
+const FORK: Pairings = &[(0, 1), (0, 2), (2, 3)];
+const RING: Pairings = &[(0, 1), (1, 2), (2, 3), (3, 0)];
+
+const FENCED: &str = "no earlier home writes once a job is done";
+const ENDS: &str = "a job that has visited every site waits for none";
+
+type Pairings = &'static [(usize, usize)];
+
+/// A guard to leave out, to show that the search notices.
+#[derive(Clone, Copy, PartialEq)]
+enum Break {
+    Nothing,
+    /// The job looks no further than its partners' partners.
+    StopAtTwoPairings,
+    /// A site counts as soon as it has heard.
+    IgnoreFencing,
+    /// A site that has moved the flock on passes for its home.
+    TrustFormerHomes,
+    /// The job does not wait for a site that is known to hold a snapshot.
+    IgnoreHolders,
+    /// A promoted home passes for the only one before its own job is done.
+    IgnoreOpenJobs,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Site {
+    /// Without `holds`, a remnant.
+    standing: Option<Standing>,
+    holds: bool,
+    /// The term under which its disks confirm writes.
+    writes: Option<Term>,
+    holders: BTreeSet<Name>,
+    succession: Succession,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Visiting {
+    job: usize,
+    canvass: Canvass,
+    heard: usize,
+    /// The sites that it has heard, and those that they knew to hold a snapshot.
+    in_sight: BTreeSet<Name>,
+    /// The promotions as they were when it began.
+    jobs: Vec<(Term, bool)>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct State {
+    sites: [Site; 4],
+    commands: usize,
+    /// Each promotion's term, and whether its job is done.
+    jobs: Vec<(Term, bool)>,
+    visiting: Option<Visiting>,
+    is_done_early: bool,
+    waits_needlessly: bool,
+    has_passed_a_site_over: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+enum Action {
+    Copy(usize, usize),
+    Move(usize, usize),
+    Notice(usize, usize),
+    Delete(usize),
+    Prune(usize),
+    Promote(usize),
+    Fence(usize),
+    Begin(usize),
+    Visit { is_reached: bool },
+}
+
+struct Relay(Pairings, Break);
+
+fn name(site: usize) -> Name {
+    thread_local!(static NAMES: [Name; 4] = SITES.map(|name| Name::new(name).unwrap()));
+    NAMES.with(|names| names[site].clone())
+}
+
+fn index(site: &Name) -> usize {
+    SITES.iter().position(|name| *name == site.as_str()).unwrap()
+}
+
+impl Site {
+    fn term(&self) -> Option<Term> {
+        Some(self.standing.as_ref()?.term.clone())
+    }
+
+    fn learn(&mut self, term: &Term) {
+        let standing = self.standing.get_or_insert(Standing::heard_of(term.clone()));
+        if standing.term < *term && Succession::overrules(term, &standing.term) {
+            self.succession.overruled = Some(standing.clone());
+        }
+        _ = standing.learn(term);
+    }
+}
+
+impl State {
+    fn copy(&mut self, from: usize, to: usize) -> Option<()> {
+        self.sites[from].holds.then_some(())?;
+        for (teller, hearer) in [(from, to), (to, from)] {
+            let (term, site) = (self.sites[teller].term()?, &mut self.sites[hearer]);
+            site.learn(&term);
+            site.holds = true;
+            site.holders.insert(name(teller));
+        }
+        Some(())
+    }
+
+    /// No job can know of a promotion at a site that is out of its sight. That one's own job stays open.
+    fn finish(&mut self, visiting: &Visiting) {
+        self.jobs[visiting.job].1 = true;
+        let (term, earlier) = (&self.jobs[visiting.job].0, &visiting.jobs);
+        let later = &self.jobs[earlier.len()..];
+        let is_hidden = |job: &(Term, bool)| !job.1 && !visiting.in_sight.contains(&job.0.home);
+        let is_excused = earlier.iter().any(is_hidden) || later.iter().any(|job| job.0 < *term);
+        let mut writers = self.sites.iter().flat_map(|site| &site.writes);
+        self.is_done_early |= !is_excused && writers.any(|writer| writer < term);
+        self.has_passed_a_site_over |= visiting.in_sight.len() < SITES.len();
+        self.sites[index(&term.home)].succession.settle(term);
+    }
+}
+
+impl Relay {
+    fn links(&self) -> impl Iterator<Item = (usize, usize)> {
+        self.0.iter().flat_map(|&(one, other)| [(one, other), (other, one)])
+    }
+
+    fn testimony(&self, state: &State, site: usize) -> Testimony {
+        let Site { mut succession, mut holders, .. } = state.sites[site].clone();
+        match (self.1, &mut succession.overruled) {
+            (Break::TrustFormerHomes, Some(was)) => was.live = true,
+            (Break::IgnoreHolders, _) => holders.clear(),
+            (Break::IgnoreOpenJobs, _) => succession.unsettled.clear(),
+            _ => {}
+        }
+        let partners = self.links().filter(|link| link.0 == site).map(|link| name(link.1));
+        Testimony { succession, holders, partners: partners.collect() }
+    }
+
+    fn visit(&self, state: &mut State, is_reached: bool) -> Option<()> {
+        let mut visiting = state.visiting.take()?;
+        let Some(route) = visiting.canvass.next_route() else {
+            if visiting.canvass.awaited().is_none() {
+                state.finish(&visiting);
+            }
+            return Some(());
+        };
+        if is_reached {
+            let at = index(route.last()?);
+            let (site, term) = (&mut state.sites[at], &state.jobs[visiting.job].0);
+            site.learn(term);
+            site.succession.note_rival(term, &site.term()?);
+            let is_fencing = site.writes.is_some() && site.writes != site.term();
+            if is_fencing && self.1 != Break::IgnoreFencing {
+                return Some(());
+            }
+            let mut testimony = self.testimony(state, at);
+            testimony.partners.retain(|_| route.len() < 2 || self.1 != Break::StopAtTwoPairings);
+            visiting.canvass.hear(&route, testimony);
+            visiting.in_sight.extend(state.sites[at].holders.iter().cloned().chain([name(at)]));
+            visiting.heard += 1;
+            state.waits_needlessly |=
+                visiting.heard == SITES.len() && visiting.canvass.awaited().is_some();
+        }
+        state.visiting = Some(visiting);
+        Some(())
+    }
+}
+
+impl Model for Relay {
+    type State = State;
+    type Action = Action;
+
+    /// Site 0 has founded the flock, and it has been copied along the first few pairings.
+    fn init_states(&self) -> Vec<State> {
+        let (mut state, founded) = (State::default(), Standing::founded(&name(0)));
+        let (writes, standing) = (Some(founded.term.clone()), Some(founded));
+        state.sites[0] = Site { standing, writes, holds: true, ..Site::default() };
+        let copy = |&(from, to): &(usize, usize)| state.copy(from, to).map(|()| state.clone());
+        self.0[..3].iter().filter_map(copy).collect()
+    }
+
+    fn actions(&self, state: &State, actions: &mut Vec<Action>) {
+        // A ring has many more ways to go through it.
+        if state.commands < if self.0 == RING { 2 } else { 3 } {
+            actions
+                .extend(self.links().flat_map(|(a, b)| [Action::Copy(a, b), Action::Move(a, b)]));
+            let commands = [Action::Delete, Action::Prune, Action::Promote];
+            actions.extend((0..SITES.len()).flat_map(|site| commands.map(|at| at(site))));
+        }
+        actions.extend(self.links().map(|(from, to)| Action::Notice(from, to)));
+        actions.extend((0..SITES.len()).map(Action::Fence));
+        actions.extend((0..state.jobs.len()).map(Action::Begin));
+        actions.extend([true, false].map(|is_reached| Action::Visit { is_reached }));
+    }
+
+    fn next_state(&self, before: &State, action: Action) -> Option<State> {
+        use Action::*;
+        let mut state = before.clone();
+        state.commands +=
+            usize::from(matches!(action, Copy(..) | Move(..) | Delete(_) | Prune(_) | Promote(_)));
+        match action {
+            Copy(from, to) => state.copy(from, to)?,
+            Move(from, to) => {
+                state.copy(from, to).filter(|()| before.sites[to].writes.is_none())?;
+                let standing = state.sites[from].standing.as_mut()?;
+                Departure::Holding.give(standing, &name(to)).then_some(())?;
+                let term = standing.term.clone();
+                (state.sites[from].writes, state.sites[to].writes) = (None, Some(term.clone()));
+                state.sites[to].standing = Some(Standing { term, live: true });
+            }
+            Notice(from, to) => {
+                state.sites[to].learn(&before.sites[from].term().filter(Term::is_promotion)?)
+            }
+            Delete(at) => {
+                let Site { standing, succession, writes, .. } = before.sites[at].clone();
+                (writes.is_none() || standing.as_ref()?.live).then_some(())?;
+                let kept = standing.filter(|it| it.term.must_be_remembered() || it.has_moved_on());
+                let standing = kept.map(|it| Standing::heard_of(it.term));
+                state.sites[at] = Site { standing, succession, ..Site::default() };
+            }
+            Prune(at) => state.sites[at].holders.clear(),
+            Promote(at) => {
+                let site = &mut state.sites[at];
+                (site.holds && site.writes.is_none() && before.jobs.len() < 2).then_some(())?;
+                let standing = site.standing.as_mut()?;
+                let was = standing.clone();
+                standing.promote(&name(at));
+                site.succession.promote(was, &standing.term);
+                site.writes = Some(standing.term.clone());
+                state.jobs.push((standing.term.clone(), false));
+            }
+            Fence(at) => {
+                state.sites[at].writes.take_if(|it| Some(&*it) != before.sites[at].term().as_ref());
+            }
+            Begin(job) => {
+                let (term, is_done) = &before.jobs[job];
+                (!is_done && before.visiting.is_none()).then_some(())?;
+                let (at, jobs) = (index(&term.home), before.jobs.clone());
+                let canvass = Canvass::new(term, self.testimony(before, at));
+                let in_sight = before.sites[at].holders.iter().cloned().chain([name(at)]).collect();
+                state.visiting = Some(Visiting { job, canvass, heard: 1, in_sight, jobs });
+            }
+            Visit { is_reached } => self.visit(&mut state, is_reached)?,
+        }
+        (state != *before).then_some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(FENCED, |_, state: &State| !state.is_done_early),
+            Property::always(ENDS, |_, state: &State| !state.waits_needlessly),
+            Property::sometimes("a job ends though a site is lost", |_, state: &State| {
+                state.has_passed_a_site_over
+            }),
+        ]
+    }
+}
+
+fn search(pairings: Pairings) {
+    let checker = Relay(pairings, Break::Nothing).checker().spawn_dfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[test]
+fn a_job_in_a_chain_is_done_only_once_the_earlier_home_is_fenced() {
+    search(CHAIN);
+}
+
+#[test]
+fn so_is_one_whose_earlier_home_has_two_partners() {
+    search(FORK);
+}
+
+#[test]
+fn so_is_one_in_a_ring() {
+    search(RING);
+}
+
+#[test]
+fn each_guard_is_needed() {
+    for (pairings, broken) in [
+        (CHAIN, Break::StopAtTwoPairings),
+        (CHAIN, Break::IgnoreFencing),
+        (FORK, Break::TrustFormerHomes),
+        (FORK, Break::IgnoreHolders),
+        (CHAIN, Break::IgnoreOpenJobs),
+    ] {
+        let checker = Relay(pairings, broken).checker();
+        let checker = checker.finish_when(HasDiscoveries::AnyFailures);
+        checker.spawn_dfs().join().assert_any_discovery(FENCED);
+    }
+}
