@@ -145,11 +145,8 @@ pub async fn admit(flocks: &Flocks, letter: &Letter, cargo: &Cargo) -> Result<()
     let wanted = try_offer(flocks, letter, cargo).await?;
     let (runs, limits) = tokio::join!(flocks.catalog().list::<Run>(""), flocks.limits());
     let ahead = runs?.into_iter().filter(|(_, run)| matches!(run.queue, Some((Lane::Copies, _))));
-    // A copy that has to queue may fit by its turn.
-    if ahead.count() >= limits?.copies as usize {
-        return Ok(());
-    }
-    room::foresee(flocks, letter, cargo, &wanted).await
+    let must_queue = ahead.count() >= limits?.copies as usize;
+    room::foresee(flocks, letter, cargo, &wanted, must_queue).await
 }
 
 /// Fails as an offer of `cargo` would, but for lack of room.

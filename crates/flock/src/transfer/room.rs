@@ -94,24 +94,34 @@ pub async fn added_bytes(flocks: &Flocks, wanted: &[Wanted]) -> Result<u64> {
 }
 
 /// Fails as [`admit`] would for the copy that `letter` asks about, by figures that are no greater.
+/// For one that `must_queue` no reservation counts, since those transfers may bring its data or end early.
 pub async fn foresee(
     flocks: &Flocks,
     letter: &Letter,
     cargo: &Cargo,
     wanted: &[Wanted],
+    must_queue: bool,
 ) -> Result<()> {
-    if refusal(flocks, cargo.description.logical_bytes()).await?.is_none() {
+    let refusal = async |bytes| match must_queue {
+        true => Ok(refusal_beside(flocks, bytes, 0).await),
+        false => refusal(flocks, bytes).await,
+    };
+    if refusal(cargo.description.logical_bytes()).await?.is_none() {
         return Ok(());
     }
     let Letter { from, flock, lineage, term, .. } = letter;
     let measure = Letter::new(flocks, flock, lineage, term, Body::Measure(wanted.into()));
     if let Some(added) = Box::pin(measure.send(flocks, from)).await?.added_bytes
-        && refusal(flocks, added).await?.is_none()
+        && refusal(added).await?.is_none()
     {
         return Ok(());
     }
     let estimate = Box::pin(flocks.link.estimate(from, wanted)).await?;
-    require(flocks, estimate.stored_bytes.min(estimate.missing_bytes)).await
+    let needed = estimate.stored_bytes.min(estimate.missing_bytes);
+    match must_queue {
+        true => refusal(needed).await?.map_or(Ok(()), Err),
+        false => require(flocks, needed).await,
+    }
 }
 
 /// Fails if `bytes` more would take room that is reserved. It reserves nothing itself.
@@ -125,9 +135,13 @@ pub async fn require(flocks: &Flocks, bytes: u64) -> Result<()> {
 
 async fn refusal(flocks: &Flocks, bytes: u64) -> Result<Option<Error>> {
     let reserved = flocks.transact(|tx| async move { reserved(&tx, "").await }).await?;
+    Ok(refusal_beside(flocks, bytes, reserved).await)
+}
+
+async fn refusal_beside(flocks: &Flocks, bytes: u64, reserved: u64) -> Option<Error> {
     let room = if bytes > 0 { flocks.site.room().await } else { None };
     let short = room.filter(|room| bytes > room.saturating_sub(reserved));
-    Ok(short.map(|room| too_full(flocks, bytes, room, reserved)))
+    short.map(|room| too_full(flocks, bytes, room, reserved))
 }
 
 /// What all transfers but one may still store.
