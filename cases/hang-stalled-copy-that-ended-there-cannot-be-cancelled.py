@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """An operator can end a copy that is stalled at its source, and so free its place in the quota. Needs root."""
 
 import os

@@ -160,7 +160,7 @@ impl Runner {
             Task::Evacuate(task) => evacuate::run(self, task).boxed(),
             Task::Send(outgoing) => outgoing::step(self, outgoing).boxed(),
             Task::Receive(task) => {
-                vms::reserve_hosts(self, task).and_then(|()| incoming::step(self)).boxed()
+                vms::reserve_hosts(self, task).and_then(|()| incoming::step(self, task)).boxed()
             }
         };
         step.await

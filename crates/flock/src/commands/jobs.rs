@@ -14,7 +14,7 @@ use crate::records::{
     Incoming, Job, LIMITS_KEY, Outcome, Outgoing, Placed, Progress, Reached, Remnant, Run, Step,
     Task, is_scheduled, no_such_job,
 };
-use crate::transfer::{self, incoming};
+use crate::transfer::{self, given_up, incoming};
 use crate::{Description, Error, Flocks, JobList, JobState, JobView, Limits, Result, Until, When};
 
 /// How long `job cancel` waits for guests that it has to start again.
@@ -100,7 +100,9 @@ impl Flocks {
                     return Ok(None);
                 }
                 (Some(_), _) => "it has already ended",
-                (None, Task::Send(_)) => return Ok(job.narrow::<Outgoing>()),
+                (None, Task::Send(_) | Task::Receive(Incoming { transfer: None, .. })) => {
+                    return Ok(Some(job));
+                }
                 (None, Task::Receive(_))
                     if incoming::abandon(&tx, id, Outcome::Cancelled).await? =>
                 {
@@ -131,7 +133,10 @@ impl Flocks {
             Err(cannot_cancel(id, refusal))
         };
         if let Some(job) = self.transact(cancel).await? {
-            transfer::cancel(self, &job).await?;
+            match job.narrow() {
+                Some(job) => transfer::cancel(self, &job).await?,
+                None => Box::pin(given_up::stop_waiting(self, id)).await?,
+            }
         }
         let view = self.job_wait(project, id, Until::Ended, CANCEL_WAIT).await?;
         match view.state {
@@ -346,6 +351,7 @@ fn summarise(task: &Task) -> Summary {
                     "giving the flock back to its source"
                 }
                 (true, _) => "starting the VMs",
+                _ if incoming.transfer.is_none() => "telling the source that all has arrived",
                 (false, None) if incoming.memory_bytes.is_some() => "receiving the guests' memory",
                 (false, None) => "receiving the boot set",
                 (false, Some(_)) => "copying",

@@ -325,8 +325,8 @@ pub async fn announce(runner: &Runner, job: &Job, term: &Term) -> Result<()> {
         };
         runner.update(note).await?;
         return Err(Error::Unavailable(format!(
-            "site {site} has yet to answer that it does not run the flock; if it is lost for good, \
-             cancel this job"
+            "a paired site has yet to tell site {site}, or to hear that it has given way; if that site is \
+             lost for good, cancel this job"
         )));
     }
     let finish = |tx: Txn, mut job: Job| async move {
@@ -383,7 +383,7 @@ mod tests {
     async fn a_restored_flock_is_fenced_by_an_answer_and_not_by_a_repeated_letter() {
         let (west, Flock { key, lineage, .. }) = (restored(false).await, flock("shop"));
         let away = Term { promotions: 0, moves: 1, home: name("east") };
-        for body in [Body::Part { id: "the move back".into() }, Body::Notice] {
+        for body in [Body::Part { id: "the move back".into(), outcome: None }, Body::Notice] {
             let letter = Letter::new(&west.flocks, &key, &lineage, &away, body);
             assert!(west.flocks.learn_from(&letter).await.unwrap().unwrap().standing.live);
         }

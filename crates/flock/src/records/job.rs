@@ -408,6 +408,13 @@ impl Job {
     }
 }
 
+impl Job<Incoming> {
+    /// Whether this is a copy that has been committed, and whose source has yet to say how it ends.
+    pub fn awaits_word(&self) -> bool {
+        self.task.transfer.is_none() && self.outcome.is_none()
+    }
+}
+
 impl<T: Kind> Job<T> {
     /// A job that begins at `site`. Its id starts with that name, so a client knows where to ask.
     pub fn new(site: &Name, flock: &Flock, task: T) -> Self {

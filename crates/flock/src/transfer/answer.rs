@@ -71,35 +71,35 @@ pub(super) async fn answer(
         let _ =
             tokio::time::timeout(asked.until.patience(), flocks.catalog().wait(id, is_over)).await;
     }
-    flocks
-        .transact(|tx| async move {
-            let flock = Flock::find_of(&tx, &letter.flock, &letter.lineage);
-            let (job, progress, flock) = tokio::join!(Received::load(&tx, id), tx.get(id), flock);
-            let Job { task, outcome, downtime_s, .. } = job?;
-            let listed = flock?.zip(task.target.as_ref());
-            let deleted = listed.is_none_or(|(flock, id)| flock.entry_by_id(id).is_none());
-            let launched = match (asked.until, task.launched) {
-                (Want::Launched, Some(Ok(()))) => {
-                    tx.get::<Placed>(id).await?.map(|placed| placed.0)
-                }
-                _ => None,
-            };
-            let Incoming { arrival, round, reached, transfer, .. } = task;
-            let (closed, progress) = (transfer.is_none(), progress?.unwrap_or_default());
-            Ok(Report {
-                arrival,
-                round,
-                reached,
-                launched,
-                downtime_s,
-                outcome,
-                closed,
-                deleted,
-                progress,
-                received: Some((received, flocks.me.clone())),
-            })
-        })
-        .await
+    let (key, lineage) = (&letter.flock, &letter.lineage);
+    let read = |tx| async move { report(&tx, key, lineage, id, asked.until).await };
+    Ok(Report { received: Some((received, flocks.me.clone())), ..flocks.transact(read).await? })
+}
+
+pub async fn report(tx: &Txn, key: &Key, lineage: &str, id: &str, until: Want) -> Result<Report> {
+    let flock = Flock::find_of(tx, key, lineage);
+    let (job, progress, flock) = tokio::join!(Received::load(tx, id), tx.get(id), flock);
+    let Job { task, outcome, downtime_s, .. } = job?;
+    let listed = flock?.zip(task.target.as_ref());
+    let deleted = listed.is_none_or(|(flock, id)| flock.entry_by_id(id).is_none());
+    let launched = match (until, task.launched) {
+        (Want::Launched, Some(Ok(()))) => tx.get::<Placed>(id).await?.map(|placed| placed.0),
+        _ => None,
+    };
+    let Incoming { arrival, round, reached, transfer, .. } = task;
+    let (closed, progress) = (transfer.is_none(), progress?.unwrap_or_default());
+    Ok(Report {
+        arrival,
+        round,
+        reached,
+        launched,
+        downtime_s,
+        outcome,
+        closed,
+        deleted,
+        progress,
+        received: None,
+    })
 }
 
 fn is_worth_reporting(job: &Received, asked: &JobLetter) -> bool {
@@ -118,11 +118,16 @@ fn is_worth_reporting(job: &Received, asked: &JobLetter) -> bool {
 /// Whether the letter is about a copy that has ended here, so that an answer starts nothing.
 pub async fn has_ended(flocks: &Flocks, letter: &Letter) -> Result<bool> {
     let Body::Job(asked) = &letter.body else { return Ok(false) };
-    let job = flocks.catalog().get::<Job>(&asked.id).await?;
-    Ok(!asked.is_move && job.is_some_and(|job| job.outcome.is_some()))
+    let job = flocks.catalog().get::<Job>(&asked.id).await?.and_then(|job| job.narrow());
+    Ok(!asked.is_move && job.is_some_and(|job: Received| job.task.transfer.is_none()))
 }
 
-pub async fn part(flocks: &Flocks, letter: &Letter, id: &str) -> Result<()> {
+pub async fn part(
+    flocks: &Flocks,
+    letter: &Letter,
+    id: &str,
+    outcome: &Option<Outcome>,
+) -> Result<()> {
     flocks
         .transact(|tx| async move {
             if let Some(mut job) =
@@ -130,6 +135,9 @@ pub async fn part(flocks: &Flocks, letter: &Letter, id: &str) -> Result<()> {
             {
                 job.task.parted = true;
                 job.save(&tx);
+                if job.awaits_word() {
+                    job.finish(&tx, None, outcome.clone().unwrap_or(Outcome::Done));
+                }
             }
             Ok(())
         })

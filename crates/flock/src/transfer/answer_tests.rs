@@ -173,7 +173,9 @@ async fn a_refusal_leaves_nothing_behind_and_outlives_its_record() {
 
     west.tidy_after(1000).await;
     assert_eq!(west.count::<Job>().await, 1, "the source has not parted");
-    answer::part(&west.flocks, &west.letter(flock("shop").standing.term), "east-1").await.unwrap();
+    answer::part(&west.flocks, &west.letter(flock("shop").standing.term), "east-1", &None)
+        .await
+        .unwrap();
     west.tidy_after(100).await;
     assert_eq!(west.count::<Job>().await, 1, "it is not a week old");
     west.tidy_after(200).await;
@@ -227,6 +229,10 @@ async fn a_snapshot_that_two_jobs_bring_outlives_the_first_under_the_seconds_hol
         assert_eq!(holds, [Some("east-2")]);
 
         west.commit("east-2").await;
+        let report = west.offer("east-2", is_move).await;
+        assert_eq!((report.outcome, report.closed), (None, !is_move));
+        let letter = west.letter(flock("shop").standing.term);
+        answer::part(&west.flocks, &letter, "east-2", &Some(Outcome::Done)).await.unwrap();
         let report = west.offer("east-2", is_move).await;
         assert_eq!((report.outcome, report.deleted), ((!is_move).then_some(Outcome::Done), false));
         assert_eq!(west.shop().await.whole(None).unwrap().label.id, "s1");

@@ -166,7 +166,7 @@ async fn knock(runner: &Runner, offer: Letter, to: &Name) -> Result<()> {
     runner.update(allow).await
 }
 
-async fn hear(
+pub async fn hear(
     tx: &Txn,
     me: &Name,
     job: &mut Sent,
@@ -363,7 +363,7 @@ pub async fn part(runner: &Runner) -> Result<()> {
     let flocks = &runner.flocks;
     let job: Sent = runner.update(|_, job| async { Ok(job) }).await?;
     if job.task.round > 0 {
-        let body = Body::Part { id: job.id.clone() };
+        let body = Body::Part { id: job.id.clone(), outcome: job.outcome.clone() };
         let letter = Letter::new(flocks, &job.flock, &job.lineage, &job.task.term, body);
         match letter.send(flocks, &job.task.to).await {
             Err(error) if error.is_transient() => return Err(error),

@@ -21,7 +21,7 @@ use crate::handover::{Arrival, Ask};
 use crate::records::{
     Cargo, Entry, Flock, Incoming, Job, Outcome, Placed, Progress, Reached, Schedule,
 };
-use crate::runner::Runner;
+use crate::runner::{Runner, interrupt};
 use crate::{Error, Result, mend, vms};
 
 pub const IN_USE: &str = "VMs at the destination depend on it, so wait for it. To give them up, `stop` \
@@ -36,7 +36,10 @@ const WALK_LEAD: Duration = Duration::from_millis(300);
 
 type Received = Job<Incoming>;
 
-pub async fn step(runner: &Runner) -> Result<()> {
+pub async fn step(runner: &Runner, task: &Incoming) -> Result<()> {
+    if task.transfer.is_none() {
+        return Box::pin(given_up::agree(&runner.flocks, &runner.id)).await;
+    }
     tokio::select! {
         biased;
         received = Box::pin(receive(runner)) => received,
@@ -338,7 +341,7 @@ pub(super) async fn commit(
 
 async fn save_or_close(tx: &Txn, job: &mut Received) -> Result<()> {
     job.save(tx);
-    let outcome = job.task.ending.clone().unwrap_or(Outcome::Done);
+    let outcome = job.task.ending.clone().or(job.task.arrival.map(|_| Outcome::Done));
     if is_settled(&job.task) { close(tx, job, outcome).await } else { Ok(()) }
 }
 
@@ -365,8 +368,9 @@ async fn pass_on(tx: &Txn, job: &Received, flock: &mut Flock) -> Result<()> {
 }
 
 /// Closes the hold, drops an unfinished snapshot that no other job brings, and saves the job as ended.
-pub async fn close(tx: &Txn, job: &mut Received, outcome: Outcome) -> Result<()> {
-    job.conclude(outcome.clone());
+/// With no `outcome`, it [awaits its source's word](given_up) instead.
+async fn close(tx: &Txn, job: &mut Received, outcome: Option<Outcome>) -> Result<()> {
+    outcome.iter().for_each(|outcome| job.conclude(outcome.clone()));
     let mut flock = job.find_flock(tx).await?;
     if let Some(flock) = &mut flock {
         pass_on(tx, job, flock).await?;
@@ -382,6 +386,11 @@ pub async fn close(tx: &Txn, job: &mut Received, outcome: Outcome) -> Result<()>
     host::give_up_berths(tx, &job.id).await?;
     tx.delete::<Pin>(&job.pin_key());
     tx.delete::<Cargo>(&job.id);
+    let Some(outcome) = outcome else {
+        job.save(tx);
+        flock.iter().for_each(|flock| flock.save(tx));
+        return interrupt(tx, &job.id).await;
+    };
     job.finish(tx, flock, outcome);
     Ok(())
 }
@@ -407,7 +416,7 @@ pub async fn abandon(tx: &Txn, id: &str, outcome: Outcome) -> Result<bool> {
     if is_launching(&job.task) || dependents::exist(tx, &job).await? {
         return Ok(is_expected);
     }
-    close(tx, &mut job, outcome).await?;
+    close(tx, &mut job, Some(outcome)).await?;
     Ok(true)
 }
 

@@ -16,7 +16,7 @@ mod cells;
 pub mod dependents;
 mod estimate;
 mod exchange;
-mod given_up;
+pub mod given_up;
 mod hold;
 pub mod incoming;
 mod live;
@@ -260,6 +260,7 @@ pub async fn cancel(flocks: &Flocks, job: &Job<Outgoing>) -> Result<()> {
     match exchange::send(flocks, &letter.await?, to).await {
         // The job's runner hears the same report next, and acts on it.
         Ok(Report { outcome: Some(outcome), .. }) => stop_offering(flocks, id, &outcome).await,
+        Ok(Report { closed: true, .. }) => Ok(()),
         Ok(_) => Err(cannot_cancel(id, incoming::IN_USE)),
         // The data stays pinned until the destination is reached and says that it needs no more.
         Err(_) if flocks.transact(give_up).await? => Ok(()),

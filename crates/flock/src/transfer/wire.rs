@@ -88,6 +88,8 @@ pub enum Body {
     /// The source has ended this job and will not ask about it again.
     Part {
         id: String,
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        outcome: Option<Outcome>,
     },
     /// From the destination: is this job, whose offer may be old, still offered? `NotFound` says
     /// that the source will never speak of it again.
@@ -97,6 +99,11 @@ pub enum Body {
     /// From the destination, which is about to commit this copy: has it been given up?
     Ending {
         id: String,
+    },
+    /// From the destination, which has committed this copy: how does it end?
+    Committed {
+        id: String,
+        report: Box<Report>,
     },
     /// From the destination: how much does each of these roots add to its basis?
     Measure(Vec<Wanted>),
@@ -173,7 +180,7 @@ pub struct Answer {
     /// For [`Body::Berths`], by VM.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub hosts: BTreeMap<Name, Name>,
-    /// For [`Body::Ending`].
+    /// For [`Body::Ending`] and [`Body::Committed`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ending: Option<Outcome>,
     /// For [`Body::Measure`].
@@ -253,9 +260,11 @@ impl Letter {
             Body::Admit(_) => ADMIT_TIMEOUT,
             Body::Berths { .. } => BERTHS_TIMEOUT,
             Body::Notice => CALL_TIMEOUT * self.route.iter().flatten().count() as u32,
-            Body::Part { .. } | Body::Recheck { .. } | Body::Ending { .. } | Body::Measure(_) => {
-                Duration::ZERO
-            }
+            Body::Part { .. }
+            | Body::Recheck { .. }
+            | Body::Ending { .. }
+            | Body::Committed { .. }
+            | Body::Measure(_) => Duration::ZERO,
         };
         let timeout =
             CALL_TIMEOUT + waiting + Duration::from_secs_f64(bytes.len() as f64 / BYTES_PER_S_MIN);
@@ -346,7 +355,10 @@ async fn receive(flocks: &Flocks, letter: &Letter, call: &Call) -> Result<Answer
                 .await
                 .map(|hosts| answer.hosts = hosts)
         }
-        Body::Part { id } => answer::part(flocks, letter, id).await,
+        Body::Part { id, outcome } => answer::part(flocks, letter, id, outcome).await,
+        Body::Committed { id, report } => Box::pin(given_up::decide(flocks, letter, id, report))
+            .await
+            .map(|it| answer.ending = it),
         Body::Recheck { id } => recheck::answer(flocks, id).await,
         Body::Ending { id } => {
             given_up::answer(flocks, letter, id).await.map(|ending| answer.ending = ending)
