@@ -1,26 +1,19 @@
 # Expected to fail: see the known issues in the README.
 """Guests of a flock that is arriving go on reading while one site runs 0.5.0 and the other has been upgraded."""
 
-import os
 import time
 
 from cluster import binary, old_release
-from partitioned_sites import ALL, connect
+from partitioned_sites import connect
 from sites_by_hand import main
+from slow_arrival import arrive
 
 MIB = 1 << 20
 OLD = old_release("5c4d54e")
 
 
 def trial(sites, control):
-    sites.site("east", {"e1": ALL})
-    sites.site("west", {"w1": "catalog,link,storage", "h1": "host"})
-    sites.run("site", "pair", "east", "west")
-    image = os.urandom(128 * MIB)
-    sites.load("east", "shop", {"a": image})
-    sites.run("launch", "east:shop", "--disks-only")
-    sites.run("link", "cap", "east", "west", "2mbit")
-    job = sites.run("move", "east:shop", "west", "--disks-only")["job"]
+    job, image = arrive(sites)
     sites.stop("w1")  # West's only link node is upgraded, or in the control only restarted.
     sites.start("w1", OLD if control else binary())
     time.sleep(6)
