@@ -90,11 +90,14 @@ impl Flocks {
             let mut schedule =
                 known.unwrap_or_else(|| Schedule::new(Plan::after(None, &flock, None)));
             let standby = |plan: &Plan| Some(plan.rule.as_ref()?.standby(&flock).clone());
-            let before = standby(&schedule.plan);
+            let (before, first_term) =
+                (standby(&schedule.plan), schedule.plan.first_term().clone());
             schedule.plan = Plan::after(Some(&schedule.plan), &flock, rule.clone());
             if before != standby(&schedule.plan) {
                 notice::post(&tx, &flock, Some(&schedule.plan), &before);
                 (schedule.cut, schedule.copy) = (None, None);
+            } else if before.is_some() {
+                schedule.plan.standby_since = Some(first_term);
             }
             tx.put(&key.path(), &schedule);
             Ok(Protected {

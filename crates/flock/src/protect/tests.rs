@@ -24,6 +24,7 @@ fn plan(changes: u64, last: u32) -> Plan {
     let (every, keep) = (Duration::from_secs(60), Keep { last, daily: 0, weekly: 0 });
     let rule = Rule { from: name("east"), to: name("west"), every, keep, since: time() };
     Plan {
+        standby_since: None,
         version: (term(0, "east"), changes),
         rule: Some(rule),
         is_homeless: false,

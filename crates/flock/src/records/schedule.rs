@@ -53,6 +53,9 @@ pub struct Plan {
     /// wherever the flock goes.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     pub restored: BTreeMap<Name, Term>,
+    /// The term in which its standby was chosen, if the plan has been changed since.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub standby_since: Option<Term>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -69,7 +72,13 @@ impl Plan {
     pub fn after(known: Option<&Self>, flock: &Flock, rule: Option<Rule>) -> Self {
         let changes = known.map_or(0, |known| known.version.1) + 1;
         let restored = known.map(|known| known.restored.clone()).unwrap_or_default();
-        Self { version: (flock.standing.term.clone(), changes), rule, is_homeless: false, restored }
+        Self {
+            version: (flock.standing.term.clone(), changes),
+            rule,
+            is_homeless: false,
+            restored,
+            standby_since: None,
+        }
     }
 
     pub fn spares(&self, label: &Label) -> bool {
@@ -79,7 +88,11 @@ impl Plan {
     /// Whether a snapshot says how much work is at risk under this plan. One of an earlier term may
     /// be of a fenced home, or have been deleted where the flock came from.
     pub fn counts(&self, label: &Label) -> bool {
-        label.term.as_ref().is_none_or(|term| *term >= self.version.0)
+        label.term.as_ref().is_none_or(|term| term >= self.first_term())
+    }
+
+    pub fn first_term(&self) -> &Term {
+        self.standby_since.as_ref().unwrap_or(&self.version.0)
     }
 }
 
