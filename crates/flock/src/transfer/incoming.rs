@@ -334,7 +334,10 @@ pub(super) async fn commit(
         return Ok(false);
     }
     job.task.reached = Reached::Committed;
-    job.set_lane(tx, None).await?;
+    // A move keeps its place for its next round, whose time would otherwise include the wait.
+    if job.task.arrival != Some(Arrival::Expected) {
+        job.set_lane(tx, None).await?;
+    }
     hold::give_way(tx, &job, cargo).await?;
     save_or_close(tx, &mut job).await.map(|()| true)
 }
