@@ -95,9 +95,10 @@ impl Flocks {
             let before = flock.standing.term.clone();
             let job = self.raise_term(&tx, &mut flock, Some(&name)).await?;
             retraction::allow(&tx, &flock, before, job);
-            flock.save(&tx);
-            // What is set aside only saves writes, so no quota has a say in it.
+            // A quota has a say only in the VMs. What is set aside, and any new snapshot, saves writes.
+            Flock { snapshots: Vec::new(), ..flock.clone() }.save(&tx);
             Box::pin(self.enforce_quota(&tx)).await?;
+            flock.save(&tx);
             aside.iter().for_each(|aside| aside.save(&tx));
             Ok(Restored {
                 flock: key.to_string(),
