@@ -105,7 +105,7 @@ pub struct Outgoing {
     pub to: Name,
     /// The flock's term when the job began, for use if the flock is deleted.
     pub term: Term,
-    /// Nobody is waiting for the job, so it waits for a destination that has never answered.
+    /// Nobody is waiting for the job, or its destination has answered. So its offer has no time limit.
     pub detached: bool,
     /// `None` for a copy.
     pub moving: Option<Move>,

@@ -111,7 +111,11 @@ pub async fn talk(runner: &Runner) -> Result<()> {
     };
     let (letter, Outgoing { to, is_unoffered, ending, moving, .. }) = runner.update(write).await?;
     if is_unoffered && ending.is_none() {
-        return knock(runner, letter, &to).await;
+        // An offer that gets no answer may still have arrived, and would pin its data until that site returns.
+        return match knock(runner, |job| job.is_unoffered = false).await {
+            Err(error) if error == wire::not_paired(&to) => unpaired(runner, error).await,
+            knocked => knocked,
+        };
     }
     let report = &match send_for(runner, &letter, &to).await {
         Err(error) if error == wire::not_paired(&to) => return unpaired(runner, error).await,
@@ -151,15 +155,15 @@ async fn check_downtime(runner: &Runner, moving: Option<&Move>, mut report: Repo
     report
 }
 
-/// Lets the job make its offer once the destination has answered a letter that offers nothing. An
-/// offer that gets no answer may still have arrived, and would pin its data until that site returns.
-async fn knock(runner: &Runner, offer: Letter, to: &Name) -> Result<()> {
-    match (Letter { body: Body::Notice, ..offer }).send(&runner.flocks, to).await {
-        Err(error) if error == wire::not_paired(to) => return unpaired(runner, error).await,
-        answered => answered?,
+/// Makes a `change` to the job once the destination has answered a letter that offers nothing.
+pub async fn knock(runner: &Runner, change: fn(&mut Outgoing)) -> Result<()> {
+    let write = |tx: Txn, job: Sent| async move {
+        Ok((letter(&runner.flocks, &tx, &job, Some(Ask::Watch), Want::Nothing).await?, job.task.to))
     };
+    let (letter, to) = runner.update(write).await?;
+    (Letter { body: Body::Notice, ..letter }).send(&runner.flocks, &to).await?;
     let allow = |tx: Txn, mut job: Sent| async move {
-        job.task.is_unoffered = false;
+        change(&mut job.task);
         job.save(&tx);
         Ok(())
     };

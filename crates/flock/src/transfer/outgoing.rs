@@ -85,14 +85,21 @@ async fn take_step(runner: &Runner, job: &Outgoing) -> Result<()> {
         }
         (Step::Restarting, _) => restart(runner).await,
         (Step::Parting, _) => exchange::part(runner).await,
-        _ => exchange::talk(runner).await.map_err(|error| {
-            let is_awaited = !job.detached && job.round_heard == 0 && job.ending.is_none();
-            if is_awaited && runner.stalled_for() > OFFER_PATIENCE {
-                error.given_up()
-            } else {
-                error
-            }
-        }),
+        _ if !job.detached && job.round_heard == 0 && job.ending.is_none() => offer(runner).await,
+        _ => exchange::talk(runner).await,
+    }
+}
+
+/// The first offer of a job that someone is waiting for. A destination may be there and yet put it
+/// off, as during an upgrade, so a letter that offers nothing goes beside any repeat.
+async fn offer(runner: &Runner) -> Result<()> {
+    if runner.stalled_for().is_zero() {
+        return exchange::talk(runner).await;
+    }
+    let knock = exchange::knock(runner, |job| job.detached = true);
+    match tokio::join!(Box::pin(exchange::talk(runner)), Box::pin(knock)) {
+        (Err(error), Err(_)) if runner.stalled_for() > OFFER_PATIENCE => Err(error.given_up()),
+        (talked, _) => talked,
     }
 }
 
