@@ -14,7 +14,10 @@ MIB = 1 << 20
 
 def trial(s, control):
     def is_at(job, step):
-        return next(it for it in s.run("job", "ls", "east")["jobs"] if it["job"] == job)["step"] == step
+        return (
+            next(it for it in s.run("job", "ls", "east")["jobs"] if it["job"] == job)["step"]
+            == step
+        )
 
     def fill_during(step, flock, job, content):
         need(lambda: is_at(job, step), 60, step)
