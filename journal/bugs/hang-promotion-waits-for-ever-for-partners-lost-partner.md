@@ -1,12 +1,9 @@
-# A promotion's job waits for a lost site two pairings away
+# A promotion's job waited for a lost site two pairings away
 
-**Open.** Found by a tester of the fixes, a model. If the old home is also paired with a lost third site, the `promote` job stays `stalled`, and cannot be cancelled.
-The old home is fenced, and the flock runs.
+Found by a tester of the fixes, a model. If the old home was also paired with a lost third site, the `promote` job stayed `stalled`, and could not be cancelled.
 
-**Cause.** The job waits until its news has been [passed on](promise-promotion-is-done-without-telling-the-home.md), and no site can be unpaired.
+**Cause.** The job waited until its news had been [passed on](promise-promotion-is-done-without-telling-the-home.md) to every partner's partner.
 
-**Why that fix stays.** Without it, a job said `done` while an old home still confirmed writes, which is worse.
+**Fix.** Once it has found the old home, it [passes over](../canvass.md) a silent site that is not known to hold the flock.
 
-**Not tried.** Waiting only for the home of the term that the middle site had known.
-
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name, and `relay_model.rs`.

@@ -1,12 +1,13 @@
-# A copy that has finished unheard cannot be cancelled
+# A copy that had finished unheard could not be cancelled
 
-**Open.** Found by a tester of the fixes, a model. It is the price of [not cancelling a finished copy](wrong-finished-copy-is-cancelled.md).
-While the source cannot hear the destination, the job stays `stalled` there and keeps its place in `--jobs`. It ends when the link is back.
+Found by a tester of the fixes, a model. While the source could not dial the destination, the job stayed `stalled` there and kept its place in `--jobs`.
 
-**Cause.** The command line sees that the copy is done, and sends the cancel only to the site that says so.
+**Cause.** The command line saw that the copy was done, and [sent the cancel only to the site that said so](wrong-finished-copy-is-cancelled.md).
+
+**Fix.** A copy is now [done at its source first](wrong-copy-is-done-there-and-cancelled-here.md), and until then it can be cancelled.
 
 **Tried, and undone.** The command line told the source that the copy was done. A caller's word is no proof: it
 [made jobs `done` falsely](leak-copy-called-done-pins-its-data-for-good.md), [pinned data for good](leak-copy-ended-as-done-is-pinned-for-good-after-restore.md)
-and [brought the wrong label back](wrong-finished-copy-is-cancelled-before-it-stalls.md). Those were worse than the wait.
+and [brought the wrong label back](wrong-finished-copy-is-cancelled-before-it-stalls.md).
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.

@@ -6,4 +6,4 @@ Found by a tester of the fixes, a model. Once its destination had been restored 
 
 **Fix.** That [change](hang-stalled-copy-that-ended-there-cannot-be-cancelled.md) was undone.
 
-**Test.** The case of this name. **Cost.** The bug that it had fixed is open.
+**Test.** The case of this name.

@@ -5,8 +5,7 @@ Found by the tester `t5`, a model. Each try of a running flock against a full si
 **Cause.** [The question before the snapshot](promise-quota-refusal-leaves-snapshots.md) left out the check of room.
 
 **Fix.** The destination now tries the figures of the real check in turn: the flock's size, what it adds to its bases, and a sample of what would
-be stored. None is greater than the real check's, so a copy that fits is not refused. It leaves the check to the job if the copy has to queue, since there
-may be room by its turn.
+be stored. None is greater than the real check's, so a copy that fits is not refused. A copy that has to queue is [checked more leniently](promise-queued-copy-to-full-site-leaves-snapshot.md).
 
 **Left.** The snapshot stays if only the job finds the site too full: after a queue, if measuring takes over 13 s, or if it is the writes since the last fold that do not
 fit. Deleting the snapshot afterwards has the fault that it had for quotas.

@@ -1,9 +1,13 @@
-# A copy that queues and is then refused for lack of room leaves its snapshot
+# A copy that queued for a site too full for it left its snapshot
 
-Open. It is what [the check before the snapshot](promise-copy-to-full-site-leaves-snapshots.md) leaves, and was found by the model that wrote that.
+Found by the model that wrote [the check before the snapshot](promise-copy-to-full-site-leaves-snapshots.md).
 
-**Cause.** Whether a queued copy fits is known only at its turn, and its snapshot is taken when it is asked for.
+**Cause.** That check passed any copy that had to queue.
 
-**Why it stays.** Refusing at once would turn away copies that fit by their turn. Deleting the snapshot later could take one that someone has come to rely on.
+**Fix.** Such a copy is refused if it would not fit even with no room reserved. The jobs ahead cannot change that: what they bring of its data takes the same room.
 
-**Test.** The case of this name, which is expected to fail.
+**Left.** [Room that goes while it queues](promise-copy-that-stops-fitting-in-the-queue-leaves-snapshot.md).
+
+**Test.** The case of this name.
+
+**Cost.** A copy is refused though a collection might have made room by its turn, as its `--dry-run` already was.

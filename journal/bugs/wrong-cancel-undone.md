@@ -15,4 +15,4 @@ could never end. Concluding at the destination at once: `job wait` would return 
 **Test.** `cases/wrong-cancel-undone.py`, and `a_cancelled_copy_stays_cancelled_though_it_got_through`.
 
 **Cost.** One more round trip at the end of each copy, or 3 s if the source has just gone silent. A copy that finished before the
-destination could be told is `done` there and `cancelled` at its source. Two sites that cannot talk cannot rule that out.
+destination could be told took [another fix](wrong-copy-is-done-there-and-cancelled-here.md).

@@ -7,8 +7,7 @@ worked, and from then on `job show` said `cancelled`. The snapshot was whole at 
 
 **Fix.** It waits for both views of a copy, and sends the cancel of one that is done to the site that says so, which refuses it.
 
-**Left.** If the cancel reaches only the source, the copy is `cancelled` there and `done` at its destination. The source cannot know, and must be able to cancel a copy to a
-site that is lost. To agree later, one site would have to take back an end that it has reported, and the destination a snapshot that it has confirmed. [The manual](../../docs/moves.md) says so.
+A cancel that reaches only the source took [another fix](wrong-copy-is-done-there-and-cancelled-here.md).
 
 **Test.** The case of this name.
 

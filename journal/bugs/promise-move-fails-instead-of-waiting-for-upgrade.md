@@ -1,0 +1,9 @@
+# During an upgrade, a move without `--detach` failed after 25 s
+
+Found by a tester, a model. Its error said that the job goes on.
+
+**Cause.** A destination that put the offer off counted as one that had never answered.
+
+**Fix.** A letter that offers nothing goes beside each repeat of the offer. Once that is answered, the job waits as a detached one does, also through the destination's restart.
+
+**Test.** The case of this name. **Cost.** A command now waits for a destination that answers and cannot yet take the job, whatever the cause.
