@@ -13,7 +13,8 @@ use format::Name;
 use futures::future::try_join_all;
 
 use crate::records::{Disks, Flock, Job, Key, Outcome, Progress, Task};
-use crate::runner::Runner;
+use crate::runner::{Runner, interrupt};
+use crate::transfer::outgoing;
 use crate::{Error, Flocks, Result};
 
 /// How long a stop or a launch waits for a snapshot that may be waiting for the link.
@@ -100,22 +101,27 @@ pub async fn lock(runner: &Runner) -> Result<()> {
     }
 }
 
-/// Takes the lock from a snapshot of an arriving flock. That fails, since a later cut would not be
-/// the one that was asked for.
+/// Takes the lock from a snapshot or copy of an arriving flock. That fails, since a later cut would
+/// not be the one that was asked for.
 async fn end_cut(tx: &Txn, job: &mut Job, flock: &mut Flock) -> Result<bool> {
     let (Some(id), Some(_), Ok(_)) = (&flock.busy, flock.arriving(), flock.live()) else {
         return Ok(false);
     };
     let mut holder = Job::<Task>::load(tx, id).await?;
-    if !matches!(holder.task, Task::Snapshot { .. }) {
-        return Ok(false);
-    }
     let cause = format!(
         "the snapshot was waiting for data from the other site, and gave way to job {}; nothing was \
          saved, so take another",
         job.id
     );
-    holder.finish(tx, None, Outcome::Failed(Error::Conflict(cause)));
+    let failed = Outcome::Failed(Error::Conflict(cause));
+    match &holder.task {
+        Task::Snapshot { .. } => holder.finish(tx, None, failed),
+        Task::Send(copy) if copy.moving.is_none() => {
+            outgoing::abandon(tx, id, failed).await?;
+            interrupt(tx, id).await?;
+        }
+        _ => return Ok(false),
+    }
     job.seize(flock);
     Ok(true)
 }

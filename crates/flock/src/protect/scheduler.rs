@@ -22,6 +22,7 @@ use crate::flocks::heir;
 use crate::handover::Term;
 use crate::records::{
     Flock, Job, Label, Outcome, Outgoing, Plan, Progress, Rule, SCHEDULED, Schedule, Task,
+    is_scheduled,
 };
 use crate::runner::interrupt;
 use crate::transfer::{outgoing, releases};
@@ -30,6 +31,8 @@ use crate::{Error, Flocks, Result, Usage, mend, reprieve};
 const RETRY_PAUSE: Duration = Duration::from_secs(1);
 /// How often to see whether what refused a copy has passed.
 const REFUSAL_PERIOD: Duration = Duration::from_secs(10);
+/// How long jobs have to take the flock's lock between two cuts that would follow each other at once.
+const YIELD_TIME: Duration = Duration::from_secs(1);
 const REPRIEVE_PERIOD: Duration = Duration::from_secs(5);
 
 pub async fn run(flocks: Flocks) {
@@ -88,6 +91,8 @@ pub(super) struct Rest {
     /// The copy that is under way.
     copy: Option<String>,
     next_cut: Option<Duration>,
+    /// Whether a cut is due while the last is still being made.
+    is_overdue: bool,
     /// See [`Plan::restored`].
     restored: BTreeMap<Name, Term>,
 }
@@ -95,7 +100,9 @@ pub(super) struct Rest {
 /// Acts, and waits until there may be more to do. Returns false if there is no schedule any more.
 async fn take_turn(flocks: &Flocks, path: &str) -> Result<bool> {
     let rest = flocks.transact(|tx| async move { act(flocks, &tx, path, Timestamp::now()).await });
-    let Some(Rest { flock, copy, next_cut, restored }) = rest.await? else { return Ok(false) };
+    let Some(Rest { flock, copy, next_cut, is_overdue, restored }) = rest.await? else {
+        return Ok(false);
+    };
     let catalog = flocks.catalog();
     let copied = async {
         let Some(id) = &copy else { return pending().await };
@@ -107,7 +114,12 @@ async fn take_turn(flocks: &Flocks, path: &str) -> Result<bool> {
         (restore, ..) = async { select_all(reprieves).await }, if has_reprieves => {
             flocks.transact(|tx| async move { stop_sparing(&tx, path, restore).await }).await?;
         }
-        changed = catalog.wait::<Flock>(path, |now| now != Some(&flock)) => drop(changed?),
+        changed = catalog.wait::<Flock>(path, |now| now != Some(&flock)) => {
+            changed?;
+            if is_overdue {
+                sleep(YIELD_TIME).await;
+            }
+        }
         ended = copied => drop(ended?),
         () = sleep(next_cut.unwrap_or_default()), if next_cut.is_some() => {}
     }
@@ -147,7 +159,7 @@ pub(super) async fn act(
     let (mut flock, mut schedule) = before.clone();
     notice::post(tx, &flock, Some(&before.1.plan), &std::mem::take(&mut schedule.untold));
     follow_home(&mut schedule.plan, &flock);
-    let mut rest = (None, None);
+    let (mut rest, mut is_overdue) = ((None, None), false);
     if let Some(rule) = before.1.rule_at(&before.0, &flocks.name) {
         prune(tx, &mut flock, &schedule, rule, &flocks.name);
         let (slot, left) = slot(&flock, rule.every, now);
@@ -157,8 +169,11 @@ pub(super) async fn act(
         } else if is_here {
             let is_due =
                 |(last, _): &(Timestamp, _)| self::slot(&flock, rule.every, *last).0 != slot;
-            if schedule.cut.as_ref().is_none_or(is_due) && flock.busy.is_none() {
-                schedule.cut = Some((now, cut(flocks, tx, &mut flock).await?));
+            if schedule.cut.as_ref().is_none_or(is_due) {
+                match &flock.busy {
+                    None => schedule.cut = Some((now, cut(flocks, tx, &mut flock).await?)),
+                    Some(holder) => is_overdue = is_scheduled(holder),
+                }
             }
             let copy = copy(flocks, tx, &flock, &mut schedule, rule).await?;
             let is_refused = was_refused_here(tx, &schedule).await?;
@@ -171,7 +186,13 @@ pub(super) async fn act(
     if schedule != before.1 {
         tx.put(path, &schedule);
     }
-    Ok(Some(Rest { flock, copy: rest.0, next_cut: rest.1, restored: schedule.plan.restored }))
+    Ok(Some(Rest {
+        flock,
+        copy: rest.0,
+        next_cut: rest.1,
+        is_overdue,
+        restored: schedule.plan.restored,
+    }))
 }
 
 /// Has a plan that came with its flock to a third site name that one, for the copies to go back to.
