@@ -63,19 +63,26 @@ impl Keep {
 ///
 /// Dates that are out of order do not say which of them is wrong. So a period that comes back after
 /// a later one keeps a snapshot of its first visit and of its last, and takes no older period's
-/// place. That at most doubles the periods, however long a clock stays wrong.
+/// place. That at most doubles the periods, however long a clock stays wrong. A period with one
+/// visit keeps a second snapshot if its own dates are out of order.
 fn newest_of_periods(
     dated: &[(usize, i64)],
     period_s: i64,
     count: usize,
 ) -> impl Iterator<Item = usize> {
     let (mut seen, mut in_order) = (BTreeSet::new(), BTreeMap::new());
-    let (mut visits, mut kept) = (BTreeMap::new(), BTreeMap::new());
+    let (mut visits, mut kept) = (BTreeMap::new(), BTreeMap::<i64, [usize; 2]>::new());
     for &(at, time) in dated {
         let [period, newest] = [time, dated[0].1].map(|time| time.div_euclid(period_s));
         let agrees = |other: &i64, end: &mut i64| *other >= period || time - *end <= SKEW_MAX_S;
         visits.retain(agrees);
-        if visits.contains_key(&period) {
+        if let Some(end) = visits.get(&period) {
+            if let Some([first, last]) = kept.get_mut(&period)
+                && first == last
+                && time - end > SKEW_MAX_S
+            {
+                *last = at;
+            }
             continue;
         }
         visits.insert(period, time);
@@ -174,6 +181,17 @@ mod tests {
             }
         }
         assert!(verdicts(&[11, 12, 13, 14, 12], 7)[1]);
+    }
+
+    #[test]
+    fn a_step_back_into_the_last_snapshots_day_or_week_does_not_replace_it() {
+        // The 10th is a Sunday.
+        let times = ["01-10T18", "01-10T22", "01-10T10", "01-12T22"];
+        let labels = made(&times.map(|time| (time, "snap")));
+        for (daily, weekly) in [(2, 0), (0, 2)] {
+            let kept = Keep { last: 0, daily, weekly }.verdicts(&Vec::from_iter(&labels));
+            assert_eq!(kept, [false, true, true, true]);
+        }
     }
 
     #[test]

@@ -101,7 +101,16 @@ impl Flocks {
                 labels.retain(|label| !label.is_scheduled());
             }
             let vital = schedule.as_ref().map(|schedule| schedule.vital(&flock, &self.name));
-            let doomed = keep.doomed(&labels, &vital.unwrap_or_default());
+            let mut doomed = keep.doomed(&labels, &vital.unwrap_or_default());
+            // One that is damaged, or that a move may delete, takes no other's place.
+            let damaged = tx.get::<site::Damage>(&key.path()).await?.unwrap_or_default().snapshots;
+            let interim = flock.snapshots.iter().filter(|entry| entry.interim_of.is_some());
+            let unfit = BTreeSet::from_iter(interim.map(|entry| &entry.label.name).chain(&damaged));
+            labels.retain(|label| !unfit.contains(&label.name));
+            let surplus = keep.doomed(&labels, &BTreeSet::new());
+            for kept in labels.iter().filter(|label| !surplus.contains(&label.id)) {
+                doomed.remove(&kept.id);
+            }
             let is_doomed = |entry: &Entry| doomed.contains(&entry.label.id);
             if dry_run {
                 let removed: Vec<_> =
