@@ -40,6 +40,7 @@ pub struct Flocks {
     pub(crate) hosts: Hosts,
     /// Since when no host has been up, while that is so.
     pub(crate) hostless: Arc<Mutex<Option<Instant>>>,
+    pub(crate) lease_sightings: Arc<Mutex<tidy::Sightings>>,
 }
 
 /// Runs jobs and answers other sites until `stop`, on link node `me` of the site `site_name`.
@@ -139,7 +140,15 @@ impl Once {
 impl Flocks {
     pub(crate) fn new(name: Name, me: Name, site: Site, link: Link) -> Self {
         let hosts = Hosts::new(site.clone(), link.clone());
-        Self { name, me, site, link, hosts, hostless: Arc::default() }
+        Self {
+            name,
+            me,
+            site,
+            link,
+            hosts,
+            hostless: Arc::default(),
+            lease_sightings: Arc::default(),
+        }
     }
 
     pub fn site_name(&self) -> &Name {

@@ -1,6 +1,6 @@
 //! Pruning what nobody will ask for again: old jobs, old request ids and idle leases.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use catalog::Txn;
@@ -19,6 +19,9 @@ const PERIOD: Duration = Duration::from_secs(15 * 60);
 const KEEP: SignedDuration = SignedDuration::from_hours(7 * 24);
 /// For a schedule's jobs that went well. A week of them would be most of the catalog.
 const KEEP_SCHEDULED: SignedDuration = SignedDuration::from_hours(1);
+
+/// When this node first saw each lease, by its id and [`Lease::touched`].
+pub type Sightings = BTreeMap<(String, Timestamp), Timestamp>;
 
 pub async fn run(flocks: Flocks) {
     loop {
@@ -42,11 +45,16 @@ impl Flocks {
         {
             catalog.delete::<Receipt>(key).await?;
         }
+        let leases = catalog.list::<Lease>("").await?;
+        let sightings = self.sight(&leases, now);
         let is_idle = |lease: &Lease| match lease.purpose {
             Purpose::Imported(_) => is_old(lease.touched),
-            _ => now.duration_since(lease.touched) > lease::IDLE_MAX,
+            // Another node's clock may have dated it, so this one watches it lie idle.
+            _ => (sightings.get(&(lease.id.clone(), lease.touched))).is_some_and(|since| {
+                now.duration_since(lease.touched.max(*since)) >= lease::IDLE_MAX
+            }),
         };
-        for (id, _) in catalog.list::<Lease>("").await?.iter().filter(|(_, lease)| is_idle(lease)) {
+        for (id, _) in leases.iter().filter(|(_, lease)| is_idle(lease)) {
             self.transact(|tx| async move {
                 tx.get::<Lease>(id).await?.filter(is_idle).iter().for_each(|lease| lease.end(&tx));
                 Ok(())
@@ -71,6 +79,14 @@ impl Flocks {
         }
         self.prune_twins(now).await?;
         self.recount_projects().await
+    }
+
+    fn sight(&self, leases: &[(String, Lease)], now: Timestamp) -> Sightings {
+        let mut known = self.lease_sightings.lock();
+        let keys = leases.iter().map(|(id, lease)| (id.clone(), lease.touched));
+        *known =
+            keys.map(|key| (key.clone(), *known.get(&key).unwrap_or(&now).min(&now))).collect();
+        known.clone()
     }
 }
 

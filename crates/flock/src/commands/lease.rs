@@ -128,7 +128,8 @@ impl Flocks {
     pub(super) async fn touch(&self, project: &Name, id: &str) -> Result<Lease> {
         self.transact(|tx| async move {
             let mut lease = Lease::find(&tx, project, id).await?.ok_or_else(|| ended(id))?;
-            if Timestamp::now().duration_since(lease.touched) > TOUCH_PERIOD {
+            // It must change also if a clock that is ahead of this one wrote it.
+            if Timestamp::now().duration_since(lease.touched).abs() > TOUCH_PERIOD {
                 lease.touched = Timestamp::now();
                 tx.put(id, &lease);
             }
@@ -149,5 +150,32 @@ impl Flocks {
             Ok(())
         })
         .await
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::samples::{West, cargo, flock};
+
+    #[tokio::test]
+    async fn a_lease_ends_only_after_an_hour_in_which_no_node_has_touched_it() {
+        let (west, key) = (West::start().await, flock("shop").key);
+        let (flocks, now) = (&west.flocks, Timestamp::now());
+        for (id, ahead_h) in [("idle", -2), ("behind", -2), ("ahead", 2)] {
+            let touched = now + SignedDuration::from_hours(ahead_h);
+            let purpose =
+                Purpose::Export { snapshot: None, description: cargo(0, None).description };
+            let lease =
+                Lease { id: id.into(), flock: key.clone(), touched, purpose, tallies: vec![] };
+            flocks.catalog().put(id, &lease).await.unwrap();
+        }
+        flocks.tidy(now).await.unwrap();
+        for id in ["behind", "ahead"] {
+            assert!(flocks.touch(&key.project, id).await.unwrap().touched <= Timestamp::now());
+        }
+        flocks.tidy(now + IDLE_MAX).await.unwrap();
+        let left = flocks.catalog().list::<Lease>("").await.unwrap();
+        assert_eq!(Vec::from_iter(left.iter().map(|(id, _)| id)), ["ahead", "behind"]);
     }
 }
