@@ -12,6 +12,9 @@ use super::FLOCK_FILE;
 use crate::Error;
 
 const LOCK_FILE: &str = ".partial-lock";
+const WRITERS_FILE: &str = ".partial-writers";
+const PARTIAL_PREFIX: &str = ".partial-";
+const PARTIAL_RANDOM_CHARS: usize = 6;
 
 pub struct Folder {
     path: PathBuf,
@@ -20,6 +23,7 @@ pub struct Folder {
     /// Every folder that gains an entry.
     changed: BTreeSet<PathBuf>,
     overwrite: bool,
+    _writer: Option<Writer>,
 }
 
 impl Folder {
@@ -35,8 +39,24 @@ impl Folder {
         let existing = path.ancestors().find(|folder| folder.exists()).unwrap_or(&path);
         let above = images.iter().chain([&flock_file]).flat_map(|file| file.ancestors().skip(1));
         let changed = above.filter(|it| it.starts_with(existing)).map(Path::to_owned).collect();
-        let folder = Self { path, images, flock_file, changed, overwrite };
-        folder.require_room().map(|()| folder)
+        let folder = Self { path, images, flock_file, changed, overwrite, _writer: None };
+        folder.require_room()?;
+        // Tidying is not worth failing for.
+        let writer = Writer::enter(&folder.path, || folder.delete_partials());
+        Ok(Self { _writer: writer.ok(), ..folder })
+    }
+
+    /// Deletes what killed exports have left where this one writes. Other folders below may
+    /// belong to other exports.
+    fn delete_partials(&self) {
+        let own = self.changed.iter().filter(|folder| folder.starts_with(&self.path));
+        for file in own.flat_map(fs::read_dir).flatten().flatten() {
+            let name = file.file_name();
+            let random = name.to_str().and_then(|name| name.strip_prefix(PARTIAL_PREFIX));
+            if random.is_some_and(|random| random.len() == PARTIAL_RANDOM_CHARS) {
+                let _ = fs::remove_file(file.path());
+            }
+        }
     }
 
     fn require_room(&self) -> Result<(), Error> {
@@ -92,13 +112,8 @@ impl<'a> Lock<'a> {
         loop {
             let file = File::options().append(true).create(true).open(path)?;
             file.lock()?;
-            // The last holder has deleted the file that it locked.
-            match path.metadata() {
-                Ok(named) if named.ino() == file.metadata()?.ino() => {
-                    return Ok(Self { path, _file: file });
-                }
-                Err(error) if error.kind() != io::ErrorKind::NotFound => return Err(error),
-                _ => {}
+            if is_named(&file, path)? {
+                return Ok(Self { path, _file: file });
             }
         }
     }
@@ -111,11 +126,57 @@ impl Drop for Lock<'_> {
     }
 }
 
+/// A lock that all running exports to a folder share. The last one deletes its file.
+struct Writer {
+    path: PathBuf,
+    file: File,
+}
+
+impl Writer {
+    /// Calls `if_alone` first if no other export is running, and keeps any from starting meanwhile.
+    fn enter(folder: &Path, if_alone: impl Fn()) -> io::Result<Self> {
+        fs::create_dir_all(folder)?;
+        let path = folder.join(WRITERS_FILE);
+        loop {
+            let file = File::options().read(true).append(true).create(true).open(&path)?;
+            if file.try_lock().is_ok() && is_named(&file, &path)? {
+                if_alone();
+            }
+            file.unlock().and_then(|()| file.lock_shared())?;
+            if is_named(&file, &path)? {
+                return Ok(Self { path, file });
+            }
+        }
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        let is_last = self.file.unlock().is_ok() && self.file.try_lock().is_ok();
+        if is_last && is_named(&self.file, &self.path).unwrap_or(false) {
+            let _ = fs::remove_file(&self.path);
+        }
+    }
+}
+
+/// False if the last holder of a lock has deleted its file since it was opened.
+fn is_named(file: &File, path: &Path) -> io::Result<bool> {
+    match path.metadata() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(false),
+        named => Ok(named?.ino() == file.metadata()?.ino()),
+    }
+}
+
 /// A file that only its owner can read, and that is deleted unless it is published.
 pub fn create_beside(path: &Path) -> Result<(File, TempPath), Error> {
     let folder = path.parent().expect("the path is absolute");
     fs::create_dir_all(folder)
-        .and_then(|()| tempfile::Builder::new().prefix(".partial-").tempfile_in(folder))
+        .and_then(|()| {
+            tempfile::Builder::new()
+                .prefix(PARTIAL_PREFIX)
+                .rand_bytes(PARTIAL_RANDOM_CHARS)
+                .tempfile_in(folder)
+        })
         .map(tempfile::NamedTempFile::into_parts)
         .map_err(Error::writing(path.display()))
 }
@@ -172,6 +233,21 @@ mod tests {
             assert_eq!((&a, &b), (&listing, &listing));
             assert_eq!(fs::read_dir(at.path()).unwrap().count(), 3);
         }
+    }
+
+    #[test]
+    fn an_export_deletes_what_a_killed_one_left_and_nothing_of_one_that_runs() {
+        let at = tempfile::tempdir().unwrap();
+        let (killed, images, listing) = written(at.path(), "killed", true);
+        let left = Vec::from_iter(images.into_iter().chain([listing]).map(|it| it.keep().unwrap()));
+        drop(killed);
+        let running = written(at.path(), "running", true);
+        assert!(!left.iter().any(|file| file.exists()));
+        for _ in 0..2 {
+            publish(written(at.path(), "quick", true)).unwrap();
+        }
+        publish(running).unwrap();
+        assert_eq!(held(at.path()), ["running"; 3]);
     }
 
     #[test]
