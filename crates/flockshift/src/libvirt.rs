@@ -51,6 +51,9 @@ impl Libvirt {
         let FlockView { mut vms, large_sectors, firmware_vars, .. } = session.view(target).await?;
         vms.retain(|vm| self.vm.as_ref().is_none_or(|name| vm.name == **name));
         ensure!(!vms.is_empty(), "{target} has no VM of that name; `show {target}` lists them");
+        if vms.iter().any(|vm| vm.host.is_some()) {
+            vms.retain(|vm| vm.host.is_some());
+        }
         let mut xml = BTreeMap::new();
         for vm in &vms {
             let unserved =
