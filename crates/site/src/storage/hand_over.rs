@@ -130,9 +130,19 @@ impl Service {
                 if !entries.iter().any(|entry| self.store.gave_read_error(entry.id)) {
                     break;
                 }
+            } else {
+                let is_taken = |entry: &&Entry| layout.holders(Partition::of(entry.id)).any(&is_up);
+                self.forget_losses(entries.iter().filter(is_taken));
             }
         }
         outcome
+    }
+
+    /// For chunks that a holder has acknowledged. One that once gave a read error here would
+    /// otherwise count as lost long after its copy had been deleted.
+    fn forget_losses<'a>(&self, acknowledged: impl IntoIterator<Item = &'a Entry>) {
+        let mut chores = self.chores.lock();
+        acknowledged.into_iter().for_each(|entry| _ = chores.lost.remove(&entry.id));
     }
 
     /// Deletes each chunk that all its holders have already. Full nodes lack a few of each other's
@@ -154,6 +164,7 @@ impl Service {
             let lacking: HashSet<_> = try_join_all(asks).await?.into_iter().flatten().collect();
             let is_held = |id| layout.holders(Partition::of(id)).any(|holder| *holder == self.me);
             entries.retain(|entry| !lacking.contains(&entry.id) && !is_held(entry.id));
+            self.forget_losses(&entries);
             let version = layout.version;
             let delete = move |service: &Self| {
                 // As for whole partitions. A stamp that has risen since keeps its chunk here.

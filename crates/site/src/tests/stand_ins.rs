@@ -87,6 +87,57 @@ async fn a_stand_in_serves_and_restores_a_chunk_whose_only_owner_is_wiped() {
     assert_fully_stored(&cluster, &ids(&stored), 3).await;
 }
 
+/// More chunks than one offer holds, in the order of a hand-over that takes them in one go.
+/// Node 3 owns none.
+async fn strays_for_two_offers(cluster: &Cluster) -> Vec<Chunk> {
+    let (layout, stand_in) = (cluster.site().layout().await.unwrap(), cluster.name(3));
+    let is_stray = |partition: &Partition| layout.holders(*partition).all(|name| *name != stand_in);
+    let partitions = Vec::from_iter(Partition::all().filter(is_stray).take(128));
+    let all = (0..).flat_map(|seed| chunks(seed, 1000));
+    let strays = all.filter(|chunk| partitions.contains(&Partition::of(chunk.id())));
+    let mut strays = Vec::from_iter(strays.take(crate::wire::ENTRIES_MAX + 100));
+    strays.sort_by_key(|chunk| chunk.id().prefix());
+    strays
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_stand_in_keeps_a_chunk_that_it_cannot_read_and_hands_over_those_after_it() {
+    let mut cluster = Cluster::start(4).await;
+    let stored = strays_for_two_offers(&cluster).await;
+    let (bad, rest) = stored.split_at(1);
+    for owner in 0..3 {
+        cluster.stop(owner).await;
+    }
+    // A restart begins a new pack.
+    for part in [bad, rest] {
+        let packed = Vec::from_iter(part.iter().map(|chunk| (chunk.id(), chunk.pack())));
+        cluster.node(3).storage.store().put(&packed, 3).unwrap();
+        cluster.restart(3).await;
+    }
+    let store = cluster.node(3).storage.store().clone();
+    let pack = files(&cluster.dir(3).join("store/packs")).into_iter().min().unwrap();
+    let away = cluster.dir(3).join("away");
+    std::fs::rename(&pack, &away).unwrap();
+    // Nothing is mapped at the start of a process's memory, so reads there give EIO.
+    std::os::unix::fs::symlink("/proc/self/mem", &pack).unwrap();
+    store.scrub().unwrap();
+    assert!(store.gave_read_error(bad[0].id()));
+
+    cluster.restart(0).await;
+    eventually("the owner that is back has the rest", async || {
+        fewest_copies(&cluster, &[0, 3], &ids(rest), 3) == 2
+    })
+    .await;
+    cluster.restart(1).await;
+    cluster.restart(2).await;
+    eventually("the stand-in has deleted the rest", async || store.usage().chunks <= 1).await;
+    assert_eq!(fewest_copies(&cluster, &[0, 1, 2], &ids(rest), 3), 3);
+
+    std::fs::rename(&away, &pack).unwrap();
+    assert_fully_stored(&cluster, &ids(&stored), 3).await;
+    assert_eq!(cluster.site().get(&ids(&stored)).await.unwrap(), stored);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn two_owners_that_missed_a_write_cannot_make_it_absent() {
     let mut cluster = Cluster::start(4).await;
@@ -132,6 +183,17 @@ async fn assert_not_called_absent(cluster: &Cluster, stored: &[Chunk]) {
     }
 }
 
+/// `get` does not wait for a node that has just started, so it need work only once that was heard.
+async fn assert_found_again(cluster: &Cluster, stored: &[Chunk]) {
+    let (site, ids) = (cluster.site(), ids(stored));
+    let (found, early) = tokio::join!(site.search(&ids), site.get(&ids));
+    assert_eq!(Vec::from_iter(found.unwrap().into_iter().flatten()), stored);
+    if !matches!(early, Err(ReadError::Unfound { .. })) {
+        assert_eq!(early.unwrap(), stored);
+    }
+    assert_eq!(site.get(&ids).await.unwrap(), stored);
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_wiped_owner_cannot_make_a_chunk_absent_while_its_stand_in_is_down() {
     let mut cluster = Cluster::start(4).await;
@@ -145,8 +207,7 @@ async fn a_wiped_owner_cannot_make_a_chunk_absent_while_its_stand_in_is_down() {
     assert_not_called_absent(&cluster, &stored).await;
 
     cluster.restart(3).await;
-    let found = cluster.site().search(&ids(&stored)).await.unwrap();
-    assert_eq!(Vec::from_iter(found.into_iter().flatten()), stored);
+    assert_found_again(&cluster, &stored).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -165,6 +226,5 @@ async fn an_owner_that_is_rolled_back_cannot_make_a_chunk_absent_while_another_i
     assert_not_called_absent(&cluster, &stored).await;
 
     cluster.restart(2).await;
-    let found = cluster.site().search(&ids(&stored)).await.unwrap();
-    assert_eq!(Vec::from_iter(found.into_iter().flatten()), stored);
+    assert_found_again(&cluster, &stored).await;
 }
