@@ -10,8 +10,16 @@ These showed on a machine of 32 cores at loads of 80 to 290.
 | `scattered_writes_replace_no_leaf_until_it_has_many` | Too few leaves were replaced in 1 run of 40 | Which patches are ripe depends on where in a round a background fold falls | Folds now fall between rounds. All of 150 runs replaced 298 leaves, where over 250 must be |
 | The case `wrong-stalled-leader-makes-healthy-nodes-down` | Its set-up failed 5 runs of 5 at a load of about 250 | It needs 4,096 catalog writes, and allowed 70 s for them | It counts commands, and gives up after 70 s without a snapshot |
 | The case `hang-import-with-one-full-and-one-dead-node` | Its set-up failed 2 runs of 60 | It fills a node by a random number of steps, each of about 2 s, and allowed 40 s | It counts steps |
+| The case `wrong-drain-succeeds-with-guest-lost` | Its set-up failed 22 runs of 27 at loads of up to 290 | It delayed each of the catalog's syncs by 0.4 s. A round of memory folds the disks with two, which left about 30 ms of the second that a drain plans for | The same delay begins once the memory has crossed. It still shows the bug in 0.6.0 |
+| `a_move_with_time_to_spare_lands_complete_and_does_not_wait_it_out` | 2 runs of 26, both with three tests pinned to two cores of the loaded machine | The rounds went on for about 20 s, and the guests were then stopped for under 3 s. So the rounds had not caught up, and the move handed over as the manual says | None. It needs a machine that does a round in 4 s |
+| `a_domain_whose_move_fails_runs_on_at_the_source_and_nowhere_else` | It passed in 204, 219 and 285 s | In the slowest, a move failed only 117 s after its destination's agent had restarted. By the code, all of the memory is on the 4 Mbit/s link at once, and a host answers only whole batches | None |
+| `domains_go_there_and_back_and_leave_a_draining_host` | Both guests on one host | Placement weighs the hosts' speeds | The hosts count as having room for one guest each, so the test demands one on each again |
 
 The first guess for the second was that cuts kept background folds from finishing. Only waiting for those still failed 3 runs of 150, with 230 or 231 leaves.
+
+Where folds may fall anywhere, the test now demands as many after one more fold of full size.
+
+Replacing strace in the drain's case was not enough by itself: it still failed 1 run of 3.
 
 The third had a worse fault, which was never seen to strike. Its first voter has no disk of its own, so if that had led again the case would have frozen the machine's file system.
 
@@ -21,7 +29,6 @@ The third had a worse fault, which was never seen to strike. Its first voter has
 |---|---|---|
 | `a_cancelled_job_leaves_the_flock_running_and_nothing_half_made` | Once in 35 runs, 117 kB outlived three cycles | 300 runs, 120 of them pinned four at a time to two cores, and 123 scripted cancels followed by a cut link. None failed, and in 48 that were watched nothing was stored after healing |
 | `a_cut_half_way_stalls_reads_and_resends_nothing_confirmed` | Now and then | 150 runs, 40 of them pinned two at a time to two cores. None failed |
-| `a_move_with_time_to_spare_lands_complete_and_does_not_wait_it_out` | Under heavy load | 70 runs. None failed |
 | `many_readers_get_a_chunk_after_the_first_goes_away` | Once, 31 chunks crossed for 29 | It did not recur in 790 runs |
 
 In the scripted runs a cancelled job left 93 to 240 kB, and one cycle freed it. So 117 kB may be all of it, with no cycle sweeping, and not a late piece. The
@@ -29,8 +36,8 @@ test prints the site's status and a further cycle when it fails. One late path i
 
 The second test has a guest read a whole arriving disk, so [the wait for slow pieces](bugs/promise-guest-reads-cross-twice.md) may bear on it.
 
-By the code, the third hands over incomplete if a round takes over 4 s and gains nothing on those before, or if the last changes take 10 s. The manual allows both, and a stalled machine could cause either. The test prints the job when it fails.
+The first two also passed 32 and 27 more runs, at loads of up to 290.
 
-The fourth fits a guest's fetch going round a node that is silent for 0.3 s, which P6 allows. None of these was shown.
+The third fits a guest's fetch going round a node that is silent for 0.3 s, which P6 allows. None of these was shown.
 
 A claim that goes unanswered cannot be what fails the case `promise-guest-reads-cross-twice` on `chunks_sent_again`, since such a fetch is not counted there.

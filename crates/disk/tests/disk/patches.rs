@@ -112,8 +112,7 @@ async fn leaves_replaced(site: &Site, base: Root, root: Root) -> usize {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn scattered_writes_replace_no_leaf_until_it_has_many() {
-    let replaced = scatter_in_rounds(false).await;
-    assert!(replaced > 250, "{replaced}");
+    scatter_in_rounds(false).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
@@ -121,8 +120,7 @@ async fn scattered_writes_read_back_wherever_folds_fall() {
     scatter_in_rounds(true).await;
 }
 
-/// Checks the snapshots of some rounds, and returns how many leaves the last has replaced.
-async fn scatter_in_rounds(may_fold_in_round: bool) -> usize {
+async fn scatter_in_rounds(may_fold_in_round: bool) {
     let cluster = testing::cluster(3).await;
     let site = cluster.site();
     let (mut model, base) = Model::create(&site, FANOUT + 44).await;
@@ -140,13 +138,28 @@ async fn scatter_in_rounds(may_fold_in_round: bool) -> usize {
         snapshots.extend((round % 7 == 1).then(|| (root, model.clone())));
     }
     assert_eq!(leaves_replaced(&site, base, snapshots[0].0).await, 0);
-    let last = snapshots.last().unwrap().0;
-    let replaced = leaves_replaced(&site, base, last).await;
+    let mut last = snapshots.last().unwrap().0;
     assert!(tree::patch_refs(&site, last).await.unwrap().len() < 24);
+    if may_fold_in_round {
+        // A fold that falls early in a round has too few writes to pay for a merge. One of full size
+        // must make up for that, though it touches only four leaves itself.
+        let open_cut = disk.hold_writes().release();
+        for offset in (0..4 * SPAN_BYTES).step_by(MIB) {
+            let data = noise(offset + 2, MIB);
+            disk.write(offset, data.clone(), false).await.unwrap();
+            let blocks = data.chunks(4096).map(|block| data.slice_ref(block));
+            model.written.extend((offset..).step_by(4096).zip(blocks));
+        }
+        drop(open_cut);
+        timeout(PATIENCE, testing::finish_upkeep(&disk)).await.unwrap();
+        last = disk.hold_writes().release().root(&hold).await.unwrap().root;
+        snapshots.push((last, model));
+    }
+    let replaced = leaves_replaced(&site, base, last).await;
+    assert!(replaced > 250, "{replaced}");
     for (root, model) in snapshots {
         model.check(&site, root).await;
     }
-    replaced
 }
 
 #[tokio::test(flavor = "multi_thread")]

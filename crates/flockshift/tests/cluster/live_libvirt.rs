@@ -13,7 +13,7 @@ use tempfile::TempDir;
 use tokio::process::{Child, Command};
 
 use crate::guest_move::describe_tiny;
-use crate::live_move::{Guests, WORDS, configure, number};
+use crate::live_move::{Guests, WORDS, configure, leave_room_for, number};
 
 const PACKAGING: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging");
 const FIRST: &str = "default:tiny:vm0";
@@ -122,6 +122,9 @@ async fn launch(vms: usize, hosts: &str) -> Result<Sites> {
         }
         lab.healthy(site).await?;
     }
+    if vms > 1 {
+        leave_room_for(&lab, 1).await?;
+    }
     let one = describe_tiny(&lab, WORDS)?;
     Ok(Sites { guests: Guests::launch_in(lab, &one, vms, &["--disks-only"]).await?, libvirts })
 }
@@ -133,25 +136,15 @@ async fn running(libvirts: &[Libvirt]) -> Result<Vec<usize>> {
 #[tokio::test]
 async fn domains_go_there_and_back_and_leave_a_draining_host() -> Result<()> {
     let Sites { guests, libvirts } = &mut launch(2, "2").await?;
-    // Placement weighs each host's speed, so on a busy machine both may be on one.
-    let placed = async |guests: &Guests, site: &str| {
-        let shown = guests.lab.json(&["show", &format!("{site}:tiny")]).await?;
-        let count = |host: &str| (0..2).filter(|vm| shown["vms"][vm]["host"] == host).count();
-        anyhow::Ok(Vec::from_iter(libvirts.iter().map(|libvirt| count(&libvirt.host))))
-    };
-    let at_first = placed(guests, "east").await?;
-    for (from, to) in [("east", "west"), ("west", "east")] {
+    for (from, to, counts) in [("east", "west", [0, 0, 1, 1]), ("west", "east", [1, 1, 0, 0])] {
         let done = guests.fly(from, to, &[]).await?;
         assert!(number(&done, "memory_bytes") < 80 << 20, "cached files crossed: {done}");
-        let counts = placed(guests, to).await?;
-        assert_eq!(counts.iter().sum::<usize>(), 2);
         assert_eq!(running(libvirts).await?, counts);
     }
-    assert_eq!(running(libvirts).await?, at_first);
-    let (drained, left) = if at_first[0] > 0 { (0, [0, 2, 0, 0]) } else { (1, [2, 0, 0, 0]) };
-    guests.lab.json(&["node", "drain", "east", &libvirts[drained].host, "--wait"]).await?;
+    leave_room_for(&guests.lab, 2).await?;
+    guests.lab.json(&["node", "drain", "east", &libvirts[0].host, "--wait"]).await?;
     guests.run_on_at("east").await?;
-    assert_eq!(running(libvirts).await?, left);
+    assert_eq!(running(libvirts).await?, [0, 2, 0, 0]);
 
     guests.lab.json(&["stop", "east:tiny"]).await?;
     assert!(std::fs::read_to_string(guests.lab.dir().join("vm0.console"))?.contains("FLOCK-OFF"));

@@ -10,6 +10,7 @@ use lab::harness::{Lab, PATIENCE, text};
 use lab::wait::until;
 use serde_json::Value;
 
+use crate::flock_support::inside;
 use crate::guest_move::{describe_tiny, writes};
 
 const BINARY: &str = env!("CARGO_BIN_EXE_flockshift");
@@ -25,6 +26,28 @@ pub async fn configure(lab: &Lab, host: &str, key: &str, value: &str) -> anyhow:
     lab.kill(host)?;
     std::fs::write(file, settings.to_string())?;
     lab.start(host).await
+}
+
+#[derive(Clone, serde::Serialize, serde::Deserialize)]
+struct HostFacts(Value);
+
+impl catalog::Record for HostFacts {
+    const TABLE: &str = "host";
+}
+
+/// Has every host count as having the memory for just so many guests, until it restarts. Placement
+/// otherwise goes by the hosts' speeds, which on a busy machine can put two guests on one.
+pub async fn leave_room_for(lab: &Lab, guests: u64) -> anyhow::Result<()> {
+    for site in Side::BOTH {
+        let inside = inside(lab, &lab.nodes(site, Role::Link)[0])?;
+        for host in lab.nodes(site, Role::Host) {
+            let read = async || inside.catalog().get::<HostFacts>(&host).await?.context("none");
+            let mut facts = until("a host's facts", PATIENCE, read).await?;
+            facts.0["memory_bytes"] = (guests * (192 << 20)).into();
+            inside.catalog().put(&host, &facts).await?;
+        }
+    }
+    Ok(())
 }
 
 /// Guests that count on their disks and check their memory, wherever they run.
@@ -261,7 +284,11 @@ async fn a_move_that_fails_or_is_cancelled_leaves_the_guests_running() -> anyhow
 
 #[tokio::test]
 async fn a_drain_moves_one_hosts_guests_and_leaves_the_others_running() -> anyhow::Result<()> {
-    let mut guests = Guests::launch(2, &["--hosts", "2"]).await?;
+    let lab = Guests::lab(&["--hosts", "2"]).await?;
+    leave_room_for(&lab, 1).await?;
+    let one = describe_tiny(&lab, WORDS)?;
+    let mut guests = Guests::launch_in(lab, &one, 2, &[]).await?;
+    leave_room_for(&guests.lab, 2).await?;
     let hosts = guests.hosts("east").await?;
     assert_ne!(hosts[0], hosts[1]);
     guests.lab.json(&["node", "drain", "east", &hosts[0], "--wait"]).await?;

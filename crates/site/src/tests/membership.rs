@@ -20,6 +20,25 @@ async fn impatient_cluster(nodes: usize) -> Cluster {
     Cluster::with_options(nodes, Options { settings, ..Options::default() }).await
 }
 
+/// Has the planner make a layout when these nodes are overdue, which must keep them. The first
+/// node that it lets in shows that it is timing their outage.
+async fn assert_kept_by_planner(cluster: &mut Cluster, nodes: &[usize]) {
+    let planner = cluster.running().next().unwrap().site.clone();
+    let is_timed = |&node: &usize| {
+        let (members, name) = (planner.members(), cluster.name(node));
+        !members.is_up(&name) && members.get(&name).unwrap().state == catalog::NodeState::Active
+    };
+    eventually("the planner sees the outage", async || nodes.iter().all(is_timed)).await;
+    for pause in [Duration::ZERO, cluster.options.settings.replace_after] {
+        tokio::time::sleep(pause).await;
+        let added = cluster.add().await;
+        eventually("a new node is let in", async || is_member(cluster, added).await).await;
+    }
+    for &node in nodes {
+        assert!(is_member(cluster, node).await, "node {node} was given up");
+    }
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_site_grows_from_one_node_and_replaces_all_of_them_under_load() {
     let mut cluster = Cluster::start(1).await;
@@ -119,6 +138,7 @@ async fn two_owners_are_not_both_given_up_while_the_third_is_behind() {
         let removed = site.remove(&cluster.name(node), false, &[]).await;
         assert!(matches!(removed, Err(AdminError::Refused(_))), "{removed:?}");
     }
+    assert_kept_by_planner(&mut cluster, &[one, other]).await;
 
     cluster.restart(one).await;
     cluster.restart(other).await;
@@ -140,6 +160,7 @@ async fn two_owners_are_not_given_up_while_the_third_is_off_for_maintenance() {
         site.set_maintenance(&cluster.name(node), false).await.unwrap();
     }
     tokio::time::sleep(4 * cluster.options.settings.replace_after).await;
+    assert_kept_by_planner(&mut cluster, &owners[1..]).await;
     for node in owners {
         assert!(is_member(&cluster, node).await);
     }
