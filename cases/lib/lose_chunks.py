@@ -1,5 +1,6 @@
 """Corrupts every copy of a chunk in a `dev` cluster, and waits for the site to mend it."""
 
+import os
 import time
 from pathlib import Path
 
@@ -19,6 +20,15 @@ def lose(c, site: str, needle: bytes) -> int:
                     file.write(bytes(len(needle)))
                 places += 1
     return places
+
+
+def lose_by_hand(s, needle: bytes) -> None:
+    """As `lose`, in sites that were made by hand."""
+    for pack in s.home.glob("*/data/store/packs/*"):
+        at, content = -1, pack.read_bytes()
+        with open(pack, "r+b") as file:
+            while (at := content.find(needle, at + 1)) >= 0:
+                os.pwrite(file.fileno(), bytes(len(needle)), at)
 
 
 def lose_unnoticed(c, kill_owner: bool) -> bytes:

@@ -14,5 +14,5 @@ header alone, and one that cannot be read is kept and reported as a fault.
 **Not taken.** The first fix took EIO for damage, and read such sectors as zeros. That lost data to errors that pass:
 see the two `loss-passing-read-error-…` entries on the catalog and on journal segments.
 
-**Cost.** A segment with an unreadable header keeps its space until it is deleted by hand. A copy with a bad sector is
-of no use in piecing a journal together.
+**Cost.** A segment with an unreadable header keeps its space until it is deleted by hand. A copy with a bad sector was
+of no use in piecing a journal together, which is [now fixed](hang-bad-sectors-in-different-places-lock-a-journal.md).

@@ -177,6 +177,18 @@ impl SegmentFile {
     }
 
     pub fn fence_and_read(&self, position: u64) -> Result<Slice, Refusal> {
+        self.fence_and(File::read_exact_at, position)
+    }
+
+    pub fn fence_and_salvage(&self, position: u64) -> Result<Slice, Refusal> {
+        self.fence_and(read_around_bad_sectors, position)
+    }
+
+    fn fence_and(
+        &self,
+        read: fn(&File, &mut [u8], u64) -> io::Result<()>,
+        position: u64,
+    ) -> Result<Slice, Refusal> {
         let (end, vouched) = {
             let mut tail = self.tail.lock();
             self.close(&mut tail);
@@ -186,7 +198,7 @@ impl SegmentFile {
             return Err(Refusal::Unknown);
         }
         let mut bytes = vec![0; end.saturating_sub(position).min(SLICE_BYTES as u64) as usize];
-        match self.file.read_exact_at(&mut bytes, self.offset_of(position.min(end))) {
+        match read(&self.file, &mut bytes, self.offset_of(position.min(end))) {
             Ok(()) => Ok(Slice { bytes: bytes.into(), end, vouched }),
             // Cut short behind our back: a damaged copy is one that ends early.
             Err(error) if error.kind() == io::ErrorKind::UnexpectedEof => {
@@ -222,6 +234,19 @@ impl SegmentFile {
 /// A bad sector gives this, and so does a flipped bit on a file system with checksums.
 pub(super) fn is_unreadable(error: &io::Error) -> bool {
     Errno::from_io_error(error) == Some(Errno::IO)
+}
+
+fn read_around_bad_sectors(file: &File, bytes: &mut [u8], mut offset: u64) -> io::Result<()> {
+    let ragged = offset.next_multiple_of(SECTOR_BYTES as u64) - offset;
+    let (first, rest) = bytes.split_at_mut(bytes.len().min(ragged as usize));
+    for sector in [first].into_iter().chain(rest.chunks_mut(SECTOR_BYTES)) {
+        match file.read_exact_at(sector, offset) {
+            Err(error) if is_unreadable(&error) => sector.fill(0),
+            read => read?,
+        }
+        offset += sector.len() as u64;
+    }
+    Ok(())
 }
 
 fn mark(position: u64) -> [u8; MARK_BYTES] {

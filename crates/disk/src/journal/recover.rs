@@ -13,7 +13,7 @@ use tokio::time::timeout;
 
 use super::chain::{Chain, Found, Segment, Verdict, choose};
 use super::nodes::{Fault, Nodes, describe};
-use super::wire::{Fence, Refusal, SyncedTo};
+use super::wire::{Fence, Refusal, Salvage, SyncedTo};
 use crate::DiskError;
 use crate::entry::Entry;
 
@@ -60,7 +60,11 @@ async fn recover_segment(
             Verdict::Take(_) | Verdict::Lost => None,
         };
         match next {
-            Some((index, Ok(copy))) => copies[index] = Some(copy),
+            Some((index, Ok(copy))) => {
+                faults
+                    .extend(copy.fault.clone().map(|fault| (segment.nodes[index].clone(), fault)));
+                copies[index] = Some(copy);
+            }
             Some((index, Err(fault))) => faults.push((segment.nodes[index].clone(), fault)),
             None => break (verdict, entries),
         }
@@ -92,24 +96,32 @@ async fn recover_segment(
 struct Copy {
     /// `None` if the node has no copy.
     stream: Option<Bytes>,
-    /// Its node vouches for it, and every entry checks out.
+    /// Its node vouches for it, and every entry checks out or there is a `fault`.
     is_whole: bool,
     /// A bad entry before this position is damage, and not a tail that a power cut tore.
     sound_to: u64,
+    /// Why some sectors of `stream` are zeros. They may read again, so the copy counts as an answer
+    /// only once the others have filled all its holes.
+    fault: Option<Fault>,
 }
 
 /// Pieces the entries together from all the copies so far, and says whether those are all.
 fn judge(copies: &[Option<Copy>], from: u64, end: Option<u64>) -> (Verdict, Vec<Entry>) {
-    let answered = || copies.iter().flatten();
-    let streams: Vec<_> = answered().filter_map(|copy| copy.stream.clone()).collect();
+    let streams: Vec<_> = copies.iter().flatten().filter_map(|copy| copy.stream.clone()).collect();
     let entries = Entry::decode_all(from, &streams);
     let reach = entries.last().map_or(from, Entry::end);
+    let counts = |copy: &&Copy| {
+        let has = from + copy.stream.as_ref().map_or(0, Bytes::len) as u64;
+        copy.fault.is_none() || reach >= end.unwrap_or(has).min(has)
+    };
+    let copies = Vec::from_iter(copies.iter().map(|copy| copy.as_ref().filter(counts)));
+    let answered = || copies.iter().flatten();
     let found = |copy: &Copy| match copy {
         Copy { stream: None, .. } => Found::Nothing,
         Copy { is_whole: true, .. } => Found::Whole { end: reach },
         _ => Found::Part { end: reach },
     };
-    let found: Vec<_> = copies.iter().map(|copy| copy.as_ref().map(found)).collect();
+    let found: Vec<_> = copies.iter().map(|copy| copy.map(found)).collect();
     let known_end = answered().map(|copy| copy.sound_to).max().filter(|&known| known > reach);
     let known_end = known_end.filter(|_| !answered().any(|copy| copy.is_whole));
     (choose(&found, end.or(known_end)), entries)
@@ -131,11 +143,15 @@ async fn read_copy(
             _ => Err(Fault::Silent("its address is not known yet".into())),
         };
     };
-    let (mut stream, mut vouched, mut own_turn) = (Vec::new(), true, None);
+    let (mut stream, mut vouched, mut own_turn, mut fault) = (Vec::new(), true, None, None);
     loop {
         let position = from + stream.len() as u64;
         let slice = match nodes.call(&node, &Fence { segment, position }).await {
             Err(Fault::Refused(Refusal::Unknown)) => return nothing,
+            Err(failed @ Fault::Refused(Refusal::Failed(_))) => {
+                fault = Some(failed.clone());
+                nodes.call(&node, &Salvage { segment, position }).await.map_err(|_| failed)?
+            }
             other => other?,
         };
         vouched &= slice.vouched;
@@ -143,10 +159,11 @@ async fn read_copy(
         if slice.bytes.is_empty() || from + stream.len() as u64 >= slice.end {
             let stream = Bytes::from(stream);
             let entries = Entry::decode_all(from, std::slice::from_ref(&stream));
-            let is_whole = vouched && entries.last().map_or(from, Entry::end) >= slice.end;
+            let is_whole = vouched
+                && (fault.is_some() || entries.last().map_or(from, Entry::end) >= slice.end);
             let sound_to =
                 if vouched { slice.end } else { synced_to(nodes, &node, segment).await? };
-            return Ok(Copy { stream: Some(stream), is_whole, sound_to });
+            return Ok(Copy { stream: Some(stream), is_whole, sound_to, fault });
         }
         if own_turn.is_none() {
             own_turn = Some(turn.lock().await);
@@ -161,5 +178,45 @@ async fn synced_to(nodes: &Nodes, node: &Peer, segment: u64) -> Result<u64, Faul
         // A node of release 0.5.0 keeps no mark.
         Err(RpcError::Refused(_)) => Ok(0),
         Err(error) => Err(Fault::Silent(error.to_string())),
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A copy of three entries, of which one gave a read error.
+    fn holed(hole: u64, is_vouched: bool) -> Copy {
+        let mut stream = Vec::new();
+        for number in 0..3 {
+            let start = stream.len();
+            Entry { position: start as u64, range: 0..1, data: None, _budget: None }
+                .encode(&mut stream);
+            if number == hole {
+                stream[start..].fill(0);
+            }
+        }
+        let (sound_to, fault) = (stream.len() as u64, Some(Refusal::Failed("EIO".into()).into()));
+        Copy { stream: Some(stream.into()), is_whole: is_vouched, sound_to, fault }
+    }
+
+    #[test]
+    fn read_errors_neither_shorten_a_journal_nor_make_it_lost() {
+        for (is_vouched, end) in
+            [false, true].into_iter().flat_map(|it| [(it, None), (it, Some(holed(0, it).sound_to))])
+        {
+            let judge = |holes: [Option<u64>; 3]| {
+                let copies = holes.map(|hole| {
+                    Some(hole.map_or_else(Copy::default, |hole| holed(hole, is_vouched)))
+                });
+                judge(&copies, 0, end)
+            };
+            let (verdict, entries) = judge([0, 1, 2].map(Some));
+            assert!(matches!(verdict, Verdict::Take(_)) && entries.len() == 3);
+            for hole in (0..3).map(Some) {
+                assert!(matches!(judge([hole; 3]).0, Verdict::Wait));
+                assert!(matches!(judge([hole, None, None]).0, Verdict::Wait));
+            }
+        }
     }
 }

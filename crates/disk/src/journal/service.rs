@@ -14,7 +14,9 @@ use tokio_util::sync::CancellationToken;
 
 use super::file::{SegmentFile, is_unreadable, sync_parent};
 use super::janitor;
-use super::wire::{Append, Create, CreateInTerm, Delete, Fence, Probe, Refusal, Sync, SyncedTo};
+use super::wire::{
+    Append, Create, CreateInTerm, Delete, Fence, Probe, Refusal, Salvage, Sync, SyncedTo,
+};
 
 /// New segments are refused below this much free space, which is left for folds and collection.
 const FREE_BYTES_MIN: u64 = 64 << 20;
@@ -95,6 +97,9 @@ pub fn serve(
     route(router, &shelf, |shelf, Sync { segment }| shelf.get(segment)?.sync());
     route(router, &shelf, |shelf, Fence { segment, position }| {
         shelf.get(segment)?.fence_and_read(position)
+    });
+    route(router, &shelf, |shelf, Salvage { segment, position }| {
+        shelf.get(segment)?.fence_and_salvage(position)
     });
     route(router, &shelf, |shelf, SyncedTo { segment }| shelf.get(segment)?.synced_to());
     route(router, &shelf, |shelf, Probe { segment }| Ok(shelf.get(segment)?.is_vouched()));

@@ -70,6 +70,11 @@ method! {
 }
 
 method! {
+    /// As [`Fence`], with zeros for the sectors that cannot be read. Release 0.6.0 does not know it.
+    Salvage "journal.salvage.v1" { segment: u64, position: u64 } -> Slice
+}
+
+method! {
     /// Asks for a position up to which the node's copy is known to have been synced.
     SyncedTo "journal.synced-to.v1" { segment: u64 } -> u64
 }

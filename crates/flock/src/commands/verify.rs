@@ -14,11 +14,12 @@ use format::{BLOCK_BYTES, Extent, FANOUT, Fingerprint, Name, Page, Root};
 use futures::{StreamExt, stream};
 use rpc::Router;
 use serde::{Deserialize, Serialize};
-use site::Site;
+use site::{Loss, Site};
 use tree::ReadError;
 
+use super::lease::Lease;
 use crate::flocks::heir;
-use crate::records::Key;
+use crate::records::{Flock, Key};
 use crate::{Error, Export, Flocks, Result, Verified, mend};
 
 /// Up to 64 MiB of data for one disk, and 256 MiB for many that share nothing, in all its copies.
@@ -230,20 +231,51 @@ impl Flocks {
             }
             flocks.export_end(&project, &id).await
         });
-        let verified = self.verify_all(flock, &export).await;
+        let verify = async {
+            let loss = self.catalog().get::<Loss>(Loss::KEY).await?.unwrap_or_default();
+            let verified = self.verify_all(flock, &export).await?;
+            self.note_verified(key, &export, verified.ok, loss).await.map(|()| verified)
+        };
+        let verified = verify.await;
         drop(walking);
         let _ = lease.await;
-        let verified = verified?;
+        verified
+    }
+
+    /// Records what a walk found, as far as that still holds. `loss` is from before it began.
+    async fn note_verified(&self, key: &Key, export: &Export, ok: bool, loss: Loss) -> Result<()> {
+        let (members, snapshot) = (self.members(), &Name::new(&export.snapshot).ok());
         // With a node down, a chunk that has no copy within reach need not be lost.
-        if verified.ok
-            || self.members().with_role(Role::Storage).all(|node| self.members().is_up(&node.name))
-        {
-            let snapshot = &Name::new(&export.snapshot).ok();
-            let note =
-                |tx| async move { mend::note(&tx, key, snapshot.as_ref(), verified.ok).await };
-            self.transact(note).await?;
-        }
-        Ok(verified)
+        let are_all_up = members.with_role(Role::Storage).all(|node| members.is_up(&node.name));
+        self.transact(|tx| async move {
+            // Without its pin, the walk may have missed what was only collected.
+            Lease::find(&tx, &key.project, &export.id).await?.ok_or_else(|| {
+                Error::NotFound(format!(
+                    "this `verify` of {key} was ended, as by the flock's deletion"
+                ))
+            })?;
+            let holds = if ok { Loss::read(&tx).await?.floor == loss.floor } else { are_all_up };
+            if !holds {
+                return Ok(());
+            }
+            if let Some(name) = snapshot {
+                let flock = Flock::load(&tx, key).await?;
+                let is_same = match flock.entry(name) {
+                    Ok(entry) => {
+                        let roots = HashSet::<Root>::from_iter(export.description.roots());
+                        let now = flock.contents(&tx, entry).await?.roots();
+                        roots == HashSet::from_iter(now)
+                    }
+                    Err(_) => false,
+                };
+                if !is_same {
+                    // The name means something else now, but other snapshots may share what is lost.
+                    return if ok { Ok(()) } else { Ok(Loss::record(&tx).await?) };
+                }
+            }
+            mend::note(&tx, key, snapshot.as_ref(), ok).await
+        })
+        .await
     }
 
     async fn verify_all(&self, flock: &Name, export: &Export) -> Result<Verified> {

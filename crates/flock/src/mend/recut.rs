@@ -22,6 +22,7 @@ const PROBES: usize = 16;
 type Places = Vec<(Fingerprint, Range<u64>)>;
 
 /// Tries the disks of each flock's newest snapshot, but none that is in `tried` for this `path`.
+/// A try counts only if all that it needed could be read, since an import may yet mend that.
 pub async fn from_equal_disks(
     flocks: &Flocks,
     path: &str,
@@ -40,28 +41,36 @@ pub async fn from_equal_disks(
     }
     donors.retain(|donor| !broken.contains(donor) && !tried.contains(&(path.into(), *donor)));
     let site = &flocks.site.bulk();
+    let mut unproven = HashSet::new();
     for root in broken.iter().filter(|root| donors.iter().any(|donor| donor.size == root.size)) {
-        let mut places = places(site, *root, flocks.lost_below(&[*root]).await?).await?;
+        let mut map = Reads::default();
+        let mut places = places(site, *root, flocks.lost_below(&[*root]).await?, &mut map).await?;
         for donor in donors.iter().filter(|donor| donor.size == root.size) {
-            let floor = repair_floor(flocks).await?;
+            let (floor, mut reads) = (repair_floor(flocks).await?, map);
             let probes = Vec::from_iter(places.iter().step_by(places.len() / PROBES + 1).cloned());
-            if recut(site, *donor, probes.clone(), floor).await?.len() < probes.len() {
-                places = recut(site, *donor, places, floor).await?;
+            if recut(site, *donor, probes.clone(), floor, &mut reads).await?.len() < probes.len() {
+                places = recut(site, *donor, places, floor, &mut reads).await?;
             }
+            unproven.extend(reads.met_a_hole.then_some(*donor));
         }
     }
-    tried.extend(donors.into_iter().map(|donor| (path.into(), donor)));
+    tried.extend(donors.difference(&unproven).map(|donor| (path.into(), *donor)));
     Ok(())
 }
 
 /// Where each lost chunk would lie on the disk if all of it were still in use.
-async fn places(site: &Site, root: Root, lost: Vec<Fingerprint>) -> Result<Places> {
+async fn places(
+    site: &Site,
+    root: Root,
+    lost: Vec<Fingerprint>,
+    reads: &mut Reads,
+) -> Result<Places> {
     let (lost, mut places) = (HashSet::<_>::from_iter(lost), HashMap::new());
     let bytes = |blocks: u16| u64::from(blocks) * BLOCK_BYTES as u64;
     for start in (0..root.size).step_by(WINDOW_BYTES as usize) {
         let window = start..root.size.min(start + WINDOW_BYTES);
         for (span, leaf) in
-            unless_lost(tree::leaves(site, root, &[window]).await)?.unwrap_or_default()
+            reads.unless_lost(tree::leaves(site, root, &[window]).await)?.unwrap_or_default()
         {
             for extent in leaf.extents.iter().filter(|extent| lost.contains(&extent.chunk)) {
                 let used_from = span * SPAN_BYTES + bytes(extent.block);
@@ -76,11 +85,17 @@ async fn places(site: &Site, root: Root, lost: Vec<Fingerprint>) -> Result<Place
 }
 
 /// Stores the chunks whose bytes `donor` has, and returns the others.
-async fn recut(site: &Site, donor: Root, places: Places, floor: u64) -> Result<Places> {
+async fn recut(
+    site: &Site,
+    donor: Root,
+    places: Places,
+    floor: u64,
+    reads: &mut Reads,
+) -> Result<Places> {
     let mut left = Places::new();
     for (id, range) in places {
         let read = tree::read(site, donor, range.start..range.end.min(donor.size)).await;
-        let chunk = unless_lost(read)?.and_then(|read| {
+        let chunk = reads.unless_lost(read)?.and_then(|read| {
             let mut bytes = read.to_vec();
             bytes.resize((range.end - range.start) as usize, 0);
             Chunk::verify(id, bytes.into()).ok()
@@ -93,11 +108,19 @@ async fn recut(site: &Site, donor: Root, places: Places, floor: u64) -> Result<P
     Ok(left)
 }
 
-fn unless_lost<T>(read: Result<T, ReadError>) -> Result<Option<T>> {
-    match read {
-        Err(ReadError::Missing(_) | ReadError::Unfound { .. } | ReadError::Malformed(_)) => {
-            Ok(None)
+#[derive(Clone, Copy, Default)]
+struct Reads {
+    met_a_hole: bool,
+}
+
+impl Reads {
+    fn unless_lost<T>(&mut self, read: Result<T, ReadError>) -> Result<Option<T>> {
+        self.met_a_hole |= read.as_ref().is_err_and(|error| error.absent().is_some());
+        match read {
+            Err(ReadError::Missing(_) | ReadError::Unfound { .. } | ReadError::Malformed(_)) => {
+                Ok(None)
+            }
+            read => Ok(Some(read?)),
         }
-        read => Ok(Some(read?)),
     }
 }
