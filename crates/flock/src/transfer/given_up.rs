@@ -49,7 +49,7 @@ pub async fn answer(flocks: &Flocks, letter: &Letter, id: &str) -> Result<Option
 
 /// Ends a copy that [awaits its source's word](Job::awaits_word). It is done if the source has forgotten it.
 pub async fn agree(flocks: &Flocks, id: &str) -> Result<()> {
-    let write = |tx: Txn| async move {
+    let write = |tx: Txn, is_knock: bool| async move {
         let job = Job::<Incoming>::load(&tx, id).await?;
         // A letter needs the flock's term, so without one the source must write first.
         let Some(flock) = job.find_flock(&tx).await? else {
@@ -57,15 +57,22 @@ pub async fn agree(flocks: &Flocks, id: &str) -> Result<()> {
             return Err(Error::Unavailable(text));
         };
         let report = answer::report(&tx, &job.flock, &job.lineage, id, Want::Nothing).await?;
-        let body = Body::Committed { id: id.into(), report: Box::new(report) };
+        let body = match is_knock {
+            true => Body::Ending { id: id.into() },
+            false => Body::Committed { id: id.into(), report: Box::new(report) },
+        };
         Ok((Letter::new(flocks, &job.flock, &job.lineage, &flock.standing.term, body), job.task))
     };
-    let (letter, task) = flocks.transact(write).await?;
-    let ending = match letter.send(flocks, &task.from).await {
-        // A link node of release 0.6.0 lets a source part without ending the job.
-        Err(error) if error.is_transient() && !task.parted => return Err(error),
-        answer => answer.ok().and_then(|answer| answer.ending),
-    };
+    let mut ending = None;
+    // A report that waited in a cut link could arrive after the job had been given up here.
+    for is_knock in [true, false] {
+        let (letter, task) = flocks.transact(|tx| write(tx, is_knock)).await?;
+        match letter.send(flocks, &task.from).await {
+            // A link node of release 0.6.0 lets a source part without ending the job.
+            Err(error) if error.is_transient() && !task.parted => return Err(error),
+            answer => ending = answer.ok().and_then(|answer| answer.ending).or(ending),
+        }
+    }
     end(flocks, id, &ending.unwrap_or(Outcome::Done)).await
 }
 
