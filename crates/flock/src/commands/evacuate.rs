@@ -62,7 +62,10 @@ impl Flocks {
 }
 
 pub async fn run(runner: &Runner, task: &Evacuation) -> Result<()> {
-    runner.lock().await?;
+    let flock = match runner.lock().await {
+        Err(refusal) if !refusal.is_transient() => return finish_if_gone(runner, &refusal).await,
+        locked => locked?,
+    };
     let Some(verdict) = &task.verdict else {
         // A runner that takes over from one that had paused the guests fails here, and so resumes them.
         let verdict = &match carry(runner, &task.host).await {
@@ -81,7 +84,10 @@ pub async fn run(runner: &Runner, task: &Evacuation) -> Result<()> {
         };
         return runner.update(decide).await;
     };
-    vms::resume_paused(runner).await?;
+    // The flock may have stopped while the job waited for it.
+    if flock.mode().is_some() {
+        vms::resume_paused(runner).await?;
+    }
     let verdict = &match verdict {
         Ok(()) => boot_lost(runner, &task.moved).await?,
         failed => failed.clone(),
@@ -95,6 +101,24 @@ pub async fn run(runner: &Runner, task: &Evacuation) -> Result<()> {
             Some(flock),
             verdict.clone().map_or_else(Outcome::Failed, |()| Outcome::Done),
         );
+        Ok(())
+    };
+    runner.update(finish).await
+}
+
+/// A flock that has left the site while the job waited for it cannot be locked, and needs no drain.
+async fn finish_if_gone(runner: &Runner, refusal: &Error) -> Result<()> {
+    let finish = |tx: Txn, mut job: Evacuating| async move {
+        // The guests of a live move lie paused here until it ends, and may yet go on.
+        let berths = match job.find_flock(&tx).await?.and_then(|flock| flock.moving) {
+            Some(id) => host::berths(&tx, &id).await?,
+            None => Vec::new(),
+        };
+        let assigned = host::assignments(&tx, &job.flock.path()).await?;
+        if job.locked || !assigned.is_empty() || !berths.is_empty() {
+            return Err(refusal.clone());
+        }
+        job.finish(&tx, None, Outcome::Done);
         Ok(())
     };
     runner.update(finish).await
