@@ -11,6 +11,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Every bug](bugs/README.md) | One file each, with its cause, its fix and its test |
 | [Who may dial again](who-may-dial-again.md) | A socket is kept only if every client of the last launch is known to be off |
 | [Waiting for a guest that has not dialled again](absent-guests.md) | A stop goes by which processes run and who has written, and a failed one runs the start hook |
+| [What a fence leaves of a hooked launch](fenced-guests.md) | Its folder stays, and the tickets of cut-off clients are set aside |
 | [Suspicions about guests and disks](leads-about-guests.md) | Five that showed no bug, and how each was tried |
 | [Writes that cannot be folded](unfolded-writes.md) | A root stands for its disk only once its journal is closed |
 | [The order of snapshots](snapshot-order.md) | Term and sequence decide which is newest, and no clock does |
