@@ -13,7 +13,7 @@ const ACTIVE: u8 = 0x80;
 /// How the code begins that GNU Parted puts on every disk.
 const PARTED: [u8; 9] = [0xfa, 0xb8, 0x00, 0x10, 0x8e, 0xd0, 0xbc, 0x00, 0xb0];
 /// A disk may have yet to arrive, which must not hold up a launch for long.
-const TIME_MAX: Duration = Duration::from_secs(10);
+pub const TIME_MAX: Duration = Duration::from_secs(10);
 
 /// The first disk that may be bootable, given a way to read each one's first sector.
 pub async fn find<F>(vm: &VmSpec, sector: impl Fn(usize) -> F) -> usize
@@ -24,8 +24,7 @@ where
         return 0;
     }
     for (i, _) in vm.disks.iter().enumerate().filter(|(_, disk)| disk.size >= SECTOR) {
-        let read = tokio::time::timeout(TIME_MAX, sector(i)).await.ok().flatten();
-        if read.is_none_or(|sector| is_bootable(&sector)) {
+        if sector(i).await.is_none_or(|sector| is_bootable(&sector)) {
             return i;
         }
     }

@@ -37,6 +37,7 @@ use crate::{Assignment, HostError, Mode, VmState, bind_for_group};
 /// A little over the longest that QEMU waits between attempts to reconnect.
 const RECONNECT_GRACE: Duration = Duration::from_secs(18);
 const CUT_OFF: &str = "its disks were fenced under its hypervisor, which now gets errors; destroy that guest, and `launch` it";
+const PUT_OFF: &str = "it boots once the first sectors of its disks can be read";
 
 pub type Disks = Arc<[(Name, Arc<LiveDisk>)]>;
 
@@ -72,6 +73,8 @@ pub struct Vm {
     expected_back: OnceLock<Instant>,
     reprieved: Notify,
     owed: Notify,
+    /// Set while a boot waits to learn its boot disk, to whether the guest is then to run.
+    put_off: watch::Sender<Option<bool>>,
     pub ended: CancellationToken,
     pub throttles: Arc<Throttles>,
     /// Set once everything is let go, to whether the disks were detached cleanly.
@@ -116,6 +119,7 @@ impl Vm {
             expected_back: OnceLock::new(),
             reprieved: Notify::new(),
             owed: Notify::new(),
+            put_off: watch::Sender::new(None),
             ended,
             done: watch::Sender::new(None),
             host,
@@ -432,6 +436,10 @@ impl Vm {
         let is_cut_off = self.gate.has_cut_off_client() && !self.dir.has(Mark::Off);
         let mut error = self.error.lock().clone().or(is_cut_off.then(|| CUT_OFF.into()));
         let state = match phase {
+            _ if self.put_off.borrow().is_some() => {
+                error = Some(PUT_OFF.into());
+                VmState::Starting
+            }
             Some(Phase::Gone(fault)) => {
                 error = error.or(fault);
                 VmState::Off

@@ -1,10 +1,11 @@
 //! Starts the QEMU that will take an arriving guest over.
 
 use futures::future::OptionFuture;
+use tokio::time::{sleep, timeout};
 
 use super::Held;
 use crate::agent::boot_disk::{self, SECTOR};
-use crate::agent::{Host, ability, console};
+use crate::agent::{Host, RETRY_PAUSE, ability, console};
 use crate::qemu::{Guest, Machine};
 use crate::{Hardware, HostError, Landing, paths};
 
@@ -24,13 +25,20 @@ pub async fn spawn(host: &Host, held: &Held, landing: &Landing) -> Result<Guest,
     let (kernel, initrd) = tokio::join!(boot_file(spec.kernel), boot_file(spec.initrd));
     let (kernel, initrd) = (kernel.transpose()?, initrd.transpose()?);
     // For when the guest reboots.
-    let sector = async |i: usize| {
+    let read = async |i: usize| {
         let (root, first) = (*landing.roots.get(i)?, 0..SECTOR);
         let mut sector = vec![0; SECTOR as usize];
         for (at, bytes) in host.disks.read_root(arriving, root, &[first]).await.ok()? {
             sector.get_mut(at as usize..at as usize + bytes.len())?.copy_from_slice(&bytes);
         }
         Some(sector)
+    };
+    // A move between sites waits for its link anyway. A drain has no reason to.
+    let sector = async |i: usize| loop {
+        match timeout(boot_disk::TIME_MAX, read(i)).await.ok().flatten() {
+            None if arriving.is_some() => sleep(RETRY_PAUSE).await,
+            sector => return sector,
+        }
     };
     let machine = Machine {
         spec,

@@ -12,10 +12,10 @@ use super::{Disks, Vm};
 use crate::agent::boot_disk::{self, SECTOR};
 use crate::agent::doorway::{Behind, Doorway};
 use crate::agent::flash::Flash;
-use crate::agent::{ability, clock, console};
+use crate::agent::{RETRY_PAUSE, ability, clock, console, persist};
 use crate::paths::{self, Mark};
 use crate::qemu::{Guest, Machine, Phase, Wish};
-use crate::{Assignment, HostError, Mode, grant, hook};
+use crate::{Assignment, HostError, Mode, VmSpec, grant, hook};
 
 impl Vm {
     /// A guest that waits in a berth is connected already.
@@ -58,6 +58,7 @@ impl Vm {
             return Ok(());
         };
         self.dir.set(Mark::Off, true);
+        self.put_off.send_replace(None);
         Err(self.did_not_start(cause))
     }
 
@@ -81,15 +82,22 @@ impl Vm {
         let guest = match running {
             Some(guest) => guest,
             None => {
+                let was_put_off = self.put_off.borrow().is_some();
                 self.check_boot(&revised).await?;
                 self.dir.set(Mark::Off, false);
                 self.begin_boot();
-                let disks = self.disks().unwrap_or_default();
-                let sector =
-                    async |i: usize| Some(disks.get(i)?.1.read(0, SECTOR).await.ok()?.concat());
+                self.dir.set(Mark::Arrived, false);
+                if !was_put_off {
+                    self.dir.set(Mark::Rebooted, has_lost_memory);
+                }
+                let Ok(boot_disk) = timeout(boot_disk::TIME_MAX, self.boot_disk(spec)).await else {
+                    self.put_off.send_modify(|it| *it = Some(run).max(*it));
+                    return Ok(());
+                };
+                self.put_off.send_replace(None);
                 let machine = Machine {
                     spec,
-                    boot_disk: boot_disk::find(spec, sector).await,
+                    boot_disk,
                     network: self.assignment.mode == Mode::Qemu { network: true },
                     kvm: self.host.kvm.borrow().unwrap_or(false),
                     cpu_model: self.host.config.cpu_model.as_deref(),
@@ -100,8 +108,6 @@ impl Vm {
                     console: &paths::console(&self.host.consoles, &self.assignment.id()),
                     dir: &self.dir,
                 };
-                self.dir.set(Mark::Arrived, false);
-                self.dir.set(Mark::Rebooted, has_lost_memory);
                 let spawned = self.spawn(&machine).await;
                 let guest = Arc::new(spawned.map_err(|error| self.did_not_start(error))?);
                 self.fitted.fetch_max(revised.revision, Relaxed);
@@ -126,6 +132,27 @@ impl Vm {
                 }
             },
             () = flash.stalled() => Ok(()),
+        }
+    }
+
+    async fn boot_disk(&self, spec: &VmSpec) -> usize {
+        let disks = self.disks().unwrap_or_default();
+        let sector = async |i: usize| Some(disks.get(i)?.1.read(0, SECTOR).await.ok()?.concat());
+        boot_disk::find(spec, sector).await
+    }
+
+    /// Finishes a boot that was put off. It waits outside the VM's turn, so a shut-down need not.
+    /// Never returns.
+    pub async fn boot_once_readable(self: &Arc<Self>) {
+        let boot = || async {
+            let is_due = *self.put_off.borrow() == Some(true);
+            if is_due { self.start_now(true).await } else { Ok(()) }
+        };
+        loop {
+            drop(self.put_off.subscribe().wait_for(|it| *it == Some(true)).await);
+            self.boot_disk(&self.revised().spec).await;
+            persist(|| self.exclusively(boot())).await;
+            tokio::time::sleep(RETRY_PAUSE).await;
         }
     }
 
@@ -190,6 +217,7 @@ impl Vm {
     }
 
     pub(super) async fn shut_down_qemu(&self, limit: Duration) -> Result<(), HostError> {
+        self.put_off.send_replace(None);
         let Some(guest) = self.guest.lock().clone() else { return Ok(()) };
         guest.wish.send_replace(Wish::PowerOff);
         if timeout(limit, guest.reach(|_| false)).await.is_ok() {

@@ -1,0 +1,15 @@
+# A link cut at launch left a BIOS guest unbooted for good
+
+Found by a tester, a model. The root disk was the VM's second, and the link was cut for 20 s. `show` said `running`.
+
+**Cause.** [The search for the boot disk](promise-bios-skips-bootable-second-disk.md) took a disk for bootable if its first sector had not come within 10 s.
+
+**Fix.** The agent puts the boot off instead, and finishes it once the sector has come. The VM shows as `starting`, with the reason. The destination of a live move waits for the sector too, which has no test.
+
+Waiting within `launch` lost. Its job would hold the flock, and keep later VMs off, for as long as a link is cut or a block is lost.
+
+**Test.** The case of this name.
+
+**Cost.** VMs that come `after` such a guest start before it, as they would before one that is stalled on its first read.
+
+**Left as it was.** A drain still guesses after 10 s, so that a lost block keeps no guest on its host. A wrong guess fails that guest's next reboot.
