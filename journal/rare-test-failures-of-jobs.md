@@ -17,7 +17,8 @@ These showed on a machine of 32 cores at loads of 80 to 290.
 
 The first guess for the second was that cuts kept background folds from finishing. Only waiting for those still failed 3 runs of 150, with 230 or 231 leaves.
 
-Where folds may fall anywhere, the test now demands as many after one more fold of full size.
+Where folds may fall anywhere, the test now applies both of its limits after one more fold of full size. Before that fold neither holds:
+of 105 runs, two had replaced 231 leaves, and one had replaced 48 and left 26 patches, where under 24 must be. After it, all had replaced 296 or more and left at most 6.
 
 Replacing strace in the drain's case was not enough by itself: it still failed 1 run of 3.
 
