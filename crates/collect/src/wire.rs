@@ -112,7 +112,7 @@ pub struct Reseal {
     pub below: u64,
 }
 
-/// Asks whether the node lacks these pages, and has lost none of them since before the cycle began.
+/// Asks which of these pages the node has by now. None if it may have lost one that it lacks.
 #[derive(Serialize, Deserialize)]
 pub struct StandsBy {
     pub cycle: u64,
@@ -132,7 +132,7 @@ rpc::method!(Begin, "collect.begin.v2" -> Result<u64, Fault>);
 rpc::method!(Deliver, "collect.deliver.v2" -> Result<(), Fault>);
 rpc::method!(Walk, "collect.walk.v2" -> Result<u64, Fault>);
 rpc::method!(WasCaughtUp, "collect.was-caught-up.v1" -> Result<bool, Fault>);
-rpc::method!(StandsBy, "collect.stands-by.v1" -> Result<bool, Fault>);
+rpc::method!(StandsBy, "collect.stands-by.v1" -> Result<Option<Vec<Fingerprint>>, Fault>);
 rpc::method!(Save, "collect.save.v1" -> Result<Missing, Fault>);
 rpc::method!(Reseal, "collect.reseal.v1" -> Result<(), Fault>);
 rpc::method!(End, "collect.end.v1" -> Result<Freed, Fault>);

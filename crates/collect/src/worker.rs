@@ -101,9 +101,15 @@ impl Worker {
         Ok(self.storage.store().highest_stamp())
     }
 
-    fn stands_by(&self, StandsBy { cycle, denied }: StandsBy) -> Result<bool, Fault> {
+    fn stands_by(
+        &self,
+        StandsBy { cycle, denied }: StandsBy,
+    ) -> Result<Option<Vec<Fingerprint>>, Fault> {
         // A node answers searches at once, but has no standing until the catalog knows of its start.
-        Ok(self.part(cycle)?.standing.is_some() && self.storage.stands_by(&denied)?)
+        if self.part(cycle)?.standing.is_none() {
+            return Ok(None);
+        }
+        Ok(self.storage.stands_by(&denied)?)
     }
 
     fn accept(&self, Deliver { cycle, reach, data, pages, visits }: Deliver) -> Result<(), Fault> {
@@ -199,7 +205,7 @@ impl Worker {
     ) -> Result<(Vec<Option<Chunk>>, bool), Fault> {
         let (pages, absent) = self.read_here(visits).await?;
         let (found, denials) = site.search_since(settlement, &absent).await.map_err(unreachable)?;
-        let pages = fill(pages, found);
+        let mut pages = fill(pages, found);
 
         let absent = visits.iter().zip(&pages).filter(|(_, page)| page.is_none());
         let keepers = Vec::from_iter(absent.map(|(visit, _)| plan.keepers(visit.page.prefix())));
@@ -210,15 +216,24 @@ impl Worker {
         let caught_up = Vec::from_iter(owners.map(|owner| wire::call(site, owner, request)));
         let stands_by = async |(name, denied)| {
             let Some(node) = plan.nodes.iter().find(|node| node.name == name) else {
-                return Ok(false);
+                return Ok(None);
             };
             wire::call(site, node, &StandsBy { cycle, denied }).await
         };
         let stand_by = Vec::from_iter(denials.into_iter().map(stands_by));
         let (caught_up, stand_by) = futures::join!(join_all(caught_up), join_all(stand_by));
+        let arrived = Option::<Vec<_>>::from_iter(stand_by.into_iter().map(|it| it.ok().flatten()));
         let is_founded = keepers.iter().all(|keepers| keepers.len() > 1)
-            && caught_up.iter().chain(&stand_by).all(|answer| matches!(answer, Ok(true)));
-        Ok((pages, is_founded))
+            && caught_up.iter().all(|answer| matches!(answer, Ok(true)));
+        let Some(arrived) = arrived.filter(|_| is_founded) else { return Ok((pages, false)) };
+
+        // These may have been lost and repaired since they were denied, so nothing is presumed of them.
+        let arrived: HashSet<_> = arrived.into_iter().flatten().collect();
+        let slots = visits.iter().map(|visit| visit.page).zip(&mut pages);
+        let (ids, slots): (Vec<_>, Vec<_>) = slots.filter(|(id, _)| arrived.contains(id)).unzip();
+        let found = self.site.search(&ids).await.map_err(unreachable)?;
+        slots.into_iter().zip(found).for_each(|(slot, page)| *slot = page);
+        Ok((pages, true))
     }
 
     /// Reads pages from this node's store, or from another copy where that fails.

@@ -157,14 +157,17 @@ impl Storage {
         self.0.chores.lock().is_caught_up()
     }
 
-    /// Whether the node lacks these chunks, and has not lost a copy of one since it started. It blocks.
-    pub fn stands_by(&self, denied: &[Fingerprint]) -> store::Result<bool> {
+    /// Those of these chunks that the node has by now. None unless it has lost no copy of the rest
+    /// since it started. It blocks.
+    pub fn stands_by(&self, denied: &[Fingerprint]) -> store::Result<Option<Vec<Fingerprint>>> {
         self.0.collect_damage();
         let chores = self.0.chores.lock();
         let may_have_lost = chores.has_lost_track || denied.iter().any(|&id| chores.is_missing(id));
         drop(chores);
         // Second, since a lost copy is struck off the list only once it is back.
-        Ok(!may_have_lost && self.0.store.entries(denied)?.iter().all(Option::is_none))
+        let entries = denied.iter().zip(self.0.store.entries(denied)?);
+        let here = entries.filter_map(|(&id, entry)| entry.map(|_| id));
+        Ok((!may_have_lost).then(|| here.collect()))
     }
 
     /// None until the node's copies have the other owners' stamps. It may still lack chunks.
