@@ -7,7 +7,7 @@ Found by a tester, a model. The site came back healthy without a confirmed flock
 
 **Fix.** It abstains while most voters are empty or silent (`Gate::judge`). The rule only adds waits, so the recovery model was not extended.
 
-**What lost.** Having it answer no poll. After a site's restart each of three voters needs both others' answers, so one bad sector would stop the site.
+**What lost.** Having it answer no poll until it has caught up. After a site's restart each of three voters needs both others' answers, so one bad sector would stop the site.
 
 **Test.** The case of this name, and `most_voters_wait_for_their_newest_files_until_those_are_deleted`.
 

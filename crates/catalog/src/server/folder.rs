@@ -115,6 +115,14 @@ fn create(dir: &Path, asides: Asides, updates: Vec<Update>) -> Result<(), StartE
     disk::write(&database, updates).map_err(|error| storage_error(dir, error))
 }
 
+/// Replaces the folder's catalog in one step.
+pub fn rewrite(dir: &Path, updates: Vec<Update>) -> io::Result<()> {
+    let scratch = tempfile::tempdir_in(dir)?;
+    create(scratch.path(), Asides::Leave, updates).map_err(io::Error::other)?;
+    fs::rename(scratch.path().join(DATABASE), dir.join(DATABASE))?;
+    File::open(dir)?.sync_all()
+}
+
 /// A damaged or unreadable file is set aside and the node starts empty, which the recovery rule makes
 /// safe. A node that is still empty at a later start takes back one that has become readable.
 pub fn open(

@@ -31,7 +31,7 @@ struct Poll {
 
 impl Method for Poll {
     const NAME: &'static str = "catalog.poll.v1";
-    /// With the addresses of the nodes that the report's log names. `None` while stopping.
+    /// With the addresses of the nodes that the report's log names. `None` while stopping, or awaiting a file.
     type Reply = Option<(Report, Vec<Peer>)>;
 }
 
@@ -39,7 +39,8 @@ pub fn serve(voter: &Arc<Voter>, router: &Router) {
     router.handle_with(voter, |voter, _, Poll { absent }| async move {
         voter.gate.lock().doubt(voter.id, &absent);
         let (standing, peers) = voter.standing().await?;
-        Some((voter.gate.lock().report(standing), peers))
+        let gate = voter.gate.lock();
+        (!gate.awaits_a_file()).then(|| (gate.report(standing), peers))
     });
     router.handle_with(voter, |voter, _, Append { from, request }| async move {
         let ballot = ballot_of(&request.vote);
@@ -152,7 +153,7 @@ impl Voter {
                 if self.standing().await.is_some_and(|(own, _)| own.log < self.marked) {
                     tracing::error!("{}", super::mark::BEHIND_THE_MARK);
                 }
-                if self.gate.lock().lacks_a_file {
+                if self.gate.lock().awaits_a_file() {
                     tracing::error!(
                         "the newest catalog.unreadable-N may hold changes that the other voters \
                          lack; mend the disk, or delete that file to give them up, and restart this node"

@@ -10,7 +10,7 @@ use openraft::storage::{IOFlushed, RaftLogStorage};
 use openraft::{EntryPayload, LogState, RaftLogReader};
 use parking_lot::Mutex;
 
-use super::disk::{Disk, Update};
+use super::disk::{Disk, Image, Update};
 use super::types::{Entry, LogId, Types, Vote};
 use crate::protocol::PAGE_BYTES;
 
@@ -37,6 +37,20 @@ impl Log {
     pub fn new(disk: Disk, vote: Option<Vote>, purged: Option<LogId>, entries: Vec<Entry>) -> Self {
         let entries = entries.into_iter().map(|entry| (entry.log_id.index, entry)).collect();
         Self { memory: Arc::new(Mutex::new(Memory { vote, purged, entries })), disk }
+    }
+
+    /// A whole file's contents, unless `image` was about to be replaced and the log no longer joins it.
+    pub fn with(&self, image: Image) -> Option<Vec<Update>> {
+        let Memory { vote, purged, entries } = &*self.memory.lock();
+        (*purged <= image.head.applied).then(|| {
+            let rest =
+                [Update::Append(entries.values().cloned().collect()), Update::Replace(image)];
+            vote.map(Update::Vote)
+                .into_iter()
+                .chain(purged.map(Update::Purge))
+                .chain(rest)
+                .collect()
+        })
     }
 
     pub fn bytes(&self) -> usize {

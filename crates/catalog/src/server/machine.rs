@@ -36,7 +36,7 @@ impl State {
         }
     }
 
-    fn image(&self) -> Image {
+    pub fn image(&self) -> Image {
         let fates = self.records.fates().clone();
         Image {
             head: Head { applied: self.applied, membership: self.membership.clone(), fates },

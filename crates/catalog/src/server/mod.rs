@@ -152,7 +152,8 @@ pub async fn start_with(
     let opening = rpc::spawn_blocking(move || folder::open(&dir, reserve_bytes, stopping));
     let (database, contents, reserve) =
         opening.await.map_err(|error| storage_error(data_dir, error))??;
-    let storage = Storage { database, contents, reserve: Some(reserve) };
+    let storage =
+        Storage { database, contents, reserve: Some(reserve), dir: Some(data_dir.into()) };
     run(options, storage, me, seeds, endpoint, router, stop)
         .await
         .map_err(|error| storage_error(data_dir, error))
@@ -162,6 +163,7 @@ struct Storage {
     database: redb::Database,
     contents: Contents,
     reserve: Option<Arc<Reserve>>,
+    dir: Option<PathBuf>,
 }
 
 /// A catalog node's shared state, whether it votes, learns or waits as a spare.
@@ -194,7 +196,7 @@ struct Voter {
 
 async fn run(
     options: Options,
-    Storage { database, contents, reserve }: Storage,
+    Storage { database, contents, reserve, dir }: Storage,
     me: Peer,
     seeds: Vec<Peer>,
     endpoint: Endpoint,
@@ -243,7 +245,7 @@ async fn run(
     gated::serve(&voter, router);
     service::serve(&voter, router);
     crate::reach::serve(&voter.endpoint, router);
-    Ok(Server(tokio::spawn(voter.work(stop, writing, close_disk))))
+    Ok(Server(tokio::spawn(voter.work(stop, writing, close_disk, dir))))
 }
 
 impl Voter {
@@ -253,6 +255,7 @@ impl Voter {
         stop: CancellationToken,
         mut writing: JoinHandle<io::Result<()>>,
         close_disk: CancellationToken,
+        dir: Option<PathBuf>,
     ) -> io::Result<()> {
         let work = async {
             tokio::join!(
@@ -281,8 +284,17 @@ impl Voter {
         let written = match written {
             Some(result) => result,
             None => writing.await,
-        };
-        let result = written?.and(match fatal {
+        }?;
+        let cause = written.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());
+        // Memory has all that was confirmed, and may be the only good copy.
+        if let Some(dir) = dir.filter(|_| cause.is_some_and(disk::DiskError::is_damage)) {
+            let image = self.machine.state.lock().image();
+            if let Some(updates) = self.log.with(image) {
+                let outcome = rpc::spawn_blocking(move || folder::rewrite(&dir, updates)).await?;
+                tracing::warn!(?outcome, "writing the catalog's damaged file again from memory");
+            }
+        }
+        let result = written.and(match fatal {
             None if stop.is_cancelled() => Ok(()),
             fatal => Err(io::Error::other(format!("Raft failed: {fatal:?}"))),
         });

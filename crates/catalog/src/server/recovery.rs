@@ -91,7 +91,7 @@ pub struct Gate {
     voter: bool,
     doubts: BTreeMap<Id, u64>,
     tickets: u64,
-    pub lacks_a_file: bool,
+    lacks_a_file: bool,
 }
 
 impl Gate {
@@ -203,6 +203,11 @@ impl Gate {
         } else {
             Err(Refusal::LogBehind)
         }
+    }
+
+    /// If so it answers no poll, or the others would go on without that file.
+    pub fn awaits_a_file(&self) -> bool {
+        self.lacks_a_file && !self.is_open()
     }
 
     pub fn is_open(&self) -> bool {

@@ -222,3 +222,18 @@ async fn most_voters_wait_for_their_newest_files_until_those_are_deleted() {
     cluster.restart(others[0]).await;
     assert_eq!(increment(&catalog, "n").await, Ok(2));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_site_restarts_with_one_voters_file_unreadable() {
+    let mut cluster = Cluster::start(3).await;
+    increment(&cluster.catalog(), "n").await.unwrap();
+    cluster.stop(1).await;
+    cluster.stop(2).await;
+    cluster.wipe(0).await;
+    fs::create_dir_all(cluster.data_dir(0)).unwrap();
+    fs::write(cluster.data_dir(0).join("catalog.unreadable-1"), [0x5a; 8192]).unwrap();
+    for node in 0..3 {
+        cluster.restart(node).await;
+    }
+    assert_eq!(increment(&cluster.catalog(), "n").await, Ok(2));
+}

@@ -106,7 +106,7 @@ async fn run_node(
     endpoint.listen("0.0.0.0:1", router.clone()).await?;
     let (database, contents) = disk::open(machine.borrow().drive.clone())?;
     let (storage, seeds) =
-        (Storage { database, contents, reserve: None }, machine.borrow().seeds.clone());
+        (Storage { database, contents, reserve: None, dir: None }, machine.borrow().seeds.clone());
     let server =
         run(options, storage, peer(node), seeds.clone(), endpoint.clone(), &router, stop.clone())
             .await?;
