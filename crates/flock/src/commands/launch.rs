@@ -166,7 +166,7 @@ async fn make_clone(
 }
 
 /// Counts these VMs, or with none named all, as launched. Fails if one that was not could not be.
-async fn turn_on(
+pub(super) async fn turn_on(
     tx: &Txn,
     flock: &mut Flock,
     vms: &[Name],

@@ -122,6 +122,10 @@ async fn end_cut(tx: &Txn, job: &mut Job, flock: &mut Flock) -> Result<bool> {
         }
         _ => return Ok(false),
     }
+    // In this transaction, so that a launch that is refused ends nothing.
+    if let Task::Launch { disks_only, network, vms } = &job.task {
+        super::launch::turn_on(tx, flock, vms, *disks_only, *network).await?;
+    }
     job.seize(flock);
     Ok(true)
 }
