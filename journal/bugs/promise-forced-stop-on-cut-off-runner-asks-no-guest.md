@@ -4,7 +4,7 @@ Suspected by a model that read the code. Another link node could have asked them
 
 **Cause.** A forced stop neither stalls nor fails, and only those made a job [look for a better runner](promise-stop-and-snapshot-fail-on-cut-off-runner.md).
 
-**Fix.** It looks before it asks, which keeps the `after` order, and again before it forces a guest, since the cut may have come meanwhile.
+**Fix.** It looks before it asks, which keeps the `after` order, and again before it forces a guest whose host has not heard, since the cut may have come meanwhile.
 
 **Test.** The case of this name.
 

@@ -268,39 +268,52 @@ impl Hosts {
 
     /// As [`shut_down`](Self::shut_down), but goes on past guests that stay, and starts none again.
     /// Each step of the order gets an equal share of the time left, so that a deaf guest does not
-    /// use up the time of those that must wait for it. Returns whether all have gone.
+    /// use up the time of those that must wait for it. Returns whether every host has heard.
     pub async fn ask_to_shut_down(&self, vms: &[Assignment], timeout: Duration) -> bool {
-        let (began, mut have_gone) = (Instant::now(), true);
+        let (end, mut have_heard) = (Instant::now() + timeout, true);
         for (later_steps, wave) in start_order(vms).iter().enumerate().rev() {
-            let timeout = timeout.saturating_sub(began.elapsed()) / (later_steps as u32 + 1);
+            let now = Instant::now();
+            let share = end.saturating_duration_since(now) / (later_steps as u32 + 1);
             // The request may queue behind the shut-down of a job that was overridden.
             let slack = if later_steps == 0 { ASKING_SLACK } else { Duration::ZERO };
-            let deadline = Instant::now() + timeout;
-            let shares = by_host(wave.iter().copied(), |vm| vm.host.clone());
-            let asking =
-                Vec::from_iter(shares.iter().map(|(host, vms)| self.urge(host, vms, deadline)));
-            let answers = tokio::time::timeout_at(deadline + slack, join_all(asking)).await;
-            if !answers.is_ok_and(|answers| answers.iter().all(|have_gone| *have_gone)) {
-                tracing::info!("a guest will be stopped by force");
-                have_gone = false;
-            }
+            let hosts = by_host(wave.iter().copied(), |vm| vm.host.clone());
+            let asking = Vec::from_iter(
+                hosts.iter().map(|(host, vms)| self.urge(host, vms, now + share + slack, end)),
+            );
+            have_heard &= !join_all(asking).await.contains(&false);
         }
-        have_gone
+        have_heard
     }
 
-    /// Whether one host's guests have shut down. A host that is up is asked until it answers.
-    async fn urge(&self, host: &Name, vms: &[&Assignment], deadline: Instant) -> bool {
-        let members = self.site.catalog().members_loaded().await;
-        loop {
-            let timeout = deadline.saturating_duration_since(Instant::now());
-            match self.ask(vms, |vms| wire::ShutDown { vms, timeout }).await {
-                Err(HostError::Unreachable { .. }) => tokio::time::sleep(ASKING_PAUSE).await,
-                answer => return answer.is_ok(),
+    /// Asks a host that is up until it answers or the step ends, and returns whether it has heard.
+    /// The host goes on asking until `end`, since it would boot a guest that obeyed after it gave up.
+    async fn urge(
+        &self,
+        host: &Name,
+        vms: &[&Assignment],
+        step_end: Instant,
+        end: Instant,
+    ) -> bool {
+        let (members, mut has_heard) = (self.site.catalog().members_loaded().await, false);
+        let asking = async {
+            loop {
+                let timeout = end.saturating_duration_since(Instant::now());
+                let request = self.ask(vms, |vms| wire::ShutDown { vms, timeout });
+                // It takes the same connection, and is answered at once.
+                let ping = async { has_heard |= self.answers(host).await };
+                match tokio::join!(request, ping).0 {
+                    Err(HostError::Unreachable { .. }) => tokio::time::sleep(ASKING_PAUSE).await,
+                    answer => return answer.is_ok(),
+                }
+                if Instant::now() >= end || !members.borrow().is_running(host) {
+                    return false;
+                }
             }
-            if Instant::now() >= deadline || !members.borrow().is_running(host) {
-                return false;
-            }
+        };
+        if tokio::time::timeout_at(step_end, asking).await != Ok(true) {
+            tracing::info!("a guest will be stopped by force");
         }
+        has_heard
     }
 
     /// Starts the guests again that any attempt at a shut-down has asked to go.
