@@ -6,11 +6,11 @@ So the launch's folder stays, unless the assignment is gone, and its [tickets](w
 
 | The client at the fence | Its ticket |
 |---|---|
-| Had yet to dial an agent that restarted | Stays. The client has noticed nothing, and `stop` waits for it |
-| Was connected | Is set aside. The connection gets only errors, and `show` says to destroy the guest |
+| Had yet to dial an agent that restarted | Stays, unless another client has shown itself to be the guest. The client has noticed nothing, and `stop` waits for it |
+| Was connected | Is set aside. The connection gets only errors, and `show` says to destroy the guest. The next agent expects the client back |
 
 A ticket that is set aside goes when its client hangs up or its QEMU ends. All go when a client acts as the guest would: it is a QEMU that runs
-guests, connects during the start hook, writes or flushes. While a cut-off QEMU runs, only it or the start hook's QEMU counts.
+guests, connects during the start hook, writes or flushes. While a cut-off QEMU runs, only the start hook's QEMU counts, or that one once it has dialled for all its disks.
 
 | Option | Why not |
 |---|---|

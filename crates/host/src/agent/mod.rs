@@ -259,6 +259,7 @@ impl Agent {
         }
         let mut flocks = BTreeMap::<_, Vec<_>>::new();
         for assignment in assigned {
+            export::Gate::expect_cut_off(&host.run_dir.launch(&assignment.guest_id()));
             self.admit(assignment.clone(), &loads).adopt().await;
             flocks.entry(assignment.flock.clone()).or_default().push(assignment);
         }

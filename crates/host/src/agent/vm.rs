@@ -36,7 +36,6 @@ use crate::{Assignment, HostError, Mode, VmState, bind_for_group};
 
 /// A little over the longest that QEMU waits between attempts to reconnect.
 const RECONNECT_GRACE: Duration = Duration::from_secs(18);
-const CUT_OFF: &str = "its disks were fenced under its hypervisor, which now gets errors; destroy that guest, and `launch` it";
 const PUT_OFF: &str = "it boots once the first sectors of its disks can be read";
 
 pub type Disks = Arc<[(Name, Arc<LiveDisk>)]>;
@@ -433,8 +432,8 @@ impl Vm {
 
     pub fn report(&self) -> Report {
         let phase = self.guest.lock().as_ref().map(|guest| guest.phase.borrow().clone());
-        let is_cut_off = self.gate.has_cut_off_client() && !self.dir.has(Mark::Off);
-        let mut error = self.error.lock().clone().or(is_cut_off.then(|| CUT_OFF.into()));
+        let advice = self.gate.advice().filter(|_| !self.dir.has(Mark::Off));
+        let mut error = self.error.lock().clone().or(advice.map(String::from));
         let state = match phase {
             _ if self.put_off.borrow().is_some() => {
                 error = Some(PUT_OFF.into());

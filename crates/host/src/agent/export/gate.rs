@@ -22,6 +22,8 @@ use crate::agent::process::Process;
 use crate::paths::{self, LaunchDir, Mark};
 
 pub const STOPPING: &str = "this VM is being stopped";
+const CUT_OFF: &str = "its disks were fenced under its hypervisor, which now gets errors; destroy that guest, and `launch` it";
+const WAS_CUT_OFF: &str = "its disks were fenced under its hypervisor for a time; if that guest hangs, destroy it, and `launch` it";
 /// For clients that cannot be told apart, and so are never known to be off.
 const STRANGERS: &str = "strangers";
 /// For whoever was connected to an earlier agent that kept no tickets.
@@ -219,7 +221,15 @@ impl Gate {
             self.is_cut_off.store(true, Relaxed);
             self.dir.set(Mark::Fenced, true);
             self.dir.set(Mark::Started, false);
-            let expected = self.expected.lock();
+            let mut expected = self.expected.lock();
+            // The next gate will not know that the guest has come, and would wait for any onlooker.
+            let may_be_guest =
+                |it: Process| it.runs_guests || self.hypervisor() == Some(it) && !it.has_ended();
+            expected.retain(|(ticket, holder)| {
+                !self.has_sign_of_guest()
+                    || process_of(holder).is_some_and(may_be_guest)
+                    || self.note_stranger().and_then(|()| std::fs::remove_file(ticket)).is_err()
+            });
             let held = held_tickets(&self.dir).unwrap_or_default();
             for (ticket, _) in
                 held.iter().filter(|it| expected.iter().all(|(path, _)| *path != it.0))
@@ -234,30 +244,55 @@ impl Gate {
         });
     }
 
+    fn note_stranger(&self) -> io::Result<()> {
+        std::fs::write(self.dir.tickets().join(STRANGERS), "")
+    }
+
+    /// For a new agent. The connections that were cut off have ended with the last one, and a guest
+    /// that never used them can dial again like any other.
+    pub fn expect_cut_off(dir: &LaunchDir) {
+        for (ticket, _) in live_tickets(&dir.cut_off_tickets()).unwrap_or_default() {
+            dir.set(Mark::Connected, true);
+            if let Err(error) = std::fs::copy(&ticket, twin(&ticket, &dir.tickets())) {
+                tracing::warn!(%error, "cannot record that a client may dial again");
+            }
+        }
+    }
+
     fn set_aside(&self, ticket: &Path) -> io::Result<()> {
-        std::fs::write(self.dir.tickets().join(STRANGERS), "")?;
+        self.note_stranger()?;
         paths::create_private(&self.dir.cut_off_tickets())?;
         std::fs::rename(ticket, self.aside(ticket))
     }
 
     fn aside(&self, ticket: &Path) -> PathBuf {
-        self.dir.cut_off_tickets().join(ticket.file_name().unwrap_or_default())
+        twin(ticket, &self.dir.cut_off_tickets())
     }
 
-    /// Whether a client that a fence has cut off may still be there, and may be the guest.
-    pub fn has_cut_off_client(&self) -> bool {
-        live_tickets(&self.dir.cut_off_tickets()).is_ok_and(|tickets| !tickets.is_empty())
+    /// What to do about a client that a fence has cut off, and that may be the guest.
+    pub fn advice(&self) -> Option<&'static str> {
+        let tickets = live_tickets(&self.dir.cut_off_tickets()).ok().filter(|it| !it.is_empty())?;
+        let may_dial = tickets.iter().all(|(ticket, _)| twin(ticket, &self.dir.tickets()).exists());
+        Some(if may_dial { WAS_CUT_OFF } else { CUT_OFF })
     }
 
     /// A client acts as the guest would, so those that were cut off no longer matter. Only the start
-    /// hook's QEMU outweighs another QEMU among them.
-    fn supersede_cut_off(&self, client: Option<Process>) {
-        let Ok(tickets) = live_tickets(&self.dir.cut_off_tickets()) else { return };
-        let mut holders = tickets.iter().filter_map(|(_, holder)| process_of(holder));
-        let has_rival = holders.any(|it| it.runs_guests && Some(it) != client);
-        let is_hooks = client.is_some_and(|it| it.runs_guests) && !self.dir.has(Mark::Started);
-        if !self.is_cut_off.load(Relaxed) && (is_hooks || !has_rival) {
-            let _or_they_still_count = std::fs::remove_dir_all(self.dir.cut_off_tickets());
+    /// hook's QEMU outweighs another QEMU among them, or the client's own way to another disk.
+    fn supersede_cut_off(&self, client: &Option<Holder>) {
+        let tickets = live_tickets(&self.dir.cut_off_tickets()).ok();
+        let Some(tickets) = tickets.filter(|_| !self.is_cut_off.load(Relaxed)) else { return };
+        let process = process_of(client);
+        let others = tickets.iter().filter(|(_, holder)| holder != client);
+        let has_rival = others
+            .filter_map(|(_, holder)| process_of(holder))
+            .any(|it| it.runs_guests || Some(it) == process);
+        let is_new = tickets.iter().all(|(_, holder)| process_of(holder) != process);
+        let is_hooks =
+            is_new && process.is_some_and(|it| it.runs_guests) && !self.dir.has(Mark::Started);
+        for (ticket, holder) in &tickets {
+            if is_hooks || !has_rival || holder == client {
+                let _or_it_still_counts = std::fs::remove_file(ticket);
+            }
         }
     }
 
@@ -294,7 +329,7 @@ impl Gate {
         if let Some(process) = process.filter(|it| entered && is_hypervisor(it)) {
             let noted = serde_json::json!(process).to_string();
             let _or_it_counts_as_on = std::fs::write(self.dir.hypervisor_file(), noted);
-            self.supersede_cut_off(Some(process));
+            self.supersede_cut_off(&Some((process, disk.clone())));
         }
         if entered && process.is_some_and(|it| self.absentees() == [it]) {
             self.has_met_hypervisor.store(true, Relaxed);
@@ -310,6 +345,10 @@ impl Gate {
         };
         entered.then(pass).ok_or_else(|| STOPPING.into())
     }
+}
+
+fn twin(ticket: &Path, folder: &Path) -> PathBuf {
+    folder.join(ticket.file_name().unwrap_or_default())
 }
 
 fn process_of(holder: &Option<Holder>) -> Option<Process> {
@@ -371,7 +410,7 @@ impl Pass {
     pub fn note_write(&self) {
         self.gate.note_sign_of_guest();
         if !self.has_written.swap(true, Relaxed) {
-            self.gate.supersede_cut_off(process_of(&self.holder));
+            self.gate.supersede_cut_off(&self.holder);
         }
     }
 
@@ -387,7 +426,7 @@ impl Drop for Pass {
         if has_left && self.holder.as_ref().and_then(|holder| holder.0.qemu_since()).is_none() {
             // Nothing can void it, so one file does for all such, and it names nobody.
             let is_held = self.ticket.as_ref().is_some_and(|ticket| ticket.exists());
-            if is_held && std::fs::write(self.gate.dir.tickets().join(STRANGERS), "").is_ok() {
+            if is_held && self.gate.note_stranger().is_ok() {
                 self.hand_in();
             }
         }
