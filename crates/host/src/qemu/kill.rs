@@ -45,8 +45,12 @@ async fn kill_own(dir: &LaunchDir) -> io::Result<()> {
         match holder(dir)? {
             Some(pid) => _ = kill_process(pid, Signal::KILL),
             // A QEMU that has only just started holds the socket but not yet the lock.
-            None if has_no_monitor(dir).await? => return Ok(()),
-            None => {}
+            None => match has_no_monitor(dir).await {
+                Ok(true) => return Ok(()),
+                // One that is dying resets a connection that it has not accepted.
+                Err(error) if error.kind() != io::ErrorKind::ConnectionReset => return Err(error),
+                _ => {}
+            },
         }
         sleep(POLL).await;
     }

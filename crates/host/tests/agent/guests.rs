@@ -176,3 +176,16 @@ async fn a_console_outlives_its_guest_but_not_its_disks() {
     eventually("the sweep", async || (!deleted.exists()).then_some(())).await;
     assert!(stopped.exists());
 }
+
+#[tokio::test]
+async fn a_monitor_that_closes_as_it_is_dialled_fails_no_kill() {
+    let dir = tempfile::tempdir().unwrap();
+    let launch = dir.path().join("run/launches/dying");
+    let mut folders = std::fs::DirBuilder::new();
+    std::os::unix::fs::DirBuilderExt::mode(folders.recursive(true), 0o700).create(&launch).unwrap();
+    let monitor = std::os::unix::net::UnixListener::bind(launch.join("qmp.sock")).unwrap();
+    let config = Config { run_dir: Some(dir.path().join("run")), ..Config::default() };
+    let (killed, ()) =
+        tokio::join!(host::kill_guests(&config, dir.path()), async { drop(monitor) });
+    killed.unwrap();
+}
