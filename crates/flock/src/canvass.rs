@@ -85,12 +85,16 @@ impl Canvass {
         self.heard.extend(route.last().map(|site| (site.clone(), testimony)));
     }
 
-    /// Once no route is left: a missed site that the job must wait for.
+    /// Once no route is left: a site that the job must wait for.
     pub fn awaited(&self) -> Option<&Name> {
         let is_found = self.has_found_the_only_home();
         let is_holder = |site| self.heard.values().any(|it| it.holders.contains(site));
         let mut known = self.heard.values().flat_map(|it| &it.partners);
-        known.find(|&site| !self.heard.contains_key(site) && (!is_found || is_holder(site)))
+        let missed =
+            known.find(|&site| !self.heard.contains_key(site) && (!is_found || is_holder(site)));
+        // Release 0.6.0 names no partners, and the earlier home may be one of them.
+        let mut mute = self.heard.iter().filter(|(_, it)| it.partners.is_empty()).map(|it| it.0);
+        missed.or(mute.find(|site| !is_found && **site != self.term.home))
     }
 
     /// A home that was still live when it was overruled has given the flock to nobody.

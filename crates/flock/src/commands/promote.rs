@@ -326,8 +326,8 @@ pub async fn announce(runner: &Runner, job: &Job, term: &Term) -> Result<()> {
         };
         runner.update(note).await?;
         return Err(Error::Unavailable(format!(
-            "a paired site has yet to tell site {site}, or to hear that it has given way; if that site is \
-             lost for good, cancel this job"
+            "a paired site has yet to tell site {site}, or to hear that it has given way; upgrade that \
+             site if it runs 0.6.0, and if it is lost for good, cancel this job"
         )));
     }
     let finish = |tx: Txn, mut job: Job| async move {

@@ -142,7 +142,10 @@ async fn stop_sparing(tx: &Txn, path: &str, (site, term): Restore<'_>) -> Result
         && flock.live().is_ok()
         && schedule.plan.restored.remove(site).as_ref() == Some(term)
     {
-        schedule.plan = Plan::after(Some(&schedule.plan), &flock, schedule.plan.rule.clone());
+        let Schedule { plan, .. } = &schedule;
+        let standby_since = Some(plan.first_term().clone());
+        schedule.plan =
+            Plan { standby_since, ..Plan::after(Some(plan), &flock, plan.rule.clone()) };
         tx.put(path, &schedule);
     }
     Ok(())

@@ -4,10 +4,12 @@
 //! snapshot and lets go of everything else without waiting, but leaves the job open until it has heard.
 
 use catalog::Txn;
+use format::Name;
 
 use super::incoming::abandon;
 use super::wire::{Body, Letter, Report, Want};
 use super::{answer, exchange};
+use crate::handover::Standing;
 use crate::records::{Incoming, Job, Outcome, Outgoing, Step};
 use crate::runner::{Runner, interrupt};
 use crate::{Error, Flocks, Result};
@@ -51,17 +53,17 @@ pub async fn answer(flocks: &Flocks, letter: &Letter, id: &str) -> Result<Option
 pub async fn agree(flocks: &Flocks, id: &str) -> Result<()> {
     let write = |tx: Txn, is_knock: bool| async move {
         let job = Job::<Incoming>::load(&tx, id).await?;
-        // A letter needs the flock's term, so without one the source must write first.
-        let Some(flock) = job.find_flock(&tx).await? else {
-            let text = format!("site {} has yet to hear that all has arrived", job.task.from);
-            return Err(Error::Unavailable(text));
+        let term = match job.find_flock(&tx).await? {
+            Some(flock) => flock.standing.term,
+            // No name sorts earlier, so this is news to no site.
+            None => Standing::founded(&Name::new("0")?).term,
         };
         let report = answer::report(&tx, &job.flock, &job.lineage, id, Want::Nothing).await?;
         let body = match is_knock {
             true => Body::Ending { id: id.into() },
             false => Body::Committed { id: id.into(), report: Box::new(report) },
         };
-        Ok((Letter::new(flocks, &job.flock, &job.lineage, &flock.standing.term, body), job.task))
+        Ok((Letter::new(flocks, &job.flock, &job.lineage, &term, body), job.task))
     };
     let mut ending = None;
     // A report that waited in a cut link could arrive after the job had been given up here.

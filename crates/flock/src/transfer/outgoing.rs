@@ -17,7 +17,7 @@ use site::Pin;
 use tokio::time::timeout;
 
 use super::rounds::{self, Deadlines, SLOWED_TIME_MAX};
-use super::wire::{Report, Want};
+use super::wire::{self, Report, Want};
 use super::{exchange, live};
 use crate::commands::snapshot;
 use crate::handover::{Arrival, Departure};
@@ -91,16 +91,13 @@ async fn take_step(runner: &Runner, job: &Outgoing) -> Result<()> {
 }
 
 /// The first offer of a job that someone is waiting for. A destination may be there and yet put it
-/// off, as during an upgrade, so a letter that offers nothing goes beside any repeat.
+/// off, as during an upgrade, so a letter that offers nothing then finds out.
 async fn offer(runner: &Runner) -> Result<()> {
-    if runner.stalled_for().is_zero() {
-        return exchange::talk(runner).await;
-    }
-    let knock = exchange::knock(runner, |job| job.detached = true);
-    match tokio::join!(Box::pin(exchange::talk(runner)), Box::pin(knock)) {
-        (Err(error), Err(_)) if runner.stalled_for() > OFFER_PATIENCE => Err(error.given_up()),
-        (talked, _) => talked,
-    }
+    let Err(error) = Box::pin(exchange::talk(runner)).await else { return Ok(()) };
+    let is_put_off = error.is_transient()
+        && !wire::is_unanswered(&error)
+        && Box::pin(exchange::knock(runner, |job| job.detached = true)).await.is_ok();
+    Err(if is_put_off || runner.stalled_for() <= OFFER_PATIENCE { error } else { error.given_up() })
 }
 
 /// [`Step::Finishing`]: waits for the last changes, unless they have overrun their forecast so far that

@@ -25,6 +25,7 @@ use crate::records::{Cargo, Key, Outcome, Plan, Progress, Reached, Reading};
 use crate::{Error, Estimated, Flocks, Result, VmView, retraction};
 
 const JSON_BYTES_MAX: u64 = 32 << 20;
+const UNREACHABLE: &str = "is unreachable";
 
 /// For the trip there and back and the destination's transaction, on top of any waiting asked for.
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
@@ -301,10 +302,15 @@ pub async fn unanswered(flocks: &Flocks, to: &Name, error: RpcError) -> Error {
     match flocks.catalog().get::<PairedSite>(to).await {
         Ok(None) => not_paired(to),
         Ok(Some(_)) => Error::Unavailable(format!(
-            "site {to} is unreachable ({error}); check the link and that site's link nodes"
+            "site {to} {UNREACHABLE} ({error}); check the link and that site's link nodes"
         )),
         Err(error) => error.into(),
     }
+}
+
+/// Whether it is [`unanswered`], at this site or at one that had to call back.
+pub fn is_unanswered(error: &Error) -> bool {
+    error.to_string().contains(UNREACHABLE)
 }
 
 pub fn not_paired(site: &Name) -> Error {
