@@ -13,5 +13,6 @@ its first entries with no further call.
 
 **Test.** The case of this name. The journal's `restore_model.rs` has the old rule as `NodesGoByAnEarlierHeartbeat`.
 
-**Cost.** In a site that was ever restored, a host on 0.6.0 waits up to a heartbeat's period for its first segment on each storage node, and gets none from a node that cannot call the leader.
+**Cost.** In a site that was ever restored, a host on 0.6.0 waits up to a heartbeat's period for its first segment on each storage node, and gets none from a node that cannot call the leader,
+even [through another voter](hang-last-releases-host-stalls-when-stores-are-cut-from-leader.md).
 While the restored catalog's leader runs 0.6.0 too, the old rule holds, though only while that leader answers.

@@ -12,8 +12,8 @@ use rpc::{Router, RpcError};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
-use super::Catalog;
 use super::route::{FIND_TIMEOUT, Route};
+use super::{Catalog, detour};
 use crate::protocol::{AwaitHeartbeat, Find, Following, HEARTBEAT_WAIT, SEEK_PERIOD};
 use crate::{Members, Node, Restored, Role};
 
@@ -40,8 +40,17 @@ impl Catalog {
     /// process then never follows a catalog from before the latest restore, whatever its release.
     pub async fn is_followed_by(&self, name: &Name) -> bool {
         let Some(leader) = self.route.leader.borrow().clone() else { return false };
-        let ask = AwaitHeartbeat(name.clone());
-        match self.endpoint().call(&leader.peer, &ask, 2 * HEARTBEAT_WAIT).await {
+        let (ask, limit) = (AwaitHeartbeat(name.clone()), 2 * HEARTBEAT_WAIT);
+        let answer = match self.route.detour.via(&leader) {
+            None => self.endpoint().call(&leader.peer, &ask, limit).await,
+            Some(via) => {
+                let relayed = self.endpoint().call(&via, &detour::wrap(&leader, &ask), limit).await;
+                // That voter's own refusal says nothing of the leader.
+                let Ok(reply) = relayed else { return false };
+                detour::unwrap::<AwaitHeartbeat>(reply)
+            }
+        };
+        match answer {
             // Release 0.6.0 can only say what it has heard lately.
             Err(RpcError::Refused(_)) => self.members().borrow().is_running(name),
             answer => matches!(answer, Ok(Ok(true))),
