@@ -57,7 +57,8 @@ pub fn bootstrap(data_dir: &Path, first: Peer, records: Dump) -> Result<(), Star
 /// That number is the time in microseconds, which no counter outruns. The new catalog's term and
 /// revision start from it too, so it overrules whatever is left of the old one, and transactions
 /// and mirrors that began there start again. If the clock is behind `last_restore`, which is a
-/// [`crate::Catalog::latest_restore`], or behind the backup's own last restore, the number is far above that instead.
+/// [`crate::Catalog::latest_restore`], or behind the backup's own last restore, it waits for up to a minute.
+/// If that would not do, the number is far above that restore's instead.
 pub fn restore(
     data_dir: &Path,
     first: Peer,
@@ -66,18 +67,34 @@ pub fn restore(
     adjust: impl FnOnce(&mut Dump, u64) -> Result<(), CatalogError>,
 ) -> Result<(), StartError> {
     let in_backup = backup.get::<Restored>(Restored::KEY)?.map_or(0, |it| it.number_floor);
-    let (now, last_restore) = (clock_us(), last_restore.max(in_backup));
+    let last_restore = last_restore.max(in_backup);
+    // The revision is ahead of a right clock too, if that of the backup's last restore was.
+    if clock_us() <= backup.taken_us.unwrap_or(u64::MAX).min(backup.revision()) {
+        return Err(StartError::ClockBehind);
+    }
+    wait_if_soon_past(last_restore);
+    let now = clock_us();
     // The time in milliseconds is more than a counter gains in years, and still orders two restores.
     let floor = if now > last_restore { now } else { last_restore + now / 1000 };
-    // The revision is ahead of a right clock too, if that of the backup's last restore was.
-    let reached = backup.taken_us.unwrap_or(u64::MAX).min(backup.revision());
-    if now <= reached || floor <= backup.revision() {
+    if floor <= backup.revision() {
         return Err(StartError::ClockBehind);
     }
     backup.put(Restored::KEY, &Restored { number_floor: floor });
     adjust(&mut backup, floor)?;
     let updates = first_updates(first, &backup, floor, Fates::forgotten_before(floor));
     create(data_dir, Asides::Leave, updates)
+}
+
+/// Counters that are ahead of the clock overrule each later restore that does not know of them.
+fn wait_if_soon_past(last_restore: u64) {
+    const WAIT_MAX: Duration = Duration::from_secs(60);
+    /// Voters tell a restore from an election by a term that has gained over a second.
+    const MARGIN_US: u64 = 2_000_000;
+    let wait_us = last_restore.saturating_add(MARGIN_US).saturating_sub(clock_us());
+    let wait = Duration::from_micros(wait_us);
+    if wait <= WAIT_MAX {
+        std::thread::sleep(wait);
+    }
 }
 
 /// A checkpoint at term and revision `start`, as if all that came before had been purged.
