@@ -1,4 +1,4 @@
-"""`status` is degraded and names two nodes whose host names no longer resolve, until they do again. Needs root.
+"""`status` is degraded, is not healthy, and names two nodes whose host names no longer resolve, until they do again. Needs root.
 
 In the control the names stay."""
 
@@ -17,8 +17,10 @@ def trial(sites, control):
     sites.resolve_only([1, 2, 3, 4] if control else [1, 2])
     if bool(until(names_both, 40, 1)) == control:
         return False, f"the problems are {sites.status('east')['problems']}"
+    if not control and sites.status("east")["healthy"]:
+        return False, "the site is healthy with two names gone"
     sites.resolve_only([1, 2, 3, 4])
-    is_ok = until(lambda: sites.status("east")["state"] == "ok", 40, 1)
+    is_ok = until(lambda: (now := sites.status("east"))["state"] == "ok" and now["healthy"], 40, 1)
     return is_ok, f"with every name back, the problems are {sites.status('east')['problems']}"
 
 

@@ -73,13 +73,15 @@ pub async fn status(api: &Api) -> Result<Status, Problem> {
     Ok(Status { site: api.name.to_string(), health, link, imports, collection: collection? })
 }
 
-/// Such nodes may count as up, since an outage of DNS is best ridden out on open connections.
+/// Such nodes may count as up, since an outage of DNS is best ridden out on open connections. But a
+/// node that restarts would lose them, and operators wait for `healthy` before a restart.
 fn add_lost_names(health: &mut site::Health, members: &catalog::Members) {
     let nameless = members.nodes().filter(|it| it.name_is_gone && members.is_running(&it.name));
     let names = Vec::from_iter(nameless.map(|node| node.name.as_str())).join(", ");
     if names.is_empty() {
         return;
     }
+    health.healthy = false;
     if health.state == site::State::Ok {
         health.state = site::State::Degraded;
     }
