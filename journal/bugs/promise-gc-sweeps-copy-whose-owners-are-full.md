@@ -14,7 +14,7 @@ wiped and had yet to tell the catalog of its start.
 some other owner denies it. Afterwards each node that denied it must say that it is in the cycle and has not lost that page.
 
 **Test.** The case of this name, also with `--damage`. In `ballot_model.rs` the site now settles without any number of owners, and a copy can go bad.
-It misses the page under each old rule (`TakeTheWordOfTheFull`, `BelieveADamagedNode`). The unreported start has no test.
+It misses the page under each old rule (`TakeTheWordOfTheFull`, `BelieveADamagedNode`). The two tests named `a_node_stands_by_nothing_…` cover the unreported start and a list of losses that has overflowed.
 
 **Cost.** [Cycles fail](hang-gc-fails-with-two-owners-full-and-one-down.md) where they cannot tell. So do they, with a node down and a page absent, if a node that denies it
 has lost more copies than it can list and has not restarted since. There is one new call, `collect.stands-by.v1`. While the record names a node, the first storage node asks each for its free space every 2 s.

@@ -329,3 +329,7 @@ fn route(
     }
     Ok(parcels)
 }
+
+#[cfg(test)]
+#[path = "worker_tests.rs"]
+mod tests;

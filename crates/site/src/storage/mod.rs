@@ -193,6 +193,11 @@ impl Storage {
 
 #[cfg(test)]
 impl Storage {
+    pub(crate) fn note_damage(&self, ids: Vec<Fingerprint>, overflowed: bool) {
+        self.0.chores.lock().note_damage(ids, overflowed);
+        self.0.chores_added.notify_one();
+    }
+
     /// Lets a test put its own handler in front of the real one.
     pub(crate) async fn answer(self, call: rpc::Call, ask: Ask) -> answer::Answers {
         let (reply, answers) = tokio::sync::oneshot::channel();

@@ -393,3 +393,20 @@ async fn a_stray_goes_once_its_owners_have_it_although_they_have_no_room_for_oth
     eventually("its room is back", async || here(held).iter().all(Option::is_none)).await;
     assert!(here(lacked).iter().all(Option::is_some));
 }
+
+#[tokio::test]
+async fn a_node_stands_by_nothing_once_its_list_of_losses_has_overflowed() {
+    let cluster = Cluster::start(2).await;
+    let denied = ids(&chunks(1, 1));
+    let too_many = (0..=1u32 << 16).map(|n| Fingerprint::of_data(&n.to_le_bytes()));
+    // The store's list, and then the node's own.
+    for (node, (lost, overflowed)) in
+        cluster.running().zip([(Vec::new(), true), (too_many.collect(), false)])
+    {
+        assert_eq!(node.storage.stands_by(&denied).unwrap(), Some(Vec::new()));
+        node.storage.note_damage(lost, overflowed);
+        assert_eq!(node.storage.stands_by(&denied).unwrap(), None);
+        eventually("it has caught up", async || node.storage.caught_up()).await;
+        assert_eq!(node.storage.stands_by(&denied).unwrap(), None);
+    }
+}
