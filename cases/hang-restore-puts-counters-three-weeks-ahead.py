@@ -45,7 +45,10 @@ def trial(s, control):
     serves = bool(until(lambda: s.run("ls", "east", timeout=5), 15))
     days = (int((s.home / "s/node/restored.json").read_text()) / 1e6 - time.time()) / 86400
     is_overruled = "from before a restore" in s.log("c0").rpartition("started")[2]
-    return serves, f"serves: {serves}; overruled: {is_overruled}; the floor is {days:.1f} days ahead"
+    return (
+        serves,
+        f"serves: {serves}; overruled: {is_overruled}; the floor is {days:.1f} days ahead",
+    )
 
 
 main(trial)
