@@ -170,7 +170,9 @@ impl Relay {
                 return Some(());
             }
             let mut testimony = self.testimony(state, at);
-            testimony.partners.retain(|_| route.len() < 2 || self.1 != Break::StopAtTwoPairings);
+            if route.len() > 1 && self.1 == Break::StopAtTwoPairings {
+                testimony.partners.retain(|site| route.contains(site));
+            }
             visiting.canvass.hear(&route, testimony);
             visiting.in_sight.extend(state.sites[at].holders.iter().cloned().chain([name(at)]));
             visiting.heard += 1;
