@@ -15,5 +15,5 @@ chunks but those of its own partitions. One that is removed stops counting at on
 | A record apart from the layout | A reader could see the layout without the node before it saw the record |
 
 Only the chosen one was built. A state that is out of reach keeps its record of damage, with a mark. So it is refused, fetched and
-guarded from `node remove` as before, also by a node on 0.6.0, which ignores the mark. A planner on 0.6.0 drops the list, and the site
+guarded from `node remove` as before, also by a node on 0.6.0, which ignores the mark. A planner on 0.6.0 drops the list when it next changes the layout, and the site
 then answers as that release did.

@@ -16,4 +16,4 @@ on the order in which owners die, restart and are given up.
 `node remove --force`. Each absentee adds about 700 bytes to the layout, and its return one more version.
 
 **What is left**, from reading the code. A boot profile that is out of reach is still dropped. `gc` still says that such a chunk was found
-on no node. With several nodes down, `verify` still names disks that it cannot read as damaged, whether or not the nodes were given up.
+on no node. `verify` still names the disks that it cannot read as damaged, and says to start the nodes that are down.

@@ -381,8 +381,11 @@ enum Profiles {
 /// damages no snapshot or state.
 async fn examine(flocks: &Flocks, path: &str, profiles: Profiles) -> Result<Damage> {
     let before = states(flocks, path).await?;
-    let (mut broken, lost) =
+    let (mut broken, mut lost) =
         flocks.broken_and_lost(before.iter().flat_map(|state| state.1.clone()).collect()).await?;
+    // A node that has been given up since had already denied their chunks.
+    let known = flocks.catalog().get::<Damage>(path).await?.unwrap_or_default();
+    lost.extend(known.roots.iter().take(known.roots_proven).filter(|root| broken.contains(root)));
     let mut damage = Damage::default();
     let mut needed = HashSet::new();
     for name in lacking(&before, &broken) {
@@ -396,7 +399,9 @@ async fn examine(flocks: &Flocks, path: &str, profiles: Profiles) -> Result<Dama
         mark(&mut damage, name, Finding::of(has_any(broken), has_any(&lost)));
     }
     broken.retain(|root| needed.contains(root));
+    broken.sort_by_cached_key(|root| !lost.contains(root));
     damage.roots = broken.iter().copied().take(RECORDED_ROOTS_MAX).collect();
+    damage.roots_proven = damage.roots.iter().filter(|root| lost.contains(root)).count();
     if damage.present_state {
         damage.newest_examined = before.into_iter().rev().find_map(|state| state.0);
     }
@@ -519,7 +524,7 @@ async fn note_finding(
     mark(&mut damage, snapshot, finding);
     if is_whole && damage != known {
         // Any of them may be what has been mended.
-        damage.roots.clear();
+        (damage.roots, damage.roots_proven) = Default::default();
     }
     if !is_whole && damage != known {
         Loss::record(tx).await?;

@@ -142,10 +142,11 @@ pub enum Refusal {
     StreamBroke,
 }
 
-/// Whether a transfer's stall has this cause: its source is certain that it lacks a chunk. Only the
-/// text of a cause crosses the link.
+/// Whether a transfer's stall has this cause: every node that its source has not given up lacks a
+/// chunk. Only the text of a cause crosses the link.
 pub fn is_lack_at_source(cause: &str) -> bool {
     cause.contains("at the source, no good copy of chunk")
+        || (cause.contains("at the source, chunk") && cause.contains(tree::ReadError::GIVEN_UP))
 }
 
 impl From<Refusal> for LinkError {
@@ -292,6 +293,9 @@ mod tests {
         let missing = ReadError::Missing(Fingerprint::of_data(b"lost"));
         assert!(!is_lack_at_source(&missing.to_string()));
         assert!(is_lack_at_source(&cause(missing)));
+        let (id, given_up) = (Fingerprint::of_data(b"lost"), ["s1".parse().unwrap()].into());
+        assert!(is_lack_at_source(&cause(ReadError::missing_unless_on(id, &given_up))));
+        assert!(!is_lack_at_source(&cause(ReadError::Unfound { id, unheard: "s1".into() })));
         assert!(!is_lack_at_source(&cause(ReadError::Unavailable("node s1 is silent".into()))));
     }
 }

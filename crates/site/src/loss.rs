@@ -61,6 +61,9 @@ pub struct Damage {
     /// Maps that the last survey found at fault. A state made from one since is damaged too.
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub roots: Vec<Root>,
+    /// How many of those, from the first, have been found to lack a chunk that no node could have.
+    #[serde(default)]
+    pub roots_proven: usize,
     /// The newest snapshot when the present state was found damaged. A later one may be damaged too.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub newest_examined: Option<Name>,

@@ -25,10 +25,14 @@ pub enum ReadError {
 }
 
 impl ReadError {
-    /// For a chunk that every node has denied, but for those that are `unheard`.
-    pub fn missing_unless_on(id: Fingerprint, unheard: &BTreeSet<Name>) -> Self {
-        let unheard = Vec::from_iter(unheard.iter().map(Name::as_str)).join(" or ");
-        if unheard.is_empty() { Self::Missing(id) } else { Self::Unfound { id, unheard } }
+    /// Follows the nodes that [`Self::Unfound`] names, if all of them were given up.
+    pub const GIVEN_UP: &str = " (given up)";
+
+    /// For a chunk that every node has denied, but for those that were `given_up`.
+    pub fn missing_unless_on(id: Fingerprint, given_up: &BTreeSet<Name>) -> Self {
+        let unheard =
+            Vec::from_iter(given_up.iter().map(Name::as_str)).join(" or ") + Self::GIVEN_UP;
+        if given_up.is_empty() { Self::Missing(id) } else { Self::Unfound { id, unheard } }
     }
 
     /// The chunk that is missing, or is presumed to be.

@@ -15,7 +15,6 @@ use futures::{StreamExt, stream};
 use rpc::Router;
 use serde::{Deserialize, Serialize};
 use site::{Loss, Site};
-use tree::ReadError;
 
 use super::lease::Lease;
 use crate::flocks::heir;
@@ -173,18 +172,8 @@ async fn require_missing(site: &Site, ids: &[Fingerprint]) -> Result<()> {
     }
     // Just after the catalog has started, nodes that answer still count as down.
     let site = if are_several_down() { site.with_patience(BRIEF_SEARCH) } else { site.clone() };
-    let absentees = site.absentees();
     match site.search(ids).await {
-        Ok(found) if found.iter().all(Option::is_none) => {
-            let errors = ids
-                .iter()
-                .map(|&id| ReadError::missing_unless_on(id, &absentees.that_may_have(id)));
-            let is_unfound = |error: &ReadError| matches!(error, ReadError::Unfound { .. });
-            match errors.min_by_key(is_unfound) {
-                Some(surest) if is_unfound(&surest) && !are_several_down() => Err(surest.into()),
-                _ => Ok(()),
-            }
-        }
+        Ok(found) if found.iter().all(Option::is_none) => Ok(()),
         Ok(_) => Err(Error::Unavailable("some storage nodes did not answer; verify again".into())),
         Err(_) if are_several_down() => Ok(()),
         Err(error) => Err(error.into()),

@@ -196,10 +196,12 @@ impl Site {
         let is_denied = unheard.is_empty()
             || (looks_again
                 && Box::pin(self.with_patience(SECOND_LOOK).search(&[id])).await == Ok(vec![None]));
-        if !is_denied {
-            names.extend(unheard.iter().map(|(name, _)| name.clone()));
+        if is_denied {
+            return Err(ReadError::missing_unless_on(id, &names));
         }
-        Err(ReadError::missing_unless_on(id, &names))
+        names.extend(unheard.iter().map(|(name, _)| name.clone()));
+        let unheard = Vec::from_iter(names.iter().map(|name| name.as_str())).join(" or ");
+        Err(ReadError::Unfound { id, unheard })
     }
 
     pub(super) async fn settle_in_windows(
