@@ -251,9 +251,7 @@ impl Flocks {
                 let flock = Flock::load(&tx, key).await?;
                 let is_same = match flock.entry(name) {
                     Ok(entry) => {
-                        let roots = HashSet::<Root>::from_iter(export.description.roots());
-                        let now = flock.contents(&tx, entry).await?.roots();
-                        roots == HashSet::from_iter(now)
+                        flock.contents(&tx, entry).await?.same_content(&export.description)
                     }
                     Err(_) => false,
                 };
