@@ -1,23 +1,12 @@
 """A site whose only link node is lost takes another as docs/installing.md says, and keeps its snapshots and its partner."""
 
 import os
-import re
 import shutil
 
+from link_role import add_link_role
 from partitioned_sites import ALL
 from sites_by_hand import main
 from verdict import until
-
-
-def add_link_role(s, name):
-    settings, host = s.home / name / "node/node.toml", s.nodes[name]["address"].split(":")[0]
-    lines = f'api_address = "{host}:{s.port + 1}"\nwan_address = "{host}:{s.port + 2}"\n'
-    text = re.sub(r"^roles = \[", lines + 'roles = ["link", ', settings.read_text(), flags=re.M)
-    settings.write_text(text)
-    s.stop(name)
-    s.start(name)
-    s.nodes[name]["roles"] += ",link"
-    s.list_urls("east")
 
 
 def trial(s, control):  # In the control e2 has the link role from the start.

@@ -31,6 +31,11 @@ impl Keep {
         [self.last, self.daily, self.weekly].map(u64::from).iter().sum()
     }
 
+    /// How many more of the snapshots than [`Self::count`] the rules keep, as wrong dates make them do.
+    pub(crate) fn extra(self, labels: &[&Label]) -> u64 {
+        self.verdicts(labels).into_iter().map(u64::from).sum::<u64>().saturating_sub(self.count())
+    }
+
     /// The ids of the snapshots, given oldest first, that no rule keeps and that are not `vital`.
     pub(crate) fn doomed(self, labels: &[&Label], vital: &BTreeSet<&String>) -> BTreeSet<String> {
         let unkept = labels.iter().zip(self.verdicts(labels)).filter(|(_, is_kept)| !is_kept);
@@ -64,7 +69,7 @@ impl Keep {
 /// Dates that are out of order do not say which of them is wrong. So a period that comes back after
 /// a later one keeps a snapshot of its first visit and of its last, and takes no older period's
 /// place. That at most doubles the periods, however long a clock stays wrong. A period with one
-/// visit keeps a second snapshot if its own dates are out of order.
+/// visit also keeps each snapshot that is dated well after all that it keeps of the newer ones.
 fn newest_of_periods(
     dated: &[(usize, i64)],
     period_s: i64,
@@ -72,16 +77,17 @@ fn newest_of_periods(
 ) -> impl Iterator<Item = usize> {
     let (mut seen, mut in_order) = (BTreeSet::new(), BTreeMap::new());
     let (mut visits, mut kept) = (BTreeMap::new(), BTreeMap::<i64, [usize; 2]>::new());
+    let mut before_steps = BTreeMap::<i64, Vec<(usize, i64)>>::new();
     for &(at, time) in dated {
         let [period, newest] = [time, dated[0].1].map(|time| time.div_euclid(period_s));
         let agrees = |other: &i64, end: &mut i64| *other >= period || time - *end <= SKEW_MAX_S;
         visits.retain(agrees);
         if let Some(end) = visits.get(&period) {
-            if let Some([first, last]) = kept.get_mut(&period)
-                && first == last
-                && time - end > SKEW_MAX_S
+            let extra = before_steps.entry(period).or_default();
+            if kept.get(&period).is_some_and(|[first, last]| first == last)
+                && time - extra.last().map_or(end, |(_, latest)| latest) > SKEW_MAX_S
             {
-                *last = at;
+                extra.push((at, time));
             }
             continue;
         }
@@ -95,9 +101,10 @@ fn newest_of_periods(
         };
         if rank < count {
             kept.entry(period).or_insert([at; 2])[1] = at;
+            before_steps.remove(&period);
         }
     }
-    kept.into_values().flatten()
+    kept.into_values().flatten().chain(before_steps.into_values().flatten().map(|(at, _)| at))
 }
 
 #[cfg(test)]
@@ -192,6 +199,13 @@ mod tests {
             let kept = Keep { last: 0, daily, weekly }.verdicts(&Vec::from_iter(&labels));
             assert_eq!(kept, [false, true, true, true]);
         }
+    }
+
+    #[test]
+    fn each_of_two_steps_back_within_a_day_leaves_the_snapshot_before_it() {
+        let times = ["01-10T21", "01-10T22", "01-10T14", "01-10T15", "01-10T10", "01-12T22"];
+        let labels = made(&times.map(|time| (time, "snap")));
+        assert_eq!(kept(&labels, 0, 2), [false, true, false, true, true, true]);
     }
 
     #[test]

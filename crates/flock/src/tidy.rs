@@ -50,9 +50,8 @@ impl Flocks {
         let is_idle = |lease: &Lease| match lease.purpose {
             Purpose::Imported(_) => is_old(lease.touched),
             // Another node's clock may have dated it, so this one watches it lie idle.
-            _ => (sightings.get(&(lease.id.clone(), lease.touched))).is_some_and(|since| {
-                now.duration_since(lease.touched.max(*since)) >= lease::IDLE_MAX
-            }),
+            _ => (sightings.get(&(lease.id.clone(), lease.touched)))
+                .is_some_and(|since| now.duration_since(*since) >= lease::IDLE_MAX),
         };
         for (id, _) in leases.iter().filter(|(_, lease)| is_idle(lease)) {
             self.transact(|tx| async move {

@@ -161,6 +161,8 @@ async fn cut(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result<(Nam
         }
         let (label, arriving) = (flock.label_at(*began, name, purpose), flock.arriving().cloned());
         flock.require_free(&label.name)?;
+        let is_excused = label.is_scheduled()
+            && runner.flocks.is_crowded_by_wrong_dates(&tx, &flock.key.project).await?;
         let is_whole = arriving.is_none();
         job.logical_bytes = flock.put_snapshot(&tx, &label, description, arriving).logical_bytes;
         job.snapshot = Some(label.name.clone());
@@ -174,7 +176,9 @@ async fn cut(runner: &Runner, name: Option<&Name>, purpose: &str) -> Result<(Nam
             job.save(&tx);
             flock.save(&tx);
         }
-        runner.flocks.enforce_quota(&tx).await?;
+        if !is_excused {
+            runner.flocks.enforce_quota(&tx).await?;
+        }
         Ok((label.name, is_whole))
     };
     runner.update(record).await

@@ -19,6 +19,7 @@ use serde_json::{Map, Value};
 use utoipa::ToSchema;
 
 pub use self::usage::Usage;
+use crate::records::{Flock, Schedule};
 use crate::{Error, Flocks, Result};
 
 /// The most that a project may have at one site. `null` is no limit.
@@ -201,6 +202,31 @@ impl Flocks {
         }
         let Some(quota) = tx.get::<Quota>(project).await? else { return Ok(None) };
         Ok(self.refusal(project, quota, ledger::settle(tx, project, false).await?, gain))
+    }
+
+    /// Whether a scheduled snapshot lacks room only because wrong clocks make the project's schedules keep
+    /// more than their rules count. It is then let in, since only newer snapshots age those out.
+    pub(crate) async fn is_crowded_by_wrong_dates(&self, tx: &Txn, project: &Name) -> Result<bool> {
+        let quota = tx.get::<Quota>(project).await?.unwrap_or_default();
+        let Some(limit) = quota.snapshots else { return Ok(false) };
+        // Apart from `tx`, which would otherwise conflict with every flock of the project.
+        let count = |tx: Txn| async move {
+            let mut extra = 0;
+            if ledger::read(&tx, project, false).await?.0.snapshots >= limit {
+                for (_, flock) in tx.list::<Flock>(&format!("{project}/")).await? {
+                    if let Some(schedule) = Schedule::find(&tx, &flock).await?
+                        && let Some(rule) = schedule.rule_at(&flock, &self.name)
+                    {
+                        let labels = flock.committed().map(|entry| &entry.label);
+                        extra +=
+                            rule.keep.extra(&Vec::from_iter(labels.filter(|it| it.is_scheduled())));
+                    }
+                }
+            }
+            Ok(extra)
+        };
+        let extra = Box::pin(self.transact(count)).await?;
+        Ok(extra > 0 && ledger::settle(tx, project, false).await?.snapshots < limit + extra)
     }
 
     fn refusal(&self, project: &Name, quota: Quota, used: Usage, gain: Usage) -> Option<Error> {
