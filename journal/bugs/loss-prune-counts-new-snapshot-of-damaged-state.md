@@ -4,7 +4,7 @@ Found by a tester, a model. With the present state known to be damaged, `snapsho
 
 **Cause.** [The earlier fix](loss-prune-keeps-damaged-snapshot-instead-of-sound-one.md) read only the list of damaged snapshots, which a new one joins a moment later.
 
-**Fix.** While the present state is damaged, no snapshot after the newest examined one takes another's place. If that one is unknown or deleted, none does.
+**Fix.** While the present state is damaged, no snapshot after the newest examined one takes another's place, or is deleted unless it is known to be unfit. If that one is unknown or deleted, this holds for all.
 
 **Test.** The case of this name.
 

@@ -103,10 +103,21 @@ impl Flocks {
             let vital = schedule.as_ref().map(|schedule| schedule.vital(&flock, &self.name));
             let mut doomed = keep.doomed(&labels, &vital.unwrap_or_default());
             // One that is damaged, or that a move may delete, takes no other's place.
-            let damaged = tx.get::<site::Damage>(&key.path()).await?.unwrap_or_default().snapshots;
+            let site::Damage { snapshots: damaged, present_state, newest_examined, .. } =
+                tx.get(&key.path()).await?.unwrap_or_default();
             let interim = flock.snapshots.iter().filter(|entry| entry.interim_of.is_some());
             let unfit = BTreeSet::from_iter(interim.map(|entry| &entry.label.name).chain(&damaged));
             labels.retain(|label| !unfit.contains(&label.name));
+            // Nor does one that may be of a damaged state. It stays until it has been examined.
+            let newest_first = flock.committed().rev().map(|entry| &entry.label);
+            for unexamined in newest_first
+                .take_while(|label| present_state && newest_examined.as_ref() != Some(&label.name))
+            {
+                if !unfit.contains(&unexamined.name) {
+                    labels.retain(|label| label.id != unexamined.id);
+                    doomed.remove(&unexamined.id);
+                }
+            }
             let surplus = keep.doomed(&labels, &BTreeSet::new());
             for kept in labels.iter().filter(|label| !surplus.contains(&label.id)) {
                 doomed.remove(&kept.id);

@@ -382,7 +382,8 @@ pub async fn obstacle(
     }
     let mut gain = flock.gain_from(cargo, is_move);
     if let (false, Some(label)) = (is_move, &cargo.snapshot)
-        && scheduler::replaces_one(tx, flock, site, label).await?
+        && (scheduler::replaces_one(tx, flock, site, label).await?
+            || (label.is_scheduled() && flocks.is_crowded_by_wrong_dates(tx, &key.project).await?))
     {
         gain.snapshots = 0;
     }
