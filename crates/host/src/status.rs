@@ -8,6 +8,8 @@ use serde::{Deserialize, Serialize};
 /// The [`VmStatus::error`] of a guest that was moved live but could not go on.
 pub const MEMORY_LOST: &str =
     "its memory was lost with its host, so it booted as after a power cut";
+/// The `error` of a guest whose boot waits, and has not failed.
+pub const PUT_OFF: &str = "it boots once the first sectors of its disks can be read";
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VmStatus {

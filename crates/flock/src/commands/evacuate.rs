@@ -184,7 +184,7 @@ async fn carry(runner: &Runner, host: &Name) -> Result<()> {
     let running = states.filter(|(_, status)| match status.state {
         VmState::Off | VmState::Serving => false,
         // One that has failed to boot keeps no other from leaving.
-        VmState::Starting => status.error.is_none(),
+        VmState::Starting => status.error.as_ref().is_none_or(|error| error == host::PUT_OFF),
         VmState::Running | VmState::Stalled | VmState::Unknown => true,
     });
     let running = &Vec::from_iter(running.map(|(vm, _)| vm.clone()));

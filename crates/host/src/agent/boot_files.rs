@@ -8,7 +8,7 @@ use format::Root;
 use futures::{StreamExt, TryStreamExt, stream};
 use quick_cache::sync::Cache;
 use tempfile::TempPath;
-use tree::ChunkSource;
+use tree::{ChunkSource, ReadError};
 
 use crate::HostError;
 
@@ -16,6 +16,22 @@ const FILES_MAX: usize = 64;
 /// A file may have 1 GiB, so only this much of it is in memory at a time.
 const PART_BYTES: u64 = 8 << 20;
 const PARTS_AT_ONCE: usize = 3;
+
+#[derive(Debug)]
+pub struct Unloaded(io::Error);
+
+impl Unloaded {
+    pub fn is_out_of_reach(&self) -> bool {
+        let cause = self.0.get_ref().and_then(|cause| cause.downcast_ref());
+        matches!(cause, Some(ReadError::Unavailable(_)))
+    }
+}
+
+impl From<Unloaded> for HostError {
+    fn from(Unloaded(error): Unloaded) -> Self {
+        Self::Unavailable(format!("cannot load a kernel or initrd: {error}"))
+    }
+}
 
 pub struct BootFiles {
     dir: PathBuf,
@@ -37,7 +53,7 @@ impl BootFiles {
         &self,
         source: &dyn ChunkSource,
         blob: Root,
-    ) -> Result<Arc<TempPath>, HostError> {
+    ) -> Result<Arc<TempPath>, Unloaded> {
         let fetch = async {
             let mut file = tempfile::NamedTempFile::new_in(&self.dir)?;
             let read = |start| tree::read(source, blob, start..blob.size.min(start + PART_BYTES));
@@ -49,9 +65,6 @@ impl BootFiles {
             }
             Ok(file.into_temp_path().into())
         };
-        let explain = |error: io::Error| {
-            HostError::Unavailable(format!("cannot load a kernel or initrd: {error}"))
-        };
-        self.files.get_or_insert_async(&blob, fetch).await.map_err(explain)
+        self.files.get_or_insert_async(&blob, fetch).await.map_err(Unloaded)
     }
 }

@@ -184,7 +184,7 @@ impl Host {
         &self,
         blob: Root,
         arriving: Option<&Transfer>,
-    ) -> Result<Arc<TempPath>, HostError> {
+    ) -> Result<Arc<TempPath>, boot_files::Unloaded> {
         match arriving {
             Some(transfer) => {
                 self.boot_files.get(&self.link.source(transfer, Class::Boot), blob).await

@@ -36,7 +36,6 @@ use crate::{Assignment, HostError, Mode, VmState, bind_for_group};
 
 /// A little over the longest that QEMU waits between attempts to reconnect.
 const RECONNECT_GRACE: Duration = Duration::from_secs(18);
-const PUT_OFF: &str = "it boots once the first sectors of its disks can be read";
 
 pub type Disks = Arc<[(Name, Arc<LiveDisk>)]>;
 
@@ -436,7 +435,7 @@ impl Vm {
         let mut error = self.error.lock().clone().or(advice.map(String::from));
         let state = match phase {
             _ if self.put_off.borrow().is_some() => {
-                error = Some(PUT_OFF.into());
+                error = Some(crate::PUT_OFF.into());
                 VmState::Starting
             }
             Some(Phase::Gone(fault)) => {

@@ -21,7 +21,13 @@ pub async fn spawn(host: &Host, held: &Held, landing: &Landing) -> Result<Guest,
     }
     let obstacles = ability::obstacles(&host.config, std::slice::from_ref(spec), landing.network);
     obstacles.await.into_iter().flatten().try_for_each(|cause| Err(here(cause)))?;
-    let boot_file = |blob: Option<_>| OptionFuture::from(blob.map(|b| host.boot_file(b, arriving)));
+    let load = async |blob| loop {
+        match host.boot_file(blob, arriving).await {
+            Err(error) if arriving.is_some() && error.is_out_of_reach() => sleep(RETRY_PAUSE).await,
+            loaded => return loaded,
+        }
+    };
+    let boot_file = |blob: Option<_>| OptionFuture::from(blob.map(&load));
     let (kernel, initrd) = tokio::join!(boot_file(spec.kernel), boot_file(spec.initrd));
     let (kernel, initrd) = (kernel.transpose()?, initrd.transpose()?);
     // For when the guest reboots.

@@ -1,0 +1,53 @@
+"""A drain moves a BIOS guest that was launched while the link was cut, once the link heals.
+
+In the control the drain begins after that."""
+
+import os
+import time
+
+from client_tools import finish, start
+from cluster import cluster
+from real_guests import shown
+from two_sites import jobs, snapshots
+from verdict import CONTROL, conclude, need
+
+FLOCK = """name = "f"
+[[vm]]
+name = "web"
+memory = "64MiB"
+disks = [{ name = "data", image = "data.raw" }, { name = "root", image = "root.raw" }]
+"""
+HALT = b"\xfa\xf4\xeb\xfd".ljust(510, b"\0") + b"\x55\xaa"
+
+
+def check():
+    with cluster("--nodes", 3, "--hosts", 2, "--rtt", "20ms", "--cache", "64MiB") as c:
+
+        def web():
+            return shown(c, "west:g", "web")
+
+        (c.scratch / "root.raw").write_bytes(HALT + os.urandom((8 << 20) - 512))
+        (c.scratch / "data.raw").write_bytes(bytes(512) + os.urandom((8 << 20) - 512))
+        (c.scratch / "f.toml").write_text(FLOCK)
+        c.run("import", c.scratch / "f.toml", "east", "--snapshot", "one")
+        c.run("link", "cap", "east", "west", "50kbit")
+        job = c.run("copy", "east:f@one", "west", "--detach")["job"]
+        need(lambda: snapshots(c, "west:f", "arriving"), 30, "the copy's start")
+        c.dev("link", "cut")
+        launch = start(c, "launch", "west:f@one", "--as", "g")
+        time.sleep(13)
+        host = web()["host"]
+        words = "node", "drain", "west", host, "--wait"
+        drain = None if CONTROL else start(c, *words)
+        time.sleep(2)
+        c.dev("link", "heal")
+        c.run("link", "cap", "east", "west", "off")
+        finish(launch)
+        c.run("job", "wait", job, timeout=90)
+        need(lambda: web()["state"] == "running", 60, "the guest to run")
+        status, reply = finish(drain or start(c, *words), 30)
+        drains = [it["state"] for it in jobs(c, "west") if it["kind"] == "drain"]
+        return not status, f"drain of {host}: {reply}; jobs: {drains}; it runs on {web()['host']}"
+
+
+conclude(check)
