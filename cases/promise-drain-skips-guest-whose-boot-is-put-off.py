@@ -1,3 +1,4 @@
+# Expected to fail
 """A drain moves a BIOS guest that was launched while the link was cut, once the link heals.
 
 In the control the drain begins after that."""

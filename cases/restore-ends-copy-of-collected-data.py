@@ -32,6 +32,8 @@ def trial(sites, control):
         return next(one for one in sites.run("job", "ls", "west")["jobs"] if one["job"] == job)
 
     until(lambda: copy()["ended"], 90)
+    if control:
+        sites.run("verify", "west:shop@one")
     return copy()["state"] == ("cancelled" if control else "failed"), f"the copy is {copy()}"
 
 

@@ -1,7 +1,6 @@
 """If the host that a drain takes a guest to is lost before the guest goes on, the guest runs on or boots elsewhere, or the drain fails and says so.
 
-The catalog's disk is made slow once the memory has crossed, only to widen the moment. Any sooner, each round's fold would
-use up the pause that a drain plans for. Needs cc."""
+The catalog's disk is made slow with strace, only to widen the moment."""
 
 import os
 import subprocess
@@ -10,7 +9,6 @@ from pathlib import Path
 
 from real_guests import vm
 from sites_by_hand import main
-from slow_syncs import SlowDisk
 from verdict import (
     SetUpFailed,
     until,
@@ -47,10 +45,6 @@ def drain(s, control, helpers):
     s.site(
         "east", {"c1": "catalog,link", "s1": "storage", "h1": "host", "h2": "host", "h3": "host"}
     )
-    disk = SlowDisk(s.home, delay_ms=400, cue="memory has left")
-    s.stop("c1")
-    s.start("c1", env=disk.env)
-    s.settle("east")
     (s.home / "f.toml").write_text('name = "f"\n' + vm(s.home, "a", "flock=write"))
     s.run("import", s.home / "f.toml", "east")
     s.run("launch", "east:f")
@@ -62,7 +56,26 @@ def drain(s, control, helpers):
     if not until(lambda: "FLOCK-WROTE 5" in Path(old["console"]).read_text(errors="replace"), 90):
         raise SetUpFailed("the guest did not boot")
     (old_qemu,) = guests(s)
-    disk.watch(s.home / old["host"] / "log")
+    catalog = s.home / "c1/data/catalog/catalog.redb"
+    helpers.append(
+        slow := subprocess.Popen(
+            [
+                "strace",
+                "-qq",
+                "-f",
+                "-o",
+                "/dev/null",
+                "-p",
+                str(s.nodes["c1"]["process"].pid),
+                "-P",
+                catalog,
+                "-e",
+                "trace=fsync,fdatasync",
+                "-e",
+                "inject=fsync,fdatasync:delay_exit=400000",
+            ]
+        )
+    )
     time.sleep(1)
     helpers.append(
         command := subprocess.Popen(
@@ -89,7 +102,7 @@ def drain(s, control, helpers):
             os.kill(pid, 9)
         if ran or s.run("job", "ls", "east")["jobs"][-1]["ended"]:
             raise SetUpFailed("the host was killed too late")
-    disk.recover()
+    slow.terminate()
     said = " ".join(command.communicate(timeout=90)[0].split())
     job = s.run("job", "ls", "east")["jobs"][-1]
     until(lambda: shown().get("state") == "running", 40)

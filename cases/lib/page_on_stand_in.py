@@ -32,6 +32,7 @@ def begin_copy(s, late, late_options=(), command=COPY):
             "storage",
             more=["--rack", name[0], *(late_options if name in late else ())],
         )
+    s.settle("west")
     image = pair_and_probe(s)
     stand_in, owner = sorted(pair, key=lambda name: has_page(s, name))
     s.run("rm", "west:probe", "--yes")

@@ -12,13 +12,19 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [One unreadable sector kept a node from starting](crash-unreadable-sector-keeps-node-down.md)
 - [A lone voter with a full `--dir` stopped](crash-upgraded-lone-voter-dies-on-full-disk.md)
 - [One VM with far too much memory killed every host's agent](crash-vm-with-huge-memory-kills-every-host.md)
+- [Killing a QEMU could fail as it died](flaky-kill-fails-for-a-dying-qemu.md)
 - [The simulation of hand-overs did not always replay](flaky-simulation-does-not-replay.md)
 - [Adding nodes did not relieve a full site](hang-adding-nodes-does-not-relieve-full-site.md)
+- [An arrived copy of a deleted flock never ended](hang-arrived-copy-of-deleted-flock-never-ends.md)
 - [An arriving disk stalled after its agent restarted](hang-arriving-disk-stalls-after-agent-restart.md)
+- [Backups could not be restored after a restore whose clock was ahead](hang-backup-refused-after-restore-with-clock-ahead.md)
 - [A backup was useless once the catalog nodes' machines were lost](hang-backup-useless-once-catalog-machines-are-lost.md)
+- [Bad sectors in different places kept a journal from being pieced together](hang-bad-sectors-in-different-places-lock-a-journal.md)
+- [A link cut at launch left a BIOS guest unbooted for good](hang-bios-guest-never-boots-after-short-link-cut.md)
 - [A drain that was called off left the site full](hang-called-off-drain-leaves-site-full.md)
 - [A copy between releases could not be cancelled](hang-cancel-of-copy-between-releases-never-ends.md)
 - [An outage of the catalog filled the site with journals](hang-catalog-outage-fills-site-with-journals.md)
+- [Two steps of the clock ended protection at the advised quota](hang-clock-steps-end-protection-at-advised-quota.md)
 - [A copy did not commit while its clones were being replaced](hang-copy-never-commits-while-clones-come-and-go.md)
 - [A site took itself down while only its catalog nodes' names resolved](hang-dns-outage-spares-only-catalog-nodes.md)
 - [An outage of DNS took down the only active host](hang-dns-outage-takes-down-only-active-host.md)
@@ -30,7 +36,9 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Drains and launches kept choosing a host that could not run the guest](hang-drain-keeps-choosing-host-that-cannot-run-guest.md)
 - [Every drain of a hooked guest chose a host with no QEMU hook](hang-drain-keeps-choosing-host-without-qemu-hook.md)
 - [Disks refused writes for ever after the site had been full](hang-enospc-outlasts-a-full-disk.md)
+- [A lost chunk that an export missed was not fetched while a node was down](hang-export-does-not-fetch-lost-chunk-while-a-node-is-down.md)
 - [An export waited for ever if its caller had locked the folder](hang-export-waits-for-lock-on-its-folder.md)
+- [A lost chunk that a fence missed was not fetched while a node was down](hang-fence-does-not-fetch-lost-chunk-while-a-node-is-down.md)
 - [A fence never ended after a later promotion](hang-fence-job-never-ends-after-promote.md)
 - [A lost chunk that a fold missed was not fetched while a node was down](hang-fold-does-not-fetch-lost-chunk-while-a-node-is-down.md)
 - [A guest that was slow to freeze stayed frozen after a live move](hang-frozen-after-live-move.md)
@@ -39,12 +47,18 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A catalog file that was set aside was not taken back if an earlier one had been deleted](hang-gap-hides-unreadable-catalog-file.md)
 - [Collection failed during an upgrade while a flock was arriving](hang-gc-fails-during-upgrade-while-data-arrives.md)
 - [A node that could not dial out failed every cycle](hang-gc-fails-while-a-node-cannot-dial-out.md)
+- [With a node down, collection stalled or failed while a copy's maps arrived](hang-gc-fails-while-pages-arrive-with-a-node-down.md)
 - [A cut between two storage nodes failed every cycle](hang-gc-fails-while-two-nodes-are-cut-apart.md)
 - [With a rack down, an open copy failed every cycle](hang-gc-fails-with-a-rack-down-and-a-copy-open.md)
 - [In a site of few racks, an open copy fails cycles while a rack is down](hang-gc-fails-with-a-rack-down-in-a-small-site.md)
-- [Collection is refused after a forgotten restore whose clock was ahead](hang-gc-refused-after-forgotten-restore-with-clock-ahead.md)
+- [With two nodes full and one down, a stalled copy fails cycles](hang-gc-fails-with-two-owners-full-and-one-down.md)
+- [Collection was refused after a forgotten restore whose clock was ahead](hang-gc-refused-after-forgotten-restore-with-clock-ahead.md)
+- [On a node with no store, no restore brought collection back](hang-gc-refused-for-good-after-restore-on-node-without-store.md)
 - [One stalled disk stopped all collection](hang-gc-waits-for-one-stalled-disk.md)
 - [A move that its source had forgotten never ended](hang-ghost-move-after-restore.md)
+- [A forgotten copy never failed, if its source had given up a node](hang-given-up-node-keeps-forgotten-copy-stalled.md)
+- [`rebalancing` never ended after a given-up node returned under a planner on 0.6.0](hang-given-up-node-that-returns-on-last-release-rebalances-for-ever.md)
+- [After a catalog restore, a given-up node kept a flock from being restored](hang-given-up-node-wedges-restored-flock.md)
 - [A guest stayed frozen when its mark could not be written](hang-guest-stays-frozen-when-mark-is-not-written.md)
 - [A guest that refused to freeze could never move live](hang-guest-that-refused-freeze-never-moves-live.md)
 - [A guest stalled on the last sector of a disk of an odd length](hang-guest-writes-last-sector-of-odd-disk.md)
@@ -53,6 +67,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An import that read only zeros was ended as idle](hang-import-of-long-zero-run-is-ended-as-idle.md)
 - [An import hung with one node full and one dead](hang-import-with-one-full-and-one-dead-node.md)
 - [The last link node could be removed](hang-last-link-node-removed.md)
+- [A host on 0.6.0 got no journal from storage nodes that were cut off from the leader](hang-last-releases-host-stalls-when-stores-are-cut-from-leader.md)
 - [A flock that had moved away and back since the backup was a copy at both sites](hang-late-letter-fences-restored-flock.md)
 - [VMs were placed on a host that the link node could not reach](hang-launch-goes-to-host-cut-from-leader.md)
 - [A leader behind a shut port stopped the site](hang-leader-that-accepts-no-connections.md)
@@ -60,6 +75,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A link node without a route stalled the jobs that it ran](hang-link-node-loses-its-route-to-the-destination.md)
 - [A link node without a route stalled a third of guests' reads](hang-link-node-loses-its-route-to-the-source.md)
 - [A link node presented the certificate of its old address](hang-link-node-presents-certificate-of-old-address.md)
+- [The advice for a lost link node stopped a catalog of three voters](hang-link-role-advice-ends-catalog-of-three.md)
 - [A lone voter never started again after a repeated join](hang-lone-voter-joined-again-never-restarts.md)
 - [A lone voter that was knowingly started on an old disk never served](hang-lone-voter-on-old-disk-never-serves.md)
 - [A lost boot profile kept a flock from moving](hang-lost-boot-profile-blocks-moves-for-good.md)
@@ -68,6 +84,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A move left its flock at neither site](hang-move-strands-flock-at-neither-site.md)
 - [A cut between one link node and one host stranded moved flocks](hang-move-strands-flock-if-one-link-node-cannot-reach-host.md)
 - [A move to a site whose hosts were in maintenance left the flock down](hang-move-to-site-with-hosts-in-maintenance.md)
+- [A move without `--detach` waited for ever if its destination could not dial back](hang-move-waits-for-ever-on-one-way-link.md)
 - [Moves were refused after the clocks had been ahead for a week](hang-moves-refused-after-clocks-were-ahead-for-a-week.md)
 - [No restore could follow one made with a clock far ahead](hang-no-way-back-from-restore-with-clock-ahead.md)
 - [An old promotion's job fenced a restored flock](hang-old-promotion-fences-restored-flock.md)
@@ -75,7 +92,9 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Link nodes on either side of midnight filled a snapshot quota](hang-one-skewed-link-node-ends-pruning-and-protection.md)
 - [A lost site's move kept the promoted home from moving the flock](hang-overruled-move-from-lost-site-blocks-the-new-home.md)
 - [A site lost track of its pair's link nodes](hang-paired-site-loses-replaced-link-node.md)
-- [A promotion's job waits for a lost site two pairings away](hang-promotion-waits-for-ever-for-partners-lost-partner.md)
+- [A promotion that waited for a lost third site with a copy could not be ended](hang-promotion-that-waits-for-lost-standby-cannot-be-cancelled.md)
+- [A promotion's job waited for a lost site two pairings away](hang-promotion-waits-for-ever-for-partners-lost-partner.md)
+- [A promotion waits for a lost third site if the old home has deleted the flock](hang-promotion-waits-though-home-that-deleted-flock-answers.md)
 - [A rebuilt site is overruled by an earlier restore whose clock was ahead](hang-rebuilt-site-is-overruled-by-earlier-restore.md)
 - [Nodes took an earlier site's restore into a site that was founded again](hang-refounded-site-never-repairs-journals.md)
 - [After a restore, a flock whose move had been refused was a copy at both sites](hang-refused-move-strands-restored-flock.md)
@@ -83,9 +102,10 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A renumbered site never came back](hang-renumbered-site-never-comes-back.md)
 - [A lost site's copies kept their places in the queue](hang-replaced-sites-copies-block-the-queue.md)
 - [A restart beside two dead nodes ended repair and sweeping](hang-restart-beside-two-dead-nodes-ends-repair-and-sweeping.md)
-- [A full node that has restarted fails collection beside a dead node](hang-restarted-full-node-fails-gc-beside-dead-node.md)
+- [A full node that had restarted failed collection beside a dead node](hang-restarted-full-node-fails-gc-beside-dead-node.md)
 - [A restore forgot the new addresses of running nodes](hang-restore-forgets-new-addresses.md)
 - [Nobody found a catalog that was restored on a spare](hang-restore-on-spare-is-never-found.md)
+- [A clock 30 s ahead left rebuilds overruled for three weeks](hang-restore-puts-counters-three-weeks-ahead.md)
 - [A restored site freed nothing while its paired site ran 0.6.0](hang-restore-stops-collection-while-peer-is-older.md)
 - [A restore took back a catalog file that had been set aside](hang-restore-takes-back-unreadable-catalog.md)
 - [A node named as its site kept every restored flock waiting](hang-restore-with-node-named-as-site.md)
@@ -96,23 +116,28 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored move waits for ever for a destination that took it long ago](hang-restored-move-was-long-since-taken.md)
 - [With the link cut, very many scattered writes stall an arriving disk](hang-scattered-writes-stall-arriving-disk.md)
 - [Scheduled copies were refused after the clocks had been ahead](hang-schedule-refused-after-clocks-are-corrected.md)
+- [A short schedule kept `launch` from recovering a lost host's VMs](hang-schedule-starves-launch-after-host-loss.md)
 - [A schedule was stuck on the copy of a damaged snapshot](hang-schedule-stuck-on-damaged-snapshot.md)
 - [A second restore on the surviving node left no admin token](hang-second-restore-locks-admin-out.md)
 - [A write to part of a lost block wedged its flock](hang-sector-write-to-lost-block-wedges-flock.md)
+- [A site of three nodes cannot replace its only link node](hang-site-of-three-nodes-cannot-replace-its-link-node.md)
+- [The manual had no way to replace a site's only link node](hang-site-that-loses-its-only-link-node-takes-no-other.md)
 - [A guest that slept through a live move never woke](hang-sleeping-guest-never-wakes-after-live-move.md)
 - [An old snapshot of a wide flock could not be used while its guests wrote](hang-snapshot-of-busy-wide-flock-cannot-be-used.md)
 - [Snapshots failed for good after `launch --vm` overtook a stop](hang-snapshots-fail-after-launch-vm.md)
 - [A source's link node that was cut off from its own site stalled guests' reads](hang-source-link-node-cut-from-own-site.md)
-- [A copy that has finished unheard cannot be cancelled](hang-stalled-copy-that-ended-there-cannot-be-cancelled.md)
+- [A copy that had finished unheard could not be cancelled](hang-stalled-copy-that-ended-there-cannot-be-cancelled.md)
 - [With a stand-in down, a write to a lost block wedges its flock](hang-stand-in-down-wedges-stop-over-lost-block.md)
 - [A standby chose a snapshot that could never arrive](hang-standby-prefers-copy-that-will-never-arrive.md)
 - [`stop` of an arriving flock waited for a cut link](hang-stop-of-arriving-flock-waits-for-cut-link.md)
 - [`stop --vm` of an arriving flock kept its lock until the link was back](hang-stop-vm-of-arriving-flock-locks-it.md)
 - [Connections without a token use up a node's descriptors](hang-strangers-use-up-a-link-nodes-descriptors.md)
+- [A third site's news of an old promotion fences a restored flock](hang-third-sites-old-promotion-fences-restored-flock.md)
 - [A copy with 1,000 clones could not commit](hang-thousand-clones-block-the-copys-commit.md)
 - [One unreadable chunk stopped the repair of others](hang-unreadable-chunk-stops-repair-of-others.md)
 - [Guests of an arriving flock stall while only one site has left 0.5.0](hang-upgrade-stalls-arriving-flock.md)
 - [`verify` of a wide flock did not begin while its guests wrote](hang-verify-of-busy-wide-flock.md)
+- [A copy of an arriving flock held up `stop` and `launch`](hang-waiting-copy-blocks-stop-and-launch.md)
 - [A snapshot that waited for the link blocked `stop` and `launch`](hang-waiting-snapshot-blocks-stop-and-launch.md)
 - [Writes stopped once one of two dead nodes was given up](hang-writes-stop-once-one-of-two-dead-nodes-is-given-up.md)
 - [Writes to an arriving disk stalled with one node down](hang-writes-to-arriving-disk-stall-with-one-node-down.md)
@@ -126,7 +151,9 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A host does not keep projects' guests wholly apart](leak-guest-sends-from-another-projects-address.md)
 - [A hang-up left `qemu-nbd` locking an image](leak-hang-up-leaves-qemu-nbd-locking-the-image.md)
 - [An import unpacked a private image for all to read](leak-import-unpacks-private-disk-for-all-to-read.md)
+- [A killed export left hidden images for good](leak-killed-export-leaves-hidden-images.md)
 - [A guest that was off booted on a revoked network](leak-launch-reconnects-revoked-network.md)
+- [A killed export that a fast clock had dated kept its data until that date](leak-lease-dated-ahead-outlasts-idle-hour.md)
 - [An interrupted import left `qemu-nbd` locking an image](leak-one-ctrl-c-leaves-qemu-nbd-locking-the-image.md)
 - [A read of an arriving disk tells whether the destination holds given bytes](leak-read-time-tells-what-others-store.md)
 - [Removing a node revoked the key that the backup knew](leak-removed-node-serves-on-after-restore.md)
@@ -145,16 +172,23 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A drain killed a guest whose network had been revoked](loss-drain-after-network-change.md)
 - [An export replaced files without `--force`](loss-export-replaces-files-without-force.md)
 - [An export to a full share reported success](loss-export-to-full-share-reports-success.md)
+- [After a fence, `stop` did not wait for a hooked guest](loss-fence-forgets-guest-that-has-yet-to-dial.md)
 - [A fenced home changed the new home's schedule](loss-fenced-home-changes-new-homes-schedule.md)
 - [A host from before a restore went on acknowledging writes](loss-fenced-host-writes-on-after-restore.md)
+- [A flipped bit in a spent log entry ended a lone voter's catalog](loss-flip-in-spent-log-entry-ends-lone-voters-catalog.md)
+- [A bit that flipped in a running voter's file was served](loss-flipped-bit-in-running-voters-file-is-served.md)
 - [The first `gc` deleted what a moved flock had yet to fetch](loss-gc-after-restore-collects-move-in-flight.md)
 - [A restore under a slow clock let `gc` delete what a moved flock had yet to fetch](loss-gc-after-restore-with-slow-clock-collects-move.md)
 - [Collection deleted an arriving flock's writes](loss-gc-collects-writes-of-arriving-flock.md)
 - [Refused cycles counted their way past the guard](loss-gc-guard-wears-off-under-new-catalog.md)
+- [`gc` resealed a map over a chunk that no node could read](loss-gc-reseals-over-unreadable-chunk.md)
 - [A hand-over deleted the copies that gave a passing read error](loss-hand-over-deletes-copies-that-gave-read-errors.md)
 - [Two forced removals in a row recorded no loss](loss-import-after-two-forced-removals-is-unreadable.md)
 - [An import trusted seals over stores that had gone back](loss-import-trusts-seals-of-rolled-back-stores.md)
+- [A lagging voter and an empty one overruled a file that was set aside](loss-lagging-voter-and-empty-one-overrule-set-aside-catalog.md)
+- [A lagging voter overruled two whose files gave a passing read error](loss-lagging-voter-overrules-set-aside-catalogs.md)
 - [A lost catalog node that returns on 0.6.0 confirms changes](loss-last-releases-catalog-node-confirms-after-restore.md)
+- [A host on 0.6.0 that left the restored catalog still got a journal](loss-last-releases-host-leaves-restored-catalog.md)
 - [A lost host on 0.6.0 wrote on after a restore](loss-last-releases-host-writes-on-after-restore.md)
 - [A move after a restore let the schedule prune the lost work](loss-move-after-restore-prunes-lost-work.md)
 - [A move deleted the snapshot that a copy had confirmed](loss-move-deletes-snapshot-that-copy-confirmed.md)
@@ -169,8 +203,10 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [One passing read error set the only catalog aside](loss-passing-read-error-discards-the-catalog.md)
 - [A probe passed for the hypervisor that the agent had hung up on](loss-probe-lets-old-hypervisor-into-next-launch.md)
 - [A misspelt rule pruned what it was meant to keep](loss-protect-ignores-unknown-keep-key.md)
+- [`snapshot` and then `prune` deleted the only sound snapshot](loss-prune-counts-new-snapshot-of-damaged-state.md)
 - [`prune` deleted the writes that `restore --vm` had saved](loss-prune-deletes-writes-saved-by-restore-vm.md)
 - [`prune` deleted what the schedule kept](loss-prune-for-the-others-deletes-schedules-history.md)
+- [`prune` kept a damaged snapshot and deleted the sound one](loss-prune-keeps-damaged-snapshot-instead-of-sound-one.md)
 - [One read error after a failed sync cost the catalog its cached pages](loss-read-error-after-failed-sync-drops-catalog-pages.md)
 - [A read error during a replay lost chunks](loss-read-error-in-replay-drops-chunks.md)
 - [A refused `rm` deleted the flock later](loss-refused-rm-acts-later.md)
@@ -180,6 +216,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A drained and removed node still had its vote](loss-removed-voter-still-needed.md)
 - [A machine that joined under a new name gave out a retired socket](loss-renamed-host-admits-old-hypervisor.md)
 - [A restart after a failed sync trusted the page cache](loss-restart-after-failed-sync-trusts-page-cache.md)
+- [A restart made nodes vouch for a chunk that they could not read](loss-restart-forgets-unreadable-chunk.md)
 - [After a restart, nodes followed the catalog of before a restore](loss-restarted-nodes-go-back-to-catalog-of-before-restore.md)
 - [After a restore of the catalog, a disk that had grown could never be folded](loss-restore-after-resize-drops-new-writes.md)
 - [A restore ended copies that could have finished](loss-restore-ends-copy-that-could-finish.md)
@@ -191,13 +228,17 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A rack that was given up for lost came back as a second site](loss-returning-rack-confirms-flushes.md)
 - [A schedule pruned the standby's copies of work that a restore had lost](loss-schedule-prunes-newer-copies-after-restore.md)
 - [A second client can pass for a guest whose hypervisor is not known](loss-second-client-passes-for-unknown-hypervisor.md)
+- [A second, earlier wrong date displaced the day's real snapshot](loss-second-slow-date-replaces-real-snapshot.md)
 - [A lone voter came back with an old disk unnoticed](loss-single-voter-rolled-back.md)
+- [A slow clock's snapshot replaced the one of the day before](loss-slow-clock-replaces-yesterdays-snapshot.md)
 - [After an upgrade, a plain move fenced a hooked guest that was slow to shut down](loss-slow-hooked-guest-is-fenced-after-upgrade.md)
 - [A flock whose source is lost while it arrives cannot be completed](loss-source-lost-while-flock-arrives.md)
+- [An old file that was set aside replaced the latest catalog](loss-stale-set-aside-catalog-overrules-latest.md)
 - [After a restore, the standby pruned by a rule that the home had lost](loss-standby-prunes-by-lost-rule-after-restore.md)
 - [A look at its disk let `stop` fence a guest that was shutting down](loss-stop-fences-absent-guest-after-a-probe.md)
 - [A QEMU that only read a disk passed for its hypervisor](loss-stop-fences-guest-after-a-read-only-appliance.md)
 - [A reader's exit let `stop` fence a guest behind a relay](loss-stop-fences-guest-once-an-earlier-reader-ends.md)
+- [A plain `stop` did not wait for an idle guest after a fence and a restart](loss-stop-fences-idle-guest-after-fence-and-restart.md)
 - [After an agent's restart, a plain stop under hooks fenced a guest that was shutting down](loss-stop-hook-is-not-awaited-after-agent-restart.md)
 - [After ten minutes the layout gave up the last copies](loss-ten-minutes-down-gives-up-the-last-copies.md)
 - [A live move lost the UEFI variables that were set meanwhile](loss-uefi-variables-in-live-move.md)
@@ -210,9 +251,11 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A misdated snapshot took a real day's place](loss-wrong-date-takes-a-real-days-place.md)
 - [At the advised quota, a promoted flock was never copied back](promise-advised-quota-ends-protection-after-fail-over.md)
 - [The advised quota refused the promotion of an arriving flock](promise-advised-quota-refuses-promotion-of-arriving-flock.md)
+- [After a restore, a schedule stops at the advised quota](promise-advised-quota-stops-schedule-after-restore.md)
 - [A block that had arrived waited on somebody else's read](promise-arrived-block-waits-on-anothers-read.md)
 - [A data disk that Parted had partitioned counted as bootable](promise-bios-boots-partitioned-data-disk.md)
 - [A BIOS guest booted only from its first disk](promise-bios-skips-bootable-second-disk.md)
+- [A BIOS guest stops at a data disk with an unknown stub](promise-bios-stops-at-unknown-stub.md)
 - [A copy stayed `cancelled` at its source and `done` at its destination](promise-cancel-under-clone-with-link-cut.md)
 - [A late offer brought back a deleted flock](promise-cancelled-copy-revives-deleted-flock.md)
 - [A cancelled move went on crossing](promise-cancelled-move-goes-on-crossing.md)
@@ -222,6 +265,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A move with `--when complete` failed when its destination filled](promise-complete-move-fails-when-site-fills.md)
 - [Copies that a caller had called done passed the quota of jobs](promise-copies-called-done-pass-the-jobs-quota.md)
 - [A copy failed because an earlier one was cancelled](promise-copy-retried-across-cut-link-fails.md)
+- [A copy whose room goes while it queues leaves its snapshot](promise-copy-that-stops-fitting-in-the-queue-leaves-snapshot.md)
 - [A copy that was refused for lack of room left its snapshot](promise-copy-to-full-site-leaves-snapshots.md)
 - [A copy to a site that is lost for good keeps its data](promise-copy-to-lost-site-keeps-its-data.md)
 - [A credential's token was lost with the reply](promise-credential-in-doubt-gives-no-request-id.md)
@@ -230,8 +274,9 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A domain outlived its move when libvirt was restarting](promise-domain-outlives-forced-move.md)
 - [A guest whose QEMU hook used `-drive` could not move live](promise-drain-fails-for-hook-that-uses-drive.md)
 - [A drain left one copy of every chunk](promise-drain-leaves-too-few-copies.md)
-- [A drain that changes its runner fails if a VM is off](promise-drain-on-cut-off-runner-fails-for-a-vm-that-is-off.md)
+- [A drain that changed its runner failed if a VM was off](promise-drain-on-cut-off-runner-fails-for-a-vm-that-is-off.md)
 - [With the link cut, a drain paused a guest of an arriving flock for 22 s](promise-drain-pauses-arriving-guest-past-its-bound.md)
+- [A drain passed over a guest whose boot was put off](promise-drain-skips-guest-whose-boot-is-put-off.md)
 - [`move --dry-run` passed options that the move refused](promise-dry-run-passes-a-refused-move.md)
 - [An earlier promotion, of a flock since deleted, fenced a later one](promise-earlier-promotion-beats-later.md)
 - [An empty site with a small rack refused a copy](promise-empty-site-with-small-rack-refuses-copy.md)
@@ -246,37 +291,49 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A false match of a block's hash sent a chunk twice](promise-false-block-match-sends-chunk-twice.md)
 - [With a host down, `--when complete --max-pause` failed despite `--force`](promise-forced-bounded-move-needs-dead-host.md)
 - [`move --force --when complete` needed a dead host](promise-forced-complete-move-needs-dead-host.md)
+- [A forced move asked twice, and overran `--within`](promise-forced-move-asks-twice-and-overruns-within.md)
+- [A forced stop booted a guest that had shut down, and then killed it](promise-forced-stop-boots-a-guest-that-obeyed.md)
 - [A forced stop that overrode another left later guests no time](promise-forced-stop-gives-later-guests-no-time.md)
+- [`--force --timeout` gave a silent host only 10 s](promise-forced-stop-gives-up-on-a-short-cut.md)
 - [`stop --force` left the guests of a stalled live move](promise-forced-stop-leaves-qemu-of-stalled-live-move.md)
 - [A forced stop left QEMU running when the agent had no descriptors](promise-forced-stop-leaves-qemu-without-descriptors.md)
+- [`--force --timeout` asked no guest whose host its runner could not reach](promise-forced-stop-on-cut-off-runner-asks-no-guest.md)
 - [`stop --force --timeout` overrode no job](promise-forced-stop-with-timeout-waits-for-job.md)
 - [A frozen guest waited for a cut link](promise-frozen-guest-waits-for-cut-link.md)
 - [Full nodes did not hasten collection](promise-full-nodes-do-not-hasten-collection.md)
 - [A nearly full site kept deleted space](promise-full-site-keeps-deleted-space.md)
 - [A full run folder kept hypervisors out](promise-full-socket-folder-refuses-hypervisors.md)
 - [Collection swept an open copy's chunks after a rollback and a death](promise-gc-sweeps-copy-after-rollback-and-death.md)
+- [Collection swept an open copy's chunks when two owners of its page were full](promise-gc-sweeps-copy-whose-owners-are-full.md)
 - [Collection swept an open copy's chunks when a stand-in had confirmed its page](promise-gc-sweeps-copy-whose-page-is-on-a-stand-in.md)
 - [Giving up a move ended the flock's schedule](promise-giving-up-a-move-ends-the-schedule.md)
+- [A guest behind a relay can be booted once too often](promise-guest-behind-relay-is-booted-once-too-often.md)
 - [Guests' reads crossed the link twice](promise-guest-reads-cross-twice.md)
 - [A guest that obeyed a failed `stop` unseen was not booted again](promise-guest-that-obeys-unseen-stays-off.md)
 - [A heavy rack took all three copies](promise-heavy-rack-takes-all-three-copies.md)
 - [Blocks that the destination holds in another order cross again](promise-held-blocks-cross-again.md)
+- [A host that is removed twice leaves its first guests running](promise-host-removed-twice-leaves-its-guest-running.md)
 - [An import that was in doubt gave no request id](promise-import-in-doubt-gives-no-request-id.md)
 - [A killed import stopped all collection](promise-killed-import-stops-all-collection.md)
 - [With the command line of 0.6.0, a refused request id stays refused](promise-last-releases-command-stays-refused.md)
 - [The command line of 0.5.0 cannot export a disk that a later release has written to](promise-last-releases-export-fails.md)
 - [A libvirt guest runs at both sites if its latch is deleted](promise-latch-can-be-deleted-through-monitor.md)
-- [A libvirt guest that obeys a failed stop late can stay off](promise-late-libvirt-guest-is-left-off.md)
+- [A libvirt guest that obeyed a failed stop late could stay off](promise-late-libvirt-guest-is-left-off.md)
 - [A drain or live move forgot that a guest might still shut down](promise-late-shutdown-forgotten-by-live-move.md)
 - [A guest under hooks that shut down late was never started again](promise-late-shutdown-under-hooks.md)
 - [libvirt rejected a disk whose name was not ASCII](promise-libvirt-rejects-disk-name.md)
+- [`libvirt` printed nothing if one VM was stopped](promise-libvirt-xml-refused-beside-stopped-vm.md)
+- [A live move failed if a link node died while its kernel was crossing](promise-live-move-fails-if-link-node-dies-under-its-kernel.md)
 - [A live move landed on a host that had been called empty](promise-live-move-lands-on-drained-host.md)
+- [A live move that changed its runner failed if a VM was off](promise-live-move-on-cut-off-runner-fails-for-a-vm-that-is-off.md)
 - [A live move resumed a suspended domain](promise-live-move-resumes-suspended-domain.md)
 - [A guest that landed on a draining host stayed there](promise-live-move-stays-on-draining-host.md)
 - [A lost chunk was not fetched from a pair's older snapshot](promise-lost-chunk-not-fetched-from-older-copy.md)
 - [A lost site kept space and jobs for ever](promise-lost-site-keeps-space-and-jobs-for-ever.md)
 - [`maintenance on` undid a drain](promise-maintenance-on-undoes-a-drain.md)
 - [`--max-pause` was ignored with a host down](promise-max-pause-ignored-with-host-down.md)
+- [During an upgrade, a move without `--detach` failed after 25 s](promise-move-fails-instead-of-waiting-for-upgrade.md)
+- [A move fails if its destination fills during the boot set or the last changes](promise-move-fails-when-site-fills-near-its-stop.md)
 - [A move went to hosts whose firmware did not fit](promise-move-ignores-other-firmware.md)
 - [A network revoked during a move left the guest at neither site](promise-move-loses-guest-to-network-revoked-meanwhile.md)
 - [A move that was stalled on a full site flooded the link](promise-move-stalled-on-full-site-floods-the-link.md)
@@ -294,17 +351,20 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A promotion was done without the old home having been told](promise-promotion-is-done-without-telling-the-home.md)
 - [A promotion left the paused guests of an unanswered live move](promise-promotion-leaves-qemu-of-unanswered-move.md)
 - [A promotion that came with a copy was not passed on](promise-promotion-that-comes-with-a-copy-is-not-passed-on.md)
-- [A copy that queues and is then refused for lack of room leaves its snapshot](promise-queued-copy-to-full-site-leaves-snapshot.md)
+- [A copy that queued for a site too full for it left its snapshot](promise-queued-copy-to-full-site-leaves-snapshot.md)
 - [A queued move stopped its flock's schedule](promise-queued-move-stops-the-schedule.md)
+- [The queue of copies failed a move with `--max-pause`](promise-queued-rounds-fail-bounded-move.md)
 - [A command that a quota refuses left a snapshot](promise-quota-refusal-leaves-snapshots.md)
 - [A quota refused `rm`](promise-quota-refuses-rm-of-arriving-round.md)
 - [Reads waited half a minute when UDP stopped](promise-reads-stall-when-udp-stops.md)
 - [After a host's reboot, a moved VM that had gained a disk ignored `after`](promise-reboot-ignores-after-once-disk-was-added.md)
 - [A rebuilt site took a new folder's word on its pairings](promise-rebuilt-site-takes-new-folders-word.md)
 - [A refused request for a credential acted later](promise-refused-credential-acts-later.md)
+- [A refused `launch` ended a waiting copy](promise-refused-launch-ends-waiting-copy.md)
 - [A refused launch of one VM stopped all snapshots](promise-refused-launch-stops-snapshots.md)
 - [A refused move filled its destination](promise-refused-move-fills-the-destination.md)
 - [Importing again did not mend an update](promise-reimport-does-not-mend-an-update.md)
+- [Importing again did not mend an update, if a plain import of the image was damaged too](promise-reimport-does-not-mend-from-donor-that-was-damaged.md)
 - [Importing again does not mend a chunk that an update partly replaced](promise-reimport-does-not-mend-partly-replaced-chunk.md)
 - [A new address took effect before the node listened there](promise-rejoin-address-acts-at-once.md)
 - [A removed host left its guests running](promise-removed-host-leaves-its-guests-running.md)
@@ -324,10 +384,15 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A credential of the whole site can flood its own entries out of the audit log](promise-site-credential-floods-out-its-audit-entries.md)
 - [A one-node site rebuilt from a backup older than its pairing launched a flock that had moved](promise-site-rebuilt-from-old-backup-gives-two-writers.md)
 - [A site with one big node admitted a move that could not fit](promise-site-with-one-big-node-admits-move-that-cannot-fit.md)
+- [A link node whose clock was ahead ended exports as idle](promise-skewed-link-node-ends-busy-export.md)
+- [A full quota of snapshots refused a promotion](promise-snapshot-quota-refuses-promotion.md)
 - [Scheduled snapshots stopped at the advised quota](promise-snapshots-stop-at-advised-quota.md)
 - [Sound downloads were called damaged](promise-sound-downloads-are-called-damaged.md)
 - [Stops, snapshots and drains failed on a runner that was cut off from a host](promise-stop-and-snapshot-fail-on-cut-off-runner.md)
+- [`stop` failed for a fenced QEMU that had been destroyed](promise-stop-fails-and-boots-destroyed-fenced-guest.md)
 - [`stop` fails for a hypervisor that had ended unseen](promise-stop-fails-for-hypervisor-that-ended-unseen.md)
+- [`stop` fails once for an idle guest behind a relay](promise-stop-fails-for-idle-guest-behind-relay.md)
+- [`stop` fails once for a QEMU that ended during the upgrade from 0.6.0](promise-stop-fails-for-qemu-that-ended-during-upgrade.md)
 - [`stop` failed for a guest behind a relay that flushed but did not write](promise-stop-fails-for-relayed-guest-that-only-flushes.md)
 - [`stop` lost the order of `after` across a stopped VM](promise-stop-order-lost-across-stopped-vm.md)
 - [`stop` waited for a monitor that had connected during the start hook](promise-stop-waits-for-start-hooks-sidecar.md)
@@ -338,6 +403,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A node behind a shut port was never replaced](promise-unreachable-node-is-never-replaced.md)
 - [A `--disks-only` VM that runs through the upgrade gets a new URI](promise-upgrade-changes-every-disk-uri.md)
 - [`vm add` grew a flock past the size that can move](promise-vm-add-passes-the-disk-limit.md)
+- [A VM ran before a guest that it comes after](promise-vm-runs-before-the-put-off-guest-it-comes-after.md)
 - [VMware's OVAs were refused](promise-vmware-ova-is-refused.md)
 - [Voters stayed in the racks that joined first](promise-voters-stay-in-one-rack.md)
 - [`--within` kept guests down for a whole round](promise-within-keeps-guests-down-for-a-whole-round.md)
@@ -349,11 +415,13 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`bytes_remaining` fell to nothing while data was missing](wrong-bytes-remaining-falls-to-nothing.md)
 - [A cancelled copy later showed as `done`](wrong-cancel-undone.md)
 - [A restore left disks of different instants, and said nothing](wrong-catalog-restore-mixes-cuts.md)
+- [During a move, a chunk was presumed absent though two silent nodes could have confirmed it](wrong-chunk-presumed-absent-during-a-move.md)
 - [A clean boot after a live move reported lost memory](wrong-clean-boot-after-live-move-reports-lost-memory.md)
 - [A clone of a damaged snapshot was not listed](wrong-clone-of-damaged-snapshot-not-listed.md)
 - [A copy called a chunk lost after a rollback and a death](wrong-copy-calls-chunk-lost-after-rollback-and-death.md)
 - [A dry run refused a copy that worked](wrong-copy-dry-run-refuses-copy-that-passes.md)
 - [`copy --dry-run` passed a copy that the snapshot quota refused](wrong-copy-dry-run-skips-snapshot-quota.md)
+- [A copy was done at its destination and cancelled at its source](wrong-copy-is-done-there-and-cancelled-here.md)
 - [A crowd of readers was told that every fetch had failed](wrong-crowd-is-told-that-every-fetch-failed.md)
 - [A cut-short image imported as whole](wrong-cut-short-image-imports-as-whole.md)
 - [A credential of project `default` was refused networks](wrong-default-projects-credential-refused-networks.md)
@@ -361,15 +429,18 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`downtime_s` was off by the skew between link nodes](wrong-downtime-is-off-by-skew-of-link-nodes.md)
 - [A drain booted another host's VM, and reported its memory lost](wrong-drain-boots-other-vm-and-reports-it-lost.md)
 - [A drain during a live move failed with QEMU's own words](wrong-drain-during-live-move-gives-raw-error.md)
+- [A drain's job failed if its flock had stopped meanwhile](wrong-drain-fails-for-flock-that-stopped-meanwhile.md)
 - [`drain --wait` went by other hosts' drains](wrong-drain-reports-other-hosts-drain.md)
 - [A drain reported success after losing its guest](wrong-drain-succeeds-with-guest-lost.md)
 - [An old failure that expired hid a new one from the alert](wrong-expiring-failure-hides-new-one-from-alert.md)
+- [A failed drain advised `--max-pause`](wrong-failed-drain-advises-max-pause.md)
 - [A failed move started VMs that `stop --force` had ended](wrong-failed-move-relaunches-flock-stopped-by-force.md)
 - [A failed scheduled snapshot raised no alert](wrong-failed-scheduled-snapshot-raises-no-alert.md)
 - [A failed `stop` left a hooked guest off, and called it running](wrong-failed-stop-leaves-hooked-guest-off-as-running.md)
 - [A finished copy was cancelled just after a cut](wrong-finished-copy-is-cancelled-before-it-stalls.md)
 - [A copy that had been shown as done could still be cancelled](wrong-finished-copy-is-cancelled.md)
 - [A full site gave the code `failed`](wrong-full-site-gives-code-failed.md)
+- [The `gc` after a restore made `protection` name no copy](wrong-gc-after-restore-disowns-the-copy.md)
 - [`gc` reported a loss when nodes could not answer](wrong-gc-reports-loss-on-full-disks.md)
 - [`gc` reported a loss when nodes were only down](wrong-gc-reports-loss-while-nodes-are-down.md)
 - [A grown disk stayed full](wrong-grown-disk-stays-full.md)
@@ -377,6 +448,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A fenced host's hooked guest hung, and showed as `serving`](wrong-hooked-guest-of-fenced-host-hangs-as-serving.md)
 - [An import committed a map that could not be read](wrong-import-commits-unreadable-map.md)
 - [An interrupted `export --force` mixed two snapshots](wrong-interrupted-export-force-mixes-cuts.md)
+- [A job blamed the link when the other site's release refused its requests](wrong-job-blames-the-link-for-a-release-that-refuses.md)
 - [Two `job limits` commands undid each other](wrong-job-limits-lose-a-change.md)
 - [The last copies were given up beside a node in maintenance](wrong-last-copies-given-up-beside-node-in-maintenance.md)
 - [A late copy of a refused change to the site could act](wrong-late-change-to-site-acts.md)
@@ -384,6 +456,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A node's late report removed a grant that was made after the restore](wrong-late-report-removes-grant-made-after-restore.md)
 - [Under hooks, `launch` started nothing if the guest had gone after an agent's restart](wrong-launch-leaves-hooked-guest-off-after-agent-restart.md)
 - [`launch FLOCK@SNAPSHOT` served writes made after the snapshot](wrong-launch-of-snapshot-serves-later-writes.md)
+- [A long `verify` took a damaged snapshot off the list](wrong-long-verify-clears-damage-found-meanwhile.md)
 - [A mended flock was listed as damaged again, for good](wrong-mended-flock-is-marked-damaged-for-good.md)
 - [A move booted a flock whose guests had all powered off](wrong-move-boots-flock-that-had-powered-off.md)
 - [Under hooks, a move booted a VM that had powered itself off](wrong-move-boots-powered-off-vm-under-hooks.md)
@@ -402,25 +475,30 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [After a clock step, `promote` took an older snapshot](wrong-promote-after-clock-step-takes-older-snapshot.md)
 - [After a copy back, `promote` took the fenced history](wrong-promote-after-copy-takes-fenced-history.md)
 - [`promote` passed over a copy of the present state](wrong-promote-skips-copy-of-present-state.md)
+- [A promotion was done while its old home wrote on behind a site on 0.6.0](wrong-promotion-is-done-behind-site-on-last-release.md)
+- [A promotion was done while its old home, three pairings away, wrote on](wrong-promotion-is-done-with-home-three-pairings-away.md)
+- [Changing a schedule after a move made `protection` name no copy](wrong-protect-again-disowns-the-copy.md)
 - [Protection went on reporting damage that had been mended](wrong-protection-disowns-mended-copy.md)
 - [The home reported a copy that its restored standby no longer had](wrong-protection-names-copy-that-restored-standby-lost.md)
 - [`protection` named a copy that had failed](wrong-protection-names-copy-that-standby-lacks.md)
 - [`protection` named a copy that had been deleted](wrong-protection-reports-copy-deleted-before-protect.md)
-- [A restart forgets that a hooked guest was cut off](wrong-restart-forgets-cut-off-guest-and-launch-leaves-it-off.md)
+- [A snapshot that was proven lost left `damaged` once a node was given up](wrong-proven-loss-is-unlisted-once-a-node-is-given-up.md)
+- [A restart forgot that a hooked guest was cut off](wrong-restart-forgets-cut-off-guest-and-launch-leaves-it-off.md)
 - [After a restore, `status` advised removing a sound flock](wrong-restore-tells-operator-to-remove-a-sound-flock.md)
 - [A flock restored to a damaged snapshot could be moved](wrong-restore-to-damaged-snapshot-moves.md)
 - [After a failed `stop`, a hooked guest was booted at every power-off](wrong-revived-guest-is-booted-at-every-power-off.md)
 - [A promoted site's schedule did not copy its own snapshot](wrong-schedule-skips-own-snapshot-after-failover.md)
 - [A second restore unmarked a flock whose disks were of different instants](wrong-second-restore-unmarks-mixed-flock.md)
-- [`show` says to destroy a sound guest](wrong-show-says-to-destroy-a-sound-guest.md)
+- [`show` said to destroy a sound guest](wrong-show-says-to-destroy-a-sound-guest.md)
 - [A repeated `site init` ignored a new rack, weight or file](wrong-site-init-ignores-new-rack-and-config.md)
 - [A restored flock pinned chunks that had been collected](wrong-snapshot-after-restore-unreadable.md)
-- [A snapshot is called lost while nodes that were given up have it](wrong-snapshot-called-lost-while-given-up-nodes-have-it.md)
+- [A snapshot was called lost while nodes that were given up had it](wrong-snapshot-called-lost-while-given-up-nodes-have-it.md)
 - [After a restore, a sound snapshot counts as damaged](wrong-sound-snapshot-borrows-lost-profile-after-restore.md)
 - [A copy's source called a page lost that was in one rack](wrong-source-calls-page-in-one-rack-lost.md)
 - [The source's web page overstated what had arrived of like disks](wrong-source-page-overstates-what-has-arrived.md)
 - [A sparse file in a POSIX tar imported scrambled](wrong-sparse-tar-imports-scrambled.md)
 - [A leader with a stalled disk kept its followers](wrong-stalled-leader-makes-healthy-nodes-down.md)
+- [A stand-in counted a chunk as lost after handing it over](wrong-stand-in-counts-handed-over-chunk-as-lost.md)
 - [A standby kept the schedule of a deleted flock](wrong-standby-keeps-schedule-of-deleted-flock.md)
 - [A fenced site promoted its own snapshot over the new home's copy](wrong-standby-offers-fenced-sites-snapshot.md)
 - [A standby whose clock was behind called a new copy late](wrong-standby-with-slow-clock-calls-copy-late.md)
@@ -429,14 +507,19 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`status` lags behind a damaged flock by minutes](wrong-status-lags-behind-a-damaged-flock.md)
 - [Status was ok with VMs left on a removed host](wrong-status-ok-with-vms-on-removed-host.md)
 - [`status` did not name a link node that had lost its route](wrong-status-omits-link-node-with-no-route.md)
+- [`status` was ok while several nodes' names did not resolve](wrong-status-omits-nodes-whose-names-are-gone.md)
+- [`status` said that a journal's repair ran by itself, while it waited for a node](wrong-status-says-journal-is-repaired-while-it-waits.md)
 - [`stop` counted a client that had gone](wrong-stop-counts-a-dead-client.md)
 - [A stored chunk was reported absent when failures overlapped](wrong-stored-chunk-reported-absent.md)
 - [Several nodes whose names are gone count as up](wrong-two-nodes-whose-names-are-gone-count-as-up.md)
 - [A restored flock was cloned and exported from an old snapshot](wrong-unconfirmed-flock-gives-old-snapshot.md)
 - [An upgrade sorted a newer snapshot first](wrong-upgrade-sorts-newer-snapshot-first.md)
+- [`verify` of a flock that was deleted meanwhile reported a loss](wrong-verify-of-deleted-flock-reports-loss.md)
 - [`verify` passed a map that could not be read](wrong-verify-passes-map-with-wrong-lengths.md)
+- [`verify` recorded nothing for a snapshot whose flock had run since](wrong-verify-records-nothing-once-flock-has-run.md)
 - [`verify` reported a loss just after the catalog had restarted](wrong-verify-reports-loss-after-catalog-restart.md)
 - [`verify` reports a loss because one link node is cut off](wrong-verify-reports-loss-from-cut-off-link-node.md)
 - [A VMDK's extents were skipped or doubled](wrong-vmdk-extents-are-skipped.md)
 - [A VMDK snapshot imported without its parent](wrong-vmdk-snapshot-imports-without-parent.md)
 - [A job that only waited did not show a cut link](wrong-waiting-job-hides-cut-link.md)
+- [A write to a second disk hid a fenced guest](wrong-write-to-second-disk-hides-fenced-guest.md)

@@ -10,4 +10,4 @@ Found by a tester of the fixes, a model. While the source could not dial the des
 [made jobs `done` falsely](leak-copy-called-done-pins-its-data-for-good.md), [pinned data for good](leak-copy-ended-as-done-is-pinned-for-good-after-restore.md)
 and [brought the wrong label back](wrong-finished-copy-is-cancelled-before-it-stalls.md).
 
-**Test.** The case of this name.
+**Test.** The case of this name. With the fix, its copy was done before the cancel, so a reviewer, a model, rewrote it to cut the link both ways.

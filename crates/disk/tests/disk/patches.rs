@@ -139,6 +139,7 @@ async fn scatter_in_rounds(may_fold_in_round: bool) {
     }
     assert_eq!(leaves_replaced(&site, base, snapshots[0].0).await, 0);
     let mut last = snapshots.last().unwrap().0;
+    assert!(tree::patch_refs(&site, last).await.unwrap().len() < 24);
     if may_fold_in_round {
         // A fold that falls early in a round has too few writes to pay for a merge. One of full size
         // must make up for that, though it touches only four leaves itself.
