@@ -3,11 +3,11 @@
 import os
 import time
 
-from client_tools import SMALL, finish, start
+from bios_disks import launch_across_cut
+from client_tools import SMALL, finish
 from cluster import cluster
 from real_guests import console, shown
-from two_sites import snapshots
-from verdict import CONTROL, conclude, need, until
+from verdict import CONTROL, conclude, until
 
 # mov dx, 0x3f8; for each letter: mov al, letter; out dx, al; then halt for ever.
 CODE = b"\xba\xf8\x03" + b"".join(b"\xb0%c\xee" % it for it in b"BOOTED\n") + b"\xfa\xf4\xeb\xfd"
@@ -30,13 +30,7 @@ def check():  # In the control the cut is shorter than 10 s.
         (c.scratch / "root.raw").write_bytes(root)
         (c.scratch / "data.raw").write_bytes(bytes(1024) + os.urandom((8 << 20) - 1024))
         (c.scratch / "big.raw").write_bytes(os.urandom(16 << 20))
-        (c.scratch / "f.toml").write_text(FLOCK)
-        c.run("import", c.scratch / "f.toml", "east", "--snapshot", "one")
-        c.run("link", "cap", "east", "west", "50kbit")
-        job = c.run("copy", "east:f@one", "west", "--detach")["job"]
-        need(lambda: snapshots(c, "west:f", "arriving"), 30, "the copy's start")
-        c.dev("link", "cut")
-        launch = start(c, "launch", "west:f@one", "--as", "g")
+        job, launch = launch_across_cut(c, FLOCK)
         time.sleep(CUT_S)
         c.dev("link", "heal")
         status, reply = finish(launch)

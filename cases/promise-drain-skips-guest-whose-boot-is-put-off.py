@@ -6,10 +6,11 @@ In the control the drain begins after that."""
 import os
 import time
 
+from bios_disks import launch_across_cut
 from client_tools import finish, start
 from cluster import cluster
 from real_guests import shown
-from two_sites import jobs, snapshots
+from two_sites import jobs
 from verdict import CONTROL, conclude, need
 
 FLOCK = """name = "f"
@@ -29,13 +30,7 @@ def check():
 
         (c.scratch / "root.raw").write_bytes(HALT + os.urandom((8 << 20) - 512))
         (c.scratch / "data.raw").write_bytes(bytes(512) + os.urandom((8 << 20) - 512))
-        (c.scratch / "f.toml").write_text(FLOCK)
-        c.run("import", c.scratch / "f.toml", "east", "--snapshot", "one")
-        c.run("link", "cap", "east", "west", "50kbit")
-        job = c.run("copy", "east:f@one", "west", "--detach")["job"]
-        need(lambda: snapshots(c, "west:f", "arriving"), 30, "the copy's start")
-        c.dev("link", "cut")
-        launch = start(c, "launch", "west:f@one", "--as", "g")
+        job, launch = launch_across_cut(c, FLOCK)
         time.sleep(13)
         host = web()["host"]
         words = "node", "drain", "west", host, "--wait"

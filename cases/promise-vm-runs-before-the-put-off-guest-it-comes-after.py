@@ -4,9 +4,10 @@ In the control that guest has one disk."""
 
 import os
 
-from client_tools import SMALL, finish, start
+from bios_disks import launch_across_cut
+from client_tools import SMALL, finish
 from cluster import cluster
-from two_sites import attempt, snapshots
+from two_sites import attempt
 from verdict import CONTROL, conclude, need, until
 
 DATA = "" if CONTROL else ', { name = "data", image = "data.raw" }'
@@ -34,13 +35,7 @@ def check():
         (c.scratch / "root.raw").write_bytes(HALT + os.urandom((8 << 20) - 512))
         (c.scratch / "data.raw").write_bytes(os.urandom(8 << 20))
         (c.scratch / "empty.raw").write_bytes(bytes(1 << 20))  # It needs nothing from the link.
-        (c.scratch / "f.toml").write_text(FLOCK)
-        c.run("import", c.scratch / "f.toml", "east", "--snapshot", "one")
-        c.run("link", "cap", "east", "west", "50kbit")
-        c.run("copy", "east:f@one", "west", "--detach")
-        need(lambda: snapshots(c, "west:f", "arriving"), 30, "the copy's start")
-        c.dev("link", "cut")
-        launch = start(c, "launch", "west:f@one", "--as", "g")
+        _, launch = launch_across_cut(c, FLOCK)
         first = until(running, 30, 0.5)
         c.dev("link", "heal")
         c.run("link", "cap", "east", "west", "off")
