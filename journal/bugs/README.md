@@ -173,6 +173,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An export replaced files without `--force`](loss-export-replaces-files-without-force.md)
 - [An export to a full share reported success](loss-export-to-full-share-reports-success.md)
 - [After a fence, `stop` did not wait for a hooked guest](loss-fence-forgets-guest-that-has-yet-to-dial.md)
+- [A fence forgot an idle guest once another client had flushed](loss-fence-forgets-idle-guest-after-onlookers-flush.md)
 - [A fenced home changed the new home's schedule](loss-fenced-home-changes-new-homes-schedule.md)
 - [A host from before a restore went on acknowledging writes](loss-fenced-host-writes-on-after-restore.md)
 - [A flipped bit in a spent log entry ended a lone voter's catalog](loss-flip-in-spent-log-entry-ends-lone-voters-catalog.md)
@@ -363,6 +364,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A refused `launch` ended a waiting copy](promise-refused-launch-ends-waiting-copy.md)
 - [A refused launch of one VM stopped all snapshots](promise-refused-launch-stops-snapshots.md)
 - [A refused move filled its destination](promise-refused-move-fills-the-destination.md)
+- [A refused `stop` ends a waiting copy](promise-refused-stop-ends-waiting-copy.md)
 - [Importing again did not mend an update](promise-reimport-does-not-mend-an-update.md)
 - [Importing again did not mend an update, if a plain import of the image was damaged too](promise-reimport-does-not-mend-from-donor-that-was-damaged.md)
 - [Importing again does not mend a chunk that an update partly replaced](promise-reimport-does-not-mend-partly-replaced-chunk.md)
@@ -389,6 +391,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Scheduled snapshots stopped at the advised quota](promise-snapshots-stop-at-advised-quota.md)
 - [Sound downloads were called damaged](promise-sound-downloads-are-called-damaged.md)
 - [Stops, snapshots and drains failed on a runner that was cut off from a host](promise-stop-and-snapshot-fail-on-cut-off-runner.md)
+- [`stop` booted a destroyed guest after a fence and a restart](promise-stop-boots-destroyed-guest-after-fence-and-restart.md)
 - [`stop` failed for a fenced QEMU that had been destroyed](promise-stop-fails-and-boots-destroyed-fenced-guest.md)
 - [`stop` fails for a hypervisor that had ended unseen](promise-stop-fails-for-hypervisor-that-ended-unseen.md)
 - [`stop` fails once for an idle guest behind a relay](promise-stop-fails-for-idle-guest-behind-relay.md)

@@ -8,4 +8,4 @@ Found by a tester of the fixes, a model. An agent had earlier restarted under a 
 
 **Test.** The case of this name.
 
-**Cost.** [A second client that writes](loss-second-client-passes-for-unknown-hypervisor.md) passes for the guest here too.
+**Cost.** At first [a second client that wrote](loss-fence-forgets-idle-guest-after-onlookers-flush.md) passed for the guest.
