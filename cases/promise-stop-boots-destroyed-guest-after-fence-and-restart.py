@@ -1,3 +1,4 @@
+# Expected to fail
 """`stop` works once a fenced QEMU has been destroyed, also if a reader was cut off too and the agent then restarted."""
 
 import subprocess

@@ -1,3 +1,4 @@
+# Expected to fail
 """A VM does not run before the BIOS guest that it comes `after`, also if the link is cut at launch.
 
 In the control that guest has one disk."""

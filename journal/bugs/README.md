@@ -80,6 +80,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A lone voter that was knowingly started on an old disk never served](hang-lone-voter-on-old-disk-never-serves.md)
 - [A lost boot profile kept a flock from moving](hang-lost-boot-profile-blocks-moves-for-good.md)
 - [A lost chunk was not fetched while one of its owners was down](hang-lost-chunk-is-not-fetched-while-a-node-is-down.md)
+- [A lost sector held up a launch, and VMs that did not need it](hang-lost-sector-holds-launch-and-unrelated-vms.md)
 - [A queued move outlived a promotion](hang-move-outlives-promote-unguarded.md)
 - [A move left its flock at neither site](hang-move-strands-flock-at-neither-site.md)
 - [A cut between one link node and one host stranded moved flocks](hang-move-strands-flock-if-one-link-node-cannot-reach-host.md)
@@ -208,6 +209,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`prune` deleted the writes that `restore --vm` had saved](loss-prune-deletes-writes-saved-by-restore-vm.md)
 - [`prune` deleted what the schedule kept](loss-prune-for-the-others-deletes-schedules-history.md)
 - [`prune` kept a damaged snapshot and deleted the sound one](loss-prune-keeps-damaged-snapshot-instead-of-sound-one.md)
+- [`prune` took a new snapshot for examined, by its name](loss-prune-trusts-reused-snapshot-name.md)
 - [One read error after a failed sync cost the catalog its cached pages](loss-read-error-after-failed-sync-drops-catalog-pages.md)
 - [A read error during a replay lost chunks](loss-read-error-in-replay-drops-chunks.md)
 - [A refused `rm` deleted the flock later](loss-refused-rm-acts-later.md)
@@ -224,6 +226,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`restore` gave up writes over data on a node that was only down](loss-restore-gives-up-writes-over-data-on-down-node.md)
 - [A restore of the catalog on a full site dropped flushed writes](loss-restore-on-full-site-drops-journal.md)
 - [A restore revived a flock that had moved on to a third site](loss-restore-revives-flock-that-moved-on.md)
+- [A restored site drops a write although a given-up node has its block](loss-restored-site-drops-write-though-given-up-node-has-block.md)
 - [A restored snapshot stayed at one copy](loss-restored-snapshot-keeps-one-copy.md)
 - [A catalog node that was given up for lost confirmed changes until it heard of the restore](loss-returning-catalog-node-confirms-before-it-hears.md)
 - [A rack that was given up for lost came back as a second site](loss-returning-rack-confirms-flushes.md)
@@ -269,6 +272,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A copy whose room goes while it queues leaves its snapshot](promise-copy-that-stops-fitting-in-the-queue-leaves-snapshot.md)
 - [A copy that was refused for lack of room left its snapshot](promise-copy-to-full-site-leaves-snapshots.md)
 - [A copy to a site that is lost for good keeps its data](promise-copy-to-lost-site-keeps-its-data.md)
+- [A corrected clock ends a paused export before its idle hour](promise-corrected-clock-ends-export-before-idle-hour.md)
 - [A credential's token was lost with the reply](promise-credential-in-doubt-gives-no-request-id.md)
 - [A live move's pause has no bound once the flock is handed over](promise-cut-after-hand-over-overruns-pause.md)
 - [A disk could not be added just after a cancelled live move](promise-disk-add-after-cancelled-live-move.md)
@@ -313,6 +317,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A guest that obeyed a failed `stop` unseen was not booted again](promise-guest-that-obeys-unseen-stays-off.md)
 - [A heavy rack took all three copies](promise-heavy-rack-takes-all-three-copies.md)
 - [Blocks that the destination holds in another order cross again](promise-held-blocks-cross-again.md)
+- [After a host's reboot, a VM runs before a guest that it comes after](promise-host-reboot-runs-vm-before-put-off-guest.md)
 - [A host that is removed twice leaves its first guests running](promise-host-removed-twice-leaves-its-guest-running.md)
 - [An import that was in doubt gave no request id](promise-import-in-doubt-gives-no-request-id.md)
 - [A killed import stopped all collection](promise-killed-import-stops-all-collection.md)
@@ -391,7 +396,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Scheduled snapshots stopped at the advised quota](promise-snapshots-stop-at-advised-quota.md)
 - [Sound downloads were called damaged](promise-sound-downloads-are-called-damaged.md)
 - [Stops, snapshots and drains failed on a runner that was cut off from a host](promise-stop-and-snapshot-fail-on-cut-off-runner.md)
-- [`stop` booted a destroyed guest after a fence and a restart](promise-stop-boots-destroyed-guest-after-fence-and-restart.md)
+- [`stop` boots a destroyed guest after a fence and a restart](promise-stop-boots-destroyed-guest-after-fence-and-restart.md)
 - [`stop` failed for a fenced QEMU that had been destroyed](promise-stop-fails-and-boots-destroyed-fenced-guest.md)
 - [`stop` fails for a hypervisor that had ended unseen](promise-stop-fails-for-hypervisor-that-ended-unseen.md)
 - [`stop` fails once for an idle guest behind a relay](promise-stop-fails-for-idle-guest-behind-relay.md)
@@ -406,9 +411,10 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A node behind a shut port was never replaced](promise-unreachable-node-is-never-replaced.md)
 - [A `--disks-only` VM that runs through the upgrade gets a new URI](promise-upgrade-changes-every-disk-uri.md)
 - [`vm add` grew a flock past the size that can move](promise-vm-add-passes-the-disk-limit.md)
-- [A VM ran before a guest that it comes after](promise-vm-runs-before-the-put-off-guest-it-comes-after.md)
+- [A VM runs before a guest that it comes after](promise-vm-runs-before-the-put-off-guest-it-comes-after.md)
 - [VMware's OVAs were refused](promise-vmware-ova-is-refused.md)
 - [Voters stayed in the racks that joined first](promise-voters-stay-in-one-rack.md)
+- [A waiting launch booted a guest that had powered off](promise-waiting-launch-reboots-guest-that-powered-off.md)
 - [`--within` kept guests down for a whole round](promise-within-keeps-guests-down-for-a-whole-round.md)
 - [`--within` waited for the boot set past its deadline](promise-within-waits-for-boot-set.md)
 - [The web page's faults, W2 to W9](web-page.md)

@@ -1,11 +1,9 @@
-# `stop` booted a destroyed guest after a fence and a restart
+# `stop` boots a destroyed guest after a fence and a restart
 
-Found by a tester, a model, in [the fix that expects fenced clients back](loss-stop-fences-idle-guest-after-fence-and-restart.md).
+**Open.** Found by a tester, a model, in [the fix that expects fenced clients back](loss-stop-fences-idle-guest-after-fence-and-restart.md). That fix stays, since it ends a loss.
 
-**Cause.** A reader was expected back too, and nothing voided its ticket.
+**Cause.** By the code, a reader that was connected at the fence is expected back too, and nothing voids its ticket.
 
-**Fix.** If the guest's QEMU is among those that were cut off, clients that run no guests are not expected.
+**Tried, and undone.** Expecting only clients that run guests, if the guest's QEMU is among those cut off. The case still failed, and why was not found.
 
-**Test.** The case of this name.
-
-**Cost.** None.
+**Test.** The case of this name, which is expected to fail.

@@ -142,6 +142,17 @@ fn has_unexamined(flock: Option<&Flock>, damage: &Damage) -> bool {
         && newest.is_some_and(|entry| Some(&entry.label.name) != damage.newest_examined.as_ref())
 }
 
+/// A later snapshot may take the name of the last that was examined.
+pub async fn note_removed(tx: &Txn, key: &Key, removed: &[crate::records::Entry]) -> Result<()> {
+    let is_removed = |name: &mut Name| removed.iter().any(|entry| entry.label.name == *name);
+    if let Some(mut damage) = tx.get::<Damage>(&key.path()).await?
+        && damage.newest_examined.take_if(is_removed).is_some()
+    {
+        save(tx, &key.path(), &damage).await?;
+    }
+    Ok(())
+}
+
 /// What has been looked at since the latest loss. Forgetting it only costs another look.
 #[derive(Default)]
 struct Seen {

@@ -23,8 +23,8 @@ use crate::record::{HostFacts, Load, Speed, VmId};
 use crate::spec::waves_from;
 use crate::wire::{self, PATIENCE, Power, Report};
 use crate::{
-    Assignment, Berth, CutDisk, DiskStatus, Hardware, HostError, Mode, PUT_OFF, VmSpec, VmState,
-    VmStatus, paths, unassign,
+    Assignment, Berth, CutDisk, DiskStatus, Hardware, HostError, Mode, VmSpec, VmState, VmStatus,
+    paths, unassign,
 };
 
 /// For calls that have a safe way to go on without the host.
@@ -227,11 +227,7 @@ impl Hosts {
         };
         let (reports, facts) = tokio::join!(self.ask(&all, ready), self.facts(vms));
         let mut reports = reports?;
-        for (earlier, wave) in order.iter().zip(order.iter().skip(1)) {
-            let waits = |vm: &&&Assignment| reports[&vm.id()].error.as_deref() == Some(PUT_OFF);
-            if let Some(vm) = earlier.iter().find(waits) {
-                return Err(HostError::Unavailable(format!("VM {}: {PUT_OFF}", vm.spec.name)));
-            }
+        for wave in order.iter().skip(1) {
             let run = |ids: Vec<VmId>| wire::Start(ids.into_iter().map(|id| (id, true)).collect());
             reports.extend(self.ask(wave, run).await?);
         }

@@ -59,6 +59,7 @@ impl Flocks {
                 name.as_ref().is_none_or(|name| entry.label.name == *name)
             });
             notice::post_deletion(&tx, &self.name, &flock, &removed, ends_schedule).await?;
+            crate::mend::note_removed(&tx, key, &removed).await?;
             if name.is_none() {
                 retraction::retract(&tx, &mut flock).await?;
             }
@@ -130,6 +131,7 @@ impl Flocks {
             }
             let removed = flock.remove_snapshots(&tx, is_doomed);
             notice::post_deletion(&tx, &self.name, &flock, &removed, false).await?;
+            crate::mend::note_removed(&tx, key, &removed).await?;
             flock.save(&tx);
             Ok(report(&flock, &removed))
         };

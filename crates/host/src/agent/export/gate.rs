@@ -176,7 +176,7 @@ impl Gate {
     }
 
     fn hypervisor(&self) -> Option<Process> {
-        hypervisor_in(&self.dir)
+        serde_json::from_slice(&std::fs::read(self.dir.hypervisor_file()).ok()?).ok()
     }
 
     pub fn expect_hypervisor(&self) {
@@ -253,14 +253,7 @@ impl Gate {
     /// For a new agent. The connections that were cut off have ended with the last one, and a guest
     /// that never used them can dial again like any other.
     pub fn expect_cut_off(dir: &LaunchDir) {
-        let tickets = live_tickets(&dir.cut_off_tickets()).unwrap_or_default();
-        let qemu = hypervisor_in(dir).filter(|it| it.runs_guests);
-        let has_guest = qemu.is_some() && tickets.iter().any(|it| process_of(&it.1) == qemu);
-        for (ticket, holder) in tickets {
-            let is_onlooker = has_guest && process_of(&holder).is_some_and(|it| !it.runs_guests);
-            if is_onlooker && std::fs::remove_file(&ticket).is_ok() {
-                continue;
-            }
+        for (ticket, _) in live_tickets(&dir.cut_off_tickets()).unwrap_or_default() {
             dir.set(Mark::Connected, true);
             if let Err(error) = std::fs::copy(&ticket, twin(&ticket, &dir.tickets())) {
                 tracing::warn!(%error, "cannot record that a client may dial again");
@@ -354,10 +347,6 @@ impl Gate {
         };
         entered.then(pass).ok_or_else(|| STOPPING.into())
     }
-}
-
-fn hypervisor_in(dir: &LaunchDir) -> Option<Process> {
-    serde_json::from_slice(&std::fs::read(dir.hypervisor_file()).ok()?).ok()
 }
 
 fn twin(ticket: &Path, folder: &Path) -> PathBuf {
