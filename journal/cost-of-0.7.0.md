@@ -46,3 +46,19 @@ The same on 1dbf63a. Its second run waited 23 s in all for a processor, and no o
 | A live move's pause, ms | 201, 190, 204 | 194, 214, 196 |
 
 By the medians, a first move runs 6% later, the storm completes 18% later, and flushed writes are 6% fewer.
+
+## After the fixes to the catalog's file and to copies
+
+The same on ba47a68.
+
+| | 0.6.0 | With the fixes |
+|---|--:|--:|
+| A first move, until running, s | 3.05, 3.16, 3.23 | 3.20, 3.13, 3.23 |
+| A repeat move, until running, s | 0.78, 0.67, 0.84 | 0.86, 0.89, 0.80 |
+| A storm of 50 clones, until running, s | 1.58, 1.60, 1.61 | 1.76, 1.88, 1.81 |
+| The storm, until complete, s | 2.95, 2.98, 2.83 | 3.05, 3.22, 3.02 |
+| Writes of 4 KiB with a flush, a second | 730, 727, 645 | 595, 541, 645 |
+| A snapshot of a busy disk, ms | 40, 37, 47 | 43, 45, 45 |
+| A live move's pause, ms | 195, 194, 196 | 194, 201, 195 |
+
+By the medians, a repeat move runs 11% later and the storm 13%, and flushed writes are 18% fewer.
