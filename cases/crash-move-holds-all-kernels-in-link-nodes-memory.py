@@ -3,10 +3,9 @@
 import os
 import resource
 import time
-from contextlib import suppress
 from pathlib import Path
 
-from real_guests import tiny, vm
+from real_guests import killing_qemus, tiny, vm
 from sites_by_hand import main
 from verdict import (
     SetUpFailed,
@@ -22,20 +21,6 @@ def peak_mib(s, name):
 
 
 def trial(s, control):
-    try:
-        return move(s, control)
-    finally:
-        s.stop(*s.nodes)
-        for file in s.home.glob("*/r/launches/*/qemu.pid"):
-            with suppress(OSError, ValueError):
-                if (
-                    str(s.home).encode()
-                    in Path(f"/proc/{int(file.read_text())}/cmdline").read_bytes()
-                ):
-                    os.kill(int(file.read_text()), 9)
-
-
-def move(s, control):
     s.site("east", {"e1": "catalog,link,storage,host"})
     s.site("west", {**dict.fromkeys(LINKS, "catalog,link,storage"), "wh": "host"})
     s.run("site", "pair", "east", "west")
@@ -84,4 +69,4 @@ def move(s, control):
     return True, f"{saw}, and none died"
 
 
-main(trial)
+main(killing_qemus(trial))

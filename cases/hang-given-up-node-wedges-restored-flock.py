@@ -3,11 +3,11 @@
 Needs cc. In the control no node dies."""
 
 import os
-import time
 
 from cluster import uris
 from given_up import give_up
 from nbd import Disk
+from outdated_backup import back_up_between_folds
 from sites_by_hand import main
 from verdict import need, until
 
@@ -18,14 +18,6 @@ def launch(s):
     return Disk(*uris(s.run("launch", "east:shop", "--disks-only")).values(), timeout=20)
 
 
-def write(disk):
-    """Enough to be folded."""
-    for number in range(24):
-        disk.write(number % 8 * MIB, os.urandom(MIB))
-    disk.flush()
-    time.sleep(3)
-
-
 def trial(s, control):
     s.site("east", {"e": "catalog,link,host", **{f"s{n}": "storage" for n in range(1, 5)}})
     if not control:
@@ -33,9 +25,7 @@ def trial(s, control):
     image = os.urandom(16 * MIB)
     s.load("east", "shop", {"a": image})
     disk = launch(s)
-    write(disk)
-    s.run("site", "backup", "east", "backup.json")
-    write(disk)
+    back_up_between_folds(s, disk)
     s.run("gc", "east"), s.run("gc", "east")
     s.stop("e"), s.restore("e", "backup.json"), s.start("e")
     need(lambda: s.run("verify", "east:shop@one")["ok"], 60, "the intact snapshot")

@@ -1,10 +1,10 @@
 """After a catalog restore, a flock that was running at the backup can be set back to its intact snapshot and launched."""
 
 import os
-import time
 
 from cluster import uris
 from nbd import Disk
+from outdated_backup import back_up_between_folds
 from sites_by_hand import main
 from verdict import (
     SetUpFailed,
@@ -20,24 +20,14 @@ def launch(sites):
     )
 
 
-def write(disk):
-    """Enough to be folded."""
-    for number in range(24):
-        disk.write(number % 8 * MIB, os.urandom(MIB))
-    disk.flush()
-    time.sleep(3)
-
-
 def trial(sites, control):
     sites.site("east", {"e1": "catalog,link,storage,host", "e2": "storage", "e3": "storage"})
     images = {"a": os.urandom(16 * MIB)}
     sites.load("east", "shop", images)
     disk = launch(sites)
-    write(disk)
-    sites.run("site", "backup", "east", "backup.json")
-    write(disk)  # The guest goes on writing after the backup...
+    back_up_between_folds(sites, disk)
     for _ in range(0 if control else 2):
-        sites.run("gc", "east")  # ...and collection runs, as it does by itself every 15 minutes.
+        sites.run("gc", "east")  # Collection runs, as it does by itself every 15 minutes.
     sites.stop("e1")
     sites.restore("e1", "backup.json")
     sites.start("e1")

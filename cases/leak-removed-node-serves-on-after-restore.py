@@ -3,6 +3,7 @@
 import os
 import time
 
+from removed_node import judge_running_e2
 from sites_by_hand import main
 from verdict import (
     SetUpFailed,
@@ -37,13 +38,7 @@ def trial(sites, control):
     sites.stop("e2")
     sites.start("e2")
     time.sleep(5)
-    sites.nodes["e1"]["roles"] = "catalog,storage"  # The client now knows only e2's address.
-    sites.list_urls("east")
-    served, said = sites.attempt("site", "backup", "east", "stolen.json")
-    return (
-        not served,
-        f"the removed e2 runs on after a restart, and reads the whole catalog with its authority's key: {served} {said}",
-    )
+    return judge_running_e2(sites)
 
 
 main(trial)

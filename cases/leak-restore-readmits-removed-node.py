@@ -2,6 +2,7 @@
 
 import os
 
+from removed_node import judge_running_e2
 from sites_by_hand import main
 from verdict import (
     SetUpFailed,
@@ -31,13 +32,7 @@ def trial(sites, control):
         print(sites.log("e2")[-600:])
         return True, f"e2 exited with status {sites.exit_status('e2')}"
     print("nodes:", [node["name"] for node in sites.run("node", "ls", "east")["nodes"]])
-    sites.nodes["e1"]["roles"] = "catalog,storage"  # The client now knows only e2's address.
-    sites.list_urls("east")
-    served, said = sites.attempt("site", "backup", "east", "through-e2.json")
-    return (
-        not served,
-        f"the removed e2 runs again, and reads the whole catalog with its authority's key: {served} {said}",
-    )
+    return judge_running_e2(sites)
 
 
 main(trial)

@@ -3,12 +3,11 @@
 Needs root (for a small tmpfs), sshfs and openssh-sftp-server.
 """
 
-import os
 import shutil
 import subprocess
 from contextlib import ExitStack
 
-from network_share import shared
+from network_share import prepare_export, shared
 from sites_by_hand import main
 from verdict import (
     SetUpFailed,
@@ -17,12 +16,7 @@ from verdict import (
 
 
 def trial(sites, control):
-    sites.site("east", {"e1": "catalog,link,storage"})
-    image = os.urandom(32 << 20)
-    sites.load("east", "shop", {"vm": image})
-    server_disk, share = sites.home / "server", sites.home / "share"
-    server_disk.mkdir()
-    share.mkdir()
+    image, server_disk, share = prepare_export(sites, mib=32)
     subprocess.run(["mount", "-t", "tmpfs", "-o", "size=64m", "tmpfs", server_disk], check=True)
     with ExitStack() as mounts:
         mounts.callback(subprocess.run, ["umount", "-l", server_disk], capture_output=True)

@@ -1,10 +1,10 @@
 """The `gc` after a restore keeps what a flock at the other site has yet to fetch, also if the restoring machine's clock is two minutes slow."""
 
-import os
 import subprocess
 
 from partitioned_sites import connect
 from sites_by_hand import main
+from slow_arrival import move_slowly
 from stepped_clock import Clock
 from verdict import SetUpFailed, until
 
@@ -23,10 +23,7 @@ def trial(sites, control):
 
     sites.found_pair()
     sites.run("site", "backup", "east", "backup.json")
-    image = os.urandom(16 << 20)
-    sites.load("east", "shop", {"a": image})
-    sites.run("link", "cap", "east", "west", "1mbit")
-    sites.run("move", "east:shop", "west", "--disks-only")
+    image = move_slowly(sites, mib=16)
 
     # East loses its catalog, but no chunk. Steps 1 to 6 of the manual follow.
     sites.stop("e1")

@@ -4,7 +4,7 @@ import os
 import signal
 from pathlib import Path
 
-from read_errors import fail_pack_reads
+from read_errors import fail_pack_reads, load_on
 from sites_by_hand import main
 from verdict import need, until
 
@@ -22,13 +22,7 @@ def fail_reads(sites, name, error):
 
 
 def trial(sites, control):  # In the control the reads fail with ETIMEDOUT instead of EIO.
-    sites.found("east", "c", "catalog,link")
-    for name in OLD:
-        sites.join("east", name, "storage")
-    sites.settle("east")
-    image = os.urandom(16 << 20)
-    sites.load("east", "f", {"vm": image})
-    sites.settle("east")
+    image = load_on(sites, OLD, mib=16)
 
     tracers = [fail_reads(sites, name, "ETIMEDOUT" if control else "EIO") for name in OLD]
     try:

@@ -1,10 +1,9 @@
 """A snapshot reads back once a few seconds of read errors on the storage nodes' disks are over, since no disk lost a byte."""
 
-import os
 import signal
 import time
 
-from read_errors import fail_pack_reads
+from read_errors import fail_pack_reads, load_on
 from sites_by_hand import main
 from verdict import SetUpFailed
 
@@ -12,13 +11,7 @@ STORES = ["s1", "s2", "s3"]
 
 
 def trial(s, control):  # In the control the reads fail with ETIMEDOUT instead of EIO.
-    s.found("east", "c", "catalog,link")
-    for name in STORES:
-        s.join("east", name, "storage")
-    s.settle("east")
-    image = os.urandom(8 << 20)
-    s.load("east", "f", {"vm": image})
-    s.settle("east")
+    image = load_on(s, STORES, mib=8)
     tracers = []
     try:
         for name in STORES:

@@ -3,20 +3,13 @@
 Needs root, sshfs and openssh-sftp-server.
 """
 
-import os
-
-from network_share import shared
+from network_share import prepare_export, shared
 from sites_by_hand import main
 from verdict import enter_namespace
 
 
 def trial(sites, control):
-    sites.site("east", {"e1": "catalog,link,storage"})
-    image = os.urandom(1 << 20)
-    sites.load("east", "shop", {"vm": image})
-    server, share = sites.home / "server", sites.home / "share"
-    server.mkdir()
-    share.mkdir()
+    image, server, share = prepare_export(sites, mib=1)
     with shared(server, share, *([] if control else ["disable_hardlink"])):
         worked, reply = sites.attempt("export", "east:shop@one", share / "backup")
     is_whole = worked and (server / "backup/vm/root.raw").read_bytes() == image

@@ -6,8 +6,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from cluster import cluster, uris
 from nbd import Disk
-from two_sites import make
-from verdict import CONTROL, conclude, wait_for
+from two_sites import clone_while_copying, make
+from verdict import CONTROL, conclude
 
 MIB = 1 << 20
 CLONES = 4
@@ -19,12 +19,7 @@ def scenario():
     with cluster("--nodes", 3, "--hosts", 2, "--link", "20mbit") as c:
         data = make(c, mib=48)["a"]["d"].read_bytes()
         before, began = c.link_bytes(), time.time()
-        job = c.run("copy", "east:shop@base", "west", "--detach")["job"]
-        wait_for("the offer", lambda: c.run("job", "show", job)["offered"])
-        clones = [
-            c.run("launch", "west:shop@base", "--as", f"c{n}", "--disks-only")
-            for n in range(CLONES)
-        ]
+        job, clones = clone_while_copying(c, CLONES)
 
         def read(uri, first):
             disk = Disk(uri, 170)

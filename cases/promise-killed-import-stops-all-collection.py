@@ -12,10 +12,7 @@ from verdict import (
 
 
 def test(s, control):
-    s.found("east", "e1", "catalog,link,storage")
-    s.join("east", "e2", "catalog,storage")
-    s.join("east", "e3", "catalog,storage")
-    s.settle("east")
+    s.site("east", {"e1": "catalog,link,storage", "e2": "catalog,storage", "e3": "catalog,storage"})
     if not s.try_import("old", noise(s.home / "old.raw", 16))[0]:
         raise SetUpFailed("the import failed")
     image = noise(s.home / "new.raw", 64 if control else 8)

@@ -2,8 +2,9 @@
 
 import subprocess
 
-from api_calls import as_project, must
-from cluster import cluster, noise, uris
+from api_calls import must
+from cluster import cluster, uris
+from project_flock import import_as_acme
 from verdict import (
     CONTROL,
     conclude,
@@ -12,9 +13,7 @@ from verdict import (
 
 def trial(is_control):
     with cluster("--nodes", 3, "--hosts", 1, "--rtt", "10ms") as c:
-        acme = as_project(c, "acme")
-        file = c.flock_file("east", "shop", {"db": {"d": noise(c.scratch / "d.raw", 4)}})
-        must(acme("import", file, "east", "--snapshot", "first"))
+        acme = import_as_acme(c, "--snapshot", "first")
         c.run("project", "set", "east", "acme", "--cpus", 1, "--snapshots", 5)
         c.run("project", "set", "west", "acme", "--disk", "1MiB")
         uri = uris(must(acme("launch", "east:shop", "--disks-only")))["db", "d"]

@@ -3,7 +3,7 @@
 import time
 from pathlib import Path
 
-from real_guests import kill_qemus, qemus, vm
+from real_guests import killing_qemus, qemus, vm
 from sites_by_hand import main
 from verdict import (
     SetUpFailed,
@@ -14,14 +14,6 @@ TICK = "while :; do echo TICK; busybox sleep 0.5; done"
 
 
 def trial(s, control):
-    try:
-        return scenario(s, control)
-    finally:
-        s.stop(*s.nodes)
-        kill_qemus(s)
-
-
-def scenario(s, control):
     s.site("east", {"e1": "catalog,link,storage", "h1": "host", "h2": "host"})
     (s.home / "shop.toml").write_text('name = "shop"\n' + vm(s.home, "web", script=TICK))
     s.run("import", s.home / "shop.toml", "east")
@@ -64,4 +56,4 @@ def scenario(s, control):
     )
 
 
-main(trial)
+main(killing_qemus(trial))

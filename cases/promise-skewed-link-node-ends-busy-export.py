@@ -1,16 +1,12 @@
 """An export that is minutes old is not ended as idle because one link node's clock is two hours off. Needs cc."""
 
 import os
-import signal
-import subprocess
 import time
 
 from partitioned_sites import ALL
+from paused_export import TIDY_S, export_around
 from sites_by_hand import main
 from stepped_clock import restart_with_clocks
-from verdict import need
-
-TIDY_S = 15 * 60 + 5
 
 
 def trial(sites, control):  # In the control the clocks are half an hour apart.
@@ -27,30 +23,19 @@ def trial(sites, control):  # In the control the clocks are half an hour apart.
             for name, clock in clocks.items():
                 clock.set(skew_s * (name == ahead), timers_s)
 
-        set_clocks()
-        url = urls.split('"')[asked]
-        sites.config.write_text(config.replace(urls, f'urls = ["{url}"]'))
-        out = sites.home / f"out-{ahead}"
-        command = [sites.program, "export", "east:shop@one", out]
-        client = subprocess.Popen(command, env=sites.env, stderr=subprocess.PIPE, text=True)
-        try:
-            need(lambda out=out: list(out.glob("a/.partial-*")), 30, "the export", 0.002)
-            # Stands for a large disk: it lasts until the quarter-hourly tidying, brought forward.
-            client.send_signal(signal.SIGSTOP)
-            time.sleep(1)
+        def bring_tidying_forward():
+            nonlocal timers_s
             for _ in range(TIDY_S):
                 timers_s += 1
                 set_clocks()
                 time.sleep(0.015)
             time.sleep(2)
-            client.send_signal(signal.SIGCONT)
-            said = client.communicate(timeout=90)[1]
-        finally:
-            client.kill()
-        if client.returncode:
-            if "idle" not in said:
-                raise RuntimeError(said)
-            return False, f"with {ahead} ahead: {said.strip()}"
+
+        set_clocks()
+        url = urls.split('"')[asked]
+        sites.config.write_text(config.replace(urls, f'urls = ["{url}"]'))
+        if error := export_around(sites, sites.home / f"out-{ahead}", bring_tidying_forward):
+            return False, f"with {ahead} ahead: {error}"
     return True, "both exports ended well"
 
 

@@ -1,25 +1,17 @@
 """`stop` works once a fenced QEMU has been destroyed, also if an agent had earlier restarted under a reader that is long gone."""
 
-import subprocess
-import sys
 import time
 
+from disk_reader import start_reader
 from fenced_guest import destroy, fence, launched, restart_agent
 from hooked_guest import log
 from two_sites import attempt
 from verdict import CONTROL, conclude, need
 
-# It ends when the agent hangs up.
-READER = (
-    "import nbd, sys; d = nbd.Disk(sys.argv[1]); d.read(0, 512); print(flush=True); d.sock.recv(1)"
-)
-
 
 def check():
     with launched() as c:
-        command = [sys.executable, "-c", READER, c.disks("east:f")[0]]
-        reader = subprocess.Popen(command, stdout=subprocess.PIPE)
-        reader.stdout.readline()
+        reader = start_reader(c)
         if CONTROL:
             reader.kill()
             time.sleep(1)

@@ -1,10 +1,9 @@
 """After a backup of 0.6.0 is restored, `gc` keeps what a flock has yet to fetch at a site that still runs 0.6.0."""
 
-import os
-
 from cluster import old_release
 from partitioned_sites import connect
 from sites_by_hand import main
+from slow_arrival import move_slowly
 from verdict import SetUpFailed, need, until
 
 OLD = old_release("06ac382")
@@ -14,10 +13,7 @@ def trial(sites, control):  # The control runs no `gc`.
     new, sites.program = sites.program, OLD
     sites.found_pair()
     sites.run("site", "backup", "east", "backup.json")
-    image = os.urandom(32 << 20)
-    sites.load("east", "shop", {"a": image})
-    sites.run("link", "cap", "east", "west", "1mbit")
-    sites.run("move", "east:shop", "west", "--disks-only")
+    image = move_slowly(sites, mib=32)
     sites.stop("e1")
     sites.program = new
     sites.restore("e1", "backup.json")

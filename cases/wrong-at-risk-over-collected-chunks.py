@@ -10,10 +10,7 @@ from verdict import (
 
 
 def test(s, control):
-    s.found("east", "e1", "catalog,link,storage,host")
-    s.join("east", "e2", "storage")
-    s.join("east", "e3", "storage")
-    s.settle("east")
+    s.site("east", {"e1": "catalog,link,storage,host", "e2": "storage", "e3": "storage"})
     if not all(s.try_import(flock, noise(s.home / "a.raw", 8))[0] for flock in ("old", "kept")):
         raise SetUpFailed("an import failed")
     s.settle("east")

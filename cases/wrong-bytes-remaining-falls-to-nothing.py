@@ -5,8 +5,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 from cluster import cluster, uris
 from nbd import Disk
-from two_sites import make
-from verdict import CONTROL, conclude, wait_for
+from two_sites import clone_while_copying, make
+from verdict import CONTROL, conclude
 
 MIB, SIZE = 1 << 20, 64 << 20
 CLONES, DEPTH = 4, 1 if CONTROL else 16  # Each clone reads the first half, this many MiB at a time.
@@ -18,12 +18,7 @@ def scenario():
         ThreadPoolExecutor(CLONES * DEPTH) as pool,
     ):
         make(c, mib=SIZE // MIB)
-        job = c.run("copy", "east:shop@base", "west", "--detach")["job"]
-        wait_for("the offer", lambda: c.run("job", "show", job)["offered"])
-        clones = [
-            c.run("launch", "west:shop@base", "--as", f"c{n}", "--disks-only")
-            for n in range(CLONES)
-        ]
+        job, clones = clone_while_copying(c, CLONES)
 
         def read(uri, first):
             disk = Disk(uri, 150)

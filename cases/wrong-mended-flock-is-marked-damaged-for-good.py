@@ -7,6 +7,7 @@ import os
 import time
 from pathlib import Path
 
+from lose_chunks import lose_in
 from partitioned_sites import ALL
 from sites_by_hand import main
 from verdict import need, until
@@ -14,14 +15,6 @@ from verdict import need, until
 # Sound flocks, which are there so that a survey of the site takes some seconds.
 OTHERS = 120
 PAGES = 3000
-
-
-def lose(s, needle):
-    for pack in (s.home / "e1/data/store/packs").iterdir():
-        if (at := pack.read_bytes().find(needle)) >= 0:
-            with open(pack, "r+b") as file:
-                file.seek(at)
-                file.write(bytes(len(needle)))
 
 
 def trial(s, control):
@@ -56,7 +49,7 @@ def trial(s, control):
         s.run("launch", "east:wide@one", "--as", f"wide{number}", "--disks-only")
         s.run("stop", f"east:wide{number}")
 
-    lose(s, image["a"][70000:70100])
+    lose_in(s.home / "e1/data", image["a"][70000:70100])
     s.attempt("verify", "east:shop@one")
     began = time.monotonic()
     need(is_surveyed, 300, "the survey")

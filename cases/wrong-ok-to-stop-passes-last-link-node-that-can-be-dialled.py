@@ -2,9 +2,8 @@
 
 Needs root."""
 
-import os
-
 from partitioned_sites import connect, main
+from slow_arrival import move_slowly
 from two_link_nodes import Reader, found, judge_stop
 from verdict import need
 
@@ -16,10 +15,7 @@ def trial(sites, control):
         syn = "tcp flags & (syn | ack) == syn"
         sites.drop([f"meta skgid {sites.group('e1')} ip daddr {sites.ip('w2')} {syn}"])
     sites.run("site", "pair", "east", "west")
-    image = os.urandom(64 << 20)
-    sites.load("west", "shop", {"a": image})
-    sites.run("link", "cap", "west", "east", "1mbit")
-    sites.run("move", "west:shop", "east", "--disks-only")
+    image = move_slowly(sites, mib=64, source="west", destination="east")
     reader = Reader(connect(sites, "east:shop", 60), image)
     need(lambda: all(map(reader.reads, range(48, 64))), 60, "reads through w1")
 

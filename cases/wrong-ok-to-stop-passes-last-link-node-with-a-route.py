@@ -2,9 +2,8 @@
 
 Needs root."""
 
-import os
-
 from partitioned_sites import connect, main
+from slow_arrival import move_slowly
 from two_link_nodes import Reader, found, judge_stop
 from verdict import need
 
@@ -12,10 +11,7 @@ from verdict import need
 def trial(sites, control):
     found(sites)
     sites.run("site", "pair", "east", "west")
-    image = os.urandom(64 << 20)
-    sites.load("east", "shop", {"a": image})
-    sites.run("link", "cap", "east", "west", "1mbit")
-    sites.run("move", "east:shop", "west", "--disks-only")
+    image = move_slowly(sites, mib=64)
     reader = Reader(connect(sites, "west:shop", 60), image)
     if not control:
         sites.cut(["w2"], ["e1"])

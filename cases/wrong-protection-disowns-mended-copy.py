@@ -4,17 +4,10 @@ In the control only the standby loses the chunk."""
 
 import os
 
+from lose_chunks import lose_in
 from partitioned_sites import jobs_end
 from sites_by_hand import main
 from verdict import need, until
-
-
-def lose(s, node, needle):
-    for pack in (s.home / node / "data/store/packs").iterdir():
-        if (at := pack.read_bytes().find(needle)) >= 0:
-            with open(pack, "r+b") as file:
-                file.seek(at)
-                file.write(bytes(len(needle)))
 
 
 def trial(s, control):
@@ -28,7 +21,7 @@ def trial(s, control):
     name = need(lambda: protection()["snapshot"], 60, "the first copy")
     jobs_end(s, "east")
     for node in ["w1"] if control else ["w1", "e1"]:
-        lose(s, node, image["a"][70000:70100])
+        lose_in(s.home / node / "data", image["a"][70000:70100])
     s.attempt("verify", f"west:shop@{name}")
     until(lambda: protection()["error"], 15)
     s.load("east", "again", image)

@@ -9,17 +9,21 @@ from two_sites import make
 from verdict import CONTROL, need, report
 
 
-def lose(c, site: str, needle: bytes) -> int:
-    """Zeroes these incompressible bytes wherever the site's packs have them, and counts the places."""
+def lose_in(data: Path, needle: bytes) -> int:
+    """Zeroes these incompressible bytes in each of a node's packs that has them, and counts the places."""
     places = 0
-    for node in c.nodes(site, "storage"):
-        for pack in Path(node["data_dir"], "store", "packs").iterdir():
-            if (at := pack.read_bytes().find(needle)) >= 0:
-                with open(pack, "r+b") as file:
-                    file.seek(at)
-                    file.write(bytes(len(needle)))
-                places += 1
+    for pack in (data / "store/packs").iterdir():
+        if (at := pack.read_bytes().find(needle)) >= 0:
+            with open(pack, "r+b") as file:
+                file.seek(at)
+                file.write(bytes(len(needle)))
+            places += 1
     return places
+
+
+def lose(c, site: str, needle: bytes) -> int:
+    """As `lose_in`, on every storage node of the site."""
+    return sum(lose_in(Path(node["data_dir"]), needle) for node in c.nodes(site, "storage"))
 
 
 def lose_by_hand(s, needle: bytes) -> None:

@@ -31,3 +31,14 @@ def shared(folder: Path, at: Path, *options: str) -> Iterator[None]:
         for helper in helpers:
             helper.kill()
             helper.wait()
+
+
+def prepare_export(sites, mib: int) -> tuple[bytes, Path, Path]:
+    """Makes east:shop@one. Returns its image, and two empty folders for `shared`."""
+    sites.site("east", {"e1": "catalog,link,storage"})
+    image = os.urandom(mib << 20)
+    sites.load("east", "shop", {"vm": image})
+    server, share = sites.home / "server", sites.home / "share"
+    server.mkdir()
+    share.mkdir()
+    return image, server, share

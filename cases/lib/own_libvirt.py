@@ -15,28 +15,7 @@ from verdict import (
     need,
 )
 
-# The odd size keeps clear of a fault in QEMU 7's emulation, as in the project's own tests.
-DOMAIN = """<domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>
-  <name>@NAME@</name>
-  <memory unit='MiB'>128</memory>
-  <os>
-    <type arch='x86_64' machine='q35'>hvm</type>
-    <kernel>{kernel}</kernel>
-    <initrd>{initrd}</initrd>
-    <cmdline>console=ttyS0 quiet no_timer_check rdinit=/start</cmdline>
-  </os>
-  <features><acpi/></features>
-  <devices>
-    @DISKS@
-    <serial type='file'><source path='{console}' append='on'/></serial>
-  </devices>
-  <qemu:commandline>
-    <qemu:arg value='-object'/><qemu:arg value='memory-backend-ram,id=odd,size=131080K'/>
-    <qemu:arg value='-machine'/><qemu:arg value='memory-backend=odd'/>
-    <qemu:arg value='-m'/><qemu:arg value='size=131080K'/>
-  </qemu:commandline>
-</domain>
-"""
+DOMAIN = Path(__file__).with_name("tiny_domain.xml").read_text()
 
 
 class Libvirt:
@@ -51,6 +30,7 @@ class Libvirt:
             xml = DOMAIN.format(
                 kernel=tiny() / "vmlinuz",
                 initrd=c.scratch / f"{vm}.initrd",
+                words="rdinit=/start",
                 console=self.folder / f"{vm}.console",
             )
             (home / "default" / flock / f"{vm}.xml").write_text(xml)

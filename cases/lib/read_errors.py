@@ -1,5 +1,6 @@
 """Makes a node's reads of chosen files fail, with strace. Each failure is logged as INJECTED in NAME.trace."""
 
+import os
 import subprocess
 
 from sites_by_hand import Sites
@@ -26,3 +27,15 @@ def start_failing(
     command = [*_strace(sites, name, [file], calls, error), *flags, *node]
     with sites.open_log(name) as log:
         return subprocess.Popen(command, stdout=log, stderr=log, **options)
+
+
+def load_on(sites: Sites, stores: list[str], mib: int) -> bytes:
+    """Founds east with these nodes, which only store, and imports east:f. Returns its image."""
+    sites.found("east", "c", "catalog,link")
+    for name in stores:
+        sites.join("east", name, "storage")
+    sites.settle("east")
+    image = os.urandom(mib << 20)
+    sites.load("east", "f", {"vm": image})
+    sites.settle("east")
+    return image

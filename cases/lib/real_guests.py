@@ -113,3 +113,14 @@ def kill_qemus(c: Cluster | Sites) -> None:
     for pid in qemus(c):
         with suppress(ProcessLookupError):
             os.kill(pid, signal.SIGKILL)
+
+
+def killing_qemus(trial):
+    def wrapped(sites, control):
+        try:
+            return trial(sites, control)
+        finally:
+            sites.stop(*sites.nodes)
+            kill_qemus(sites)
+
+    return wrapped

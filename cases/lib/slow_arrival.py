@@ -1,4 +1,4 @@
-"""A flock that has moved to west, and takes minutes to arrive."""
+"""A flock that has moved, and takes minutes to arrive."""
 
 import os
 
@@ -16,3 +16,12 @@ def arrive(sites) -> tuple[str, bytes]:
     sites.run("link", "cap", "east", "west", "2mbit")
     job = sites.run("move", "east:shop", "west", "--disks-only")["job"]
     return job, image
+
+
+def move_slowly(sites, mib: int, source="east", destination="west") -> bytes:
+    """Imports `shop` and moves it between paired sites at 1 Mbit/s. Returns the disk's content."""
+    image = os.urandom(mib << 20)
+    sites.load(source, "shop", {"a": image})
+    sites.run("link", "cap", source, destination, "1mbit")
+    sites.run("move", f"{source}:shop", destination, "--disks-only")
+    return image

@@ -6,7 +6,7 @@ import os
 
 from cluster import Cluster, noise, uris
 from nbd import Disk
-from verdict import need
+from verdict import need, wait_for
 
 
 def make(c: Cluster, flock="shop", mib=4, vms=("a",), site="east", snapshot="base"):
@@ -24,6 +24,16 @@ def launch_on_two_hosts(c: Cluster) -> dict[str, str]:
     hosts = {it["name"]: it["host"] for it in c.run("launch", "east:shop", "--disks-only")["vms"]}
     need(lambda: hosts["a"] != hosts["b"], 0, "the VMs on different hosts")
     return hosts
+
+
+def clone_while_copying(c: Cluster, count: int) -> tuple[str, list]:
+    """Starts a copy of east:shop@base, and launches clones at west as soon as it is offered."""
+    job = c.run("copy", "east:shop@base", "west", "--detach")["job"]
+    wait_for("the offer", lambda: c.run("job", "show", job)["offered"])
+    clones = [
+        c.run("launch", "west:shop@base", "--as", f"c{n}", "--disks-only") for n in range(count)
+    ]
+    return job, clones
 
 
 def attempt(c: Cluster, *words, timeout=120):

@@ -17,30 +17,7 @@ use crate::live_move::{Guests, WORDS, configure, leave_room_for, number};
 
 const PACKAGING: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../packaging");
 const FIRST: &str = "default:tiny:vm0";
-
-/// The odd size keeps clear of a fault in QEMU 7's emulation.
-const DOMAIN: &str = "\
-<domain type='qemu' xmlns:qemu='http://libvirt.org/schemas/domain/qemu/1.0'>
-  <name>@NAME@</name>
-  <memory unit='MiB'>128</memory>
-  <os>
-    <type arch='x86_64' machine='q35'>hvm</type>
-    <kernel>LAB/vmlinuz</kernel>
-    <initrd>LAB/initrd.img</initrd>
-    <cmdline>console=ttyS0 quiet no_timer_check WORDS</cmdline>
-  </os>
-  <features><acpi/></features>
-  <devices>
-    @DISKS@
-    <serial type='file'><source path='LAB/GUEST.console' append='on'/></serial>
-  </devices>
-  <qemu:commandline>
-    <qemu:arg value='-object'/><qemu:arg value='memory-backend-ram,id=odd,size=131080K'/>
-    <qemu:arg value='-machine'/><qemu:arg value='memory-backend=odd'/>
-    <qemu:arg value='-m'/><qemu:arg value='size=131080K'/>
-  </qemu:commandline>
-</domain>
-";
+const DOMAIN: &str = include_str!("../../../../cases/lib/tiny_domain.xml");
 
 /// One host's libvirt, which shares nothing with the machine's.
 struct Libvirt {
@@ -55,9 +32,12 @@ impl Libvirt {
         let at = home.path();
         std::fs::create_dir_all(at.join("default/tiny"))?;
         for vm in (0..vms).map(|i| format!("vm{i}")) {
-            let domain = DOMAIN.replace("WORDS", WORDS).replace("GUEST", &vm);
-            let file = at.join(format!("default/tiny/{vm}.xml"));
-            std::fs::write(file, domain.replace("LAB", text(lab)))?;
+            let domain = DOMAIN
+                .replace("{kernel}", text(&lab.join("vmlinuz")))
+                .replace("{initrd}", text(&lab.join("initrd.img")))
+                .replace("{console}", text(&lab.join(format!("{vm}.console"))))
+                .replace("{words}", WORDS);
+            std::fs::write(at.join(format!("default/tiny/{vm}.xml")), domain)?;
         }
         for hook in ["libvirt-qemu", "libvirt-start"] {
             symlink(format!("{PACKAGING}/{hook}.sh"), at.join(hook))?;
