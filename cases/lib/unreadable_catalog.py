@@ -14,6 +14,7 @@ class Voters:
     def __init__(self, s):
         self.s = s
         self.sectors, self.library = bad_sectors.prepare(s)
+        self.lasting = ""  # Bad sectors that do not pass.
         s.site("east", {**{name: "catalog,link" for name in VOTERS}, "s1": "storage"})
         need(lambda: s.voters("s1") == VOTERS, 30, "three voters")
         self.load("early")
@@ -24,18 +25,18 @@ class Voters:
     def folder(self, name):
         return self.s.home / name / "data/catalog"
 
-    def restart_with_passing_error(self, *names):
+    def restart_with_passing_error(self, *names, preload=""):
         def asides():
             return {f.stat().st_ino for n in names for f in self.folder(n).glob("*unreadable*")}
 
         self.s.stop(*names, how=signal.SIGTERM)
         inodes = {(self.folder(name) / "catalog.redb").stat().st_ino for name in names}
-        self.sectors.write_text("".join(f"{inode} 0\n" for inode in inodes))
+        self.sectors.write_text(self.lasting + "".join(f"{inode} 0\n" for inode in inodes))
         for name in names:
-            self.s.start(name, env={"LD_PRELOAD": str(self.library)})
+            self.s.start(name, env={"LD_PRELOAD": f"{self.library} {preload}"})
         time.sleep(2 * len(names))
         need(lambda: inodes <= asides(), 60, "the files to be set aside", 1)
-        self.sectors.write_text("")
+        self.sectors.write_text(self.lasting)
 
     def verdict(self, flock):
         """Whether `flock` is there once all have been restarted, as their logs advise."""

@@ -53,13 +53,17 @@ pub struct Contents {
     pub purged: Option<LogId>,
     pub log: Vec<Entry>,
     pub image: Image,
-    /// Whether this is empty only because a file that was set aside could not be read.
+    /// Whether a file that was set aside, and could not be read, may hold more than this.
     pub lacks_a_file: bool,
 }
 
 impl Contents {
     pub fn is_empty(&self) -> bool {
         self.image.head.applied.is_none() && self.log.is_empty()
+    }
+
+    pub fn last(&self) -> Option<LogId> {
+        self.log.last().map(|entry| entry.log_id).max(self.image.head.applied)
     }
 }
 

@@ -19,6 +19,10 @@ use crate::dump::clock_us;
 use crate::{CatalogError, Dump, Restored};
 
 const DATABASE: &str = "catalog.redb";
+/// With a number, a file that was set aside.
+const UNREADABLE: &str = "catalog.unreadable-";
+/// With that number, an empty file: the catalog beside it has yet to catch up with the other voters'.
+const AWAITED: &str = "catalog.awaited-";
 const READ_RETRIES: usize = 3;
 const READ_RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How long to wait for a process that is still exiting.
@@ -129,6 +133,7 @@ fn create(dir: &Path, asides: Asides, updates: Vec<Update>) -> Result<(), StartE
     if !contents.is_empty() {
         return Err(StartError::Exists(dir.to_owned()));
     }
+    stop_awaiting(dir).map_err(|error| storage_error(dir, error))?;
     disk::write(&database, updates).map_err(|error| storage_error(dir, error))
 }
 
@@ -141,7 +146,7 @@ pub fn rewrite(dir: &Path, updates: Vec<Update>) -> io::Result<()> {
 }
 
 /// A damaged or unreadable file is set aside and the node starts empty, which the recovery rule makes
-/// safe. A node that is still empty at a later start takes back one that has become readable.
+/// safe. A node that has not caught up by a later start takes back one that has become readable.
 pub fn open(
     dir: &Path,
     reserve_bytes: u64,
@@ -172,7 +177,7 @@ fn open_with(
         file.settle().map_err(io)?;
         Ok(disk::open(file))
     };
-    let unreadable = |number: usize| path.with_extension(format!("unreadable-{number}"));
+    let unreadable = |number: usize| dir.join(format!("{UNREADABLE}{number}"));
     let mut opened = attempt(&path)?;
     for _ in 0..READ_RETRIES {
         if opened.as_ref().is_err_and(DiskError::is_unreadable) {
@@ -186,7 +191,7 @@ fn open_with(
         let aside = if error.is_damage() {
             path.with_extension("damaged")
         } else {
-            unreadable(unreadable_numbers(dir).map_err(io)?.last().map_or(1, |last| last + 1))
+            unreadable(numbers(dir, UNREADABLE).map_err(io)?.last().map_or(1, |last| last + 1))
         };
         tracing::error!(%error, ?aside, "setting the catalog's file aside to copy from the others; if none has it, check the disk and restart this node");
         fs::rename(&path, aside).map_err(io)?;
@@ -194,27 +199,47 @@ fn open_with(
     }
     let (mut database, mut contents) = opened.map_err(|error| storage_error(dir, error))?;
     // The fault may have passed, and may have struck every voter. To the recovery rule this is an old disk.
-    for aside in unreadable_numbers(dir).map_err(io)?.into_iter().rev().map(unreadable) {
+    let awaited = numbers(dir, AWAITED).map_err(io)?;
+    for number in numbers(dir, UNREADABLE).map_err(io)?.into_iter().rev() {
         // An older file must not take the place of one that cannot be read.
-        if earlier_files == Asides::Leave || !contents.is_empty() || contents.lacks_a_file {
+        if earlier_files == Asides::Leave || contents.lacks_a_file {
             break;
         }
+        if !contents.is_empty() && !awaited.contains(&number) {
+            continue;
+        }
+        let aside = unreadable(number);
         match attempt(&aside)? {
-            Ok(earlier) if earlier.1.is_empty() => {}
+            Ok(earlier) if earlier.1.last() <= contents.last() => {}
             Ok(earlier) => {
                 fs::rename(&aside, &path).and_then(|()| sync()).map_err(io)?;
                 (database, contents) = earlier;
             }
-            Err(_) => contents.lacks_a_file = true,
+            Err(_) => {
+                let marker = file::open(&dir.join(format!("{AWAITED}{number}")));
+                marker.and_then(|_| sync()).map_err(io)?;
+                contents.lacks_a_file = true;
+            }
         }
+    }
+    if earlier_files == Asides::TakeBack && !contents.lacks_a_file {
+        stop_awaiting(dir).map_err(io)?;
     }
     Ok((database, contents, reserve))
 }
 
+/// From now on the folder's catalog stands without the files that were set aside.
+pub fn stop_awaiting(dir: &Path) -> io::Result<()> {
+    numbers(dir, AWAITED)?.into_iter().try_for_each(|number| {
+        fs::remove_file(dir.join(format!("{AWAITED}{number}")))?;
+        File::open(dir)?.sync_all()
+    })
+}
+
 /// An operator may have deleted any of those files.
-fn unreadable_numbers(dir: &Path) -> io::Result<BTreeSet<usize>> {
+fn numbers(dir: &Path, prefix: &str) -> io::Result<BTreeSet<usize>> {
     let number = |entry: fs::DirEntry| {
-        entry.file_name().to_str()?.strip_prefix("catalog.unreadable-")?.parse().ok()
+        entry.file_name().to_str()?.strip_prefix(prefix)?.parse().ok()
     };
     fs::read_dir(dir)?.filter_map(|entry| entry.map(number).transpose()).collect()
 }

@@ -153,7 +153,7 @@ impl Voter {
                 if self.standing().await.is_some_and(|(own, _)| own.log < self.marked) {
                     tracing::error!("{}", super::mark::BEHIND_THE_MARK);
                 }
-                if self.gate.lock().awaits_a_file() {
+                if self.gate.lock().lacks_a_file() {
                     tracing::error!(
                         "the newest catalog.unreadable-N may hold changes that the other voters \
                          lack; mend the disk, or delete that file to give them up, and restart this node"

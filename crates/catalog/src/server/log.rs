@@ -53,6 +53,11 @@ impl Log {
         })
     }
 
+    /// Returns once all that has been appended is durable.
+    pub async fn flush(&self) -> io::Result<()> {
+        self.disk.write(Update::Append(Vec::new())).await
+    }
+
     pub fn bytes(&self) -> usize {
         self.memory.lock().entries.values().map(size).sum()
     }

@@ -207,7 +207,7 @@ async fn run(
     let close_disk = CancellationToken::new();
     let mark = options.mark.as_ref().map(|path| Mark::open(path, id_of(&me.name), &contents));
     let (mark, marked) = mark.transpose()?.unzip();
-    let last = contents.log.last().map(|entry| entry.log_id).max(contents.image.head.applied);
+    let last = contents.last();
     // With others to ask, it abstains until one of them has what it lacks.
     if last.is_some()
         && Some(position_of(last.as_ref())) < marked
@@ -218,7 +218,8 @@ async fn run(
     let writing = tokio::spawn(writer.run(options.simulated_sync, mark, close_disk.clone()));
     let log = Log::new(disk.clone(), contents.vote, contents.purged, contents.log);
     let machine = Machine::new(disk, contents.image);
-    let (id, gate) = (id_of(&me.name), Arc::new(Mutex::new(Gate::new(contents.lacks_a_file))));
+    let id = id_of(&me.name);
+    let gate = Arc::new(Mutex::new(Gate::new(id, contents.lacks_a_file)));
     let network = Network { me: me.clone(), endpoint: endpoint.clone(), gate: gate.clone() };
     let raft = Raft::new(id, Arc::new(options.raft()), network, log.clone(), machine.clone());
     let voter = Arc::new(Voter {
@@ -262,6 +263,7 @@ impl Voter {
                 biased;
                 self.ask_whether_restored(),
                 self.rejoin(),
+                self.outgrow_set_aside_files(dir.as_deref()),
                 self.poll_while_stranded(),
                 self.watch_leader(),
                 self.stay_connected(),

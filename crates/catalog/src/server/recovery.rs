@@ -14,8 +14,9 @@
 //! Every majority that includes this voter includes one who answered, so whatever its lost
 //! promises were counted towards is either in the reports or can never be completed.
 //!
-//! A voter that has set its file aside as unreadable may yet get it back. So it also abstains while
-//! most voters are empty or silent, since that file may then have the only copy of an entry.
+//! A voter that has set its file aside as unreadable may yet get it back. Until it has caught up it
+//! reports that it doubts itself. It and all who hear that abstain while most voters are like it,
+//! empty or silent, since that file may then have the only copy of an entry.
 //!
 //! Voters from before a restore take up the restored catalog's term as soon as it overrules them.
 //! None votes for an old log under such a term, or the old catalog would outrank the restored one.
@@ -59,6 +60,7 @@ pub struct Standing {
 pub struct Report {
     pub standing: Standing,
     pub ballot_floor: Ballot,
+    /// Includes the sender if it lacks a file. That costs a reader on 0.6.0 at most an election.
     pub doubted: BTreeSet<Id>,
 }
 
@@ -91,12 +93,13 @@ pub struct Gate {
     voter: bool,
     doubts: BTreeMap<Id, u64>,
     tickets: u64,
-    lacks_a_file: bool,
+    /// This node's own id, while a file that it has set aside may hold more than its log.
+    lacks_a_file: Option<Id>,
 }
 
 impl Gate {
-    pub fn new(lacks_a_file: bool) -> Self {
-        Self { lacks_a_file, ..Self::default() }
+    pub fn new(me: Id, lacks_a_file: bool) -> Self {
+        Self { lacks_a_file: lacks_a_file.then_some(me), ..Self::default() }
     }
 
     /// Call this *before* reading the standing for a report, and check a request with the gate
@@ -112,7 +115,7 @@ impl Gate {
         Report {
             standing,
             ballot_floor: self.ballot_floor,
-            doubted: self.doubts.keys().copied().collect(),
+            doubted: self.doubts.keys().copied().chain(self.lacks_a_file).collect(),
         }
     }
 
@@ -144,7 +147,9 @@ impl Gate {
         let best = standings().max_by_key(|standing| standing.log).unwrap_or(own);
         // A disk from the site's first minutes says that there is nobody to ask.
         let alone = best.voters.iter().flatten().all(|&voter| voter == me);
-        let is_without_file = self.lacks_a_file && own.log == Position::default();
+        let mine = self.report(own.clone());
+        let report_of = |voter: &Id| if *voter == me { Some(&mine) } else { reports.get(voter) };
+        let lacks = |voter: &Id| report_of(voter).is_some_and(|it| it.doubted.contains(voter));
         let mut missing = BTreeSet::new();
         for voters in
             best.voters.iter().chain(alone.then_some(seeds).filter(|seeds| !seeds.is_empty()))
@@ -154,9 +159,9 @@ impl Gate {
                 return Verdict::Wait;
             }
             let blank = voters.iter().filter(|voter| {
-                reports.get(voter).is_none_or(|report| report.standing.log == Position::default())
+                lacks(voter) || report_of(voter).is_none_or(|it| it.standing.log == Position::default())
             });
-            if is_without_file && blank.count() > voters.len() / 2 {
+            if voters.iter().any(lacks) && blank.count() > voters.len() / 2 {
                 return Verdict::Wait;
             }
             missing.extend(unheard().filter(|&voter| voter != me));
@@ -174,7 +179,9 @@ impl Gate {
             .fold(self.ballot_floor, Ballot::max);
         self.log_floor = Some(best.log);
         self.voter = best.voters.iter().any(|voters| voters.contains(&me));
-        missing.extend(reports.values().flat_map(|report| &report.doubted));
+        for (sender, report) in reports {
+            missing.extend(report.doubted.iter().filter(|&peer| peer != sender));
+        }
         self.doubt(me, &missing);
         Verdict::Open
     }
@@ -207,7 +214,16 @@ impl Gate {
 
     /// If so it answers no poll, or the others would go on without that file.
     pub fn awaits_a_file(&self) -> bool {
-        self.lacks_a_file && !self.is_open()
+        self.lacks_a_file() && !self.is_open()
+    }
+
+    pub fn lacks_a_file(&self) -> bool {
+        self.lacks_a_file.is_some()
+    }
+
+    /// Call this once the disk holds a log that [is caught up](Self::is_caught_up).
+    pub fn do_without_the_file(&mut self) {
+        self.lacks_a_file = None;
     }
 
     pub fn is_open(&self) -> bool {

@@ -1,5 +1,6 @@
 //! Every catalog node's background work.
 
+use std::path::Path;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -7,10 +8,10 @@ use openraft::async_runtime::watch::WatchReceiver;
 use openraft::raft::TransferLeaderRequest;
 use tokio::time::{sleep, timeout};
 
-use super::Voter;
 use super::metrics::METRICS;
 use super::peers::{CONTROL_LANE, ENTRIES_LANE};
 use super::types::{Vote, ballot_of, position_of, voters_of};
+use super::{Voter, folder};
 use crate::protocol::Leader;
 
 const PERIOD: Duration = Duration::from_secs(1);
@@ -95,6 +96,22 @@ impl Voter {
         loop {
             self.allow_campaigns().await;
             let _ = votes.changed().await;
+        }
+    }
+
+    /// Stops awaiting them once the disk holds as much as the poll's best log.
+    pub(super) async fn outgrow_set_aside_files(&self, dir: Option<&Path>) {
+        while let Some(dir) = dir.filter(|_| self.gate.lock().lacks_a_file()).map(Path::to_owned) {
+            // Raft counts a snapshot as its log before it is stored, but not as applied.
+            let applied = self.raft.data_metrics().borrow_watched().last_applied;
+            let is_caught_up = self.gate.lock().is_caught_up(position_of(applied.as_ref()));
+            if is_caught_up
+                && self.log.flush().await.is_ok()
+                && let Ok(Ok(())) = rpc::spawn_blocking(move || folder::stop_awaiting(&dir)).await
+            {
+                self.gate.lock().do_without_the_file();
+            }
+            sleep(STAGGER).await;
         }
     }
 

@@ -237,3 +237,41 @@ async fn a_site_restarts_with_one_voters_file_unreadable() {
     }
     assert_eq!(increment(&cluster.catalog(), "n").await, Ok(2));
 }
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_voter_awaits_its_file_only_until_it_has_caught_up() {
+    let mut cluster = Cluster::start(3).await;
+    increment(&cluster.catalog(), "n").await.unwrap();
+    for node in 0..3 {
+        let dir = cluster.data_dir(node);
+        cluster.stop(node).await;
+        fs::remove_file(database(&cluster, node)).unwrap();
+        fs::write(dir.join("catalog.unreadable-1"), [0x5a; 8192]).unwrap();
+        cluster.restart(node).await;
+        while dir.join("catalog.awaited-1").exists() {
+            tokio::time::sleep(Duration::from_millis(10)).await;
+        }
+    }
+    for node in 0..3 {
+        cluster.restart(node).await;
+    }
+    assert_eq!(increment(&cluster.catalog(), "n").await, Ok(2));
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn an_awaited_file_is_taken_back_only_if_its_log_is_better() {
+    let mut cluster = Cluster::start(1).await;
+    let dir = cluster.data_dir(0);
+    for (count, older) in [(1, "catalog.redb"), (2, "catalog.unreadable-1")] {
+        cluster.stop(0).await;
+        let before = fs::read(database(&cluster, 0)).unwrap();
+        cluster.restart(0).await;
+        increment(&cluster.catalog(), "a").await.unwrap();
+        cluster.stop(0).await;
+        fs::copy(database(&cluster, 0), dir.join("catalog.unreadable-1")).unwrap();
+        fs::write(dir.join(older), before).unwrap();
+        fs::write(dir.join("catalog.awaited-1"), "").unwrap();
+        cluster.restart(0).await;
+        assert_eq!(cluster.catalog().get("a").await, Ok(Some(Count(count))));
+    }
+}

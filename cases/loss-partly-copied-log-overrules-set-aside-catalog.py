@@ -1,0 +1,47 @@
+"""Confirmed snapshots outlive a passing read error on one voter's file, if the second lags and the third has copied only part of the log.
+
+Needs cc. In the control the third has copied all of it."""
+
+import subprocess
+
+from sites_by_hand import main
+from unreadable_catalog import Voters
+from verdict import need
+
+# The node dies just before it would store the flock's name.
+CRASH = r"""
+#define _GNU_SOURCE
+#include <signal.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pwrite64(int fd, const void *from, size_t bytes, off64_t at) {
+    if (memmem(from, bytes, "latecomer", 9)) raise(SIGKILL);
+    return syscall(SYS_pwrite64, fd, from, bytes, at);
+}
+"""
+
+
+def trial(s, control):
+    voters, crash = Voters(s), str(s.home / "crash.so")
+    build = ["cc", "-shared", "-fPIC", "-o", crash, "-xc", "-"]
+    subprocess.run(build, input=CRASH, text=True, check=True)
+    s.stop("c1")
+    voters.load("latecomer")
+    s.stop("c0", "c2")
+    s.start("c0")
+    s.start("c1", env={"LD_PRELOAD": crash})
+    voters.lasting = f"{(voters.folder('c2') / 'catalog.redb').stat().st_ino} 0\n"
+    voters.restart_with_passing_error("c2", preload="" if control else crash)
+    need(lambda: s.exit_status("c1"), 60, "c1 to die")
+    if control:
+        need(lambda: s.run("network", "set", "east", "lan", "--bridge", "br0"), 60, "a commit")
+        s.stop("c2")
+    need(lambda: s.exit_status("c2"), 60, "c2 to die")
+    voters.restart_with_passing_error("c0")
+    s.start("c1")
+    s.start("c2", env={"LD_PRELOAD": str(voters.library)})
+    return voters.verdict("latecomer")
+
+
+main(trial)
