@@ -2,30 +2,13 @@
 
 Needs cc. In the control the third has copied all of it."""
 
-import subprocess
-
 from sites_by_hand import main
-from unreadable_catalog import Voters
+from unreadable_catalog import Voters, crash_library
 from verdict import need
-
-# The node dies just before it would store the flock's name.
-CRASH = r"""
-#define _GNU_SOURCE
-#include <signal.h>
-#include <string.h>
-#include <sys/syscall.h>
-#include <unistd.h>
-ssize_t pwrite64(int fd, const void *from, size_t bytes, off64_t at) {
-    if (memmem(from, bytes, "latecomer", 9)) raise(SIGKILL);
-    return syscall(SYS_pwrite64, fd, from, bytes, at);
-}
-"""
 
 
 def trial(s, control):
-    voters, crash = Voters(s), str(s.home / "crash.so")
-    build = ["cc", "-shared", "-fPIC", "-o", crash, "-xc", "-"]
-    subprocess.run(build, input=CRASH, text=True, check=True)
+    voters, crash = Voters(s), crash_library(s)
     s.stop("c1")
     voters.load("latecomer")
     s.stop("c0", "c2")

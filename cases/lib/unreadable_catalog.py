@@ -2,12 +2,31 @@
 
 import os
 import signal
+import subprocess
 import time
 
 import bad_sectors
 from verdict import need, until
 
 VOTERS = ["c0", "c1", "c2"]
+CRASH = r"""
+#define _GNU_SOURCE
+#include <signal.h>
+#include <string.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+ssize_t pwrite64(int fd, const void *from, size_t bytes, off64_t at) {
+    if (memmem(from, bytes, "latecomer", 9)) raise(SIGKILL);
+    return syscall(SYS_pwrite64, fd, from, bytes, at);
+}
+"""
+
+
+def crash_library(s):
+    """For LD_PRELOAD. The node dies just before it would store the name `latecomer`."""
+    build = ["cc", "-shared", "-fPIC", "-o", s.home / "crash.so", "-xc", "-"]
+    subprocess.run(build, input=CRASH, text=True, check=True)
+    return str(s.home / "crash.so")
 
 
 class Voters:

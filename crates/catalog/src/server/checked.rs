@@ -13,6 +13,11 @@ use xxhash_rust::xxh3::xxh3_64;
 /// Each of redb's pages is a whole number of these.
 const BLOCK_BYTES: u64 = 4096;
 
+/// Inside an [`io::Error`], it tells a read's from a write's or a sync's.
+#[derive(Debug, thiserror::Error)]
+#[error("cannot read the catalog's file: {0}")]
+pub struct FailedRead(pub io::Error);
+
 /// Fails a read of a block that differs from when it was last read or written.
 #[derive(Debug)]
 pub struct Checked<B> {
@@ -40,7 +45,10 @@ impl<B: StorageBackend> StorageBackend for Checked<B> {
 
     fn read(&self, offset: u64, out: &mut [u8]) -> Result<(), BackendError> {
         let mut sums = self.sums.lock();
-        self.file.read(offset, out)?;
+        self.file.read(offset, out).map_err(|error| match error {
+            BackendError::Io(error) => io::Error::new(error.kind(), FailedRead(error)).into(),
+            other => other,
+        })?;
         if sums_of(offset, out).all(|(block, sum)| *sums.entry(block).or_insert(sum) == sum) {
             return Ok(());
         }

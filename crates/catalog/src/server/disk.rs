@@ -16,7 +16,7 @@ use serde::{Deserialize, Serialize};
 use tokio::sync::{mpsc, oneshot};
 use tokio_util::sync::CancellationToken;
 
-use super::checked::Checked;
+use super::checked::{Checked, FailedRead};
 use super::mark::Mark;
 use super::metrics::METRICS;
 use super::records::{Fates, Key, Stored};
@@ -95,6 +95,17 @@ impl DiskError {
     pub fn is_unreadable(&self) -> bool {
         let is_eio = |error| Errno::from_io_error(error) == Some(Errno::IO);
         matches!(self, Self::Database(redb::Error::Io(error)) if is_eio(error))
+            || self.failed_read().is_some_and(is_eio)
+    }
+
+    /// Whether the next start may be unable to use the file.
+    pub fn endangers_the_file(&self) -> bool {
+        self.is_damage() || self.failed_read().is_some()
+    }
+
+    fn failed_read(&self) -> Option<&io::Error> {
+        let Self::Database(redb::Error::Io(error)) = self else { return None };
+        error.get_ref()?.downcast_ref().map(|FailedRead(cause)| cause)
     }
 
     /// Whether the bytes are bad, rather than out of reach or from another release.
@@ -380,6 +391,7 @@ mod tests {
         };
         let unreadable = open_with(9, |_| Err(Errno::IO.into()));
         assert!(unreadable.is_unreadable() && !unreadable.is_damage());
+        assert!(unreadable.endangers_the_file());
         assert!(!open_with(9, |_| Err(Errno::NOMEM.into())).is_unreadable());
         let flip: fn(&mut u8) -> _ = |byte| {
             *byte ^= 1;

@@ -238,9 +238,8 @@ pub fn stop_awaiting(dir: &Path) -> io::Result<()> {
 
 /// An operator may have deleted any of those files.
 fn numbers(dir: &Path, prefix: &str) -> io::Result<BTreeSet<usize>> {
-    let number = |entry: fs::DirEntry| {
-        entry.file_name().to_str()?.strip_prefix(prefix)?.parse().ok()
-    };
+    let number =
+        |entry: fs::DirEntry| entry.file_name().to_str()?.strip_prefix(prefix)?.parse().ok();
     fs::read_dir(dir)?.filter_map(|entry| entry.map(number).transpose()).collect()
 }
 

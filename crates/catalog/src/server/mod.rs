@@ -289,7 +289,7 @@ impl Voter {
         }?;
         let cause = written.as_ref().err().and_then(|error| error.get_ref()?.downcast_ref());
         // Memory has all that was confirmed, and may be the only good copy.
-        if let Some(dir) = dir.filter(|_| cause.is_some_and(disk::DiskError::is_damage)) {
+        if let Some(dir) = dir.filter(|_| cause.is_some_and(disk::DiskError::endangers_the_file)) {
             let image = self.machine.state.lock().image();
             if let Some(updates) = self.log.with(image) {
                 let outcome = rpc::spawn_blocking(move || folder::rewrite(&dir, updates)).await?;

@@ -159,7 +159,8 @@ impl Gate {
                 return Verdict::Wait;
             }
             let blank = voters.iter().filter(|voter| {
-                lacks(voter) || report_of(voter).is_none_or(|it| it.standing.log == Position::default())
+                lacks(voter)
+                    || report_of(voter).is_none_or(|it| it.standing.log == Position::default())
             });
             if voters.iter().any(lacks) && blank.count() > voters.len() / 2 {
                 return Verdict::Wait;
