@@ -4,8 +4,8 @@ Found by a tester, a model. The manual said to give "any surviving node" the lin
 
 **Cause.** A restarted voter of three needs both others. [The advice](hang-site-that-loses-its-only-link-node-takes-no-other.md) had been tried only with four catalog nodes.
 
-**Fix.** No code changed. The manual says to choose a node that does not vote, and never to restart either of the two voters. [A site with no other node](hang-site-of-three-nodes-cannot-replace-its-link-node.md) is still open.
+**Fix.** No code changed. The manual then said to choose a node that does not vote, and still says never to restart either of the two voters. [A site with no other node](hang-site-of-three-nodes-cannot-replace-its-link-node.md) took another fix.
 
-**Test.** The case of this name follows the new advice, so it passes on earlier builds too.
+**Test.** The case of this name follows that advice, so it passes on earlier builds too.
 
 **Cost.** None.

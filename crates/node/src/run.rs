@@ -3,8 +3,9 @@
 //! There is no orderly shutdown to get wrong: whatever was confirmed is on disk already, so a
 //! node stops by exiting.
 
-use std::net::{SocketAddr, TcpListener};
+use std::net::{SocketAddr, TcpListener, UdpSocket};
 use std::sync::Arc;
+use std::time::Duration;
 
 use anyhow::{Context, bail};
 use catalog::{Catalog, Role};
@@ -16,7 +17,7 @@ use tokio::signal::unix::{SignalKind, signal};
 use tokio::task::JoinSet;
 use tokio_util::sync::CancellationToken;
 
-use crate::address::bind_address;
+use crate::address::{advertised, bind_address};
 use crate::certificate::{Presented, Renewal};
 use crate::{Folder, Settings, data, enrol, fitness, release, remember, revoke, usage};
 
@@ -60,7 +61,7 @@ async fn leave(settings: &Settings, endpoint: &Endpoint) -> Removed {
             break;
         };
         tracing::error!(%error, "this host was removed, and a guest of it still runs");
-        tokio::time::sleep(std::time::Duration::from_secs(2)).await;
+        tokio::time::sleep(Duration::from_secs(2)).await;
     }
     Removed
 }
@@ -107,7 +108,6 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
     let mut node = Node { settings, site, router, stop, vital };
 
     let presented = Arc::new(Presented::new(&identity)?);
-    let mut endpoints = vec![endpoint];
     let storage = node.settings.has(Role::Storage).then(|| node.start_storage());
     let (disks, journals) = storage.transpose()?.unzip();
     let me = node.settings.name.clone();
@@ -116,14 +116,12 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
     let is_tight = std::env::var_os("FLOCKSHIFT_TIGHT").is_some();
     let link =
         Link::tuned(node.site.clone(), if is_tight { &Tuning::TIGHT } else { &Tuning::USUAL });
+    let mut wan = None;
     if node.settings.has(Role::Link) {
-        let wan = Endpoint::between_sites(identity)?;
-        wan.set_revoked(refused.anywhere);
-        endpoints.push(wan.clone());
-        node.start_link(link.clone(), wan, presented.clone()).await?;
+        wan = Some(node.start_link(&folder, link.clone(), presented.clone()).await?);
     }
     if node.settings.has(Role::Host) {
-        node.start_host(link).await?;
+        node.start_host(link.clone()).await?;
     }
     if let Some(address) = node.settings.metrics_listen {
         node.start_metrics(address)?;
@@ -131,21 +129,96 @@ async fn serve(folder: Folder, settings: Settings, endpoint: Endpoint) -> anyhow
     // Last, so that nobody is sent here before every role answers.
     let beating = fitness::run(catalog.clone(), node.settings.peer(), disks);
     tokio::spawn(node.stop.clone().run_until_cancelled_owned(beating));
-    tokio::spawn(release::publish_settings(catalog.clone(), folder.clone(), node.settings.clone()));
     tokio::spawn(release::publish(catalog.clone(), node.settings.name.clone()));
-    tokio::spawn(revoke::follow(folder.clone(), catalog.clone(), endpoints.get(1).cloned()));
-    let api_address = node.settings.api_address.clone();
-    tokio::spawn(Renewal { folder, catalog, endpoints, presented, api_address }.run());
+    let mut upkeep = node.start_upkeep(&folder, wan, presented.clone());
     let release = env!("CARGO_PKG_VERSION");
     tracing::info!(site = %node.settings.site, node = %node.settings.name, release, "started");
 
-    match node.vital.join_next().await {
-        Some(ended) => ended?,
-        None => std::future::pending().await,
+    loop {
+        let wanted = tokio::select! {
+            Some(ended) = node.vital.join_next() => return ended?,
+            wanted = link_role_is_due(&folder, &catalog, &node.settings) => wanted,
+        };
+        let before = std::mem::replace(&mut node.settings, wanted);
+        match node.start_link(&folder, link.clone(), presented.clone()).await {
+            Ok(wan) => {
+                upkeep.shutdown().await;
+                upkeep = node.start_upkeep(&folder, Some(wan), presented.clone());
+                tracing::info!("this node has taken the link role");
+            }
+            Err(error) => {
+                node.settings = before;
+                tracing::error!("cannot take the link role: {error:#}");
+            }
+        }
     }
 }
 
+/// Returns `running` with the link role, once node.toml adds that and the site has no link node up.
+///
+/// Such a site can enrol no node, and may have none that it can restart without losing its catalog.
+/// For the same reason no mistake in the file stops this node.
+async fn link_role_is_due(folder: &Folder, catalog: &Catalog, running: &Settings) -> Settings {
+    const PERIOD: Duration = Duration::from_secs(2);
+    let wanted = || {
+        let Settings { roles, address, api_address, wan_address, wan_listen, .. } =
+            folder.required_settings()?;
+        if !roles.contains(&Role::Link) || address != running.address {
+            return Ok(None);
+        }
+        let mut wanted = Settings { api_address, wan_address, wan_listen, ..running.clone() };
+        wanted.roles.insert(Role::Link);
+        for address in wanted.api_address.iter().chain(&wanted.wan_address) {
+            advertised(address)?;
+        }
+        let (api, wan) = link_addresses(&wanted)?;
+        let _all_are_free = (bind(api)?, bind(wan)?, UdpSocket::bind(wan)?);
+        anyhow::Ok(Some(wanted))
+    };
+    while !running.has(Role::Link) {
+        tokio::time::sleep(PERIOD).await;
+        let members = catalog.members().borrow().clone();
+        if members.is_loaded() && members.up_with_role(Role::Link).next().is_none() {
+            match tokio::task::block_in_place(wanted) {
+                Ok(Some(wanted)) => return wanted,
+                Ok(None) => {}
+                Err(error) => tracing::error!("cannot take the link role: {error:#}"),
+            }
+        }
+    }
+    std::future::pending().await
+}
+
+/// What to bind for the API, and for other sites.
+fn link_addresses(settings: &Settings) -> anyhow::Result<(SocketAddr, SocketAddr)> {
+    let (Some(api), Some(wan)) = (&settings.api_address, &settings.wan_address) else {
+        bail!("a link node needs `api_address` and `wan_address` in node.toml")
+    };
+    Ok((bind_address(api)?, settings.wan_listen.unwrap_or(bind_address(wan)?)))
+}
+
 impl Node {
+    /// The tasks that depend on whether this is a link node.
+    fn start_upkeep(
+        &self,
+        folder: &Folder,
+        wan: Option<Endpoint>,
+        presented: Arc<Presented>,
+    ) -> JoinSet<()> {
+        let (folder, catalog) = (folder.clone(), self.site.catalog().clone());
+        let mut tasks = JoinSet::new();
+        tasks.spawn(release::publish_settings(
+            catalog.clone(),
+            folder.clone(),
+            self.settings.clone(),
+        ));
+        tasks.spawn(revoke::follow(folder.clone(), catalog.clone(), wan.clone()));
+        let endpoints = [catalog.endpoint().clone()].into_iter().chain(wan).collect();
+        let api_address = self.settings.api_address.clone();
+        tasks.spawn(Renewal { folder, catalog, endpoints, presented, api_address }.run());
+        tasks
+    }
+
     fn start_storage(&self) -> anyhow::Result<(fitness::Disks, disk::journal::Journals)> {
         let Self { settings, site, router, stop, .. } = self;
         let (dir, me) = (&settings.data_dir, &settings.name);
@@ -164,17 +237,20 @@ impl Node {
         Ok((fitness::Disks { store, folders }, journals))
     }
 
+    /// Returns the endpoint for other sites.
     async fn start_link(
         &mut self,
+        folder: &Folder,
         link: Link,
-        wan: Endpoint,
         certificate: Arc<Presented>,
-    ) -> anyhow::Result<()> {
+    ) -> anyhow::Result<Endpoint> {
         let Self { settings, site, router, stop, vital } = self;
-        let (Some(api_address), Some(wan_address)) = (&settings.api_address, &settings.wan_address)
-        else {
-            bail!("a link node needs `api_address` and `wan_address` in node.toml")
-        };
+        let (api_address, wan_address) = link_addresses(settings)?;
+        let listener = bind(api_address)?;
+        let wan = Endpoint::between_sites(site.catalog().endpoint().identity())?;
+        wan.set_revoked(folder.refused()?.anywhere);
+        let stop = stop.child_token();
+        let on_failure = stop.clone().drop_guard();
         let (me, wan_router) = (&settings.name, Router::new());
         link::start(
             &settings.site,
@@ -195,12 +271,11 @@ impl Node {
             stop.clone(),
         );
         revoke::start(site.catalog(), wan.clone(), &wan_router);
-        listen(&wan, settings.wan_listen.unwrap_or(bind_address(wan_address)?), &wan_router)
-            .await?;
+        listen(&wan, wan_address, &wan_router).await?;
 
         let catalog = site.catalog().clone();
         let server = api::Server {
-            listener: bind(bind_address(api_address)?)?,
+            listener,
             certificate,
             name: settings.site.clone(),
             ca_pem: wan.identity().ca_pem,
@@ -211,7 +286,8 @@ impl Node {
         };
         let served = api::serve(server, stop.clone());
         vital.spawn(async move { served.await.context("the API has stopped") });
-        Ok(())
+        on_failure.disarm();
+        Ok(wan)
     }
 
     async fn start_host(&self, link: Link) -> anyhow::Result<()> {
