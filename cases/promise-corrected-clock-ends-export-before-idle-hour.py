@@ -1,4 +1,3 @@
-# Expected to fail
 """An export that has been idle for half an hour is not ended because the clock was slow for a while. Needs cc."""
 
 import os

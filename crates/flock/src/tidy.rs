@@ -6,6 +6,7 @@ use std::time::Duration;
 use catalog::Txn;
 use format::Name;
 use jiff::{SignedDuration, Timestamp};
+use tokio::time::Instant;
 
 use crate::commands::lease::{self, Lease, Purpose};
 use crate::commands::promote::PartnersTold;
@@ -21,7 +22,7 @@ const KEEP: SignedDuration = SignedDuration::from_hours(7 * 24);
 const KEEP_SCHEDULED: SignedDuration = SignedDuration::from_hours(1);
 
 /// When this node first saw each lease, by its id and [`Lease::touched`].
-pub type Sightings = BTreeMap<(String, Timestamp), Timestamp>;
+pub type Sightings = BTreeMap<(String, Timestamp), Instant>;
 
 pub async fn run(flocks: Flocks) {
     loop {
@@ -46,12 +47,13 @@ impl Flocks {
             catalog.delete::<Receipt>(key).await?;
         }
         let leases = catalog.list::<Lease>("").await?;
-        let sightings = self.sight(&leases, now);
+        let sighted = Instant::now();
+        let sightings = self.sight(&leases, sighted);
         let is_idle = |lease: &Lease| match lease.purpose {
             Purpose::Imported(_) => is_old(lease.touched),
             // Another node's clock may have dated it, so this one watches it lie idle.
             _ => (sightings.get(&(lease.id.clone(), lease.touched)))
-                .is_some_and(|since| now.duration_since(*since) >= lease::IDLE_MAX),
+                .is_some_and(|since| sighted - *since >= lease::IDLE_MAX.unsigned_abs()),
         };
         for (id, _) in leases.iter().filter(|(_, lease)| is_idle(lease)) {
             self.transact(|tx| async move {
@@ -80,11 +82,10 @@ impl Flocks {
         self.recount_projects().await
     }
 
-    fn sight(&self, leases: &[(String, Lease)], now: Timestamp) -> Sightings {
+    fn sight(&self, leases: &[(String, Lease)], now: Instant) -> Sightings {
         let mut known = self.lease_sightings.lock();
         let keys = leases.iter().map(|(id, lease)| (id.clone(), lease.touched));
-        *known =
-            keys.map(|key| (key.clone(), *known.get(&key).unwrap_or(&now).min(&now))).collect();
+        *known = keys.map(|key| (key.clone(), *known.get(&key).unwrap_or(&now))).collect();
         known.clone()
     }
 }

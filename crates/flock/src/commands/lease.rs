@@ -175,6 +175,15 @@ mod tests {
             assert!(flocks.touch(&key.project, id).await.unwrap().touched <= Timestamp::now());
         }
         flocks.tidy(now + IDLE_MAX).await.unwrap();
+        assert_eq!(
+            flocks.catalog().list::<Lease>("").await.unwrap().len(),
+            3,
+            "only the date moved"
+        );
+        for since in flocks.lease_sightings.lock().values_mut() {
+            *since -= IDLE_MAX.unsigned_abs();
+        }
+        flocks.tidy(now).await.unwrap();
         let left = flocks.catalog().list::<Lease>("").await.unwrap();
         assert_eq!(Vec::from_iter(left.iter().map(|(id, _)| id)), ["ahead", "behind"]);
     }
