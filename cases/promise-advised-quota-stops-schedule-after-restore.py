@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """With room for two more snapshots than it keeps, a schedule goes on between a restore of the catalog and the first `gc`.
 
 In the control `gc` is run at once."""
@@ -12,19 +11,20 @@ from verdict import need, until
 
 
 def trial(s, control):
-    def names():
-        return {it["name"] for it in s.run("show", "east:shop")["snapshots"]}
+    def names(site="east"):
+        return {it["name"] for it in s.run("show", f"{site}:shop")["snapshots"]}
 
     def goes_on():
-        before = names()
-        return until(lambda: len(names() - before) > 1, 20)
+        before = names() | names("west")
+        return until(lambda: all(len(names(it) - before) > 1 for it in ("east", "west")), 20)
 
     s.site("east", {"e1": ALL})
     s.site("west", {"w1": ALL})
     s.run("site", "pair", "east", "west")
     s.load("east", "shop", {"db": os.urandom(1 << 20)})
     s.run("rm", "east:shop@one", "--yes")
-    s.run("project", "set", "east", "default", "--snapshots", 5)
+    for site in "east", "west":
+        s.run("project", "set", site, "default", "--snapshots", 5)
     s.run("protect", "east:shop", "west", "--every", "2s", "--keep-last", 3)
     need(lambda: len(names()) >= 3, 60, "three snapshots")
     s.run("site", "backup", "east", "backup.json")

@@ -31,9 +31,11 @@ impl Keep {
         [self.last, self.daily, self.weekly].map(u64::from).iter().sum()
     }
 
-    /// How many more of the snapshots than [`Self::count`] the rules keep, as wrong dates make them do.
-    pub(crate) fn extra(self, labels: &[&Label]) -> u64 {
-        self.verdicts(labels).into_iter().map(u64::from).sum::<u64>().saturating_sub(self.count())
+    /// How many more of the snapshots than [`Self::count`] stay, for wrong dates or because they are spared.
+    pub(crate) fn extra(self, labels: &[&Label], is_spared: impl Fn(&Label) -> bool) -> u64 {
+        let stay =
+            labels.iter().zip(self.verdicts(labels)).filter(|(it, kept)| *kept || is_spared(it));
+        (stay.count() as u64).saturating_sub(self.count())
     }
 
     /// The ids of the snapshots, given oldest first, that no rule keeps and that are not `vital`.

@@ -204,8 +204,8 @@ impl Flocks {
         Ok(self.refusal(project, quota, ledger::settle(tx, project, false).await?, gain))
     }
 
-    /// Whether a scheduled snapshot lacks room only because wrong clocks make the project's schedules keep
-    /// more than their rules count. It is then let in, since only newer snapshots age those out.
+    /// Whether a scheduled snapshot lacks room only because wrong clocks or a restored catalog make the
+    /// project's schedules keep more than their rules count. It is then let in, or protection would end.
     pub(crate) async fn is_crowded_by_wrong_dates(&self, tx: &Txn, project: &Name) -> Result<bool> {
         let quota = tx.get::<Quota>(project).await?.unwrap_or_default();
         let Some(limit) = quota.snapshots else { return Ok(false) };
@@ -218,8 +218,8 @@ impl Flocks {
                         && let Some(rule) = schedule.rule_at(&flock, &self.name)
                     {
                         let labels = flock.committed().map(|entry| &entry.label);
-                        extra +=
-                            rule.keep.extra(&Vec::from_iter(labels.filter(|it| it.is_scheduled())));
+                        let own = Vec::from_iter(labels.filter(|it| it.is_scheduled()));
+                        extra += rule.keep.extra(&own, |it| schedule.plan.spares(it));
                     }
                 }
             }
