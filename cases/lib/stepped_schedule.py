@@ -28,7 +28,8 @@ def goes_on(s, control, days=(1, 2)):  # In the control the clocks step back by 
     s.load("east", "shop", {"a": os.urandom(1 << 20)})
     s.run("protect", "east:shop", "west", "--every", "1s", "--keep-daily", DAILY)
     back = 21 if control else 18
-    for day, hour in [(day, hour) for day in range(5) for hour in (22, back)[: 1 + (day in days)]]:
+    times = [(day, hour) for day in range(5) for hour in (22, back)[: 1 + (day in days)]]
+    for day, hour in times:
         if not is_copied_at(day, hour) and not is_copied_at(day + 9, hour):
             return False, f"no copy since day {day} at {hour}:00: {protection()['error']}"
     return True, "the schedule went on"
