@@ -171,15 +171,15 @@ mod tests {
             flocks.catalog().put(id, &lease).await.unwrap();
         }
         flocks.tidy(now).await.unwrap();
-        for id in ["behind", "ahead"] {
-            assert!(flocks.touch(&key.project, id).await.unwrap().touched <= Timestamp::now());
-        }
         flocks.tidy(now + IDLE_MAX).await.unwrap();
         assert_eq!(
             flocks.catalog().list::<Lease>("").await.unwrap().len(),
             3,
             "only the date moved"
         );
+        for id in ["behind", "ahead"] {
+            assert!(flocks.touch(&key.project, id).await.unwrap().touched <= Timestamp::now());
+        }
         for since in flocks.lease_sightings.lock().values_mut() {
             *since -= IDLE_MAX.unsigned_abs();
         }
