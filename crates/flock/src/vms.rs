@@ -105,7 +105,7 @@ pub async fn launch(runner: &Runner, only: &[Name]) -> Result<Result<Vec<VmView>
             Err(error @ HostError::DidNotStart { .. }) => error,
             Err(error) => return Err(error.into()),
         };
-        let is_idle = |vm: &VmStatus| matches!(vm.state, VmState::Starting | VmState::Off);
+        let is_idle = |vm: &VmStatus| matches!(vm.state, VmState::Starting | VmState::Off) && !vm.is_put_off();
         if hosts.status(&all).await.iter().all(is_idle) {
             halt(runner, Halt::Force).await?;
             let mark_stopped = |tx: Txn, job: Job| async move {
@@ -290,6 +290,7 @@ async fn assign(runner: &Runner) -> Result<(Vec<Assignment>, bool)> {
                 host: flock.hosts[&spec.name].clone(),
                 disks: disks.ids(&spec),
                 wave: waves[&spec.name],
+                leaders: host::leaders(&Vec::from_iter(&disks.vms), &spec),
                 spec,
                 mode,
                 arriving: disks.arriving.clone(),

@@ -374,15 +374,17 @@ impl Hosts {
 
     /// In the order given. A host that does not answer shows its VMs as `Unknown`.
     pub async fn status(&self, vms: &[Assignment]) -> Vec<VmStatus> {
-        let all: Vec<_> = vms.iter().collect();
-        let (reports, facts) =
-            tokio::join!(self.each(&all, wire::Status, SHORT_PATIENCE), self.facts(vms));
+        let (reports, facts) = tokio::join!(self.reports(vms), self.facts(vms));
         let facts = facts.unwrap_or_default();
+        vms.iter().map(|vm| describe(vm, reports[&vm.id()].clone(), &facts)).collect()
+    }
+
+    /// As [`status`](Self::status), with no need of the catalog.
+    pub(crate) async fn reports(&self, vms: &[Assignment]) -> BTreeMap<VmId, Report> {
         let unknown =
             |error: HostError| Report { state: VmState::Unknown, error: Some(error.to_string()) };
-        vms.iter()
-            .map(|vm| describe(vm, reports[&vm.id()].clone().unwrap_or_else(unknown), &facts))
-            .collect()
+        let reports = self.each(&Vec::from_iter(vms), wire::Status, SHORT_PATIENCE).await;
+        reports.into_iter().map(|(id, report)| (id, report.unwrap_or_else(unknown))).collect()
     }
 
     /// Cuts all the VMs' disks at one instant. The roots are durable under `hold`.

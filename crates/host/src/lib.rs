@@ -40,8 +40,8 @@ pub use record::{
     unassign, vm_counts,
 };
 pub use sockets::{Sockets, enrol};
-pub use spec::{DiskSpec, Nic, VmSpec, waves};
-pub use status::{CutDisk, DiskStatus, HostError, MEMORY_LOST, PUT_OFF, VmState, VmStatus};
+pub use spec::{DiskSpec, Nic, VmSpec, leaders, waves};
+pub use status::{CutDisk, DiskStatus, HostError, MEMORY_LOST, VmState, VmStatus};
 
 /// Listens at `path`, in place of whatever an earlier process left there.
 fn bind(path: &Path) -> std::io::Result<tokio::net::UnixListener> {

@@ -60,6 +60,14 @@ impl Method for Tend<Lateness> {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct Unbooted;
+
+impl Method for Tend<Unbooted> {
+    const NAME: &str = "host.move.unbooted.v1";
+    type Reply = Result<Vec<bool>, HostError>;
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Prepare;
 
 impl Method for Tend<Prepare> {
@@ -113,6 +121,12 @@ impl Hosts {
     pub async fn lateness(&self, berths: &[Berth]) -> BTreeMap<Name, Duration> {
         let each = self.tend(berths, Lateness).await.unwrap_or_default();
         each.into_iter().filter_map(|(vm, left)| Some((vm, left?))).collect()
+    }
+
+    /// At the source: the VMs whose boots are put off. None of them begins while its berth stands.
+    pub async fn unbooted(&self, berths: &[Berth]) -> Result<Vec<Name>, HostError> {
+        let each = self.tend(berths, Unbooted).await?;
+        Ok(each.into_iter().filter_map(|(vm, is_so)| is_so.then_some(vm)).collect())
     }
 
     /// At the destination: starts the QEMUs that will take the guests over.

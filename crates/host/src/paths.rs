@@ -101,6 +101,11 @@ impl LaunchDir {
         self.0.join(format!("hypervisor-{}", boot()))
     }
 
+    /// Names the VMs whose boots this one's waits for.
+    pub fn awaited_file(&self) -> PathBuf {
+        self.0.join("awaited.json")
+    }
+
     /// Says which hook started the guest, if one did.
     pub fn hook_file(&self) -> PathBuf {
         self.0.join("hook.json")
@@ -232,6 +237,10 @@ pub enum Mark {
     Fenced,
     /// A start hook's guest has obeyed a shut-down that failed, and nobody has connected since.
     Owed,
+    /// A boot is being readied, and its guest has not been told to run.
+    Unbegun,
+    /// The guest is to run, and its boot waits.
+    PutOff,
 }
 
 impl Mark {
@@ -250,6 +259,8 @@ impl Mark {
             Self::Left => "left",
             Self::Fenced => "fenced",
             Self::Owed => "owed",
+            Self::Unbegun => "unbegun",
+            Self::PutOff => "put-off",
         }
     }
 }

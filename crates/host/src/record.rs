@@ -12,7 +12,7 @@ use disk::DiskId;
 use format::Name;
 use link::Transfer;
 use serde::{Deserialize, Serialize};
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use crate::paths::RunDir;
 use crate::spec::is_zero;
@@ -46,6 +46,9 @@ pub struct Assignment {
     /// any few of its VMs.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub wave: usize,
+    /// Its [`leaders`](crate::leaders) in the whole flock, some of whose VMs may have no host.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub leaders: BTreeSet<Name>,
     /// The last shut-down failed, and none has begun since. So a guest that it asked to go must run.
     #[serde(default, skip_serializing_if = "is_zero")]
     pub is_reprieved: bool,

@@ -107,6 +107,17 @@ pub(crate) fn is_zero<T: Default + PartialEq>(number: &T) -> bool {
     *number == T::default()
 }
 
+/// The VMs that `vm` comes after, directly or through others of `vms`.
+pub fn leaders(vms: &[&VmSpec], vm: &VmSpec) -> BTreeSet<Name> {
+    let (mut found, mut next) = (BTreeSet::new(), Vec::from_iter(&vm.after));
+    while let Some(name) = next.pop() {
+        if found.insert(name.clone()) {
+            next.extend(vms.iter().filter(|vm| vm.name == *name).flat_map(|vm| &vm.after));
+        }
+    }
+    found
+}
+
 /// Each VM's place in the start order: 0 for a VM that waits for none, otherwise one more than
 /// the last VM it waits for. Names outside `vms` are ignored, and a cycle is cut somewhere.
 pub fn waves(vms: &[&VmSpec]) -> Vec<usize> {

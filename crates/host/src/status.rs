@@ -8,8 +8,13 @@ use serde::{Deserialize, Serialize};
 /// The [`VmStatus::error`] of a guest that was moved live but could not go on.
 pub const MEMORY_LOST: &str =
     "its memory was lost with its host, so it booted as after a power cut";
-/// The `error` of a guest whose boot waits, and has not failed.
-pub const PUT_OFF: &str = "it boots once the first sectors of its disks can be read";
+pub const AWAITS_SECTORS: &str = "it boots once the first sectors of its disks can be read";
+pub const AWAITS_LEADERS: &str = "it boots once the VMs that it comes after have";
+
+/// Whether this is the `error` of a guest whose boot waits, and has not failed.
+pub fn is_put_off(error: Option<&str>) -> bool {
+    matches!(error, Some(AWAITS_SECTORS | AWAITS_LEADERS))
+}
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VmStatus {
@@ -21,6 +26,13 @@ pub struct VmStatus {
     pub console: Option<String>,
     /// Why the VM is not running, if something went wrong.
     pub error: Option<String>,
+}
+
+impl VmStatus {
+    /// Whether its host will boot it by itself, once it can.
+    pub fn is_put_off(&self) -> bool {
+        is_put_off(self.error.as_deref())
+    }
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -3,12 +3,12 @@
 //! The disks stay where they are, so there is no hand-over. One transaction gives up the berths at one
 //! end, and the guests are then launched from those that are left.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use catalog::{Node, NodeState, Txn};
 use format::Name;
-use host::{Assignment, Berth, Landing, Mode, Route, VmState, VmStatus};
+use host::{Assignment, Berth, Hardware, Landing, Mode, Route, VmState, VmStatus};
 
 use crate::records::{Evacuation, Flock, Job, Outcome};
 use crate::runner::Runner;
@@ -88,8 +88,9 @@ pub async fn run(runner: &Runner, task: &Evacuation) -> Result<()> {
     if flock.mode().is_some() {
         vms::resume_paused(runner).await?;
     }
+    let started = start_reassigned(runner).await?;
     let verdict = &match verdict {
-        Ok(()) => boot_lost(runner, &task.moved).await?,
+        Ok(()) => boot_lost(runner, &task.moved).await?.and(started),
         failed => failed.clone(),
     };
     let finish = |tx: Txn, mut job: Evacuating| async move {
@@ -140,11 +141,8 @@ async fn finish_if_gone(runner: &Runner, refusal: &Error) -> Result<()> {
 
 /// Boots the guests that were lost with their new host, and names one of them in the inner error.
 async fn boot_lost(runner: &Runner, moved: &BTreeSet<Name>) -> Result<Result<()>> {
-    let read = |tx: Txn, job: Evacuating| async move {
-        Ok(host::assignments(&tx, &job.flock.path()).await?)
-    };
     let has_arrived = |vm: &Assignment| vm.guest.as_ref() == Some(&runner.id);
-    let mut assigned = runner.update(read).await?;
+    let mut assigned = assigned(runner).await?;
     assigned.retain(|vm| has_arrived(vm) || moved.contains(&vm.spec.name));
     let statuses = runner.flocks.hosts.status(&assigned).await;
     let is_in_doubt = |(vm, status): &(&Assignment, VmStatus)| match status.state {
@@ -167,6 +165,69 @@ async fn boot_lost(runner: &Runner, moved: &BTreeSet<Name>) -> Result<Result<()>
         .map_or(Ok(()), |vm| Err(Error::Failed(format!("VM {vm}: {}", host::MEMORY_LOST)))))
 }
 
+/// Gives other hosts the VMs whose boots are put off, which have no memory to carry. Their new
+/// launches are named for the job. Returns whether any has gone.
+async fn reassign_unbooted(runner: &Runner, host: &Name, leaving: &[Berth]) -> Result<bool> {
+    let hosts = &runner.flocks.hosts;
+    let unbooted = &hosts.unbooted(leaving).await.map_err(memory::lost)?;
+    let reassign = |tx: Txn, job: Evacuating| async move {
+        let mut flock = job.locked_flock(&tx).await?;
+        let mut vms = host::assignments(&tx, &job.flock.path()).await?;
+        vms.retain(|vm| vm.host == *host && unbooted.contains(&vm.spec.name));
+        let chosen = choose_hosts(runner, host, &vms, &BTreeMap::new()).await?;
+        for vm in vms {
+            Berth::departing(&job.id, &vm).give_up(&tx);
+            host::unassign(&tx, &vm);
+            let vm = Assignment {
+                launch: job.id.clone(),
+                host: chosen[&vm.spec.name].clone(),
+                arriving: flock.arriving().cloned(),
+                guest: None,
+                revision: 0,
+                is_reprieved: false,
+                late_for: None,
+                ..vm
+            };
+            host::assign(&tx, vm).await?;
+        }
+        flock.hosts.extend(chosen);
+        flock.save(&tx);
+        Ok(true)
+    };
+    if unbooted.is_empty() { Ok(false) } else { runner.update(reassign).await }
+}
+
+/// Starts what [`reassign_unbooted`] has placed. A VM that will not start is the inner error.
+async fn start_reassigned(runner: &Runner) -> Result<Result<()>> {
+    let mut vms = assigned(runner).await?;
+    vms.retain(|vm| vm.launch == runner.id);
+    let statuses = runner.flocks.hosts.status(&vms).await.into_iter();
+    let due = statuses.filter(|vm| matches!(vm.state, VmState::Starting | VmState::Unknown));
+    let names = Vec::from_iter(due.map(|vm| vm.name));
+    Ok(if names.is_empty() { Ok(()) } else { vms::launch(runner, &names).await?.map(drop) })
+}
+
+async fn assigned(runner: &Runner) -> Result<Vec<Assignment>> {
+    let read = |tx: Txn, job: Evacuating| async move {
+        Ok(host::assignments(&tx, &job.flock.path()).await?)
+    };
+    runner.update(read).await
+}
+
+async fn choose_hosts(
+    runner: &Runner,
+    leaving: &Name,
+    vms: &[Assignment],
+    hardware: &BTreeMap<Name, Hardware>,
+) -> Result<BTreeMap<Name, Name>> {
+    let hosts = &runner.flocks.hosts;
+    let specs = Vec::from_iter(vms.iter().map(|vm| vm.spec.clone()));
+    let mode = vms.first().map_or(Mode::DisksOnly, |vm| vm.mode);
+    let able = hosts.prefer_able(&specs, &Default::default(), mode).await.unwrap_or_default();
+    let chosen = hosts.choose_with_room(&specs, &able, Some(leaving), hardware).await?;
+    chosen.ok_or_else(|| Error::Conflict(memory::NO_ROOM.into()))
+}
+
 /// Returns once the other hosts have the guests, paused.
 async fn carry(runner: &Runner, host: &Name) -> Result<()> {
     let hosts = &runner.flocks.hosts;
@@ -180,11 +241,13 @@ async fn carry(runner: &Runner, host: &Name) -> Result<()> {
     if !has_begun {
         relief::seek(runner).await;
     }
-    let states = here.iter().zip(hosts.status(&here).await);
+    let statuses = hosts.status(&here).await;
+    let has_put_off = statuses.iter().any(VmStatus::is_put_off);
+    let states = here.iter().zip(statuses);
     let running = states.filter(|(_, status)| match status.state {
         VmState::Off | VmState::Serving => false,
         // One that has failed to boot keeps no other from leaving.
-        VmState::Starting => status.error.as_ref().is_none_or(|error| error == host::PUT_OFF),
+        VmState::Starting => status.error.is_none() || status.is_put_off(),
         VmState::Running | VmState::Stalled | VmState::Unknown => true,
     });
     let running = &Vec::from_iter(running.map(|(vm, _)| vm.clone()));
@@ -199,6 +262,9 @@ async fn carry(runner: &Runner, host: &Name) -> Result<()> {
     if leaving.is_empty() {
         return Ok(());
     }
+    if has_put_off && reassign_unbooted(runner, host, &leaving).await? {
+        return Box::pin(carry(runner, host)).await;
+    }
     let departed = hosts.depart(&leaving).await.map_err(memory::lost);
     let are_paused = running.len() < leaving.len();
     let hardware = &if are_paused { departed? } else { relief::or_seek(runner, departed).await? };
@@ -206,12 +272,7 @@ async fn carry(runner: &Runner, host: &Name) -> Result<()> {
     let reserve = |tx: Txn, job: Evacuating| async move {
         let flock = job.locked_flock(&tx).await?;
         if host::berths(&tx, &job.id).await?.iter().all(|berth| berth.landing.is_none()) {
-            let specs = Vec::from_iter(running.iter().map(|vm| vm.spec.clone()));
-            let mode = running.first().map_or(Mode::DisksOnly, |vm| vm.mode);
-            let able =
-                hosts.prefer_able(&specs, &Default::default(), mode).await.unwrap_or_default();
-            let chosen = hosts.choose_with_room(&specs, &able, Some(host), hardware).await?;
-            let chosen = chosen.ok_or_else(|| Error::Conflict(memory::NO_ROOM.into()))?;
+            let chosen = choose_hosts(runner, host, running, hardware).await?;
             let disks = flock.live()?.states(&tx).await?;
             for Assignment { spec, disks: ids, mode, .. } in running.iter().cloned() {
                 let Some(hardware) = hardware.get(&spec.name).cloned() else { continue };

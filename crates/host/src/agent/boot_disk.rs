@@ -15,12 +15,16 @@ const PARTED: [u8; 9] = [0xfa, 0xb8, 0x00, 0x10, 0x8e, 0xd0, 0xbc, 0x00, 0xb0];
 /// A disk may have yet to arrive, which must not hold up a launch for long.
 pub const TIME_MAX: Duration = Duration::from_secs(10);
 
+pub fn is_in_question(vm: &VmSpec) -> bool {
+    vm.kernel.is_none() && vm.firmware_vars.is_none() && vm.disks.len() > 1
+}
+
 /// The first disk that may be bootable, given a way to read each one's first sector.
 pub async fn find<F>(vm: &VmSpec, sector: impl Fn(usize) -> F) -> usize
 where
     F: Future<Output = Option<Vec<u8>>>,
 {
-    if vm.kernel.is_some() || vm.firmware_vars.is_some() || vm.disks.len() < 2 {
+    if !is_in_question(vm) {
         return 0;
     }
     for (i, _) in vm.disks.iter().enumerate().filter(|(_, disk)| disk.size >= SECTOR) {

@@ -409,7 +409,7 @@ impl Agent {
             () = vm.freezer.tend() => {}
             () = vm.revive_if_late() => {}
             () = vm.boot_while_owed() => {}
-            () = vm.boot_once_readable() => {}
+            () = vm.boot_when_due() => {}
             () = vm.ended.cancelled() => {}
             () = vm.fenced() => {
                 tracing::warn!(vm = %vm.name(), "a disk was fenced, so its guest is ended");

@@ -1,6 +1,7 @@
 //! One launch of one VM on this host, from attaching its disks to letting them go.
 
 mod foreign;
+mod put_off;
 mod reprieve;
 mod steered;
 
@@ -71,8 +72,8 @@ pub struct Vm {
     expected_back: OnceLock<Instant>,
     reprieved: Notify,
     owed: Notify,
-    /// Set while a boot waits to learn its boot disk, to whether the guest is then to run.
-    put_off: watch::Sender<Option<bool>>,
+    /// The guest is to run, and [`Self::boot_when_due`] sees to it.
+    put_off: watch::Sender<bool>,
     pub ended: CancellationToken,
     pub throttles: Arc<Throttles>,
     /// Set once everything is let go, to whether the disks were detached cleanly.
@@ -117,7 +118,7 @@ impl Vm {
             expected_back: OnceLock::new(),
             reprieved: Notify::new(),
             owed: Notify::new(),
-            put_off: watch::Sender::new(None),
+            put_off: watch::Sender::new(false),
             ended,
             done: watch::Sender::new(None),
             host,
@@ -434,8 +435,8 @@ impl Vm {
         let advice = self.gate.advice().filter(|_| !self.dir.has(Mark::Off));
         let mut error = self.error.lock().clone().or(advice.map(String::from));
         let state = match phase {
-            _ if self.put_off.borrow().is_some() => {
-                error = Some(crate::PUT_OFF.into());
+            _ if self.is_put_off() => {
+                error = Some(self.why_put_off().into());
                 VmState::Starting
             }
             Some(Phase::Gone(fault)) => {

@@ -45,6 +45,7 @@ async fn assign(
         guest: None,
         revision: 0,
         wave: 0,
+        leaders: Default::default(),
         is_reprieved: false,
         late_for: None,
     };

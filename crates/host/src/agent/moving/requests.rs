@@ -16,7 +16,7 @@ use super::{Answer, FROZEN, Held, Load, siblings_of};
 use crate::agent::Agent;
 use crate::agent::requests::all;
 use crate::agent::vm::Vm;
-use crate::moving::{Confirm, Depart, Finish, Lateness, Prepare, Round, Sent, Tend, Visit};
+use crate::moving::{Confirm, Depart, Finish, Lateness, Prepare, Round, Sent, Tend, Unbooted, Visit};
 use crate::qemu::{Guest, Phase};
 use crate::{Hardware, HostError};
 
@@ -37,6 +37,12 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
         agent,
         |agent, held, Lateness| async move { Ok(running(&agent, &held)?.0.late_for()) },
     );
+    tend(router, agent, |agent, held, Unbooted| async move {
+        let id = held.berth.guest_id();
+        let is_its = |vm: &&Arc<Vm>| vm.assignment.guest_id() == id && !vm.ended.is_cancelled();
+        let Some(vm) = agent.vms.lock().values().find(is_its).cloned() else { return Ok(false) };
+        Ok(vm.is_put_off() && vm.stays_put_off().await)
+    });
     tend(router, agent, send_round);
     tend(router, agent, |_, held, Finish| async move {
         let departure = departure(&held)?;
@@ -88,7 +94,7 @@ fn running(agent: &Agent, held: &Held) -> Result<(Arc<Vm>, Arc<Guest>), HostErro
     let vms = agent.vms.lock();
     let mut launches = vms.values().filter(|vm| vm.assignment.guest_id() == id);
     let found = launches.find_map(|vm| Some((vm.clone(), vm.guest()?)));
-    let found = found.filter(|(vm, _)| !vm.ended.is_cancelled());
+    let found = found.filter(|(vm, _)| !vm.ended.is_cancelled() && !vm.is_put_off());
     found.ok_or_else(|| {
         held.fault(match vms.values().any(|vm| vm.assignment.guest_id() == id && !vm.is_steered) {
             true => {

@@ -5,6 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use format::Root;
+use futures::FutureExt;
 use futures::future::OptionFuture;
 use tokio::time::timeout;
 
@@ -12,7 +13,7 @@ use super::{Disks, Vm};
 use crate::agent::boot_disk::{self, SECTOR};
 use crate::agent::doorway::{Behind, Doorway};
 use crate::agent::flash::Flash;
-use crate::agent::{RETRY_PAUSE, ability, clock, console, persist};
+use crate::agent::{ability, clock, console};
 use crate::paths::{self, Mark};
 use crate::qemu::{Guest, Machine, Phase, Wish};
 use crate::{Assignment, HostError, Mode, VmSpec, grant, hook};
@@ -58,8 +59,12 @@ impl Vm {
             return Ok(());
         };
         self.dir.set(Mark::Off, true);
-        self.put_off.send_replace(None);
-        Err(self.did_not_start(cause))
+        Err(self.give_boot_up(cause))
+    }
+
+    fn give_boot_up(&self, cause: impl ToString) -> HostError {
+        self.set_put_off(false);
+        self.did_not_start(cause)
     }
 
     pub(super) async fn start_qemu(self: &Arc<Self>, run: bool) -> Result<(), HostError> {
@@ -79,10 +84,18 @@ impl Vm {
             tokio::join!(self.attach(), boot_file(spec.kernel), boot_file(spec.initrd));
         attached?;
         let (kernel, initrd) = (kernel.transpose()?, initrd.transpose()?);
+        let must_wait = run && self.must_wait().boxed().await?;
+        let put_off = || {
+            if run {
+                self.set_put_off(true);
+            }
+            Ok(())
+        };
         let guest = match running {
+            Some(_) if must_wait => return put_off(),
             Some(guest) => guest,
             None => {
-                let was_put_off = self.put_off.borrow().is_some();
+                let was_put_off = self.dir.has(Mark::Unbegun) && !self.dir.has(Mark::Off);
                 self.check_boot(&revised).await?;
                 self.dir.set(Mark::Off, false);
                 self.begin_boot();
@@ -90,11 +103,13 @@ impl Vm {
                 if !was_put_off {
                     self.dir.set(Mark::Rebooted, has_lost_memory);
                 }
+                self.dir.set(Mark::Unbegun, true);
+                if must_wait {
+                    return put_off();
+                }
                 let Ok(boot_disk) = timeout(boot_disk::TIME_MAX, self.boot_disk(spec)).await else {
-                    self.put_off.send_modify(|it| *it = Some(run).max(*it));
-                    return Ok(());
+                    return put_off();
                 };
-                self.put_off.send_replace(None);
                 let machine = Machine {
                     spec,
                     boot_disk,
@@ -109,11 +124,14 @@ impl Vm {
                     dir: &self.dir,
                 };
                 let spawned = self.spawn(&machine).await;
-                let guest = Arc::new(spawned.map_err(|error| self.did_not_start(error))?);
+                let guest = Arc::new(spawned.map_err(|error| self.give_boot_up(error))?);
                 self.fitted.fetch_max(revised.revision, Relaxed);
                 self.guest.lock().insert(guest).clone()
             }
         };
+        if run {
+            self.dir.set(Mark::Unbegun, false);
+        }
         let earlier = run.then(|| guest.wish.send_replace(Wish::Run));
         if matches!(earlier, Some(Wish::Pause | Wish::Wait)) && self.assignment.guest.is_some() {
             tokio::spawn(self.clone().welcome(guest.clone()));
@@ -123,37 +141,26 @@ impl Vm {
         tokio::select! {
             biased;
             phase = guest.reach(is_ready) => match phase {
-                Phase::Gone(Some(cause)) => Err(self.did_not_start(cause)),
-                _ => {
-                    if run {
-                        self.dir.set(Mark::Ran, true);
-                    }
-                    Ok(())
-                }
+                Phase::Gone(Some(cause)) => return Err(self.give_boot_up(cause)),
+                _ if run => self.dir.set(Mark::Ran, true),
+                _ => {}
             },
-            () = flash.stalled() => Ok(()),
+            () = flash.stalled() => {}
         }
+        if run {
+            self.set_put_off(false);
+        }
+        Ok(())
     }
 
-    async fn boot_disk(&self, spec: &VmSpec) -> usize {
+    pub(super) async fn boot_disk(&self, spec: &VmSpec) -> usize {
+        // The QEMU hook chooses for itself.
+        if self.assignment.mode == Mode::DisksOnly {
+            return 0;
+        }
         let disks = self.disks().unwrap_or_default();
         let sector = async |i: usize| Some(disks.get(i)?.1.read(0, SECTOR).await.ok()?.concat());
         boot_disk::find(spec, sector).await
-    }
-
-    /// Finishes a boot that was put off. It waits outside the VM's turn, so a shut-down need not.
-    /// Never returns.
-    pub async fn boot_once_readable(self: &Arc<Self>) {
-        let boot = || async {
-            let is_due = *self.put_off.borrow() == Some(true);
-            if is_due { self.start_now(true).await } else { Ok(()) }
-        };
-        loop {
-            drop(self.put_off.subscribe().wait_for(|it| *it == Some(true)).await);
-            self.boot_disk(&self.revised().spec).await;
-            persist(|| self.exclusively(boot())).await;
-            tokio::time::sleep(RETRY_PAUSE).await;
-        }
     }
 
     async fn spawn(&self, machine: &Machine<'_>) -> std::io::Result<Guest> {
@@ -217,7 +224,7 @@ impl Vm {
     }
 
     pub(super) async fn shut_down_qemu(&self, limit: Duration) -> Result<(), HostError> {
-        self.put_off.send_replace(None);
+        self.set_put_off(false);
         let Some(guest) = self.guest.lock().clone() else { return Ok(()) };
         guest.wish.send_replace(Wish::PowerOff);
         if timeout(limit, guest.reach(|_| false)).await.is_ok() {
