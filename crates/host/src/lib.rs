@@ -28,7 +28,7 @@ mod wire;
 use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
-pub use agent::{end_guests, kill_guests, start};
+pub use agent::{end_guests, inherit_guests, kill_guests, start};
 pub use berth::{Berth, Landing, berths, give_up_berths};
 pub use client::{Hosts, Warm};
 pub use config::Config;

@@ -33,14 +33,19 @@ pub struct RunDir(PathBuf);
 pub struct LaunchDir(pub PathBuf);
 
 impl RunDir {
-    pub fn create(config: &Config, data_dir: &Path) -> io::Result<Self> {
-        // Now, while there are descriptors to spare.
-        LazyLock::force(&BOOT_ID);
-        let dir = match &config.run_dir {
+    /// Where it is, or would be.
+    pub fn find(config: &Config, data_dir: &Path) -> io::Result<Self> {
+        Ok(Self(match &config.run_dir {
             Some(dir) => std::path::absolute(dir)?,
             None => user_dir()?
                 .join(hash(std::path::absolute(data_dir)?.as_os_str().as_encoded_bytes())),
-        };
+        }))
+    }
+
+    pub fn create(config: &Config, data_dir: &Path) -> io::Result<Self> {
+        // Now, while there are descriptors to spare.
+        LazyLock::force(&BOOT_ID);
+        let Self(dir) = Self::find(config, data_dir)?;
         let longest = LaunchDir(dir.join("launches").join(hash(b""))).disk_socket();
         let excess = longest.as_os_str().len().saturating_sub(SOCKET_PATH_BYTES_MAX);
         if excess > 0 {

@@ -82,6 +82,12 @@ pub async fn join(access: &Access, options: Options) -> anyhow::Result<Joined> {
     data::claim(&settings, &access.ca_pem)?;
     folder.save(&settings, &welcome.cert_pem, &access.ca_pem, &welcome.seeds)?;
     folder.save_place(&node)?;
+    if settings.has(Role::Host) {
+        let (data_dir, me) = (data::host_dir(&settings), folder.identity(&settings)?);
+        if let Err(error) = host::inherit_guests(&settings.host, &data_dir, &me) {
+            tracing::warn!(%error, "cannot look for the guests of an earlier node of this name");
+        }
+    }
     Ok(Joined { changed: welcome.changed || earlier.as_ref() != Some(&settings), settings })
 }
 

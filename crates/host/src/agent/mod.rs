@@ -148,6 +148,15 @@ pub async fn end_guests(config: &Config, data_dir: &Path, node: &Identity) -> io
     kill_all(&ownerless(suspects).await).await
 }
 
+/// Makes the guests of earlier nodes of its name those of `node`, which has just joined, to end.
+pub fn inherit_guests(config: &Config, data_dir: &Path, node: &Identity) -> io::Result<()> {
+    let owner = Owner::new(node)?;
+    match RunDir::find(config, data_dir)?.launches() {
+        Err(error) if error.kind() == io::ErrorKind::NotFound => Ok(()),
+        launches => launches?.iter().try_for_each(|dir| owner.inherit(dir)),
+    }
+}
+
 async fn ownerless(launches: Vec<LaunchDir>) -> Vec<LaunchDir> {
     let verdicts = join_all(launches.iter().map(Owner::is_missing)).await;
     launches.into_iter().zip(verdicts).filter_map(|(dir, is_so)| is_so.then_some(dir)).collect()

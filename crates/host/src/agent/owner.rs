@@ -4,6 +4,7 @@
 use std::io;
 use std::path::Path;
 
+use format::Name;
 use rpc::{Identity, KeyId, NodeKey};
 use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
@@ -17,12 +18,19 @@ pub struct Owner {
     /// Not the node's name, which another may take once it is removed.
     key: KeyId,
     agent: Option<Process>,
+    /// The node's site, by its authority's key, and its name there.
+    #[serde(default)]
+    seat: Option<(KeyId, Name)>,
+    /// The last key to have been given that seat since. Its holder may never start an agent.
+    #[serde(default)]
+    heir: Option<KeyId>,
 }
 
 impl Owner {
     pub fn new(node: &Identity) -> io::Result<Self> {
         let key = NodeKey::from_pem(&node.key_pem).and_then(|key| KeyId::of_pem(&key.public_pem));
-        Ok(Self { key: key.map_err(io::Error::other)?, agent: Process::this() })
+        let seat = KeyId::of_authority(&node.ca_pem).map(|site| (site, node.name.clone()));
+        Ok(Self { key: key.map_err(io::Error::other)?, agent: Process::this(), seat, heir: None })
     }
 
     fn of(dir: &LaunchDir) -> Option<Self> {
@@ -36,9 +44,19 @@ impl Owner {
         Ok(())
     }
 
+    /// For a node that has just joined, which shows that whoever else had its name was removed.
+    pub fn inherit(&self, dir: &LaunchDir) -> io::Result<()> {
+        let is_predecessor =
+            |it: &Self| it.key != self.key && it.seat.is_some() && it.seat == self.seat;
+        let Some(owner) = Self::of(dir).filter(is_predecessor) else { return Ok(()) };
+        let owner = Self { heir: Some(self.key.clone()), ..owner };
+        std::fs::write(dir.owner_file(), serde_json::to_vec(&owner)?)
+    }
+
     /// A launch of 0.6.0 or earlier names no owner, but its QEMU writes to that node's `consoles`.
     pub fn owns(&self, dir: &LaunchDir, consoles: &Path) -> bool {
-        Self::of(dir).map_or_else(|| qemu::writes_in(dir, consoles), |owner| owner.key == self.key)
+        let is_mine = |owner: Self| owner.key == self.key || owner.heir.as_ref() == Some(&self.key);
+        Self::of(dir).map_or_else(|| qemu::writes_in(dir, consoles), is_mine)
     }
 
     /// Whether it is a hooked launch that names no owner, and that no agent serves.
