@@ -1,4 +1,3 @@
-# Expected to fail
 """A drain moves a BIOS guest that was launched while the link was cut, once the link heals.
 
 In the control the drain begins after that."""
@@ -6,20 +5,14 @@ In the control the drain begins after that."""
 import os
 import time
 
-from bios_disks import launch_across_cut
+from bios_disks import entry, flock_of, heal, launch_across_cut, write_disks
 from client_tools import finish, start
 from cluster import cluster
 from real_guests import shown
 from two_sites import jobs
 from verdict import CONTROL, conclude, need
 
-FLOCK = """name = "f"
-[[vm]]
-name = "web"
-memory = "64MiB"
-disks = [{ name = "data", image = "data.raw" }, { name = "root", image = "root.raw" }]
-"""
-HALT = b"\xfa\xf4\xeb\xfd".ljust(510, b"\0") + b"\x55\xaa"
+FLOCK = flock_of(entry("web", "data", "root"))
 
 
 def check():
@@ -28,7 +21,7 @@ def check():
         def web():
             return shown(c, "west:g", "web")
 
-        (c.scratch / "root.raw").write_bytes(HALT + os.urandom((8 << 20) - 512))
+        write_disks(c.scratch, 8)
         (c.scratch / "data.raw").write_bytes(bytes(512) + os.urandom((8 << 20) - 512))
         job, launch = launch_across_cut(c, FLOCK)
         time.sleep(13)
@@ -36,8 +29,7 @@ def check():
         words = "node", "drain", "west", host, "--wait"
         drain = None if CONTROL else start(c, *words)
         time.sleep(2)
-        c.dev("link", "heal")
-        c.run("link", "cap", "east", "west", "off")
+        heal(c)
         finish(launch)
         c.run("job", "wait", job, timeout=90)
         need(lambda: web()["state"] == "running", 60, "the guest to run")

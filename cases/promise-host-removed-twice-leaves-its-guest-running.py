@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A host that was removed, joined again and removed again without being started ends its old guest when it is."""
 
 import shutil

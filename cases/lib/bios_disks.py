@@ -1,7 +1,9 @@
 """Disk images with a few instructions in their boot sector, and a launch that must wait for them."""
 
+import os
+
 from client_tools import start
-from two_sites import snapshots
+from two_sites import attempt, snapshots
 from verdict import need
 
 HALT = b"\xfa\xf4\xeb\xfd"
@@ -14,6 +16,37 @@ def printing(text: bytes) -> bytes:
 
 def image(code: bytes) -> bytes:
     return ((code + HALT).ljust(510, b"\0") + b"\x55\xaa").ljust(8 << 20, b"\0")
+
+
+def write_disks(folder, mib: int, code: bytes = b"") -> bytes:
+    """Writes `root.raw`, which runs `code`, and `data.raw`. Returns bytes of the latter's first sector."""
+    data = os.urandom(mib << 20)
+    (folder / "root.raw").write_bytes(image(code)[:512] + os.urandom((mib << 20) - 512))
+    (folder / "data.raw").write_bytes(data)
+    return data[100:200]
+
+
+def entry(name: str, *disks: str, after=()) -> str:
+    """One VM of a flock file. Each disk has the image of its name."""
+    listed = ", ".join(f'{{ name = "{disk}", image = "{disk}.raw" }}' for disk in disks)
+    return f'[[vm]]\nname = "{name}"\nmemory = "64MiB"\nafter = {list(after)}\ndisks = [{listed}]\n'
+
+
+def flock_of(*entries: str) -> str:
+    return 'name = "f"\n' + "".join(entries)
+
+
+def running(view) -> list[str]:
+    return [vm["name"] for vm in view["vms"] if vm["state"] == "running"]
+
+
+def running_clones(c) -> list[str]:
+    return running(attempt(c, "show", "west:g")[0] or {"vms": []})
+
+
+def heal(c) -> None:
+    c.dev("link", "heal")
+    c.run("link", "cap", "east", "west", "off")
 
 
 def launch_across_cut(c, flock: str):

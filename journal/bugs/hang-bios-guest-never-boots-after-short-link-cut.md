@@ -10,6 +10,6 @@ Waiting within `launch` lost. Its job would hold the flock, and keep later VMs o
 
 **Test.** The case of this name.
 
-**Cost.** It breaks [the order of starts](promise-vm-runs-before-the-put-off-guest-it-comes-after.md) and [drains](promise-drain-skips-guest-whose-boot-is-put-off.md).
+**Cost.** It broke [the order of starts](promise-vm-runs-before-the-put-off-guest-it-comes-after.md) and [drains](promise-drain-skips-guest-whose-boot-is-put-off.md), which are mended.
 
-**Left as it was.** A drain still guesses after 10 s, so that a lost block keeps no guest on its host. A wrong guess fails that guest's next reboot.
+A drain waits only 10 s, so that a lost block keeps no guest on its host. It then [goes by the last host's choice](promise-drain-guesses-boot-disk.md).

@@ -1,5 +1,5 @@
-# After a host's reboot, a VM runs before a guest that it comes after
+# After a host's reboot, a VM ran before a guest that it comes after
 
-**Open.** Found by a tester, a model. The agent's `resume` has [the same fault as a launch](promise-vm-runs-before-the-put-off-guest-it-comes-after.md), whose fix was undone. None was tried here.
+Found by a tester, a model. The agent's `resume` had [the same fault as a launch](promise-vm-runs-before-the-put-off-guest-it-comes-after.md), and has the same fix.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.

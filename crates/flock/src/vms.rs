@@ -105,7 +105,9 @@ pub async fn launch(runner: &Runner, only: &[Name]) -> Result<Result<Vec<VmView>
             Err(error @ HostError::DidNotStart { .. }) => error,
             Err(error) => return Err(error.into()),
         };
-        let is_idle = |vm: &VmStatus| matches!(vm.state, VmState::Starting | VmState::Off) && !vm.is_put_off();
+        let is_idle = |vm: &VmStatus| {
+            matches!(vm.state, VmState::Starting | VmState::Off) && !vm.is_put_off()
+        };
         if hosts.status(&all).await.iter().all(is_idle) {
             halt(runner, Halt::Force).await?;
             let mark_stopped = |tx: Txn, job: Job| async move {

@@ -41,6 +41,9 @@ pub struct Landing {
     /// Becomes [`Assignment::late_for`].
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub late_for: Option<Duration>,
+    /// The disk that the guest reboots from at the host which it leaves, if that host has said.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub boot_disk: Option<usize>,
 }
 
 impl Record for Berth {

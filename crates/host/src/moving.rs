@@ -60,6 +60,14 @@ impl Method for Tend<Lateness> {
 }
 
 #[derive(Clone, Serialize, Deserialize)]
+pub(crate) struct BootDisk;
+
+impl Method for Tend<BootDisk> {
+    const NAME: &str = "host.move.boot_disk.v1";
+    type Reply = Result<Vec<Option<usize>>, HostError>;
+}
+
+#[derive(Clone, Serialize, Deserialize)]
 pub(crate) struct Unbooted;
 
 impl Method for Tend<Unbooted> {
@@ -121,6 +129,11 @@ impl Hosts {
     pub async fn lateness(&self, berths: &[Berth]) -> BTreeMap<Name, Duration> {
         let each = self.tend(berths, Lateness).await.unwrap_or_default();
         each.into_iter().filter_map(|(vm, left)| Some((vm, left?))).collect()
+    }
+
+    /// At the source: the disk that each guest would reboot from. A host of 0.6.0 does not say.
+    pub async fn boot_disks(&self, berths: &[Berth]) -> BTreeMap<Name, Option<usize>> {
+        self.tend(berths, BootDisk).await.unwrap_or_default()
     }
 
     /// At the source: the VMs whose boots are put off. None of them begins while its berth stands.

@@ -106,6 +106,11 @@ impl LaunchDir {
         self.0.join(format!("hypervisor-{}", boot()))
     }
 
+    /// Has the number of the disk that QEMU was told to boot from.
+    pub fn boot_disk_file(&self) -> PathBuf {
+        self.0.join("boot-disk")
+    }
+
     /// Names the VMs whose boots this one's waits for.
     pub fn awaited_file(&self) -> PathBuf {
         self.0.join("awaited.json")

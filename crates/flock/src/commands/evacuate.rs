@@ -268,7 +268,7 @@ async fn carry(runner: &Runner, host: &Name) -> Result<()> {
     let departed = hosts.depart(&leaving).await.map_err(memory::lost);
     let are_paused = running.len() < leaving.len();
     let hardware = &if are_paused { departed? } else { relief::or_seek(runner, departed).await? };
-    let late = &hosts.lateness(&leaving).await;
+    let (late, boot_disks) = &tokio::join!(hosts.lateness(&leaving), hosts.boot_disks(&leaving));
     let reserve = |tx: Txn, job: Evacuating| async move {
         let flock = job.locked_flock(&tx).await?;
         if host::berths(&tx, &job.id).await?.iter().all(|berth| berth.landing.is_none()) {
@@ -279,7 +279,9 @@ async fn carry(runner: &Runner, host: &Name) -> Result<()> {
                 let roots = ids.iter().map(|id| disks[id].root).collect();
                 let network = mode == Mode::Qemu { network: true };
                 let late_for = late.get(&spec.name).copied();
-                let landing = Landing { hardware, network, roots, arriving: None, late_for };
+                let boot_disk = boot_disks.get(&spec.name).copied().flatten();
+                let landing =
+                    Landing { hardware, network, roots, arriving: None, late_for, boot_disk };
                 let to = chosen[&spec.name].clone();
                 Berth::landing(&job.id, flock.key.path(), to, spec, landing).save(&tx);
             }

@@ -194,6 +194,7 @@ pub async fn prepare(
             let landing = Landing {
                 hardware: hardware.ok_or_else(|| here("a VM is expected that is not launched"))?,
                 network,
+                boot_disk: None,
                 roots: disks.chain(spec.boot_blobs()).collect(),
                 arriving: job.task.transfer.clone(),
                 late_for: None,

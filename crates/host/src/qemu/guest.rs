@@ -73,6 +73,8 @@ impl Guest {
         let listener = crate::bind(&dir.qmp_socket())?.into_std()?;
         let stream = UnixStream::connect(dir.qmp_socket()).await?;
         let log = File::create(dir.qemu_log())?;
+        let _or_a_drain_guesses =
+            std::fs::write(dir.boot_disk_file(), machine.boot_disk.to_string());
         let mut command = tokio::process::Command::new(qemu);
         command.args(machine.arguments()).stdin(OwnedFd::from(listener));
         // Any mapping makes the spawn copy the agent's page tables.

@@ -43,6 +43,8 @@ pub async fn spawn(host: &Host, held: &Held, landing: &Landing) -> Result<Guest,
     let sector = async |i: usize| loop {
         match timeout(boot_disk::TIME_MAX, read(i)).await.ok().flatten() {
             None if arriving.is_some() => sleep(RETRY_PAUSE).await,
+            // The last host passed this disk over.
+            None if Some(i) < landing.boot_disk => return Some(Vec::new()),
             sector => return sector,
         }
     };

@@ -16,7 +16,9 @@ use super::{Answer, FROZEN, Held, Load, siblings_of};
 use crate::agent::Agent;
 use crate::agent::requests::all;
 use crate::agent::vm::Vm;
-use crate::moving::{Confirm, Depart, Finish, Lateness, Prepare, Round, Sent, Tend, Unbooted, Visit};
+use crate::moving::{
+    BootDisk, Confirm, Depart, Finish, Lateness, Prepare, Round, Sent, Tend, Unbooted, Visit,
+};
 use crate::qemu::{Guest, Phase};
 use crate::{Hardware, HostError};
 
@@ -42,6 +44,9 @@ pub fn register(router: &Router, agent: &Arc<Agent>) {
         let is_its = |vm: &&Arc<Vm>| vm.assignment.guest_id() == id && !vm.ended.is_cancelled();
         let Some(vm) = agent.vms.lock().values().find(is_its).cloned() else { return Ok(false) };
         Ok(vm.is_put_off() && vm.stays_put_off().await)
+    });
+    tend(router, agent, |_, held, BootDisk| async move {
+        Ok(std::fs::read_to_string(held.dir.boot_disk_file()).ok().and_then(|it| it.parse().ok()))
     });
     tend(router, agent, send_round);
     tend(router, agent, |_, held, Finish| async move {
