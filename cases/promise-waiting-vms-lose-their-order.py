@@ -1,5 +1,5 @@
 """VMs that come `after` a guest whose boot is put off wait through their agents' restarts, a drain,
-and the stop of a VM between them. Others run meanwhile, and all do once the link heals.
+a failed `stop`, and the stop of a VM between them. Others run, and all do once the link heals.
 
 In the control nothing disturbs them."""
 
@@ -35,6 +35,8 @@ def disturbances(c):
         yield f"the restart of {node['name']}"
     c.run("node", "drain", "west", shown(c, "west:g", "db")["host"], "--wait", timeout=120)
     yield "the drain of db's host"
+    need(lambda: not c.works("stop", "west:g", "--timeout", "5s"), 0, "a stop that mail ignores")
+    yield "the failed stop"
 
 
 def check():
