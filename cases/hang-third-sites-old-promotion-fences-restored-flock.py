@@ -1,4 +1,3 @@
-# Expected to fail: see the known issues in the README.
 """A flock that failed over and moved back since the backup runs at the restored site, whatever older news a third site has.
 
 North heard of the promotion, and not of the move back. In the control a later copy has told it."""

@@ -91,6 +91,18 @@ impl Standing {
         self.live && term.home == self.term.home
     }
 
+    /// Whether a standing from a backup must not [learn](Self::learn) this term from site `teller` until
+    /// every paired site has answered. Only its home knows that the flock has not come back since.
+    pub fn is_hearsay(&self, term: &Term, teller: &Name) -> bool {
+        self.live && term.home != *teller
+    }
+
+    /// Whether such a term replaces the latest so far, which is the one to learn in the end. A promotion
+    /// here never does: it may be a confirmation that was made without a forgotten site's word.
+    pub fn is_later_hearsay(&self, term: &Term, latest: Option<&Term>) -> bool {
+        term > latest.unwrap_or(&self.term) && !(self.is_own_past(term) && term.is_promotion())
+    }
+
     /// Whether site `me`, unless it has been restored from a backup, must not [learn](Self::learn)
     /// this term, because it is of a hand-over to here that has not been taken. The source takes such
     /// a flock back, and if it is then restored, the term would fence it in favour of nobody.

@@ -14,7 +14,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::commands::promote::tell_all;
 use crate::handover::{Standing, Term};
-use crate::records::{Flock, Halt, Job, Outcome, Rescue, Run, Schedule, Task, random_id};
+use crate::records::{Flock, Halt, Job, Outcome, Remnant, Rescue, Run, Schedule, Task, random_id};
 use crate::runner::Runner;
 use crate::{Error, Result, sparing, vms};
 
@@ -170,6 +170,20 @@ fn doubt(flock: &mut Flock) -> Job {
     job
 }
 
+/// The latest [hearsay](Standing::is_hearsay) about a flock that awaits confirmation.
+pub async fn hearsay(tx: &Txn, flock: &Flock) -> Result<Option<Term>> {
+    if !(flock.unconfirmed && flock.standing.live) {
+        return Ok(None);
+    }
+    let latest = tx.get(&flock.lineage).await?.map(|Remnant(term)| term);
+    Ok(latest.filter(|term| *term > flock.standing.term))
+}
+
+/// As [`hearsay`], if that puts the flock at another site.
+pub async fn said_to_be_away(tx: &Txn, flock: &Flock) -> Result<Option<Term>> {
+    Ok(hearsay(tx, flock).await?.filter(|term| !flock.standing.is_own_past(term)))
+}
+
 /// No node has this name, so the first link node to come up takes the job over.
 fn unassigned() -> Run {
     let runner = Name::new(format!("nobody-{}", &random_id()[..16])).expect("a valid name");
@@ -301,6 +315,19 @@ pub async fn confirm(runner: &Runner, job: &Job) -> Result<()> {
     if let Some(flock) = runner.update(doubtful).await? {
         require_witnesses(runner.flocks.catalog()).await?;
         let answers = tell_all(runner, job, &flock.standing.term).await?;
+        let own = answers.iter().flat_map(|answer| &answer.senders_term);
+        let own = own.filter(|term| !term.is_promotion()).max();
+        let judge = |tx: Txn, job: Job| async move {
+            let Some(flock) = doubtful(tx.clone(), job).await? else { return Ok(None) };
+            let latest = hearsay(&tx, &flock).await?;
+            if let Some(term) = own.filter(|it| flock.standing.is_later_hearsay(it, latest.as_ref())) {
+                tx.put(&flock.lineage, &Remnant(term.clone()));
+            }
+            said_to_be_away(&tx, &flock).await
+        };
+        if let Some(term) = runner.update(judge).await? {
+            return runner.flocks.learn(&job.flock, &job.lineage, &term).await.map(drop);
+        }
         let mut moves = answers.iter().flat_map(|answer| &answer.moving);
         if let Some(id) = moves.find(|id| flock.moving.as_ref() != Some(id)) {
             return Err(Error::Unavailable(format!("a paired site has yet to settle move {id}")));
@@ -311,6 +338,9 @@ pub async fn confirm(runner: &Runner, job: &Job) -> Result<()> {
     let finish = |tx: Txn, mut job: Job| async move {
         let mut flock = doubtful(tx.clone(), job.clone()).await?;
         if let Some(flock) = &mut flock {
+            if let Some(Term { home, .. }) = said_to_be_away(&tx, flock).await? {
+                return Err(Error::Unavailable(format!("the flock may live at site {home}")));
+            }
             for (site, _) in tx.list::<ForgottenSite>("").await? {
                 if tx.get::<PairedSite>(&site).await?.is_none() {
                     return Err(Error::Unavailable(format!("site {site} has yet to be asked")));

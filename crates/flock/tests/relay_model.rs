@@ -2,7 +2,8 @@
 //!
 //! Copies, moves, deletions and two promotions happen in any order, also in the middle of a job's
 //! canvass. Any visit may fail, a notice may come at any later time, and fencing takes time. A move is
-//! one step here, since `handover_model.rs` searches its parts.
+//! one step here, since `handover_model.rs` searches its parts. In some searches the first home is restored,
+//! at any time, from a backup that is older than all of this.
 
 use std::collections::BTreeSet;
 
@@ -18,6 +19,8 @@ const RING: Pairings = &[(0, 1), (1, 2), (2, 3), (3, 0)];
 
 const FENCED: &str = "no earlier home writes once a job is done";
 const ENDS: &str = "a job that has visited every site waits for none";
+const ONE_HOME: &str = "a restored flock is not confirmed beside a later home whose job is done";
+const COMES_BACK: &str = "a restored flock gives way only to a term later than any that it had";
 
 type Pairings = &'static [(usize, usize)];
 
@@ -35,6 +38,10 @@ enum Break {
     IgnoreHolders,
     /// A promoted home passes for the only one before its own job is done.
     IgnoreOpenJobs,
+    /// A restored site gives way to a third site's news at once.
+    HeedHearsay,
+    /// A restored site passes such news over.
+    ForgetHearsay,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -46,6 +53,14 @@ struct Site {
     writes: Option<Term>,
     holders: BTreeSet<Name>,
     succession: Succession,
+    doubt: Option<Doubt>,
+}
+
+/// A flock that awaits confirmation.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+struct Doubt {
+    hearsay: Option<Term>,
+    answered: BTreeSet<usize>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -69,6 +84,10 @@ struct State {
     is_done_early: bool,
     waits_needlessly: bool,
     has_passed_a_site_over: bool,
+    /// The latest term under which site 0 had been the home before it was restored.
+    last_at_home: Option<Term>,
+    is_restored: bool,
+    has_two_homes: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -82,9 +101,18 @@ enum Action {
     Fence(usize),
     Begin(usize),
     Visit { is_reached: bool },
+    Restore,
+    Ask(usize),
+    Confirm,
 }
 
-struct Relay(Pairings, Break);
+#[derive(Clone, Copy, PartialEq)]
+enum Restores {
+    Never,
+    Once,
+}
+
+struct Relay(Pairings, Break, Restores);
 
 fn name(site: usize) -> Name {
     thread_local!(static NAMES: [Name; 4] = SITES.map(|name| Name::new(name).unwrap()));
@@ -105,16 +133,45 @@ impl Site {
         if standing.term < *term && Succession::overrules(term, &standing.term) {
             self.succession.overruled = Some(standing.clone());
         }
-        _ = standing.learn(term);
+        if standing.learn(term) {
+            self.doubt = None;
+        }
+    }
+
+    fn said_to_be_away(&self) -> Option<Term> {
+        let (standing, doubt) = self.standing.as_ref().zip(self.doubt.as_ref())?;
+        doubt.hearsay.clone().filter(|term| !standing.is_own_past(term))
+    }
+
+    fn hear(&mut self, term: &Term, teller: &Name, broken: Break) {
+        let away = self.said_to_be_away();
+        let (Some(standing), Some(doubt)) = (self.standing.clone(), &mut self.doubt) else {
+            return self.learn(term);
+        };
+        let was = Standing::heard_of(doubt.hearsay.clone().unwrap_or(standing.term.clone()));
+        let is_put_off = match broken {
+            Break::HeedHearsay => standing.is_own_past(term),
+            _ => standing.is_hearsay(term, teller),
+        };
+        if !is_put_off && standing.term < *term {
+            self.learn(away.as_ref().map_or(term, |away| away.max(term)));
+        } else if standing.is_later_hearsay(term, doubt.hearsay.as_ref()) {
+            doubt.hearsay = Some(term.clone()).filter(|_| broken != Break::ForgetHearsay);
+        }
+        if was.term < *term && Succession::overrules(term, &was.term) {
+            self.succession.overruled = Some(was);
+        }
+        // It may have moved away since the backup.
+        self.succession.overruled.iter_mut().for_each(|was| was.live = false);
     }
 }
 
 impl State {
-    fn copy(&mut self, from: usize, to: usize) -> Option<()> {
+    fn copy(&mut self, from: usize, to: usize, broken: Break) -> Option<()> {
         self.sites[from].holds.then_some(())?;
         for (teller, hearer) in [(from, to), (to, from)] {
             let (term, site) = (self.sites[teller].term()?, &mut self.sites[hearer]);
-            site.learn(&term);
+            site.hear(&term, &name(teller), broken);
             site.holds = true;
             site.holders.insert(name(teller));
         }
@@ -152,6 +209,21 @@ impl Relay {
         Testimony { succession, holders, partners: partners.collect() }
     }
 
+    fn confirm(&self, state: &mut State) -> Option<()> {
+        let partners = self.links().filter(|link| link.0 == 0).count();
+        let writers = state.sites.iter().flat_map(|site| site.writes.clone());
+        let has_rival = writers.max() > state.last_at_home && state.jobs.iter().all(|job| job.1);
+        let site = &mut state.sites[0];
+        (site.doubt.as_ref()?.answered.len() == partners).then_some(())?;
+        if let Some(term) = site.said_to_be_away() {
+            site.hear(&term, &term.home, self.1);
+            return Some(());
+        }
+        // What follows a confirmation is what follows any promotion.
+        *state = State { has_two_homes: has_rival, ..State::default() };
+        Some(())
+    }
+
     fn visit(&self, state: &mut State, is_reached: bool) -> Option<()> {
         let mut visiting = state.visiting.take()?;
         let Some(route) = visiting.canvass.next_route() else {
@@ -163,8 +235,8 @@ impl Relay {
         if is_reached {
             let at = index(route.last()?);
             let (site, term) = (&mut state.sites[at], &state.jobs[visiting.job].0);
-            site.learn(term);
-            site.succession.note_rival(term, &site.term()?);
+            site.hear(term, route.iter().nth_back(1).unwrap_or(&term.home), self.1);
+            site.succession.note_rival(term, &site.said_to_be_away().or(site.term())?);
             let is_fencing = site.writes.is_some() && site.writes != site.term();
             if is_fencing && self.1 != Break::IgnoreFencing {
                 return Some(());
@@ -192,8 +264,9 @@ impl Model for Relay {
     fn init_states(&self) -> Vec<State> {
         let (mut state, founded) = (State::default(), Standing::founded(&name(0)));
         let (writes, standing) = (Some(founded.term.clone()), Some(founded));
+        state.last_at_home = writes.clone().filter(|_| self.2 == Restores::Once);
         state.sites[0] = Site { standing, writes, holds: true, ..Site::default() };
-        let copy = |&(from, to): &(usize, usize)| state.copy(from, to).map(|()| state.clone());
+        let copy = |&(from, to): &(usize, usize)| state.copy(from, to, self.1).map(|()| state.clone());
         self.0[..3].iter().filter_map(copy).collect()
     }
 
@@ -206,6 +279,8 @@ impl Model for Relay {
             actions.extend((0..SITES.len()).flat_map(|site| commands.map(|at| at(site))));
         }
         actions.extend(self.links().map(|(from, to)| Action::Notice(from, to)));
+        actions.extend(self.links().filter(|link| link.0 == 0).map(|link| Action::Ask(link.1)));
+        actions.extend([Action::Restore, Action::Confirm]);
         actions.extend((0..SITES.len()).map(Action::Fence));
         actions.extend((0..state.jobs.len()).map(Action::Begin));
         actions.extend([true, false].map(|is_reached| Action::Visit { is_reached }));
@@ -217,9 +292,10 @@ impl Model for Relay {
         state.commands +=
             usize::from(matches!(action, Copy(..) | Move(..) | Delete(_) | Prune(_) | Promote(_)));
         match action {
-            Copy(from, to) => state.copy(from, to)?,
+            Copy(from, to) => state.copy(from, to, self.1)?,
             Move(from, to) => {
-                state.copy(from, to).filter(|()| before.sites[to].writes.is_none())?;
+                state.copy(from, to, self.1).filter(|()| before.sites[to].writes.is_none())?;
+                [from, to].iter().all(|&at| state.sites[at].doubt.is_none()).then_some(())?;
                 let standing = state.sites[from].standing.as_mut()?;
                 Departure::Holding.give(standing, &name(to)).then_some(())?;
                 let term = standing.term.clone();
@@ -227,8 +303,10 @@ impl Model for Relay {
                 state.sites[to].standing = Some(Standing { term, live: true });
             }
             Notice(from, to) => {
-                state.sites[to].learn(&before.sites[from].term().filter(Term::is_promotion)?)
+                let term = before.sites[from].said_to_be_away().or(before.sites[from].term());
+                state.sites[to].hear(&term.filter(Term::is_promotion)?, &name(from), self.1)
             }
+            Delete(at) | Promote(at) if before.sites[at].doubt.is_some() => return None,
             Delete(at) => {
                 let Site { standing, succession, writes, .. } = before.sites[at].clone();
                 (writes.is_none() || standing.as_ref()?.live).then_some(())?;
@@ -259,6 +337,25 @@ impl Model for Relay {
                 state.visiting = Some(Visiting { job, canvass, heard: 1, in_sight, jobs });
             }
             Visit { is_reached } => self.visit(&mut state, is_reached)?,
+            Restore => {
+                // Its own promotion's job would go with the catalog.
+                let has_job = before.jobs.iter().any(|job| job.0.home == name(0));
+                (before.last_at_home.is_some() && !before.is_restored && !has_job).then_some(())?;
+                let (standing, doubt) = (Some(Standing::founded(&name(0))), Some(Doubt::default()));
+                state.sites[0] = Site { standing, doubt, holds: true, ..Site::default() };
+                state.is_restored = true;
+            }
+            Ask(at) => {
+                state.sites[0].doubt.as_mut()?.answered.insert(at);
+                let asked = &before.sites[at];
+                if let Some(term) = asked.term().filter(|it| asked.holds || it.home != name(at)) {
+                    state.sites[0].hear(&term, &name(at), self.1);
+                }
+            }
+            Confirm => self.confirm(&mut state)?,
+        }
+        if state.last_at_home.is_some() && !state.is_restored {
+            state.last_at_home = state.sites[0].writes.clone().or(state.last_at_home);
         }
         (state != *before).then_some(state)
     }
@@ -267,6 +364,12 @@ impl Model for Relay {
         vec![
             Property::always(FENCED, |_, state: &State| !state.is_done_early),
             Property::always(ENDS, |_, state: &State| !state.waits_needlessly),
+            Property::always(ONE_HOME, |_, state: &State| !state.has_two_homes),
+            Property::always(COMES_BACK, |_, state: &State| {
+                let Site { doubt, standing, .. } = &state.sites[0];
+                let given_way = standing.as_ref().filter(|_| state.is_restored && doubt.is_none());
+                given_way.is_none_or(|it| Some(&it.term) > state.last_at_home.as_ref())
+            }),
             Property::sometimes("a job ends though a site is lost", |_, state: &State| {
                 state.has_passed_a_site_over
             }),
@@ -274,25 +377,40 @@ impl Model for Relay {
     }
 }
 
-fn search(pairings: Pairings) {
-    let checker = Relay(pairings, Break::Nothing).checker().spawn_dfs().join();
+fn search(pairings: Pairings, restores: Restores) {
+    let checker = Relay(pairings, Break::Nothing, restores).checker().spawn_dfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();
 }
 
 #[test]
 fn a_job_in_a_chain_is_done_only_once_the_earlier_home_is_fenced() {
-    search(CHAIN);
+    search(CHAIN, Restores::Never);
 }
 
 #[test]
 fn so_is_one_whose_earlier_home_has_two_partners() {
-    search(FORK);
+    search(FORK, Restores::Never);
 }
 
 #[test]
 fn so_is_one_in_a_ring() {
-    search(RING);
+    search(RING, Restores::Never);
+}
+
+#[test]
+fn a_restored_home_with_two_partners_goes_by_the_latest_news() {
+    search(FORK, Restores::Once);
+}
+
+#[test]
+fn so_does_one_in_a_ring() {
+    search(RING, Restores::Once);
+}
+
+fn assert_breaks(model: Relay, property: &'static str) {
+    let checker = model.checker().finish_when(HasDiscoveries::AnyOf([property].into()));
+    checker.spawn_dfs().join().assert_any_discovery(property);
 }
 
 #[test]
@@ -304,8 +422,8 @@ fn each_guard_is_needed() {
         (FORK, Break::IgnoreHolders),
         (CHAIN, Break::IgnoreOpenJobs),
     ] {
-        let checker = Relay(pairings, broken).checker();
-        let checker = checker.finish_when(HasDiscoveries::AnyFailures);
-        checker.spawn_dfs().join().assert_any_discovery(FENCED);
+        assert_breaks(Relay(pairings, broken, Restores::Never), FENCED);
     }
+    assert_breaks(Relay(RING, Break::HeedHearsay, Restores::Once), COMES_BACK);
+    assert_breaks(Relay(RING, Break::ForgetHearsay, Restores::Once), ONE_HOME);
 }

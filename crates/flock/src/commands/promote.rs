@@ -16,9 +16,9 @@ use crate::records::{
 };
 use crate::runner::{Runner, interrupt};
 use crate::transfer::wire::{Answer, Body, Letter};
-use crate::transfer::{incoming, outgoing};
+use crate::transfer::{incoming, outgoing, releases};
 use crate::{
-    Description, Error, Flocks, ForgottenSite, PromoteRequest, Restored, Result, retraction, vms,
+    Description, Error, Flocks, ForgottenSite, PromoteRequest, Restored, Result, recover, retraction, vms,
 };
 
 /// Keyed by a promotion's job that has told every paired site. Those pass the term on without it.
@@ -92,7 +92,8 @@ impl Flocks {
                 }
                 None => (renew_disks(&tx, &mut flock, why).await?, None),
             };
-            let before = flock.standing.term.clone();
+            let away = recover::said_to_be_away(&tx, &flock).await?;
+            let before = away.unwrap_or(flock.standing.term.clone());
             let job = self.raise_term(&tx, &mut flock, Some(&name)).await?;
             retraction::allow(&tx, &flock, before, job);
             // A quota has a say only in the VMs. What is set aside, and any new snapshot, saves writes.
@@ -149,6 +150,11 @@ impl Flocks {
         flock: &mut Flock,
         snapshot: Option<&Name>,
     ) -> Result<String> {
+        if let Some(term) = recover::said_to_be_away(tx, flock).await? {
+            flock.standing = Standing::heard_of(term);
+        } else if let Some(term) = recover::hearsay(tx, flock).await? {
+            flock.standing.term = term;
+        }
         flock.unconfirmed &= snapshot.is_some();
         let was = sure_standing(flock);
         flock.standing.promote_above(&self.name, tx.next_number(0).await?);
@@ -170,10 +176,7 @@ impl Flocks {
             Body::Notice => term.is_promotion(),
             _ => false,
         };
-        if !must_heed {
-            return self.learn_unless(key, lineage, term, |flock| flock.standing.live).await;
-        }
-        self.learn(key, lineage, term).await
+        self.take_in(key, lineage, term, must_heed.then_some(&letter.from)).await
     }
 
     /// Takes in a term from another site, and returns the flock if this site has it. If the term
@@ -184,22 +187,32 @@ impl Flocks {
         lineage: &str,
         term: &Term,
     ) -> Result<Option<Flock>> {
-        self.learn_unless(key, lineage, term, |flock| flock.standing.is_own_past(term)).await
+        self.take_in(key, lineage, term, Some(&term.home)).await
     }
 
-    /// A flock from a backup passes the term over if that `may_be_past`.
-    async fn learn_unless(
+    /// As [`Self::learn`], on the word of site `teller`. A flock from a backup only notes
+    /// [hearsay](Standing::is_hearsay), and passes over a term with no teller.
+    pub(crate) async fn take_in(
         &self,
         key: &Key,
         lineage: &str,
         term: &Term,
-        may_be_past: impl Fn(&Flock) -> bool + Copy,
+        teller: Option<&Name>,
     ) -> Result<Option<Flock>> {
         self.transact(|tx| async move {
             let mut flock = Flock::find_of(&tx, key, lineage).await?;
-            let is_news = |flock: &&mut Flock| {
-                flock.standing.term < *term && !(flock.unconfirmed && may_be_past(flock))
-            };
+            let mut away = None;
+            if let Some(held) = flock.as_ref().filter(|it| it.unconfirmed && it.standing.live) {
+                let Some(teller) = teller.filter(|_| held.standing.term < *term) else {
+                    return Ok(flock);
+                };
+                if self.put_off(&tx, held, term, teller).await? {
+                    return Ok(flock);
+                }
+                away = recover::said_to_be_away(&tx, held).await?.filter(|away| away > term);
+            }
+            let term = away.as_ref().unwrap_or(term);
+            let is_news = |flock: &&mut Flock| flock.standing.term < *term;
             if let Some(flock) = flock.as_mut().filter(is_news)
                 && (!flock.standing.is_untaken(term, &self.name) || Reprieve::holds(&tx).await?)
             {
@@ -223,6 +236,22 @@ impl Flocks {
             Ok(flock)
         })
         .await
+    }
+
+    /// Returns false if a flock that awaits confirmation must give way to this later term now.
+    async fn put_off(&self, tx: &Txn, flock: &Flock, term: &Term, teller: &Name) -> Result<bool> {
+        let Flock { key, lineage, standing, .. } = flock;
+        // A link node of release 0.6.0 would confirm the flock whatever had been noted.
+        if !standing.is_hearsay(term, teller) || releases::require_upgraded(self).is_err() {
+            return Ok(standing.is_own_past(term));
+        }
+        let latest = recover::hearsay(tx, flock).await?;
+        if standing.is_later_hearsay(term, latest.as_ref()) {
+            tx.put(lineage, &Remnant(term.clone()));
+            let was = Standing::heard_of(latest.unwrap_or(standing.term.clone()));
+            relay::pass_on(tx, &self.name, key, lineage, term, Some(was)).await?;
+        }
+        Ok(true)
     }
 }
 
@@ -397,6 +426,24 @@ mod tests {
         let promoted = Term { promotions: 1, moves: 0, home: name("east") };
         let letter = Letter::new(&west.flocks, &key, &lineage, &promoted, Body::Notice);
         assert!(!west.flocks.learn_from(&letter).await.unwrap().unwrap().standing.live);
+    }
+
+    #[tokio::test]
+    async fn only_a_later_hand_over_to_here_outweighs_a_third_sites_news() {
+        let term = |promotions, moves, home| Term { promotions, moves, home: name(home) };
+        let away = term(1, 0, "north");
+        for (own, is_back) in [(term(1, 1, "west"), true), (term(0, 2, "west"), false), (term(2, 0, "west"), false)] {
+            for told in [[&away, &own], [&own, &away]] {
+                let (west, Flock { key, lineage, .. }) = (restored(false).await, flock("shop"));
+                for term in told {
+                    west.flocks.take_in(&key, &lineage, term, Some(&name("east"))).await.unwrap();
+                }
+                let shop = &west.shop().await;
+                assert!(shop.standing.live && shop.unconfirmed);
+                let read = |tx| async move { recover::said_to_be_away(&tx, shop).await };
+                assert_eq!(west.flocks.transact(read).await.unwrap().is_none(), is_back);
+            }
+        }
     }
 
     #[tokio::test]

@@ -13,7 +13,7 @@ use crate::protect::notice;
 use crate::records::{Entry, Flock, Key, Schedule};
 use crate::retention::Keep;
 use crate::transfer::incoming;
-use crate::{Error, Flocks, PruneRequest, RemoveRequest, Removed, Result, retraction};
+use crate::{Error, Flocks, PruneRequest, RemoveRequest, Removed, Result, recover, retraction};
 
 const HAND_OVER_WAIT: Duration = Duration::from_secs(3);
 
@@ -52,6 +52,9 @@ impl Flocks {
                     flock.require_idle()?;
                 }
                 transfers.extend(flock.arriving().map(|transfer| transfer.id.clone()));
+                if let Some(term) = recover::said_to_be_away(&tx, &flock).await? {
+                    _ = flock.standing.learn(&term);
+                }
                 flock.remove_disks(&tx).await?;
                 Lease::end_all(&tx, key).await?;
             }

@@ -88,7 +88,7 @@ impl Record for Flock {
 }
 
 /// The latest term of a flock that this site does not hold, and that was promoted or has moved on.
-/// Keyed by its lineage.
+/// Keyed by its lineage. For a flock from a backup, it is the latest [hearsay](crate::recover::hearsay).
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(transparent)]
 pub struct Remnant(pub Term);

@@ -170,6 +170,9 @@ impl Want {
 pub struct Answer {
     /// `None` if the site does not have the flock, and knows of no third site that does.
     pub term: Option<Term>,
+    /// For [`Body::Notice`], from a site that no longer has the flock and last knew it to live at the sender.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub senders_term: Option<Term>,
     /// The site is no longer home, but has not finished fencing its disks.
     pub fencing: bool,
     /// The flock's move whose hand-over the site has yet to settle.
@@ -288,7 +291,7 @@ impl Letter {
             Box::pin(notice.post(flocks, to)).await?;
         }
         if let Some(term) = answer.term.as_ref().filter(|term| **term > self.term) {
-            flocks.learn(&self.flock, &self.lineage, term).await?;
+            flocks.take_in(&self.flock, &self.lineage, term, Some(to)).await?;
         }
         if let (Some(term), Some(plan)) = (&answer.term, &answer.plan) {
             flocks.adopt(&self.flock, &self.lineage, term, plan).await?;
@@ -397,7 +400,10 @@ async fn receive(flocks: &Flocks, letter: &Letter, call: &Call) -> Result<Answer
         }
         let stand_in = retraction::finalise(flocks, lineage, term).await?;
         answer.plan.take_if(|_| stand_in.is_some());
-        (answer.term, answer.moving) = (stand_in.or(Some(flock.standing.term)), flock.moving);
+        (answer.term, answer.moving) = (stand_in.or(Some(term.clone())), flock.moving.clone());
+        if flock.unconfirmed && letter.body == Body::Notice {
+            notice::relay::add_hearsay(&mut answer, flocks, &flock).await?;
+        }
     }
     if letter.body == Body::Notice {
         notice::relay::add_to(&mut answer, flocks, letter).await?;

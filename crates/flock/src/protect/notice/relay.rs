@@ -12,7 +12,7 @@ use crate::canvass::{Canvass, Succession, Testimony};
 use crate::handover::{Standing, Term};
 use crate::records::{Flock, Job, Key, Remnant, random_id};
 use crate::transfer::wire::{Answer, Body, Letter};
-use crate::{Flocks, ForgottenSite, Result};
+use crate::{Flocks, ForgottenSite, Result, recover};
 
 /// Keyed by the flock's lineage.
 impl Record for Succession {
@@ -60,11 +60,20 @@ async fn post(tx: &Txn, to: Name, flock: &Key, lineage: &str, term: &Term) -> Re
     Ok(())
 }
 
+/// Answers a notice as if a flock that awaits confirmation had given way to what it has heard.
+pub async fn add_hearsay(answer: &mut Answer, flocks: &Flocks, flock: &Flock) -> Result<()> {
+    let read = |tx: Txn| async move { recover::said_to_be_away(&tx, flock).await };
+    if let Some(term) = flocks.transact(read).await? {
+        (answer.term, answer.fencing) = (Some(term), flock.mode().is_some());
+    }
+    Ok(())
+}
+
 /// Adds what this site knows of third sites to its answer to a notice.
 pub async fn add_to(answer: &mut Answer, flocks: &Flocks, letter: &Letter) -> Result<()> {
     let (Letter { flock, lineage, term, .. }, held) = (letter, &answer.term);
     let read = |tx: Txn| async move {
-        let remnant = tx.get(lineage).await?.map(|Remnant(term)| term);
+        let remnant = tx.get(lineage).await?.map(|Remnant(term)| term).filter(|_| held.is_none());
         if letter.route.is_none() {
             return Ok((None, remnant));
         }
@@ -74,6 +83,7 @@ pub async fn add_to(answer: &mut Answer, flocks: &Flocks, letter: &Letter) -> Re
         Ok((Some(testify(&tx, flock, lineage).await?), remnant))
     };
     let (testimony, remnant) = flocks.transact(read).await?;
+    answer.senders_term = remnant.clone().filter(|term| term.home == letter.from);
     // A flock that was deleted at its home here has no writer left to fence another for.
     let is_elsewhere = |term: &Term| term.home != flocks.name && term.home != letter.from;
     answer.term = answer.term.take().or(remnant.filter(is_elsewhere));
