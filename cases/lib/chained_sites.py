@@ -3,6 +3,7 @@
 from itertools import pairwise
 
 from partitioned_sites import ALL, jobs_end
+from verdict import until
 
 
 def chain(sites, *names: str) -> None:
@@ -24,3 +25,11 @@ def spread(sites, *names: str) -> None:
 
 def promotion(sites, site: str) -> dict:
     return next(job for job in sites.run("job", "ls", site)["jobs"] if job["kind"] == "promote")
+
+
+def promotion_gets_done(sites, site: str) -> tuple[bool, str]:
+    """Promotes `shop`, and returns the verdict on its job."""
+    sites.run("promote", f"{site}:shop", "--force")
+    until(lambda: promotion(sites, site)["ended"], 30)
+    job = promotion(sites, site)
+    return job["state"] == "done", f"the job is {job['state']}: {job['error']}"

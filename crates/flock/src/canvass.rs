@@ -18,6 +18,9 @@ pub struct Succession {
     pub overruled: Option<Standing>,
     /// Its own promotions whose jobs are not done. The homes before them may still write.
     pub unsettled: BTreeSet<Term>,
+    /// The term in which it deleted the flock as its home, and so gave it to nobody.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub ended: Option<Term>,
 }
 
 impl Succession {
@@ -26,8 +29,17 @@ impl Succession {
         term.is_promotion() || term.promotions > was.promotions
     }
 
+    /// For a `term` that is news to a site which knew of the flock what `was` says.
+    pub fn learn(&mut self, was: Option<Standing>, term: &Term) {
+        let ended = self.ended.clone().map(|term| Standing { term, live: true });
+        let last = was.into_iter().chain(ended).max_by_key(|it| (it.term.clone(), it.live));
+        if let Some(last) = last.filter(|last| Self::overrules(term, &last.term)) {
+            self.overruled = Some(last);
+        }
+    }
+
     pub fn promote(&mut self, was: Standing, term: &Term) {
-        self.overruled = Some(was);
+        self.learn(Some(was), term);
         self.unsettled.insert(term.clone());
     }
 

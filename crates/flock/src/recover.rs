@@ -12,6 +12,7 @@ use futures::future::try_join_all;
 use link::PairedSite;
 use serde::{Deserialize, Serialize};
 
+use crate::canvass::Succession;
 use crate::commands::promote::tell_all;
 use crate::handover::{Standing, Term};
 use crate::records::{Flock, Halt, Job, Outcome, Remnant, Rescue, Run, Schedule, Task, random_id};
@@ -260,6 +261,12 @@ pub fn after_restore(
     dump.list::<Confirmed>()?.iter().for_each(|(path, _)| dump.delete::<Confirmed>(path));
     for (node, _) in dump.list::<Node>()? {
         dump.put(&node, &Witness { heard: false });
+    }
+    for (lineage, mut succession) in dump.list::<Succession>()? {
+        // The site may have been the only one to hear that the flock was promoted after that.
+        if succession.ended.take().is_some() {
+            dump.put(&lineage, &succession);
+        }
     }
     for (path, mut flock) in dump.list::<Flock>()? {
         if flock.standing.live {

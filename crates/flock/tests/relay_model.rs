@@ -38,6 +38,8 @@ enum Break {
     IgnoreHolders,
     /// A promoted home passes for the only one before its own job is done.
     IgnoreOpenJobs,
+    /// A site that has deleted a copy passes for the flock's last home.
+    TrustAnyDeletion,
     /// A restored site gives way to a third site's news at once.
     HeedHearsay,
     /// A restored site passes such news over.
@@ -129,11 +131,10 @@ impl Site {
     }
 
     fn learn(&mut self, term: &Term) {
-        let standing = self.standing.get_or_insert(Standing::heard_of(term.clone()));
-        if standing.term < *term && Succession::overrules(term, &standing.term) {
-            self.succession.overruled = Some(standing.clone());
+        if self.term().as_ref() < Some(term) {
+            self.succession.learn(self.standing.clone(), term);
         }
-        if standing.learn(term) {
+        if self.standing.get_or_insert(Standing::heard_of(term.clone())).learn(term) {
             self.doubt = None;
         }
     }
@@ -158,8 +159,8 @@ impl Site {
         } else if standing.is_later_hearsay(term, doubt.hearsay.as_ref()) {
             doubt.hearsay = Some(term.clone()).filter(|_| broken != Break::ForgetHearsay);
         }
-        if was.term < *term && Succession::overrules(term, &was.term) {
-            self.succession.overruled = Some(was);
+        if was.term < *term {
+            self.succession.learn(Some(was), term);
         }
         // It may have moved away since the backup.
         self.succession.overruled.iter_mut().for_each(|was| was.live = false);
@@ -308,8 +309,10 @@ impl Model for Relay {
             }
             Delete(at) | Promote(at) if before.sites[at].doubt.is_some() => return None,
             Delete(at) => {
-                let Site { standing, succession, writes, .. } = before.sites[at].clone();
+                let Site { standing, mut succession, writes, .. } = before.sites[at].clone();
                 (writes.is_none() || standing.as_ref()?.live).then_some(())?;
+                let former = before.sites[at].term().filter(|_| self.1 == Break::TrustAnyDeletion);
+                succession.ended = writes.or(former).or(succession.ended);
                 let kept = standing.filter(|it| it.term.must_be_remembered() || it.has_moved_on());
                 let standing = kept.map(|it| Standing::heard_of(it.term));
                 state.sites[at] = Site { standing, succession, ..Site::default() };
@@ -421,6 +424,7 @@ fn each_guard_is_needed() {
         (FORK, Break::TrustFormerHomes),
         (FORK, Break::IgnoreHolders),
         (CHAIN, Break::IgnoreOpenJobs),
+        (FORK, Break::TrustAnyDeletion),
     ] {
         assert_breaks(Relay(pairings, broken, Restores::Never), FENCED);
     }

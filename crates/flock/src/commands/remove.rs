@@ -43,7 +43,7 @@ impl Flocks {
             }
             let mut flock = Flock::load(&tx, key).await?;
             let mut transfers = BTreeSet::new();
-            let ends_schedule = name.is_none() && flock.own_disks().is_ok();
+            let ends_at_home = name.is_none() && flock.own_disks().is_ok();
             if let Some(name) = name {
                 flock.entry(name)?;
             } else {
@@ -58,13 +58,19 @@ impl Flocks {
                 flock.remove_disks(&tx).await?;
                 Lease::end_all(&tx, key).await?;
             }
+            let may_be_elsewhere = flock.deleted_order.is_some()
+                || flock.snapshots.iter().any(|entry| !entry.shared.is_empty());
             let removed = flock.remove_snapshots(&tx, |entry| {
                 name.as_ref().is_none_or(|name| entry.label.name == *name)
             });
-            notice::post_deletion(&tx, &self.name, &flock, &removed, ends_schedule).await?;
+            notice::post_deletion(&tx, &self.name, &flock, &removed, ends_at_home).await?;
             crate::mend::note_removed(&tx, key, &removed).await?;
             if name.is_none() {
                 retraction::retract(&tx, &mut flock).await?;
+            }
+            // A promotion that has been taken back made no home.
+            if ends_at_home && flock.standing.live && may_be_elsewhere {
+                notice::relay::note_end(&tx, &flock).await?;
             }
             flock.save(&tx);
             for entry in &removed {

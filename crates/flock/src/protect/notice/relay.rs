@@ -29,6 +29,14 @@ pub async fn update(tx: &Txn, lineage: &str, change: impl FnOnce(&mut Succession
     Ok(())
 }
 
+/// For a flock that is being deleted at its home.
+pub async fn note_end(tx: &Txn, flock: &Flock) -> Result<()> {
+    if tx.list::<PairedSite>("").await?.is_empty() {
+        return Ok(());
+    }
+    update(tx, &flock.lineage, |it| it.ended = Some(flock.standing.term.clone())).await
+}
+
 /// For a term that is news to site `me`, which knew of the flock what `was` says. If it is a promotion,
 /// the other paired sites are told.
 pub async fn pass_on(
@@ -39,8 +47,8 @@ pub async fn pass_on(
     term: &Term,
     was: Option<Standing>,
 ) -> Result<()> {
-    if let Some(was) = was.filter(|was| Succession::overrules(term, &was.term)) {
-        update(tx, lineage, |it| it.overruled = Some(was)).await?;
+    if term.promotions > 0 {
+        update(tx, lineage, |it| it.learn(was, term)).await?;
     }
     if term.is_promotion() && term.home != *me {
         for (_, site) in tx.list::<PairedSite>("").await? {
