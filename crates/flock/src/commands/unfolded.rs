@@ -11,14 +11,17 @@ use catalog::Txn;
 use disk::{DiskError, DiskId};
 use format::Name;
 use futures::future::try_join_all;
+use host::HostError;
 
-use crate::records::{Disks, Flock, Job, Key, Outcome, Progress, Task};
+use crate::records::{Disks, Flock, Halt, Job, Key, Outcome, Progress, Task};
 use crate::runner::{Runner, interrupt};
 use crate::transfer::outgoing;
 use crate::{Error, Flocks, Result};
 
 /// How long a stop or a launch waits for a snapshot that may be waiting for the link.
 const SNAPSHOT_PATIENCE: Duration = Duration::from_secs(5);
+/// A host that has not refused a stop by now is taken to accept it.
+const REFUSAL_PATIENCE: Duration = Duration::from_secs(5);
 
 impl Disks {
     /// Whether any disk may have acknowledged a write that its root lacks.
@@ -75,6 +78,9 @@ pub fn count_as_off(flock: &mut Flock, mut stopped: Vec<Name>) {
 /// As [`Runner::lock`], for a stop or a launch. It waits for no job that waits for the link.
 pub async fn lock(runner: &Runner) -> Result<()> {
     let try_to_pass = async |last_seen: &Option<String>| {
+        if last_seen.is_some() {
+            Box::pin(foresee_refusal(runner)).await?;
+        }
         let pass = |tx: Txn, mut job: Job| async move {
             let mut flock = job.load_flock(&tx).await?;
             if !job.locked
@@ -101,26 +107,52 @@ pub async fn lock(runner: &Runner) -> Result<()> {
     }
 }
 
-/// Takes the lock from a snapshot or copy of an arriving flock. That fails, since a later cut would
-/// not be the one that was asked for.
-async fn end_cut(tx: &Txn, job: &mut Job, flock: &mut Flock) -> Result<bool> {
+/// The snapshot or copy that has an arriving flock's lock.
+async fn waiting_cut(tx: &Txn, flock: &Flock) -> Result<Option<Job>> {
     let (Some(id), Some(_), Ok(_)) = (&flock.busy, flock.arriving(), flock.live()) else {
-        return Ok(false);
+        return Ok(None);
     };
-    let mut holder = Job::<Task>::load(tx, id).await?;
+    Ok(Some(Job::<Task>::load(tx, id).await?).filter(|holder| match &holder.task {
+        Task::Send(copy) => copy.moving.is_none(),
+        task => matches!(task, Task::Snapshot { .. }),
+    }))
+}
+
+/// Fails a stop that would end a waiting cut, only to be refused because a client is connected.
+async fn foresee_refusal(runner: &Runner) -> Result<()> {
+    let read = |tx: Txn, job: Job| async move {
+        if waiting_cut(&tx, &job.load_flock(&tx).await?).await?.is_none() {
+            return Ok(Vec::new());
+        }
+        let mut vms = host::assignments(&tx, &job.flock.path()).await?;
+        vms.retain(|vm| match &job.task {
+            Task::StopVms(Halt::Ask(_), only) => only.contains(&vm.spec.name),
+            task => matches!(task, Task::Stop(Halt::Ask(_))),
+        });
+        Ok(vms)
+    };
+    let vms = runner.update(read).await?;
+    match tokio::time::timeout(REFUSAL_PATIENCE, runner.flocks.hosts.check_shut_down(&vms)).await {
+        Ok(Err(refusal @ HostError::InUse { .. })) => Err(refusal.into()),
+        _ => Ok(()),
+    }
+}
+
+/// Takes the lock from a [`waiting_cut`]. That fails, since a later cut would not be the one that was
+/// asked for.
+async fn end_cut(tx: &Txn, job: &mut Job, flock: &mut Flock) -> Result<bool> {
+    let Some(mut holder) = waiting_cut(tx, flock).await? else { return Ok(false) };
     let cause = format!(
         "the snapshot was waiting for data from the other site, and gave way to job {}; nothing was \
          saved, so take another",
         job.id
     );
     let failed = Outcome::Failed(Error::Conflict(cause));
-    match &holder.task {
-        Task::Snapshot { .. } => holder.finish(tx, None, failed),
-        Task::Send(copy) if copy.moving.is_none() => {
-            outgoing::abandon(tx, id, failed).await?;
-            interrupt(tx, id).await?;
-        }
-        _ => return Ok(false),
+    if let Task::Send(_) = holder.task {
+        outgoing::abandon(tx, &holder.id, failed).await?;
+        interrupt(tx, &holder.id).await?;
+    } else {
+        holder.finish(tx, None, failed);
     }
     // In this transaction, so that a launch that is refused ends nothing.
     if let Task::Launch { disks_only, network, vms } = &job.task {
