@@ -200,6 +200,7 @@ fn plan(request: &MoveRequest) -> Result<Move> {
         round_began: None,
         shutdown: Duration::ZERO,
         slowed: None,
+        outages: None,
         has_overrun: false,
         rounds: Vec::new(),
         stopped: None,
