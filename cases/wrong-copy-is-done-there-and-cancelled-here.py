@@ -3,8 +3,8 @@
 Its snapshot can be used meanwhile, and neither site keeps the data afterwards. In the control nobody cancels."""
 
 import os
-import re
 
+from one_site_config import only_reaching
 from partitioned_sites import ALL, jobs_end, main
 from verdict import need, until
 
@@ -12,10 +12,8 @@ PLANS = {"two": "east", "three": "west", "four": None}  # Which site hears of ea
 
 
 def cancel_at(s, site, job):
-    both = s.config.read_text()
-    s.config.write_text(re.sub(rf"(?ms)^\[sites\.(?!{site}\]).*?(?=^\[|\Z)", "", both))
-    s.attempt("job", "cancel", job)
-    s.config.write_text(both)
+    with only_reaching(site, s.config):
+        s.attempt("job", "cancel", job)
 
 
 def trial(s, control):

@@ -80,6 +80,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 |---|---|
 | [The hand-over](hand-over.md) | Both sites repeat their state until they agree: two round trips, and no lease |
 | [When a promotion's job is done](canvass.md) | The job visits every site, and passes over a silent one only once it has found the old home |
+| [Third sites' news after a restore](hearsay.md) | It is noted, and the latest decides once every partner has answered |
 | [Jobs wait for upgrades](jobs-wait-for-upgrades.md) | Each node's record has its release, and each site holds every offer while one of its link nodes or hosts is behind |
 | [Jobs](jobs.md) | Every command with two steps is a job, and a cancel resumes it just as a takeover does |
 | [Starting at once, or waiting for the boot set](boot-set-wait.md) | A first move sends most of its boot set before it stops the guests. A repeat move stops them at once |

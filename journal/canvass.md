@@ -13,7 +13,7 @@ standing was before the promotion. If the latest of those standings was live, th
 | Wait for every site, and allow a cancel | Safe, but after any site is lost, each promotion needs an operator |
 
 **Model.** `crates/flock/tests/relay_model.rs` drives the rules in `canvass.rs`, over a chain, a fork and a ring of four sites: about a million states. Its copies may be of any age.
-It found that a promotion which had lost to a rival left no trace for the winner's job, which `note_rival` mends. It has no catalog restores.
+It found that a promotion which had lost to a rival left no trace for the winner's job, which `note_rival` mends. It also has [a catalog restore](hearsay.md).
 
 **Limit.** A job cannot know of a rival promotion at a silent site that no other lists as holding a snapshot. That promotion's own job stays open.
 

@@ -1,9 +1,12 @@
-# A promotion waits for a lost third site if the old home has deleted the flock
+# A promotion waited for a lost third site if the old home had deleted the flock
 
-**Open.** Found by a tester of [the canvass](../canvass.md), a model. By the code, `job cancel` ends the job.
+Found by a tester of [the canvass](../canvass.md), a model.
 
-**Cause.** A site that has deleted a flock does not remember whether it was its home, or had moved it to the silent site.
+**Cause.** A site that had deleted a flock did not remember whether it was its home, or had moved it to the silent site.
 
-**Not tried.** A record of each flock that is deleted at its home. It would stay for ever, also for clones, and must not outlast a catalog restore.
+**Fix.** A home records the term in which it deletes a flock, and testifies as if it were still live in it. It does not for a flock that awaits confirmation,
+or whose promotion is taken back. A catalog restore drops the record.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name. `relay_model.rs` has the rule, and catches a copy's deletion passing for it as `TrustAnyDeletion`.
+
+**Cost.** At a paired site, one small record stays for each such flock that had a snapshot copied or deleted.

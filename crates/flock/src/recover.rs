@@ -327,7 +327,9 @@ pub async fn confirm(runner: &Runner, job: &Job) -> Result<()> {
         let judge = |tx: Txn, job: Job| async move {
             let Some(flock) = doubtful(tx.clone(), job).await? else { return Ok(None) };
             let latest = hearsay(&tx, &flock).await?;
-            if let Some(term) = own.filter(|it| flock.standing.is_later_hearsay(it, latest.as_ref())) {
+            if let Some(term) =
+                own.filter(|it| flock.standing.is_later_hearsay(it, latest.as_ref()))
+            {
                 tx.put(&flock.lineage, &Remnant(term.clone()));
             }
             said_to_be_away(&tx, &flock).await

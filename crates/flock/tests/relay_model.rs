@@ -267,7 +267,8 @@ impl Model for Relay {
         let (writes, standing) = (Some(founded.term.clone()), Some(founded));
         state.last_at_home = writes.clone().filter(|_| self.2 == Restores::Once);
         state.sites[0] = Site { standing, writes, holds: true, ..Site::default() };
-        let copy = |&(from, to): &(usize, usize)| state.copy(from, to, self.1).map(|()| state.clone());
+        let copy =
+            |&(from, to): &(usize, usize)| state.copy(from, to, self.1).map(|()| state.clone());
         self.0[..3].iter().filter_map(copy).collect()
     }
 

@@ -18,7 +18,8 @@ use crate::runner::{Runner, interrupt};
 use crate::transfer::wire::{Answer, Body, Letter};
 use crate::transfer::{incoming, outgoing, releases};
 use crate::{
-    Description, Error, Flocks, ForgottenSite, PromoteRequest, Restored, Result, recover, retraction, vms,
+    Description, Error, Flocks, ForgottenSite, PromoteRequest, Restored, Result, recover,
+    retraction, vms,
 };
 
 /// Keyed by a promotion's job that has told every paired site. Those pass the term on without it.
@@ -432,7 +433,9 @@ mod tests {
     async fn only_a_later_hand_over_to_here_outweighs_a_third_sites_news() {
         let term = |promotions, moves, home| Term { promotions, moves, home: name(home) };
         let away = term(1, 0, "north");
-        for (own, is_back) in [(term(1, 1, "west"), true), (term(0, 2, "west"), false), (term(2, 0, "west"), false)] {
+        for (own, is_back) in
+            [(term(1, 1, "west"), true), (term(0, 2, "west"), false), (term(2, 0, "west"), false)]
+        {
             for told in [[&away, &own], [&own, &away]] {
                 let (west, Flock { key, lineage, .. }) = (restored(false).await, flock("shop"));
                 for term in told {

@@ -430,7 +430,11 @@ mod tests {
 
     #[test]
     fn a_cut_link_neither_uses_up_nor_renews_the_minute_of_slowing() {
-        let request = crate::MoveRequest { when: When::Complete, max_pause_s: Some(1.), ..Default::default() };
+        let request = crate::MoveRequest {
+            when: When::Complete,
+            max_pause_s: Some(1.),
+            ..Default::default()
+        };
         let (moving, secs) = (&mut crate::transfer::plan(&request).unwrap(), Duration::from_secs);
         let after = |moving: &mut Move, round_s| {
             moving.rounds.push(secs(round_s));
