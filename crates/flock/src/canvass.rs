@@ -21,6 +21,9 @@ pub struct Succession {
     /// The term in which it deleted the flock as its home, and so gave it to nobody.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ended: Option<Term>,
+    /// Its [`Testimony::holders`] at that time.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    pub last_holders: BTreeSet<Name>,
 }
 
 impl Succession {
@@ -100,7 +103,9 @@ impl Canvass {
     /// Once no route is left: a site that the job must wait for.
     pub fn awaited(&self) -> Option<&Name> {
         let is_found = self.has_found_the_only_home();
-        let is_holder = |site| self.heard.values().any(|it| it.holders.contains(site));
+        let holders =
+            || self.heard.values().flat_map(|it| [&it.holders, &it.succession.last_holders]);
+        let is_holder = |site: &Name| holders().any(|holders| holders.contains(site));
         let mut known = self.heard.values().flat_map(|it| &it.partners);
         let missed =
             known.find(|&site| !self.heard.contains_key(site) && (!is_found || is_holder(site)));

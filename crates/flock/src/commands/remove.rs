@@ -58,8 +58,9 @@ impl Flocks {
                 flock.remove_disks(&tx).await?;
                 Lease::end_all(&tx, key).await?;
             }
-            let may_be_elsewhere = flock.deleted_order.is_some()
-                || flock.snapshots.iter().any(|entry| !entry.shared.is_empty());
+            let holders =
+                BTreeSet::from_iter(flock.snapshots.iter().flat_map(|it| it.shared.clone()));
+            let may_be_elsewhere = flock.deleted_order.is_some() || !holders.is_empty();
             let removed = flock.remove_snapshots(&tx, |entry| {
                 name.as_ref().is_none_or(|name| entry.label.name == *name)
             });
@@ -70,7 +71,7 @@ impl Flocks {
             }
             // A promotion that has been taken back made no home.
             if ends_at_home && flock.standing.live && may_be_elsewhere {
-                notice::relay::note_end(&tx, &flock).await?;
+                notice::relay::note_end(&tx, &flock, holders).await?;
             }
             flock.save(&tx);
             for entry in &removed {

@@ -3,6 +3,8 @@
 //! Notices spread a promotion whatever becomes of its site. Its job learns how far that has got by a
 //! [`Canvass`], whose letters the sites in between forward.
 
+use std::collections::BTreeSet;
+
 use catalog::{Record, Txn};
 use format::Name;
 use link::PairedSite;
@@ -30,11 +32,12 @@ pub async fn update(tx: &Txn, lineage: &str, change: impl FnOnce(&mut Succession
 }
 
 /// For a flock that is being deleted at its home.
-pub async fn note_end(tx: &Txn, flock: &Flock) -> Result<()> {
+pub async fn note_end(tx: &Txn, flock: &Flock, holders: BTreeSet<Name>) -> Result<()> {
     if tx.list::<PairedSite>("").await?.is_empty() {
         return Ok(());
     }
-    update(tx, &flock.lineage, |it| it.ended = Some(flock.standing.term.clone())).await
+    let term = Some(flock.standing.term.clone());
+    update(tx, &flock.lineage, |it| (it.ended, it.last_holders) = (term, holders)).await
 }
 
 /// For a term that is news to site `me`, which knew of the flock what `was` says. If it is a promotion,
