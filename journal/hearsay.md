@@ -15,8 +15,10 @@ The site's own promotions outweigh nothing. One may be a confirmation that was m
 | Put off a home's own word too | A flock that has plainly left would wait for any lost third site |
 
 **Model.** `crates/flock/tests/relay_model.rs` restores the first home at any time, in a fork and a ring. `HeedHearsay` leaves a flock with no home, and `ForgetHearsay` gives it two.
-It has one restore, of a site that made no promotion, and no forgotten sites.
+It has one restore, of a site that made no promotion, and no forgotten sites. It allows none in the middle of a canvass: a site that is visited, restored and handed
+the flock by an overruled home within one pass would write after the job was done.
 
 **Limit.** While a link node or host of the restored site runs 0.6.0, any later news fences at once, since that release would not read the note.
+By the code, so does an old promotion's open job at a partner, if the flock came back by way of a third site without that partner's knowledge.
 
 **Cost.** A flock that only third sites know to have left shows as waiting, and not as a copy, until every partner has answered.

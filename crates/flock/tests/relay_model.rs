@@ -235,8 +235,14 @@ impl Relay {
         };
         if is_reached {
             let at = index(route.last()?);
+            let promoted = &state.sites[index(&state.jobs[visiting.job].0.home)];
+            let later = promoted.term().filter(|it| state.is_restored && it.home == name(at));
             let (site, term) = (&mut state.sites[at], &state.jobs[visiting.job].0);
-            site.hear(term, route.iter().nth_back(1).unwrap_or(&term.home), self.1);
+            site.hear(
+                later.as_ref().unwrap_or(term),
+                route.iter().nth_back(1).unwrap_or(&term.home),
+                self.1,
+            );
             site.succession.note_rival(term, &site.said_to_be_away().or(site.term())?);
             let is_fencing = site.writes.is_some() && site.writes != site.term();
             if is_fencing && self.1 != Break::IgnoreFencing {
@@ -341,6 +347,8 @@ impl Model for Relay {
                 state.visiting = Some(Visiting { job, canvass, heard: 1, in_sight, jobs });
             }
             Visit { is_reached } => self.visit(&mut state, is_reached)?,
+            // A restore outlasts a canvass.
+            Restore if before.visiting.is_some() => return None,
             Restore => {
                 // Its own promotion's job would go with the catalog.
                 let has_job = before.jobs.iter().any(|job| job.0.home == name(0));
