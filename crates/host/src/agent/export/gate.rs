@@ -225,8 +225,11 @@ impl Gate {
             // The next gate will not know that the guest has come, and would wait for any onlooker.
             let may_be_guest =
                 |it: Process| it.runs_guests || self.hypervisor() == Some(it) && !it.has_ended();
+            // Any other QEMU may be a tool's, which only looked at the disk.
+            let is_own_qemu =
+                |it: Process| it.runs_guests && self.hung_up_on.lock().contains(&Some(it));
             let has_come = self.has_met_hypervisor.load(Relaxed)
-                || self.has_sign_of_guest() && self.hypervisor().is_some_and(|it| it.runs_guests);
+                || self.has_sign_of_guest() && self.hypervisor().is_some_and(is_own_qemu);
             expected.retain(|(ticket, holder)| {
                 !has_come
                     || process_of(holder).is_some_and(may_be_guest)
