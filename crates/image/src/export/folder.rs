@@ -49,12 +49,13 @@ impl Folder {
     /// Deletes what killed exports have left where this one writes. Other folders below may
     /// belong to other exports.
     fn delete_partials(&self) {
-        let own = self.changed.iter().filter(|folder| folder.starts_with(&self.path));
-        for file in own.flat_map(fs::read_dir).flatten().flatten() {
-            let name = file.file_name();
-            let random = name.to_str().and_then(|name| name.strip_prefix(PARTIAL_PREFIX));
-            if random.is_some_and(|random| random.len() == PARTIAL_RANDOM_CHARS) {
-                let _ = fs::remove_file(file.path());
+        for folder in self.changed.iter().filter(|folder| folder.starts_with(&self.path)) {
+            // Listed first, so that none is of an export that begins meanwhile.
+            let files = fs::read_dir(folder).into_iter().flatten().flatten();
+            let partials = Vec::from_iter(files.filter(is_partial));
+            // An export also writes one level below its folder.
+            if !folder.ancestors().take(2).any(|top| top != self.path && Writer::is_in(top)) {
+                partials.iter().for_each(|file| drop(fs::remove_file(file.path())));
             }
         }
     }
@@ -101,6 +102,12 @@ impl Folder {
     }
 }
 
+fn is_partial(file: &fs::DirEntry) -> bool {
+    let name = file.file_name();
+    let random = name.to_str().and_then(|name| name.strip_prefix(PARTIAL_PREFIX));
+    random.is_some_and(|random| random.len() == PARTIAL_RANDOM_CHARS)
+}
+
 /// A lock on a file that exists only meanwhile. The folder itself is its user's to lock.
 struct Lock<'a> {
     path: &'a Path,
@@ -133,6 +140,11 @@ struct Writer {
 }
 
 impl Writer {
+    fn is_in(folder: &Path) -> bool {
+        let file = File::options().read(true).append(true).open(folder.join(WRITERS_FILE));
+        file.is_ok_and(|file| file.try_lock().is_err())
+    }
+
     /// Calls `if_alone` first if no other export is running, and keeps any from starting meanwhile.
     fn enter(folder: &Path, if_alone: impl Fn()) -> io::Result<Self> {
         fs::create_dir_all(folder)?;
