@@ -89,7 +89,7 @@ pub async fn launch(runner: &Runner, only: &[Name]) -> Result<Result<Vec<VmView>
             // With nowhere else to go, they keep their place and wait for their host.
             let specs: Vec<_> = stranded.iter().map(|vm| vm.spec.clone()).collect();
             hosts.choose(&specs, &Default::default()).await?;
-            withdraw(runner, &stranded).await?;
+            withdraw_to_relaunch(runner, &stranded).await?;
             rebooted.extend(
                 stranded.into_iter().filter(|vm| vm.guest.is_some()).map(|vm| vm.spec.name),
             );
@@ -146,7 +146,7 @@ async fn reconnect(runner: &Runner, only: &[Name]) -> Result<()> {
     let all = changed.into_iter().zip(verdicts).zip(statuses);
     let off = all.filter(|(_, status)| status.state == VmState::Off);
     let off = off.map(|((vm, verdict), _)| verdict.map(|_| vm)).collect::<Result<Vec<_>>>()?;
-    if off.is_empty() { Ok(()) } else { withdraw(runner, &off).await }
+    if off.is_empty() { Ok(()) } else { withdraw_to_relaunch(runner, &off).await }
 }
 
 /// Chooses hosts that can start a flock which is about to move here, or fails the move while its
@@ -326,6 +326,15 @@ fn may_return(runner: &Runner, job: &Job, flock: &Flock, vms: &[VmSpec]) -> bool
 async fn withdraw(runner: &Runner, vms: &[Assignment]) -> Result<()> {
     unassign(runner, vms).await?;
     Ok(runner.flocks.hosts.release(vms).await?)
+}
+
+/// As [`withdraw`], but a disk that cannot be folded keeps its journal, which the next launch reads.
+async fn withdraw_to_relaunch(runner: &Runner, vms: &[Assignment]) -> Result<()> {
+    unassign(runner, vms).await?;
+    match runner.flocks.hosts.release(vms).await {
+        Err(HostError::Disk { .. }) => Ok(()),
+        released => Ok(released?),
+    }
 }
 
 /// Ends launches whose disks are about to be attached again at this site. Whoever attaches them takes
