@@ -146,7 +146,7 @@ async fn settle(
             record.require_length(root)?;
             hold.require(&tx).await?;
             hold.close(&tx);
-            record.root = root;
+            (record.root, record.journal.has_left_out) = (root, Some(!is_whole));
             // Otherwise it is replayed over writes of its own, which comes to the same.
             if is_whole {
                 record.journal.fold_to(end);

@@ -43,7 +43,9 @@ pub use error::DiskError;
 pub use fence::{fence, is_silenced};
 pub use live::{LiveDisk, whole_sectors};
 pub use read::Run;
-pub use record::{DiskState, after_restore, create, feed, had_journal, has_journal, remove, state};
+pub use record::{
+    DiskState, after_restore, create, feed, had_journal, had_left_out, has_journal, remove, state,
+};
 pub use resize::resize;
 
 /// Names a disk within a site.

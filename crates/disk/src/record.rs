@@ -263,6 +263,14 @@ pub fn had_journal(dump: &Dump, id: &str) -> Result<bool, CatalogError> {
     Ok(dump.get::<DiskRecord>(id)?.is_some_and(|record| !record.journal.segments.is_empty()))
 }
 
+/// Whether the disk's root in a backup may have a write but lack an earlier one.
+pub fn had_left_out(dump: &Dump, id: &str) -> Result<bool, CatalogError> {
+    Ok(dump.get::<DiskRecord>(id)?.is_some_and(|record| {
+        let may_have = record.arriving.is_some_and(|sent| sent.root != record.root);
+        record.journal.has_left_out.unwrap_or(may_have)
+    }))
+}
+
 /// Prepares a backup of the catalog for being restored.
 ///
 /// Every disk loses its writer. One whose journal has since been folded and deleted goes back to

@@ -366,6 +366,7 @@ impl Attached {
         if outcome.advances {
             record.root = outcome.root;
             record.journal.fold_to(outcome.position);
+            record.journal.has_left_out = Some(!outcome.left_out.is_empty());
         }
         if let Some((profile, sample)) = &outcome.profile {
             (record.profile, record.boot_sample) = (Some(*profile), sample.clone());

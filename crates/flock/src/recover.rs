@@ -279,8 +279,9 @@ pub fn after_restore(
             // A journal is replayed to its end if it survives, and not at all if it does not. Which
             // writes the other disks had by then is recorded nowhere.
             let ids = Vec::from_iter(disks.vms.iter().flat_map(|vm| disks.ids(vm)));
-            for id in ids.iter().filter(|_| ids.len() > 1) {
-                disks.is_mixed |= disk::had_journal(dump, id)?;
+            for id in &ids {
+                disks.is_mixed |= disk::had_journal(dump, id)?
+                    && (ids.len() > 1 || disk::had_left_out(dump, id)?);
             }
             if disks.is_mixed {
                 dump.put(&path, &Mixed {});

@@ -19,6 +19,10 @@ pub(crate) struct Chain {
     /// The list comes from a backup of the catalog, so its segments may rightly be long gone.
     #[serde(default)]
     pub from_backup: bool,
+    /// Whether the last fold left out writes that are older than some it took in. Without the
+    /// segments the root is then no state that the disk had. A fold by 0.6.0 does not say.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub has_left_out: Option<bool>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
