@@ -1,4 +1,3 @@
-# Expected to fail
 """A flushed write to part of a block that only a given-up node has is kept, also between a catalog restore and the first `gc`.
 
 Needs cc. In the control the catalog is not restored."""

@@ -47,5 +47,12 @@ def places_of(sites, stores, needle):
     return [(pack, at) for pack in packs if (at := pack.read_bytes().find(needle)) >= 0]
 
 
+def rot(sites, stores, needle):
+    """Zeroes these bytes in these nodes' packs."""
+    for pack, at in places_of(sites, stores, needle):
+        with open(pack, "r+b") as file:
+            file.seek(at), file.write(bytes(len(needle)))
+
+
 def spoil(sectors, places):
     sectors.write_text("".join(f"{pack.stat().st_ino} {at}\n" for pack, at in places))

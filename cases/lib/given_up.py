@@ -2,6 +2,7 @@
 
 import time
 
+from bad_sectors import places_of, rot
 from stepped_clock import Clock
 from verdict import need
 
@@ -28,3 +29,12 @@ def give_up(s, dead: str, planner: str) -> None:
     s.stop(planner), s.start(planner)
     time.sleep(3)
     need(is_calm, 90, "repair")
+
+
+def give_up_last_copy(s, stores: list[str], needle: bytes) -> str:
+    """Leaves the only good copy of these bytes on a node that is given up, and names that."""
+    *others, keeper = (name for name in stores if places_of(s, [name], needle))
+    s.stop(keeper)
+    rot(s, others, needle)
+    give_up(s, keeper, stores[0])
+    return keeper

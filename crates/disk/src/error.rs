@@ -35,6 +35,10 @@ pub enum DiskError {
     /// As `Missing`, but a node that is silent may have the chunk, so no write may be given up for it.
     #[error("{0}")]
     Unfound(String),
+    /// A fence needs a chunk that was collected after the catalog's backup, unless a node that was
+    /// given up has it. Nothing should wait for that node, and no write may be given up.
+    #[error("{0}")]
+    Doubtful(String),
 }
 
 impl DiskError {

@@ -23,7 +23,8 @@ const ATTEMPTS_MAX: u32 = 4;
 /// passed that is left alone. A disk that was detached costs one read.
 ///
 /// If a write needs a chunk that is lost, the disk is `Damaged`. Its journal then stays open, and
-/// its root gains all the other writes that it can, for whoever gives the journal up.
+/// its root gains all the other writes that it can, for whoever gives the journal up. So it is with
+/// a disk that is `Doubtful`, whose journal must be kept.
 pub async fn fence(
     site: &Site,
     link: &Link,
@@ -39,7 +40,9 @@ pub async fn fence(
                 up_to = Some(record.attachment);
                 let shared = Shared::new(site.clone(), link.clone(), CACHE_BYTES);
                 let settled = settle(&shared, record.lease(id), record, &hold).boxed().await;
-                if let Err(DiskError::Full(_) | DiskError::Damaged(_)) = settled {
+                if let Err(DiskError::Full(_) | DiskError::Damaged(_) | DiskError::Doubtful(_)) =
+                    settled
+                {
                     _ = site.close_hold(&hold).await;
                 }
                 settled
@@ -109,32 +112,44 @@ async fn settle(
         Ok((root, end))
     };
     let doubt = || shared.site.doubt(parent.root.top.map(|top| top.page));
-    let damaged = |cause| {
-        doubt();
-        DiskError::Damaged(format!(
-            "the last writes to disk {id} lie over data that is lost ({cause}); `stop` the flock \
-             again once that is mended, or `restore` a snapshot"
-        ))
+    let is_doubtful = |cause: &str| {
+        parent.may_be_collected && parent.arriving.is_none() && cause.contains(ReadError::GIVEN_UP)
     };
-    let (mut folded, mut lost) = (fold(empty.pending(&entries)?).await, None);
-    if let Err(DiskError::Missing(cause)) = folded {
+    let is_final = |error: &DiskError| match error {
+        DiskError::Missing(_) => true,
+        DiskError::Unfound(cause) => is_doubtful(cause),
+        _ => false,
+    };
+    let unfoldable = |holes: &[DiskError]| {
+        let hole = holes.iter().max_by_key(|hole| matches!(hole, DiskError::Unfound(_)))?;
+        doubt();
+        Some(explain(id, hole, !entries.is_empty()))
+    };
+    let (mut folded, mut holes) = (fold(empty.pending(&entries)?).await, Vec::new());
+    if let Some(error) = folded.as_ref().err().cloned().filter(is_final) {
+        holes.push(error);
         let mut pending = empty.pending(&entries)?;
         for (block, error) in pending.unreadable(reader).await {
-            if let ReadError::Missing(_) = error {
+            let error = DiskError::from(error);
+            if is_final(&error) {
                 pending.leave_out(&block);
+                holes.push(error);
             }
         }
-        (folded, lost) = (fold(pending).await, Some(cause));
+        folded = fold(pending).await;
     }
     if matches!(folded, Err(DiskError::Unfound(_))) && parent.arriving.is_none() {
         doubt();
     }
-    let (root, end) = folded.map_err(|error| match error {
-        DiskError::Missing(cause) => damaged(cause),
-        error => error,
-    })?;
+    let (root, end) = match folded {
+        Err(error) if is_final(&error) => {
+            holes.push(error.clone());
+            return Err(unfoldable(&holes).unwrap_or(error));
+        }
+        folded => folded?,
+    };
 
-    let (lease, is_whole) = (&lease, lost.is_none());
+    let (lease, is_whole) = (&lease, holes.is_empty());
     let commit = |tx| async move {
         let mut record = DiskRecord::require(&tx, id).await?;
         if record.lease(id) != *lease {
@@ -157,9 +172,26 @@ async fn settle(
         Ok((record.state(), spent))
     };
     let (state, spent) = shared.site.catalog().transact(commit).await?;
-    if let Some(cause) = lost.filter(|_| state.journal_open) {
-        return Err(damaged(cause));
+    if state.journal_open
+        && let Some(error) = unfoldable(&holes)
+    {
+        return Err(error);
     }
     shared.nodes.discard(spent);
     Ok(state)
+}
+
+fn explain(id: &str, hole: &DiskError, has_writes: bool) -> DiskError {
+    let over = |what| {
+        format!(
+            "the last writes to disk {id} lie over data that {what} ({hole}); `stop` the flock \
+             again once that is mended, or `restore` a snapshot"
+        )
+    };
+    let doubt = "may have been collected after the catalog's backup";
+    match hole {
+        DiskError::Unfound(_) if has_writes => DiskError::Doubtful(over(doubt)),
+        DiskError::Unfound(_) => DiskError::Damaged(over(doubt)),
+        _ => DiskError::Damaged(over("is lost")),
+    }
 }

@@ -28,6 +28,9 @@ pub(crate) struct DiskRecord {
     pub feeds: Option<Feeds>,
     #[serde(default, skip_serializing_if = "Vec::is_empty")]
     pub cuts: Vec<Kept>,
+    /// The disk comes from a backup of the catalog, and has not been found whole since.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub may_be_collected: bool,
 }
 
 impl Record for DiskRecord {
@@ -211,6 +214,7 @@ pub async fn create(
         arriving: arriving.map(|transfer| Arriving { transfer, root }),
         feeds: None,
         cuts: Vec::new(),
+        may_be_collected: false,
     };
     record.save(tx, id);
     Ok(())
@@ -247,6 +251,14 @@ pub async fn feed(tx: &Txn, clone: &str, parent: &str) -> Result<(), CatalogErro
 }
 
 impl DiskState {
+    /// Takes in that none of the disk's chunks is missing, so that none was collected after a backup.
+    pub async fn note_whole(tx: &Txn, id: &str) -> Result<(), CatalogError> {
+        if let Some(record) = tx.get::<DiskRecord>(id).await?.filter(|it| it.may_be_collected) {
+            tx.put(id, &DiskRecord { may_be_collected: false, ..record });
+        }
+        Ok(())
+    }
+
     /// For a profile that has been lost. An attached disk hears of it at its next fold.
     pub async fn forget_profile(tx: &Txn, id: &str) -> Result<(), CatalogError> {
         if let Some(mut record) = DiskRecord::load(tx, id).await? {
@@ -278,6 +290,7 @@ pub fn had_left_out(dump: &Dump, id: &str) -> Result<bool, CatalogError> {
 pub fn after_restore(dump: &mut Dump) -> Result<(), CatalogError> {
     for (id, mut record) in dump.list::<DiskRecord>()? {
         (record.holder, record.journal.from_backup) = (None, true);
+        record.may_be_collected = true;
         dump.put(&id, &record);
     }
     Ok(())

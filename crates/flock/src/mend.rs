@@ -9,7 +9,7 @@ mod tests;
 use std::collections::{BTreeMap, HashSet};
 use std::time::{Duration, Instant};
 
-use catalog::Txn;
+use catalog::{Restored, Txn};
 use format::{Fingerprint, Name, Root};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
@@ -394,6 +394,10 @@ async fn examine(flocks: &Flocks, path: &str, profiles: Profiles) -> Result<Dama
     let before = states(flocks, path).await?;
     let (mut broken, mut lost) =
         flocks.broken_and_lost(before.iter().flat_map(|state| state.1.clone()).collect()).await?;
+    let present = before.iter().find(|state| state.0.is_none());
+    if present.is_some_and(|state| state.1.iter().all(|root| !broken.contains(root))) {
+        flocks.transact(|tx| async move { note_whole_disks(&tx, path).await }).await?;
+    }
     // A node that has been given up since had already denied their chunks.
     let known = flocks.catalog().get::<Damage>(path).await?.unwrap_or_default();
     lost.extend(known.roots.iter().take(known.roots_proven).filter(|root| broken.contains(root)));
@@ -417,6 +421,18 @@ async fn examine(flocks: &Flocks, path: &str, profiles: Profiles) -> Result<Dama
         damage.newest_examined = before.into_iter().rev().find_map(|state| state.0);
     }
     Ok(damage)
+}
+
+/// Folds since the look only added to whole roots, and disks made since are from no backup.
+async fn note_whole_disks(tx: &Txn, path: &str) -> Result<()> {
+    if tx.get::<Restored>(Restored::KEY).await?.is_some()
+        && let Some(disks) = tx.get::<Flock>(path).await?.and_then(|flock| flock.disks)
+    {
+        let ids = Vec::from_iter(disks.vms.iter().flat_map(|vm| disks.ids(vm)));
+        try_join_all(Vec::from_iter(ids.iter().map(|id| disk::DiskState::note_whole(tx, id))))
+            .await?;
+    }
+    Ok(())
 }
 
 /// Takes `broken` boot profiles out of a snapshot, or else the present state. They are only hints,

@@ -37,7 +37,7 @@ pub struct Restored {
     pub snapshot: String,
     /// The snapshot that holds the state that was replaced.
     pub saved_as: Option<String>,
-    /// The flock that holds that state instead, if it was running and had not all arrived.
+    /// The flock that keeps the replaced disks, if their last writes lie over data that is out of reach.
     #[serde(default)]
     pub set_aside_as: Option<String>,
 }

@@ -105,9 +105,8 @@ impl Verify {
 
 fn saved_as(done: &Restored) -> String {
     let saved = done.saved_as.iter().map(|name| format!(" The state before is kept as @{name}."));
-    let aside = done
-        .set_aside_as
-        .iter()
-        .map(|name| format!(" The flock that was arriving is now named {name}."));
+    let aside = done.set_aside_as.iter().map(|name| {
+        format!(" Its disks lacked data, and are kept with all their writes as the flock {name}.")
+    });
     saved.chain(aside).collect()
 }

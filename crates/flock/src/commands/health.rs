@@ -34,6 +34,15 @@ impl Flocks {
         lost.extend(
             damage.iter().filter_map(|(flock, it)| describe_out_of_reach(flock, it, absentees)),
         );
+        if damage.iter().any(|(_, it)| !it.out_of_reach.is_empty())
+            && self.catalog().get::<site::Reprieve>(site::Reprieve::KEY).await?.is_some()
+        {
+            lost.push(
+                "what was collected after the catalog's backup is out of reach too; `rm` that, or \
+                 `restore` a whole snapshot over it"
+                    .into(),
+            );
+        }
         if losses.iter().any(|(_, loss)| loss.surveyed < loss.floor) || is_behind {
             lost.push("chunks may have been lost; wait while the snapshots are checked".into());
         }

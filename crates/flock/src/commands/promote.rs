@@ -12,7 +12,7 @@ use crate::flocks::{Once, optional_name};
 use crate::handover::{Ask, Standing, Term};
 use crate::protect::notice::relay;
 use crate::records::{
-    Flock, Halt, Job, Key, Label, Outcome, Outgoing, Remnant, Rescue, Schedule, Task, random_id,
+    Flock, Halt, Job, Key, Label, Outcome, Outgoing, Remnant, Rescue, Schedule, Task,
 };
 use crate::runner::{Runner, interrupt};
 use crate::transfer::wire::{Answer, Body, Letter};
@@ -85,14 +85,14 @@ impl Flocks {
             let is_salvage = unfoldable.give_up(&tx, &mut flock).await?;
             flock.require_idle()?;
             let why = if is_salvage { Rescue::Salvaged } else { Rescue::BeforePromote };
-            let (name, saved_as) = match chosen {
-                Some((label, description)) => {
-                    let saved_as = flock.save_later_writes(&tx, why).await?;
-                    flock.set_disks(&tx, &description, None).await?;
-                    (label.name, saved_as.map(|name| name.to_string()))
-                }
-                None => (renew_disks(&tx, &mut flock, why).await?, None),
+            let stays_mixed = chosen.is_none() && flock.disks.iter().any(|disks| disks.is_mixed);
+            let ((Label { name, .. }, description), saved_as) = match chosen {
+                Some(chosen) => (chosen, flock.save_later_writes(&tx, why).await?),
+                None => (save_present(&tx, &mut flock, why).await?, None),
             };
+            let aside = aside.or(unfoldable.set_aside(&mut flock, why, &self.name)?);
+            flock.set_disks(&tx, &description, None).await?;
+            flock.disks.iter_mut().for_each(|disks| disks.is_mixed = stays_mixed);
             let away = recover::said_to_be_away(&tx, &flock).await?;
             let before = away.unwrap_or(flock.standing.term.clone());
             let job = self.raise_term(&tx, &mut flock, Some(&name)).await?;
@@ -105,7 +105,7 @@ impl Flocks {
             Ok(Restored {
                 flock: key.to_string(),
                 snapshot: name.to_string(),
-                saved_as,
+                saved_as: saved_as.map(|name| name.to_string()),
                 set_aside_as: aside.map(|aside| aside.key.to_string()),
             })
         })
@@ -129,14 +129,9 @@ impl Flocks {
         if let Some(holder) = flock.busy.take() {
             interrupt(tx, &holder).await?;
         }
-        let (lineage, stem) = (random_id(), flock.key.name.chars().take(24).collect::<String>());
-        let key = flock.key.sibling(&Name::new(format!("{stem}-aside-{}", &lineage[..8]))?);
-        incoming::depend(tx, disks.arriving.as_ref(), &key).await?;
-        let mut aside = Flock {
-            disks: Some(disks),
-            isolated: true,
-            ..Flock::new(key, lineage, Standing::founded(&self.name))
-        };
+        let arriving = disks.arriving.clone();
+        let mut aside = flock.aside(disks, &self.name)?;
+        incoming::depend(tx, arriving.as_ref(), &aside.key).await?;
         let mut job = Job::new(&self.name, &aside, Task::Stop(Halt::Force));
         job.seize(&mut aside);
         self.enqueue(tx, &job, None);
@@ -288,14 +283,9 @@ async fn contents(tx: &Txn, flock: &Flock, name: Name) -> Result<(Label, Descrip
     Ok((entry.label.clone(), flock.contents(tx, entry).await?))
 }
 
-/// Saves the present state, and replaces it with that snapshot. Disks that were mixed stay so.
-async fn renew_disks(tx: &Txn, flock: &mut Flock, why: Rescue) -> Result<Name> {
-    let was_mixed = flock.disks.as_ref().is_some_and(|disks| disks.is_mixed);
+async fn save_present(tx: &Txn, flock: &mut Flock, why: Rescue) -> Result<(Label, Description)> {
     let name = flock.save_disks(tx, why).await?.ok_or_else(|| no_copy(&flock.key))?;
-    let (label, description) = contents(tx, flock, name).await?;
-    flock.set_disks(tx, &description, None).await?;
-    flock.disks.iter_mut().for_each(|disks| disks.is_mixed = was_mixed);
-    Ok(label.name)
+    contents(tx, flock, name).await
 }
 
 /// Trades terms with every paired site. Succeeds once none is writing under an earlier one, and

@@ -42,7 +42,8 @@ impl Flocks {
         request: RestoreRequest,
     ) -> Result<Restored> {
         let (key, name) = (&Key::new(project, flock), &Name::new(&request.snapshot)?);
-        let once = Once::new("restore", key, &request, request.request_id.as_ref())?;
+        let once =
+            Once::new("restore", key, &request, request.request_id.as_ref())?.despite_quota();
         let unfoldable = &self.fold_stranded(key).await?;
         self.once(&once, |tx| async move {
             let mut flock = Flock::load(&tx, key).await?;
@@ -53,15 +54,19 @@ impl Flocks {
             let description = flock.contents_to_boot(&tx, &entry).await?;
             let why = if is_salvage { Rescue::Salvaged } else { Rescue::BeforeRestore };
             let saved_as = flock.save_disks(&tx, why).await?;
+            let aside = unfoldable.set_aside(&mut flock, why, &self.name)?;
             incoming::depend(&tx, entry.arriving.as_ref(), key).await?;
             flock.set_disks(&tx, &description, entry.arriving).await?;
             flock.save(&tx);
+            Box::pin(self.enforce_quota(&tx)).await?;
+            // It saves writes, so a quota has no say in it.
+            aside.iter().for_each(|aside| aside.save(&tx));
             let saved_as = saved_as.map(|name| name.to_string());
             Ok(Restored {
                 flock: key.to_string(),
                 snapshot: name.to_string(),
                 saved_as,
-                set_aside_as: None,
+                set_aside_as: aside.map(|aside| aside.key.to_string()),
             })
         })
         .await

@@ -13,7 +13,8 @@ use format::Name;
 use futures::future::try_join_all;
 use host::HostError;
 
-use crate::records::{Disks, Flock, Halt, Job, Key, Outcome, Progress, Task};
+use crate::handover::Standing;
+use crate::records::{Disks, Flock, Halt, Job, Key, Outcome, Progress, Rescue, Task, random_id};
 use crate::runner::{Runner, interrupt};
 use crate::transfer::outgoing;
 use crate::{Error, Flocks, Result};
@@ -162,9 +163,13 @@ async fn end_cut(tx: &Txn, job: &mut Job, flock: &mut Flock) -> Result<bool> {
     Ok(true)
 }
 
-/// The disks of a stranded flock that can never be folded, with their attachments. The rest have been.
 #[derive(Default)]
-pub struct Unfoldable(Option<BTreeMap<DiskId, u64>>);
+pub struct Unfoldable {
+    /// The disks of a stranded flock that cannot be folded, with their attachments. The rest have been.
+    disks: Option<BTreeMap<DiskId, u64>>,
+    /// The flock's mode, if any of them is [doubtful](DiskError::Doubtful).
+    doubtful: Option<host::Mode>,
+}
 
 impl Flocks {
     /// Tries each fold of a stranded flock once more, for a command that replaces its disks.
@@ -173,19 +178,25 @@ impl Flocks {
             let Some(flock) = Flock::find(&tx, key).await? else { return Ok(None) };
             let waits_for_link = flock.arriving().is_some() && flock.busy.is_some();
             match flock.mode().is_some() && !waits_for_link && is_stranded(&tx, &flock).await? {
-                true => unsettled(&tx, &flock).await.map(Some),
+                true => Ok(Some((unsettled(&tx, &flock).await?, flock.mode()))),
                 false => Ok(None),
             }
         };
-        let Some(open) = self.transact(read).await? else { return Ok(Unfoldable(None)) };
-        let mut lost = BTreeMap::new();
+        let Some((open, mode)) = self.transact(read).await? else {
+            return Ok(Unfoldable::default());
+        };
+        let (mut lost, mut doubtful) = (BTreeMap::new(), None);
         for (id, attachment) in open {
             match disk::fence(&self.site, &self.link, &id, Some(attachment)).await {
                 Err(DiskError::Damaged(_)) => _ = lost.insert(id, attachment),
+                Err(DiskError::Doubtful(_)) => {
+                    lost.insert(id, attachment);
+                    doubtful = mode;
+                }
                 settled => _ = settled?,
             }
         }
-        Ok(Unfoldable(Some(lost)))
+        Ok(Unfoldable { disks: Some(lost), doubtful })
     }
 }
 
@@ -194,7 +205,7 @@ impl Unfoldable {
     /// writes up. The same transaction must replace its disks.
     pub async fn give_up(&self, tx: &Txn, flock: &mut Flock) -> Result<bool> {
         // A job that can finish is left to.
-        let lost = self.0.as_ref().filter(|lost| !lost.is_empty() || flock.busy.is_none());
+        let lost = self.disks.as_ref().filter(|lost| !lost.is_empty() || flock.busy.is_none());
         let Some(lost) = lost else { return Ok(false) };
         if !is_stranded(tx, flock).await? || unsettled(tx, flock).await? != *lost {
             return Ok(false);
@@ -202,6 +213,28 @@ impl Unfoldable {
         flock.busy = None;
         flock.set_mode(None);
         Ok(!lost.is_empty())
+    }
+
+    /// Once what was given up has been saved for the reason `why`, makes the disks a flock of their own
+    /// if they may yet be folded. The caller saves both.
+    pub fn set_aside(&self, flock: &mut Flock, why: Rescue, home: &Name) -> Result<Option<Flock>> {
+        let mode = self.doubtful.filter(|_| why == Rescue::Salvaged);
+        let disks = flock.disks.take_if(|_| mode.is_some());
+        // Mixed disks are unlocked only by restoring a snapshot, and these will have none.
+        disks.map(|disks| flock.aside(Disks { mode, is_mixed: false, ..disks }, home)).transpose()
+    }
+}
+
+impl Flock {
+    /// A new flock for disks that have been taken from this one.
+    pub(super) fn aside(&self, disks: Disks, home: &Name) -> Result<Self> {
+        let (lineage, stem) = (random_id(), self.key.name.chars().take(24).collect::<String>());
+        let key = self.key.sibling(&Name::new(format!("{stem}-aside-{}", &lineage[..8]))?);
+        Ok(Self {
+            disks: Some(disks),
+            isolated: true,
+            ..Self::new(key, lineage, Standing::founded(home))
+        })
     }
 }
 

@@ -10,10 +10,10 @@ use catalog::{CatalogError, Members, Node, NodeState, Restored, Role};
 use format::Name;
 use tokio::time::{Instant, sleep_until};
 
+use crate::Site;
 use crate::balance::{HeavyRack, heavy_rack};
 use crate::layout::{Layout, Member};
 use crate::plan::{Outages, Settings, is_pressing, replan, wanted_members};
-use crate::{Reprieve, Site};
 
 const POLL_MIN: Duration = Duration::from_millis(50);
 const POLL_MAX: Duration = Duration::from_secs(5);
@@ -206,12 +206,7 @@ impl Planner {
                 crate::loss::note_layout(&tx, current, layout).await?;
             }
             let version = tx.next_number(replaces.unwrap_or(0)).await?;
-            let mut layout = Layout { version, ..layout.clone() };
-            // A backup pins data that the site has since collected, and that must count as lost.
-            if !layout.absentees.is_empty() && Reprieve::holds(&tx).await? {
-                layout.absentees.clear();
-            }
-            tx.put(Layout::KEY, &layout);
+            tx.put(Layout::KEY, &Layout { version, ..layout.clone() });
             Ok(Some(version))
         };
         if let Some(version) = self.site.catalog().transact(swap).await? {

@@ -1,0 +1,51 @@
+"""A flock that comes from a catalog's backup can be set back while a node is given up, and yet a flushed write to part of a block that only that node has is kept.
+
+Needs cc. The quota has no room for more disks. PROMOTE=1 sets it back with `promote`. In the control the node returns first."""
+
+import os
+
+from cluster import uris
+from given_up import give_up_last_copy
+from nbd import Disk
+from partitioned_sites import ALL
+from sites_by_hand import main
+from verdict import need
+
+AT, STORES, PROMOTE = 1 << 20, ["s1", "s2", "s3", "s4"], "PROMOTE" in os.environ
+
+
+def trial(s, control):
+    images = {vm: bytearray(os.urandom(2 << 20)) for vm in ("a", "b")}
+    s.site("east", {"head": "catalog,link,host", **dict.fromkeys(STORES, "storage")})
+    if PROMOTE:  # With its partner silent, the flock is never confirmed.
+        s.site("west", {"w": ALL})
+        s.run("site", "pair", "east", "west")
+        s.stop("w")
+    s.load("east", "f", images)
+    s.run("project", "set", "east", "default", "--disk", "4MiB")
+    need(lambda: s.run("verify", "east:f@one")["copies_min"] == 3, 30, "three copies")
+    keeper = give_up_last_copy(s, STORES, images["a"][AT + 100 : AT + 200])
+    found = need(lambda: uris(s.run("launch", "east:f", "--disks-only")), 60, "the launch")
+    for (vm, _), uri in found.items():
+        disk = Disk(uri, timeout=60)
+        images[vm][AT : AT + 512] = sector = os.urandom(512)
+        disk.write(AT, sector), disk.flush(), disk.close()
+    s.run("site", "backup", "east", "backup.json")
+    s.stop("head"), s.restore("head", "backup.json"), s.start("head")
+    if control:
+        s.start(keeper)
+    command = ("promote", "east:f@one", "--force") if PROMOTE else ("restore", "east:f@one")
+    done = need(lambda: s.run(*command), 90, "the flock to be set back")
+    if not control:
+        s.start(keeper)
+    need(lambda: s.run("verify", "east:f@one")["ok"], 60, "the block to be back")
+    kept = f"f@{done['saved_as']}"
+    if done["set_aside_as"]:
+        kept = done["set_aside_as"].removeprefix("default/")
+        need(lambda: s.run("gc", "east"), 60, "a cycle"), s.run("gc", "east")
+        need(lambda: s.run("stop", f"east:{kept}"), 60, "the fold")
+    is_kept = s.export(f"east:{kept}") == images
+    return is_kept, f"with {keeper} back, {kept} {'has' if is_kept else 'lacks'} the writes"
+
+
+main(trial)
