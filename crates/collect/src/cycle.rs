@@ -1,13 +1,13 @@
 //! One cycle, from the coordinator's side. Its own work grows with the pins and the nodes only.
 
-use std::collections::HashSet;
+use std::collections::{BTreeSet, HashSet};
 use std::ops::ControlFlow;
 
 use catalog::{CatalogError, Restored, Txn};
 use format::Name;
 use futures::future::join_all;
 use rpc::{Method, Peer, Release};
-use site::{Generation, HoldRecord, Pin, Reprieve, Site};
+use site::{Generation, HoldRecord, Partition, Pin, Reprieve, Site};
 
 use crate::holds::{self, Holds};
 use crate::plan::Plan;
@@ -122,7 +122,7 @@ impl Cycle {
         let (mut unfound, layout) = (plan.unfound(&missing), site.fresh_layout().await?);
         let confirmed = unfound.is_empty();
         unfound.retain(|&at| layout.iter().all(|layout| plan.all_looked(layout, at, &missing)));
-        let (count, sum) = (unfound.len(), unfound.into_iter().fold(0, u64::wrapping_add));
+        let (count, sum) = (unfound.len(), unfound.iter().copied().fold(0, u64::wrapping_add));
 
         let finished = Finished { cycle: self.number, generation };
         self.sweep = catalog.transact(|tx| finish(tx, finished, bounds)).await?;
@@ -133,9 +133,7 @@ impl Cycle {
             self.report.warnings.push(warning.into());
         } else {
             note_holes(&site, Some(Holes::Chunks { count, sum })).await?;
-            let warning = "some pinned chunks were found on no node, so no map was resealed; \
-                           `status` names the damaged snapshots";
-            self.report.warnings.push(warning.into());
+            self.report.warnings.push(describe_unfound(&site, &unfound));
         }
         let stamp = confirmed.then_some(generation);
         let reseal = Reseal { cycle: self.number, stamp, below: bounds.seals };
@@ -248,6 +246,23 @@ impl Cycle {
         });
         answers.collect()
     }
+}
+
+fn describe_unfound(site: &Site, prefixes: &BTreeSet<u64>) -> String {
+    let partitions = BTreeSet::from_iter(prefixes.iter().map(|&at| Partition::of_prefix(at)));
+    let absentees = site.absentees();
+    let unasked = Vec::from_iter(partitions.into_iter().map(|it| absentees.and_stand_ins_for(it)));
+    if unasked.iter().any(BTreeSet::is_empty) {
+        return "some pinned chunks were found on no node, so no map was resealed; `status` names \
+                the damaged snapshots"
+            .into();
+    }
+    let names = BTreeSet::from_iter(unasked.iter().flatten().map(Name::as_str));
+    format!(
+        "some pinned chunks are out of reach, and may be on {}, so no map was resealed; start each, \
+         or remove it if it is lost",
+        Vec::from_iter(names).join(" or ")
+    )
 }
 
 pub(crate) async fn history(tx: &Txn) -> Result<History, CatalogError> {

@@ -329,9 +329,7 @@ async fn look_into(flocks: &Flocks, doubted: &[Fingerprint]) -> Result<()> {
         let lost = lacking(&states, &lost);
         for name in lacking(&states, &broken) {
             let (key, finding) = (&flock.key, Finding::of(true, lost.contains(&name)));
-            flocks
-                .transact(|tx| async move { note_finding(&tx, key, name, finding).await })
-                .await?;
+            flocks.transact(|tx| async move { note_lack(&tx, key, name, finding).await }).await?;
         }
     }
     outcome?;
@@ -535,25 +533,33 @@ impl Finding {
 }
 
 /// Takes in that a snapshot, or else the present state, has just been found whole or damaged.
-pub async fn note(tx: &Txn, key: &Key, snapshot: Option<&Name>, is_whole: bool) -> Result<()> {
-    note_finding(tx, key, snapshot, Finding::of(!is_whole, true)).await
-}
-
-async fn note_finding(
+pub async fn note(
     tx: &Txn,
     key: &Key,
     snapshot: Option<&Name>,
-    finding: Finding,
+    contents: &Description,
+    is_whole: bool,
 ) -> Result<()> {
-    let is_whole = finding == Finding::Whole;
+    if !is_whole {
+        return note_lack(tx, key, snapshot, Finding::Lost).await;
+    }
+    let mut damage = tx.get::<Damage>(&key.path()).await?.unwrap_or_default();
+    if damage.lists(snapshot) {
+        mark(&mut damage, snapshot, Finding::Whole);
+        // Any root may have been mended with it. But a proof cannot be repeated once a node is given up.
+        let (whole, lists_more) = (contents.roots(), !damage.is_of_profiles_only());
+        damage.roots.truncate(damage.roots_proven);
+        damage.roots.retain(|root| lists_more && !whole.contains(root));
+        damage.roots_proven = damage.roots.len();
+    }
+    save(tx, &key.path(), &damage).await
+}
+
+async fn note_lack(tx: &Txn, key: &Key, snapshot: Option<&Name>, finding: Finding) -> Result<()> {
     let known = tx.get::<Damage>(&key.path()).await?.unwrap_or_default();
     let mut damage = known.clone();
     mark(&mut damage, snapshot, finding);
-    if is_whole && damage != known {
-        // Any of them may be what has been mended.
-        (damage.roots, damage.roots_proven) = Default::default();
-    }
-    if !is_whole && damage != known {
+    if damage != known {
         Loss::record(tx).await?;
     }
     save(tx, &key.path(), &damage).await

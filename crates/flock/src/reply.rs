@@ -157,6 +157,9 @@ pub struct Verified {
     pub copies_min: u8,
     /// The disks and files with missing chunks, as `VM/NAME`.
     pub damaged: Vec<String>,
+    /// The storage nodes that are down or given up, and may have the missing chunks.
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub may_be_on: Vec<String>,
 }
 
 /// What a copy or a move would cost.

@@ -85,7 +85,11 @@ impl Verify {
         let done: Verified = spin(format!("verify {target}"), client.post(&route, &which)).await?;
         let copies = done.copies.iter().enumerate().filter(|(_, chunks)| **chunks > 0);
         let copies = copies.map(|(copies, chunks)| [copies.to_string(), chunks.to_string()]);
-        let verdict = if done.ok { "is whole" } else { "is damaged" };
+        let verdict = match (done.ok, done.may_be_on.is_empty()) {
+            (true, _) => "is whole",
+            (false, true) => "is damaged",
+            (false, false) => "is partly out of reach",
+        };
         let (size, copies) = (bytes(done.bytes), table(["COPIES", "CHUNKS"], copies));
         let text = format!("{target} {verdict} ({size} read).\n{copies}");
         if done.ok {
@@ -94,6 +98,11 @@ impl Verify {
         let disks = done.damaged.join(", ");
         let error = match done.missing {
             0 => format!("the map of {disks} does not fit its chunks; import the image again"),
+            missing if !done.may_be_on.is_empty() => format!(
+                "{missing} chunks of {disks} have no good copy within reach, but may be on {}; start \
+                 any storage node that is down, or remove it if it is lost",
+                done.may_be_on.join(" or ")
+            ),
             missing => format!(
                 "{missing} chunks of {disks} have no good copy; start any storage node that is down, \
                  or copy the snapshot again from the other site"

@@ -14,7 +14,7 @@ use format::{BLOCK_BYTES, Extent, FANOUT, Fingerprint, Name, Page, Root};
 use futures::{StreamExt, stream};
 use rpc::Router;
 use serde::{Deserialize, Serialize};
-use site::{Loss, Site};
+use site::{Damage, Loss, Site};
 
 use super::lease::Lease;
 use crate::flocks::heir;
@@ -222,13 +222,29 @@ impl Flocks {
         });
         let verify = async {
             let loss = self.catalog().get::<Loss>(Loss::KEY).await?.unwrap_or_default();
-            let verified = self.verify_all(flock, &export).await?;
+            let mut verified = self.verify_all(flock, &export).await?;
+            if verified.missing > 0 {
+                verified.may_be_on = self.unasked(key, &export).await?;
+            }
             self.note_verified(key, &export, verified.ok, loss).await.map(|()| verified)
         };
         let verified = verify.await;
         drop(walking);
         let _ = lease.await;
         verified
+    }
+
+    /// The storage nodes that are down or given up, unless the state is known to have lost a chunk.
+    async fn unasked(&self, key: &Key, export: &Export) -> Result<Vec<String>> {
+        let damage = self.catalog().get::<Damage>(&key.path()).await?.unwrap_or_default();
+        let (members, state) = (self.members(), Name::new(&export.snapshot).ok());
+        if damage.lists(state.as_ref()) && !damage.is_out_of_reach(state.as_ref()) {
+            return Ok(Vec::new());
+        }
+        let mut names = self.site.absentees().all();
+        let stores = members.with_role(Role::Storage).map(|node| node.name.clone());
+        names.extend(stores.filter(|name| !members.is_up(name)));
+        Ok(names.iter().map(Name::to_string).collect())
     }
 
     /// Records what a walk found, as far as that still holds. `loss` is from before it began.
@@ -260,7 +276,7 @@ impl Flocks {
                     return if ok { Ok(()) } else { Ok(Loss::record(&tx).await?) };
                 }
             }
-            mend::note(&tx, key, snapshot.as_ref(), ok).await
+            mend::note(&tx, key, snapshot.as_ref(), &export.description, ok).await
         })
         .await
     }

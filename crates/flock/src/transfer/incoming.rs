@@ -295,7 +295,7 @@ async fn list_whole(tx: &Txn, job: &mut Received, cargo: &Cargo) -> Result<bool>
             Some(mut flock) => {
                 flock.put_snapshot(tx, label, &cargo.description, None);
                 Schedule::note_arrival(tx, &flock, label).await?;
-                mend::note(tx, &flock.key, Some(&label.name), true).await?;
+                mend::note(tx, &flock.key, Some(&label.name), &cargo.description, true).await?;
                 flock.save(tx);
             }
             // It was whole already, so its deletion did not end this job.

@@ -82,6 +82,17 @@ impl Absentees<'_> {
         self.with(|partitions| partitions.contains(Partition::of(id)))
     }
 
+    /// Those that may have chunks of the partition, with its stand-ins that are down.
+    pub fn and_stand_ins_for(&self, partition: Partition) -> BTreeSet<Name> {
+        let (mut names, members) = (self.with(|it| it.contains(partition)), self.site.members());
+        if let Some(layout) = &self.earlier {
+            let stand_ins = layout.stand_ins(partition).iter().map(|at| &layout.members[at].name);
+            let is_down = |name: &&Name| members.get(name).is_some() && !members.is_up(name);
+            names.extend(stand_ins.filter(is_down).cloned());
+        }
+        names
+    }
+
     fn with(&self, is_meant: impl Fn(&Partitions) -> bool) -> BTreeSet<Name> {
         let (now, members) = (self.site.absentees().earlier, self.site.members());
         let stores = |name| members.get(name).is_some_and(|node| node.has(Role::Storage));
