@@ -84,6 +84,8 @@ pub struct Node {
     pub lost: Mutex<Lost>,
     /// Copies whose last read failed. They count as absent, but stay until they are replaced.
     pub unreadable: Mutex<HashMap<Fingerprint, Place>>,
+    /// Held to change the file that lists them, so that a rewrite drops no addition.
+    pub listing_unreadable: Mutex<()>,
     pub losses: tokio::sync::watch::Sender<u64>,
     pub wake: Wake,
     /// Last, so that the lock outlives everything that touches the folder.

@@ -64,6 +64,7 @@ fn open_once(dir: &Path, options: &Options, losses: &Sender<u64>) -> Result<Node
         compacting: Default::default(),
         lost: Default::default(),
         unreadable: Default::default(),
+        listing_unreadable: Default::default(),
         losses: losses.clone(),
         wake: Default::default(),
         _folder_lock: folder_lock,

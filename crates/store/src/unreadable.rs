@@ -41,16 +41,18 @@ impl Node {
         Ok(())
     }
 
+    /// A power cut before the sync forgets only a copy that has yet to be reported.
     fn list_as_unreadable(&self, id: Fingerprint) -> io::Result<()> {
-        File::options()
-            .append(true)
-            .create(true)
-            .open(self.dir.join(FILE))?
-            .write_all(id.as_bytes())
+        let turn = self.listing_unreadable.lock();
+        let mut file = File::options().append(true).create(true).open(self.dir.join(FILE))?;
+        file.write_all(id.as_bytes())?;
+        drop(turn);
+        file.sync_data()?;
+        File::open(&self.dir)?.sync_all()
     }
 
-    /// Also syncs what has been appended, for which no read should wait.
     fn save_unreadable(&self) -> io::Result<()> {
+        let _turn = self.listing_unreadable.lock();
         let ids = BTreeSet::from_iter(self.unreadable.lock().keys().copied());
         let path = self.dir.join(FILE);
         if ids.is_empty() {
