@@ -9,6 +9,7 @@ instead of 0.3 s, and once failed after 81 s.
 
 **Not taken.** Letting the denial stand. A page that has just arrived looks like one that was lost, denied and repaired.
 
-**Test.** The case of this name.
+**Test.** The case of this name. The setting `Mended` of `ballot_model.rs` checks the rule, and misses a page if the denial stands (`LetTheDenialOfAnArrivalStand`).
+It also found [a gap](promise-gc-misses-page-that-a-repaired-stand-in-hands-over.md).
 
 **Cost.** The reply to `collect.stands-by.v1`, which no release has, is a list.

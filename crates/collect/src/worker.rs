@@ -220,8 +220,10 @@ impl Worker {
             };
             wire::call(site, node, &StandsBy { cycle, denied }).await
         };
-        let stand_by = Vec::from_iter(denials.into_iter().map(stands_by));
-        let (caught_up, stand_by) = futures::join!(join_all(caught_up), join_all(stand_by));
+        let ask_all = || join_all(Vec::from_iter(denials.clone().into_iter().map(&stands_by)));
+        let (caught_up, mut stand_by) = futures::join!(join_all(caught_up), ask_all());
+        // A stand-in may have been repaired and have handed its copy to owners that had already answered.
+        stand_by.extend(ask_all().await);
         let arrived = Option::<Vec<_>>::from_iter(stand_by.into_iter().map(|it| it.ok().flatten()));
         let is_founded = keepers.iter().all(|keepers| keepers.len() > 1)
             && caught_up.iter().all(|answer| matches!(answer, Ok(true)));

@@ -7,7 +7,8 @@
 //!
 //! The reader may presume, with or without racks, or be certain while a disk forgets the chunk, or
 //! presume as a collection cycle does: only if the site has settled since a disk last forgot, which
-//! it may do while any of the owners are full.
+//! it may do while any of the owners are full. Where a copy can go bad and be repaired, the cycle then asks
+//! each node that denied the chunk whether it has lost it, or has it by now.
 //! Versions, which deal with disks that are wiped during a write, and the choice of marks have checks of their own.
 
 use stateright::{Checker, Model, Property};
@@ -32,6 +33,8 @@ enum Break {
     TakeAnySettlementForTheSame,
     TakeTheWordOfTheFull,
     BelieveADamagedNode,
+    LetTheDenialOfAnArrivalStand,
+    AskDeniersOnce,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -45,6 +48,8 @@ enum Setting {
     Settling,
     /// As `Settling`, but the node finds its copy damaged, which does not unsettle the site.
     Damaged,
+    /// As `Damaged`, but the node forgets its loss once repaired. The chunk starts out pinned.
+    Mended,
     /// The partition is moving from owners 1 and 2 to the other two nodes, which leaves no stand-in.
     Moving {
         presumes: bool,
@@ -69,7 +74,9 @@ struct State {
     ballot: Ballot,
     pinned: bool,
     has_forgotten: bool,
+    /// The node that lists its copy as lost.
     damaged: Option<usize>,
+    inquiry: Option<Inquiry>,
     /// The owners that the site has settled without, if it has.
     settlement: Option<Row>,
     /// `settlement`, and whether a node had restarted, when the reader began.
@@ -77,11 +84,20 @@ struct State {
     read: Option<Verdict>,
 }
 
+/// Asks the nodes that denied the chunk whether they stand by that.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+struct Inquiry {
+    unanswered: [bool; NODES],
+    /// Who is asked once those have all answered.
+    next: [bool; NODES],
+}
+
 #[derive(Clone, Debug, PartialEq)]
 enum Action {
     Step,
     Answer(usize),
     Lag(usize),
+    StandBy(usize),
     StopOrStart(usize),
     Offer { from: usize, to: usize },
     HandOver(usize),
@@ -97,6 +113,10 @@ impl Site {
         matches!(self.1, Setting::Moving { .. })
     }
 
+    fn has_damage(&self) -> bool {
+        matches!(self.1, Setting::Damaged | Setting::Mended)
+    }
+
     fn stand_ins(&self) -> std::ops::Range<usize> {
         if self.is_moving() { NODES..NODES } else { STAND_INS }
     }
@@ -108,10 +128,15 @@ impl Site {
         ballot
     }
 
+    fn read_without_presuming(&self, state: &mut State) {
+        (state.began_with, state.ballot) = (Some((None, true)), self.ballot());
+        state.inquiry = None;
+    }
+
     fn step(&self, state: &mut State) -> Option<()> {
         let ballot = &mut state.ballot;
         let is_rash = self.0 == Some(Break::PresumeOfAForgetfulDisk);
-        let has_restarted = state.has_forgotten && state.damaged.is_none();
+        let has_restarted = state.has_forgotten && !self.has_damage();
         if state.pinned
             && let (Some(full), _) =
                 *state.began_with.get_or_insert((state.settlement, has_restarted))
@@ -123,10 +148,6 @@ impl Site {
             Some(Break::TakeAnySettlementForTheSame) => state.settlement.is_some(),
             _ => state.began_with.is_none_or(|then| then.0.is_some() && then.1 == has_restarted),
         };
-        let has_denied = |node| ballot.vote(node).is_some_and(Vote::is_denial);
-        let is_founded = stayed_settled
-            && (self.0 == Some(Break::BelieveADamagedNode)
-                || !state.damaged.is_some_and(has_denied));
         ballot.presumes = is_rash
             || (!matches!(self.1, Setting::Forgetful | Setting::Moving { presumes: false })
                 && state.began_with.is_none_or(|then| then.0.is_some()));
@@ -144,8 +165,17 @@ impl Site {
             }
             Step::Recount if self.0 == Some(Break::SkipTheRecount) => ballot.needs_recount = false,
             Step::Recount => ballot.recount(),
-            Step::Done(Verdict::No) if ballot.presumes && !is_founded && !is_rash => {
-                (state.began_with, state.ballot) = (Some((None, true)), self.ballot());
+            Step::Done(Verdict::No) if ballot.presumes && !stayed_settled && !is_rash => {
+                self.read_without_presuming(state);
+            }
+            Step::Done(Verdict::No)
+                if ballot.presumes && state.goal == Goal::Read && self.has_damage() =>
+            {
+                let deniers =
+                    std::array::from_fn(|node| ballot.vote(node).is_some_and(Vote::is_denial));
+                let next = deniers.map(|denied| denied && self.0 != Some(Break::AskDeniersOnce));
+                (state.inquiry, state.ballot) =
+                    (Some(Inquiry { unanswered: deniers, next }), self.ballot());
             }
             Step::Done(verdict) if state.pinned => state.read = Some(verdict),
             Step::Done(verdict) => {
@@ -217,10 +247,19 @@ impl Model for Site {
             pinned: false,
             has_forgotten: false,
             damaged: None,
+            inquiry: None,
             settlement: Some(Row::EMPTY),
             began_with: None,
             read: None,
         };
+        if self.1 == Setting::Mended {
+            let pinned = |second: usize| {
+                let mut state = State { pinned: true, goal: Goal::Read, ..start(Copy::None, None) };
+                (state.copies[0], state.copies[second]) = (Copy::Stamped, Copy::Stamped);
+                state
+            };
+            return vec![pinned(1), pinned(STAND_INS.start)];
+        }
         let excused = if self.1 == Setting::Damaged { 0..1 } else { 0..0 };
         let full = State { settlement: Some(excused.collect()), ..start(Copy::None, Some(0)) };
         vec![start(Copy::None, None), start(Copy::Stale, None), full]
@@ -230,14 +269,16 @@ impl Model for Site {
         if state.read.is_some() {
             return;
         }
-        actions.push(Action::Step);
+        actions.extend(state.inquiry.is_none().then_some(Action::Step));
         if self.1 == Setting::Settling && state.settlement.is_none() {
             // Owners 1 and 2 are alike, and owner 0 is like them unless it was full from the start.
             actions.extend((0..=COPIES).map(|full| Action::Settle { full: (0..full).collect() }));
         }
-        let forgets = matches!(self.1, Setting::Forgetful | Setting::Settling | Setting::Damaged);
+        let forgets = matches!(self.1, Setting::Forgetful | Setting::Settling) || self.has_damage();
         for node in 0..NODES {
             actions.extend([Action::Answer, Action::Lag, Action::StopOrStart].map(|act| act(node)));
+            let is_asked = state.inquiry.is_some_and(|inquiry| inquiry.unanswered[node]);
+            actions.extend(is_asked.then_some(Action::StandBy(node)));
             if forgets && state.pinned && !state.has_forgotten {
                 actions.push(Action::Forget(node));
             }
@@ -245,6 +286,8 @@ impl Model for Site {
                 actions.push(Action::Sweep(node));
                 actions.extend(self.stand_ins().contains(&node).then_some(Action::HandOver(node)));
                 let takers = OWNERS.filter(|&to| !state.down[to] && state.full != Some(to));
+                let mended = state.damaged.filter(|to| STAND_INS.contains(to) && !state.down[*to]);
+                let takers = takers.chain(mended.filter(|_| self.1 == Setting::Mended));
                 actions.extend(takers.map(|to| Action::Offer { from: node, to }));
             }
         }
@@ -254,6 +297,22 @@ impl Model for Site {
         let mut state = last.clone();
         match action {
             Action::Step => self.step(&mut state)?,
+            Action::StandBy(node) => {
+                let Inquiry { unanswered, next } = state.inquiry.as_mut()?;
+                unanswered[node] = false;
+                if !unanswered.contains(&true) {
+                    std::mem::swap(unanswered, next);
+                }
+                let has_lost = last.damaged == Some(node);
+                let has_arrived = last.copies[node] != Copy::None;
+                if (has_lost && self.0 != Some(Break::BelieveADamagedNode))
+                    || (has_arrived && self.0 != Some(Break::LetTheDenialOfAnArrivalStand))
+                {
+                    self.read_without_presuming(&mut state);
+                } else if !unanswered.contains(&true) {
+                    state.read = Some(Verdict::No);
+                }
+            }
             Action::Answer(node) => {
                 let asked = [Vote::Waiting, Vote::Late, Vote::Silent];
                 last.ballot.vote(node).filter(|vote| asked.contains(vote))?;
@@ -267,8 +326,10 @@ impl Model for Site {
             Action::Forget(node) => {
                 (state.copies[node], state.has_forgotten) = (Copy::None, true);
                 match self.1 {
-                    Setting::Damaged if last.copies[node] == Copy::None => return None,
-                    Setting::Damaged => state.damaged = Some(node),
+                    Setting::Damaged | Setting::Mended if last.copies[node] == Copy::None => {
+                        return None;
+                    }
+                    Setting::Damaged | Setting::Mended => state.damaged = Some(node),
                     _ => state.settlement = None,
                 }
             }
@@ -285,7 +346,12 @@ impl Model for Site {
                     .then(|| state.settlement = Some(full))?;
             }
             Action::StopOrStart(node) => state.down[node] ^= true,
-            Action::Offer { from, to } => state.copies[to] = last.copies[to].max(last.copies[from]),
+            Action::Offer { from, to } => {
+                state.copies[to] = last.copies[to].max(last.copies[from]);
+                if self.1 == Setting::Mended {
+                    state.damaged.take_if(|node| state.copies[*node] != Copy::None);
+                }
+            }
             Action::HandOver(node) => {
                 let excused =
                     |owner| last.down[owner] && self.0 == Some(Break::DeleteWithAnOwnerDown);
@@ -347,6 +413,12 @@ fn check(setting: Setting) {
     println!("{setting:?}: {} states", checker.unique_state_count());
 }
 
+fn assert_noticed(guard: Break, setting: Setting, promise: &'static str) {
+    let finish = stateright::HasDiscoveries::AnyFailures;
+    let checker = Site(Some(guard), setting).checker().finish_when(finish).spawn_bfs().join();
+    assert!(checker.discovery(promise).is_some(), "{guard:?} went unnoticed");
+}
+
 #[test]
 fn two_nodes_down_stall_no_writer_and_hide_no_chunk() {
     [Setting::Plain, Setting::Racks, Setting::Forgetful].into_iter().for_each(check);
@@ -373,6 +445,13 @@ fn a_cycle_misses_no_page_of_which_a_copy_is_damaged() {
 }
 
 #[test]
+fn a_cycle_misses_no_page_of_which_a_copy_is_damaged_and_repaired() {
+    assert_noticed(Break::LetTheDenialOfAnArrivalStand, Setting::Mended, FOUND);
+    assert_noticed(Break::AskDeniersOnce, Setting::Mended, FOUND);
+    check(Setting::Mended);
+}
+
+#[test]
 fn each_guard_is_needed() {
     for (guard, setting, promise) in [
         (Break::ReadAsALookUp, Setting::Plain, FOUND),
@@ -386,8 +465,6 @@ fn each_guard_is_needed() {
         (Break::TakeTheWordOfTheFull, Setting::Settling, FOUND),
         (Break::BelieveADamagedNode, Setting::Damaged, FOUND),
     ] {
-        let finish = stateright::HasDiscoveries::AnyFailures;
-        let checker = Site(Some(guard), setting).checker().finish_when(finish).spawn_bfs().join();
-        assert!(checker.discovery(promise).is_some(), "{guard:?} went unnoticed");
+        assert_noticed(guard, setting, promise);
     }
 }
