@@ -1,25 +1,61 @@
 //! The operator's programs for driving someone else's hypervisor.
 
-use std::path::Path;
+use std::path::{Path, PathBuf};
 use std::process::Stdio;
 use std::time::Duration;
 
 use format::Name;
 use tokio::process::Command;
 
-use crate::paths::{LaunchDir, RunDir};
+use crate::agent::process::Process;
+use crate::paths::{self, LaunchDir, RunDir};
 use crate::{Assignment, VmSpec};
 
 pub const START_TIME_MAX: Duration = Duration::from_secs(120);
+const LOOK_EVERY: Duration = Duration::from_millis(50);
+
+/// A file that names a hook's process until an agent has seen it end, since it may outlive its own.
+pub struct Trace(PathBuf);
+
+impl Trace {
+    pub fn of_start(dir: &LaunchDir) -> Self {
+        Self(dir.0.join(format!("start-hook-{}", paths::boot())))
+    }
+
+    pub fn of_stop(dir: &LaunchDir) -> Self {
+        Self(dir.0.join(format!("stop-hook-{}", paths::boot())))
+    }
+
+    pub fn exists(&self) -> bool {
+        self.0.exists()
+    }
+
+    fn process(&self) -> Option<Process> {
+        serde_json::from_slice(&std::fs::read(&self.0).ok()?).ok()
+    }
+
+    /// Never returns for a hook that its agent could not name.
+    pub async fn ended(&self) {
+        while self.exists() && !self.process().is_some_and(Process::has_ended) {
+            tokio::time::sleep(LOOK_EVERY).await;
+        }
+    }
+
+    /// Kills the hook if it still runs, and forgets it.
+    pub fn end(&self, with_children: bool) {
+        self.process().inspect(|process| process.kill(with_children));
+        let _nothing_there = std::fs::remove_file(&self.0);
+    }
+}
 
 /// One run of `program FLOCK VM URI...`. No shell is involved.
-pub struct Hook(Command);
+pub struct Hook(Command, Option<Trace>);
 
 impl Hook {
     pub fn new(program: &Path, flock: &str, vm: &Name) -> Self {
         let mut command = Command::new(program);
-        command.arg(flock).arg(vm.as_str());
-        Self(command)
+        command.arg(flock).arg(vm.as_str()).kill_on_drop(true);
+        Self(command, None)
     }
 
     pub fn with_disks(mut self, vm: &VmSpec, uri: impl Fn(&Name) -> String) -> Self {
@@ -34,6 +70,16 @@ impl Hook {
         self
     }
 
+    pub fn traced(self, trace: Trace) -> Self {
+        Self(self.0, Some(trace))
+    }
+
+    /// Has it go on if its future is dropped.
+    pub fn lasting(mut self) -> Self {
+        self.0.kill_on_drop(false);
+        self
+    }
+
     /// Fails with the last line of the program's error output. Dropping the future kills it.
     pub async fn run(mut self, dir: &LaunchDir) -> Result<(), String> {
         let program = self.program();
@@ -41,7 +87,17 @@ impl Hook {
         let log = dir.0.join("hook.log");
         let status = async {
             self.0.stdin(Stdio::null()).stdout(Stdio::null()).stderr(std::fs::File::create(&log)?);
-            self.0.process_group(0).kill_on_drop(true).status().await
+            let note = |text: &str| self.1.iter().try_for_each(|it| std::fs::write(&it.0, text));
+            // First, so that no crash leaves a hook of which there is no sign.
+            note("")?;
+            let status = async {
+                let mut child = self.0.process_group(0).spawn()?;
+                let _or_it_is_unnamed = note(&serde_json::json!(Process::of(&child)).to_string());
+                child.wait().await
+            };
+            let status = status.await;
+            self.1.iter().for_each(|trace| trace.end(false));
+            status
         };
         match status.await {
             Ok(status) if status.success() => Ok(()),

@@ -251,6 +251,8 @@ pub enum Mark {
     Unbegun,
     /// The guest is to run, and its boot waits.
     PutOff,
+    /// A start hook has begun and has not succeeded, so what it started may dial at any time.
+    Starting,
 }
 
 impl Mark {
@@ -271,6 +273,7 @@ impl Mark {
             Self::Owed => "owed",
             Self::Unbegun => "unbegun",
             Self::PutOff => "put-off",
+            Self::Starting => "starting",
         }
     }
 }

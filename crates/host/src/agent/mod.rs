@@ -13,7 +13,7 @@ mod heirs;
 mod moving;
 mod occupancy;
 mod owner;
-mod process;
+pub(crate) mod process;
 mod reprieves;
 mod requests;
 mod speed;

@@ -2,6 +2,7 @@
 
 use std::path::Path;
 
+use rustix::process::{Pid, Signal, kill_process, kill_process_group};
 use serde::{Deserialize, Serialize};
 use tokio::net::UnixStream;
 
@@ -29,6 +30,20 @@ impl Process {
 
     pub fn this() -> Option<Self> {
         Self::find(rustix::process::getpid().as_raw_nonzero().get()).ok()
+    }
+
+    pub fn of(child: &tokio::process::Child) -> Option<Self> {
+        Self::find(child.id()?.try_into().ok()?).ok()
+    }
+
+    /// `with_group`, also the processes of the group that it leads.
+    pub fn kill(self, with_group: bool) {
+        let kill = if with_group { kill_process_group } else { kill_process };
+        if let Some(pid) = Pid::from_raw(self.pid)
+            && Self::find(self.pid).is_ok_and(|now| now.started == self.started)
+        {
+            let _or_it_has_ended = kill(pid, Signal::KILL);
+        }
     }
 
     /// A QEMU that runs a guest, and whose command line names `socket`.

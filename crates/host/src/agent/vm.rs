@@ -29,7 +29,7 @@ use super::freezer::Freezer;
 use super::occupancy::Occupancy;
 use super::throttle::Throttles;
 use super::{Host, moving};
-use crate::hook::Hook;
+use crate::hook::{Hook, Trace};
 use crate::paths::{self, LaunchDir, Mark};
 use crate::qemu::{self, Guest, Phase, Wish};
 use crate::wire::Report;
@@ -187,6 +187,8 @@ impl Vm {
     }
 
     pub async fn adopt(&self) {
+        // Its time limit went with its agent. A shut-down that is still wanted is asked for again.
+        Trace::of_stop(&self.dir).end(false);
         *self.guest.lock() = Guest::adopt(&self.dir).await.map(Arc::new);
     }
 

@@ -11,6 +11,7 @@ use tokio::time::{Instant, sleep};
 use tokio_util::sync::CancellationToken;
 
 use super::{hooked, is_nobody_there};
+use crate::hook::Trace;
 use crate::paths::LaunchDir;
 
 const POLL: Duration = Duration::from_millis(2);
@@ -27,6 +28,8 @@ pub async fn kill(dir: &LaunchDir) -> bool {
 /// Removes the folder. Unless its QEMU `is_gone`, that is first killed in the background, for as long
 /// as it takes.
 pub fn clear_away(dir: &LaunchDir, is_gone: bool, stop: &CancellationToken) {
+    Trace::of_start(dir).end(false);
+    Trace::of_stop(dir).end(false);
     if is_gone && std::fs::remove_dir_all(&dir.0).is_ok() || !dir.0.exists() {
         return;
     }

@@ -6,6 +6,7 @@ use tokio::time::{Instant, timeout};
 
 use super::{RECONNECT_GRACE, Vm};
 use crate::agent::process::Process;
+use crate::hook::Trace;
 use crate::paths::Mark;
 use crate::{HostError, hook, qemu};
 
@@ -20,17 +21,37 @@ impl Vm {
         self.dir.set(Mark::Off, false);
         self.gate.open();
         if run && !self.dir.has(Mark::Started) {
+            self.await_earlier_start().await;
             self.begin_boot();
             self.gate.expect_hypervisor();
             self.dir.set(Mark::Left, false);
             if let Some(program) = &self.host.config.start_hook {
-                let ran = self.hook(program).run_within(hook::START_TIME_MAX, &self.dir).await;
+                self.dir.set(Mark::Starting, true);
+                // Killing it half way would leave its children to race its next run.
+                let hook = self.hook(program).traced(Trace::of_start(&self.dir)).lasting();
+                let ran = hook.run_within(hook::START_TIME_MAX, &self.dir).await;
+                self.end_start_hook();
                 ran.inspect_err(|_| self.dir.set(Mark::Owed, false))
                     .map_err(|cause| self.did_not_start(cause))?;
             }
             self.dir.set(Mark::Started, true);
+            self.dir.set(Mark::Starting, false);
         }
         Ok(())
+    }
+
+    /// Lets a start hook finish that was begun before a restart or a fence, and says if there was one.
+    async fn await_earlier_start(&self) -> bool {
+        let trace = Trace::of_start(&self.dir);
+        let exists = trace.exists();
+        let _or_it_is_killed = timeout(hook::START_TIME_MAX, trace.ended()).await;
+        self.end_start_hook();
+        exists
+    }
+
+    /// Its children are spared if one of them may be a guest that has its disks.
+    fn end_start_hook(&self) {
+        Trace::of_start(&self.dir).end(self.gate.is_vacant() && !self.dir.has(Mark::Connected));
     }
 
     /// Without a start hook, whoever starts the guest also decides whether to, and needs its disks.
@@ -110,17 +131,19 @@ impl Vm {
         };
         let deadline = Instant::now() + limit;
         let stop = async {
+            let was_starting = self.await_earlier_start().await;
             let asked = self.gate.lasting_absentees().await;
             if !self.gate.is_vacant() {
                 self.gate.note_sign_of_guest();
             }
-            if self.dir.has(Mark::Started) || self.dir.has(Mark::Connected) {
+            if was_starting || self.dir.has(Mark::Started) || self.dir.has(Mark::Connected) {
                 let failed = |cause| HostError::HookFailed {
                     vm: self.name(),
                     host: self.host.me.clone(),
                     cause,
                 };
-                self.hook(program).run(&self.dir).await.map_err(failed)?;
+                let hook = self.hook(program).traced(Trace::of_stop(&self.dir));
+                hook.run(&self.dir).await.map_err(failed)?;
             }
             self.await_absent_guest(&asked, deadline).await;
             self.gate.shut_when_vacant().await;
@@ -144,7 +167,10 @@ impl Vm {
 
     /// Leaves the socket to the next launch, unless a writer may yet dial it. The gate is shut.
     pub(super) async fn vacate(&self, was_unused: bool) -> Result<(), HostError> {
-        if self.gate.may_be_dialled() {
+        // Only a shut-down shows that a start hook's hypervisor is not still on its way.
+        let is_unasked =
+            was_unused && self.host.config.start_hook.is_some() && self.dir.has(Mark::Started);
+        if is_unasked || self.dir.has(Mark::Starting) || self.gate.may_be_dialled() {
             return Ok(());
         }
         self.occupancy.vacate(self.host.site.catalog(), &self.assignment, was_unused).await

@@ -210,8 +210,8 @@ impl Vm {
         }
         _ = guest.announce().await;
         if let Some(program) = &self.host.config.arrive_hook {
-            let hook = self.hook(program).run(&self.dir);
-            if let Err(cause) = timeout(hook::START_TIME_MAX, hook).await.unwrap_or(Ok(())) {
+            let hook = self.hook(program);
+            if let Err(cause) = hook.run_within(hook::START_TIME_MAX, &self.dir).await {
                 tracing::warn!(vm = %self.name(), cause, "the arrive hook failed");
                 *self.error.lock() = Some(format!("its arrive hook failed: {cause}"));
             }
