@@ -4,9 +4,8 @@ Found by a tester of the fixes, a model. [Remembering given-up nodes](../given-u
 
 **Cause.** The backup's root of a running flock has usually been collected. With an absentee that counted as out of reach, so no fence called it lost.
 
-**Fix.** From a catalog restore until the first `gc`, the planner publishes layouts with no absentees.
+**Tried, and undone.** Forgetting absentees until the first `gc`. That [dropped writes](loss-restored-site-drops-write-though-given-up-node-has-block.md).
+
+**Fix.** `restore` [sets such disks aside](loss-backups-disk-drops-write-though-given-up-node-has-block.md).
 
 **Test.** The case of this name.
-
-**Cost.** Nodes that were given up before that `gc` are forgotten, so a chunk that only they have
-[is called lost](wrong-snapshot-called-lost-while-given-up-nodes-have-it.md). A node that is given up after it still holds up such a `restore` until it is removed.

@@ -8,4 +8,4 @@ Found by the model that fixed [the same loss without a restart](loss-gc-reseals-
 
 **Test.** The case of this name.
 
-**Cost.** A new file, which is synced within 10 s. A power cut before that, or a disk that cannot write the file, still forgets a copy until it is read or scrubbed. A start can take three failing reads longer.
+**Cost.** A new file, which is [synced at once](loss-power-cut-forgets-unreadable-chunk.md). A disk that cannot write it still forgets a copy until it is read or scrubbed. A start can take three failing reads longer.

@@ -15,6 +15,4 @@ on the order in which owners die, restart and are given up.
 **Cost.** A real loss in a dead node's partitions is listed under `damaged`, and writes over it can be given up, only after
 `node remove --force`. Each absentee adds about 700 bytes to the layout, and its return one more version.
 
-**What is left**, from reading the code. [A catalog restore forgets such nodes](hang-given-up-node-wedges-restored-flock.md).
-A boot profile that is out of reach is still dropped. `gc` still says that such a chunk was found
-on no node. `verify` still names the disks that it cannot read as damaged, and says to start the nodes that are down.
+**What is left.** [A boot profile that is out of reach is dropped](promise-boot-profile-on-given-up-node-is-dropped.md).
