@@ -9,12 +9,13 @@ mod tests;
 use std::collections::{BTreeMap, HashSet};
 use std::time::{Duration, Instant};
 
-use catalog::{Restored, Txn};
+use catalog::{Record, Restored, Txn};
 use format::{Fingerprint, Name, Root};
 use futures::future::try_join_all;
 use futures::{StreamExt, stream};
 use link::{PairedSite, Transfer, Wanted};
-use site::{Damage, Generation, Hold, Loss, Reprieve};
+use serde::{Deserialize, Serialize};
+use site::{Damage, Doubt, Generation, Hold, Loss, Reprieve};
 use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
@@ -359,6 +360,35 @@ async fn states(flocks: &Flocks, path: &str) -> Result<Vec<State>> {
     flocks.transact(read).await
 }
 
+/// Keyed by a transfer, if a survey has left out states that waited for it. The transfer checks only
+/// what it brings, and not what guests have written over that.
+#[derive(Serialize, Deserialize)]
+pub struct PassedOver {}
+
+impl Record for PassedOver {
+    const TABLE: &str = "job_passed_over";
+}
+
+impl PassedOver {
+    async fn note(tx: &Txn, path: &str) -> Result<()> {
+        let Some(flock) = tx.get::<Flock>(path).await? else { return Ok(()) };
+        let waiting = flock.snapshots.iter().filter_map(|entry| entry.arriving.as_ref());
+        for transfer in waiting.chain(flock.arriving()) {
+            if tx.get::<Self>(&transfer.id).await?.is_none() {
+                tx.put(&transfer.id, &Self {});
+            }
+        }
+        Ok(())
+    }
+
+    /// Has a state looked at that has now arrived.
+    pub fn make_up_for(&self, tx: &Txn, state: &Description) {
+        for top in state.roots().into_iter().filter_map(|root| Some(root.top?.page)) {
+            tx.put(&top.to_string(), &Doubt { top });
+        }
+    }
+}
+
 fn lacking<'a>(states: &'a [State], broken: &[Root]) -> Vec<Option<&'a Name>> {
     let lacks = |state: &&State| state.1.iter().any(|root| broken.contains(root));
     states.iter().filter(lacks).map(|state| state.0.as_ref()).collect()
@@ -389,6 +419,7 @@ enum Profiles {
 /// What is damaged in the flock at `path`. A profile that is spared is among the roots at fault, but
 /// damages no snapshot or state.
 async fn examine(flocks: &Flocks, path: &str, profiles: Profiles) -> Result<Damage> {
+    flocks.transact(|tx| async move { PassedOver::note(&tx, path).await }).await?;
     let before = states(flocks, path).await?;
     let (mut broken, mut lost) =
         flocks.broken_and_lost(before.iter().flat_map(|state| state.1.clone()).collect()).await?;

@@ -28,7 +28,7 @@ pub use admin::AdminError;
 pub use client::{Bid, Claims, Site, StorageNode, Verdict, Writer};
 pub use health::{Health, NodeHealth, State};
 pub use layout::{COPIES, Layout, Member, PARTITIONS, Partition};
-pub use loss::{Damage, Loss};
+pub use loss::{Damage, Doubt, Loss};
 pub use plan::Settings;
 pub use records::{Generation, Hold, HoldError, HoldRecord, Pin};
 pub use restored::{Reprieve, after_restore};

@@ -12,6 +12,7 @@ use link::Transfer;
 use serde::{Deserialize, Serialize};
 
 use crate::Result;
+use crate::mend::PassedOver;
 use crate::records::{Flock, Incoming, Job, Key};
 
 /// Any change to a flock that a transaction has read makes it start over.
@@ -113,15 +114,20 @@ pub async fn exist(tx: &Txn, job: &Received) -> Result<bool> {
 /// caller saves the job.
 pub async fn release_some(tx: &Txn, job: &mut Received) -> Result<bool> {
     let (names, mut rewritten) = (some(tx, job).await?, 0);
+    let passed_over = tx.get::<PassedOver>(&job.id).await?;
     for (name, flock) in names.iter().zip(read(tx, job, &names).await?) {
         if let Some(mut flock) = flock {
             rewritten += record_bytes(&flock);
-            if let Some(disks) = &mut flock.disks {
-                disks.arriving.take_if(|arriving| arriving.id == job.id);
+            if let Some(disks) = &mut flock.disks
+                && disks.arriving.take_if(|arriving| arriving.id == job.id).is_some()
+                && let Some(passed_over) = &passed_over
+            {
+                passed_over.make_up_for(tx, &disks.describe(tx).await?);
             }
             while let Some(entry) = flock.snapshots.iter().find(|entry| entry.waits_for(&job.id)) {
                 let (label, description) = (entry.label.clone(), flock.contents(tx, entry).await?);
                 flock.put_snapshot(tx, &label, &description, None);
+                passed_over.iter().for_each(|it| it.make_up_for(tx, &description));
                 rewritten += record_bytes(&description);
                 if rewritten > REWRITTEN_BYTES_MAX {
                     flock.save(tx);
@@ -142,6 +148,7 @@ pub async fn release_some(tx: &Txn, job: &mut Received) -> Result<bool> {
 /// Deletes the records of flocks that have ceased to depend on a job which is ending. The caller saves it.
 pub async fn forget(tx: &Txn, job: &mut Received) -> Result<()> {
     all(tx, job).await?.iter().for_each(|name| tx.delete::<Dependent>(&key(job, name)));
+    tx.delete::<PassedOver>(&job.id);
     job.task.dependents = Some(Default::default());
     Ok(())
 }
