@@ -155,9 +155,9 @@ async fn settle(
         if record.lease(id) != *lease {
             return Err(DiskError::Superseded(id.to_owned()));
         }
-        let spent = record.journal.segments.clone();
+        let before = record.journal.clone();
         // With none left, another caller has settled it first.
-        if !spent.is_empty() {
+        if !before.segments.is_empty() {
             record.require_length(root)?;
             hold.require(&tx).await?;
             hold.close(&tx);
@@ -169,7 +169,7 @@ async fn settle(
             }
             record.save(&tx, id);
         }
-        Ok((record.state(), spent))
+        Ok((record.state(), Vec::from_iter(before.dropped_from(&record.journal))))
     };
     let (state, spent) = shared.site.catalog().transact(commit).await?;
     if state.journal_open
