@@ -16,7 +16,6 @@ use tree::ReadError;
 use crate::batches::Batches;
 use crate::cache::{Cache, Reader, Route};
 use crate::journal::{Nodes, Unreadable, recover};
-use crate::live::whole_sectors;
 use crate::record::{Arriving, DiskRecord, close_fold_hold};
 use crate::{DiskError, LiveDisk, boot};
 
@@ -199,7 +198,7 @@ impl Shared {
         if record.journal.segments.is_empty() {
             return Ok(Vec::new());
         }
-        let recovered = recover(&self.nodes, id, &record.journal).boxed().await;
+        let recovered = recover(&self.nodes, id, record).boxed().await;
         // A segment that someone has replaced meanwhile is being deleted, and the last copy left
         // might be a short one on an old disk.
         let now = self.site.catalog().get::<DiskRecord>(id).await?;
@@ -216,13 +215,6 @@ impl Shared {
                 let unreadable = Unreadable { problem: problem.clone(), segments };
                 self.site.catalog().put(id, &unreadable).await?;
                 Err(DiskError::Damaged(problem))
-            }
-            // A disk that grew after the backup has lost its new end, and so all writes from there on.
-            Ok(mut entries) if record.journal.from_backup => {
-                let capacity = whole_sectors(record.root.size);
-                let beyond = entries.iter().position(|entry| entry.range.end > capacity);
-                entries.truncate(beyond.unwrap_or(entries.len()));
-                Ok(entries)
             }
             recovered => recovered,
         }

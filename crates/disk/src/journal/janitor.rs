@@ -11,7 +11,7 @@ use catalog::{NodeState, Txn};
 use format::Name;
 use site::{Reprieve, Site};
 
-use super::chain::{Chain, Segment};
+use super::chain::Segment;
 use super::file::{Label, SegmentFile};
 use super::nodes::Nodes;
 use super::recover::recover;
@@ -89,12 +89,12 @@ async fn tend(
     let mut listed = record.journal.segments.iter();
     let listed = listed.find(|listed| listed.id == id && listed.nodes.contains(me)).cloned();
     let members = nodes.members().await;
-    let has_writer = record.holder.is_some_and(|host| members.is_running(&host));
+    let has_writer = record.holder.as_ref().is_some_and(|host| members.is_running(host));
     if let Some(segment) = &listed
         && (!has_writer || file.idle_for() >= PERIOD)
         && is_short(nodes, segment).await
     {
-        rewrite(nodes, disk, record.journal).await?;
+        rewrite(nodes, disk, record).await?;
     }
     Ok(listed)
 }
@@ -108,8 +108,9 @@ async fn is_short(nodes: &Nodes, segment: &Segment) -> bool {
 
 /// Copies the whole chain into one new segment. The attachment is untouched: a writer that is
 /// still alive finds its segment closed and starts another, as after any failure.
-async fn rewrite(nodes: &Nodes, disk: &str, chain: Chain) -> Result<(), DiskError> {
-    let entries = recover(nodes, disk, &chain).await?;
+async fn rewrite(nodes: &Nodes, disk: &str, record: DiskRecord) -> Result<(), DiskError> {
+    let entries = recover(nodes, disk, &record).await?;
+    let chain = &record.journal;
     let label = Label { disk: disk.to_owned(), ticket: chain.ticket, start: chain.folded };
     let (segment, _) = &nodes.make(label, &entries).await?;
     let swap = |tx| async move {

@@ -11,27 +11,33 @@ use rpc::{Peer, RpcError};
 use tokio::sync::Mutex;
 use tokio::time::timeout;
 
-use super::chain::{Chain, Found, Segment, Verdict, choose};
+use super::chain::{Found, Segment, Verdict, choose};
 use super::nodes::{Fault, Nodes, describe};
 use super::wire::{Fence, Refusal, Salvage, SyncedTo};
 use crate::DiskError;
 use crate::entry::Entry;
+use crate::live::whole_sectors;
+use crate::record::DiskRecord;
 
 const THIRD_ANSWER_WAIT: Duration = Duration::from_secs(1);
 const MARK_TIMEOUT: Duration = Duration::from_secs(10);
 
-/// The entries that the root lacks. Once this returns, no more can be acknowledged in `chain`.
+/// The entries that the root lacks. Once this returns, no more can be acknowledged in this journal.
 pub(crate) async fn recover(
     nodes: &Nodes,
     disk: &str,
-    chain: &Chain,
+    record: &DiskRecord,
 ) -> Result<Vec<Arc<Entry>>, DiskError> {
     let mut segments = Vec::new();
-    for (segment, from, end) in chain.unfolded() {
+    for (segment, from, end) in record.journal.unfolded() {
         segments.push(recover_segment(nodes, disk, segment, from, end));
     }
     let segments = futures::future::try_join_all(segments).await?;
-    Ok(segments.into_iter().flatten().map(Arc::new).collect())
+    // A disk that grew after the backup has lost its new end, and so all writes from there on.
+    let fits = |entry: &Entry| {
+        !record.journal.from_backup || entry.range.end <= whole_sectors(record.root.size)
+    };
+    Ok(segments.into_iter().flatten().take_while(fits).map(Arc::new).collect())
 }
 
 async fn recover_segment(
