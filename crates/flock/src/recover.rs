@@ -13,6 +13,7 @@ use link::PairedSite;
 use serde::{Deserialize, Serialize};
 
 use crate::canvass::Succession;
+use crate::commands::lease::Lease;
 use crate::commands::promote::tell_all;
 use crate::handover::{Standing, Term};
 use crate::records::{Flock, Halt, Job, Outcome, Remnant, Rescue, Run, Schedule, Task, random_id};
@@ -237,6 +238,7 @@ pub fn after_restore(
     new_node: Option<&Name>,
 ) -> Result<(), CatalogError> {
     sparing::note_backup(dump)?;
+    Lease::end_all_in(dump)?;
     let known = dump.list::<PairedSite>()?;
     for site in ever_paired.iter().filter(|site| known.iter().all(|known| known.1.name != **site)) {
         dump.put(site, &ForgottenSite {});

@@ -9,7 +9,7 @@ mod twins;
 use std::collections::BTreeMap;
 use std::sync::OnceLock;
 
-use catalog::{Record, Txn};
+use catalog::{Dump, Record, Txn};
 use format::{BLOCK_BYTES, Branch, Name, PageRef, Root};
 use jiff::SignedDuration;
 use parking_lot::Mutex;
@@ -76,6 +76,12 @@ pub(crate) fn delete(tx: &Txn, project: &Name, key: &str) {
     uploads::forget(tx, project, key);
     tx.delete::<Pages>(key);
     tx.delete::<Pin>(key);
+}
+
+pub(crate) fn delete_in(dump: &mut Dump, project: &Name, key: &str) {
+    uploads::forget_in(dump, project, key);
+    dump.delete::<Pages>(key);
+    dump.delete::<Pin>(key);
 }
 
 /// Pins the pages of one import's requests at one API node. Requests share catalog writes.

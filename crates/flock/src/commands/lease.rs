@@ -2,11 +2,11 @@
 //!
 //! An idle lease is ended to free its space. That can only make the client's next call fail.
 
-use catalog::{Record, Txn};
+use catalog::{CatalogError, Dump, Record, Txn};
 use format::Name;
 use jiff::{SignedDuration, Timestamp};
 use serde::{Deserialize, Serialize};
-use site::{Hold, Pin};
+use site::{Hold, HoldRecord, Pin};
 
 use crate::records::{Key, Receipt};
 use crate::{Committed, Description, Error, Flocks, Result, tally};
@@ -115,6 +115,24 @@ impl Lease {
             // It did not act, so its request id may be used again.
             receipt.iter().for_each(|key| tx.delete::<Receipt>(key));
         }
+    }
+
+    /// As [`Self::end`], for each unfinished one in a backup. What it kept may have been collected since.
+    pub fn end_all_in(dump: &mut Dump) -> Result<(), CatalogError> {
+        for (id, lease) in dump.list::<Self>()? {
+            match &lease.purpose {
+                Purpose::Imported(_) => continue,
+                Purpose::Import { hold, receipt, .. } => {
+                    dump.delete::<HoldRecord>(&hold.id);
+                    receipt.iter().for_each(|key| dump.delete::<Receipt>(key));
+                }
+                Purpose::Export { .. } => {}
+            }
+            dump.delete::<Self>(&id);
+            dump.delete::<Pin>(&lease.pin_key());
+            lease.tallies.iter().for_each(|key| tally::delete_in(dump, &lease.flock.project, key));
+        }
+        Ok(())
     }
 }
 

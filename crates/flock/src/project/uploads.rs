@@ -5,7 +5,7 @@
 
 use std::ops::ControlFlow;
 
-use catalog::{Record, Txn};
+use catalog::{Dump, Record, Txn};
 use format::Name;
 use serde::{Deserialize, Serialize};
 
@@ -27,6 +27,10 @@ impl Record for Uploaded {
 
 pub fn forget(tx: &Txn, project: &Name, tally: &str) {
     tx.delete::<Uploaded>(&format!("{project}/{tally}"));
+}
+
+pub fn forget_in(dump: &mut Dump, project: &Name, tally: &str) {
+    dump.delete::<Uploaded>(&format!("{project}/{tally}"));
 }
 
 impl Flocks {
