@@ -105,6 +105,8 @@ impl West {
     }
 
     async fn tidy_after(&self, hours: i64) {
+        let passed = SignedDuration::from_hours(hours).unsigned_abs();
+        self.flocks.lease_sightings.lock().values_mut().for_each(|since| *since -= passed);
         self.flocks.tidy(Timestamp::now() + SignedDuration::from_hours(hours)).await.unwrap();
     }
 }
