@@ -186,7 +186,9 @@ impl Courier {
         self.require_sender(&call, &announce.from).await?;
         let pairing = self.node.pairing(&announce.from).await?;
         let bytes = announce.bytes.min(rpc::PAYLOAD_BYTES_MAX as u64);
-        let credit = pairing.admit(bytes).await;
+        // A sender that has gone would leave each of its credits unused for their whole life.
+        let credit = call.closed.run_until_cancelled(pairing.admit(bytes)).await;
+        let credit = credit.ok_or_else(|| LinkError::Unavailable("the sender has gone".into()))?;
         let (ticket, courier) = (rand::random(), self.clone());
         self.credits.lock().insert(ticket, credit);
         self.node.spawn(async move {
