@@ -189,6 +189,9 @@ pub struct Live {
     pub max_pause: Duration,
     /// The disks are ready, so the guests pause as soon as their memory is.
     pub is_due: bool,
+    /// How long memory took when it last outdated the disks' forecast.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub outdated_by: Option<Duration>,
     /// Sent so far.
     pub memory_bytes: u64,
     /// One way over the link.

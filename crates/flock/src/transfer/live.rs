@@ -13,11 +13,11 @@ use host::{Berth, Hardware, Landing, Mode, Route, VmState, VmStatus};
 use jiff::Timestamp;
 
 use super::wire::{Body, Letter};
-use super::{exchange, incoming};
+use super::{exchange, incoming, rounds};
 use crate::handover::Arrival;
-use crate::records::{Flock, Incoming, Job, Key, Live, Outcome, Outgoing, Step};
+use crate::records::{Flock, Incoming, Job, Key, Live, Move, Outcome, Outgoing, Step};
 use crate::runner::Runner;
-use crate::{Error, Flocks, Result, memory, relief, vms};
+use crate::{Error, Flocks, Result, When, memory, relief, vms};
 
 /// A host that takes longer to say that it has its guests is taken to have lost them.
 const CONFIRM_TIME_MAX: Duration = Duration::from_secs(2);
@@ -96,6 +96,7 @@ async fn copy_rounds(runner: &Runner, live: &Live, share: Duration) -> Result<()
         letter.send(flocks, &to).await
     };
     let route = Route { hosts: tell(BTreeMap::new()).await?.hosts, site: Some(to.clone()) };
+    let began = tokio::time::Instant::now();
     let (sent, usage) =
         tokio::join!(memory::send(flocks, &berths, &route, share), flocks.link.usage());
     let memory_bytes = relief::or_seek(runner, sent).await?;
@@ -105,8 +106,17 @@ async fn copy_rounds(runner: &Runner, live: &Live, share: Duration) -> Result<()
         tell(late).await?;
     }
     let trip = Duration::from_secs_f64(usage.round_trip_ms.unwrap_or(0.0) / 2e3);
+    let pass = began.elapsed();
     let record = |tx: Txn, mut job: Sent| async move {
-        let mut flock = job.load_flock(&tx).await?;
+        let (mut flock, mut live) = (job.load_flock(&tx).await?, live.clone());
+        let pauses_for_disks =
+            |it: &Move| it.when == When::Complete && it.within.is_none() && it.slowed.is_none();
+        if live.is_due
+            && job.task.moving.as_ref().is_some_and(pauses_for_disks)
+            && rounds::outdates_forecast(pass, live.outdated_by, live.max_pause)
+        {
+            (live.is_due, live.outdated_by) = (false, Some(pass));
+        }
         // While another job has the flock, the guests go on writing, so the rounds go on too.
         if job.task.step != Step::Copying || (live.is_due && !job.try_lock(&mut flock)) {
             return Ok(());
@@ -114,7 +124,7 @@ async fn copy_rounds(runner: &Runner, live: &Live, share: Duration) -> Result<()
         job.task.step = if live.is_due { Step::Stopping } else { Step::Sending };
         if let Some(moving) = &mut job.task.moving {
             moving.stopped = live.is_due.then(Timestamp::now);
-            moving.live = Some(Live { memory_bytes, trip, ..live.clone() });
+            moving.live = Some(Live { memory_bytes, trip, ..live });
         }
         job.save(&tx);
         flock.save(&tx);

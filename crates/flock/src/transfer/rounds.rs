@@ -54,6 +54,12 @@ pub fn outrun(rounds: &[Duration], max_pause: Duration) -> bool {
         && earlier.iter().any(|before| *last > before.mul_f64(HEADWAY_SHARE))
 }
 
+/// Whether the disks need more rounds after a pass of memory, during which none of their writes crossed.
+/// They get none once the passes have stopped shrinking, so that the move ends.
+pub fn outdates_forecast(pass: Duration, before: Option<Duration>, max_pause: Duration) -> bool {
+    pass > max_pause.max(PAUSE_USUAL) && before.is_none_or(|it| pass <= it.mul_f64(HEADWAY_SHARE))
+}
+
 /// Whether the link was cut for enough of a round to explain its lack of headway.
 pub fn is_spoilt(round: Duration, cut_for: Duration) -> bool {
     round.saturating_sub(cut_for) < round.mul_f64(HEADWAY_SHARE)
