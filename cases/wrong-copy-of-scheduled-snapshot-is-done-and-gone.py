@@ -1,4 +1,3 @@
-# Expected to fail
 """A snapshot that `copy` has brought back from the standby is there to be used, also if a schedule made it.
 
 In the control the schedule is turned off first."""
@@ -26,7 +25,7 @@ def trial(s, control):
     s.heal()
     is_done, said = s.attempt("job", "wait", job)
     if not is_done:
-        return True, f"the copy does not claim to be done: {said}"
+        return False, f"the copy failed: {said}"
     if not until(lambda: wanted not in names("east"), 3):
         return True, "the copy is done, and east has the snapshot"
     return False, f"the copy is done, but: {s.attempt('verify', f'east:shop@{wanted}')[1]}"

@@ -1,11 +1,13 @@
-# A schedule prunes one of its old snapshots as soon as `copy` brings it back
+# A schedule pruned one of its old snapshots as soon as `copy` brought it back
 
-**Open.** Found by a tester, a model. After an outage of the link, the standby has older `auto-…` snapshots than the home. A copy of one to the home ends `done`, and the home's schedule deletes it at once.
-Three such copies failed instead. The standby keeps its own, and with `protect --off` first the copy stays.
+Found by a tester, a model. After an outage of the link, the standby has older `auto-…` snapshots than the home. A copy of one to the home ended `done`, and the home's schedule deleted it at once.
 
-**Cause.** A schedule's rule covers every snapshot that has a schedule's name, however it came.
+**Cause.** A schedule's rule covered every snapshot that had a schedule's name, however it came.
 
-**Why it stays.** No fix was built. The snapshot was committed, and its owner's own rule deletes it. Sparing whatever a `copy` names would keep for good each scheduled snapshot that is sent by hand, against that rule and the quota.
-Refusing the copy would break one that the manual allows.
+**Fix.** One that a copy brings to the flock's home is marked, and left to `prune` and `rm`. A schedule sends only away from the home, so somebody asked for it.
 
-**Test.** The case of this name, which is expected to fail.
+**Rejected.** Sparing whatever a `copy` names, at any site. The standby could not tell such a copy from the schedule's own.
+
+**Test.** The case of this name.
+
+**Cost.** A new field in the flock's record. The snapshot counts against the quota until it is deleted.

@@ -106,11 +106,11 @@ impl Flocks {
             Once::new("prune", key, &request, request.request_id.as_ref().filter(|_| !dry_run))?;
         let body = |tx: Txn| async move {
             let mut flock = Flock::load(&tx, key).await?;
-            let mut labels: Vec<_> = flock.committed().map(|entry| &entry.label).collect();
             let schedule = Schedule::find(&tx, &flock).await?;
-            if schedule.as_ref().is_some_and(|it| it.rule_at(&flock, &self.name).is_some()) {
-                labels.retain(|label| !label.is_scheduled());
-            }
+            let has_rule =
+                schedule.as_ref().is_some_and(|it| it.rule_at(&flock, &self.name).is_some());
+            let own = flock.committed().filter(|entry| !(has_rule && entry.is_schedules()));
+            let mut labels = Vec::from_iter(own.map(|entry| &entry.label));
             let vital = schedule.as_ref().map(|schedule| schedule.vital(&flock, &self.name));
             let mut doomed = keep.doomed(&labels, &vital.unwrap_or_default());
             // One that is damaged, or that a move may delete, takes no other's place.

@@ -217,8 +217,7 @@ impl Flocks {
                     if let Some(schedule) = Schedule::find(&tx, &flock).await?
                         && let Some(rule) = schedule.rule_at(&flock, &self.name)
                     {
-                        let labels = flock.committed().map(|entry| &entry.label);
-                        let own = Vec::from_iter(labels.filter(|it| it.is_scheduled()));
+                        let own = Vec::from_iter(crate::protect::scheduler::own_snapshots(&flock));
                         extra += rule.keep.extra(&own, |it| schedule.plan.spares(it));
                     }
                 }

@@ -227,8 +227,8 @@ fn slot(flock: &Flock, every: Duration, time: Timestamp) -> (i128, Duration) {
     (time.div_euclid(every), Duration::from_nanos((every - time.rem_euclid(every)) as u64))
 }
 
-fn own_snapshots(flock: &Flock) -> impl Iterator<Item = &Label> {
-    flock.committed().map(|entry| &entry.label).filter(|label| label.is_scheduled())
+pub fn own_snapshots(flock: &Flock) -> impl Iterator<Item = &Label> {
+    flock.committed().filter(|entry| entry.is_schedules()).map(|entry| &entry.label)
 }
 
 /// Deletes those of the schedule's own snapshots that no rule keeps.

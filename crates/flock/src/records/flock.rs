@@ -143,6 +143,9 @@ pub struct Entry {
     pub shared: BTreeSet<Name>,
     /// The move that made it on its way, and deletes it once a later one has arrived.
     pub interim_of: Option<String>,
+    /// A schedule made it, but a copy has brought it back to the flock's home.
+    #[serde(default, skip_serializing_if = "std::ops::Not::not")]
+    pub is_recalled: bool,
 }
 
 impl Entry {
@@ -152,7 +155,12 @@ impl Entry {
 
     /// Whether it is whole, and no job or schedule will delete it.
     pub fn is_lasting(&self) -> bool {
-        self.arriving.is_none() && self.interim_of.is_none() && !self.label.is_scheduled()
+        self.arriving.is_none() && self.interim_of.is_none() && !self.is_schedules()
+    }
+
+    /// Whether a schedule's rule covers it.
+    pub fn is_schedules(&self) -> bool {
+        self.label.is_scheduled() && !self.is_recalled
     }
 }
 
@@ -606,6 +614,7 @@ impl Flock {
                     also_in: BTreeSet::new(),
                     shared: BTreeSet::new(),
                     interim_of: None,
+                    is_recalled: false,
                 };
                 self.snapshots.insert(index, entry);
                 index

@@ -53,6 +53,7 @@ fn the_first_releases_records_and_letters_open() {
         also_in: [].into(),
         shared: [name("east")].into(),
         interim_of: Some("east-1".into()),
+        is_recalled: false,
     });
     shop.origin = Some(origin.clone());
     shop.hosts.insert(name("db"), name("host-1"));

@@ -469,7 +469,9 @@ async fn unload(
             entry.interim_of.take_if(|_| task.arrival.is_none());
         }
         None => {
+            let is_recalled = flock.standing.live && task.arrival.is_none() && label.is_scheduled();
             let entry = flock.put_snapshot(tx, label, &cargo.description, task.transfer.clone());
+            entry.is_recalled = is_recalled;
             entry.shared.insert(task.from.clone());
             entry.interim_of = task.arrival.map(|_| job.id.clone());
         }

@@ -131,6 +131,7 @@ mod tests {
             also_in: [].into(),
             shared: is_shared.then(|| name("west")).into_iter().collect(),
             interim_of: None,
+            is_recalled: false,
         };
         flock.snapshots = snapshots.iter().map(entry).collect();
         flock
