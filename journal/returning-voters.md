@@ -13,8 +13,4 @@ It lives in each node's catalog client, is saved in `restored.json`, and spreads
 | How a restore is given up | By another restore | Having `node join` forget it. A script that joins at each boot would undo the rule |
 
 The rule on terms does not tell apart two restores that do not know of each other and are under a second apart, or under 1,000 s while the counters are ahead of the clock.
-A tester, a model, noticed the latter. In 14 runs, restores 15 s apart got terms about 15,000 apart. The later voter was killed within a second of the others' return, and no run lost its change.
-That does not show it safe. Two changes were weighed, by reasoning alone:
-
-- A bound of 1,000 terms, which a long run of failed campaigns might reach. No voter could then be elected again.
-- A step in microseconds, which puts the counters 57 years ahead each time.
+For the latter, [a voter asks the other nodes](bugs/loss-earlier-of-two-close-restores-overrules-the-later.md).

@@ -44,6 +44,13 @@ impl Position {
         const CAMPAIGNS_MAX: u64 = 1_000_000;
         ballot.term.saturating_sub(self.ballot.term) > CAMPAIGNS_MAX
     }
+
+    /// While the counters are ahead of the clock, two restores differ by only 1,000 terms a second.
+    /// Failed campaigns can add as many, so only a node that has heard of the restore can tell.
+    pub fn may_predate_restore_in(self, ballot: Ballot) -> bool {
+        const CAMPAIGNS_USUAL_MAX: u64 = 100;
+        ballot.term.saturating_sub(self.ballot.term) > CAMPAIGNS_USUAL_MAX
+    }
 }
 
 /// What a node's Raft holds, whether or not it abstains.

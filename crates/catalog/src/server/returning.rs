@@ -8,6 +8,7 @@ use tokio::time::sleep;
 
 use super::Voter;
 use super::presence::TICK;
+use super::recovery::Standing;
 use super::types::position_of;
 use crate::Catalog;
 use crate::protocol::{Ballot, SEEK_PERIOD};
@@ -24,6 +25,18 @@ impl Voter {
             return false;
         }
         ballot.candidate != self.id || *self.has_asked.borrow()
+    }
+
+    /// Whether a restore lies between this node's log and its vote. If it cannot tell, it asks.
+    pub(super) async fn has_restored_term(&self, own: &Standing) -> bool {
+        let is_known = || {
+            own.log.predates_restore_in(own.vote)
+                || (own.log.ballot.term + 1..=own.vote.term).contains(&self.restore.borrow())
+        };
+        if let Some(client) = self.options.client.as_ref().filter(|_| !is_known()) {
+            client.ask_about_restores(&self.other_nodes()).await;
+        }
+        is_known()
     }
 
     pub(super) async fn ask_whether_restored(&self) {

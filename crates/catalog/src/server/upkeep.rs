@@ -117,8 +117,13 @@ impl Voter {
 
     /// A voter that has taken up a restored catalog's term must first get its log.
     async fn allow_campaigns(&self) {
-        while self.standing().await.is_some_and(|(own, _)| own.log.predates_restore_in(own.vote)) {
+        while let Some((own, _)) = self.standing().await
+            && own.log.may_predate_restore_in(own.vote)
+        {
             self.raft.runtime_config().elect(false);
+            if !self.has_restored_term(&own).await {
+                break;
+            }
             sleep(STAGGER).await;
         }
         self.raft.runtime_config().elect(true);
@@ -186,7 +191,7 @@ impl Voter {
         sleep(STAGGER / 10 + STAGGER * rank as u32).await;
         let Some((standing, _)) = self.standing().await else { return };
         if standing.vote == dead.ballot
-            && !standing.log.predates_restore_in(standing.vote)
+            && !standing.log.may_predate_restore_in(standing.vote)
             && self.gate.lock().is_caught_up(standing.log)
         {
             let _ = self.raft.trigger().elect(true).await;
