@@ -58,6 +58,24 @@ class LostRack:
             "the revocations",
         )
 
+    def bring_host_over(self, program) -> None:
+        """Has h1 follow the restored catalog."""
+
+        def is_up():
+            return any(it["name"] == "h1" and it["up"] for it in self.s.status("east")["nodes"])
+
+        self.s.rejoin("h1", program=program)
+        self.s.start("h1", program)
+        need(is_up, 60, "h1 to follow the restored catalog")
+
+    def take_host_back(self, program) -> None:
+        """Starts the lost voter, and has h1 follow that."""
+        self.s.stop("h1")
+        self.s.start("c1", program)
+        token = need(lambda: self.run("node", "token", "east"), 60, "the lost catalog")["token"]
+        self.s.rejoin("h1", token, program=program)
+        self.s.start("h1", program)
+
     def run(self, *command: str):
         """At the API of the lost voter."""
         return self.s.run("--config", self.config, *command, timeout=5)

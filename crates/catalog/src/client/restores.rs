@@ -5,6 +5,7 @@
 
 use std::pin::pin;
 use std::sync::Arc;
+use std::time::Duration;
 
 use format::Name;
 use futures::future::join_all;
@@ -14,8 +15,13 @@ use tokio::time::{sleep, timeout};
 
 use super::route::{FIND_TIMEOUT, Route};
 use super::{Catalog, detour};
-use crate::protocol::{AwaitHeartbeat, Find, Following, HEARTBEAT_WAIT, SEEK_PERIOD};
+use crate::protocol::{AwaitHeartbeat, Find, Following, HEARTBEAT_WAIT, Leader, SEEK_PERIOD};
 use crate::{Members, Node, Restored, Role};
+
+/// A leader on 0.6.0 only says whom it has heard in its last 4 s. So a node must stay up for longer
+/// than that, and the leader must keep answering, since it counts no time while it is paused.
+const WATCH_TURNS: usize = 22;
+const WATCH_PAUSE: Duration = Duration::from_millis(250);
 
 impl Catalog {
     /// The [`Restored::number_floor`] of the latest restore that this client has heard of, or 0. Save
@@ -40,20 +46,31 @@ impl Catalog {
     /// process then never follows a catalog from before the latest restore, whatever its release.
     pub async fn is_followed_by(&self, name: &Name) -> bool {
         let Some(leader) = self.route.leader.borrow().clone() else { return false };
+        for _ in 0..WATCH_TURNS {
+            match self.await_heartbeat(&leader, name).await {
+                Some(came) => return came,
+                None if self.members().borrow().is_running(name) => sleep(WATCH_PAUSE).await,
+                None => return false,
+            }
+        }
+        true
+    }
+
+    /// `None` from a leader on 0.6.0.
+    async fn await_heartbeat(&self, leader: &Leader, name: &Name) -> Option<bool> {
         let (ask, limit) = (AwaitHeartbeat(name.clone()), 2 * HEARTBEAT_WAIT);
-        let answer = match self.route.detour.via(&leader) {
+        let answer = match self.route.detour.via(leader) {
             None => self.endpoint().call(&leader.peer, &ask, limit).await,
             Some(via) => {
-                let relayed = self.endpoint().call(&via, &detour::wrap(&leader, &ask), limit).await;
+                let relayed = self.endpoint().call(&via, &detour::wrap(leader, &ask), limit).await;
                 // That voter's own refusal says nothing of the leader.
-                let Ok(reply) = relayed else { return false };
+                let Ok(reply) = relayed else { return Some(false) };
                 detour::unwrap::<AwaitHeartbeat>(reply)
             }
         };
         match answer {
-            // Release 0.6.0 can only say what it has heard lately.
-            Err(RpcError::Refused(_)) => self.members().borrow().is_running(name),
-            answer => matches!(answer, Ok(Ok(true))),
+            Err(RpcError::Refused(_)) => None,
+            answer => Some(matches!(answer, Ok(Ok(true)))),
         }
     }
 
