@@ -4,7 +4,7 @@ Found by a tester, a model. The root disk was the VM's second, and the link was 
 
 **Cause.** [The search for the boot disk](promise-bios-skips-bootable-second-disk.md) took a disk for bootable if its first sector had not come within 10 s.
 
-**Fix.** The agent puts the boot off instead, and finishes it once the sector has come. The VM shows as `starting`, with the reason. The destination of a live move waits for the sector too, which has no test.
+**Fix.** The agent puts the boot off instead, and finishes it once the sector has come. The VM shows as `starting`, with the reason. The destination of a live move waits for the sector too, which `a_move_waits_out_a_cut_for_a_boot_sector_and_a_drain_does_not` checks.
 
 Waiting within `launch` lost. Its job would hold the flock, and keep later VMs off, for as long as a link is cut or a block is lost.
 

@@ -6,6 +6,6 @@
 
 **Fix.** The destination tries a kernel again while the other site is out of reach, until its berth is given up.
 
-**Test.** Only that one, which rarely meets the moment. Three cases were tried that killed link nodes during the move, once, for 12 s and 16 times over. None failed without the fix, so none was kept.
+**Test.** `a_kernel_is_read_again_only_while_its_site_is_out_of_reach`. The one that showed it rarely meets the moment. Three cases were tried that killed link nodes during the move, once, for 12 s and 16 times over. None failed without the fix, so none was kept.
 
 **Cost.** None.

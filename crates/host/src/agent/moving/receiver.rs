@@ -5,6 +5,7 @@ use tokio::time::{sleep, timeout};
 
 use super::Held;
 use crate::agent::boot_disk::{self, SECTOR};
+use crate::agent::boot_files::Unloaded;
 use crate::agent::{Host, RETRY_PAUSE, ability, console};
 use crate::qemu::{Guest, Machine};
 use crate::{Hardware, HostError, Landing, paths};
@@ -21,12 +22,7 @@ pub async fn spawn(host: &Host, held: &Held, landing: &Landing) -> Result<Guest,
     }
     let obstacles = ability::obstacles(&host.config, std::slice::from_ref(spec), landing.network);
     obstacles.await.into_iter().flatten().try_for_each(|cause| Err(here(cause)))?;
-    let load = async |blob| loop {
-        match host.boot_file(blob, arriving).await {
-            Err(error) if arriving.is_some() && error.is_out_of_reach() => sleep(RETRY_PAUSE).await,
-            loaded => return loaded,
-        }
-    };
+    let load = |blob| await_boot_file(arriving.is_some(), move || host.boot_file(blob, arriving));
     let boot_file = |blob: Option<_>| OptionFuture::from(blob.map(&load));
     let (kernel, initrd) = tokio::join!(boot_file(spec.kernel), boot_file(spec.initrd));
     let (kernel, initrd) = (kernel.transpose()?, initrd.transpose()?);
@@ -39,14 +35,10 @@ pub async fn spawn(host: &Host, held: &Held, landing: &Landing) -> Result<Guest,
         }
         Some(sector)
     };
-    // A move between sites waits for its link anyway. A drain has no reason to.
-    let sector = async |i: usize| loop {
-        match timeout(boot_disk::TIME_MAX, read(i)).await.ok().flatten() {
-            None if arriving.is_some() => sleep(RETRY_PAUSE).await,
-            // The last host passed this disk over.
-            None if Some(i) < landing.boot_disk => return Some(Vec::new()),
-            sector => return sector,
-        }
+    let sector = async |i: usize| match await_sector(arriving.is_some(), || read(i)).await {
+        // The last host passed this disk over.
+        None if Some(i) < landing.boot_disk => Some(Vec::new()),
+        sector => sector,
     };
     let machine = Machine {
         spec,
@@ -65,6 +57,31 @@ pub async fn spawn(host: &Host, held: &Held, landing: &Landing) -> Result<Guest,
     Guest::spawn(&host.config, &machine).await.map_err(|error| here(error.to_string()))
 }
 
+async fn await_boot_file<T, F>(is_arriving: bool, load: impl Fn() -> F) -> Result<T, Unloaded>
+where
+    F: Future<Output = Result<T, Unloaded>>,
+{
+    loop {
+        match load().await {
+            Err(error) if is_arriving && error.is_out_of_reach() => sleep(RETRY_PAUSE).await,
+            loaded => return loaded,
+        }
+    }
+}
+
+/// A move between sites waits for its link anyway. A drain has no reason to.
+async fn await_sector<F>(is_arriving: bool, read: impl Fn() -> F) -> Option<Vec<u8>>
+where
+    F: Future<Output = Option<Vec<u8>>>,
+{
+    loop {
+        match timeout(boot_disk::TIME_MAX, read()).await.ok().flatten() {
+            None if is_arriving => sleep(RETRY_PAUSE).await,
+            sector => return sector,
+        }
+    }
+}
+
 /// What to tell the operator when that QEMU does not have the guest's hardware.
 pub fn mismatch(wanted: &Hardware) -> &'static str {
     match wanted.is_hooked {
@@ -78,3 +95,7 @@ pub fn mismatch(wanted: &Hardware) -> &'static str {
         }
     }
 }
+
+#[cfg(test)]
+#[path = "receiver_tests.rs"]
+mod tests;
