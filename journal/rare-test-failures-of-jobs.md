@@ -21,7 +21,15 @@ Where folds may fall anywhere, the test now applies both of its limits after one
 of 105 runs, two had replaced 231 leaves, and one had replaced 48 and left 26 patches, where under 24 must be. After it, all had replaced 296 or more and left at most 6.
 A reviewer, a model, had the limit of 24 kept before that fold too, so the test can still fail under heavy load.
 
-Replacing strace in the drain's case was not enough by itself: it still failed 1 run of 3.
+The product has two reasons for those figures, and neither affects what a disk reads. A background fold merges only what its own writes pay for, so one that falls
+early in a round leaves the merges that cuts put off. It also gives way to every cut, and counts as done if it then finds no writes left.
+A fix credited it with the writes that cuts had folded, and kept it due until it had folded something. With one write in each background fold, that replaced 508 leaves
+of 512 or more in six runs, against none in three before. But `scattered_writes_read_back_wherever_folds_fall` then failed 12 runs of 120, against none of 90 without it at similar loads.
+Each failure had 48 leaves and 26 patches, probably because the longer fold never ended between two cuts. **The fix was dropped.** To be sure of ending, the fold would have to make a cut
+wait, which lengthens a move's pause.
+
+Replacing strace in the drain's case was not enough by itself: it still failed 1 run of 3. Unchanged, it passed 6 of 6 at a load of about 100.
+The move with time to spare passed 36 more runs at about that load or less, with three tests pinned to two cores.
 
 The third had a worse fault, which was never seen to strike. Its first voter has no disk of its own, so if that had led again the case would have frozen the machine's file system.
 
@@ -39,6 +47,18 @@ test prints the site's status and a further cycle when it fails. One late path i
 The second test has a guest read a whole arriving disk, so [the wait for slow pieces](bugs/promise-guest-reads-cross-twice.md) may bear on it.
 
 The first two also passed 32 and 27 more runs, at loads of up to 290.
+
+With three tests pinned to two cores, the first passed 30 more, and the second failed 1 of 15: 44.9 MB crossed for 37.9, where 44.6 may.
+A script then cut a copy of 36 MiB half way:
+
+| Reads of 1 MiB that wait out the cut | Runs | `chunks_sent_again` | Extra MB on the link |
+|--:|--:|--:|--:|
+| 0 | 3 | 8 to 14 | 0.7 |
+| 8 | 8 | 145 to 284 | 1.2 to 1.4 |
+| 8 | 1 | 278 | 4.6 |
+
+So most of what guests wait for is asked for twice, and as a rule crosses once. That suggests that requests from before the link healed are now and then answered too.
+P6 allows that, and the test's limit may not. It was not shown, and no fix was tried.
 
 The third fits a guest's fetch going round a node that is silent for 0.3 s, which P6 allows. None of these was shown.
 
