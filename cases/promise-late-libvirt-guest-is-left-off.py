@@ -18,14 +18,7 @@ def check():
         load(c, "east", "f", vm(c.scratch, "a", script=SCRIPT))
         virt = Libvirt(c, c.nodes("east", "host")[0], "f", ["a"])
         try:
-            xml, toml = virt.home / "default/f/a.xml", virt.folder / "node/node.toml"
-            xml.write_text(xml.read_text().replace("rdinit=", "flock=deaf rdinit="))
-            toml.write_text(toml.read_text().replace("qemu_hook", "# qemu_hook"))
-            hook = (virt.home / "hook").read_text()
-            start, stop = (
-                hook.replace("libvirt-qemu", str(Path(f"packaging/libvirt-{kind}.sh").resolve()))
-                for kind in ("start", "stop")
-            )
+            start, stop = virt.swap_hooks("f/a").values()
             if CONTROL:  # libvirt has dropped the domain by the time that the hook looks.
                 start = start.replace("\n", "\nsleep 3\n", 1)
             set_hooks(c, c.nodes("east", "host")[0], start=start, stop=stop)

@@ -1,7 +1,6 @@
 """The packaged stop hook presses no power button once its `stop` has failed, also if the agent was killed under it."""
 
 import time
-from pathlib import Path
 
 from client_tools import finish, start
 from cluster import cluster
@@ -20,14 +19,7 @@ def check():  # In the control the agent is not killed.
         load(c, "east", "f", vm(c.scratch, "a", script=SCRIPT))
         virt = Libvirt(c, c.nodes("east", "host")[0], "f", ["a"])
         try:
-            xml, toml = virt.home / "default/f/a.xml", virt.folder / "node/node.toml"
-            xml.write_text(xml.read_text().replace("rdinit=", "flock=deaf rdinit="))
-            toml.write_text(toml.read_text().replace("qemu_hook", "# qemu_hook"))
-            hook = (virt.home / "hook").read_text()
-            hooks = {
-                it: hook.replace("libvirt-qemu", str(Path(f"packaging/libvirt-{it}.sh").resolve()))
-                for it in ("start", "stop")
-            }
+            hooks = virt.swap_hooks("f/a")
             set_hooks(c, c.nodes("east", "host")[0], **hooks)
             need(lambda: c.works("launch", "east:f", "--disks-only"), 60, "the launch")
             need(lambda: "LISTENING" in virt.console("a"), 90, "the guest")

@@ -85,6 +85,18 @@ class Libvirt:
             ["virsh", "-c", self.uri, *words], env=env, capture_output=True, text=True, timeout=60
         )
 
+    def swap_hooks(self, domain: str) -> dict[str, str]:
+        """Drops the QEMU hook, and leaves the power button of `domain` to its script. Returns the
+        packaged start and stop hooks."""
+        xml, toml = self.home / f"default/{domain}.xml", self.folder / "node/node.toml"
+        xml.write_text(xml.read_text().replace("rdinit=", "flock=deaf rdinit="))
+        toml.write_text(toml.read_text().replace("qemu_hook", "# qemu_hook"))
+        hook = (self.home / "hook").read_text()
+        return {
+            it: hook.replace("libvirt-qemu", str(Path(f"packaging/libvirt-{it}.sh").resolve()))
+            for it in ("start", "stop")
+        }
+
     def console(self, vm: str) -> str:
         file = self.folder / f"{vm}.console"
         return file.read_text(errors="replace") if file.exists() else ""
