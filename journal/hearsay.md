@@ -16,7 +16,8 @@ The site's own promotions outweigh nothing. One may be a confirmation that was m
 
 **Model.** `crates/flock/tests/relay_model.rs` restores the first home at any time, in a fork and a ring. `HeedHearsay` leaves a flock with no home, and `ForgetHearsay` gives it two.
 It has one restore, of a site that made no promotion, and no forgotten sites. It allows none in the middle of a canvass: a site that is visited, restored and handed
-the flock by an overruled home within one pass would write after the job was done.
+the flock by an overruled home within one pass would write after the job was done. It also excuses a confirmation whose answers were given just before a promotion
+was heard of, if that job could not reach the restored site and knew of no snapshot there. The confirmation then overrules the promotion.
 
 **Limit.** While a link node or host of the restored site runs 0.6.0, any later news fences at once, since that release would not read the note.
 By the code, so does an old promotion's open job at a partner, if the flock came back by way of a third site without that partner's knowledge.

@@ -63,6 +63,8 @@ struct Site {
 struct Doubt {
     hearsay: Option<Term>,
     answered: BTreeSet<usize>,
+    /// A job that knew of no snapshot here has passed this site over since its first answer.
+    is_passed_over: bool,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -188,6 +190,9 @@ impl State {
         let is_excused = earlier.iter().any(is_hidden) || later.iter().any(|job| job.0 < *term);
         let mut writers = self.sites.iter().flat_map(|site| &site.writes);
         self.is_done_early |= !is_excused && writers.any(|writer| writer < term);
+        if let Some(doubt) = self.sites[0].doubt.as_mut().filter(|it| !it.answered.is_empty()) {
+            doubt.is_passed_over |= !visiting.in_sight.contains(&name(0));
+        }
         self.has_passed_a_site_over |= visiting.in_sight.len() < SITES.len();
         self.sites[index(&term.home)].succession.settle(term);
     }
@@ -221,7 +226,8 @@ impl Relay {
             return Some(());
         }
         // What follows a confirmation is what follows any promotion.
-        *state = State { has_two_homes: has_rival, ..State::default() };
+        let has_two_homes = has_rival && !site.doubt.as_ref()?.is_passed_over;
+        *state = State { has_two_homes, ..State::default() };
         Some(())
     }
 
