@@ -73,6 +73,35 @@ impl Record for Confirmed {
     const TABLE: &str = "restore_confirmed";
 }
 
+/// Keyed by a move that can still make this site the home, as far as the backup knows.
+#[derive(Serialize, Deserialize)]
+struct RestoredMove {}
+
+impl Record for RestoredMove {
+    const TABLE: &str = "restore_move";
+}
+
+/// Whether this site may have had the flock from move `id` already, and have moved it on.
+pub async fn is_restored_move(tx: &Txn, id: &str) -> Result<bool> {
+    Ok(tx.get::<RestoredMove>(id).await?.is_some())
+}
+
+/// A move that its source still offers was never taken.
+pub async fn note_offer(tx: &Txn, id: &str) -> Result<()> {
+    if is_restored_move(tx, id).await? {
+        tx.delete::<RestoredMove>(id);
+    }
+    Ok(())
+}
+
+/// Keeps a flock that such a move has just brought here stopped until it is confirmed. The caller saves it.
+pub fn doubt_after_move(tx: &Txn, flock: &mut Flock) {
+    flock.set_mode(None);
+    let job = doubt(flock);
+    tx.put(&job.id, &job);
+    tx.put(&job.id, &unassigned());
+}
+
 /// Keyed by the path of a flock whose disks a restore left [mixed](crate::records::Disks::is_mixed),
 /// so that `status` need not read every flock. They may have been replaced since.
 #[derive(Serialize, Deserialize)]
@@ -275,6 +304,10 @@ pub fn after_restore(
             let job = doubt(&mut flock);
             dump.put(&job.id, &job);
             dump.put(&job.id, &unassigned());
+        }
+        // The other site may repeat a hand-over, or its refusal, that was acted on after the backup.
+        if let Some(id) = flock.moving.as_ref().filter(|_| !flock.standing.live) {
+            dump.put(id, &RestoredMove {});
         }
         // Those of a flock that was being fenced are about to be saved as a snapshot.
         if let Some(disks) = &mut flock.disks {

@@ -3,6 +3,7 @@
 //! The backup is taken at any moment and restored at any later one, once or twice. A letter or its
 //! answer may be lost, and west may act on an answer at any later time. It may also repeat a notice
 //! under a term that has since ended. Other late letters are left to `handover_model.rs`.
+//! Before the restore east may move the flock on to north, which only a confirmation asks.
 
 use flock::handover::{Arrival, Ask, Departure, Standing, Term};
 use format::Name;
@@ -12,6 +13,7 @@ const EAST: usize = 0;
 const WEST: usize = 1;
 const MOVES_MAX: usize = 3;
 const ONE_WRITER: &str = "one writer";
+const STAYS_AWAY: &str = "east does not write a flock that it has moved to north";
 const COMES_BACK: &str = "a flock that was at east in the backup and at its loss runs there again";
 
 /// A guard to leave out, to show that the search notices.
@@ -28,6 +30,8 @@ enum Break {
     LearnUntakenTerms,
     /// East is fenced by a letter that may be a repeat.
     HeedRepeatedLetters,
+    /// East writes as soon as a move in its backup makes it the home.
+    TrustRestoredMoves,
 }
 
 /// One site's records. A move's departure is at one site and its arrival at the other.
@@ -38,6 +42,8 @@ struct Records {
     departures: [Option<Departure>; MOVES_MAX],
     arrivals: [Option<Arrival>; MOVES_MAX],
     pruned: [bool; MOVES_MAX],
+    /// The moves that are from a backup, and have not been offered since.
+    restored: [bool; MOVES_MAX],
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -48,6 +54,7 @@ struct State {
     late: Option<(usize, Arrival, Term)>,
     /// The term in which west last gave the flock away.
     ended: Option<Term>,
+    north: Option<Term>,
     backup: Option<Records>,
     restores: u64,
     /// The flock was at east in the backup, and with no move under way when the catalog was lost.
@@ -62,6 +69,7 @@ enum Action {
     Talk { from: usize, id: usize, is_answered: bool },
     HearLate,
     Prune(usize, usize),
+    MoveOn,
     BackUp,
     Restore,
     Confirm,
@@ -76,8 +84,8 @@ fn name(site: usize) -> Name {
 
 impl Records {
     fn new(standing: Standing) -> Self {
-        let (departures, arrivals, pruned) = Default::default();
-        Self { standing, is_unconfirmed: false, departures, arrivals, pruned }
+        let (departures, arrivals, pruned, restored) = Default::default();
+        Self { standing, is_unconfirmed: false, departures, arrivals, pruned, restored }
     }
 
     fn writes(&self) -> bool {
@@ -128,11 +136,14 @@ impl Break {
                 &name(1 - from),
                 to.pruned[id],
             );
+        let was_live = to.standing.live;
         let arrival = match was_taken {
             true => Arrival::Taken,
             false => Arrival::answer(to.arrivals[id], &ask, &mut to.standing, !to.pruned[id]),
         };
         to.arrivals[id] = Some(arrival);
+        to.restored[id] &= ask != Ask::Offer;
+        to.is_unconfirmed |= to.restored[id] && to.standing.live && !was_live;
         match ask {
             Ask::Offer | Ask::Take(_) => self.learn(state, 1 - from, term),
             Ask::Withdraw | Ask::Watch => self.read_repeatable(state, 1 - from, term),
@@ -152,7 +163,9 @@ impl Break {
         let (id, arrival, term) = answer;
         self.learn(state, site, &term);
         let Records { standing, departures, .. } = &mut state.sites[site];
-        let _ = departures[id].as_mut()?.hear(arrival, Some(standing), &name(site));
+        if departures[id].as_mut()?.hear(arrival, Some(standing), &name(site)) {
+            state.sites[site].is_unconfirmed = state.sites[site].restored[id];
+        }
         Some(())
     }
 }
@@ -169,6 +182,7 @@ impl Model for Break {
             moves: 0,
             late: None,
             ended: None,
+            north: None,
             backup: None,
             restores: 0,
             is_owed: false,
@@ -177,7 +191,7 @@ impl Model for Break {
 
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         actions.extend([Action::BackUp, Action::Restore, Action::Confirm, Action::Notice]);
-        actions.extend([Action::HearLate, Action::RepeatNotice]);
+        actions.extend([Action::HearLate, Action::RepeatNotice, Action::MoveOn]);
         for site in [EAST, WEST] {
             actions.push(Action::Begin(site));
             for id in 0..state.moves {
@@ -229,6 +243,14 @@ impl Model for Break {
                 state.sites[site].arrivals[id].take_if(|_| has_parted)?;
                 state.sites[site].pruned[id] = true;
             }
+            Action::MoveOn => {
+                let east = &mut state.sites[EAST];
+                (before.restores == 0 && !east.departures.iter().any(is_open)).then_some(())?;
+                Departure::Holding
+                    .give(&mut east.standing, &Name::new("north").ok()?)
+                    .then_some(())?;
+                state.north = Some(east.standing.term.clone());
+            }
             Action::BackUp => drop(state.backup.get_or_insert(before.sites[EAST].clone())),
             Action::Restore => {
                 let backup = state.backup.clone().filter(|_| before.restores < 2)?;
@@ -236,10 +258,13 @@ impl Model for Break {
                 let is_home = east.standing.live && !west.standing.live && !west.is_giving();
                 (state.restores, state.is_owed) =
                     (state.restores + 1, is_home && backup.standing.live);
-                state.sites[EAST] = Records { is_unconfirmed: backup.standing.live, ..backup };
+                let is_unconfirmed = backup.standing.live;
+                let restored = [!is_unconfirmed && *self != Self::TrustRestoredMoves; MOVES_MAX];
+                state.sites[EAST] = Records { is_unconfirmed, restored, ..backup };
             }
             Action::Confirm => {
                 self.trade_terms(&mut state, EAST);
+                before.north.iter().for_each(|term| self.learn(&mut state, EAST, term));
                 let may = !state.sites[WEST].is_giving() || *self == Self::IgnoreUnsettledMoves;
                 let east = &mut state.sites[EAST];
                 if may && std::mem::take(&mut east.is_unconfirmed) {
@@ -256,6 +281,9 @@ impl Model for Break {
         vec![
             Property::always(ONE_WRITER, |_, state: &State| {
                 !state.sites.iter().all(Records::writes)
+            }),
+            Property::always(STAYS_AWAY, |_, state: &State| {
+                state.north.is_none() || !state.sites[EAST].writes()
             }),
             Property::always(COMES_BACK, |_, state: &State| {
                 !state.is_owed || state.sites[EAST].standing.live
@@ -280,6 +308,7 @@ fn each_guard_is_needed() {
     for (broken, property) in [
         (Break::RefusePruned, ONE_WRITER),
         (Break::IgnoreUnsettledMoves, ONE_WRITER),
+        (Break::TrustRestoredMoves, STAYS_AWAY),
         (Break::HeedOwnTerms, COMES_BACK),
         (Break::LearnUntakenTerms, COMES_BACK),
         (Break::HeedRepeatedLetters, COMES_BACK),

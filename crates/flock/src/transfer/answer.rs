@@ -19,7 +19,7 @@ use crate::records::{
 };
 use crate::runner::interrupt;
 use crate::tidy::{horizon_key, is_wrongly_behind};
-use crate::{Error, Flocks, Result, Usage, network};
+use crate::{Error, Flocks, Result, Usage, network, recover};
 
 /// How long a move waits for a site none of whose hosts is up, as after a restart.
 const HOSTLESS_PATIENCE: Duration = Duration::from_secs(15);
@@ -208,6 +208,9 @@ async fn apply(
             correct_downtime(tx, &mut job, asked);
         }
         return Ok(recorded(job));
+    }
+    if asked.is_move && asked.ask == Ask::Offer {
+        recover::note_offer(tx, id).await?;
     }
     // A snapshot that has begun to arrive may have been launched, so it finishes before the next.
     let is_free = job.task.target.is_none() || job.task.reached == Reached::Committed;
@@ -495,5 +498,9 @@ async fn take(tx: &Txn, job: &mut Received, flock: &mut Flock, round: u32) -> Re
     flock.set_off(cargo.off);
     (flock.moving, flock.awaited) = (None, None);
     job.seize(flock);
-    choose_mode(flock, job.task.disks_only, false)
+    choose_mode(flock, job.task.disks_only, false)?;
+    if recover::is_restored_move(tx, &job.id).await? {
+        recover::doubt_after_move(tx, flock);
+    }
+    Ok(())
 }

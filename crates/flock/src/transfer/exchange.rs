@@ -16,7 +16,7 @@ use crate::records::{
     Slowed, Step,
 };
 use crate::runner::Runner;
-use crate::{Error, Flocks, Result, When};
+use crate::{Error, Flocks, Result, When, recover};
 
 /// More than an answer takes to come back.
 const UNEXPLAINED_S: f64 = 1.0;
@@ -276,12 +276,17 @@ async fn hear_arrival(
         }
         flock.map(|flock| flock.moving.take_if(|mover| *mover == job.id));
     } else if arrival == Arrival::Refused && job.outcome.is_none() {
+        let is_doubtful = is_back && recover::is_restored_move(tx, &job.id).await?;
         if let (true, Some(flock)) = (is_back, flock.as_deref_mut()) {
             let cargo = job.cargo(tx).await?;
             flock.set_disks(tx, &cargo.description, None).await?;
             flock.set_off(cargo.off);
             flock.set_mode(was);
-            job.seize(flock);
+            if is_doubtful {
+                recover::doubt_after_move(tx, flock);
+            } else {
+                job.seize(flock);
+            }
         }
         wind_up(tx, job, flock, report.outcome.clone().unwrap_or(Outcome::Cancelled)).await?;
     }

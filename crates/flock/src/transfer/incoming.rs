@@ -106,8 +106,13 @@ async fn launch(runner: &Runner, task: &Incoming) -> Result<()> {
     let lead = async { runner.flocks.clock_lead(task.timed_by.as_ref()?).await };
     let launching = async { (vms::launch(runner, &[]).await, Timestamp::now()) };
     let ((launched, began), lead) = tokio::join!(Box::pin(launching), Box::pin(lead));
+    let is_restored = |tx| async move { crate::recover::is_restored_move(&tx, &runner.id).await };
     let launched = &match launched {
         Err(error) if error.is_transient() => return Err(error),
+        Err(_) if runner.flocks.transact(is_restored).await? => Err(Error::Conflict(
+            "that site's catalog was restored from a backup, so it must first ask its paired sites"
+                .into(),
+        )),
         launched => launched.and_then(|started| started),
     };
     tracing::debug!(job = runner.id, "launched");
