@@ -20,7 +20,7 @@ const COMES_BACK: &str = "a flock that was at east in the backup and at its loss
 #[derive(Clone, Copy, PartialEq)]
 enum Break {
     Nothing,
-    /// A destination refuses a move that it took and has pruned.
+    /// A destination refuses a move that it took and has pruned, and a source on 0.6.0 trusts that.
     RefusePruned,
     /// East is fenced by its own later terms.
     HeedOwnTerms,
@@ -257,9 +257,10 @@ impl Model for Break {
                 let [east, west] = &before.sites;
                 let is_home = east.standing.live && !west.standing.live && !west.is_giving();
                 (state.restores, state.is_owed) =
-                    (state.restores + 1, is_home && backup.standing.live);
+                    (state.restores + 1, is_home && backup.standing.live && before.north.is_none());
                 let is_unconfirmed = backup.standing.live;
-                let restored = [!is_unconfirmed && *self != Self::TrustRestoredMoves; MOVES_MAX];
+                let is_trusted = matches!(self, Self::TrustRestoredMoves | Self::RefusePruned);
+                let restored = [!is_unconfirmed && !is_trusted; MOVES_MAX];
                 state.sites[EAST] = Records { is_unconfirmed, restored, ..backup };
             }
             Action::Confirm => {

@@ -1,0 +1,12 @@
+# A restored site took a hand-over twice, and ran a flock that it had moved on
+
+Found by the model that fixed [the same mistake at a source](promise-restored-refused-hand-over-gives-two-writers.md). East died before it heard that west had taken the flock.
+West moved it to north and was restored from a backup of before the hand-over, which east then repeated.
+
+**Cause and fix** are the same. A destination drops the mark if the source still offers the move, which shows that it was never taken.
+
+**Left.** By the code, if the restored site refuses the repeat, as for lack of a host, the source takes the flock back and runs it until it hears of north. That was not run.
+
+**Test.** The case of this name.
+
+**Cost.** Such a move ends as `failed`, with its flock stopped at the destination. Its data still arrives.
