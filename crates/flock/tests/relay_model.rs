@@ -20,7 +20,7 @@ const RING: Pairings = &[(0, 1), (1, 2), (2, 3), (3, 0)];
 const FENCED: &str = "no earlier home writes once a job is done";
 const ENDS: &str = "a job that has visited every site waits for none";
 const ONE_HOME: &str = "a restored flock is not confirmed beside a later home whose job is done";
-const COMES_BACK: &str = "a restored flock gives way only to a term later than any that it had";
+const COMES_BACK: &str = "a restored flock gives way only if it has had a later home";
 
 type Pairings = &'static [(usize, usize)];
 
@@ -384,9 +384,8 @@ impl Model for Relay {
             Property::always(ENDS, |_, state: &State| !state.waits_needlessly),
             Property::always(ONE_HOME, |_, state: &State| !state.has_two_homes),
             Property::always(COMES_BACK, |_, state: &State| {
-                let Site { doubt, standing, .. } = &state.sites[0];
-                let given_way = standing.as_ref().filter(|_| state.is_restored && doubt.is_none());
-                given_way.is_none_or(|it| Some(&it.term) > state.last_at_home.as_ref())
+                let has_given_way = state.is_restored && state.sites[0].doubt.is_none();
+                !has_given_way || state.sites.iter().any(|site| site.term() > state.last_at_home)
             }),
             Property::sometimes("a job ends though a site is lost", |_, state: &State| {
                 state.has_passed_a_site_over
