@@ -384,7 +384,8 @@ impl Model for Relay {
             Property::always(ENDS, |_, state: &State| !state.waits_needlessly),
             Property::always(ONE_HOME, |_, state: &State| !state.has_two_homes),
             Property::always(COMES_BACK, |_, state: &State| {
-                let has_given_way = state.is_restored && state.sites[0].doubt.is_none();
+                let Site { doubt, standing, .. } = &state.sites[0];
+                let has_given_way = state.is_restored && doubt.is_none() && standing.is_some();
                 !has_given_way || state.sites.iter().any(|site| site.term() > state.last_at_home)
             }),
             Property::sometimes("a job ends though a site is lost", |_, state: &State| {

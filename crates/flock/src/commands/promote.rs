@@ -416,6 +416,7 @@ mod tests {
         let (west, Flock { key, lineage, .. }) = (restored(false).await, flock("shop"));
         let promoted = Term { promotions: 1, moves: 0, home: name("east") };
         let letter = Letter::new(&west.flocks, &key, &lineage, &promoted, Body::Notice);
+        let letter = Letter { from: name("east"), ..letter };
         assert!(!west.flocks.learn_from(&letter).await.unwrap().unwrap().standing.live);
     }
 
