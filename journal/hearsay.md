@@ -21,5 +21,6 @@ was heard of, if that job could not reach the restored site and knew of no snaps
 
 **Limit.** While a link node or host of the restored site runs 0.6.0, any later news fences at once, since that release would not read the note.
 By the code, so does an old promotion's open job at a partner, if the flock came back by way of a third site without that partner's knowledge.
+In the model, so does a partner that still runs the flock under an overruled term. The flock then needs a `promote`.
 
 **Cost.** A flock that only third sites know to have left shows as waiting, and not as a copy, until every partner has answered.

@@ -20,7 +20,7 @@ const RING: Pairings = &[(0, 1), (1, 2), (2, 3), (3, 0)];
 const FENCED: &str = "no earlier home writes once a job is done";
 const ENDS: &str = "a job that has visited every site waits for none";
 const ONE_HOME: &str = "a restored flock is not confirmed beside a later home whose job is done";
-const COMES_BACK: &str = "a restored flock gives way only if it has had a later home";
+const COMES_BACK: &str = "a third site's news fences no restored flock that had come back";
 
 type Pairings = &'static [(usize, usize)];
 
@@ -56,6 +56,7 @@ struct Site {
     holders: BTreeSet<Name>,
     succession: Succession,
     doubt: Option<Doubt>,
+    fenced_by_hearsay: Option<Term>,
 }
 
 /// A flock that awaits confirmation.
@@ -157,6 +158,7 @@ impl Site {
             _ => standing.is_hearsay(term, teller),
         };
         if !is_put_off && standing.term < *term {
+            self.fenced_by_hearsay = Some(term.clone()).filter(|it| it.home != *teller);
             self.learn(away.as_ref().map_or(term, |away| away.max(term)));
         } else if standing.is_later_hearsay(term, doubt.hearsay.as_ref()) {
             doubt.hearsay = Some(term.clone()).filter(|_| broken != Break::ForgetHearsay);
@@ -223,6 +225,7 @@ impl Relay {
         (site.doubt.as_ref()?.answered.len() == partners).then_some(())?;
         if let Some(term) = site.said_to_be_away() {
             site.hear(&term, &term.home, self.1);
+            site.fenced_by_hearsay = Some(term);
             return Some(());
         }
         // What follows a confirmation is what follows any promotion.
@@ -384,9 +387,8 @@ impl Model for Relay {
             Property::always(ENDS, |_, state: &State| !state.waits_needlessly),
             Property::always(ONE_HOME, |_, state: &State| !state.has_two_homes),
             Property::always(COMES_BACK, |_, state: &State| {
-                let Site { doubt, standing, .. } = &state.sites[0];
-                let has_given_way = state.is_restored && doubt.is_none() && standing.is_some();
-                !has_given_way || state.sites.iter().any(|site| site.term() > state.last_at_home)
+                let hearsay = &state.sites[0].fenced_by_hearsay;
+                hearsay.is_none() || *hearsay > state.last_at_home
             }),
             Property::sometimes("a job ends though a site is lost", |_, state: &State| {
                 state.has_passed_a_site_over
