@@ -178,7 +178,7 @@ pub(crate) async fn note_layout(tx: &Txn, old: &Layout, new: &Layout) -> Result<
         let kept = new.owners(partition).len();
         kept < QUORUM && kept < old.owners(partition).len()
     };
-    if holds_data(tx).await? {
+    if has_held_data(tx).await? {
         unsettled::note(tx, old);
         unsettled::note(tx, new);
         if Partition::all().any(is_stripped) {
@@ -229,11 +229,14 @@ pub(crate) async fn may_need_absentees(tx: &Txn, layout: &Layout) -> Result<bool
 async fn layout_at_stake(tx: &Txn, node: &Name) -> Result<Option<Layout>, CatalogError> {
     let layout = tx.get::<Layout>(Layout::KEY).await?;
     let layout = layout.filter(|layout| layout.position(node).is_some());
-    Ok(if layout.is_some() && holds_data(tx).await? { layout } else { None })
+    Ok(if layout.is_some() && has_held_data(tx).await? { layout } else { None })
 }
 
-async fn holds_data(tx: &Txn) -> Result<bool, CatalogError> {
-    Ok(has_any::<HoldRecord>(tx).await? || has_any::<Pin>(tx).await?)
+/// What has been deleted counts too, since its seals stay until it is collected.
+async fn has_held_data(tx: &Txn) -> Result<bool, CatalogError> {
+    Ok(Generation::was_used(tx).await?
+        || has_any::<HoldRecord>(tx).await?
+        || has_any::<Pin>(tx).await?)
 }
 
 async fn has_any<R: Record>(tx: &Txn) -> Result<bool, CatalogError> {

@@ -30,6 +30,11 @@ impl Generation {
         Ok(Self { g: current.unwrap_or(Self::FIRST).g.max(least) })
     }
 
+    /// False until the first hold, cycle or loss, and so only while no store has a seal to trust.
+    pub(crate) async fn was_used(tx: &Txn) -> Result<bool, CatalogError> {
+        Ok(tx.get::<Self>(Self::KEY).await?.is_some())
+    }
+
     /// Starts a cycle and returns its generation. Holds that are opening meanwhile conflict and retry.
     pub async fn raise(tx: &Txn) -> Result<Self, CatalogError> {
         let raised = Self { g: Self::read(tx).await?.g + 1 };
@@ -111,8 +116,14 @@ impl Hold {
 
     /// Opens the hold, or returns it unchanged if it is open already.
     pub async fn open(tx: &Txn, id: &str, purpose: &str) -> Result<Self, CatalogError> {
-        let (open, generation) =
-            futures::try_join!(tx.get::<HoldRecord>(id), Generation::read(tx))?;
+        let (open, generation, was_used) = futures::try_join!(
+            tx.get::<HoldRecord>(id),
+            Generation::read(tx),
+            Generation::was_used(tx)
+        )?;
+        if !was_used {
+            tx.put(Generation::KEY, &generation);
+        }
         let floor = open.as_ref().map_or(generation.g - 1, HoldRecord::present_floor);
         if open.is_none() {
             tx.put(id, &HoldRecord::new(floor, purpose));
