@@ -3,11 +3,11 @@
 //! There is no orderly shutdown to get wrong: whatever was confirmed is on disk already, so a
 //! node stops by exiting.
 
-use std::net::{SocketAddr, TcpListener, UdpSocket};
+use std::net::{SocketAddr, TcpListener, ToSocketAddrs, UdpSocket};
 use std::sync::Arc;
 use std::time::Duration;
 
-use anyhow::{Context, bail};
+use anyhow::{Context, bail, ensure};
 use catalog::{Catalog, Role};
 use link::{Link, Tuning};
 use rpc::{Endpoint, Router};
@@ -172,6 +172,14 @@ async fn link_role_is_due(folder: &Folder, catalog: &Catalog, running: &Settings
             advertised(address)?;
         }
         let (api, wan) = link_addresses(&wanted)?;
+        // Only a restart could correct these, and any name can be bound.
+        if let Some(name) = &wanted.api_address {
+            name.to_socket_addrs().with_context(|| format!("cannot look up {name}"))?;
+        }
+        ensure!(
+            !api.ip().is_loopback() || bind_address(&address)?.ip().is_loopback(),
+            "other machines cannot reach {api}; give this machine's own name or address"
+        );
         let _all_are_free = (bind(api)?, bind(wan)?, UdpSocket::bind(wan)?);
         anyhow::Ok(Some(wanted))
     };
