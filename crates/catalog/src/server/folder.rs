@@ -23,6 +23,8 @@ const DATABASE: &str = "catalog.redb";
 const UNREADABLE: &str = "catalog.unreadable-";
 /// With that number, an empty file: the catalog beside it has yet to catch up with the other voters'.
 const AWAITED: &str = "catalog.awaited-";
+/// Starts the name of the folder in which [`rewrite`] prepares its file.
+const SCRATCH: &str = "catalog.rewrite-";
 const READ_RETRIES: usize = 3;
 const READ_RETRY_PAUSE: Duration = Duration::from_millis(500);
 /// How long to wait for a process that is still exiting.
@@ -139,7 +141,7 @@ fn create(dir: &Path, asides: Asides, updates: Vec<Update>) -> Result<(), StartE
 
 /// Replaces the folder's catalog in one step.
 pub fn rewrite(dir: &Path, updates: Vec<Update>) -> io::Result<()> {
-    let scratch = tempfile::tempdir_in(dir)?;
+    let scratch = tempfile::TempDir::with_prefix_in(SCRATCH, dir)?;
     create(scratch.path(), Asides::Leave, updates).map_err(io::Error::other)?;
     fs::rename(scratch.path().join(DATABASE), dir.join(DATABASE))?;
     File::open(dir)?.sync_all()
@@ -152,7 +154,17 @@ pub fn open(
     reserve_bytes: u64,
     stop: CancellationToken,
 ) -> Result<(Database, Contents, Arc<Reserve>), StartError> {
-    open_with(dir, reserve_bytes, Asides::TakeBack, stop)
+    let opened = open_with(dir, reserve_bytes, Asides::TakeBack, stop)?;
+    // With no catalog, an interrupted rewrite may have left the only good copy.
+    let is_whole = !opened.1.is_empty() && !opened.1.lacks_a_file;
+    for entry in fs::read_dir(dir).into_iter().flatten().flatten().filter(|_| is_whole) {
+        if entry.file_name().to_string_lossy().starts_with(SCRATCH)
+            && let Err(error) = fs::remove_dir_all(entry.path())
+        {
+            tracing::warn!(%error, path = ?entry.path(), "cannot delete an unfinished catalog");
+        }
+    }
+    Ok(opened)
 }
 
 fn open_with(
