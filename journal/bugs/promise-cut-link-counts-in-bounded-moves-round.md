@@ -5,7 +5,7 @@ Suspected by the model that fixed [the same for the queue](promise-queued-rounds
 **Cause.** The cut counted in the round's time. That got the guests slowed, and used up the minute that is allowed for slowing them.
 
 **Fix.** The job records how long its letters go unanswered. If that is over a tenth of a round, the round counts as a first one, which forecasts nothing, unless it fits the bound all the same.
-A cut also ends any slowing. If the guests then outrun the link again, they are slowed for what is left of the minute.
+Guests that are being slowed [go on being so after the cut](promise-short-cut-ends-slowing-and-fails-bounded-move.md), for what is left of the minute.
 
 **Not taken.** Subtracting the cut: the next round carries all that was written during it, and would seem to grow. A new minute after each cut would break the bound on slowing.
 

@@ -1,6 +1,6 @@
 # A restored site took a hand-over twice, and ran a flock that it had moved on
 
-Found by the model that fixed [the same mistake at a source](promise-restored-refused-hand-over-gives-two-writers.md). East died before it heard that west had taken the flock.
+Found by the model that fixed [the same mistake at a source](promise-restored-refused-hand-over-gives-two-writers.md), and also by a tester, a model. East died before it heard that west had taken the flock.
 West moved it to north and was restored from a backup of before the hand-over, which east then repeated.
 
 **Cause and fix** are the same. A destination drops the mark if the source still offers the move, which shows that it was never taken.

@@ -21,7 +21,7 @@ pub struct Succession {
     /// The term in which it deleted the flock as its home, and so gave it to nobody.
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub ended: Option<Term>,
-    /// Its [`Testimony::holders`] at that time.
+    /// Its [`Testimony::holders`] at that time, until a later term is overruled.
     #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
     pub last_holders: BTreeSet<Name>,
 }
@@ -37,6 +37,7 @@ impl Succession {
         let ended = self.ended.clone().map(|term| Standing { term, live: true });
         let last = was.into_iter().chain(ended).max_by_key(|it| (it.term.clone(), it.live));
         if let Some(last) = last.filter(|last| Self::overrules(term, &last.term)) {
+            self.last_holders.retain(|_| self.ended.as_ref() == Some(&last.term));
             self.overruled = Some(last);
         }
     }

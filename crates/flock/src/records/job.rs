@@ -179,8 +179,8 @@ pub struct Outages {
     pub in_round: Duration,
     /// How many rounds came before the last that they spoilt.
     pub after_rounds: usize,
-    /// How long the guests had been slowed when one last put an end to that.
-    pub slowed_for: Duration,
+    /// The slowing that the present one has suspended, and how long that had lasted.
+    pub suspended: Option<(Slowed, Duration)>,
 }
 
 /// A move of guests with their memory.

@@ -164,9 +164,17 @@ fn begin_outage(moving: &mut Move, began: Timestamp) -> bool {
     let outages = moving.outages.get_or_insert_default();
     outages.since = Some(began);
     if let Some(slowed) = moving.slowed.take_if(|it| since(it.since) < SLOWED_TIME_MAX) {
-        outages.slowed_for = since(slowed.since) + SLOWED_LAG;
+        outages.suspended = Some((slowed, since(slowed.since) + SLOWED_LAG));
     }
     true
+}
+
+fn end_outage(moving: &mut Move, now: Timestamp) {
+    let Some(outages) = &mut moving.outages else { return };
+    outages.in_round += outages.since.take().map(since).unwrap_or_default();
+    if let Some((slowed, lasted)) = outages.suspended.take() {
+        moving.slowed = Some(Slowed { since: slowed.since.max(now - lasted), ..slowed });
+    }
 }
 
 /// If the guests have been stopped for much longer than the destination says, either the hand-over or
@@ -300,8 +308,8 @@ async fn advance(
     flock: &mut Flock,
     reached: Option<Reached>,
 ) -> Result<()> {
-    if let Some(outages) = job.task.moving.as_mut().and_then(|moving| moving.outages.as_mut()) {
-        outages.in_round += outages.since.take().map(since).unwrap_or_default();
+    if let Some(moving) = &mut job.task.moving {
+        end_outage(moving, Timestamp::now());
     }
     let left = time_left(job);
     if left.is_some() && reached >= Some(Reached::Staged) {
@@ -368,8 +376,7 @@ fn judge_rounds(moving: &mut Move) -> Next {
     let outages = moving.outages.clone().unwrap_or_default();
     let counted = &moving.rounds[outages.after_rounds..];
     if rounds::outrun(counted, bound) {
-        let since = Timestamp::now() - outages.slowed_for;
-        moving.slowed = Some(Slowed { since, after_rounds: moving.rounds.len() });
+        moving.slowed = Some(Slowed { since: Timestamp::now(), after_rounds: moving.rounds.len() });
         return Next::Round;
     }
     rounds::next(counted, Some(bound))
@@ -441,17 +448,14 @@ mod tests {
             ..Default::default()
         };
         let (moving, secs) = (&mut crate::transfer::plan(&request).unwrap(), Duration::from_secs);
-        let after = |moving: &mut Move, round_s| {
-            moving.rounds.push(secs(round_s));
-            (judge_rounds(moving), moving.slowed.map(|slowed| since(slowed.since) >= secs(40)))
-        };
-        assert_eq!(after(moving, 10), (Next::Round, None));
-        assert_eq!(after(moving, 10), (Next::Round, Some(false)));
-        moving.slowed.as_mut().unwrap().since -= secs(40);
-        assert!(begin_outage(moving, Timestamp::now()));
-        moving.outages.as_mut().unwrap().in_round = secs(90);
-        assert_eq!(after(moving, 130), (Next::Round, None));
-        assert_eq!(after(moving, 130), (Next::Round, Some(true)));
+        let now = Timestamp::now();
+        moving.slowed = Some(Slowed { since: now - secs(40), after_rounds: 2 });
+        assert!(begin_outage(moving, now));
+        assert_eq!(moving.slowed, None);
+        let healed = now + secs(3600);
+        end_outage(moving, healed);
+        let used_s = healed.duration_since(moving.slowed.unwrap().since).as_secs();
+        assert!((40..58).contains(&used_s), "{used_s}");
     }
 
     #[tokio::test]
