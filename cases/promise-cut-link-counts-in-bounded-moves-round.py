@@ -1,3 +1,4 @@
+# Expected to fail: see the known issues in the README.
 """`move --when complete --max-pause` of a flock that writes little goes on after the link has been cut during its rounds."""
 
 # Takes 2 minutes

@@ -137,8 +137,6 @@ pub struct Move {
     pub shutdown: Duration,
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub slowed: Option<Slowed>,
-    #[serde(default, skip_serializing_if = "Option::is_none")]
-    pub outages: Option<Box<Outages>>,
     /// The guests have been started again once, since their last changes overran `max_pause`.
     #[serde(default, skip_serializing_if = "std::ops::Not::not")]
     pub has_overrun: bool,
@@ -168,19 +166,6 @@ pub struct Move {
 pub struct Slowed {
     pub since: Timestamp,
     pub after_rounds: usize,
-}
-
-/// What cuts of the link have done to the rounds of a move with `max_pause`.
-#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
-pub struct Outages {
-    /// The start of the present one.
-    pub since: Option<Timestamp>,
-    /// The length of those that have ended in this round.
-    pub in_round: Duration,
-    /// How many rounds came before the last that they spoilt.
-    pub after_rounds: usize,
-    /// The slowing that the present one has suspended, and how long that had lasted.
-    pub suspended: Option<(Slowed, Duration)>,
 }
 
 /// A move of guests with their memory.

@@ -73,7 +73,6 @@ fn the_first_releases_records_and_letters_open() {
             within: None,
             shutdown: Duration::ZERO,
             slowed: None,
-            outages: None,
             has_overrun: false,
             rounds: Vec::new(),
             halt: Halt::Ask(Duration::from_secs(120)),

@@ -8,7 +8,7 @@ use jiff::{SignedDuration, Timestamp};
 use site::Pin;
 
 use super::outgoing::{give, is_hand_over_due, since, time_left, want, wind_up};
-use super::rounds::{self, Next, SLOWED_LAG, SLOWED_TIME_MAX};
+use super::rounds::{self, Next};
 use super::wire::{self, Body, JobLetter, Letter, Report, Want};
 use crate::handover::{Arrival, Ask, Departure};
 use crate::records::{
@@ -117,12 +117,8 @@ pub async fn talk(runner: &Runner) -> Result<()> {
             knocked => knocked,
         };
     }
-    let posted = Timestamp::now();
     let report = &match send_for(runner, &letter, &to).await {
         Err(error) if error == wire::not_paired(&to) => return unpaired(runner, error).await,
-        Err(error) if moving.is_some() && wire::is_unanswered(&error) => {
-            return note_outage(runner, posted).await.and(Err(error));
-        }
         sent => check_downtime(runner, moving.as_ref(), sent?).await,
     };
     let record = |tx: Txn, before: Sent| async move {
@@ -142,39 +138,6 @@ pub async fn talk(runner: &Runner) -> Result<()> {
         false => runner.note(|progress| *progress = report.progress.clone()).await,
     }
     Ok(())
-}
-
-async fn note_outage(runner: &Runner, began: Timestamp) -> Result<()> {
-    let note = |tx: Txn, mut job: Sent| async move {
-        if job.task.step == Step::Sending
-            && job.task.moving.as_mut().is_some_and(|moving| begin_outage(moving, began))
-        {
-            job.save(&tx);
-        }
-        Ok(())
-    };
-    runner.update(note).await
-}
-
-/// Returns false if that is no news. Slowing is of no use meanwhile, so the rest of its time is saved.
-fn begin_outage(moving: &mut Move, began: Timestamp) -> bool {
-    if moving.max_pause.is_none() || moving.outages.as_ref().is_some_and(|it| it.since.is_some()) {
-        return false;
-    }
-    let outages = moving.outages.get_or_insert_default();
-    outages.since = Some(began);
-    if let Some(slowed) = moving.slowed.take_if(|it| since(it.since) < SLOWED_TIME_MAX) {
-        outages.suspended = Some((slowed, since(slowed.since) + SLOWED_LAG));
-    }
-    true
-}
-
-fn end_outage(moving: &mut Move, now: Timestamp) {
-    let Some(outages) = &mut moving.outages else { return };
-    outages.in_round += outages.since.take().map(since).unwrap_or_default();
-    if let Some((slowed, lasted)) = outages.suspended.take() {
-        moving.slowed = Some(Slowed { since: slowed.since.max(now - lasted), ..slowed });
-    }
 }
 
 /// If the guests have been stopped for much longer than the destination says, either the hand-over or
@@ -308,9 +271,6 @@ async fn advance(
     flock: &mut Flock,
     reached: Option<Reached>,
 ) -> Result<()> {
-    if let Some(moving) = &mut job.task.moving {
-        end_outage(moving, Timestamp::now());
-    }
     let left = time_left(job);
     if left.is_some() && reached >= Some(Reached::Staged) {
         // The rest is bulk, which no other move's launch should queue behind.
@@ -360,26 +320,17 @@ async fn advance(
     Ok(())
 }
 
-/// Guests that outrun the link are slowed, and then judged afresh. A round that a cut link has spoilt
-/// says as little of their writes as the first does, and takes its place.
+/// Guests that outrun the link are slowed, and then judged afresh.
 fn judge_rounds(moving: &mut Move) -> Next {
     let Some(bound) = moving.max_pause else { return rounds::next(&moving.rounds, None) };
     if let Some(Slowed { since: began, after_rounds }) = moving.slowed {
         return rounds::next_slowed(&moving.rounds[after_rounds..], bound, since(began));
     }
-    if let (Some(outages), [earlier @ .., last]) = (&mut moving.outages, &moving.rounds[..])
-        && rounds::is_spoilt(*last, std::mem::take(&mut outages.in_round))
-        && rounds::next(&moving.rounds, Some(bound)) != Next::Stop
-    {
-        outages.after_rounds = earlier.len();
-    }
-    let outages = moving.outages.clone().unwrap_or_default();
-    let counted = &moving.rounds[outages.after_rounds..];
-    if rounds::outrun(counted, bound) {
+    if rounds::outrun(&moving.rounds, bound) {
         moving.slowed = Some(Slowed { since: Timestamp::now(), after_rounds: moving.rounds.len() });
         return Next::Round;
     }
-    rounds::next(counted, Some(bound))
+    rounds::next(&moving.rounds, Some(bound))
 }
 
 fn too_busy(pause: Duration, rounds: usize) -> Error {
@@ -439,24 +390,6 @@ pub async fn part(runner: &Runner) -> Result<()> {
 mod tests {
     use super::*;
     use crate::samples::{West, flock, name};
-
-    #[test]
-    fn a_cut_link_neither_uses_up_nor_renews_the_minute_of_slowing() {
-        let request = crate::MoveRequest {
-            when: When::Complete,
-            max_pause_s: Some(1.),
-            ..Default::default()
-        };
-        let (moving, secs) = (&mut crate::transfer::plan(&request).unwrap(), Duration::from_secs);
-        let now = Timestamp::now();
-        moving.slowed = Some(Slowed { since: now - secs(40), after_rounds: 2 });
-        assert!(begin_outage(moving, now));
-        assert_eq!(moving.slowed, None);
-        let healed = now + secs(3600);
-        end_outage(moving, healed);
-        let used_s = healed.duration_since(moving.slowed.unwrap().since).as_secs();
-        assert!((40..58).contains(&used_s), "{used_s}");
-    }
 
     #[tokio::test]
     async fn a_cancelled_copy_stays_cancelled_though_it_got_through() {

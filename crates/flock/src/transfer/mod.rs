@@ -200,7 +200,6 @@ fn plan(request: &MoveRequest) -> Result<Move> {
         round_began: None,
         shutdown: Duration::ZERO,
         slowed: None,
-        outages: None,
         has_overrun: false,
         rounds: Vec::new(),
         stopped: None,

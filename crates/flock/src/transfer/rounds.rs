@@ -12,9 +12,7 @@ const HEADWAY_SHARE: f64 = 0.9;
 const FUTILE_ROUNDS_MAX: usize = 3;
 /// The last fold, the hand-over and the launch get a twentieth of `--within`, and at least this.
 const MARGIN_MIN: Duration = Duration::from_secs(2);
-/// How long the hosts may go on slowing guests once they are no longer asked to.
-pub const SLOWED_LAG: Duration = Duration::from_secs(2);
-/// With the lag, that makes a minute.
+/// The hosts go on for up to 2 s more, which makes a minute.
 pub const SLOWED_TIME_MAX: Duration = Duration::from_secs(58);
 
 #[derive(Debug, PartialEq)]
@@ -58,11 +56,6 @@ pub fn outrun(rounds: &[Duration], max_pause: Duration) -> bool {
 /// They get none once the passes have stopped shrinking, so that the move ends.
 pub fn outdates_forecast(pass: Duration, before: Option<Duration>, max_pause: Duration) -> bool {
     pass > max_pause.max(PAUSE_USUAL) && before.is_none_or(|it| pass <= it.mul_f64(HEADWAY_SHARE))
-}
-
-/// Whether the link was cut for enough of a round to explain its lack of headway.
-pub fn is_spoilt(round: Duration, cut_for: Duration) -> bool {
-    round.saturating_sub(cut_for) < round.mul_f64(HEADWAY_SHARE)
 }
 
 /// As [`next`], given the rounds since the guests were slowed. A round that outlasted the slowing
