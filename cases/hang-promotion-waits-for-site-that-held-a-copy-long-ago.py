@@ -3,7 +3,6 @@
 North deleted its copy, and answered an earlier promotion. In the control east deletes only the snapshot."""
 
 from chained_sites import chain, promotion_gets_done, spread
-from partitioned_sites import jobs_end
 from sites_by_hand import main
 from verdict import need
 
