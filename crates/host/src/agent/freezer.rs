@@ -22,8 +22,8 @@ pub struct Freezer {
     dir: LaunchDir,
     /// The freeze that must not be ended yet, and its deadline.
     wanted: watch::Sender<Option<(u64, Instant)>>,
-    /// The guest's agent takes one client at a time.
-    turn: Mutex<()>,
+    /// The guest's agent takes one client at a time. Holds whether the last freeze found the guest unbegun.
+    turn: Mutex<bool>,
 }
 
 impl Freezer {
@@ -31,13 +31,15 @@ impl Freezer {
         Self { dir, wanted: watch::Sender::new(None), turn: Mutex::default() }
     }
 
-    /// Ends any earlier freeze. A guest that is off has nothing to freeze, and counts as frozen.
+    /// Ends any earlier freeze. A guest that is off, or has not begun, counts as frozen.
     pub async fn freeze(&self, id: u64) -> io::Result<()> {
-        let _turn = self.turn.lock().await;
+        let mut is_unbegun = self.turn.lock().await;
         let deadline = Instant::now() + FREEZE_TIME_MAX;
         self.wanted.send_replace(None);
         self.undo().await?;
-        let agent = self.connect().await?;
+        // Its QEMU may listen already, with no agent behind it.
+        *is_unbegun = self.dir.has(Mark::Unbegun);
+        let agent = if *is_unbegun { None } else { self.connect().await? };
         self.wanted.send_replace(Some((id, deadline)));
         let Some(mut agent) = agent else { return Ok(()) };
         let marked = self.dir.try_set(Mark::Frozen, true);
@@ -49,12 +51,13 @@ impl Freezer {
 
     /// Returns whether freeze `id` had lasted until now.
     pub async fn thaw(&self, id: u64) -> bool {
-        let _turn = self.turn.lock().await;
+        let was_unbegun = self.turn.lock().await;
+        let has_begun_since = *was_unbegun && !self.dir.has(Mark::Unbegun);
         let lasted = self.wanted.send_if_modified(|it| it.take_if(|it| it.0 == id).is_some());
         if lasted {
             let _left_to_tend = self.undo().await;
         }
-        lasted
+        lasted && !has_begun_since
     }
 
     /// False if the guest is overdue for a thaw, and still is after the time that one takes.
@@ -148,6 +151,19 @@ mod tests {
         let is_frozen = guest(&dir);
         std::os::unix::fs::symlink("frozen", dir.0.join("frozen")).unwrap();
         assert!(Freezer::new(dir).freeze(1).await.is_err() && !*is_frozen.borrow());
+    }
+
+    #[tokio::test]
+    async fn an_unbegun_guest_counts_as_frozen_until_it_begins() {
+        let folder = tempfile::tempdir().unwrap();
+        let freezer = Freezer::new(LaunchDir(folder.path().into()));
+        let _silent = crate::bind(&freezer.dir.guest_agent_socket()).unwrap();
+        freezer.dir.set(Mark::Unbegun, true);
+        for stays_so in [true, false] {
+            freezer.freeze(1).await.unwrap();
+            freezer.dir.set(Mark::Unbegun, stays_so);
+            assert_eq!(freezer.thaw(1).await, stays_so);
+        }
     }
 
     #[tokio::test]
