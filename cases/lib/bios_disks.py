@@ -1,10 +1,13 @@
 """Disk images with a few instructions in their boot sector, and a launch that must wait for them."""
 
 import os
+import time
 
 from client_tools import start
+from lose_chunks import lose_by_hand
+from real_guests import qemus
 from two_sites import attempt, snapshots
-from verdict import need
+from verdict import need, until
 
 HALT = b"\xfa\xf4\xeb\xfd"
 
@@ -58,3 +61,30 @@ def launch_across_cut(c, flock: str):
     need(lambda: snapshots(c, "west:f", "arriving"), 30, "the copy's start")
     c.dev("link", "cut")
     return job, start(c, "launch", "west:f@one", "--as", "g")
+
+
+def launch_on_first_of_two(s, is_put_off: bool) -> None:
+    """Leaves `db` and a running `dns` on h1, and h2 empty."""
+    s.site("east", {"e": "catalog,link,storage", "h1": "host"})
+    sector = write_disks(s.home, 1)
+    dns = entry("dns", "root").replace("64MiB", "2GiB")
+    (s.home / "f.toml").write_text(flock_of(entry("db", "data", "root"), dns))
+    s.run("import", "f.toml", "east")
+    if is_put_off:
+        lose_by_hand(s, sector)
+    s.stop("e"), s.start("e")
+
+    def await_nodes():
+        need(lambda: all(node["up"] for node in s.status("east")["nodes"]), 60, "the nodes")
+        time.sleep(2)
+
+    await_nodes()
+    s.run("launch", "east:f")
+    s.join("east", "h2", "host")
+    await_nodes()
+
+
+def kill_second_in_drain(s) -> None:
+    s.run("node", "drain", "east", "h1")
+    until(lambda: qemus(s, b"/h2/r/launches"), 15, 0)  # Unless the drain has failed by itself.
+    s.stop("h2")

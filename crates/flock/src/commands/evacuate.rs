@@ -88,7 +88,7 @@ pub async fn run(runner: &Runner, task: &Evacuation) -> Result<()> {
     if flock.mode().is_some() {
         vms::resume_paused(runner).await?;
     }
-    let started = start_reassigned(runner).await?;
+    let started = start_reassigned(runner, &task.host).await?;
     let verdict = &match verdict {
         Ok(()) => boot_lost(runner, &task.moved).await?.and(started),
         failed => failed.clone(),
@@ -170,41 +170,89 @@ async fn boot_lost(runner: &Runner, moved: &BTreeSet<Name>) -> Result<Result<()>
 async fn reassign_unbooted(runner: &Runner, host: &Name, leaving: &[Berth]) -> Result<bool> {
     let hosts = &runner.flocks.hosts;
     let unbooted = &hosts.unbooted(leaving).await.map_err(memory::lost)?;
-    let reassign = |tx: Txn, job: Evacuating| async move {
-        let mut flock = job.locked_flock(&tx).await?;
+    let place = |tx: Txn, job: Evacuating| async move {
         let mut vms = host::assignments(&tx, &job.flock.path()).await?;
         vms.retain(|vm| vm.host == *host && unbooted.contains(&vm.spec.name));
         let chosen = choose_hosts(runner, host, &vms, &BTreeMap::new()).await?;
-        for vm in vms {
-            Berth::departing(&job.id, &vm).give_up(&tx);
-            host::unassign(&tx, &vm);
-            let vm = Assignment {
-                launch: job.id.clone(),
-                host: chosen[&vm.spec.name].clone(),
-                arriving: flock.arriving().cloned(),
-                guest: None,
-                revision: 0,
-                is_reprieved: false,
-                late_for: None,
-                ..vm
-            };
-            host::assign(&tx, vm).await?;
-        }
-        flock.hosts.extend(chosen);
-        flock.save(&tx);
-        Ok(true)
+        vms.iter().for_each(|vm| Berth::departing(&job.id, vm).give_up(&tx));
+        reassign(&tx, &job, vms, chosen).await.map(|()| true)
     };
-    if unbooted.is_empty() { Ok(false) } else { runner.update(reassign).await }
+    if unbooted.is_empty() { Ok(false) } else { runner.update(place).await }
 }
 
-/// Starts what [`reassign_unbooted`] has placed. A VM that will not start is the inner error.
-async fn start_reassigned(runner: &Runner) -> Result<Result<()>> {
+/// Leaves no VM without a host at any time. A launch's name fences it, so none is used twice.
+async fn reassign(
+    tx: &Txn,
+    job: &Evacuating,
+    vms: Vec<Assignment>,
+    chosen: BTreeMap<Name, Name>,
+) -> Result<()> {
+    let mut flock = job.locked_flock(tx).await?;
+    for vm in vms {
+        host::unassign(tx, &vm);
+        let vm = Assignment {
+            launch: match is_reassigned(&vm, &job.id) {
+                true => format!("{}+", vm.launch),
+                false => job.id.clone(),
+            },
+            host: chosen[&vm.spec.name].clone(),
+            arriving: flock.arriving().cloned(),
+            guest: None,
+            revision: 0,
+            is_reprieved: false,
+            late_for: None,
+            ..vm
+        };
+        host::assign(tx, vm).await?;
+    }
+    flock.hosts.extend(chosen);
+    flock.save(tx);
+    Ok(())
+}
+
+fn is_reassigned(vm: &Assignment, job: &str) -> bool {
+    vm.launch.starts_with(job)
+}
+
+/// Gives the VMs whose new host is down a third, or else back to the one that they were `leaving`.
+async fn reassign_stranded(runner: &Runner, leaving: &Name) -> Result<()> {
+    let place = |tx: Txn, job: Evacuating| async move {
+        let mut vms = host::assignments(&tx, &job.flock.path()).await?;
+        let members = runner.flocks.members();
+        vms.retain(|vm| is_reassigned(vm, &job.id) && !members.is_running(&vm.host));
+        if vms.is_empty() {
+            return Ok(());
+        }
+        let chosen = match choose_hosts(runner, leaving, &vms, &BTreeMap::new()).await {
+            Err(Error::Conflict(_)) => {
+                vms.iter().map(|vm| (vm.spec.name.clone(), leaving.clone())).collect()
+            }
+            chosen => chosen?,
+        };
+        reassign(&tx, &job, vms, chosen).await
+    };
+    runner.update(place).await
+}
+
+/// Starts what [`reassign_unbooted`] has placed. A VM that will not start, or that is back where it
+/// was, is the inner error.
+async fn start_reassigned(runner: &Runner, leaving: &Name) -> Result<Result<()>> {
+    reassign_stranded(runner, leaving).await?;
     let mut vms = assigned(runner).await?;
-    vms.retain(|vm| vm.launch == runner.id);
-    let statuses = runner.flocks.hosts.status(&vms).await.into_iter();
-    let due = statuses.filter(|vm| matches!(vm.state, VmState::Starting | VmState::Unknown));
-    let names = Vec::from_iter(due.map(|vm| vm.name));
-    Ok(if names.is_empty() { Ok(()) } else { vms::launch(runner, &names).await?.map(drop) })
+    vms.retain(|vm| is_reassigned(vm, &runner.id));
+    let verdict = vms.iter().find(|vm| vm.host == *leaving).map_or(Ok(()), |vm| {
+        let cause = "its new host went down, and no other has room; drain again when one has";
+        Err(Error::Failed(format!("VM {} stays on {leaving}: {cause}", vm.spec.name)))
+    });
+    // If that host is down too, it starts its VMs when it returns.
+    vms.retain(|vm| vm.host != *leaving || runner.flocks.members().is_running(leaving));
+    let mut statuses = runner.flocks.hosts.status(&vms).await.into_iter();
+    let is_due = |vm: VmStatus| matches!(vm.state, VmState::Starting | VmState::Unknown);
+    vms.retain(|_| statuses.next().is_some_and(is_due));
+    match runner.flocks.hosts.start(&vms).await.map_err(Error::from) {
+        Err(error) if error.is_transient() => Err(error),
+        started => Ok(started.and(verdict)),
+    }
 }
 
 async fn assigned(runner: &Runner) -> Result<Vec<Assignment>> {
