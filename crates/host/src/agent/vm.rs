@@ -450,6 +450,10 @@ impl Vm {
             }
             Some(Phase::Running) if self.disks().is_some() => VmState::Running,
             Some(Phase::Running | Phase::Stalled) => VmState::Stalled,
+            // Its QEMU has yet to answer a new agent. One that is starting has no memory to lose.
+            Some(Phase::Loading) if self.dir.has(Mark::Ran) && !self.dir.has(Mark::Unbegun) => {
+                VmState::Stalled
+            }
             None if self.dir.has(Mark::Off) => VmState::Off,
             None if !self.is_steered && self.disks().is_some() => VmState::Serving,
             None | Some(Phase::Loading | Phase::Waiting) => VmState::Starting,

@@ -1,0 +1,34 @@
+"""A `launch --vm` that fails does not kill another guest, whose QEMU has yet to answer a restarted agent.
+
+In the control that QEMU is not paused."""
+
+import os
+import signal
+import time
+
+from bios_disks import entry, flock_of, write_disks
+from real_guests import killing_qemus, qemus, shown
+from sites_by_hand import main
+from verdict import need
+
+
+def trial(s, control):
+    s.site("east", {"e": "catalog,link,storage", "h": "host"})
+    write_disks(s.home, 1)
+    (s.home / "kernel").write_bytes(b"no kernel")
+    bad = entry("bad", "root") + 'kernel = "kernel"\n'
+    (s.home / "f.toml").write_text(flock_of(entry("db", "root"), bad))
+    s.run("import", "f.toml", "east")
+    s.run("launch", "east:f", "--vm", "db")
+    [db] = qemus(s, b"virtio-blk")
+    if not control:
+        os.kill(db, signal.SIGSTOP)
+    s.stop("h"), s.start("h")
+    need(lambda: shown(s, "east:f", "db")["state"] != "unknown", 60, "the agent")
+    time.sleep(3)
+    _, said = s.attempt("launch", "east:f", "--vm", "bad")
+    state = shown(s, "east:f", "db")["state"]
+    return db in qemus(s), f"db's QEMU lives: {db in qemus(s)}; its state: {state}; launch: {said}"
+
+
+main(killing_qemus(trial))
