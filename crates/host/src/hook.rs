@@ -30,6 +30,10 @@ impl Trace {
         self.0.exists()
     }
 
+    pub fn is_running(&self) -> bool {
+        self.process().is_some_and(|process| !process.has_ended())
+    }
+
     fn process(&self) -> Option<Process> {
         serde_json::from_slice(&std::fs::read(&self.0).ok()?).ok()
     }

@@ -19,6 +19,7 @@ use tokio::time::Instant;
 use tokio_util::sync::CancellationToken;
 
 use crate::agent::process::Process;
+use crate::hook::Trace;
 use crate::paths::{self, LaunchDir, Mark};
 
 pub const STOPPING: &str = "this VM is being stopped";
@@ -41,6 +42,8 @@ pub struct Gate {
     expected: Mutex<Vec<(PathBuf, Option<Holder>)>>,
     /// Whose those tickets were, also once they have been taken up.
     hung_up_on: Mutex<Vec<Option<Process>>>,
+    /// The QEMU that came while a start hook ran.
+    hooks_qemu: Mutex<Option<Process>>,
     /// The only absentee has dialled this agent.
     has_met_hypervisor: AtomicBool,
     has_sign_of_guest: AtomicBool,
@@ -66,6 +69,7 @@ impl Gate {
             state: watch::Sender::new(state),
             expected: expected.into(),
             hung_up_on: holders.into(),
+            hooks_qemu: None.into(),
             has_met_hypervisor: false.into(),
             has_sign_of_guest: false.into(),
             is_cut_off: false.into(),
@@ -226,8 +230,10 @@ impl Gate {
             let may_be_guest =
                 |it: Process| it.runs_guests || self.hypervisor() == Some(it) && !it.has_ended();
             // Any other QEMU may be a tool's, which only looked at the disk.
-            let is_own_qemu =
-                |it: Process| it.runs_guests && self.hung_up_on.lock().contains(&Some(it));
+            let is_own_qemu = |it: Process| {
+                it.runs_guests && self.hung_up_on.lock().contains(&Some(it))
+                    || *self.hooks_qemu.lock() == Some(it)
+            };
             let has_come = self.has_met_hypervisor.load(Relaxed)
                 || self.has_sign_of_guest() && self.hypervisor().is_some_and(is_own_qemu);
             expected.retain(|(ticket, holder)| {
@@ -335,6 +341,9 @@ impl Gate {
             let noted = serde_json::json!(process).to_string();
             let _or_it_counts_as_on = std::fs::write(self.dir.hypervisor_file(), noted);
             self.supersede_cut_off(&Some((process, disk.clone())));
+            if process.runs_guests && Trace::of_start(&self.dir).is_running() {
+                *self.hooks_qemu.lock() = Some(process);
+            }
         }
         if entered && process.is_some_and(|it| self.absentees() == [it]) {
             self.has_met_hypervisor.store(true, Relaxed);
