@@ -63,6 +63,11 @@ def launch_across_cut(c, flock: str):
     return job, start(c, "launch", "west:f@one", "--as", "g")
 
 
+def await_nodes(s) -> None:
+    need(lambda: all(node["up"] for node in s.status("east")["nodes"]), 60, "the nodes")
+    time.sleep(2)
+
+
 def launch_on_first_of_two(s, is_put_off: bool) -> None:
     """Leaves `db` and a running `dns` on h1, and h2 empty."""
     s.site("east", {"e": "catalog,link,storage", "h1": "host"})
@@ -74,14 +79,10 @@ def launch_on_first_of_two(s, is_put_off: bool) -> None:
         lose_by_hand(s, sector)
     s.stop("e"), s.start("e")
 
-    def await_nodes():
-        need(lambda: all(node["up"] for node in s.status("east")["nodes"]), 60, "the nodes")
-        time.sleep(2)
-
-    await_nodes()
+    await_nodes(s)
     s.run("launch", "east:f")
     s.join("east", "h2", "host")
-    await_nodes()
+    await_nodes(s)
 
 
 def kill_second_in_drain(s) -> None:
