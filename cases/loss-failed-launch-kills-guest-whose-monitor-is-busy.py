@@ -21,11 +21,13 @@ def trial(s, control):
     s.run("import", "f.toml", "east")
     s.run("launch", "east:f", "--vm", "db")
     [db] = qemus(s, b"virtio-blk")
+    s.stop("h")  # First, since the kernel hangs up on a paused process that loses its parent.
     if not control:
         os.kill(db, signal.SIGSTOP)
-    s.stop("h"), s.start("h")
+    s.start("h")
     need(lambda: shown(s, "east:f", "db")["state"] != "unknown", 60, "the agent")
     time.sleep(3)
+    need(lambda: db in qemus(s), 0, "the QEMU to outlive its agent")
     _, said = s.attempt("launch", "east:f", "--vm", "bad")
     state = shown(s, "east:f", "db")["state"]
     return db in qemus(s), f"db's QEMU lives: {db in qemus(s)}; its state: {state}; launch: {said}"
