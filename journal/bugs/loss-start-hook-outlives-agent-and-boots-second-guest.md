@@ -15,3 +15,5 @@ A stopping agent and a fence no longer kill a start hook, since its children wou
 **Cost.** After a restart, `launch` and `stop` wait for the earlier hook.
 
 **Left as it was.** A hook that an agent of 0.6.0 began is not recorded. Two runs of a QEMU hook can overlap too, but each leaves its QEMU paused, and the agent runs only one.
+
+**A flaw in the first version.** A hook that ended before the agent had looked it up was recorded with no name. If the agent stopped just then, the next waited two minutes for it. By reading, that is why `the_start_hook_is_repeated_until_a_guest_that_obeyed_late_is_back` once failed. An ended child is now named too, as `a_child_that_ends_before_it_is_named_is_known_to_have_ended` checks.

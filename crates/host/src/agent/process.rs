@@ -32,8 +32,10 @@ impl Process {
         Self::find(rustix::process::getpid().as_raw_nonzero().get()).ok()
     }
 
+    /// Also names a child that has ended already.
     pub fn of(child: &tokio::process::Child) -> Option<Self> {
-        Self::find(child.id()?.try_into().ok()?).ok()
+        let process = procfs::process::Process::new(child.id()?.try_into().ok()?).ok()?;
+        Some(Self::from_stat(&process.stat().ok()?))
     }
 
     /// `with_group`, also the processes of the group that it leads.
@@ -60,11 +62,15 @@ impl Process {
         if matches!(stat.state, 'Z' | 'X') {
             return Err(procfs::ProcError::NotFound(None));
         }
+        Ok(Self::from_stat(&stat))
+    }
+
+    fn from_stat(stat: &procfs::process::Stat) -> Self {
         let counts_sectors = stat.comm.starts_with("qemu");
         let is_server = stat.comm.starts_with("qemu-nbd") || stat.comm.starts_with("qemu-storage");
         let is_qemu = counts_sectors && !is_server;
         let runs_guests = stat.comm.starts_with("qemu-system") || stat.comm == "qemu-kvm";
-        Ok(Self { pid, started: stat.starttime, is_qemu, counts_sectors, runs_guests })
+        Self { pid: stat.pid, started: stat.starttime, is_qemu, counts_sectors, runs_guests }
     }
 
     pub fn qemu_since(self) -> Option<u64> {
@@ -81,5 +87,19 @@ impl Process {
             Ok(now) => now.started != self.started,
             Err(error) => matches!(error, procfs::ProcError::NotFound(_)),
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[tokio::test]
+    async fn a_child_that_ends_before_it_is_named_is_known_to_have_ended() {
+        let child = tokio::process::Command::new("true").spawn().unwrap();
+        while Process::find(child.id().unwrap().try_into().unwrap()).is_ok() {
+            tokio::task::yield_now().await;
+        }
+        assert!(Process::of(&child).is_some_and(Process::has_ended));
     }
 }
