@@ -45,6 +45,11 @@ impl Trace {
         }
     }
 
+    pub fn end_both(dir: &LaunchDir) {
+        Self::of_start(dir).end(false);
+        Self::of_stop(dir).end(false);
+    }
+
     /// Kills the hook if it still runs, and forgets it.
     pub fn end(&self, with_children: bool) {
         self.process().inspect(|process| process.kill(with_children));

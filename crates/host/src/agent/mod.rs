@@ -163,6 +163,7 @@ async fn ownerless(launches: Vec<LaunchDir>) -> Vec<LaunchDir> {
 }
 
 async fn kill_all(launches: &[LaunchDir]) -> io::Result<()> {
+    launches.iter().for_each(crate::hook::Trace::end_both);
     let are_gone = join_all(launches.iter().map(qemu::kill)).await;
     if let Some((dir, _)) = launches.iter().zip(are_gone).find(|(_, is_gone)| !is_gone) {
         return Err(io::Error::other(format!("cannot kill the QEMU of {}", dir.0.display())));

@@ -28,8 +28,7 @@ pub async fn kill(dir: &LaunchDir) -> bool {
 /// Removes the folder. Unless its QEMU `is_gone`, that is first killed in the background, for as long
 /// as it takes.
 pub fn clear_away(dir: &LaunchDir, is_gone: bool, stop: &CancellationToken) {
-    Trace::of_start(dir).end(false);
-    Trace::of_stop(dir).end(false);
+    Trace::end_both(dir);
     if is_gone && std::fs::remove_dir_all(&dir.0).is_ok() || !dir.0.exists() {
         return;
     }
