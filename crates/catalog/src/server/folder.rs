@@ -23,6 +23,8 @@ const DATABASE: &str = "catalog.redb";
 const UNREADABLE: &str = "catalog.unreadable-";
 /// With that number, an empty file: the catalog beside it has yet to catch up with the other voters'.
 const AWAITED: &str = "catalog.awaited-";
+/// In place of that number, for a catalog that began empty with no file to await.
+const NO_FILE: usize = 0;
 /// Starts the name of the folder in which [`rewrite`] prepares its file.
 const SCRATCH: &str = "catalog.rewrite-";
 const READ_RETRIES: usize = 3;
@@ -211,6 +213,9 @@ fn open_with(
     }
     let (mut database, mut contents) = opened.map_err(|error| storage_error(dir, error))?;
     // The fault may have passed, and may have struck every voter. To the recovery rule this is an old disk.
+    let mark = |number: usize| {
+        file::open(&dir.join(format!("{AWAITED}{number}"))).and_then(|_| sync()).map_err(io)
+    };
     let awaited = numbers(dir, AWAITED).map_err(io)?;
     for number in numbers(dir, UNREADABLE).map_err(io)?.into_iter().rev() {
         // An older file must not take the place of one that cannot be read.
@@ -228,13 +233,16 @@ fn open_with(
                 (database, contents) = earlier;
             }
             Err(_) => {
-                let marker = file::open(&dir.join(format!("{AWAITED}{number}")));
-                marker.and_then(|_| sync()).map_err(io)?;
+                mark(number)?;
                 contents.lacks_a_file = true;
             }
         }
     }
-    if earlier_files == Asides::TakeBack && !contents.lacks_a_file {
+    contents.refills =
+        awaited.contains(&NO_FILE) || (contents.is_empty() && !contents.lacks_a_file);
+    if contents.refills {
+        mark(NO_FILE)?;
+    } else if earlier_files == Asides::TakeBack && !contents.lacks_a_file {
         stop_awaiting(dir).map_err(io)?;
     }
     Ok((database, contents, reserve))

@@ -219,7 +219,7 @@ async fn run(
     let log = Log::new(disk.clone(), contents.vote, contents.purged, contents.log);
     let machine = Machine::new(disk, contents.image);
     let id = id_of(&me.name);
-    let gate = Arc::new(Mutex::new(Gate::new(id, contents.lacks_a_file)));
+    let gate = Arc::new(Mutex::new(Gate::new(id, contents.lacks_a_file, contents.refills)));
     let network = Network { me: me.clone(), endpoint: endpoint.clone(), gate: gate.clone() };
     let raft = Raft::new(id, Arc::new(options.raft()), network, log.clone(), machine.clone());
     let voter = Arc::new(Voter {
@@ -263,7 +263,7 @@ impl Voter {
                 biased;
                 self.ask_whether_restored(),
                 self.rejoin(),
-                self.outgrow_set_aside_files(dir.as_deref()),
+                self.become_whole(dir.as_deref()),
                 self.poll_while_stranded(),
                 self.watch_leader(),
                 self.stay_connected(),

@@ -16,7 +16,7 @@
 //!
 //! A voter that has set its file aside as unreadable may yet get it back. Until it has caught up it
 //! reports that it doubts itself. It and all who hear that abstain while most voters are like it,
-//! empty or silent, since that file may then have the only copy of an entry.
+//! empty, still refilling an empty disk or silent, since that file may then have the only copy of an entry.
 //!
 //! Voters from before a restore take up the restored catalog's term as soon as it overrules them.
 //! None votes for an old log under such a term, or the old catalog would outrank the restored one.
@@ -68,6 +68,7 @@ pub struct Report {
     pub standing: Standing,
     pub ballot_floor: Ballot,
     /// Includes the sender if it lacks a file. That costs a reader on 0.6.0 at most an election.
+    /// Includes the complement of its id, which is no node's, while it refills an empty disk.
     pub doubted: BTreeSet<Id>,
 }
 
@@ -102,17 +103,23 @@ pub struct Gate {
     tickets: u64,
     /// This node's own id, while a file that it has set aside may hold more than its log.
     lacks_a_file: Option<Id>,
+    /// The complement of that id, from a start on an empty disk until it has caught up.
+    refills: Option<Id>,
 }
 
 impl Gate {
-    pub fn new(me: Id, lacks_a_file: bool) -> Self {
-        Self { lacks_a_file: lacks_a_file.then_some(me), ..Self::default() }
+    pub fn new(me: Id, lacks_a_file: bool, refills: bool) -> Self {
+        Self {
+            lacks_a_file: lacks_a_file.then_some(me),
+            refills: refills.then_some(!me),
+            ..Self::default()
+        }
     }
 
     /// Call this *before* reading the standing for a report, and check a request with the gate
     /// again *after* Raft has handled it. Then each promise is either reported or withheld.
     pub fn doubt(&mut self, me: Id, absent: &BTreeSet<Id>) {
-        for &peer in absent.iter().filter(|&&peer| peer != me) {
+        for &peer in absent.iter().filter(|&&peer| peer != me && peer != !me) {
             self.tickets += 1;
             self.doubts.insert(peer, self.tickets);
         }
@@ -122,7 +129,13 @@ impl Gate {
         Report {
             standing,
             ballot_floor: self.ballot_floor,
-            doubted: self.doubts.keys().copied().chain(self.lacks_a_file).collect(),
+            doubted: self
+                .doubts
+                .keys()
+                .copied()
+                .chain(self.lacks_a_file)
+                .chain(self.refills)
+                .collect(),
         }
     }
 
@@ -167,7 +180,9 @@ impl Gate {
             }
             let blank = voters.iter().filter(|voter| {
                 lacks(voter)
-                    || report_of(voter).is_none_or(|it| it.standing.log == Position::default())
+                    || report_of(voter).is_none_or(|it| {
+                        it.standing.log == Position::default() || it.doubted.contains(&!**voter)
+                    })
             });
             if voters.iter().any(lacks) && blank.count() > voters.len() / 2 {
                 return Verdict::Wait;
@@ -188,7 +203,8 @@ impl Gate {
         self.log_floor = Some(best.log);
         self.voter = best.voters.iter().any(|voters| voters.contains(&me));
         for (sender, report) in reports {
-            missing.extend(report.doubted.iter().filter(|&peer| peer != sender));
+            missing
+                .extend(report.doubted.iter().filter(|&peer| peer != sender && *peer != !sender));
         }
         self.doubt(me, &missing);
         Verdict::Open
@@ -229,9 +245,13 @@ impl Gate {
         self.lacks_a_file.is_some()
     }
 
+    pub fn is_partial(&self) -> bool {
+        self.lacks_a_file() || self.refills.is_some()
+    }
+
     /// Call this once the disk holds a log that [is caught up](Self::is_caught_up).
-    pub fn do_without_the_file(&mut self) {
-        self.lacks_a_file = None;
+    pub fn note_whole(&mut self) {
+        (self.lacks_a_file, self.refills) = (None, None);
     }
 
     pub fn is_open(&self) -> bool {

@@ -99,9 +99,9 @@ impl Voter {
         }
     }
 
-    /// Stops awaiting them once the disk holds as much as the poll's best log.
-    pub(super) async fn outgrow_set_aside_files(&self, dir: Option<&Path>) {
-        while let Some(dir) = dir.filter(|_| self.gate.lock().lacks_a_file()).map(Path::to_owned) {
+    /// Counts as any other voter once the disk holds as much as the poll's best log.
+    pub(super) async fn become_whole(&self, dir: Option<&Path>) {
+        while let Some(dir) = dir.filter(|_| self.gate.lock().is_partial()).map(Path::to_owned) {
             // Raft counts a snapshot as its log before it is stored, but not as applied.
             let applied = self.raft.data_metrics().borrow_watched().last_applied;
             let is_caught_up = self.gate.lock().is_caught_up(position_of(applied.as_ref()));
@@ -109,7 +109,7 @@ impl Voter {
                 && self.log.flush().await.is_ok()
                 && let Ok(Ok(())) = rpc::spawn_blocking(move || folder::stop_awaiting(&dir)).await
             {
-                self.gate.lock().do_without_the_file();
+                self.gate.lock().note_whole();
             }
             sleep(STAGGER).await;
         }
