@@ -11,6 +11,14 @@ fn database(cluster: &Cluster, node: usize) -> impl AsRef<Path> + use<> {
     cluster.data_dir(node).join("catalog.redb")
 }
 
+async fn three_whole_voters() -> Cluster {
+    let cluster = Cluster::start(3).await;
+    while (0..3).any(|node| cluster.data_dir(node).join("catalog.awaited-0").exists()) {
+        tokio::time::sleep(Duration::from_millis(10)).await;
+    }
+    cluster
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn each_leader_in_turn_is_wiped() {
     let mut cluster = Cluster::start(3).await;
@@ -202,7 +210,7 @@ async fn a_file_that_was_unreadable_is_taken_back_by_a_voter_with_nothing_better
 
 #[tokio::test(flavor = "multi_thread")]
 async fn most_voters_wait_for_their_newest_files_until_those_are_deleted() {
-    let mut cluster = Cluster::start(3).await;
+    let mut cluster = three_whole_voters().await;
     let catalog = cluster.catalog();
     increment(&catalog, "n").await.unwrap();
     let leader = cluster.leader().await;
@@ -225,7 +233,7 @@ async fn most_voters_wait_for_their_newest_files_until_those_are_deleted() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_site_restarts_with_one_voters_file_unreadable() {
-    let mut cluster = Cluster::start(3).await;
+    let mut cluster = three_whole_voters().await;
     increment(&cluster.catalog(), "n").await.unwrap();
     cluster.stop(1).await;
     cluster.stop(2).await;
@@ -240,7 +248,7 @@ async fn a_site_restarts_with_one_voters_file_unreadable() {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn a_voter_awaits_its_file_only_until_it_has_caught_up() {
-    let mut cluster = Cluster::start(3).await;
+    let mut cluster = three_whole_voters().await;
     increment(&cluster.catalog(), "n").await.unwrap();
     for node in 0..3 {
         let dir = cluster.data_dir(node);
