@@ -16,13 +16,17 @@ def trial(s, control):
         return [it["name"] for it in s.run("ls", "east", timeout=10)["flocks"]]
 
     def restore(first, *others, env=()):
+        def known():
+            files = [s.home / name / "node/restored.json" for name in (first, *others, "s1")]
+            return {it.exists() and it.read_text() for it in files}
+
         s.stop(*VOTERS)
+        before = known()
         with patch.dict(os.environ, env):
             s.restore(first, "backup.json")
         for name in first, *others:
             s.start(name)
-        known = {s.home / name / "node/restored.json" for name in (first, *others, "s1")}
-        need(lambda: len({it.exists() and it.read_text() for it in known}) == 1, 60, "the news")
+        need(lambda: len(now := known()) == 1 and not now & before, 60, "the news")
         need(flocks, 60, "the restored catalog")
 
     voters, clock, crash = Voters(s), Clock(s.home), crash_library(s)
