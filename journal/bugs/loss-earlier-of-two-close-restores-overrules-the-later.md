@@ -9,6 +9,6 @@ They came back first and elected a leader, and a flock that the later catalog ha
 
 **What lost,** by reasoning. A flat bound of 1,000 terms, which a long run of failed campaigns might reach, after which nobody could be elected. A step in microseconds, which puts the counters 57 years ahead each time.
 
-**Test.** The case of this name.
+**Test.** The case of this name. At first it could stop a node before that had heard of the first restore, and then met [another bug](hang-rebuilt-site-is-overruled-by-earlier-restore.md) in its set-up.
 
 **Cost.** Up to 3 s before such a campaign. Voters that [reach no node that knows of the restore](loss-cut-off-catalog-node-confirms-after-restore.md) still cannot tell, and can then outrank it.
