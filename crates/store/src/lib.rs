@@ -188,8 +188,24 @@ impl Store {
     /// Reads chunks. A copy that fails its checksum is dropped, reported lost, and read as `None`.
     /// One that gives an I/O error is reported and read so too, but kept.
     pub fn get(&self, ids: &[Fingerprint]) -> Result<Vec<Option<Packed>>> {
-        let read = |&id: &Fingerprint| self.disks.of(id.prefix()).read(id);
-        ids.iter().map(|id| Ok(read(id)?.map(Packed::from_bytes))).collect()
+        let copies = ids.iter().map(|&id| self.read(id)).collect();
+        self.sync_read_errors();
+        copies
+    }
+
+    /// One read of [`Self::get`]. Call [`Self::sync_read_errors`] before telling anyone of a `None`.
+    pub fn read(&self, id: Fingerprint) -> Result<Option<Packed>> {
+        Ok(self.disks.of(id.prefix()).read(id)?.map(Packed::from_bytes))
+    }
+
+    /// Whether [`Self::sync_read_errors`] has anything to do. It does not block.
+    pub fn has_unsynced_read_errors(&self) -> bool {
+        !self.disks.all.iter().all(|node| node.listing_unreadable.is_synced())
+    }
+
+    /// Makes the list of copies that gave an I/O error outlast a power cut, if the disk can write it.
+    pub fn sync_read_errors(&self) {
+        self.disks.all.iter().for_each(|node| node.sync_unreadable());
     }
 
     /// Lists up to `limit` durable entries of a range in order, starting past `after`.

@@ -20,6 +20,7 @@ use crate::recent::Latest;
 use crate::record::{BODY_BYTES_MAX, Record};
 use crate::recover::FolderLock;
 use crate::space::Space;
+use crate::unreadable::Listing;
 use crate::upkeep::Wake;
 use crate::{Error, Options, Result};
 
@@ -84,8 +85,7 @@ pub struct Node {
     pub lost: Mutex<Lost>,
     /// Copies whose last read failed. They count as absent, but stay until they are replaced.
     pub unreadable: Mutex<HashMap<Fingerprint, Place>>,
-    /// Held to change the file that lists them, so that a rewrite drops no addition.
-    pub listing_unreadable: Mutex<()>,
+    pub listing_unreadable: Listing,
     pub losses: tokio::sync::watch::Sender<u64>,
     pub wake: Wake,
     /// Last, so that the lock outlives everything that touches the folder.

@@ -9,8 +9,10 @@
 use std::collections::BTreeSet;
 use std::fs::{self, File};
 use std::io::{self, Write};
+use std::sync::atomic::{AtomicU64, Ordering};
 
 use format::Fingerprint;
+use parking_lot::Mutex;
 use rand::seq::SliceRandom;
 
 use crate::edit::Edit;
@@ -20,6 +22,22 @@ use crate::{Error, Result};
 
 const FILE: &str = "unreadable";
 pub const RETRY_FAILURES_MAX: usize = 3;
+
+/// The state of the file.
+#[derive(Default)]
+pub struct Listing {
+    /// Held to change it, so that a rewrite drops no addition.
+    turn: Mutex<()>,
+    added: AtomicU64,
+    /// How many of those additions a finished sync has covered.
+    synced: AtomicU64,
+}
+
+impl Listing {
+    pub fn is_synced(&self) -> bool {
+        self.added.load(Ordering::SeqCst) <= self.synced.load(Ordering::SeqCst)
+    }
+}
 
 impl Node {
     /// Past a bound, further copies give errors until repair has replaced some.
@@ -41,18 +59,27 @@ impl Node {
         Ok(())
     }
 
-    /// A power cut before the sync forgets only a copy that has yet to be reported.
     fn list_as_unreadable(&self, id: Fingerprint) -> io::Result<()> {
-        let turn = self.listing_unreadable.lock();
+        let _turn = self.listing_unreadable.turn.lock();
         let mut file = File::options().append(true).create(true).open(self.dir.join(FILE))?;
         file.write_all(id.as_bytes())?;
-        drop(turn);
-        file.sync_data()?;
-        File::open(&self.dir)?.sync_all()
+        self.listing_unreadable.added.fetch_add(1, Ordering::SeqCst);
+        Ok(())
+    }
+
+    /// Ends a batch of reads. A power cut before it forgets only copies whose reads have yet to be answered.
+    pub fn sync_unreadable(&self) {
+        let listing = &self.listing_unreadable;
+        if !listing.is_synced() {
+            let added = listing.added.load(Ordering::SeqCst);
+            _ = File::open(self.dir.join(FILE)).and_then(|file| file.sync_data());
+            _ = File::open(&self.dir).and_then(|dir| dir.sync_all());
+            listing.synced.fetch_max(added, Ordering::SeqCst);
+        }
     }
 
     fn save_unreadable(&self) -> io::Result<()> {
-        let _turn = self.listing_unreadable.lock();
+        let _turn = self.listing_unreadable.turn.lock();
         let ids = BTreeSet::from_iter(self.unreadable.lock().keys().copied());
         let path = self.dir.join(FILE);
         if ids.is_empty() {

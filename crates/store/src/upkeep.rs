@@ -222,7 +222,9 @@ impl Node {
         }
         self.index.scan(&(0..=u64::MAX), |batch| {
             let mut suspects = batch.iter().filter(|(_, slot)| packs.contains(&slot.place.pack));
-            suspects.try_for_each(|(id, _)| self.read(*id).map(drop))
+            let read = suspects.try_for_each(|(id, _)| self.read(*id).map(drop));
+            self.sync_unreadable();
+            read
         })
     }
 }

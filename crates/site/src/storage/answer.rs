@@ -135,12 +135,23 @@ impl Service {
             };
             let parts = questions.chunks(READS_PER_THREAD).map(<[_]>::to_vec).map(read);
             let parts = futures::future::join_all(Vec::from_iter(parts)).await;
-            return finish(&self, parts.into_iter().flatten().collect());
+            let answers = Vec::from_iter(parts.into_iter().flatten());
+            if self.must_sync_before(&answers) {
+                self.on_disk_for(urgent, |service| service.store.sync_read_errors()).await;
+            }
+            return finish(&self, answers);
         }
         let turn = self.turns.take(urgent, reads > 0).await;
         let work = move |service: &Self| {
             let _turn = turn;
-            if reads > 0 { service.read(&questions) } else { service.change(&questions) }
+            if reads == 0 {
+                return service.change(&questions);
+            }
+            let answers = service.read(&questions);
+            if service.must_sync_before(&answers) {
+                service.store.sync_read_errors();
+            }
+            answers
         };
         if self.makes_way(urgent) {
             // A thread of low priority must not hold the connection's lock.
@@ -148,6 +159,12 @@ impl Service {
         } else {
             rpc::spawn_blocking(move || finish(&self, work(&self)));
         }
+    }
+
+    /// Whether a "no" may come of a read error that a power cut would make this node forget.
+    fn must_sync_before(&self, answers: &[Answer]) -> bool {
+        self.store.has_unsynced_read_errors()
+            && answers.iter().any(|answer| matches!(answer, Answer::No))
     }
 
     /// Withdraws each "no" that does not count.
@@ -210,10 +227,8 @@ impl Service {
     }
 
     fn read(&self, questions: &[(Fingerprint, Question)]) -> Vec<Answer> {
-        let one = |(id, question): &(Fingerprint, Question)| match (
-            self.store.get(&[*id])?.pop().flatten(),
-            question,
-        ) {
+        let one = |(id, question): &(Fingerprint, Question)| match (self.store.read(*id)?, question)
+        {
             (None, _) => Ok(Answer::No),
             (Some(packed), Question::Read) => {
                 METRICS.served_chunks.inc();
