@@ -4,14 +4,12 @@ Needs cc. The quota has no room for more disks. PROMOTE=1 sets it back with `pro
 
 import os
 
-from cluster import uris
-from given_up import give_up_last_copy
-from nbd import Disk
+from given_up import write_over_last_copy
 from partitioned_sites import ALL
 from sites_by_hand import main
 from verdict import need
 
-AT, STORES, PROMOTE = 1 << 20, ["s1", "s2", "s3", "s4"], "PROMOTE" in os.environ
+STORES, PROMOTE = ["s1", "s2", "s3", "s4"], "PROMOTE" in os.environ
 
 
 def trial(s, control):
@@ -23,13 +21,7 @@ def trial(s, control):
         s.stop("w")
     s.load("east", "f", images)
     s.run("project", "set", "east", "default", "--disk", "4MiB")
-    need(lambda: s.run("verify", "east:f@one")["copies_min"] == 3, 30, "three copies")
-    keeper = give_up_last_copy(s, STORES, images["a"][AT + 100 : AT + 200])
-    found = need(lambda: uris(s.run("launch", "east:f", "--disks-only")), 60, "the launch")
-    for (vm, _), uri in found.items():
-        disk = Disk(uri, timeout=60)
-        images[vm][AT : AT + 512] = sector = os.urandom(512)
-        disk.write(AT, sector), disk.flush(), disk.close()
+    keeper = write_over_last_copy(s, STORES, images)
     s.run("site", "backup", "east", "backup.json")
     s.stop("head"), s.restore("head", "backup.json"), s.start("head")
     if control:

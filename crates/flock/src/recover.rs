@@ -416,7 +416,7 @@ pub async fn confirm(runner: &Runner, job: &Job) -> Result<()> {
 
 /// Saves folded disks that are mixed, and names the snapshot that holds them. Disks that equal one
 /// which was not salvaged are of its instant, and so are not mixed after all.
-async fn salvage(tx: &Txn, flock: &mut Flock) -> Result<Option<Name>> {
+pub(crate) async fn salvage(tx: &Txn, flock: &mut Flock) -> Result<Option<Name>> {
     let Some(disks) = flock.disks.as_ref().filter(|it| it.is_mixed && it.mode.is_none()) else {
         return Ok(None);
     };

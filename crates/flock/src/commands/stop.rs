@@ -10,7 +10,7 @@ use crate::flocks::{Once, names};
 use crate::records::{Flock, Halt, Job, Key, Outcome, Task};
 use crate::runner::{Runner, interrupt};
 use crate::transfer::outgoing;
-use crate::{Error, Flocks, Result, StopRequest, Stopped, vms};
+use crate::{Error, Flocks, Result, StopRequest, Stopped, recover, vms};
 
 /// How long `stop` waits for an arriving flock's folds before it leaves them to its job.
 const FOLD_PATIENCE: Duration = Duration::from_secs(10);
@@ -91,6 +91,10 @@ pub async fn run(runner: &Runner, halt: Halt) -> Result<()> {
     let finish = |tx: Txn, mut job: Job| async move {
         let mut flock = job.locked_flock(&tx).await?;
         flock.set_mode(None);
+        // The job that confirms a restored flock does this itself, unless it could not fold the disks.
+        if flock.own_disks().is_ok() {
+            recover::salvage(&tx, &mut flock).await?;
+        }
         job.finish(&tx, Some(flock), Outcome::Done);
         Ok(())
     };
