@@ -4,9 +4,9 @@ Found by a tester, a model. After an outage of the link, the standby has older `
 
 **Cause.** A schedule's rule covered every snapshot that had a schedule's name, however it came.
 
-**Fix.** One that a copy brings to the flock's home is marked, and left to `prune` and `rm`. A schedule sends only away from the home, so somebody asked for it.
+**Fix.** One that a copy brings to the flock's home is marked, and left to `prune` and `rm`. A schedule's own copy [is never marked](promise-restored-site-keeps-scheduled-copy-for-good.md).
 
-**Rejected.** Sparing whatever a `copy` names, at any site. The standby could not tell such a copy from the schedule's own.
+**Rejected.** Sparing whatever a `copy` names, at any site. A scheduled snapshot that is sent to the standby by hand would stay there for good, against the rule and the quota.
 
 **Test.** The case of this name.
 

@@ -16,6 +16,7 @@ use crate::protect::notice::relay;
 use crate::protect::scheduler;
 use crate::records::{
     Cargo, Flock, Horizon, Incoming, Job, Key, Label, Lane, Outcome, Placed, Reached, Remnant,
+    is_scheduled,
 };
 use crate::runner::interrupt;
 use crate::tidy::{horizon_key, is_wrongly_behind};
@@ -474,7 +475,8 @@ async fn unload(
         None => {
             let is_recalled = flock.standing.live && task.arrival.is_none() && label.is_scheduled();
             let entry = flock.put_snapshot(tx, label, &cargo.description, task.transfer.clone());
-            entry.is_recalled = is_recalled;
+            // A restored site may take itself for the home until this very letter is read.
+            entry.is_recalled = is_recalled && !is_scheduled(&job.id);
             entry.shared.insert(task.from.clone());
             entry.interim_of = task.arrival.map(|_| job.id.clone());
         }
