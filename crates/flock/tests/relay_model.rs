@@ -115,6 +115,8 @@ enum Action {
 enum Restores {
     Never,
     Once,
+    /// Also in the middle of a canvass, and with no excuse for a site that a job has passed over.
+    Unexcused,
 }
 
 struct Relay(Pairings, Break, Restores);
@@ -229,7 +231,8 @@ impl Relay {
             return Some(());
         }
         // What follows a confirmation is what follows any promotion.
-        let has_two_homes = has_rival && !site.doubt.as_ref()?.is_passed_over;
+        let is_excused = self.2 != Restores::Unexcused && site.doubt.as_ref()?.is_passed_over;
+        let has_two_homes = has_rival && !is_excused;
         *state = State { has_two_homes, ..State::default() };
         Some(())
     }
@@ -280,7 +283,7 @@ impl Model for Relay {
     fn init_states(&self) -> Vec<State> {
         let (mut state, founded) = (State::default(), Standing::founded(&name(0)));
         let (writes, standing) = (Some(founded.term.clone()), Some(founded));
-        state.last_at_home = writes.clone().filter(|_| self.2 == Restores::Once);
+        state.last_at_home = writes.clone().filter(|_| self.2 != Restores::Never);
         state.sites[0] = Site { standing, writes, holds: true, ..Site::default() };
         let copy =
             |&(from, to): &(usize, usize)| state.copy(from, to, self.1).map(|()| state.clone());
@@ -357,7 +360,7 @@ impl Model for Relay {
             }
             Visit { is_reached } => self.visit(&mut state, is_reached)?,
             // A restore outlasts a canvass.
-            Restore if before.visiting.is_some() => return None,
+            Restore if before.visiting.is_some() && self.2 == Restores::Once => return None,
             Restore => {
                 // Its own promotion's job would go with the catalog.
                 let has_job = before.jobs.iter().any(|job| job.0.home == name(0));
@@ -426,6 +429,21 @@ fn a_restored_home_with_two_partners_goes_by_the_latest_news() {
 #[test]
 fn so_does_one_in_a_ring() {
     search(RING, Restores::Once);
+}
+
+/// Passes while the bugs stay: see the known issues in the README.
+#[test]
+fn a_restore_during_a_promotion_can_still_leave_two_homes() {
+    for property in [FENCED, ONE_HOME] {
+        assert!(
+            [RING, FORK].into_iter().any(|pairings| {
+                let checker = Relay(pairings, Break::Nothing, Restores::Unexcused).checker();
+                let checker = checker.finish_when(HasDiscoveries::AnyOf([property].into()));
+                checker.spawn_dfs().join().discovery(property).is_some()
+            }),
+            "{property}"
+        );
+    }
 }
 
 fn assert_breaks(model: Relay, property: &'static str) {

@@ -304,12 +304,20 @@ fn a_restore_leaves_one_writer() {
     checker.assert_properties();
 }
 
+/// As release 0.6.0 does. Only a third site can then become a second writer.
+#[test]
+fn so_does_one_that_trusts_its_moves() {
+    let checker = Break::TrustRestoredMoves.checker().spawn_bfs().join();
+    checker.assert_no_discovery(ONE_WRITER);
+    checker.assert_no_discovery(COMES_BACK);
+    checker.assert_any_discovery(STAYS_AWAY);
+}
+
 #[test]
 fn each_guard_is_needed() {
     for (broken, property) in [
         (Break::RefusePruned, ONE_WRITER),
         (Break::IgnoreUnsettledMoves, ONE_WRITER),
-        (Break::TrustRestoredMoves, STAYS_AWAY),
         (Break::HeedOwnTerms, COMES_BACK),
         (Break::LearnUntakenTerms, COMES_BACK),
         (Break::HeedRepeatedLetters, COMES_BACK),
