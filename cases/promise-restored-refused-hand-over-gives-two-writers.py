@@ -4,12 +4,13 @@ In the control the backup is taken just after the refusal."""
 
 import signal
 
-from held_hand_over import begin_move, hand_over_to_paused_west, stays_at_north
+from held_hand_over import begin_move, found, hand_over_to_paused_west, stays_at_north
 from sites_by_hand import main
 from verdict import need
 
 
 def trial(s, control):
+    found(s)
     job = begin_move(s)
     s.run("node", "maintenance", "west", "w1", "on")
     hand_over_to_paused_west(s)

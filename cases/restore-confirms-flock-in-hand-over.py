@@ -4,7 +4,7 @@ In the control the hand-over is refused, and it is the source that is restored."
 
 import signal
 
-from held_hand_over import begin_move, hand_over_to_paused_west
+from held_hand_over import begin_move, found, hand_over_to_paused_west
 from partitioned_sites import get, jobs_end
 from sites_by_hand import main
 from verdict import until
@@ -12,6 +12,7 @@ from verdict import until
 
 def trial(s, control):
     home, node, other = ("east", "e1", "west") if control else ("west", "w1", "east")
+    found(s)
     begin_move(s)
     s.run("site", "backup", "west", "west.json")
     if control:

@@ -5,7 +5,7 @@ West moved it to north and was restored from a backup of before the hand-over, w
 
 **Cause and fix** are the same. A destination drops the mark if the source still offers the move, which shows that it was never taken.
 
-**Left.** By the code, if the restored site refuses the repeat, as for lack of a host, the source takes the flock back and runs it until it hears of north. That was not run.
+A restored site that [refused the repeat](promise-restored-site-refuses-hand-over-that-it-took.md) was another bug.
 
 **Test.** The case of this name.
 

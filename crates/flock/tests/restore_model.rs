@@ -3,7 +3,7 @@
 //! The backup is taken at any moment and restored at any later one, once or twice. A letter or its
 //! answer may be lost, and west may act on an answer at any later time. It may also repeat a notice
 //! under a term that has since ended. Other late letters are left to `handover_model.rs`.
-//! Before the restore east may move the flock on to north, which only a confirmation asks.
+//! Before the restore east may move the flock on to north, which only a confirmation or a refusal asks.
 
 use flock::handover::{Arrival, Ask, Departure, Standing, Term};
 use format::Name;
@@ -14,6 +14,7 @@ const WEST: usize = 1;
 const MOVES_MAX: usize = 3;
 const ONE_WRITER: &str = "one writer";
 const STAYS_AWAY: &str = "east does not write a flock that it has moved to north";
+const NOT_TAKEN_BACK: &str = "west does not write a flock that east has moved to north";
 const COMES_BACK: &str = "a flock that was at east in the backup and at its loss runs there again";
 
 /// A guard to leave out, to show that the search notices.
@@ -32,6 +33,8 @@ enum Break {
     HeedRepeatedLetters,
     /// East writes as soon as a move in its backup makes it the home.
     TrustRestoredMoves,
+    /// East refuses a hand-over that it may have taken, without asking north.
+    RefuseUnasked,
 }
 
 /// One site's records. A move's departure is at one site and its arrival at the other.
@@ -137,6 +140,8 @@ impl Break {
                 to.pruned[id],
             );
         let was_live = to.standing.live;
+        let is_given = matches!(ask, Ask::Take(_));
+        to.restored[id] |= is_given && from == WEST && to.arrivals[id].is_none();
         let arrival = match was_taken {
             true => Arrival::Taken,
             false => Arrival::answer(to.arrivals[id], &ask, &mut to.standing, !to.pruned[id]),
@@ -147,6 +152,15 @@ impl Break {
         match ask {
             Ask::Offer | Ask::Take(_) => self.learn(state, 1 - from, term),
             Ask::Withdraw | Ask::Watch => self.read_repeatable(state, 1 - from, term),
+        }
+        let is_traced = is_given
+            && from == WEST
+            && state.sites[EAST].restored[id]
+            && self != Self::RefuseUnasked;
+        if let Some(north) =
+            state.north.clone().filter(|_| is_traced && arrival == Arrival::Refused)
+        {
+            [EAST, WEST].into_iter().for_each(|site| self.learn(state, site, &north));
         }
         let answer = (id, arrival, state.sites[1 - from].standing.term.clone());
         // A runner gives up on one answer before it asks for the next.
@@ -286,6 +300,9 @@ impl Model for Break {
             Property::always(STAYS_AWAY, |_, state: &State| {
                 state.north.is_none() || !state.sites[EAST].writes()
             }),
+            Property::always(NOT_TAKEN_BACK, |_, state: &State| {
+                state.north.is_none() || !state.sites[WEST].writes()
+            }),
             Property::always(COMES_BACK, |_, state: &State| {
                 !state.is_owed || state.sites[EAST].standing.live
             }),
@@ -318,6 +335,7 @@ fn each_guard_is_needed() {
     for (broken, property) in [
         (Break::RefusePruned, ONE_WRITER),
         (Break::IgnoreUnsettledMoves, ONE_WRITER),
+        (Break::RefuseUnasked, NOT_TAKEN_BACK),
         (Break::HeedOwnTerms, COMES_BACK),
         (Break::LearnUntakenTerms, COMES_BACK),
         (Break::HeedRepeatedLetters, COMES_BACK),

@@ -9,7 +9,7 @@ use site::{Hold, Pin};
 
 use super::incoming::abandon;
 use super::wire::{Body, JobLetter, Letter, Report, Want};
-use super::{given_up, live};
+use super::{given_up, live, recheck};
 use crate::commands::launch::choose_mode;
 use crate::handover::{Arrival, Ask, Standing};
 use crate::protect::notice::relay;
@@ -74,7 +74,11 @@ pub(super) async fn answer(
     }
     let (key, lineage) = (&letter.flock, &letter.lineage);
     let read = |tx| async move { report(&tx, key, lineage, id, asked.until).await };
-    Ok(Report { received: Some((received, flocks.me.clone())), ..flocks.transact(read).await? })
+    let report = flocks.transact(read).await?;
+    if report.arrival == Some(Arrival::Refused) && matches!(asked.ask, Ask::Take(_)) {
+        Box::pin(recheck::trace_refused(flocks, letter, id, report.round)).await?;
+    }
+    Ok(Report { received: Some((received, flocks.me.clone())), ..report })
 }
 
 pub async fn report(tx: &Txn, key: &Key, lineage: &str, id: &str, until: Want) -> Result<Report> {

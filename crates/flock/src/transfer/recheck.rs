@@ -6,13 +6,15 @@
 use std::time::Duration;
 
 use catalog::Txn;
+use futures::future::join_all;
+use link::PairedSite;
 
 use super::incoming;
 use super::wire::{Body, Letter};
-use crate::handover::Arrival;
+use crate::handover::{Arrival, Term};
 use crate::records::{Incoming, Job, Outcome, Outgoing, Progress, Run};
 use crate::runner::Runner;
-use crate::{Error, Flocks, Result, reprieve};
+use crate::{Error, Flocks, Result, recover, reprieve};
 
 const PERIOD: Duration = Duration::from_secs(5);
 
@@ -30,6 +32,37 @@ pub async fn answer(flocks: &Flocks, id: &str) -> Result<()> {
         }
     };
     flocks.transact(check).await
+}
+
+/// Comes before a hand-over's refusal is reported. A restored site may have taken it, and moved
+/// the flock on. So it asks its other partners, and tells the source of any later term, under which
+/// that takes nothing back. `round` is 0 if the backup lacked the whole move.
+pub async fn trace_refused(flocks: &Flocks, letter: &Letter, id: &str, round: u32) -> Result<()> {
+    let Letter { from, flock, lineage, term: given, .. } = letter;
+    let is_restored = |tx| async move { recover::is_restored_move(&tx, id).await };
+    if round > 0 && !flocks.transact(is_restored).await? {
+        return Ok(());
+    }
+    let notice = |term: &Term| Letter::new(flocks, flock, lineage, term, Body::Notice);
+    // The term of a hand-over that was never taken must not spread.
+    let before = Term { moves: given.moves.saturating_sub(1), home: from.clone(), ..given.clone() };
+    let question = notice(&before);
+    let paired = flocks.catalog().list::<PairedSite>("").await?;
+    let others = paired.iter().filter(|(_, site)| site.name != *from);
+    let asking = Vec::from_iter(others.map(|(_, site)| question.send(flocks, &site.name)));
+    let (mut latest, mut silence) = (given.clone(), Ok(()));
+    for answer in join_all(asking).await {
+        match answer {
+            Ok(answer) => latest = answer.term.into_iter().fold(latest, Ord::max),
+            Err(error) if error.is_transient() => silence = Err(error),
+            // The sites are no longer paired.
+            Err(_) => {}
+        }
+    }
+    match latest > *given {
+        true => notice(&latest).send(flocks, from).await.map(drop),
+        false => silence,
+    }
 }
 
 /// Ends a move that is still expected, or a copy that can never finish, once its source has no job

@@ -1,0 +1,7 @@
+# A site restored from before a move refused its hand-over, and the source ran the flock beside a third site
+
+Found by the model that fixed [the refusal for lack of a host](promise-restored-site-refuses-hand-over-that-it-took.md). A hand-over whose move has no record is refused, so this took no maintenance.
+
+**Cause, fix and cost** are the same.
+
+**Test.** The case of this name.
