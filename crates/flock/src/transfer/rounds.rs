@@ -110,6 +110,16 @@ mod tests {
     }
 
     #[test]
+    fn a_long_pass_of_memory_earns_the_disks_more_rounds() {
+        let s = Duration::from_secs;
+        assert!(outdates_forecast(s(15), None, s(3)));
+        assert!(outdates_forecast(s(6), Some(s(15)), s(3)));
+        assert!(!outdates_forecast(s(14), Some(s(15)), s(3)), "the move would never end");
+        assert!(!outdates_forecast(s(3), None, s(3)));
+        assert!(!outdates_forecast(s(2), None, s(1)));
+    }
+
+    #[test]
     fn guests_are_stopped_only_if_the_rest_fits_and_every_move_ends() {
         for first_s in [0.1, 0.9, 5.0, 3600.0] {
             for load in [0.0, 0.1, 0.5, 0.8, 0.95, 1.0, 1.5] {
