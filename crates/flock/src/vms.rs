@@ -328,6 +328,14 @@ async fn withdraw(runner: &Runner, vms: &[Assignment]) -> Result<()> {
     Ok(runner.flocks.hosts.release(vms).await?)
 }
 
+/// Gives the VMs' hosts a little time to show as up.
+pub async fn await_hosts(runner: &Runner, vms: &[Assignment]) {
+    let began = Instant::now();
+    while !by_liveness(runner, vms).1.is_empty() && began.elapsed() < HOST_PATIENCE {
+        tokio::time::sleep(HOST_RETRY_PAUSE).await;
+    }
+}
+
 /// As [`withdraw`], but a disk that cannot be folded keeps its journal, which the next launch reads.
 async fn withdraw_to_relaunch(runner: &Runner, vms: &[Assignment]) -> Result<()> {
     unassign(runner, vms).await?;

@@ -237,9 +237,17 @@ async fn reassign_stranded(runner: &Runner, leaving: &Name) -> Result<()> {
 /// Starts what [`reassign_unbooted`] has placed. A VM that will not start, or that is back where it
 /// was, is the inner error.
 async fn start_reassigned(runner: &Runner, leaving: &Name) -> Result<Result<()>> {
+    let reassigned = async || {
+        let mut vms = assigned(runner).await?;
+        vms.retain(|vm| is_reassigned(vm, &runner.id));
+        Ok::<_, Error>(vms)
+    };
+    // No host shows as up just after the catalog has restarted.
+    if !runner.flocks.members().is_running(leaving) {
+        vms::await_hosts(runner, &reassigned().await?).await;
+    }
     reassign_stranded(runner, leaving).await?;
-    let mut vms = assigned(runner).await?;
-    vms.retain(|vm| is_reassigned(vm, &runner.id));
+    let mut vms = reassigned().await?;
     let verdict = vms.iter().find(|vm| vm.host == *leaving).map_or(Ok(()), |vm| {
         let cause = "its new host went down, and no other has room; drain again when one has";
         Err(Error::Failed(format!("VM {} stays on {leaving}: {cause}", vm.spec.name)))

@@ -224,13 +224,19 @@ impl Vm {
     }
 
     pub(super) async fn shut_down_qemu(&self, limit: Duration) -> Result<(), HostError> {
+        let was_put_off = self.is_put_off();
         self.set_put_off(false);
         let Some(guest) = self.guest.lock().clone() else { return Ok(()) };
-        guest.wish.send_replace(Wish::PowerOff);
+        let earlier = guest.wish.send_replace(Wish::PowerOff);
         if timeout(limit, guest.reach(|_| false)).await.is_ok() {
             return Ok(());
         }
-        guest.wish.send_replace(Wish::Run);
+        if self.dir.has(Mark::Unbegun) {
+            guest.wish.send_replace(earlier);
+            self.set_put_off(was_put_off);
+        } else {
+            guest.wish.send_replace(Wish::Run);
+        }
         Err(HostError::StillRunning { vm: self.name(), timeout: limit })
     }
 }
