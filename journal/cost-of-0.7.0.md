@@ -62,3 +62,19 @@ The same on ba47a68.
 | A live move's pause, ms | 195, 194, 196 | 194, 201, 195 |
 
 By the medians, a repeat move runs 11% later and the storm 13%, and flushed writes are 18% fewer.
+
+## After the fixes to hooks and restored journals
+
+The same on a56740f.
+
+| | 0.6.0 | With the fixes |
+|---|--:|--:|
+| A first move, until running, s | 3.32, 3.01, 3.20 | 3.37, 3.30, 3.12 |
+| A repeat move, until running, s | 0.85, 0.90, 0.67 | 0.76, 0.90, 0.76 |
+| A storm of 50 clones, until running, s | 1.73, 1.66, 1.58 | 1.69, 1.86, 1.78 |
+| The storm, until complete, s | 2.86, 3.24, 2.91 | 2.99, 3.28, 2.90 |
+| Writes of 4 KiB with a flush, a second | 754, 666, 770 | 525, 616, 672 |
+| A snapshot of a busy disk, ms | 41, 42, 37 | 51, 45, 44 |
+| A live move's pause, ms | 191, 189, 188 | 200, 195, 198 |
+
+By the medians, flushed writes are 18% fewer. The storm runs 7% later, a snapshot takes 4 ms longer, and the pause 9 ms.

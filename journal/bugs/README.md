@@ -26,15 +26,18 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An outage of the catalog filled the site with journals](hang-catalog-outage-fills-site-with-journals.md)
 - [Two steps of the clock ended protection at the advised quota](hang-clock-steps-end-protection-at-advised-quota.md)
 - [A copy did not commit while its clones were being replaced](hang-copy-never-commits-while-clones-come-and-go.md)
+- [One damaged inode keeps a node down](hang-damaged-inode-keeps-node-down.md)
 - [A site took itself down while only its catalog nodes' names resolved](hang-dns-outage-spares-only-catalog-nodes.md)
 - [An outage of DNS took down the only active host](hang-dns-outage-takes-down-only-active-host.md)
 - [An outage of DNS took down a site's only host](hang-dns-outage-takes-down-only-named-host.md)
 - [An outage of DNS made a site take itself down](hang-dns-outage-takes-the-whole-site-down.md)
 - [A drain between hosts that were cut apart locked the flock](hang-drain-between-cut-hosts-locks-the-flock.md)
 - [A drain filled the other nodes and never ended](hang-drain-fills-the-other-nodes.md)
+- [A drain held its flock when a waiting VM's new host died](hang-drain-holds-flock-when-waiting-vms-new-host-dies.md)
 - [A drain just after a voter's death stopped the catalog](hang-drain-just-after-voters-death.md)
 - [Drains and launches kept choosing a host that could not run the guest](hang-drain-keeps-choosing-host-that-cannot-run-guest.md)
 - [Every drain of a hooked guest chose a host with no QEMU hook](hang-drain-keeps-choosing-host-without-qemu-hook.md)
+- [A drain gave a waiting VM back to its host, and nobody started it](hang-drain-returns-waiting-vm-and-never-starts-it.md)
 - [Disks refused writes for ever after the site had been full](hang-enospc-outlasts-a-full-disk.md)
 - [A lost chunk that an export missed was not fetched while a node was down](hang-export-does-not-fetch-lost-chunk-while-a-node-is-down.md)
 - [An export waited for ever if its caller had locked the folder](hang-export-waits-for-lock-on-its-folder.md)
@@ -45,6 +48,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A full node kept a site from settling, and cycles failed](hang-full-node-keeps-site-unsettled-and-gc-fails.md)
 - [A node that restarted while a peer was down never swept](hang-full-site-with-a-node-down-stays-full.md)
 - [A catalog file that was set aside was not taken back if an earlier one had been deleted](hang-gap-hides-unreadable-catalog-file.md)
+- [`gc` failed after a restore of a backup that was taken during an export](hang-gc-fails-after-restore-of-backup-taken-during-export.md)
 - [Collection failed during an upgrade while a flock was arriving](hang-gc-fails-during-upgrade-while-data-arrives.md)
 - [A node that could not dial out failed every cycle](hang-gc-fails-while-a-node-cannot-dial-out.md)
 - [With a node down, collection stalled or failed while a copy's maps arrived](hang-gc-fails-while-pages-arrive-with-a-node-down.md)
@@ -76,11 +80,13 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A link node without a route stalled a third of guests' reads](hang-link-node-loses-its-route-to-the-source.md)
 - [A link node presented the certificate of its old address](hang-link-node-presents-certificate-of-old-address.md)
 - [The advice for a lost link node stopped a catalog of three voters](hang-link-role-advice-ends-catalog-of-three.md)
+- [After a short cut of the link, a live move stood still for minutes](hang-live-move-after-short-link-cut.md)
 - [A lone voter never started again after a repeated join](hang-lone-voter-joined-again-never-restarts.md)
 - [A lone voter that was knowingly started on an old disk never served](hang-lone-voter-on-old-disk-never-serves.md)
 - [A lost boot profile kept a flock from moving](hang-lost-boot-profile-blocks-moves-for-good.md)
 - [A lost chunk was not fetched while one of its owners was down](hang-lost-chunk-is-not-fetched-while-a-node-is-down.md)
 - [A lost sector held up a launch, and VMs that did not need it](hang-lost-sector-holds-launch-and-unrelated-vms.md)
+- [A mistyped `api_address` could not be corrected](hang-mistyped-api-address-cannot-be-corrected.md)
 - [A queued move outlived a promotion](hang-move-outlives-promote-unguarded.md)
 - [A move left its flock at neither site](hang-move-strands-flock-at-neither-site.md)
 - [A cut between one link node and one host stranded moved flocks](hang-move-strands-flock-if-one-link-node-cannot-reach-host.md)
@@ -88,6 +94,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A move without `--detach` waited for ever if its destination could not dial back](hang-move-waits-for-ever-on-one-way-link.md)
 - [Moves were refused after the clocks had been ahead for a week](hang-moves-refused-after-clocks-were-ahead-for-a-week.md)
 - [No restore could follow one made with a clock far ahead](hang-no-way-back-from-restore-with-clock-ahead.md)
+- [An old promotion fenced a restored flock that its standby had deleted](hang-old-promotion-fences-restored-flock-that-standby-deleted.md)
+- [A third site's old news fences a restored flock that came back by `promote`](hang-old-promotion-fences-restored-flock-that-was-promoted-back.md)
 - [An old promotion's job fenced a restored flock](hang-old-promotion-fences-restored-flock.md)
 - [One project's bad maps took every copy slot](hang-one-projects-bad-map-blocks-all-copies.md)
 - [Link nodes on either side of midnight filled a snapshot quota](hang-one-skewed-link-node-ends-pruning-and-protection.md)
@@ -95,7 +103,9 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A site lost track of its pair's link nodes](hang-paired-site-loses-replaced-link-node.md)
 - [A promotion that waited for a lost third site with a copy could not be ended](hang-promotion-that-waits-for-lost-standby-cannot-be-cancelled.md)
 - [A promotion's job waited for a lost site two pairings away](hang-promotion-waits-for-ever-for-partners-lost-partner.md)
-- [A promotion waits for a lost third site if the old home has deleted the flock](hang-promotion-waits-though-home-that-deleted-flock-answers.md)
+- [A promotion that was taken back made later ones wait for a lost site](hang-promotion-waits-for-one-that-was-taken-back.md)
+- [Every later promotion waited for a site that held a copy when the flock was once deleted](hang-promotion-waits-for-site-that-held-a-copy-long-ago.md)
+- [A promotion waited for a lost third site if the old home had deleted the flock](hang-promotion-waits-though-home-that-deleted-flock-answers.md)
 - [A rebuilt site is overruled by an earlier restore whose clock was ahead](hang-rebuilt-site-is-overruled-by-earlier-restore.md)
 - [Nodes took an earlier site's restore into a site that was founded again](hang-refounded-site-never-repairs-journals.md)
 - [After a restore, a flock whose move had been refused was a copy at both sites](hang-refused-move-strands-restored-flock.md)
@@ -112,6 +122,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A node named as its site kept every restored flock waiting](hang-restore-with-node-named-as-site.md)
 - [The old voters never met the restored catalog](hang-restored-catalog-never-overrules-old-voters.md)
 - [A restored flock with no snapshot could not be promoted](hang-restored-clone-cannot-be-promoted.md)
+- [A restored clone was locked if its site was full at the restore](hang-restored-clone-is-locked-if-its-site-was-full.md)
 - [A restored destination waited for a move that had ended](hang-restored-destination-awaits-ended-move.md)
 - [A restored flock whose root had been collected was stuck for good](hang-restored-flock-stuck-for-good.md)
 - [A restored move waits for ever for a destination that took it long ago](hang-restored-move-was-long-since-taken.md)
@@ -121,7 +132,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A schedule was stuck on the copy of a damaged snapshot](hang-schedule-stuck-on-damaged-snapshot.md)
 - [A second restore on the surviving node left no admin token](hang-second-restore-locks-admin-out.md)
 - [A write to part of a lost block wedged its flock](hang-sector-write-to-lost-block-wedges-flock.md)
-- [A site of three nodes cannot replace its only link node](hang-site-of-three-nodes-cannot-replace-its-link-node.md)
+- [A later catalog restore locked a flock that had been set aside](hang-set-aside-flock-is-locked-by-later-restore.md)
+- [A site of three nodes could not replace its only link node](hang-site-of-three-nodes-cannot-replace-its-link-node.md)
 - [The manual had no way to replace a site's only link node](hang-site-that-loses-its-only-link-node-takes-no-other.md)
 - [A guest that slept through a live move never woke](hang-sleeping-guest-never-wakes-after-live-move.md)
 - [An old snapshot of a wide flock could not be used while its guests wrote](hang-snapshot-of-busy-wide-flock-cannot-be-used.md)
@@ -133,10 +145,11 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`stop` of an arriving flock waited for a cut link](hang-stop-of-arriving-flock-waits-for-cut-link.md)
 - [`stop --vm` of an arriving flock kept its lock until the link was back](hang-stop-vm-of-arriving-flock-locks-it.md)
 - [Connections without a token use up a node's descriptors](hang-strangers-use-up-a-link-nodes-descriptors.md)
-- [A third site's news of an old promotion fences a restored flock](hang-third-sites-old-promotion-fences-restored-flock.md)
+- [A third site's news of an old promotion fenced a restored flock](hang-third-sites-old-promotion-fences-restored-flock.md)
 - [A copy with 1,000 clones could not commit](hang-thousand-clones-block-the-copys-commit.md)
 - [One unreadable chunk stopped the repair of others](hang-unreadable-chunk-stops-repair-of-others.md)
 - [Guests of an arriving flock stall while only one site has left 0.5.0](hang-upgrade-stalls-arriving-flock.md)
+- [`verify` crawled while a node listed unreadable copies](hang-verify-crawls-while-a-node-lists-unreadable-copies.md)
 - [`verify` of a wide flock did not begin while its guests wrote](hang-verify-of-busy-wide-flock.md)
 - [A copy of an arriving flock held up `stop` and `launch`](hang-waiting-copy-blocks-stop-and-launch.md)
 - [A snapshot that waited for the link blocked `stop` and `launch`](hang-waiting-snapshot-blocks-stop-and-launch.md)
@@ -153,6 +166,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A hang-up left `qemu-nbd` locking an image](leak-hang-up-leaves-qemu-nbd-locking-the-image.md)
 - [An import unpacked a private image for all to read](leak-import-unpacks-private-disk-for-all-to-read.md)
 - [A killed export left hidden images for good](leak-killed-export-leaves-hidden-images.md)
+- [A voter that was killed during its rewrite left a hidden catalog](leak-killed-rewrite-leaves-hidden-catalog.md)
 - [A guest that was off booted on a revoked network](leak-launch-reconnects-revoked-network.md)
 - [A killed export that a fast clock had dated kept its data until that date](leak-lease-dated-ahead-outlasts-idle-hour.md)
 - [An interrupted import left `qemu-nbd` locking an image](leak-one-ctrl-c-leaves-qemu-nbd-locking-the-image.md)
@@ -165,15 +179,20 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A revoked token could work out its successor](leak-revoked-token-derives-its-successor.md)
 - [A revoked token finished a request that it had begun](leak-revoked-token-finishes-held-request.md)
 - [The error for a full site revealed other projects' data](leak-too-full-error-reveals-other-projects-data.md)
+- [A backup's disk dropped a write although a given-up node had its block](loss-backups-disk-drops-write-though-given-up-node-has-block.md)
+- [A bad sector ended a running lone voter's catalog](loss-bad-sector-ends-running-lone-voters-catalog.md)
 - [After a failed sync, the catalog built on pages that no disk held](loss-catalog-restart-after-failed-sync-trusts-page-cache.md)
 - [A clock that was behind cost a real day its snapshot](loss-clock-behind-takes-a-real-days-place.md)
 - [A lost catalog node that returns and can reach nobody confirms changes](loss-cut-off-catalog-node-confirms-after-restore.md)
 - [Damage to a journal's last entry passed for a tear](loss-damaged-journal-tail-drops-flushed-write.md)
 - [A dead client's write landed on a later client's flushed one](loss-dead-clients-write-overwrites-flushed-write.md)
 - [A drain killed a guest whose network had been revoked](loss-drain-after-network-change.md)
+- [The earlier of two close restores overruled the later](loss-earlier-of-two-close-restores-overrules-the-later.md)
 - [An export replaced files without `--force`](loss-export-replaces-files-without-force.md)
 - [An export to a full share reported success](loss-export-to-full-share-reports-success.md)
+- [A failed launch killed a guest whose QEMU was held up](loss-failed-launch-kills-guest-whose-monitor-is-busy.md)
 - [After a fence, `stop` did not wait for a hooked guest](loss-fence-forgets-guest-that-has-yet-to-dial.md)
+- [A fence forgot an idle guest once a tool's QEMU had looked at its disk](loss-fence-forgets-idle-guest-after-an-appliance.md)
 - [A fence forgot an idle guest once another client had flushed](loss-fence-forgets-idle-guest-after-onlookers-flush.md)
 - [A fenced home changed the new home's schedule](loss-fenced-home-changes-new-homes-schedule.md)
 - [A host from before a restore went on acknowledging writes](loss-fenced-host-writes-on-after-restore.md)
@@ -186,23 +205,29 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`gc` resealed a map over a chunk that no node could read](loss-gc-reseals-over-unreadable-chunk.md)
 - [A hand-over deleted the copies that gave a passing read error](loss-hand-over-deletes-copies-that-gave-read-errors.md)
 - [Two forced removals in a row recorded no loss](loss-import-after-two-forced-removals-is-unreadable.md)
+- [An import trusted old seals after disks were replaced in a site with no flock](loss-import-trusts-seals-of-emptied-site.md)
 - [An import trusted seals over stores that had gone back](loss-import-trusts-seals-of-rolled-back-stores.md)
 - [A lagging voter and an empty one overruled a file that was set aside](loss-lagging-voter-and-empty-one-overrule-set-aside-catalog.md)
 - [A lagging voter overruled two whose files gave a passing read error](loss-lagging-voter-overrules-set-aside-catalogs.md)
 - [A lost catalog node that returns on 0.6.0 confirms changes](loss-last-releases-catalog-node-confirms-after-restore.md)
 - [A host on 0.6.0 that left the restored catalog still got a journal](loss-last-releases-host-leaves-restored-catalog.md)
 - [A lost host on 0.6.0 wrote on after a restore](loss-last-releases-host-writes-on-after-restore.md)
+- [A leader on 0.6.0 vouched for a host that had left the restored catalog](loss-last-releases-leader-vouches-for-host-that-left.md)
 - [A move after a restore let the schedule prune the lost work](loss-move-after-restore-prunes-lost-work.md)
 - [A move deleted the snapshot that a copy had confirmed](loss-move-deletes-snapshot-that-copy-confirmed.md)
 - [An old backup took back a flock that had moved](loss-old-backup-takes-back-a-moved-flock.md)
 - [An earlier site's catalog overruled the new one](loss-old-catalog-overrules-new-site.md)
 - [A link node of 0.6.0 cancelled a copy under its clones](loss-old-link-node-cancels-copy-under-clones.md)
 - [A machine that took a host name from 0.6.0 gave out a retired socket](loss-older-host-name-admits-old-hypervisor.md)
+- [Restoring one backup deleted a journal that a newer one lists too](loss-older-restore-deletes-journal-of-both-backups.md)
 - [Restoring one backup deleted a newer one's journal](loss-older-restore-deletes-newer-backups-journal.md)
 - [One Ctrl-C left a folder with neither export](loss-one-ctrl-c-leaves-folder-with-neither-export.md)
+- [A voter with part of the log overruled a file that was set aside](loss-partly-copied-log-overrules-set-aside-catalog.md)
+- [A voter that was refilling a new disk overruled a file that was set aside](loss-partly-refilled-voter-overrules-set-aside-catalog.md)
 - [A passing read error deleted every copy](loss-passing-read-error-deletes-every-copy.md)
 - [A passing read error deleted sound journal segments](loss-passing-read-error-deletes-journal-segments.md)
 - [One passing read error set the only catalog aside](loss-passing-read-error-discards-the-catalog.md)
+- [A power cut made a node vouch for a chunk that it could not read](loss-power-cut-forgets-unreadable-chunk.md)
 - [A probe passed for the hypervisor that the agent had hung up on](loss-probe-lets-old-hypervisor-into-next-launch.md)
 - [A misspelt rule pruned what it was meant to keep](loss-protect-ignores-unknown-keep-key.md)
 - [`snapshot` and then `prune` deleted the only sound snapshot](loss-prune-counts-new-snapshot-of-damaged-state.md)
@@ -218,6 +243,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A removed node killed the guests of the node that had its run folder](loss-removed-node-kills-successors-guests.md)
 - [A drained and removed node still had its vote](loss-removed-voter-still-needed.md)
 - [A machine that joined under a new name gave out a retired socket](loss-renamed-host-admits-old-hypervisor.md)
+- [A journal that was repaired after a restore outgrew its disk](loss-repaired-journal-outgrows-restored-disk.md)
 - [A restart after a failed sync trusted the page cache](loss-restart-after-failed-sync-trusts-page-cache.md)
 - [A restart made nodes vouch for a chunk that they could not read](loss-restart-forgets-unreadable-chunk.md)
 - [After a restart, nodes followed the catalog of before a restore](loss-restarted-nodes-go-back-to-catalog-of-before-restore.md)
@@ -226,7 +252,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`restore` gave up writes over data on a node that was only down](loss-restore-gives-up-writes-over-data-on-down-node.md)
 - [A restore of the catalog on a full site dropped flushed writes](loss-restore-on-full-site-drops-journal.md)
 - [A restore revived a flock that had moved on to a third site](loss-restore-revives-flock-that-moved-on.md)
-- [A restored site drops a write although a given-up node has its block](loss-restored-site-drops-write-though-given-up-node-has-block.md)
+- [A restored site dropped a write although a given-up node had its block](loss-restored-site-drops-write-though-given-up-node-has-block.md)
 - [A restored snapshot stayed at one copy](loss-restored-snapshot-keeps-one-copy.md)
 - [A catalog node that was given up for lost confirmed changes until it heard of the restore](loss-returning-catalog-node-confirms-before-it-hears.md)
 - [A rack that was given up for lost came back as a second site](loss-returning-rack-confirms-flushes.md)
@@ -239,6 +265,8 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A flock whose source is lost while it arrives cannot be completed](loss-source-lost-while-flock-arrives.md)
 - [An old file that was set aside replaced the latest catalog](loss-stale-set-aside-catalog-overrules-latest.md)
 - [After a restore, the standby pruned by a rule that the home had lost](loss-standby-prunes-by-lost-rule-after-restore.md)
+- [A start hook outlived its agent, and two guests wrote one disk](loss-start-hook-outlives-agent-and-boots-second-guest.md)
+- [A start hook's child wrote to the next launch's disk](loss-start-hooks-child-outlives-forced-stop.md)
 - [A look at its disk let `stop` fence a guest that was shutting down](loss-stop-fences-absent-guest-after-a-probe.md)
 - [A QEMU that only read a disk passed for its hypervisor](loss-stop-fences-guest-after-a-read-only-appliance.md)
 - [A reader's exit let `stop` fence a guest behind a relay](loss-stop-fences-guest-once-an-earlier-reader-ends.md)
@@ -255,11 +283,12 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A misdated snapshot took a real day's place](loss-wrong-date-takes-a-real-days-place.md)
 - [At the advised quota, a promoted flock was never copied back](promise-advised-quota-ends-protection-after-fail-over.md)
 - [The advised quota refused the promotion of an arriving flock](promise-advised-quota-refuses-promotion-of-arriving-flock.md)
-- [After a restore, a schedule stops at the advised quota](promise-advised-quota-stops-schedule-after-restore.md)
+- [After a restore, a schedule stopped at the advised quota](promise-advised-quota-stops-schedule-after-restore.md)
 - [A block that had arrived waited on somebody else's read](promise-arrived-block-waits-on-anothers-read.md)
 - [A data disk that Parted had partitioned counted as bootable](promise-bios-boots-partitioned-data-disk.md)
 - [A BIOS guest booted only from its first disk](promise-bios-skips-bootable-second-disk.md)
 - [A BIOS guest stops at a data disk with an unknown stub](promise-bios-stops-at-unknown-stub.md)
+- [A boot profile that only a given-up node has is dropped](promise-boot-profile-on-given-up-node-is-dropped.md)
 - [A copy stayed `cancelled` at its source and `done` at its destination](promise-cancel-under-clone-with-link-cut.md)
 - [A late offer brought back a deleted flock](promise-cancelled-copy-revives-deleted-flock.md)
 - [A cancelled move went on crossing](promise-cancelled-move-goes-on-crossing.md)
@@ -272,19 +301,25 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A copy whose room goes while it queues leaves its snapshot](promise-copy-that-stops-fitting-in-the-queue-leaves-snapshot.md)
 - [A copy that was refused for lack of room left its snapshot](promise-copy-to-full-site-leaves-snapshots.md)
 - [A copy to a site that is lost for good keeps its data](promise-copy-to-lost-site-keeps-its-data.md)
-- [A corrected clock ends a paused export before its idle hour](promise-corrected-clock-ends-export-before-idle-hour.md)
+- [A corrected clock ended a paused export before its idle hour](promise-corrected-clock-ends-export-before-idle-hour.md)
 - [A credential's token was lost with the reply](promise-credential-in-doubt-gives-no-request-id.md)
 - [A live move's pause has no bound once the flock is handed over](promise-cut-after-hand-over-overruns-pause.md)
+- [A cut between two steps starts `--force --timeout` again](promise-cut-between-steps-restarts-forced-timeout.md)
+- [A cut link during its rounds fails a move with `--max-pause`](promise-cut-link-counts-in-bounded-moves-round.md)
 - [A disk could not be added just after a cancelled live move](promise-disk-add-after-cancelled-live-move.md)
 - [A domain outlived its move when libvirt was restarting](promise-domain-outlives-forced-move.md)
 - [A guest whose QEMU hook used `-drive` could not move live](promise-drain-fails-for-hook-that-uses-drive.md)
+- [A drain guessed a BIOS guest's boot disk](promise-drain-guesses-boot-disk.md)
 - [A drain left one copy of every chunk](promise-drain-leaves-too-few-copies.md)
 - [A drain that changed its runner failed if a VM was off](promise-drain-on-cut-off-runner-fails-for-a-vm-that-is-off.md)
 - [With the link cut, a drain paused a guest of an arriving flock for 22 s](promise-drain-pauses-arriving-guest-past-its-bound.md)
+- [A drain runs a VM that a failed launch left waiting](promise-drain-runs-vm-that-a-failed-launch-left-waiting.md)
 - [A drain passed over a guest whose boot was put off](promise-drain-skips-guest-whose-boot-is-put-off.md)
+- [A drain left a waiting VM stopped when its new host died](promise-drain-stops-waiting-vm-whose-new-host-dies.md)
 - [`move --dry-run` passed options that the move refused](promise-dry-run-passes-a-refused-move.md)
 - [An earlier promotion, of a flock since deleted, fenced a later one](promise-earlier-promotion-beats-later.md)
 - [An empty site with a small rack refused a copy](promise-empty-site-with-small-rack-refuses-copy.md)
+- [An export to `out/VM/` deleted the files of one that was running to `out/`](promise-export-below-another-deletes-its-files.md)
 - [Some exports did not import again](promise-export-does-not-import-again.md)
 - [An export failed under a folder that cannot be listed](promise-export-fails-in-write-only-folder.md)
 - [An export failed on a share with no hard links](promise-export-fails-on-share-without-hard-links.md)
@@ -293,6 +328,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A failed job printed no `code`](promise-failed-job-json-has-no-code.md)
 - [A failed stop left a guest off if its host was away](promise-failed-stop-leaves-guest-of-absent-host-off.md)
 - [A failed stop left guests off after a node had restarted](promise-failed-stop-leaves-guests-off.md)
+- [A `stop` that timed out ran a waiting VM, which snapshots then did not freeze](promise-failed-stop-runs-waiting-vm-unfrozen.md)
 - [A false match of a block's hash sent a chunk twice](promise-false-block-match-sends-chunk-twice.md)
 - [With a host down, `--when complete --max-pause` failed despite `--force`](promise-forced-bounded-move-needs-dead-host.md)
 - [`move --force --when complete` needed a dead host](promise-forced-complete-move-needs-dead-host.md)
@@ -308,6 +344,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Full nodes did not hasten collection](promise-full-nodes-do-not-hasten-collection.md)
 - [A nearly full site kept deleted space](promise-full-site-keeps-deleted-space.md)
 - [A full run folder kept hypervisors out](promise-full-socket-folder-refuses-hypervisors.md)
+- [A cycle could miss a page that a repaired stand-in handed over](promise-gc-misses-page-that-a-repaired-stand-in-hands-over.md)
 - [Collection swept an open copy's chunks after a rollback and a death](promise-gc-sweeps-copy-after-rollback-and-death.md)
 - [Collection swept an open copy's chunks when two owners of its page were full](promise-gc-sweeps-copy-whose-owners-are-full.md)
 - [Collection swept an open copy's chunks when a stand-in had confirmed its page](promise-gc-sweeps-copy-whose-page-is-on-a-stand-in.md)
@@ -317,8 +354,10 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A guest that obeyed a failed `stop` unseen was not booted again](promise-guest-that-obeys-unseen-stays-off.md)
 - [A heavy rack took all three copies](promise-heavy-rack-takes-all-three-copies.md)
 - [Blocks that the destination holds in another order cross again](promise-held-blocks-cross-again.md)
-- [After a host's reboot, a VM runs before a guest that it comes after](promise-host-reboot-runs-vm-before-put-off-guest.md)
-- [A host that is removed twice leaves its first guests running](promise-host-removed-twice-leaves-its-guest-running.md)
+- [After a host's reboot, a VM ran before a guest that it comes after](promise-host-reboot-runs-vm-before-put-off-guest.md)
+- [A host that was removed twice left its first guests running](promise-host-removed-twice-leaves-its-guest-running.md)
+- [A host that restarts during a drain runs a waiting VM](promise-host-restart-in-drain-runs-waiting-vm.md)
+- [An idle guest of a few GiB pauses, and cannot be drained](promise-idle-guest-of-a-few-gib-pauses-and-cannot-be-drained.md)
 - [An import that was in doubt gave no request id](promise-import-in-doubt-gives-no-request-id.md)
 - [A killed import stopped all collection](promise-killed-import-stops-all-collection.md)
 - [With the command line of 0.6.0, a refused request id stays refused](promise-last-releases-command-stays-refused.md)
@@ -327,11 +366,13 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A libvirt guest that obeyed a failed stop late could stay off](promise-late-libvirt-guest-is-left-off.md)
 - [A drain or live move forgot that a guest might still shut down](promise-late-shutdown-forgotten-by-live-move.md)
 - [A guest under hooks that shut down late was never started again](promise-late-shutdown-under-hooks.md)
+- [On a full site, the first `launch` after a host's death failed](promise-launch-after-host-loss-fails-on-full-site.md)
 - [libvirt rejected a disk whose name was not ASCII](promise-libvirt-rejects-disk-name.md)
 - [`libvirt` printed nothing if one VM was stopped](promise-libvirt-xml-refused-beside-stopped-vm.md)
 - [A live move failed if a link node died while its kernel was crossing](promise-live-move-fails-if-link-node-dies-under-its-kernel.md)
 - [A live move landed on a host that had been called empty](promise-live-move-lands-on-drained-host.md)
 - [A live move that changed its runner failed if a VM was off](promise-live-move-on-cut-off-runner-fails-for-a-vm-that-is-off.md)
+- [`move --live --when complete` paused guests on an old forecast, and failed](promise-live-move-pauses-on-stale-disk-forecast.md)
 - [A live move resumed a suspended domain](promise-live-move-resumes-suspended-domain.md)
 - [A guest that landed on a draining host stayed there](promise-live-move-stays-on-draining-host.md)
 - [A lost chunk was not fetched from a pair's older snapshot](promise-lost-chunk-not-fetched-from-older-copy.md)
@@ -369,7 +410,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A refused `launch` ended a waiting copy](promise-refused-launch-ends-waiting-copy.md)
 - [A refused launch of one VM stopped all snapshots](promise-refused-launch-stops-snapshots.md)
 - [A refused move filled its destination](promise-refused-move-fills-the-destination.md)
-- [A refused `stop` ends a waiting copy](promise-refused-stop-ends-waiting-copy.md)
+- [A refused `stop` ended a waiting copy](promise-refused-stop-ends-waiting-copy.md)
 - [Importing again did not mend an update](promise-reimport-does-not-mend-an-update.md)
 - [Importing again did not mend an update, if a plain import of the image was damaged too](promise-reimport-does-not-mend-from-donor-that-was-damaged.md)
 - [Importing again does not mend a chunk that an update partly replaced](promise-reimport-does-not-mend-partly-replaced-chunk.md)
@@ -381,11 +422,18 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Nodes that joined after a backup were never asked about pairings](promise-restore-older-than-pairing-gives-two-writers.md)
 - [A second restore fenced flocks with their own term](promise-restore-twice-strands-flocks.md)
 - [`restore --vm` was refused after a VM that it started after was removed](promise-restore-vm-refused-after-vm-rm.md)
+- [A restore started a flock that ran at a third site, after a refused hand-over](promise-restored-refused-hand-over-gives-two-writers.md)
+- [A restored site never pruned one of a schedule's copies](promise-restored-site-keeps-scheduled-copy-for-good.md)
+- [A restored site refused a hand-over that it had taken, and the source ran the flock beside a third site](promise-restored-site-refuses-hand-over-that-it-took.md)
+- [A site restored from before a move refused its hand-over, and the source ran the flock beside a third site](promise-restored-site-refuses-move-that-it-forgot.md)
+- [A restored site took a hand-over twice, and ran a flock that it had moved on](promise-restored-site-takes-hand-over-twice.md)
 - [A restored site undid a promotion that it had been told of](promise-restored-site-undoes-promotion-that-it-was-told-of.md)
 - [A repeated `import --update` sent everything again](promise-resumed-update-sends-everything-again.md)
 - [An export that moved to another node took two snapshots](promise-retried-export-takes-two-snapshots.md)
 - [A hypervisor with no connection at the stop wrote into the next launch](promise-returning-hypervisor-is-second-writer.md)
 - [After a move to the standby, copies went to a site that the flock had left earlier](promise-schedule-copies-to-site-that-the-flock-left-earlier.md)
+- [A schedule can pass `--snapshots`](promise-schedule-passes-snapshot-quota.md)
+- [A short cut ended the slowing of busy guests, and so failed their move](promise-short-cut-ends-slowing-and-fails-bounded-move.md)
 - [A short cut of the link failed a move with `--max-pause`](promise-short-link-cut-fails-bounded-move.md)
 - [A burst of writes during the shutdown overran `--max-pause`](promise-shutdown-burst-overruns-pause.md)
 - [A credential of the whole site can flood its own entries out of the audit log](promise-site-credential-floods-out-its-audit-entries.md)
@@ -395,14 +443,19 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A full quota of snapshots refused a promotion](promise-snapshot-quota-refuses-promotion.md)
 - [Scheduled snapshots stopped at the advised quota](promise-snapshots-stop-at-advised-quota.md)
 - [Sound downloads were called damaged](promise-sound-downloads-are-called-damaged.md)
+- [An outage of its source during its rounds fails a move with `--max-pause`](promise-sources-outage-counts-in-bounded-moves-round.md)
+- [A start hook outlived a host that was removed](promise-start-hook-outlives-removed-host.md)
 - [Stops, snapshots and drains failed on a runner that was cut off from a host](promise-stop-and-snapshot-fail-on-cut-off-runner.md)
 - [`stop` boots a destroyed guest after a fence and a restart](promise-stop-boots-destroyed-guest-after-fence-and-restart.md)
+- [`stop` booted a destroyed guest that was launched since its agent's restart](promise-stop-boots-destroyed-guest-that-was-launched-since-restart.md)
 - [`stop` failed for a fenced QEMU that had been destroyed](promise-stop-fails-and-boots-destroyed-fenced-guest.md)
 - [`stop` fails for a hypervisor that had ended unseen](promise-stop-fails-for-hypervisor-that-ended-unseen.md)
 - [`stop` fails once for an idle guest behind a relay](promise-stop-fails-for-idle-guest-behind-relay.md)
 - [`stop` fails once for a QEMU that ended during the upgrade from 0.6.0](promise-stop-fails-for-qemu-that-ended-during-upgrade.md)
 - [`stop` failed for a guest behind a relay that flushed but did not write](promise-stop-fails-for-relayed-guest-that-only-flushes.md)
+- [A stop hook outlived its agent, and went on pressing the power button](promise-stop-hook-outlives-agent.md)
 - [`stop` lost the order of `after` across a stopped VM](promise-stop-order-lost-across-stopped-vm.md)
+- [A `stop` that fails for a silent host still ends a waiting copy](promise-stop-refused-for-silent-host-ends-waiting-copy.md)
 - [`stop` waited for a monitor that had connected during the start hook](promise-stop-waits-for-start-hooks-sidecar.md)
 - [A stopped `--disks-only` flock was booted after a move](promise-stopped-disks-only-flock-boots-after-move.md)
 - [A storm of launches fought over one record](promise-storm-of-launches-fights-over-one-record.md)
@@ -411,13 +464,16 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A node behind a shut port was never replaced](promise-unreachable-node-is-never-replaced.md)
 - [A `--disks-only` VM that runs through the upgrade gets a new URI](promise-upgrade-changes-every-disk-uri.md)
 - [`vm add` grew a flock past the size that can move](promise-vm-add-passes-the-disk-limit.md)
-- [A VM runs before a guest that it comes after](promise-vm-runs-before-the-put-off-guest-it-comes-after.md)
+- [A VM ran before a guest that it comes after](promise-vm-runs-before-the-put-off-guest-it-comes-after.md)
 - [VMware's OVAs were refused](promise-vmware-ova-is-refused.md)
 - [Voters stayed in the racks that joined first](promise-voters-stay-in-one-rack.md)
 - [A waiting launch booted a guest that had powered off](promise-waiting-launch-reboots-guest-that-powered-off.md)
+- [A waiting VM with `freeze` failed every snapshot](promise-waiting-vm-with-freeze-fails-every-snapshot.md)
+- [VMs that wait for a put-off guest must keep their order](promise-waiting-vms-lose-their-order.md)
 - [`--within` kept guests down for a whole round](promise-within-keeps-guests-down-for-a-whole-round.md)
 - [`--within` waited for the boot set past its deadline](promise-within-waits-for-boot-set.md)
 - [The web page's faults, W2 to W9](web-page.md)
+- [An arrive hook that was killed counted as having worked](wrong-arrive-hook-is-killed-in-silence.md)
 - [The site stayed at risk after a passing read error](wrong-at-risk-for-good-after-passing-read-error.md)
 - [A site stayed `at_risk` over chunks that it had collected](wrong-at-risk-over-collected-chunks.md)
 - [The audit log garbled names with combining signs](wrong-audit-misses-names-with-combining-signs.md)
@@ -431,6 +487,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A dry run refused a copy that worked](wrong-copy-dry-run-refuses-copy-that-passes.md)
 - [`copy --dry-run` passed a copy that the snapshot quota refused](wrong-copy-dry-run-skips-snapshot-quota.md)
 - [A copy was done at its destination and cancelled at its source](wrong-copy-is-done-there-and-cancelled-here.md)
+- [A schedule pruned one of its old snapshots as soon as `copy` brought it back](wrong-copy-of-scheduled-snapshot-is-done-and-gone.md)
 - [A crowd of readers was told that every fetch had failed](wrong-crowd-is-told-that-every-fetch-failed.md)
 - [A cut-short image imported as whole](wrong-cut-short-image-imports-as-whole.md)
 - [A credential of project `default` was refused networks](wrong-default-projects-credential-refused-networks.md)
@@ -458,6 +515,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [An import committed a map that could not be read](wrong-import-commits-unreadable-map.md)
 - [An interrupted `export --force` mixed two snapshots](wrong-interrupted-export-force-mixes-cuts.md)
 - [A job blamed the link when the other site's release refused its requests](wrong-job-blames-the-link-for-a-release-that-refuses.md)
+- [A job that is cancelled at its destination with the link cut can end differently at its source](wrong-job-ends-differently-at-its-two-sites.md)
 - [Two `job limits` commands undid each other](wrong-job-limits-lose-a-change.md)
 - [The last copies were given up beside a node in maintenance](wrong-last-copies-given-up-beside-node-in-maintenance.md)
 - [A late copy of a refused change to the site could act](wrong-late-change-to-site-acts.md)
@@ -467,6 +525,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`launch FLOCK@SNAPSHOT` served writes made after the snapshot](wrong-launch-of-snapshot-serves-later-writes.md)
 - [A long `verify` took a damaged snapshot off the list](wrong-long-verify-clears-damage-found-meanwhile.md)
 - [A mended flock was listed as damaged again, for good](wrong-mended-flock-is-marked-damaged-for-good.md)
+- [Mending one snapshot took the others off `damaged`](wrong-mended-snapshot-unlists-other-proven-losses.md)
 - [A move booted a flock whose guests had all powered off](wrong-move-boots-flock-that-had-powered-off.md)
 - [Under hooks, a move booted a VM that had powered itself off](wrong-move-boots-powered-off-vm-under-hooks.md)
 - [A move booted a VM that had powered itself off](wrong-move-boots-powered-off-vm.md)
@@ -493,8 +552,10 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [`protection` named a copy that had been deleted](wrong-protection-reports-copy-deleted-before-protect.md)
 - [A snapshot that was proven lost left `damaged` once a node was given up](wrong-proven-loss-is-unlisted-once-a-node-is-given-up.md)
 - [A restart forgot that a hooked guest was cut off](wrong-restart-forgets-cut-off-guest-and-launch-leaves-it-off.md)
+- [`status` was healthy though a flock that was arriving at the backup had been collected](wrong-restore-calls-collected-arriving-flock-healthy.md)
 - [After a restore, `status` advised removing a sound flock](wrong-restore-tells-operator-to-remove-a-sound-flock.md)
 - [A flock restored to a damaged snapshot could be moved](wrong-restore-to-damaged-snapshot-moves.md)
+- [A restored disk had a later flushed write without an earlier one](wrong-restored-disk-lacks-earlier-sector-write.md)
 - [After a failed `stop`, a hooked guest was booted at every power-off](wrong-revived-guest-is-booted-at-every-power-off.md)
 - [A promoted site's schedule did not copy its own snapshot](wrong-schedule-skips-own-snapshot-after-failover.md)
 - [A second restore unmarked a flock whose disks were of different instants](wrong-second-restore-unmarks-mixed-flock.md)
@@ -523,6 +584,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [Several nodes whose names are gone count as up](wrong-two-nodes-whose-names-are-gone-count-as-up.md)
 - [A restored flock was cloned and exported from an old snapshot](wrong-unconfirmed-flock-gives-old-snapshot.md)
 - [An upgrade sorted a newer snapshot first](wrong-upgrade-sorts-newer-snapshot-first.md)
+- [`verify` and `gc` called a chunk missing that a given-up node had](wrong-verify-and-gc-call-chunk-on-absent-node-missing.md)
 - [`verify` of a flock that was deleted meanwhile reported a loss](wrong-verify-of-deleted-flock-reports-loss.md)
 - [`verify` passed a map that could not be read](wrong-verify-passes-map-with-wrong-lengths.md)
 - [`verify` recorded nothing for a snapshot whose flock had run since](wrong-verify-records-nothing-once-flock-has-run.md)
