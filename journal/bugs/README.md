@@ -190,6 +190,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [The earlier of two close restores overruled the later](loss-earlier-of-two-close-restores-overrules-the-later.md)
 - [An export replaced files without `--force`](loss-export-replaces-files-without-force.md)
 - [An export to a full share reported success](loss-export-to-full-share-reports-success.md)
+- [A failed launch killed a busy guest that 0.6.0 had started](loss-failed-launch-kills-busy-guest-of-last-release.md)
 - [A failed launch killed a guest whose QEMU was held up](loss-failed-launch-kills-guest-whose-monitor-is-busy.md)
 - [After a fence, `stop` did not wait for a hooked guest](loss-fence-forgets-guest-that-has-yet-to-dial.md)
 - [A fence forgot an idle guest once a tool's QEMU had looked at its disk](loss-fence-forgets-idle-guest-after-an-appliance.md)

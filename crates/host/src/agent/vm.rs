@@ -189,7 +189,15 @@ impl Vm {
     pub async fn adopt(&self) {
         // Its time limit went with its agent. A shut-down that is still wanted is asked for again.
         Trace::of_stop(&self.dir).end(false);
-        *self.guest.lock() = Guest::adopt(&self.dir).await.map(Arc::new);
+        let mut guest = Guest::adopt(&self.dir).await;
+        guest.iter_mut().for_each(|guest| guest.is_inherited = true);
+        *self.guest.lock() = guest.map(Arc::new);
+    }
+
+    /// An agent of 0.6.0 left no mark either way.
+    fn may_have_begun(&self) -> bool {
+        let is_inherited = self.guest.lock().as_ref().is_some_and(|guest| guest.is_inherited);
+        (is_inherited || self.dir.has(Mark::Ran)) && !self.dir.has(Mark::Unbegun)
     }
 
     /// Attaches the disks and opens the sockets, unless that is done.
@@ -451,9 +459,7 @@ impl Vm {
             Some(Phase::Running) if self.disks().is_some() => VmState::Running,
             Some(Phase::Running | Phase::Stalled) => VmState::Stalled,
             // Its QEMU has yet to answer a new agent. One that is starting has no memory to lose.
-            Some(Phase::Loading) if self.dir.has(Mark::Ran) && !self.dir.has(Mark::Unbegun) => {
-                VmState::Stalled
-            }
+            Some(Phase::Loading) if self.may_have_begun() => VmState::Stalled,
             None if self.dir.has(Mark::Off) => VmState::Off,
             None if !self.is_steered && self.disks().is_some() => VmState::Serving,
             None | Some(Phase::Loading | Phase::Waiting) => VmState::Starting,

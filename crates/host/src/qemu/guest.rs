@@ -57,6 +57,8 @@ pub struct Guest {
     /// sent all that it collected before. The greatest number once its stream has ended.
     pub passes: watch::Receiver<u64>,
     pub is_hooked: bool,
+    /// An earlier agent started it.
+    pub is_inherited: bool,
     pub(super) release: OnceCell<u64>,
     commands: mpsc::Sender<Command>,
     _monitor: AbortOnDropHandle<()>,
@@ -128,7 +130,7 @@ impl Guest {
             phases.send_replace(Phase::Gone(fault));
         });
         let (release, _monitor) = (OnceCell::new(), AbortOnDropHandle::new(monitor));
-        Self { wish, phase, passes, is_hooked, release, commands, _monitor }
+        Self { wish, phase, passes, is_hooked, is_inherited: false, release, commands, _monitor }
     }
 
     pub(super) async fn execute(
