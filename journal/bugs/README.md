@@ -427,6 +427,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A restored site never pruned one of a schedule's copies](promise-restored-site-keeps-scheduled-copy-for-good.md)
 - [A restored site refused a hand-over that it had taken, and the source ran the flock beside a third site](promise-restored-site-refuses-hand-over-that-it-took.md)
 - [A site restored from before a move refused its hand-over, and the source ran the flock beside a third site](promise-restored-site-refuses-move-that-it-forgot.md)
+- [A restored site refused a hand-over while its own onward one was on its way](promise-restored-site-refuses-while-onward-hand-over-is-late.md)
 - [A restored site took a hand-over twice, and ran a flock that it had moved on](promise-restored-site-takes-hand-over-twice.md)
 - [A restored site undid a promotion that it had been told of](promise-restored-site-undoes-promotion-that-it-was-told-of.md)
 - [A repeated `import --update` sent everything again](promise-resumed-update-sends-everything-again.md)

@@ -327,6 +327,10 @@ pub fn after_restore(
     Ok(())
 }
 
+pub fn unsettled(id: &str) -> Error {
+    Error::Unavailable(format!("a paired site has yet to settle move {id}"))
+}
+
 pub async fn confirm(runner: &Runner, job: &Job) -> Result<()> {
     if job.locked {
         // The site may be full, or a root of the backup's collected. The flock then keeps its mode, so
@@ -375,7 +379,7 @@ pub async fn confirm(runner: &Runner, job: &Job) -> Result<()> {
         }
         let mut moves = answers.iter().flat_map(|answer| &answer.moving);
         if let Some(id) = moves.find(|id| flock.moving.as_ref() != Some(id)) {
-            return Err(Error::Unavailable(format!("a paired site has yet to settle move {id}")));
+            return Err(unsettled(id));
         }
     }
     // Outside the transaction, which each late report would otherwise start over.

@@ -53,7 +53,13 @@ pub async fn trace_refused(flocks: &Flocks, letter: &Letter, id: &str, round: u3
     let (mut latest, mut silence) = (given.clone(), Ok(()));
     for answer in join_all(asking).await {
         match answer {
-            Ok(answer) => latest = answer.term.into_iter().fold(latest, Ord::max),
+            Ok(answer) => {
+                latest = answer.term.into_iter().fold(latest, Ord::max);
+                // A hand-over from before the restore may still be on its way there.
+                if let Some(id) = answer.moving {
+                    silence = Err(recover::unsettled(&id));
+                }
+            }
             Err(error) if error.is_transient() => silence = Err(error),
             // The sites are no longer paired.
             Err(_) => {}
