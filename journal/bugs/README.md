@@ -92,6 +92,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A cut between one link node and one host stranded moved flocks](hang-move-strands-flock-if-one-link-node-cannot-reach-host.md)
 - [A move to a site whose hosts were in maintenance left the flock down](hang-move-to-site-with-hosts-in-maintenance.md)
 - [A move without `--detach` waited for ever if its destination could not dial back](hang-move-waits-for-ever-on-one-way-link.md)
+- [A move waits for a round that its restored destination has forgotten](hang-move-waits-for-round-that-restored-destination-forgot.md)
 - [Moves were refused after the clocks had been ahead for a week](hang-moves-refused-after-clocks-were-ahead-for-a-week.md)
 - [No restore could follow one made with a clock far ahead](hang-no-way-back-from-restore-with-clock-ahead.md)
 - [An old promotion fenced a restored flock that its standby had deleted](hang-old-promotion-fences-restored-flock-that-standby-deleted.md)
@@ -555,6 +556,7 @@ Those that are open are among [the known issues](../../README.md#known-issues).
 - [A snapshot that was proven lost left `damaged` once a node was given up](wrong-proven-loss-is-unlisted-once-a-node-is-given-up.md)
 - [A restart forgot that a hooked guest was cut off](wrong-restart-forgets-cut-off-guest-and-launch-leaves-it-off.md)
 - [`status` was healthy though a flock that was arriving at the backup had been collected](wrong-restore-calls-collected-arriving-flock-healthy.md)
+- [`status` never names an arriving flock whose data both sites have collected](wrong-restore-never-names-arriving-flock-that-both-sites-collected.md)
 - [After a restore, `status` advised removing a sound flock](wrong-restore-tells-operator-to-remove-a-sound-flock.md)
 - [A flock restored to a damaged snapshot could be moved](wrong-restore-to-damaged-snapshot-moves.md)
 - [A restored disk had a later flushed write without an earlier one](wrong-restored-disk-lacks-earlier-sector-write.md)
