@@ -1,10 +1,9 @@
-# A move waits for a round that its restored destination has forgotten
+# A move waited for a round that its restored destination had forgotten
 
-**Open.** Found by a tester, a model, under recorded load. The job stays `running`, and both sites say `ok`. If the round was the last, the VMs are down at both sites.
-`job cancel` starts them at the source, with no write lost. 0.6.0 has it too.
+Found by a tester, a model, under recorded load. The job stayed `running`, and both sites said `ok`. If the round was the last, the VMs were down at both sites. 0.6.0 has it too.
 
-**Cause.** By the code, `transfer/exchange.rs` only ever raises `round_heard`, so the later round is never sent again.
+**Cause.** The source leaves a round out of its letters once the destination has reported it, and only ever raised its note of that.
 
-**Not tried, for lack of time.** Following the destination's round down while the move is only offered.
+**Fix.** While the destination expects the flock, the note follows its latest report, down as well. A round that is sent needlessly is ignored.
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name. The same mistake was [in the hand-over](hang-hand-over-lacks-round-that-restored-destination-forgot.md), and its mirror [at a restored source](hang-move-waits-for-round-that-restored-source-forgot.md).

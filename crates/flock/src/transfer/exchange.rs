@@ -43,7 +43,12 @@ pub async fn letter(
         (None, Some(_)) => Ask::Withdraw,
         (None, None) => Ask::Offer,
     });
-    let is_news = task.round_heard < task.round && matches!(ask, Ask::Offer | Ask::Take(_));
+    let may_be_news = match ask {
+        Ask::Offer => task.round_heard < task.round,
+        // A restored destination that lacks the round could not even report that.
+        Ask::Take(_) => true,
+        Ask::Withdraw | Ask::Watch => false,
+    };
     let live = task.moving.as_ref().and_then(|moving| moving.live.as_ref());
     let body = JobLetter {
         id: job.id.clone(),
@@ -52,7 +57,7 @@ pub async fn letter(
         disks_only: task.moving.as_ref().is_some_and(|moving| moving.disks_only),
         ask,
         round: task.round,
-        cargo: if is_news { Some(job.cargo(tx).await?) } else { None },
+        cargo: if may_be_news { Some(job.cargo(tx).await?) } else { None },
         down_for: task.moving.as_ref().and_then(down_for),
         stopped: task.moving.as_ref().and_then(|moving| moving.stopped_there.clone()),
         memory_bytes: live.map(|live| live.memory_bytes),
@@ -177,7 +182,11 @@ pub async fn hear(
     flock: &mut Option<Flock>,
     report: &Report,
 ) -> Result<()> {
-    job.task.round_heard = job.task.round_heard.max(report.round);
+    job.task.round_heard = match report.arrival {
+        // It goes back if the destination is restored from a backup.
+        Some(Arrival::Expected) => report.round,
+        _ => job.task.round_heard.max(report.round),
+    };
     let reached = Some(report.reached).filter(|_| report.round == job.task.round);
     if let (Some(Reached::Committed), Some(flock)) = (reached, flock.as_mut()) {
         let sent = job.cargo(tx).await?.snapshot;
@@ -199,6 +208,12 @@ pub async fn hear(
             return Err(Error::Conflict(format!(
                 "this move was handed over after the backup that site {me} was restored from; \
                  `show` says where {} is now",
+                job.flock
+            )));
+        }
+        (Step::Sending | Step::Finishing, Some(_)) if report.round > job.task.round => {
+            return Err(Error::Conflict(format!(
+                "this move went on after the backup that site {me} was restored from; move {} again",
                 job.flock
             )));
         }

@@ -129,7 +129,7 @@ pub struct JobLetter {
     pub disks_only: bool,
     pub ask: Ask,
     pub round: u32,
-    /// Left out once the destination has recorded this round.
+    /// Left out of an offer once the destination has recorded this round.
     pub cargo: Option<Cargo>,
     /// How long ago the source began to stop the guests.
     pub down_for: Option<SignedDuration>,
