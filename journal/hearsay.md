@@ -7,6 +7,7 @@ The transaction that confirms the flock reads that note again. Meanwhile the sit
 So a notice's sender is overruled only by a hand-over that was later than its term already.
 
 The site's own promotions outweigh nothing. One may be a confirmation that was made before a forgotten site came to light, and that site may know where the flock went.
+But news is passed over if the home that it names is a partner, knows of such a promotion, and says that it was still the home under that term when it gave way.
 
 | Option | Why it lost |
 |---|---|
@@ -15,7 +16,7 @@ The site's own promotions outweigh nothing. One may be a confirmation that was m
 | Put off a home's own word too | A flock that has plainly left would wait for any lost third site |
 
 **Model.** `crates/flock/tests/relay_model.rs` restores the first home at any time, in a fork and a ring. `HeedHearsay` leaves a flock with no home, and `ForgetHearsay` gives it two.
-It has one restore, of a site that made no promotion, and no forgotten sites. It allows none in the middle of a canvass: a site that is visited, restored and handed
+It has one restore, and no forgotten sites. If the restored site made a promotion, that is the second, and excuses a second home only if no news was passed over: `TrustOwnPromotions` gives one. It allows none in the middle of a canvass: a site that is visited, restored and handed
 the flock by an overruled home within one pass would write after the job was done. It also excuses a confirmation whose answers were given just before a promotion
 was heard of, if that job could not reach the restored site and knew of no snapshot there. The confirmation then overrules the promotion.
 

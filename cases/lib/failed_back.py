@@ -1,8 +1,8 @@
-"""A flock that has failed over to west and moved back since east's backup. North has heard only of the promotion."""
+"""A flock that has failed over and come back since east's backup. North has heard only of the promotion."""
 
 from chained_sites import chain, spread
 from partitioned_sites import jobs_end
-from verdict import until
+from verdict import need, until
 
 
 def fail_over_and_back(s) -> None:
@@ -24,3 +24,22 @@ def runs_after_restore(s) -> tuple[bool, str]:
         False,
         f"east does not launch it, and names {s.run('show', 'east:shop')['home']} as its home",
     )
+
+
+def runs_after_promotion_back(s, control: bool, *route: str) -> tuple[bool, str]:
+    """It was promoted at the end of `route` from east. In the control north hears of both promotions."""
+    away = route[-1]
+    chain(s, "north", "east", *route)
+    spread(s, "east", *route)
+    s.run("site", "backup", "east", "backup.json")
+    s.run("promote", f"{away}:shop", "--force")
+    jobs_end(s, away)
+    if not control:
+        s.stop("north1")
+    s.run("promote", "east:shop", "--force")
+    need(lambda: s.run("show", f"{away}:shop")["state"] == "copy", 30, f"{away} to give way")
+    if control:
+        jobs_end(s, "east")
+    s.stop("east1", "north1")
+    s.start("north1")
+    return runs_after_restore(s)

@@ -56,6 +56,13 @@ impl Succession {
         }
     }
 
+    /// Whether this site, which now knows of the term `present`, shows that news of its term `told` is
+    /// spent for a restored site `me`: it had given the flock to nobody when a promotion at `me` fenced it.
+    pub fn gave_way_to(&self, me: &Name, told: &Term, present: &Term) -> bool {
+        let was_home = self.overruled.as_ref().is_some_and(|was| was.live && was.term == *told);
+        was_home && present > told && present.home == *me && present.is_promotion()
+    }
+
     pub fn settle(&mut self, term: &Term) {
         self.unsettled.retain(|other| other > term);
     }

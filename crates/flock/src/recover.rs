@@ -16,6 +16,7 @@ use crate::canvass::Succession;
 use crate::commands::lease::Lease;
 use crate::commands::promote::tell_all;
 use crate::handover::{Standing, Term};
+use crate::protect::notice::relay;
 use crate::records::{Flock, Halt, Job, Outcome, Remnant, Rescue, Run, Schedule, Task, random_id};
 use crate::runner::Runner;
 use crate::{Error, Result, sparing, vms};
@@ -359,6 +360,7 @@ pub async fn confirm(runner: &Runner, job: &Job) -> Result<()> {
     let doubtful = |tx: Txn, job: Job| async move {
         Ok(job.find_flock(&tx).await?.filter(|flock| flock.unconfirmed && flock.standing.live))
     };
+    let mut spent = None;
     if let Some(flock) = runner.update(doubtful).await? {
         require_witnesses(runner.flocks.catalog()).await?;
         let answers = tell_all(runner, job, &flock.standing.term).await?;
@@ -375,7 +377,17 @@ pub async fn confirm(runner: &Runner, job: &Job) -> Result<()> {
             said_to_be_away(&tx, &flock).await
         };
         if let Some(term) = runner.update(judge).await? {
-            return runner.flocks.learn(&job.flock, &job.lineage, &term).await.map(drop);
+            let (flocks, standing) = (&runner.flocks, &flock.standing);
+            let may_be_back = answers.iter().any(|answer| {
+                let told = answer.term.as_ref().or(answer.senders_term.as_ref());
+                told.is_some_and(|told| *told > term && standing.is_own_past(told))
+            });
+            if !(may_be_back
+                && Box::pin(relay::is_spent(flocks, job, &standing.term, &term)).await?)
+            {
+                return flocks.learn(&job.flock, &job.lineage, &term).await.map(drop);
+            }
+            spent = Some(term);
         }
         let mut moves = answers.iter().flat_map(|answer| &answer.moving);
         if let Some(id) = moves.find(|id| flock.moving.as_ref() != Some(id)) {
@@ -384,10 +396,12 @@ pub async fn confirm(runner: &Runner, job: &Job) -> Result<()> {
     }
     // Outside the transaction, which each late report would otherwise start over.
     let witnesses = &runner.flocks.catalog().list("").await?;
+    let spent = spent.as_ref();
     let finish = |tx: Txn, mut job: Job| async move {
         let mut flock = doubtful(tx.clone(), job.clone()).await?;
         if let Some(flock) = &mut flock {
-            if let Some(Term { home, .. }) = said_to_be_away(&tx, flock).await? {
+            let away = said_to_be_away(&tx, flock).await?;
+            if let Some(Term { home, .. }) = away.filter(|term| Some(term) != spent) {
                 return Err(Error::Unavailable(format!("the flock may live at site {home}")));
             }
             for (site, _) in tx.list::<ForgottenSite>("").await? {

@@ -21,6 +21,7 @@ const FENCED: &str = "no earlier home writes once a job is done";
 const ENDS: &str = "a job that has visited every site waits for none";
 const ONE_HOME: &str = "a restored flock is not confirmed beside a later home whose job is done";
 const COMES_BACK: &str = "a third site's news fences no restored flock that had come back";
+const PROMOTED_BACK: &str = "a flock that was promoted back is confirmed despite older news";
 
 type Pairings = &'static [(usize, usize)];
 
@@ -44,6 +45,8 @@ enum Break {
     HeedHearsay,
     /// A restored site passes such news over.
     ForgetHearsay,
+    /// A restored site passes over news of a home that gave way only after it had moved the flock on.
+    TrustOwnPromotions,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
@@ -89,10 +92,12 @@ struct State {
     is_done_early: bool,
     waits_needlessly: bool,
     has_passed_a_site_over: bool,
-    /// The latest term under which site 0 had been the home before it was restored.
+    /// The latest term under which site 0 had been the home before it was restored. Its own promotions
+    /// do not count, since one may have been a confirmation that lacked a forgotten site's word.
     last_at_home: Option<Term>,
     is_restored: bool,
     has_two_homes: bool,
+    has_passed_news_over: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -117,6 +122,8 @@ enum Restores {
     Once,
     /// Also in the middle of a canvass, and with no excuse for a site that a job has passed over.
     Unexcused,
+    /// Only once site 0 has made the second promotion, whose job goes with the catalog.
+    AfterOwnPromotion,
 }
 
 struct Relay(Pairings, Break, Restores);
@@ -219,21 +226,34 @@ impl Relay {
         Testimony { succession, holders, partners: partners.collect() }
     }
 
+    fn is_spent(&self, state: &State, told: &Term) -> bool {
+        let (at, home) = (index(&told.home), &state.sites[index(&told.home)]);
+        let gave_way = |present: Term| match self.1 {
+            Break::TrustOwnPromotions => present > *told && present.home == name(0),
+            _ => home.succession.gave_way_to(&name(0), told, &present),
+        };
+        let is_partner = self.links().any(|link| link == (0, at));
+        is_partner && home.writes.is_none() && home.term().is_some_and(gave_way)
+    }
+
     fn confirm(&self, state: &mut State) -> Option<()> {
         let partners = self.links().filter(|link| link.0 == 0).count();
         let writers = state.sites.iter().flat_map(|site| site.writes.clone());
         let has_rival = writers.max() > state.last_at_home && state.jobs.iter().all(|job| job.1);
+        let is_spent = state.sites[0].said_to_be_away().is_some_and(|it| self.is_spent(state, &it));
         let site = &mut state.sites[0];
         (site.doubt.as_ref()?.answered.len() == partners).then_some(())?;
-        if let Some(term) = site.said_to_be_away() {
+        if let Some(term) = site.said_to_be_away().filter(|_| !is_spent) {
             site.hear(&term, &term.home, self.1);
             site.fenced_by_hearsay = Some(term);
             return Some(());
         }
         // What follows a confirmation is what follows any promotion.
         let is_excused = self.2 != Restores::Unexcused && site.doubt.as_ref()?.is_passed_over;
-        let has_two_homes = has_rival && !is_excused;
-        *state = State { has_two_homes, ..State::default() };
+        // With no news of it at all, a home that the lost promotion had yet to fence stays unfenced.
+        let is_forced = self.2 == Restores::AfterOwnPromotion && !is_spent;
+        let has_two_homes = has_rival && !is_excused && !is_forced;
+        *state = State { has_two_homes, has_passed_news_over: is_spent, ..State::default() };
         Some(())
     }
 
@@ -360,11 +380,13 @@ impl Model for Relay {
             }
             Visit { is_reached } => self.visit(&mut state, is_reached)?,
             // A restore outlasts a canvass.
-            Restore if before.visiting.is_some() && self.2 == Restores::Once => return None,
+            Restore if before.visiting.is_some() && self.2 != Restores::Unexcused => return None,
             Restore => {
-                // Its own promotion's job would go with the catalog.
-                let has_job = before.jobs.iter().any(|job| job.0.home == name(0));
-                (before.last_at_home.is_some() && !before.is_restored && !has_job).then_some(())?;
+                let own_job = before.jobs.iter().position(|job| job.0.home == name(0));
+                let is_due = own_job == (self.2 == Restores::AfterOwnPromotion).then_some(1);
+                (before.last_at_home.is_some() && !before.is_restored && is_due).then_some(())?;
+                // It runs no more.
+                own_job.inspect(|&job| state.jobs[job].1 = true);
                 let (standing, doubt) = (Some(Standing::founded(&name(0))), Some(Doubt::default()));
                 state.sites[0] = Site { standing, doubt, holds: true, ..Site::default() };
                 state.is_restored = true;
@@ -379,7 +401,8 @@ impl Model for Relay {
             Confirm => self.confirm(&mut state)?,
         }
         if state.last_at_home.is_some() && !state.is_restored {
-            state.last_at_home = state.sites[0].writes.clone().or(state.last_at_home);
+            let handed = state.sites[0].writes.clone().filter(|term| !term.is_promotion());
+            state.last_at_home = handed.or(state.last_at_home);
         }
         (state != *before).then_some(state)
     }
@@ -392,6 +415,9 @@ impl Model for Relay {
             Property::always(COMES_BACK, |_, state: &State| {
                 let hearsay = &state.sites[0].fenced_by_hearsay;
                 hearsay.is_none() || *hearsay > state.last_at_home
+            }),
+            Property::sometimes(PROMOTED_BACK, |model: &Self, state: &State| {
+                state.has_passed_news_over || model.2 != Restores::AfterOwnPromotion
             }),
             Property::sometimes("a job ends though a site is lost", |_, state: &State| {
                 state.has_passed_a_site_over
@@ -431,6 +457,16 @@ fn so_does_one_in_a_ring() {
     search(RING, Restores::Once);
 }
 
+#[test]
+fn a_restored_home_passes_over_news_of_a_partner_that_gave_way_to_it() {
+    search(FORK, Restores::AfterOwnPromotion);
+}
+
+#[test]
+fn so_does_one_that_was_promoted_in_a_ring() {
+    search(RING, Restores::AfterOwnPromotion);
+}
+
 /// Passes while the bugs stay: see the known issues in the README.
 #[test]
 fn a_restore_during_a_promotion_can_still_leave_two_homes() {
@@ -465,4 +501,9 @@ fn each_guard_is_needed() {
     }
     assert_breaks(Relay(RING, Break::HeedHearsay, Restores::Once), COMES_BACK);
     assert_breaks(Relay(RING, Break::ForgetHearsay, Restores::Once), ONE_HOME);
+}
+
+#[test]
+fn a_restored_homes_own_promotion_is_not_enough() {
+    assert_breaks(Relay(FORK, Break::TrustOwnPromotions, Restores::AfterOwnPromotion), ONE_HOME);
 }

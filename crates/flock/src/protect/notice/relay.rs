@@ -140,6 +140,21 @@ async fn visit(flocks: &Flocks, job: &Job, term: &Term, route: &[Name]) -> Optio
     rest.iter().try_fold(answer.ok()?, |answer, _| answer.forwarded.map(|inner| *inner))
 }
 
+/// Asks the home of the term `told` whether it [gave way](Succession::gave_way_to) to this site, whose
+/// backup has the term `own`. Only a paired site can say so.
+pub async fn is_spent(flocks: &Flocks, job: &Job, own: &Term, told: &Term) -> Result<bool> {
+    if flocks.catalog().get::<PairedSite>(&told.home).await?.is_none() {
+        return Ok(false);
+    }
+    let answer =
+        routed(flocks, &job.flock, &job.lineage, own, &[]).send(flocks, &told.home).await?;
+    let word = answer.testimony.zip(answer.term.or(answer.senders_term));
+    let gave_way = |(it, present): (Box<Testimony>, Term)| {
+        it.succession.gave_way_to(&flocks.name, told, &present)
+    };
+    Ok(!answer.fencing && word.is_some_and(gave_way))
+}
+
 /// Tells every site that can be reached of the promotion `term`, and names one that its job must wait
 /// for. The home of a `later` term is told that one instead.
 pub async fn canvass(
