@@ -1,10 +1,12 @@
-# `status` never names an arriving flock whose data both sites have collected
+# `status` never named an arriving flock whose data both sites had collected
 
-**Open.** Found by a tester, a model, under recorded load. The destination is restored from a backup that was taken while the flock arrived. The move stalls and says that a chunk has no good copy,
-but `status` lists no damage. `stop` and `rm` end it. 0.6.0 has it too.
+Found by a tester, a model, under recorded load. The destination was restored from a backup that was taken while the flock arrived. The move stalled and said that a chunk had no good copy,
+but `status` listed no damage. 0.6.0 has it too.
 
-**Cause.** By the code, a survey [leaves out a state until it has arrived](wrong-restore-calls-collected-arriving-flock-healthy.md), and this one never does. The source has no flock left to call damaged.
+**Cause.** A survey [leaves out a state until it has arrived](wrong-restore-calls-collected-arriving-flock-healthy.md), and this one never does. The source has no flock left to call damaged.
 
-**Not tried, for lack of time.** Listing the states of a transfer that is stalled for what its source lacks.
+**Fix.** When a transfer stalls for what its source lacks, its runner [looks at the states that wait for it](../stuck-arrivals.md).
 
-**Test.** The case of this name, which is expected to fail.
+**Test.** The case of this name.
+
+**Cost.** A new call between sites, `flock.lacks.v1`, and a new table, `job_stuck`. Nothing is named while the source runs 0.6.0, or was itself restored and has had no `gc` since.

@@ -60,6 +60,7 @@ pub fn start(
     clock::serve(router);
     queue::serve(&flocks, wan);
     crate::reprieve::serve(&flocks, wan);
+    mend::stuck::serve(&flocks, wan);
     crate::sparing::serve(&flocks, wan);
     protect::stock::serve(&flocks, wan);
     tokio::spawn(stop.clone().run_until_cancelled_owned(runner::supervise(flocks.clone())));

@@ -3,6 +3,7 @@
 //! One link node does this. It needs nothing from its memory, so any other can take over.
 
 mod recut;
+pub mod stuck;
 #[cfg(test)]
 mod tests;
 

@@ -25,6 +25,10 @@ impl Flocks {
             damage.iter().flat_map(|(flock, damage)| names(flock, damage, false)).collect();
         let mut lost: Vec<_> =
             damage.iter().filter_map(|(flock, damage)| describe(flock, damage)).collect();
+        for (names, problem) in crate::mend::stuck::list(self).await? {
+            health.damaged.extend(names);
+            lost.push(problem);
+        }
         let is_away =
             |node: &site::NodeHealth| !node.up && node.roles.contains(&catalog::Role::Storage);
         if !lost.is_empty() && health.nodes.iter().any(is_away) {
@@ -50,6 +54,8 @@ impl Flocks {
             health.damaged.push(flock.key.path());
             lost.push(flock.why_mixed());
         }
+        let mut named = BTreeSet::new();
+        health.damaged.retain(|name| named.insert(name.clone()));
         if !lost.is_empty() {
             (health.healthy, health.state) = (false, State::AtRisk);
             health.problems.splice(0..0, lost);

@@ -346,21 +346,33 @@ impl Flocks {
 
     /// The pages and chunks below `roots` that are presumed lost, as far as the maps can be read.
     pub(crate) async fn lost_below(&self, roots: &[Root]) -> Result<Vec<Fingerprint>> {
-        let tops = roots.iter().filter_map(|root| Some(root.top?.page)).collect();
-        let damaged = self.damaged_pages(tops, Depth::Presumed, &mut Verified::default()).await?;
-        let (site, mut lost) = (self.site.bulk().for_mending(), BTreeSet::new());
-        for ids in Vec::from_iter(damaged).chunks(PAGES_PER_CALL) {
-            let mut chunks = Vec::new();
-            for (id, found) in ids.iter().zip(site.search(ids).await?) {
-                match found.and_then(|chunk| Page::decode(&chunk).ok()) {
-                    Some(page) => chunks.extend(page.extents().iter().map(|extent| extent.chunk)),
-                    None => _ = lost.insert(*id),
-                }
-            }
-            let held = site.holds(&chunks).await?;
-            lost.extend(chunks.into_iter().zip(held).filter(|(_, held)| !held).map(|(id, _)| id));
+        let mut lost = BTreeSet::new();
+        for pages in self.incomplete_pages(roots).await? {
+            lost.extend(self.absent_at(&pages).await?);
         }
         Ok(lost.into_iter().collect())
+    }
+
+    /// The pages of these maps that are presumed absent or to lack something below them, in batches.
+    pub(crate) async fn incomplete_pages(&self, roots: &[Root]) -> Result<Vec<Vec<Fingerprint>>> {
+        let tops = roots.iter().filter_map(|root| Some(root.top?.page)).collect();
+        let damaged = self.damaged_pages(tops, Depth::Presumed, &mut Verified::default()).await?;
+        Ok(Vec::from_iter(damaged).chunks(PAGES_PER_CALL).map(<[_]>::to_vec).collect())
+    }
+
+    /// Those of a batch of pages, and of their own chunks, that are presumed absent.
+    pub(crate) async fn absent_at(&self, pages: &[Fingerprint]) -> Result<Vec<Fingerprint>> {
+        let site = self.site.bulk().for_mending();
+        let (mut absent, mut chunks) = (Vec::new(), Vec::new());
+        for (id, found) in pages.iter().zip(site.search(pages).await?) {
+            match found.and_then(|chunk| Page::decode(&chunk).ok()) {
+                Some(page) => chunks.extend(page.extents().iter().map(|extent| extent.chunk)),
+                None => absent.push(*id),
+            }
+        }
+        let held = site.holds(&chunks).await?;
+        absent.extend(chunks.into_iter().zip(held).filter(|(_, held)| !held).map(|(id, _)| id));
+        Ok(absent)
     }
 
     /// The pages that are damaged or have damage below them, among `tops` and their descendants.

@@ -13,6 +13,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::Result;
 use crate::mend::PassedOver;
+use crate::mend::stuck::Stuck;
 use crate::records::{Flock, Incoming, Job, Key};
 
 /// Any change to a flock that a transaction has read makes it start over.
@@ -69,7 +70,7 @@ async fn some(tx: &Txn, job: &Received) -> Result<Vec<Name>> {
     Ok(names)
 }
 
-async fn all(tx: &Txn, job: &Received) -> Result<Vec<Name>> {
+pub async fn all(tx: &Txn, job: &Received) -> Result<Vec<Name>> {
     let records = tx.list(&key(job, "")).await?.into_iter().map(|(_, Dependent(name))| name);
     Ok(job.task.dependents.iter().flatten().cloned().chain(records).collect())
 }
@@ -149,6 +150,7 @@ pub async fn release_some(tx: &Txn, job: &mut Received) -> Result<bool> {
 pub async fn forget(tx: &Txn, job: &mut Received) -> Result<()> {
     all(tx, job).await?.iter().for_each(|name| tx.delete::<Dependent>(&key(job, name)));
     tx.delete::<PassedOver>(&job.id);
+    tx.delete::<Stuck>(&job.id);
     job.task.dependents = Some(Default::default());
     Ok(())
 }

@@ -44,6 +44,7 @@ pub async fn step(runner: &Runner, task: &Incoming) -> Result<()> {
         biased;
         received = Box::pin(receive(runner)) => received,
         never = Box::pin(super::recheck::watch(runner)) => never,
+        never = Box::pin(mend::stuck::watch(runner)) => never,
     }
 }
 

@@ -1,0 +1,220 @@
+//! Damage in states that are still arriving, which a survey passes over.
+//!
+//! Such a state is damaged if it needs a chunk that is certainly neither here nor at the transfer's
+//! source. Only `status` acts on that. The transfer keeps trying, so it ends if the chunk is supplied.
+
+use std::collections::{BTreeSet, HashSet};
+use std::time::{Duration, Instant};
+
+use catalog::{Record, Txn};
+use format::{Fingerprint, Name, Root};
+use futures::future::try_join_all;
+use link::PairedSite;
+use rpc::Router;
+use serde::{Deserialize, Serialize};
+use site::Reprieve;
+
+use super::{repair_floor, rest_after};
+use crate::records::{Entry, Flock, Incoming, Job, Progress};
+use crate::runner::Runner;
+use crate::transfer::dependents;
+use crate::{Flocks, Result};
+
+const CHUNKS_PER_CALL: usize = 4096;
+const CALL_TIMEOUT: Duration = Duration::from_secs(30);
+/// More than this are fetched after the next look.
+const FETCHED_CHUNKS_MAX: usize = 1 << 16;
+/// Keeps the record of a transfer with thousands of clones small.
+const RECORDED_STATES_MAX: usize = 4096;
+
+type Received = Job<Incoming>;
+
+/// Asks a site which of these chunks it is certain to lack.
+#[derive(Serialize, Deserialize)]
+struct Lacks(Vec<Fingerprint>);
+
+rpc::method!(Lacks, "flock.lacks.v1" -> Result<Vec<Fingerprint>>);
+
+/// The damaged states that wait for a transfer. Keyed by its job.
+#[derive(Default, PartialEq, Serialize, Deserialize)]
+pub struct Stuck {
+    states: BTreeSet<State>,
+}
+
+impl Record for Stuck {
+    const TABLE: &str = "job_stuck";
+}
+
+/// A snapshot or a present state.
+#[derive(Clone, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+struct State {
+    flock: String,
+    snapshot: Option<Name>,
+    /// Tells it from a later state of that name.
+    id: String,
+}
+
+impl State {
+    fn waiting_in<'a>(flock: &'a Flock, job: &str) -> Vec<(Self, Option<&'a Entry>)> {
+        let state = |id: &String, entry: Option<&'a Entry>| {
+            let snapshot = entry.map(|entry| entry.label.name.clone());
+            (Self { flock: flock.key.path(), snapshot, id: id.clone() }, entry)
+        };
+        let disks = flock.disks.iter().filter(|_| flock.arriving().is_some_and(|it| it.id == job));
+        let entries = flock.snapshots.iter().filter(|entry| entry.waits_for(job));
+        let snapshots = entries.map(|entry| state(&entry.label.id, Some(entry)));
+        snapshots.chain(disks.map(|disks| state(&disks.id, None))).collect()
+    }
+
+    fn name(&self) -> String {
+        let Self { flock, snapshot, .. } = self;
+        snapshot.as_ref().map_or(flock.clone(), |name| format!("{flock}@{name}"))
+    }
+}
+
+pub fn serve(flocks: &Flocks, wan: &Router) {
+    wan.handle_with(flocks, |flocks, _, Lacks(ids)| async move {
+        // The chunks may be on a node that has yet to join the restored site again.
+        match flocks.transact(|tx| async move { Ok(Reprieve::holds(&tx).await?) }).await? {
+            true => Ok(Vec::new()),
+            false => certainly_absent(&flocks, &ids[..ids.len().min(CHUNKS_PER_CALL)]).await,
+        }
+    });
+}
+
+async fn certainly_absent(flocks: &Flocks, ids: &[Fingerprint]) -> Result<Vec<Fingerprint>> {
+    let absentees = flocks.site.absentees();
+    let held = flocks.site.bulk().holds(ids).await?;
+    let absent = ids.iter().zip(held).filter(|(_, is_held)| !is_held).map(|(id, _)| *id);
+    Ok(absent.filter(|id| absentees.that_may_have(*id).is_empty()).collect())
+}
+
+/// For each transfer that has any, the names of its damaged states and what to tell the operator.
+pub async fn list(flocks: &Flocks) -> Result<Vec<(Vec<String>, String)>> {
+    let mut listed = Vec::new();
+    for (id, stuck) in flocks.catalog().list::<Stuck>("").await? {
+        // Some may have been deleted, or have arrived, since the last look.
+        let paths = BTreeSet::from_iter(stuck.states.iter().map(|state| &state.flock));
+        let reads =
+            Vec::from_iter(paths.into_iter().map(|path| flocks.catalog().get::<Flock>(path)));
+        let found = try_join_all(reads).await?;
+        let waiting = found.iter().flatten().flat_map(|flock| State::waiting_in(flock, &id));
+        let damaged = waiting.filter(|(state, _)| stuck.states.contains(state));
+        let names = Vec::from_iter(damaged.map(|(state, _)| state.name()));
+        if names.is_empty() {
+            continue;
+        }
+        let problem = format!(
+            "{}: damaged, because some chunks are neither here nor at the source of job {id}; they \
+             are fetched from a paired site that has them, or else import the same images again, or \
+             `stop` and `rm` what is damaged",
+            names.join(", ")
+        );
+        listed.push((names, problem));
+    }
+    Ok(listed)
+}
+
+/// Keeps the record of the runner's job, from when that stalls for what its source lacks. Never returns.
+pub async fn watch(runner: &Runner) -> Result<()> {
+    let mut began = Instant::now();
+    loop {
+        tokio::time::sleep(rest_after(began)).await;
+        began = Instant::now();
+        if let Err(error) = Box::pin(look(runner)).await {
+            tracing::debug!(job = runner.id, %error, "cannot tell whether the rest can arrive");
+        }
+    }
+}
+
+async fn look(runner: &Runner) -> Result<()> {
+    let (flocks, id) = (&runner.flocks, &runner.id);
+    let catalog = flocks.catalog();
+    let (known, progress) = tokio::try_join!(catalog.get(id), catalog.get::<Progress>(id))?;
+    let (known, cause): (Stuck, _) =
+        (known.unwrap_or_default(), progress.and_then(|it| it.stalled));
+    if known.states.is_empty() && !cause.is_some_and(|cause| link::is_lack_at_source(&cause)) {
+        return Ok(());
+    }
+    let job = &runner.update(|_, job: Received| async { Ok(job) }).await?;
+    let (before, source) = (waiting(flocks, job).await?, &job.task.from);
+    let (mut broken, mut lost) = (HashSet::new(), BTreeSet::new());
+    for root in HashSet::<_>::from_iter(before.iter().flat_map(|(_, roots)| roots).copied()) {
+        let found = some_lost_below(flocks, source, root).await?;
+        broken.extend((!found.is_empty()).then_some(root));
+        lost.extend(found.into_iter().take(FETCHED_CHUNKS_MAX - lost.len()));
+    }
+    let damaged = |states: Vec<(State, Vec<Root>)>| {
+        let lacking = states.into_iter().filter(|it| it.1.iter().any(|root| broken.contains(root)));
+        BTreeSet::from_iter(lacking.map(|(state, _)| state))
+    };
+    // A map that a fold has replaced during the look may only have been collected.
+    let after = damaged(waiting(flocks, job).await?);
+    let is_proven = |state: &State| after.contains(state) || known.states.contains(state);
+    let states = damaged(before).into_iter().filter(is_proven).take(RECORDED_STATES_MAX).collect();
+    let stuck = &Stuck { states };
+    if *stuck != known {
+        let record = |tx: Txn, job: Received| async move {
+            match stuck.states.is_empty() || job.task.transfer.is_none() {
+                true => tx.delete::<Stuck>(id),
+                false => tx.put(id, stuck),
+            }
+            Ok(())
+        };
+        runner.update(record).await?;
+    }
+    let lost = Vec::from_iter(lost);
+    for (_, site) in catalog.list::<PairedSite>("").await? {
+        if site.name != *source {
+            flocks.link.fetch_lost(&site.name, &lost, repair_floor(flocks).await?).await;
+        }
+    }
+    Ok(())
+}
+
+/// The states that wait for the job, with their roots. Each flock is read apart, since any fold would
+/// start a transaction over.
+async fn waiting(flocks: &Flocks, job: &Received) -> Result<Vec<(State, Vec<Root>)>> {
+    let mut all = Vec::new();
+    for name in flocks.transact(|tx| async move { dependents::all(&tx, job).await }).await? {
+        let key = &job.flock.sibling(&name);
+        let read = |tx: Txn| async move {
+            let mut states = Vec::new();
+            let Some(flock) = Flock::find(&tx, key).await? else { return Ok(states) };
+            for (state, entry) in State::waiting_in(&flock, &job.id) {
+                let mut contents = match (entry, &flock.disks) {
+                    (Some(entry), _) => flock.contents(&tx, entry).await?,
+                    (None, Some(disks)) => disks.describe(&tx).await?,
+                    (None, None) => continue,
+                };
+                // Boot profiles are only hints.
+                contents
+                    .vms
+                    .iter_mut()
+                    .flat_map(|vm| &mut vm.disks)
+                    .for_each(|it| it.profile = None);
+                states.push((state, contents.roots()));
+            }
+            Ok(states)
+        };
+        all.extend(flocks.transact(read).await?);
+    }
+    Ok(all)
+}
+
+/// The first pages or chunks below `root` that are found to be neither here nor at site `source`.
+async fn some_lost_below(flocks: &Flocks, source: &Name, root: Root) -> Result<Vec<Fingerprint>> {
+    for pages in flocks.incomplete_pages(&[root]).await? {
+        for ids in flocks.absent_at(&pages).await?.chunks(CHUNKS_PER_CALL) {
+            let lacked = flocks.ask(source, &Lacks(ids.to_vec()), CALL_TIMEOUT).await?;
+            // Release 0.6.0 cannot say.
+            let Some(lacked) = lacked else { return Ok(Vec::new()) };
+            // Last, since a chunk may have crossed before the source let go of it.
+            let lost = certainly_absent(flocks, &lacked).await?;
+            if !lost.is_empty() {
+                return Ok(lost);
+            }
+        }
+    }
+    Ok(Vec::new())
+}
