@@ -59,3 +59,14 @@ async fn a_cut_is_silent_and_loses_nothing() {
     link.set_cut(Side::East, false);
     assert_eq!(stream.read_u8().await.unwrap(), 2);
 }
+
+/// A route keeps its ports until its runtime ends.
+#[test]
+fn a_port_that_is_left_to_the_emulator_is_free_for_datagrams_too() {
+    let _taken =
+        Vec::from_iter((0..500).map(|_| std::net::UdpSocket::bind("127.0.0.1:0").unwrap()));
+    for _ in 0..500 {
+        let runtime = tokio::runtime::Builder::new_current_thread().enable_all().build().unwrap();
+        runtime.block_on(echo_across("10gbit"));
+    }
+}

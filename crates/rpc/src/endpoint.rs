@@ -26,6 +26,8 @@ use crate::{
 /// A pooled connection that was silent for this long, and all through a call that timed out, is
 /// replaced. After a partition heals, a new one works sooner than TCP's back-off would.
 const SILENCE_BEFORE_REPLACING: Duration = Duration::from_secs(2);
+/// For port 0 the kernel picks one that is free for TCP, which may be taken for UDP.
+const PORT_PICKS_MAX: usize = 100;
 
 type Dial = Shared<BoxFuture<'static, Result<Connection, RpcError>>>;
 
@@ -127,14 +129,24 @@ impl Endpoint {
 
     /// Answers calls at `address` until [`Self::close`]. Returns the address that was bound.
     pub async fn listen(&self, address: &str, router: Router) -> io::Result<String> {
-        let listener = self.0.network.listen(address).await?;
-        let bound = listener.address()?;
         // Gives that pool its first thread before there can be a shortage of them.
         crate::spawn_background(|| ());
         let Inner { tls, revoked, closed, has_quic, .. } = &*self.0;
-        if *has_quic {
-            quic::listen(bound, tls.clone(), revoked.clone(), router.clone(), closed.clone())?;
-        }
+        let mut picks_left = if address.ends_with(":0") { PORT_PICKS_MAX } else { 1 };
+        let (listener, bound) = loop {
+            let listener = self.0.network.listen(address).await?;
+            let bound = listener.address()?;
+            if !has_quic {
+                break (listener, bound);
+            }
+            picks_left -= 1;
+            match quic::listen(bound, tls.clone(), revoked.clone(), router.clone(), closed.clone())
+            {
+                Ok(()) => break (listener, bound),
+                Err(error) if error.kind() == io::ErrorKind::AddrInUse && picks_left > 0 => {}
+                Err(error) => return Err(error),
+            }
+        };
         tokio::spawn(server::accept(
             listener,
             tls.clone(),

@@ -148,6 +148,18 @@ async fn serve_between_sites(site: &Authority) -> (Endpoint, Router, Peer) {
     (server, router, Peer { name: name("server"), address })
 }
 
+/// The kernel picks a port for TCP without a look at UDP, so about one pick in 56 is among those taken.
+#[tokio::test]
+async fn a_port_that_is_left_to_the_endpoint_is_free_for_quic_too() {
+    let site = Authority::generate(&name("east")).unwrap();
+    let _taken =
+        Vec::from_iter((0..500).map(|_| std::net::UdpSocket::bind("127.0.0.1:0").unwrap()));
+    for _ in 0..500 {
+        serve_between_sites(&site).await.0.close();
+        tokio::task::yield_now().await;
+    }
+}
+
 /// On one thread the first call leaves before QUIC is dialled, so a change shows that it is up.
 async fn over_quic(client: &Endpoint, peer: &Peer) -> Connection {
     let connection = client.pooled(0, peer).await.unwrap();

@@ -89,6 +89,20 @@ impl Carried {
     }
 }
 
+/// For port 0 the kernel picks one that is free for TCP, which may be taken for UDP.
+async fn bind_both(address: SocketAddr) -> io::Result<(TcpListener, Arc<datagrams::Socket>)> {
+    const PICKS_MAX: usize = 100;
+    let mut picks_left = if address.port() == 0 { PICKS_MAX } else { 1 };
+    loop {
+        let listener = TcpListener::bind(address).await?;
+        picks_left -= 1;
+        match datagrams::bind(listener.local_addr()?) {
+            Err(error) if error.kind() == io::ErrorKind::AddrInUse && picks_left > 0 => {}
+            socket => return Ok((listener, socket?)),
+        }
+    }
+}
+
 #[derive(Clone)]
 pub struct Emulator {
     /// By the side that they lead to.
@@ -116,9 +130,9 @@ impl Emulator {
 
     /// Starts serving a route, and returns the address that it listens on.
     pub async fn front(&self, route: Route) -> io::Result<SocketAddr> {
-        let listener = TcpListener::bind(route.listen).await?;
+        let (listener, socket) = bind_both(route.listen).await?;
         let bound = listener.local_addr()?;
-        tokio::spawn(self.clone().relay_datagrams(datagrams::bind(bound)?, route.clone()));
+        tokio::spawn(self.clone().relay_datagrams(socket, route.clone()));
         let this = self.clone();
         tokio::spawn(async move {
             let mut last = CancellationToken::new();
