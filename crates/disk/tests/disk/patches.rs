@@ -1,6 +1,6 @@
 //! Disks whose scattered writes lie over their leaves, as patches.
 
-use std::collections::{HashMap, HashSet};
+use std::collections::{BTreeMap, HashMap, HashSet};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,6 +11,7 @@ use futures::future::try_join_all;
 use link::testing::{Options, Pair, Side};
 use link::{Progress, Transfer, Wanted};
 use rand::RngExt;
+use rand::seq::SliceRandom;
 use site::Site;
 use tokio::time::timeout;
 use tree::ChunkSource;
@@ -44,9 +45,13 @@ impl Model {
         self.written.get(&offset).cloned().unwrap_or(self.span.slice(within..within + 4096))
     }
 
-    /// A quarter go to a few busy blocks, and one in ten is of zeros.
     async fn scatter(&mut self, disk: &LiveDisk, seed: u64, count: usize) {
-        let (mut rng, mut blocks) = (seeded(seed), HashMap::new());
+        self.write(disk, &self.scattered(seed, count)).await;
+    }
+
+    /// A quarter go to a few busy blocks, and one in ten is of zeros.
+    fn scattered(&self, seed: u64, count: usize) -> Vec<(u64, Bytes)> {
+        let (mut rng, mut blocks) = (seeded(seed), BTreeMap::new());
         for _ in 0..count {
             let place = if rng.random_bool(0.25) { rng.random_range(0..50) } else { rng.random() };
             let offset = seeded(place).random_range(0..self.size / BLOCK) * BLOCK;
@@ -54,10 +59,16 @@ impl Model {
                 if rng.random_bool(0.1) { vec![0; 4096].into() } else { noise(rng.random(), 4096) };
             blocks.insert(offset, data);
         }
+        let mut blocks = Vec::from_iter(blocks);
+        blocks.shuffle(&mut rng);
+        blocks
+    }
+
+    async fn write(&mut self, disk: &LiveDisk, blocks: &[(u64, Bytes)]) {
         try_join_all(blocks.iter().map(|(at, data)| disk.write(*at, data.clone(), false)))
             .await
             .unwrap();
-        self.written.extend(blocks);
+        self.written.extend(blocks.iter().cloned());
     }
 
     /// Every written block, and the one after it.
@@ -112,37 +123,63 @@ async fn leaves_replaced(site: &Site, base: Root, root: Root) -> usize {
 
 #[tokio::test(flavor = "multi_thread")]
 async fn scattered_writes_replace_no_leaf_until_it_has_many() {
-    scatter_in_rounds(false).await;
+    scatter_in_rounds(Folds::AfterEvery(600)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn folds_in_the_middle_of_rounds_keep_patches_few() {
+    scatter_in_rounds(Folds::AfterEvery(300)).await;
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn folds_early_in_rounds_keep_patches_few() {
+    scatter_in_rounds(Folds::AfterEvery(100)).await;
 }
 
 #[tokio::test(flavor = "multi_thread")]
 async fn scattered_writes_read_back_wherever_folds_fall() {
-    scatter_in_rounds(true).await;
+    scatter_in_rounds(Folds::Anywhere).await;
 }
 
-async fn scatter_in_rounds(may_fold_in_round: bool) {
+/// Where background folds fall among a round's writes, which decides when leaves are ripe.
+#[derive(Clone, Copy)]
+enum Folds {
+    /// Only after this many, where one that is due runs to its end.
+    AfterEvery(usize),
+    /// One may then have too few writes to pay for a merge, or give way to the round's cut.
+    Anywhere,
+}
+
+async fn scatter_in_rounds(folds: Folds) {
     let cluster = testing::cluster(3).await;
     let site = cluster.site();
     let (mut model, base) = Model::create(&site, FANOUT + 44).await;
     let disk = testing::host(&cluster, "host").attach("d").await.unwrap();
     let (hold, mut snapshots) = (site.open_hold("snapshot", "snapshot").await.unwrap(), Vec::new());
     for round in 0..30 {
-        // Which leaves are ripe depends on where folds fall. An open cut keeps them out of a round.
-        let open_cut = (!may_fold_in_round).then(|| disk.hold_writes().release());
-        model.scatter(&disk, round, 600).await;
-        drop(open_cut);
-        if !may_fold_in_round {
-            timeout(PATIENCE, testing::finish_upkeep(&disk)).await.unwrap();
+        match folds {
+            Folds::Anywhere => model.scatter(&disk, round, 600).await,
+            Folds::AfterEvery(writes) => {
+                for blocks in model.scattered(round, 600).chunks(writes) {
+                    // No fold passes an open cut.
+                    let open_cut = disk.hold_writes().release();
+                    model.write(&disk, blocks).await;
+                    drop(open_cut);
+                    timeout(PATIENCE, testing::finish_upkeep(&disk)).await.unwrap();
+                }
+            }
         }
         let root = disk.hold_writes().release().root(&hold).await.unwrap().root;
+        // A read looks in one patch of each run, so even cuts alone must keep those few.
+        let patches = tree::patch_refs(&site, root).await.unwrap();
+        let runs = patches.chunk_by(|a, b| a.range.end <= b.range.start).count();
+        assert!(runs <= 12, "{runs} runs after round {round}");
         snapshots.extend((round % 7 == 1).then(|| (root, model.clone())));
     }
     assert_eq!(leaves_replaced(&site, base, snapshots[0].0).await, 0);
     let mut last = snapshots.last().unwrap().0;
-    assert!(tree::patch_refs(&site, last).await.unwrap().len() < 24);
-    if may_fold_in_round {
-        // A fold that falls early in a round has too few writes to pay for a merge. One of full size
-        // must make up for that, though it touches only four leaves itself.
+    if let Folds::Anywhere = folds {
+        // One fold of full size must make up for those, though it touches only four leaves itself.
         let open_cut = disk.hold_writes().release();
         for offset in (0..4 * SPAN_BYTES).step_by(MIB) {
             let data = noise(offset + 2, MIB);
