@@ -1,27 +1,9 @@
-# Expected to fail
 """A storage node with one flipped bit in one pack's inode starts, and gets that pack's chunks from its peers."""
 
-import os
-import re
-import subprocess
-
 from cluster import noise
+from damaged_inodes import rejoins, start_with_flipped_bits
 from storage_site import main
-from verdict import SetUpFailed, enter_namespace, shell, until
-
-ACCESS_TIME = 8  # Its offset in an ext4 inode.
-
-
-def flip_a_bit(image, inode):
-    asked = f"stats -h\nimap <{inode}>\n"
-    said = subprocess.run(
-        ["debugfs", "-f", "-", image], input=asked, capture_output=True, text=True
-    ).stdout
-    block, offset = re.search(r"at block (\d+), offset (\w+)", said).groups()
-    at = int(block) * int(re.search(r"Block size:\s+(\d+)", said)[1]) + int(offset, 16)
-    with open(image, "r+b") as file:
-        old = os.pread(file.fileno(), 1, at + ACCESS_TIME)
-        os.pwrite(file.fileno(), bytes([old[0] ^ 1]), at + ACCESS_TIME)
+from verdict import SetUpFailed, enter_namespace, until
 
 
 def trial(sites, control):
@@ -31,18 +13,17 @@ def trial(sites, control):
         raise SetUpFailed("the import failed")
     sites.settle("east")
     sites.stop("s3")
-    data, image = sites.data("s3"), sites.home / "s3.img"
-    inode = min((data / "store/packs").iterdir()).stat().st_ino
-    shell("umount", data)
-    if not control:
-        flip_a_bit(image, inode)
-    shell("mount", "-o", "loop,errors=continue", image, data)
-    sites.start("s3")
-    until(lambda: sites.exit_status("s3") is not None or sites.status("east")["healthy"], 60)
-    if sites.exit_status("s3") is not None:
-        return False, f"the node exits: {sites.log('s3').splitlines()[-1]}"
-    status = sites.status("east")
-    return status["healthy"], f"the node runs, and the site is {status['state']}"
+    packs = sites.data("s3") / "store/packs"
+    damaged = min(packs.iterdir())
+    start_with_flipped_bits(sites, "s3", [] if control else [damaged.stat().st_ino])
+    is_back, saw = rejoins(sites, "s3")
+
+    def has_a_copy():
+        return sum(p.stat().st_size for p in packs.iterdir() if control or p != damaged) > 4 << 20
+
+    if is_back and not until(has_a_copy, 60):
+        return False, f"{saw}, but the node has not copied the chunks"
+    return is_back, saw
 
 
 enter_namespace()

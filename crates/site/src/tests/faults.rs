@@ -410,3 +410,42 @@ async fn a_node_stands_by_nothing_once_its_list_of_losses_has_overflowed() {
         assert_eq!(node.storage.stands_by(&denied).unwrap(), None);
     }
 }
+
+/// Makes a closed store what it would be had its one pack given I/O errors ever since a replay.
+fn leave_first_pack_unread(dir: &Path) {
+    let pack = files(&dir.join("packs")).remove(0);
+    std::fs::write(&pack, []).unwrap();
+    std::fs::remove_dir_all(dir.join("index")).unwrap();
+    let (store, later) = (store::Store::open(dir, Default::default()).unwrap(), chunks(3, 1));
+    store.put(&[(later[0].id(), later[0].pack())], 1).unwrap();
+    store.expire_seals(0).unwrap();
+    drop(store);
+    std::fs::create_dir(dir.join("gaps")).unwrap();
+    std::fs::write(dir.join("gaps/1-0-8"), []).unwrap();
+    std::fs::remove_file(&pack).unwrap();
+    // Nothing is mapped at the start of a process's memory, so reads there give EIO.
+    std::os::unix::fs::symlink("/proc/self/mem", &pack).unwrap();
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_chunk_that_could_not_be_replayed_is_not_presumed_absent() {
+    let mut cluster = Cluster::start(3).await;
+    let (site, stored) = (cluster.site(), chunks(1, 1));
+    cluster.stop(2).await;
+    site.put(stored.clone(), 1).await.unwrap();
+    cluster.stop(1).await;
+    cluster.stop(0).await;
+    leave_first_pack_unread(&cluster.dir(0).join("store"));
+    cluster.restart(0).await;
+    cluster.restart(2).await;
+
+    // Long enough for the two to catch up from each other.
+    let patient = site.presuming().with_patience(4 * SHORT_PATIENCE);
+    let found = patient.search(&ids(&stored)).await;
+    assert!(found.is_err(), "{found:?}");
+    cluster.restart(1).await;
+    assert_fully_stored(&cluster, &ids(&stored), 1).await;
+    // Having caught up from both, it is believed again.
+    cluster.stop(1).await;
+    assert_eq!(site.presuming().search(&ids(&chunks(2, 1))).await, Ok(vec![None]));
+}
