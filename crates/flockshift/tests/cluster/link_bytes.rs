@@ -140,8 +140,37 @@ async fn a_killed_link_resends_nothing_confirmed() -> Result<()> {
     .await
 }
 
+/// The sum over a site's link nodes of the series that begin so.
+async fn counted(lab: &Lab, site: Side, series: &str) -> Result<u64> {
+    let (series, mut sum) = (format!("flockshift_link_{series}"), 0);
+    for node in lab.nodes(site, Role::Link) {
+        let url = format!("http://{}/metrics", lab.node(&node)?.metrics);
+        let metrics = reqwest::get(url).await?.text().await?;
+        for line in metrics.lines().filter(|line| line.starts_with(&series)) {
+            sum += line.rsplit_once(' ').context("no value")?.1.parse::<u64>()?;
+        }
+    }
+    Ok(sum)
+}
+
+/// When a guest begins to read all of its disks.
+#[derive(Clone, Copy, PartialEq)]
+enum Reads {
+    DuringTheCut,
+    OnceTheJobGoesOn,
+}
+
 #[tokio::test(flavor = "multi_thread")]
 async fn a_cut_half_way_stalls_reads_and_resends_nothing_confirmed() -> Result<()> {
+    cut_half_way(Reads::DuringTheCut).await
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn reads_after_a_cut_resend_nothing_confirmed() -> Result<()> {
+    cut_half_way(Reads::OnceTheJobGoesOn).await
+}
+
+async fn cut_half_way(when: Reads) -> Result<()> {
     let lab = up("20mbit").await?;
     let flock = World::new(6, 48 * MB).flock(0, 2, 1);
     let (minimum, before) = (import(&lab, &flock).await?, lab.link_bytes().await?);
@@ -157,14 +186,35 @@ async fn a_cut_half_way_stalls_reads_and_resends_nothing_confirmed() -> Result<(
         Ok(())
     });
     tokio::select! {
-        ended = &mut reads => anyhow::bail!("reads of missing blocks ended with {ended:?}"),
+        ended = &mut reads, if when == Reads::DuringTheCut => {
+            anyhow::bail!("reads of missing blocks ended with {ended:?}")
+        }
         stalled = stalls => stalled?,
     }
     lab.heal().await?;
+    if when == Reads::OnceTheJobGoesOn {
+        until("the job to go on", PATIENCE, async || {
+            ensure!(lab.json(&["job", "show", &job]).await?["state"] != "stalled");
+            Ok(())
+        })
+        .await?;
+    }
     tokio::time::timeout(PATIENCE, reads).await??;
     finish(&lab, &job).await?;
-    let carried = lab.link_bytes().await? - before;
-    ensure!(carried < minimum * 115 / 100 + MB, "{carried} bytes crossed for {minimum}");
+
+    let (mut carried, limit) = (lab.link_bytes().await? - before, minimum * 115 / 100 + MB);
+    let received = counted(&lab, Side::West, "received_bytes_total").await?;
+    eprintln!("{carried} bytes crossed and west took {received}, for {minimum}");
+    ensure!(received < limit, "west took {received} bytes for {minimum}");
+    if when == Reads::DuringTheCut {
+        // A read that is on its way as the link heals may be asked of two nodes. Its chunks are not
+        // confirmed, and how much crosses of the reply that west drops is a matter of timing.
+        let sent = counted(&lab, Side::East, r#"sent_bytes_total{class="demand"}"#).await?;
+        let taken = counted(&lab, Side::West, r#"received_bytes_total{class="demand"}"#).await?;
+        ensure!(taken > 0, "no read crossed the link");
+        carried = carried.saturating_sub(sent.saturating_sub(taken));
+    }
+    ensure!(carried < limit, "{carried} bytes crossed for {minimum}");
     Ok(())
 }
 
