@@ -185,6 +185,9 @@ impl Site {
             let again = Box::pin(site.settle_in_windows(Goal::Read, items)).await;
             again.map_err(|_| unavailable(error))?;
         }
+        if !self.presumes {
+            Box::pin(self.hear_slow_nodes(items)).await;
+        }
         let absent = items.iter().filter(|item| item.packed.is_none());
         let absent = absent.map(|item| (item, absentees.that_may_have(item.id)));
         let Some((&Item { id, ref unheard, .. }, mut names)) =
@@ -192,16 +195,32 @@ impl Site {
         else {
             return Ok(());
         };
-        let looks_again = !self.presumes && !unheard.iter().any(|(_, vote)| vote.is_gone());
-        let is_denied = unheard.is_empty()
-            || (looks_again
-                && Box::pin(self.with_patience(SECOND_LOOK).search(&[id])).await == Ok(vec![None]));
-        if is_denied {
+        if unheard.is_empty() {
             return Err(ReadError::missing_unless_on(id, &names));
         }
         names.extend(unheard.iter().map(|(name, _)| name.clone()));
         let unheard = Vec::from_iter(names.iter().map(|name| name.as_str())).join(" or ");
         Err(ReadError::Unfound { id, unheard })
+    }
+
+    /// Looks again for chunks that were presumed absent although none of their nodes is gone.
+    async fn hear_slow_nodes(&self, items: &mut [Item]) {
+        let mut absent = Vec::from_iter(items.iter_mut().filter(|item| item.packed.is_none()));
+        // One that is certainly absent fails the read anyway.
+        if absent.iter().any(|item| item.unheard.is_empty()) {
+            return;
+        }
+        absent.retain(|item| !item.unheard.iter().any(|(_, vote)| vote.is_gone()));
+        let mut again = Vec::from_iter(
+            absent
+                .iter()
+                .map(|old| Item { verifies: old.verifies, ..item(old.id, Question::Read) }),
+        );
+        // What this leaves unsettled stays presumed absent.
+        _ = self.with_patience(SECOND_LOOK).settle_in_windows(Goal::Read, &mut again).await;
+        for (old, new) in absent.into_iter().zip(again).filter(|(_, new)| new.verdict.is_some()) {
+            *old = new;
+        }
     }
 
     pub(super) async fn settle_in_windows(

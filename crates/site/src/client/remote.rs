@@ -261,6 +261,10 @@ impl Remote {
         asked.is_none_or(|asked| replied.unwrap_or(asked).max(asked).elapsed() < limit)
     }
 
+    pub(super) fn has_replied_within(&self, limit: Duration) -> bool {
+        self.status.lock().replied.is_some_and(|replied| replied.elapsed() < limit)
+    }
+
     /// The cost of the questions that are waiting for a call.
     pub(super) fn backlog(&self, traffic: Traffic) -> usize {
         self.queues[traffic.index()].lock().cost

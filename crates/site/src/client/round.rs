@@ -213,8 +213,7 @@ impl<'a> Round<'a> {
                 Step::Done(Verdict::Full) => return Err(self.full(&before)),
                 Step::Done(verdict) => {
                     if (self.goal, verdict) == (Goal::Read, Verdict::No) {
-                        let name = |member: usize| self.view.remotes[member].name.clone();
-                        let unheard = before.unheard().map(|(member, vote)| (name(member), vote));
+                        let unheard = before.unheard().map(|vote| self.passed_over(vote));
                         self.items[item].unheard = unheard.collect();
                     }
                     self.items[item].verdict = Some(verdict);
@@ -254,6 +253,13 @@ impl<'a> Round<'a> {
             *self.deadline = Instant::now() + self.site.patience;
         }
         Ok(asks)
+    }
+
+    /// A node that has started answers before the catalog says that it is up.
+    fn passed_over(&self, (member, vote): (usize, Vote)) -> (Name, Vote) {
+        let remote = &self.view.remotes[member];
+        let is_back = vote == Vote::Down && remote.has_replied_within(SILENT_AFTER);
+        (remote.name.clone(), if is_back { Vote::Avoided } else { vote })
     }
 
     fn send(

@@ -228,3 +228,32 @@ async fn an_owner_that_is_rolled_back_cannot_make_a_chunk_absent_while_another_i
     cluster.restart(2).await;
     assert_found_again(&cluster, &stored).await;
 }
+
+/// Chunks that only node 2 has, in a site whose other nodes are sure that they lack them.
+async fn only_on_the_last_node() -> (Cluster, Vec<Chunk>) {
+    let (cluster, stored) = (Cluster::start(3).await, chunks(1, 20));
+    let packed = Vec::from_iter(stored.iter().map(|chunk| (chunk.id(), chunk.pack())));
+    cluster.node(2).storage.store().put(&packed, 1).unwrap();
+    (cluster, stored)
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_takes_the_only_copy_from_a_node_that_is_slow() {
+    let (mut cluster, stored) = only_on_the_last_node().await;
+    let (site, ids) = (cluster.site(), ids(&stored));
+    cluster.pause(2).await;
+    let resume = async {
+        tokio::time::sleep(Duration::from_millis(200)).await;
+        cluster.resume(2);
+    };
+    let (read, ()) = tokio::join!(site.get(&ids), resume);
+    assert_eq!(read.unwrap(), stored);
+}
+
+#[tokio::test(flavor = "multi_thread")]
+async fn a_read_takes_the_only_copy_from_a_node_that_answers_before_it_counts_as_up() {
+    let (cluster, stored) = only_on_the_last_node().await;
+    let view = cluster.site().views().wait_for(Option::is_some).await.unwrap().clone().unwrap();
+    view.remote(&cluster.name(2)).unwrap().update(Some(cluster.peer(2)), false);
+    assert_found_again(&cluster, &stored).await;
+}
