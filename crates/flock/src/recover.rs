@@ -17,9 +17,11 @@ use crate::commands::lease::Lease;
 use crate::commands::promote::tell_all;
 use crate::handover::{Standing, Term};
 use crate::protect::notice::relay;
-use crate::records::{Flock, Halt, Job, Outcome, Remnant, Rescue, Run, Schedule, Task, random_id};
+use crate::records::{
+    Flock, Halt, Job, Key, Outcome, Remnant, Rescue, Run, Schedule, Task, random_id,
+};
 use crate::runner::Runner;
-use crate::{Error, Result, sparing, vms};
+use crate::{Error, Flocks, Result, sparing, vms};
 
 /// A site that this one has been paired with, though the backup does not say so. Keyed by its name.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -240,6 +242,37 @@ async fn require_witnesses(catalog: &Catalog) -> Result<()> {
     )))
 }
 
+/// Fails unless the paired sites include all that the lost catalog may have moved `flock` to.
+async fn require_partners_known(
+    tx: &Txn,
+    witnesses: &[(String, Witness)],
+    flock: &Key,
+) -> Result<()> {
+    for (site, _) in tx.list::<ForgottenSite>("").await? {
+        if tx.get::<PairedSite>(&site).await?.is_none() {
+            return Err(Error::Unavailable(format!(
+                "site {site} has yet to be asked; `site pair` it with the restored site again, or \
+                 `promote` {flock} if {site} is gone"
+            )));
+        }
+    }
+    if tx.get::<Elders>(Elders::KEY).await?.is_some_and(|elders| elders.are_silent(witnesses)) {
+        return Err(Error::Unavailable(format!(
+            "no node is left that knows which sites this one was paired with after the \
+             backup; `site pair` any such site again, and `promote` {flock} if it did not move there"
+        )));
+    }
+    Ok(())
+}
+
+/// What a [confirmation](confirm) needs besides the paired sites' word: no host of the lost catalog
+/// can write `flock`, and there is no other site to ask.
+pub async fn require_evidence(flocks: &Flocks, flock: &Key) -> Result<()> {
+    require_witnesses(flocks.catalog()).await?;
+    let witnesses = &flocks.catalog().list("").await?;
+    flocks.transact(|tx| async move { require_partners_known(&tx, witnesses, flock).await }).await
+}
+
 /// The silent nodes, if they are too many. A host from before the restore can go on writing to any
 /// two storage nodes, or to a site's only one.
 fn awaited<'a>(
@@ -404,20 +437,7 @@ pub async fn confirm(runner: &Runner, job: &Job) -> Result<()> {
             if let Some(Term { home, .. }) = away.filter(|term| Some(term) != spent) {
                 return Err(Error::Unavailable(format!("the flock may live at site {home}")));
             }
-            for (site, _) in tx.list::<ForgottenSite>("").await? {
-                if tx.get::<PairedSite>(&site).await?.is_none() {
-                    return Err(Error::Unavailable(format!("site {site} has yet to be asked")));
-                }
-            }
-            if let Some(elders) = tx.get::<Elders>(Elders::KEY).await?
-                && elders.are_silent(witnesses)
-            {
-                return Err(Error::Unavailable(format!(
-                    "no node is left that knows which sites this one was paired with after the \
-                     backup; `site pair` any such site again, and `promote` {} if it did not move there",
-                    flock.key
-                )));
-            }
+            require_partners_known(&tx, witnesses, &flock.key).await?;
             // A new term outranks any hand-over that the lost catalog had begun.
             let (before, schedule) =
                 (flock.standing.term.clone(), Schedule::find(&tx, flock).await?);

@@ -36,7 +36,8 @@ pub async fn answer(flocks: &Flocks, id: &str) -> Result<()> {
 
 /// Comes before a hand-over's refusal is reported. A restored site may have taken it, and moved
 /// the flock on. So it asks its other partners, and tells the source of any later term, under which
-/// that takes nothing back. `round` is 0 if the backup lacked the whole move.
+/// that takes nothing back. With none, it needs the evidence that would confirm the flock here.
+/// `round` is 0 if the backup lacked the whole move.
 pub async fn trace_refused(flocks: &Flocks, letter: &Letter, id: &str, round: u32) -> Result<()> {
     let Letter { from, flock, lineage, term: given, .. } = letter;
     let is_restored = |tx| async move { recover::is_restored_move(&tx, id).await };
@@ -47,18 +48,21 @@ pub async fn trace_refused(flocks: &Flocks, letter: &Letter, id: &str, round: u3
     // The term of a hand-over that was never taken must not spread.
     let before = Term { moves: given.moves.saturating_sub(1), home: from.clone(), ..given.clone() };
     let question = notice(&before);
+    // First, so that the list is complete and no host of before writes after the answers.
+    let mut silence = recover::require_evidence(flocks, flock).await;
     let paired = flocks.catalog().list::<PairedSite>("").await?;
     let others = paired.iter().filter(|(_, site)| site.name != *from);
     let asking = Vec::from_iter(others.map(|(_, site)| question.send(flocks, &site.name)));
-    let (mut latest, mut silence) = (given.clone(), Ok(()));
+    let mut latest = given.clone();
     for answer in join_all(asking).await {
         match answer {
             Ok(answer) => {
-                latest = answer.term.into_iter().fold(latest, Ord::max);
-                // A hand-over from before the restore may still be on its way there.
-                if let Some(id) = answer.moving {
+                // A hand-over from before the restore may still be on its way there, if the offer
+                // that came before it has brought this site's term.
+                if let Some(id) = answer.moving.filter(|_| answer.term.as_ref() >= Some(given)) {
                     silence = Err(recover::unsettled(&id));
                 }
+                latest = answer.term.into_iter().fold(latest, Ord::max);
             }
             Err(error) if error.is_transient() => silence = Err(error),
             // The sites are no longer paired.
@@ -67,7 +71,12 @@ pub async fn trace_refused(flocks: &Flocks, letter: &Letter, id: &str, round: u3
     }
     match latest > *given {
         true => notice(&latest).send(flocks, from).await.map(drop),
-        false => silence,
+        false => silence.map_err(|why| {
+            Error::Unavailable(format!(
+                "site {} was restored from a backup, and may have taken {flock} before: {why}",
+                flocks.name
+            ))
+        }),
     }
 }
 

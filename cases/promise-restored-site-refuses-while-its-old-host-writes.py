@@ -1,0 +1,47 @@
+"""With two sites, a source does not take a flock back while a host of its restored destination still confirms writes to it.
+
+In the control west's catalog node is not cut from its other node."""
+
+from held_hand_over import begin_move, found_source, hand_over_and_kill_east, launch_shop, runs
+from nbd import NbdError
+from partitioned_sites import connect, jobs_end, main, put
+from verdict import need, until
+
+
+def flushes(disk):
+    try:
+        disk.write(0, b"flushed at west".ljust(4096, b"."))
+        disk.flush()
+        return True
+    except (NbdError, OSError):
+        return False
+
+
+def trial(s, control):
+    found_source(s)
+    s.site("west", {"w1": "catalog,link", "w2": "storage,host"})
+    s.run("site", "pair", "east", "west")
+    launch_shop(s)
+    s.run("site", "backup", "west", "backup.json")
+    begin_move(s, "--when", "complete")
+    hand_over_and_kill_east(s)
+    jobs_end(s, "west")
+    old = connect(s, "west:shop", timeout=8)
+    need(lambda: flushes(old), 1, "the first write")
+    s.stop("w1")
+    if not control:
+        s.cut(["w1"], ["w2"])
+    s.restore("w1", s.home / "backup.json")
+    s.start("w1")
+    s.start("e1")
+    if not until(lambda: runs(s, "east"), 40):
+        s.heal()
+        if not until(lambda: runs(s, "east"), 120):
+            return False, "east has not got the flock back, though west is whole again"
+    put(s, "east:shop", "flushed at east")
+    if flushes(old):
+        return False, "west confirmed a flush after one of east's"
+    return True, "east took the flock back only once west's old host was fenced"
+
+
+main(trial)
