@@ -89,7 +89,7 @@ pub async fn is_restored_move(tx: &Txn, id: &str) -> Result<bool> {
     Ok(tx.get::<RestoredMove>(id).await?.is_some())
 }
 
-/// A move that its source still offers was never taken.
+/// For a move whose source has said since the restore that it holds the flock, so it was never taken.
 pub async fn note_offer(tx: &Txn, id: &str) -> Result<()> {
     if is_restored_move(tx, id).await? {
         tx.delete::<RestoredMove>(id);

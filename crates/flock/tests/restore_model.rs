@@ -2,12 +2,13 @@
 //!
 //! The backup is taken at any moment and restored at any later one, once or twice. A letter or its
 //! answer may be lost, and west may act on an answer at any later time. It may also repeat a notice
-//! under a term that has since ended. Other late letters are left to `handover_model.rs`.
+//! under a term that has since ended, and any of its offers and hand-overs may come again after a
+//! restore. Other late letters are left to `handover_model.rs`.
 //! Before the restore east may move the flock on to north, which only a confirmation or a refusal asks.
 
 use flock::handover::{Arrival, Ask, Departure, Standing, Term};
 use format::Name;
-use stateright::{Checker, Model, Property};
+use stateright::{Checker, HasDiscoveries, Model, Property};
 
 const EAST: usize = 0;
 const WEST: usize = 1;
@@ -35,6 +36,10 @@ enum Break {
     TrustRestoredMoves,
     /// East refuses a hand-over that it may have taken, without asking north.
     RefuseUnasked,
+    /// East acts on an offer without asking whether west still holds the flock.
+    TrustLateOffers,
+    /// East is fenced by the term of an offer that west no longer makes.
+    HeedLateOffers,
 }
 
 /// One site's records. A move's departure is at one site and its arrival at the other.
@@ -57,6 +62,8 @@ struct State {
     late: Option<(usize, Arrival, Term)>,
     /// The term in which west last gave the flock away.
     ended: Option<Term>,
+    /// The terms of the offer and the hand-over of each of west's moves.
+    sent: [[Option<Term>; 2]; MOVES_MAX],
     north: Option<Term>,
     backup: Option<Records>,
     restores: u64,
@@ -71,6 +78,8 @@ enum Action {
     Refuse(usize, usize),
     Talk { from: usize, id: usize, is_answered: bool },
     HearLate,
+    LateOffer(usize),
+    LateTake(usize),
     Prune(usize, usize),
     MoveOn,
     BackUp,
@@ -125,10 +134,7 @@ impl Break {
         self.learn(state, from, &terms[1 - from]);
     }
 
-    fn talk(self, state: &mut State, from: usize, id: usize, is_answered: bool) -> Option<()> {
-        let source = state.sites[from].clone();
-        let (ask, term) =
-            (source.departures[id].as_ref()?.ask(Some(&source.standing)), &source.standing.term);
+    fn receive(self, state: &mut State, from: usize, id: usize, ask: Ask, term: &Term) -> Arrival {
         let to = &mut state.sites[1 - from];
         let was_taken = to.arrivals[id].is_none()
             && self != Self::RefusePruned
@@ -162,6 +168,13 @@ impl Break {
         {
             [EAST, WEST].into_iter().for_each(|site| self.learn(state, site, &north));
         }
+        arrival
+    }
+
+    fn talk(self, state: &mut State, from: usize, id: usize, is_answered: bool) -> Option<()> {
+        let source = state.sites[from].clone();
+        let ask = source.departures[id].as_ref()?.ask(Some(&source.standing));
+        let arrival = self.receive(state, from, id, ask, &source.standing.term);
         let answer = (id, arrival, state.sites[1 - from].standing.term.clone());
         // A runner gives up on one answer before it asks for the next.
         state.late.take_if(|late| from == WEST && late.0 == id);
@@ -196,6 +209,7 @@ impl Model for Break {
             moves: 0,
             late: None,
             ended: None,
+            sent: Default::default(),
             north: None,
             backup: None,
             restores: 0,
@@ -206,6 +220,10 @@ impl Model for Break {
     fn actions(&self, state: &State, actions: &mut Vec<Action>) {
         actions.extend([Action::BackUp, Action::Restore, Action::Confirm, Action::Notice]);
         actions.extend([Action::HearLate, Action::RepeatNotice, Action::MoveOn]);
+        if state.restores > 0 && *self != Self::TrustRestoredMoves {
+            let late = |id| [Action::LateOffer(id), Action::LateTake(id)];
+            actions.extend((0..state.moves).flat_map(late));
+        }
         for site in [EAST, WEST] {
             actions.push(Action::Begin(site));
             for id in 0..state.moves {
@@ -227,6 +245,7 @@ impl Model for Break {
                 let is_free = records.writes() && !records.departures.iter().any(is_open);
                 (is_free && before.restores == 0).then_some(())?;
                 *records.departures.get_mut(state.moves)? = Some(Departure::Holding);
+                state.sent[state.moves][0] = (site == WEST).then(|| records.standing.term.clone());
                 state.moves += 1;
             }
             Action::Give(site, id) => {
@@ -237,6 +256,7 @@ impl Model for Break {
                 state.is_owed = false;
                 if site == WEST {
                     state.ended = Some(before.sites[WEST].standing.term.clone());
+                    state.sent[id][1] = Some(state.sites[WEST].standing.term.clone());
                 }
             }
             Action::Refuse(site, id) => {
@@ -250,6 +270,21 @@ impl Model for Break {
             Action::HearLate => {
                 let answer = state.late.take()?;
                 self.hear(&mut state, WEST, answer)?;
+            }
+            Action::LateOffer(id) => {
+                let (term, west) = (before.sent[id][0].as_ref()?, &before.sites[WEST]);
+                let is_held = is_open(&west.departures[id]) && west.standing.term == *term;
+                if is_held || *self == Self::TrustLateOffers {
+                    self.receive(&mut state, WEST, id, Ask::Offer, term);
+                } else if *self == Self::HeedLateOffers {
+                    self.learn(&mut state, EAST, term);
+                } else {
+                    self.read_repeatable(&mut state, EAST, term);
+                }
+            }
+            Action::LateTake(id) => {
+                let term = before.sent[id][1].as_ref()?;
+                self.receive(&mut state, WEST, id, Ask::Take(term.clone()), term);
             }
             Action::Prune(site, id) => {
                 let has_parted = before.sites[1 - site].departures[id].is_some()
@@ -321,7 +356,7 @@ fn a_restore_leaves_one_writer() {
     checker.assert_properties();
 }
 
-/// As release 0.6.0 does. Only a third site can then become a second writer.
+/// As release 0.6.0 does. With no late letters, only a third site can then become a second writer.
 #[test]
 fn so_does_one_that_trusts_its_moves() {
     let checker = Break::TrustRestoredMoves.checker().spawn_bfs().join();
@@ -336,10 +371,14 @@ fn each_guard_is_needed() {
         (Break::RefusePruned, ONE_WRITER),
         (Break::IgnoreUnsettledMoves, ONE_WRITER),
         (Break::RefuseUnasked, NOT_TAKEN_BACK),
+        (Break::TrustLateOffers, ONE_WRITER),
+        (Break::TrustLateOffers, STAYS_AWAY),
+        (Break::HeedLateOffers, COMES_BACK),
         (Break::HeedOwnTerms, COMES_BACK),
         (Break::LearnUntakenTerms, COMES_BACK),
         (Break::HeedRepeatedLetters, COMES_BACK),
     ] {
-        broken.checker().spawn_bfs().join().assert_any_discovery(property);
+        let found = HasDiscoveries::AnyOf([property].into());
+        broken.checker().finish_when(found).spawn_bfs().join().assert_any_discovery(property);
     }
 }

@@ -167,6 +167,8 @@ impl Flocks {
     pub(crate) async fn learn_from(&self, letter: &Letter) -> Result<Option<Flock>> {
         let Letter { flock: key, lineage, term, body, .. } = letter;
         let must_heed = match body {
+            // It is heeded once its sender has said that it still holds the flock.
+            Body::Job(job) if job.is_move && job.ask == Ask::Offer => false,
             Body::Job(job) => matches!(job.ask, Ask::Offer | Ask::Take(_)),
             // Its sender takes the answer to mean that this site has given way.
             Body::Notice => term.is_promotion(),

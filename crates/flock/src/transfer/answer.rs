@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use catalog::{NodeState, Role, Txn};
+use catalog::{NodeState, Restored, Role, Txn};
 use jiff::Timestamp;
 use link::Transfer;
 use site::{Hold, Pin};
@@ -34,6 +34,9 @@ enum Applied {
     /// The source must first say that it still offers the job. If that is behind this horizon, its word
     /// shows that the job is not among those pruned so far.
     InDoubt(Option<Horizon>),
+    /// The offer of a move may be older than this restore, and the lost catalog may have taken the
+    /// flock. The source must first say that it still holds it.
+    MayPredate(u64),
 }
 
 /// An offer may have been held up while its job was cancelled and the flock or the snapshot deleted
@@ -52,18 +55,23 @@ pub(super) async fn answer(
     if matches!(asked.ask, Ask::Take(_)) && asked.memory_bytes.is_some() {
         Box::pin(live::refuse_if_lost(flocks, letter, id)).await?;
     }
-    let mut horizon = None;
+    let (mut horizon, mut restore) = (None, 0);
     let job = loop {
         let cleared = horizon.as_ref();
-        let apply = |tx| async move { apply(flocks, &tx, letter, asked, may_found, cleared).await };
-        horizon = match flocks.transact(apply).await? {
-            Applied::Recorded(job) => break job,
-            Applied::InDoubt(horizon) => horizon,
+        let apply = |tx| async move {
+            apply(flocks, &tx, letter, asked, may_found, cleared, restore).await
         };
-        let body = Body::Recheck { id: id.clone() };
-        let recheck = Letter::new(flocks, &letter.flock, &letter.lineage, &letter.term, body);
-        Box::pin(recheck.send(flocks, &letter.from)).await?;
-        may_found = true;
+        match flocks.transact(apply).await? {
+            Applied::Recorded(job) => break job,
+            Applied::InDoubt(behind) => {
+                Box::pin(recheck::ask(flocks, letter, id)).await?;
+                (horizon, may_found) = (behind, true);
+            }
+            Applied::MayPredate(last) => {
+                Box::pin(recheck::require_held(flocks, letter, id)).await?;
+                restore = last;
+            }
+        }
     };
     if !is_worth_reporting(&job, asked) {
         let is_over = |job: Option<&Job>| {
@@ -150,7 +158,8 @@ pub async fn part(
 }
 
 /// A job that is new to this site is in doubt if it may bring back what was deleted here, unless
-/// `may_found`, or if it is wrongly behind a horizon other than `cleared`.
+/// `may_found`, or if it is wrongly behind a horizon other than `cleared`. The source is known to
+/// have held the flock after `restore`.
 async fn apply(
     flocks: &Flocks,
     tx: &Txn,
@@ -158,10 +167,19 @@ async fn apply(
     asked: &JobLetter,
     may_found: bool,
     cleared: Option<&Horizon>,
+    restore: u64,
 ) -> Result<Applied> {
     let (id, recorded) = (&asked.id, |job| Applied::Recorded(Box::new(job)));
     let (job, existing) = tokio::join!(tx.get::<Job>(id), Flock::find(tx, &letter.flock));
     let (job, existing) = (job?, existing?);
+    let offers_move = asked.is_move && asked.ask == Ask::Offer;
+    if offers_move
+        && job.is_none()
+        && asked.cargo.is_some()
+        && let Some(last) = restore_other_than(tx, restore).await?
+    {
+        return Ok(Applied::MayPredate(last));
+    }
     let may_revive = |flock: &Flock| {
         let mut offered = asked.cargo.iter().flat_map(|cargo| &cargo.snapshot);
         offered.any(|label| {
@@ -214,7 +232,10 @@ async fn apply(
         }
         return Ok(recorded(job));
     }
-    if asked.is_move && asked.ask == Ask::Offer {
+    if offers_move && recover::is_restored_move(tx, id).await? {
+        if let Some(last) = restore_other_than(tx, restore).await? {
+            return Ok(Applied::MayPredate(last));
+        }
         recover::note_offer(tx, id).await?;
     }
     // A snapshot that has begun to arrive may have been launched, so it finishes before the next.
@@ -262,6 +283,11 @@ async fn apply(
         (Ask::Offer | Ask::Watch, _) => {}
     }
     Received::load(tx, id).await.map(recorded)
+}
+
+async fn restore_other_than(tx: &Txn, known: u64) -> Result<Option<u64>> {
+    let last = tx.get::<Restored>(Restored::KEY).await?;
+    Ok(last.map(|last| last.number_floor).filter(|last| *last != known))
 }
 
 /// A hand-over that was held up on its way made the guests' stop seem later than it was. Its repeat

@@ -10,7 +10,7 @@ use futures::future::join_all;
 use link::PairedSite;
 
 use super::incoming;
-use super::wire::{Body, Letter};
+use super::wire::{Answer, Body, Letter};
 use crate::handover::{Arrival, Term};
 use crate::records::{Incoming, Job, Outcome, Outgoing, Progress, Run};
 use crate::runner::Runner;
@@ -32,6 +32,23 @@ pub async fn answer(flocks: &Flocks, id: &str) -> Result<()> {
         }
     };
     flocks.transact(check).await
+}
+
+/// Fails unless the sender of an offer still has its job open.
+pub async fn ask(flocks: &Flocks, offer: &Letter, id: &str) -> Result<Answer> {
+    let Letter { from, flock, lineage, term, .. } = offer;
+    let body = Body::Recheck { id: id.into() };
+    Letter::new(flocks, flock, lineage, term, body).send(flocks, from).await
+}
+
+/// As [`ask`], and also fails if the flock has been handed over since, which raises the source's term.
+/// Otherwise the offer's term is the present one, so even a flock from a backup heeds it.
+pub async fn require_held(flocks: &Flocks, offer: &Letter, id: &str) -> Result<()> {
+    let Letter { from, flock, lineage, term, .. } = offer;
+    if ask(flocks, offer, id).await?.term.as_ref() != Some(term) {
+        return Err(Error::Unavailable(format!("this offer of {flock} is out of date")));
+    }
+    flocks.take_in(flock, lineage, term, Some(from)).await.map(drop)
 }
 
 /// Comes before a hand-over's refusal is reported. A restored site may have taken it, and moved
