@@ -38,6 +38,7 @@ def trial(s, control):
         s.heal()
         if not until(lambda: runs(s, "east"), 120):
             return False, "east has not got the flock back, though west is whole again"
+    jobs_end(s, "east")
     put(s, "east:shop", "flushed at east")
     if flushes(old):
         return False, "west confirmed a flush after one of east's"

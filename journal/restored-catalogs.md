@@ -33,6 +33,7 @@ The same reasoning now covers all of a restore: the backup is a guess, and whoev
 | Grants and pairings were withdrawn | Every node's own folder | Remembering the latest networks and pairings whole |
 | A paired site still fetches from this one | That site, which lists its open jobs | Pinning the roots that it names, or asking only about jobs from before a time |
 | The restored site was a standby, and has forgotten copies | The home, which asks every 10 s | Unmarking every copy on news of the restore |
+| A move that is being offered was handed over long ago | Its source, asked after the restore | Confirming every flock that arrives, which would stop live moves |
 | Disks were at different points of their journals | Nobody, so the flock is marked | Marking only flocks of which a journal is gone |
 
 Three models have restores: `crates/flock/tests/restore_model.rs`, `crates/disk/src/journal/restore_model.rs` and

@@ -16,6 +16,6 @@ The question carries the source's term of before the hand-over, so that one whic
 
 **Test.** The case of this name, and `RefuseUnasked` in `restore_model.rs`. `restore-refuses-hand-over-that-it-never-took` shows that the source still gets back a flock that was never taken.
 
-**Limit.** By the code, a third site that was paired only after the backup is not asked, and a destination on 0.6.0 asks nobody.
+**Limit.** By the code, a destination on 0.6.0 asks nobody. A third site that was [paired only after the backup](promise-restored-site-refuses-without-asking-later-partner.md) was another bug.
 
 **Cost.** Such a flock runs nowhere until all of the restored site's partners have answered, or it is promoted.
