@@ -5,7 +5,7 @@ import time
 from itertools import combinations
 
 from partitioned_sites import ALL, get, jobs_end, put
-from verdict import need, until
+from verdict import SetUpFailed, need, until
 
 WAIT = "timeout 60 sh -c 'until [ -e off ]; do sleep 0.01; done'"
 
@@ -59,9 +59,16 @@ def begin_move(s, *flags: str) -> str:
 
 
 def hand_over_to_paused_west(s) -> None:
-    s.signal("w1", signal.SIGSTOP)
-    (s.home / "off").touch()
-    need(lambda: s.run("show", "east:shop")["home"] == "west", 20, "the hand-over")
+    """East hands over only within a second of west's last answer. If it is slower, it stops its guest anew."""
+    for _ in range(3):
+        s.signal("w1", signal.SIGSTOP)
+        (s.home / "off").touch()
+        if until(lambda: s.run("show", "east:shop")["home"] == "west", 20):
+            return
+        (s.home / "off").unlink(), (s.home / "asked").unlink()
+        s.signal("w1", signal.SIGCONT)
+        need((s.home / "asked").exists, 60, "another shutdown")
+    raise SetUpFailed("gave up waiting for the hand-over")
 
 
 def hand_over_and_kill_east(s) -> None:
