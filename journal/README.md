@@ -41,6 +41,7 @@ An entry describes the product as it was when written, and [the manual](../docs)
 | [Two of three owners down](stand-ins.md) | The client writes to one owner and one of three fixed stand-ins, with no change of layout |
 | [Nodes that are given up](given-up-nodes.md) | The layout remembers what each may have. Such a chunk is out of reach, and lost only once the node has answered or is removed |
 | [Lost chunks](lost-chunks.md) | A loss voids every seal, so nothing vouches for missing data. A reader only raises a doubt, which is then checked |
+| [Stuck arrivals](stuck-arrivals.md) | A state that is still arriving is damaged only if both of its sites are certain to lack one of its chunks |
 | [What a chunk costs](transport-cost.md) | Calls are encrypted in one pass and answered from the disk's thread, which saves storage nodes a quarter to a third of their time. Fewer calls help only a large site |
 | [Earlier storage figures](storage-figures.md) | The index at 300 million entries, and imports beside borg, restic and casync, on releases up to 0.5.0 |
 | [Marks](marks.md) | Collection keeps sorted 8-byte prefixes for each cycle. A Bloom filter could not find absent chunks |
