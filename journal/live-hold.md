@@ -35,6 +35,7 @@ end of the stream took 12 ms and 136 kB, and `cont` worked afterwards.
 
 - QEMU recomputes its threshold only every 100 ms, which could add that much to the pause. QEMU has been
   blocked on its socket for the last round's two round trips, so it recomputes at once, but [only a limit that is raised by then counts](live-pause.md).
+- Raising the limit [does not release an idle guest of a few GiB](bugs/promise-idle-guest-of-a-few-gib-pauses-and-cannot-be-drained.md), whose rate is too low for any limit. A spell at a limit of 0 does.
 - The stream does not mark passes. A round therefore reads until `dirty-sync-count` has risen by two: the first rise is after the round
   began, and the second shows that nearly all of that pass has been read.
 - `auto-converge` cannot be switched on during a migration, but its bounds can change. It starts at 1%, and slowing a guest sets 50%.

@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use serde_json::{Value, json};
+use tokio::sync::watch;
 use tokio::time::{sleep, timeout};
 
 use super::command::BRIDGE;
@@ -32,6 +33,10 @@ const CHANNELS: u8 = 4;
 /// Later releases wait for those threads at other points of the stream, so they load with one.
 const CHANNELS_RELEASE_MAX: u64 = 7;
 const DOWNTIME_MS_MAX: u64 = 2_000_000;
+/// QEMU measures its rate over 100 ms at a time, and heeds a new limit after each.
+const MEASURING_WAIT: Duration = Duration::from_millis(150);
+/// At the greatest limit, this outweighs the anchor even if QEMU measures it over 3 s.
+const AMPLE_BYTES: usize = 16 << 10;
 const EMULATION_MENDED_RELEASE: u64 = 9;
 /// Before that release, emulation can miss writes to memory whose size is a multiple of this.
 pub(super) const EMULATED_UNSAFE_MULTIPLE_BYTES: u64 = 256 << 10;
@@ -195,6 +200,26 @@ impl Guest {
         self.set(json!({"downtime-limit": DOWNTIME_MS_MAX})).await?;
         read_on();
         Ok(is_sending)
+    }
+
+    /// Sees to it that the stream ends after [`Self::pause_for_good`]. Drop it once that has.
+    ///
+    /// A pass over a paused guest sends 29 bytes, and takes the longer the more memory it has. From
+    /// about 1 GiB that can be too low a rate for the anchor to fit in any limit. With a limit of 0
+    /// QEMU writes those bytes without making the pass, and so measures a rate at which it does.
+    pub async fn weigh_anchor(&self, mut read_bytes: watch::Receiver<usize>) -> io::Result<()> {
+        while self.release().await? < ACKNOWLEDGING_RELEASE {
+            let before = *read_bytes.borrow();
+            sleep(MEASURING_WAIT).await;
+            let now = *read_bytes.borrow();
+            if now < before + AMPLE_BYTES {
+                self.set(json!({"downtime-limit": 0})).await?;
+                let sped_up = read_bytes.wait_for(|total| *total >= now + AMPLE_BYTES);
+                sped_up.await.map_err(io::Error::other)?;
+                self.set(json!({"downtime-limit": DOWNTIME_MS_MAX})).await?;
+            }
+        }
+        Ok(())
     }
 
     /// Has a QEMU that was started to take a guest over listen at `socket`.

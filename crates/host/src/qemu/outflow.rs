@@ -11,6 +11,7 @@ use bytes::BytesMut;
 use rustix::net::sockopt::set_socket_send_buffer_size;
 use tokio::io::{AsyncReadExt, AsyncWriteExt};
 use tokio::net::UnixStream;
+use tokio::sync::watch;
 
 const OPEN_BYTES: usize = 2 << 20;
 
@@ -18,6 +19,7 @@ pub struct Outflow {
     ours: UnixStream,
     /// While this is kept, the stream cannot end.
     qemus: Option<OwnedFd>,
+    read_bytes: watch::Sender<usize>,
 }
 
 impl Outflow {
@@ -25,7 +27,8 @@ impl Outflow {
     pub(super) fn new() -> io::Result<(Self, OwnedFd)> {
         let (ours, qemus) = UnixStream::pair()?;
         let qemus = OwnedFd::from(qemus.into_std()?);
-        Ok((Self { ours, qemus: Some(qemus.try_clone()?) }, qemus))
+        let read_bytes = watch::Sender::new(0);
+        Ok((Self { ours, qemus: Some(qemus.try_clone()?), read_bytes }, qemus))
     }
 
     pub(super) async fn answer(&mut self, message: &[u8]) -> io::Result<()> {
@@ -34,7 +37,14 @@ impl Outflow {
 
     /// Survives cancellation.
     pub async fn read(&mut self, buffer: &mut BytesMut) -> io::Result<usize> {
-        self.ours.read_buf(buffer).await
+        let bytes = self.ours.read_buf(buffer).await?;
+        self.read_bytes.send_modify(|total| *total += bytes);
+        Ok(bytes)
+    }
+
+    /// Follows how much has been read in all.
+    pub fn read_bytes(&self) -> watch::Receiver<usize> {
+        self.read_bytes.subscribe()
     }
 
     /// Lets QEMU run ahead of its reader.

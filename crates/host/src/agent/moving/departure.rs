@@ -241,8 +241,10 @@ impl Pump {
     async fn finish(&mut self, guest: &Guest) -> Result<()> {
         self.stage = Stage::Last;
         self.stream.open_for_good().map_err(|error| error.to_string())?;
-        while self.read().await? > 0 {
-            self.pack().await?;
+        let weighing = guest.weigh_anchor(self.stream.read_bytes());
+        tokio::select! {
+            read = self.read_to_end() => read?,
+            Err(error) = weighing => return Err(error.to_string()),
         }
         guest.close_latch().await.map_err(|error| error.to_string())?;
         let mut programmed = self.flash.take_programmed();
@@ -258,6 +260,13 @@ impl Pump {
         let devices = self.buffer.split().freeze();
         self.dispatch(Some(devices));
         self.settle(|_| true).await
+    }
+
+    async fn read_to_end(&mut self) -> Result<()> {
+        while self.read().await? > 0 {
+            self.pack().await?;
+        }
+        Ok(())
     }
 
     /// Returns the bytes read, which are none at the end of a whole stream. Survives cancellation.
