@@ -9,6 +9,7 @@ from pathlib import Path
 
 from real_guests import vm
 from sites_by_hand import main
+from slow_catalog import delay_syncs
 from verdict import (
     SetUpFailed,
     until,
@@ -56,26 +57,7 @@ def drain(s, control, helpers):
     if not until(lambda: "FLOCK-WROTE 5" in Path(old["console"]).read_text(errors="replace"), 90):
         raise SetUpFailed("the guest did not boot")
     (old_qemu,) = guests(s)
-    catalog = s.home / "c1/data/catalog/catalog.redb"
-    helpers.append(
-        slow := subprocess.Popen(
-            [
-                "strace",
-                "-qq",
-                "-f",
-                "-o",
-                "/dev/null",
-                "-p",
-                str(s.nodes["c1"]["process"].pid),
-                "-P",
-                catalog,
-                "-e",
-                "trace=fsync,fdatasync",
-                "-e",
-                "inject=fsync,fdatasync:delay_exit=400000",
-            ]
-        )
-    )
+    helpers.append(slow := delay_syncs(s, "c1", 400))
     time.sleep(1)
     helpers.append(
         command := subprocess.Popen(

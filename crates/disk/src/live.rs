@@ -258,6 +258,11 @@ impl LiveDisk {
         Held::new(self.disk.clone())
     }
 
+    /// How much of the journal the next fold would take in.
+    pub fn unfolded_bytes(&self) -> u64 {
+        self.disk.state.lock().unfolded_bytes()
+    }
+
     /// Folds the writes so far and stores the boot profile so far, while the guest runs on.
     /// The root may lack a write to part of a block that has not arrived.
     pub async fn checkpoint(&self) -> Result<DiskState, DiskError> {

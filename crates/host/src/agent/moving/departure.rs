@@ -100,6 +100,10 @@ impl Departure {
         self.reach(|state| state.rounds >= round).await
     }
 
+    pub fn has_sent_round(&self) -> bool {
+        self.state.borrow().rounds > 0
+    }
+
     pub fn finish(&self) {
         self.wish.send_modify(|wish| wish.is_over = true);
     }

@@ -24,6 +24,9 @@ use crate::{Hardware, HostError};
 
 /// For the berth of a job that has just ended to be found void.
 const TURN_WAIT: Duration = Duration::from_secs(2);
+/// A fold of less takes as long as the catalog does, which neither more rounds nor a slower guest
+/// would shorten. A move must count that against its `--max-pause`, but a drain need not fail for it.
+const DRAIN_FOLD_BYTES_MIN: u64 = 4 << 20;
 const LEAVING: &str =
     "another job is moving it live; wait for that job or cancel it, and try again";
 
@@ -136,10 +139,13 @@ async fn depart(agent: Arc<Agent>, held: Arc<Held>) -> Result<Hardware, HostErro
 
 async fn send_round(agent: Arc<Agent>, held: Arc<Held>, round: Round) -> Result<Sent, HostError> {
     let ((vm, guest), departure) = (running(&agent, &held)?, departure(&held)?);
+    let folds_all = round.route.site.is_some() || !departure.has_sent_round();
     let (is_slowed, carrier) = (round.is_slowed, Carrier::new(&agent.host, &held, round));
     // What is folded now need not be while the guest is paused. A failure only costs that time.
     let disks = vm.disks().unwrap_or_default();
-    let folding = join_all(Vec::from_iter(disks.iter().map(|(_, disk)| disk.checkpoint())));
+    let due =
+        disks.iter().filter(|(_, disk)| folds_all || disk.unfolded_bytes() >= DRAIN_FOLD_BYTES_MIN);
+    let folding = join_all(Vec::from_iter(due.map(|(_, disk)| disk.checkpoint())));
     let sending =
         async { departure.round(carrier, is_slowed).await.map_err(|cause| held.fault(cause)) };
     let round = async {
