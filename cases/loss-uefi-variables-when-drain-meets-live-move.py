@@ -18,11 +18,14 @@ def check():
         east = launch(c)
         need(lambda: "SET 5." in east(), 120, "the guest")
         host = shown(c, "east:f", "a")["host"]
+        # Holds the move back, or a slow guest would have left before its fortieth variable.
+        c.run("link", "cap", "east", "west", "1mbit")
         moved = c.run("move", "east:f", "west", "--live", "--max-pause", "5s", "--detach")
         need(lambda: "SET 40." in east(), 90, "more variables")
         if not CONTROL:
             print("drain:", attempt(c, "node", "drain", "east", host, "--wait"))
         time.sleep(1)
+        c.run("link", "cap", "east", "west", "off")
         c.dev("link", "set", "--link", "1gbit")
         c.run("job", "wait", moved["job"])
         west = console(c, "west:f", "a")

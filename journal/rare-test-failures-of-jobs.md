@@ -10,7 +10,8 @@ These showed on a machine of 32 cores at loads of 80 to 290.
 | `scattered_writes_replace_no_leaf_until_it_has_many` | Too few leaves were replaced in 1 run of 40 | Which patches are ripe depends on where in a round a background fold falls | Folds now fall between rounds. All of 150 runs replaced 298 leaves, where over 250 must be |
 | The case `wrong-stalled-leader-makes-healthy-nodes-down` | Its set-up failed 5 runs of 5 at a load of about 250 | It needs 4,096 catalog writes, and allowed 70 s for them | It counts commands, and gives up after 70 s without a snapshot |
 | The case `hang-import-with-one-full-and-one-dead-node` | Its set-up failed 2 runs of 60 | It fills a node by a random number of steps, each of about 2 s, and allowed 40 s | It counts steps |
-| The case `wrong-drain-succeeds-with-guest-lost` | Its set-up failed 22 runs of 27 at loads of up to 290 | It delayed each of the catalog's syncs by 0.4 s. A round of memory folds the disks with two, which left about 30 ms of the second that a drain plans for | None. A delay that began once the memory had crossed passed 9 of 9 and still showed the bug in 0.6.0, but a reviewer, a model, refused it as a change of timing |
+| The case `wrong-drain-succeeds-with-guest-lost` | Its set-up failed 22 runs of 27 at loads of up to 290 | It delayed each of the catalog's syncs by 0.4 s. A round of memory folds the disks with two, which left about 30 ms of the second that a drain plans for | That was [a bug](bugs/promise-drain-blames-guest-for-slow-catalog.md). Eight runs at once on two cores all failed before its fix, and all passed after. A delay that began once the memory had crossed passed 9 of 9 and still showed the bug in 0.6.0, but a reviewer, a model, refused it as a change of timing |
+| The case `loss-uefi-variables-when-drain-meets-live-move` | Its set-up failed 1 run of 4 at a load of about 300, and 4 of 4 on two cores | The move ended when the slow guest had set about 20 variables, and the case waited for the fortieth at the source | The link's cap holds the move back until the drain has been tried. 5 runs of 5 passed, two of them on two cores, and 0.6.0 still fails it |
 | `a_move_with_time_to_spare_lands_complete_and_does_not_wait_it_out` | 2 runs of 26, both with three tests pinned to two cores of the loaded machine | The rounds went on for about 20 s, and the guests were then stopped for under 3 s. So the rounds had not caught up, and the move handed over as the manual says | None. It needs a machine that does a round in 4 s |
 | `a_domain_whose_move_fails_runs_on_at_the_source_and_nowhere_else` | It passed in 204, 219 and 285 s | In the slowest, a move failed only 117 s after its destination's agent had restarted. By the code, all of the memory is on the 4 Mbit/s link at once, and a host answers only whole batches | None |
 | `domains_go_there_and_back_and_leave_a_draining_host` | Both guests on one host | Placement weighs the hosts' speeds | The hosts count as having room for one guest each, so the test demands one on each again |
